@@ -15,7 +15,7 @@ instant. Sent whole (commit 2ec9277), they are 640 MB from one coordinator: 5 s 
 
 ## Codec alone
 
-`go test ./internal/inputcodec -run '^$' -bench . -benchtime 1x -count 3`, on a busy 32-core AMD EPYC virtual machine. Tasks go to random
+`go test ./internal/rpc/inputcodec -run '^$' -bench . -benchtime 1x -count 3`, on a busy 32-core AMD EPYC virtual machine. Tasks go to random
 sessions: 1,000 sessions stand for 1-slot workers, and 150 for 3,000 slots in 20-slot workers. `festival` is steps 240 to 279 and `crowd` steps
 1 to 10, both from empty tables. Cells are bytes per task, and the range of microseconds to encode and marshal it.
 

@@ -7,7 +7,7 @@ that `--agent` and `--fields` filter on the client.
 
 ## Encoder speed
 
-`go test ./internal/export -bench . -benchtime 3000000x -cpu 1,4 -count 3`, records of the 20,000-agent town, output discarded,
+`go test ./internal/cli/export -bench . -benchtime 3000000x -cpu 1,4 -count 3`, records of the 20,000-agent town, output discarded,
 on a shared 32-core AMD EPYC at a load average of about 15.
 
 | Encoder | Records/s, three runs | Bytes per record |

@@ -19,7 +19,7 @@ worlds from 1 to 2^30 wide, and all agents may stand on one point, so no fixed g
 
 ## Measurements
 
-`go test -run '^$' -bench Step -cpu 2 ./internal/scoreboard`, in µs for one save, its readiness checks and one neighbor
+`go test -run '^$' -bench Step -cpu 2 ./internal/schedule/scoreboard`, in µs for one save, its readiness checks and one neighbor
 list, on an AMD EPYC virtual machine. The idle columns are single runs; the last is three runs at a load average above 200.
 
 | Case | Neighbors | First version, idle | Branch-free tests, idle | The same, overloaded |

@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/bench"
-	"outstep/internal/client"
-	"outstep/internal/localcluster"
-	"outstep/internal/replica"
-	"outstep/internal/scenario"
-	"outstep/internal/stub"
-	"outstep/internal/transport"
+	"outstep/internal/analysis/stub"
+	"outstep/internal/cli/bench"
+	"outstep/internal/cli/client"
+	"outstep/internal/cli/localcluster"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/transport"
+	"outstep/internal/storage/replica"
 	"outstep/internal/worker"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"outstep/internal/analysis/stub/town"
+	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
-	"outstep/internal/scenario"
-	"outstep/internal/stub/town"
 )
 
 // benchScenarioFlags adds short forms of the overrides that benchmarks vary most.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/api"
 	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
 )
 
 func FuzzTerminalOutputHasOnlyGraphicCharacters(f *testing.F) {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
-	"outstep/internal/client"
-	"outstep/internal/localcluster"
-	"outstep/internal/scenario"
+	"outstep/internal/cli/client"
+	"outstep/internal/cli/localcluster"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 

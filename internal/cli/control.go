@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"outstep/internal/api"
-	"outstep/internal/client"
+	"outstep/internal/cli/client"
 	"outstep/internal/contexts"
+	"outstep/internal/rpc/api"
 )
 
 const statusPollInterval = 200 * time.Millisecond

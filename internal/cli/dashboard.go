@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
-	"outstep/internal/client"
+	"outstep/internal/cli/client"
+	"outstep/internal/rpc/api"
 )
 
 func init() { registerCommand(newDashboardCommand) }

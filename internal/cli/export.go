@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
-	"outstep/internal/atomicfile"
-	"outstep/internal/export"
+	"outstep/internal/cli/atomicfile"
+	"outstep/internal/cli/export"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/scenario"
+	"outstep/internal/cli/scenario"
 )
 
 // scenarioFlags holds the flags of every command that reads a scenario file.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
-	"outstep/internal/client"
-	"outstep/internal/lockstep"
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/cli/client"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 

@@ -10,11 +10,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
+	"outstep/internal/analysis/planner"
+	"outstep/internal/analysis/workload"
+	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
-	"outstep/internal/planner"
-	"outstep/internal/scenario"
-	"outstep/internal/workload"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/planner"
+	"outstep/internal/analysis/planner"
 )
 
 func executePlan(t *testing.T, arguments ...string) ([]byte, error) {

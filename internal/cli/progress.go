@@ -10,9 +10,9 @@ import (
 	"golang.org/x/term"
 	"golang.org/x/time/rate"
 
-	"outstep/internal/api"
+	"outstep/internal/analysis/planner"
 	"outstep/internal/pb"
-	"outstep/internal/planner"
+	"outstep/internal/rpc/api"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/localcluster"
-	"outstep/internal/transport"
+	"outstep/internal/cli/localcluster"
+	"outstep/internal/rpc/transport"
 )
 
 const (

@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
-	"outstep/internal/client"
-	"outstep/internal/localcluster"
+	"outstep/internal/analysis/stub"
+	"outstep/internal/cli/client"
+	"outstep/internal/cli/localcluster"
 	"outstep/internal/pb"
-	"outstep/internal/replica"
-	"outstep/internal/stub"
+	"outstep/internal/rpc/api"
+	"outstep/internal/storage/replica"
 	"outstep/internal/worker"
 )
 

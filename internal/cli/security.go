@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/transport"
+	"outstep/internal/rpc/transport"
 )
 
 const tokenVariable = "OUTSTEP_TOKEN"

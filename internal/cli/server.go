@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/replica"
 	"outstep/internal/server"
+	"outstep/internal/storage/replica"
 )
 
 const minServerCount = 3

@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
+	"outstep/internal/rpc/api"
 )
 
 func init() {

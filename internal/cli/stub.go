@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/stub"
+	"outstep/internal/analysis/stub"
 )
 
 func init() { registerCommand(newStubCommand) }

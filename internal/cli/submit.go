@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/api"
-	"outstep/internal/client"
+	"outstep/internal/cli/client"
+	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
-	"outstep/internal/scenario"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"outstep/internal/lockstep"
-	"outstep/internal/model"
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/analysis/stub"
 	"outstep/internal/pb"
-	"outstep/internal/stub"
 	"outstep/internal/worker"
+	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
 

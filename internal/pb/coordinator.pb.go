@@ -10,7 +10,6 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
-	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -824,7 +823,7 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14outstep/v1/run.proto\x1a\x15outstep/v1/work.proto\"\xac\x01\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\"\xac\x01\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
@@ -887,16 +886,7 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x10RUN_ACTION_PAUSE\x10\x01\x12\x15\n" +
 	"\x11RUN_ACTION_RESUME\x10\x02\x12\x15\n" +
 	"\x11RUN_ACTION_CANCEL\x10\x03\x12\x15\n" +
-	"\x11RUN_ACTION_DELETE\x10\x042\xb8\x03\n" +
-	"\x12CoordinatorService\x12I\n" +
-	"\bSchedule\x12\x19.outstep.v1.WorkerMessage\x1a\x1e.outstep.v1.CoordinatorMessage(\x010\x01\x12A\n" +
-	"\x06Submit\x12\x19.outstep.v1.SubmitRequest\x1a\x1a.outstep.v1.SubmitResponse(\x01\x12C\n" +
-	"\n" +
-	"ControlRun\x12\x1d.outstep.v1.ControlRunRequest\x1a\x16.google.protobuf.Empty\x12C\n" +
-	"\vGetActivity\x12\x1e.outstep.v1.GetActivityRequest\x1a\x14.outstep.v1.Activity\x12H\n" +
-	"\fExplainAgent\x12\x1f.outstep.v1.ExplainAgentRequest\x1a\x17.outstep.v1.Explanation\x12@\n" +
-	"\n" +
-	"GetLiveMap\x12\x1d.outstep.v1.GetLiveMapRequest\x1a\x13.outstep.v1.LiveMapB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x11RUN_ACTION_DELETE\x10\x04B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_coordinator_proto_rawDescOnce sync.Once
@@ -928,9 +918,6 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*RunSpec)(nil),             // 12: outstep.v1.RunSpec
 	(*Run)(nil),                 // 13: outstep.v1.Run
 	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
-	(*WorkerMessage)(nil),       // 15: outstep.v1.WorkerMessage
-	(*CoordinatorMessage)(nil),  // 16: outstep.v1.CoordinatorMessage
-	(*emptypb.Empty)(nil),       // 17: google.protobuf.Empty
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	12, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
@@ -941,20 +928,8 @@ var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	7,  // 5: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
 	14, // 6: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
 	7,  // 7: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	15, // 8: outstep.v1.CoordinatorService.Schedule:input_type -> outstep.v1.WorkerMessage
-	1,  // 9: outstep.v1.CoordinatorService.Submit:input_type -> outstep.v1.SubmitRequest
-	4,  // 10: outstep.v1.CoordinatorService.ControlRun:input_type -> outstep.v1.ControlRunRequest
-	5,  // 11: outstep.v1.CoordinatorService.GetActivity:input_type -> outstep.v1.GetActivityRequest
-	8,  // 12: outstep.v1.CoordinatorService.ExplainAgent:input_type -> outstep.v1.ExplainAgentRequest
-	10, // 13: outstep.v1.CoordinatorService.GetLiveMap:input_type -> outstep.v1.GetLiveMapRequest
-	16, // 14: outstep.v1.CoordinatorService.Schedule:output_type -> outstep.v1.CoordinatorMessage
-	3,  // 15: outstep.v1.CoordinatorService.Submit:output_type -> outstep.v1.SubmitResponse
-	17, // 16: outstep.v1.CoordinatorService.ControlRun:output_type -> google.protobuf.Empty
-	6,  // 17: outstep.v1.CoordinatorService.GetActivity:output_type -> outstep.v1.Activity
-	9,  // 18: outstep.v1.CoordinatorService.ExplainAgent:output_type -> outstep.v1.Explanation
-	11, // 19: outstep.v1.CoordinatorService.GetLiveMap:output_type -> outstep.v1.LiveMap
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -966,7 +941,6 @@ func file_outstep_v1_coordinator_proto_init() {
 		return
 	}
 	file_outstep_v1_run_proto_init()
-	file_outstep_v1_work_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
@@ -975,7 +949,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_outstep_v1_coordinator_proto_goTypes,
 		DependencyIndexes: file_outstep_v1_coordinator_proto_depIdxs,

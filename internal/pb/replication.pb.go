@@ -9,7 +9,6 @@ package pb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1400,7 +1399,7 @@ var File_outstep_v1_replication_proto protoreflect.FileDescriptor
 const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/replication.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x16outstep/v1/shard.proto\"K\n" +
+	"outstep.v1\x1a\x16outstep/v1/shard.proto\"K\n" +
 	"\rClusterLayout\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\x05R\n" +
@@ -1529,10 +1528,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x15PEER_VERDICT_ADMITTED\x10\x01\x12\x1c\n" +
 	"\x18PEER_VERDICT_ROLLED_BACK\x10\x02\x12\x18\n" +
 	"\x14PEER_VERDICT_FOREIGN\x10\x03\x12\x19\n" +
-	"\x15PEER_VERDICT_DIVERGED\x10\x042\xab\x01\n" +
-	"\x12ReplicationService\x12?\n" +
-	"\aDeliver\x12\x1a.outstep.v1.DeliverRequest\x1a\x16.google.protobuf.Empty(\x01\x12T\n" +
-	"\x0fFetchCheckpoint\x12\x1d.outstep.v1.CheckpointRequest\x1a\x1e.outstep.v1.CheckpointResponse(\x010\x01B\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x15PEER_VERDICT_DIVERGED\x10\x04B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_replication_proto_rawDescOnce sync.Once
@@ -1569,7 +1565,6 @@ var file_outstep_v1_replication_proto_goTypes = []any{
 	(*CheckpointFile)(nil),     // 17: outstep.v1.CheckpointFile
 	nil,                        // 18: outstep.v1.NodeReport.RoutesEntry
 	(*ShardRoute)(nil),         // 19: outstep.v1.ShardRoute
-	(*emptypb.Empty)(nil),      // 20: google.protobuf.Empty
 }
 var file_outstep_v1_replication_proto_depIdxs = []int32{
 	4,  // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
@@ -1589,12 +1584,8 @@ var file_outstep_v1_replication_proto_depIdxs = []int32{
 	17, // 14: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
 	11, // 15: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.TermHistory
 	19, // 16: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
-	3,  // 17: outstep.v1.ReplicationService.Deliver:input_type -> outstep.v1.DeliverRequest
-	14, // 18: outstep.v1.ReplicationService.FetchCheckpoint:input_type -> outstep.v1.CheckpointRequest
-	20, // 19: outstep.v1.ReplicationService.Deliver:output_type -> google.protobuf.Empty
-	15, // 20: outstep.v1.ReplicationService.FetchCheckpoint:output_type -> outstep.v1.CheckpointResponse
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1614,7 +1605,7 @@ func file_outstep_v1_replication_proto_init() {
 			NumEnums:      2,
 			NumMessages:   17,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_outstep_v1_replication_proto_goTypes,
 		DependencyIndexes: file_outstep_v1_replication_proto_depIdxs,

@@ -10,7 +10,6 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
-	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1105,7 +1104,7 @@ var File_outstep_v1_shard_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/shard.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"l\n" +
@@ -1179,20 +1178,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\arouting\x18\x01 \x01(\v2\x13.outstep.v1.RoutingR\arouting\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12&\n" +
 	"\x0ffree_disk_bytes\x18\x03 \x01(\x04R\rfreeDiskBytes\x12(\n" +
-	"\x10total_disk_bytes\x18\x04 \x01(\x04R\x0etotalDiskBytes2\xaa\x06\n" +
-	"\fShardService\x12=\n" +
-	"\aPropose\x12\x1a.outstep.v1.ProposeRequest\x1a\x16.google.protobuf.Empty\x12=\n" +
-	"\x04Save\x12\x17.outstep.v1.SaveRequest\x1a\x18.outstep.v1.SaveResponse(\x010\x01\x124\n" +
-	"\x06GetRun\x12\x19.outstep.v1.GetRunRequest\x1a\x0f.outstep.v1.Run\x12@\n" +
-	"\bListRuns\x12\x16.google.protobuf.Empty\x1a\x1c.outstep.v1.ListRunsResponse\x12<\n" +
-	"\fListAgentIDs\x12\x14.outstep.v1.ShardRun\x1a\x14.outstep.v1.AgentIDs0\x01\x12C\n" +
-	"\vGetProgress\x12\x1e.outstep.v1.GetProgressRequest\x1a\x14.outstep.v1.Progress\x12B\n" +
-	"\tGetRecord\x12\x1c.outstep.v1.GetRecordRequest\x1a\x17.outstep.v1.RecordBatch\x12H\n" +
-	"\vScanRecords\x12\x1e.outstep.v1.ScanRecordsRequest\x1a\x17.outstep.v1.RecordBatch0\x01\x12P\n" +
-	"\vFetchValues\x12\x1e.outstep.v1.FetchValuesRequest\x1a\x1f.outstep.v1.FetchValuesResponse0\x01\x12A\n" +
-	"\x06Follow\x12\x19.outstep.v1.FollowRequest\x1a\x1a.outstep.v1.FollowResponse0\x01\x12=\n" +
-	"\fWatchRouting\x12\x16.google.protobuf.Empty\x1a\x13.outstep.v1.Routing0\x01\x12?\n" +
-	"\rGetNodeStatus\x12\x16.google.protobuf.Empty\x1a\x16.outstep.v1.NodeStatusB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x10total_disk_bytes\x18\x04 \x01(\x04R\x0etotalDiskBytesB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_shard_proto_rawDescOnce sync.Once
@@ -1232,7 +1218,6 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*RecordBatch)(nil),         // 21: outstep.v1.RecordBatch
 	(*Run)(nil),                 // 22: outstep.v1.Run
 	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
-	(*emptypb.Empty)(nil),       // 24: google.protobuf.Empty
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
 	20, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
@@ -1250,32 +1235,8 @@ var file_outstep_v1_shard_proto_depIdxs = []int32{
 	8,  // 12: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
 	17, // 13: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
 	16, // 14: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	0,  // 15: outstep.v1.ShardService.Propose:input_type -> outstep.v1.ProposeRequest
-	1,  // 16: outstep.v1.ShardService.Save:input_type -> outstep.v1.SaveRequest
-	3,  // 17: outstep.v1.ShardService.GetRun:input_type -> outstep.v1.GetRunRequest
-	24, // 18: outstep.v1.ShardService.ListRuns:input_type -> google.protobuf.Empty
-	5,  // 19: outstep.v1.ShardService.ListAgentIDs:input_type -> outstep.v1.ShardRun
-	7,  // 20: outstep.v1.ShardService.GetProgress:input_type -> outstep.v1.GetProgressRequest
-	9,  // 21: outstep.v1.ShardService.GetRecord:input_type -> outstep.v1.GetRecordRequest
-	10, // 22: outstep.v1.ShardService.ScanRecords:input_type -> outstep.v1.ScanRecordsRequest
-	11, // 23: outstep.v1.ShardService.FetchValues:input_type -> outstep.v1.FetchValuesRequest
-	14, // 24: outstep.v1.ShardService.Follow:input_type -> outstep.v1.FollowRequest
-	24, // 25: outstep.v1.ShardService.WatchRouting:input_type -> google.protobuf.Empty
-	24, // 26: outstep.v1.ShardService.GetNodeStatus:input_type -> google.protobuf.Empty
-	24, // 27: outstep.v1.ShardService.Propose:output_type -> google.protobuf.Empty
-	2,  // 28: outstep.v1.ShardService.Save:output_type -> outstep.v1.SaveResponse
-	22, // 29: outstep.v1.ShardService.GetRun:output_type -> outstep.v1.Run
-	4,  // 30: outstep.v1.ShardService.ListRuns:output_type -> outstep.v1.ListRunsResponse
-	6,  // 31: outstep.v1.ShardService.ListAgentIDs:output_type -> outstep.v1.AgentIDs
-	8,  // 32: outstep.v1.ShardService.GetProgress:output_type -> outstep.v1.Progress
-	21, // 33: outstep.v1.ShardService.GetRecord:output_type -> outstep.v1.RecordBatch
-	21, // 34: outstep.v1.ShardService.ScanRecords:output_type -> outstep.v1.RecordBatch
-	13, // 35: outstep.v1.ShardService.FetchValues:output_type -> outstep.v1.FetchValuesResponse
-	15, // 36: outstep.v1.ShardService.Follow:output_type -> outstep.v1.FollowResponse
-	16, // 37: outstep.v1.ShardService.WatchRouting:output_type -> outstep.v1.Routing
-	18, // 38: outstep.v1.ShardService.GetNodeStatus:output_type -> outstep.v1.NodeStatus
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1296,7 +1257,7 @@ func file_outstep_v1_shard_proto_init() {
 			NumEnums:      0,
 			NumMessages:   20,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_outstep_v1_shard_proto_goTypes,
 		DependencyIndexes: file_outstep_v1_shard_proto_depIdxs,

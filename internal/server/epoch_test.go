@@ -12,7 +12,8 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/pb"
-	"outstep/internal/transport"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/transport"
 )
 
 // A worker may reach a restored server before it learns of the new epoch.
@@ -35,7 +36,7 @@ func TestRun_RefusesStreamsOfAnotherEpoch(t *testing.T) {
 	connection, err := transport.Dial(peers[1], transport.Security{})
 	require.NoError(t, err)
 	defer connection.Close()
-	shards := pb.NewShardServiceClient(connection)
+	shards := rpc.NewShardServiceClient(connection)
 	routings, err := shards.WatchRouting(t.Context(), &emptypb.Empty{}, grpc.WaitForReady(true))
 	require.NoError(t, err)
 	var routing *pb.Routing
@@ -49,7 +50,7 @@ func TestRun_RefusesStreamsOfAnotherEpoch(t *testing.T) {
 		"Save": func(epoch uint64) error { return exchangeOnce(ctx, shards.Save, &pb.SaveRequest{Epoch: epoch}) },
 		"Schedule": func(epoch uint64) error {
 			message := &pb.WorkerMessage{Announcement: &pb.Announcement{WorkerId: 1, Epoch: epoch}}
-			return exchangeOnce(ctx, pb.NewCoordinatorServiceClient(connection).Schedule, message)
+			return exchangeOnce(ctx, rpc.NewCoordinatorServiceClient(connection).Schedule, message)
 		},
 	} {
 		require.Eventually(t, func() bool { return exchange(routing.Epoch) == nil }, 30*time.Second, 10*time.Millisecond, name)

@@ -14,15 +14,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"outstep/internal/coordinator"
-	"outstep/internal/dashboard"
-	"outstep/internal/httpapi"
 	"outstep/internal/pb"
-	"outstep/internal/query"
-	"outstep/internal/replica"
-	"outstep/internal/shardserver"
-	"outstep/internal/store"
-	"outstep/internal/transport"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/transport"
+	"outstep/internal/server/coordinator"
+	"outstep/internal/server/dashboard"
+	"outstep/internal/server/httpapi"
+	"outstep/internal/server/query"
+	"outstep/internal/server/shardserver"
+	"outstep/internal/storage/replica"
+	"outstep/internal/storage/store"
 )
 
 // Config describes one node.
@@ -76,8 +77,8 @@ func Run(ctx context.Context, config Config) error {
 	grpcServer := transport.NewGRPCServer(config.Security, config.NodeID, peers)
 	defer grpcServer.Stop()
 	host.Register(grpcServer)
-	pb.RegisterShardServiceServer(grpcServer, shardService)
-	pb.RegisterCoordinatorServiceServer(grpcServer, coordinatorService)
+	rpc.RegisterShardServiceServer(grpcServer, shardService)
+	rpc.RegisterCoordinatorServiceServer(grpcServer, coordinatorService)
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 
 	httpServer := &http.Server{

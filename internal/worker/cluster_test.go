@@ -17,9 +17,10 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"outstep/internal/inputcodec"
 	"outstep/internal/pb"
-	"outstep/internal/transport"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
 )
 
@@ -98,8 +99,8 @@ func startFakeCluster(t testing.TB) *fakeCluster {
 		node := &fakeNode{fakeCluster: cluster, id: nodeID, Listener: listen()}
 		cluster.addresses = append(cluster.addresses, node.Addr().String())
 		server := transport.NewGRPCServer(transport.Security{}, nodeID, peers)
-		pb.RegisterShardServiceServer(server, node)
-		pb.RegisterCoordinatorServiceServer(server, node)
+		rpc.RegisterShardServiceServer(server, node)
+		rpc.RegisterCoordinatorServiceServer(server, node)
 		for _, listener := range []net.Listener{node, peerListeners[nodeID]} {
 			go func() { _ = server.Serve(listener) }()
 		}
@@ -158,8 +159,8 @@ func (cluster *fakeCluster) serveModel(writer http.ResponseWriter, request *http
 
 // fakeNode is one server, and the listener on which workers reach it.
 type fakeNode struct {
-	pb.UnimplementedShardServiceServer
-	pb.UnimplementedCoordinatorServiceServer
+	rpc.UnimplementedShardServiceServer
+	rpc.UnimplementedCoordinatorServiceServer
 	net.Listener
 	*fakeCluster
 	id uint64
@@ -183,7 +184,7 @@ func (connection workerConnection) Write(data []byte) (int, error) {
 	return connection.Conn.Write(data)
 }
 
-func (node *fakeNode) WatchRouting(_ *emptypb.Empty, stream pb.ShardService_WatchRoutingServer) error {
+func (node *fakeNode) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {
 	for stream.Context().Err() == nil {
 		node.mutex.Lock()
 		route, changed := node.route, node.routingChanged
@@ -205,7 +206,7 @@ type fakeSave struct {
 	acknowledge func() // covers the record's request and all earlier ones
 }
 
-func (node *fakeNode) Save(stream pb.ShardService_SaveServer) error {
+func (node *fakeNode) Save(stream rpc.ShardService_SaveServer) error {
 	for requestCount := uint64(1); ; requestCount++ {
 		request, err := stream.Recv()
 		if err != nil {
@@ -229,7 +230,7 @@ type fakeFetch struct {
 	result  chan error // nil sends a description of each key as its value
 }
 
-func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream pb.ShardService_FetchValuesServer) (err error) {
+func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) (err error) {
 	fetch := &fakeFetch{request: request, result: make(chan error, 1)}
 	node.fetches <- fetch
 	select {
@@ -256,7 +257,7 @@ type fakeSession struct {
 	draining     signal
 }
 
-func (node *fakeNode) Schedule(stream pb.CoordinatorService_ScheduleServer) error {
+func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err

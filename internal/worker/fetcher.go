@@ -17,6 +17,7 @@ import (
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
+	"outstep/internal/rpc"
 	"outstep/internal/world"
 )
 
@@ -198,7 +199,7 @@ func (fetcher *fetcher) fetchBatch(link *link, shard int, batch []*pendingValue)
 	for _, value := range batch {
 		request.Keys = append(request.Keys, &pb.ValueKey{Agent: int32(value.key.agent), Step: int32(value.key.step), Private: value.key.private})
 	}
-	stream, err := pb.NewShardServiceClient(link.server.connection).FetchValues(link.addTarget(link.ctx), request)
+	stream, err := rpc.NewShardServiceClient(link.server.connection).FetchValues(link.addTarget(link.ctx), request)
 	for err == nil {
 		var response *pb.FetchValuesResponse
 		response, err = stream.Recv()

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/contexts"
-	"outstep/internal/pb"
-	"outstep/internal/transport"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/transport"
 )
 
 const (
@@ -55,7 +55,7 @@ func (path path) addTarget(ctx context.Context) context.Context {
 func (path path) probe(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	stream, err := pb.NewShardServiceClient(path.server.connection).WatchRouting(path.addTarget(ctx), &emptypb.Empty{}, grpc.WaitForReady(true))
+	stream, err := rpc.NewShardServiceClient(path.server.connection).WatchRouting(path.addTarget(ctx), &emptypb.Empty{}, grpc.WaitForReady(true))
 	if err != nil {
 		return false
 	}

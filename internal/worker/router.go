@@ -15,7 +15,8 @@ import (
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
-	"outstep/internal/transport"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/transport"
 )
 
 const watchRetryDelay = 200 * time.Millisecond
@@ -98,7 +99,7 @@ func (router *router) watchServer(ctx context.Context, server *server) {
 	loggedCode := codes.OK
 	for {
 		// The first attempt fails fast to learn the cause. Later ones wait for the connection.
-		stream, err := pb.NewShardServiceClient(server.connection).WatchRouting(ctx, &emptypb.Empty{}, grpc.WaitForReady(loggedCode != codes.OK))
+		stream, err := rpc.NewShardServiceClient(server.connection).WatchRouting(ctx, &emptypb.Empty{}, grpc.WaitForReady(loggedCode != codes.OK))
 		for err == nil {
 			var routing *pb.Routing
 			if routing, err = stream.Recv(); err == nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc"
 )
 
 // A SaveRequest takes no further record once it has this many bytes.
@@ -69,7 +70,7 @@ type saveStream struct {
 
 // serveLink sends the whole queue, and then each new record, until the link fails.
 func (saver *saver) serveLink(link *link) error {
-	client, err := pb.NewShardServiceClient(link.server.connection).Save(link.addTarget(link.ctx))
+	client, err := rpc.NewShardServiceClient(link.server.connection).Save(link.addTarget(link.ctx))
 	if err != nil {
 		return err
 	}
@@ -91,7 +92,7 @@ func (saver *saver) serveLink(link *link) error {
 	return err
 }
 
-func (stream *saveStream) sendRequests(ctx context.Context, client pb.ShardService_SaveClient) {
+func (stream *saveStream) sendRequests(ctx context.Context, client rpc.ShardService_SaveClient) {
 	for ctx.Err() == nil {
 		if request := stream.takeRequest(); request != nil {
 			if client.Send(request) != nil {

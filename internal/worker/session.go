@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
-	"outstep/internal/inputcodec"
-	"outstep/internal/model"
 	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
 
@@ -62,7 +63,7 @@ type runSettings struct {
 type session struct {
 	worker *worker
 	link   *link
-	stream pb.CoordinatorService_ScheduleClient
+	stream rpc.CoordinatorService_ScheduleClient
 	lease  lease
 
 	// Used only by receiveMessages.
@@ -73,7 +74,7 @@ type session struct {
 // serveSession returns only when the session can no longer change the call
 // table, so that the next session's announcement is exact.
 func (worker *worker) serveSession(link *link) error {
-	stream, err := pb.NewCoordinatorServiceClient(link.server.connection).Schedule(link.addTarget(link.ctx))
+	stream, err := rpc.NewCoordinatorServiceClient(link.server.connection).Schedule(link.addTarget(link.ctx))
 	if err != nil {
 		return err
 	}

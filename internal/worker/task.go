@@ -11,9 +11,9 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"outstep/internal/inputcodec"
-	"outstep/internal/model"
 	"outstep/internal/pb"
+	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
 

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
-	"outstep/internal/model"
-	"outstep/internal/transport"
+	"outstep/internal/rpc/transport"
+	"outstep/internal/worker/model"
 )
 
 const (

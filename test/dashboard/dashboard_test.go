@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/client"
-	"outstep/internal/localcluster"
-	"outstep/internal/scenario"
-	"outstep/internal/transport"
+	"outstep/internal/cli/client"
+	"outstep/internal/cli/localcluster"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
 )
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"outstep/internal/localcluster"
-	"outstep/internal/transport"
+	"outstep/internal/cli/localcluster"
+	"outstep/internal/rpc/transport"
 )
 
 // The methods come from the protocol's descriptors, so a new one is covered without a change here.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/localcluster"
+	"outstep/internal/cli/localcluster"
 )
 
 type cluster struct {

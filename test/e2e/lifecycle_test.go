@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/localcluster"
+	"outstep/internal/cli/localcluster"
 )
 
 // startBlockingModel holds every call of blockedStep until release is closed.

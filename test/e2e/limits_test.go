@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/localcluster"
+	"outstep/internal/cli/localcluster"
 )
 
 func TestMaxConcurrentCallsHoldsAcrossWorkers(t *testing.T) {

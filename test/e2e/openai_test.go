@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/model/openai/openaitest"
+	"outstep/internal/worker/model/openai/openaitest"
 )
 
 func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/localcluster"
+	"outstep/internal/cli/localcluster"
 )
 
 // A worker holds calls for step 2 while the cluster is restored to step 0 and

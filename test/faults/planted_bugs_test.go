@@ -29,27 +29,27 @@ func insertAfter(packageName, file, anchor, code string) substitution {
 
 var plantedBugs = []plantedBug{
 	{
-		plantBug("skipped_fsync", substitution{"outstep/internal/raftlog", "raftlog.go", "active.file.SyncData()", "error(nil)"}),
+		plantBug("skipped_fsync", substitution{"outstep/internal/storage/raftlog", "raftlog.go", "active.file.SyncData()", "error(nil)"}),
 		"power_loss_everything", history.Durability,
 	},
 	{
-		plantBug("off_by_one_reach", substitution{"outstep/internal/scoreboard", "blocker.go",
+		plantBug("off_by_one_reach", substitution{"outstep/internal/schedule/scoreboard", "blocker.go",
 			"lag*search.maxSpeed", "lag*search.maxSpeed-1"}),
 		"none", history.Lockstep,
 	},
 	{
-		plantBug("overwritten_record", insertAfter("store", "apply.go", "if !run.acceptRecord(record) {",
+		plantBug("overwritten_record", insertAfter("storage/store", "apply.go", "if !run.acceptRecord(record) {",
 			"_ = update.writeRecord(run.uid, record, encoded)")),
 		"pause_worker", history.Durability,
 	},
 	{
 		plantBug("vote_from_empty_disk",
-			insertAfter("replica/consensus", "core.go", "state := config.Log.State", "state.IsVoter = true"),
-			insertAfter("replica/consensus", "session.go", "judgePeer(peer *peer) pb.PeerVerdict {", "if true { return verdictAdmitted }")),
+			insertAfter("storage/consensus", "core.go", "state := config.Log.State", "state.IsVoter = true"),
+			insertAfter("storage/consensus", "session.go", "judgePeer(peer *peer) pb.PeerVerdict {", "if true { return verdictAdmitted }")),
 		"empty_disk_without_leader", history.Durability,
 	},
 	{
-		plantBug("early_snapshot", insertAfter("httpapi", "records.go",
+		plantBug("early_snapshot", insertAfter("server/httpapi", "records.go",
 			"serveSnapshot(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {", `
 			if step, err := parseStep(run, "the step", request.PathValue("t")); err == nil {
 				ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))

@@ -1,0 +1,57 @@
+package baseline
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/analysis/workload"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/world"
+)
+
+// newStationaryTrace returns three agents on a line, each of which is slow in a different step.
+func newStationaryTrace(x0, x1, x2 int32) *workload.Trace {
+	trace := &workload.Trace{
+		Rules:      world.Rules{Width: 1000, Height: 1, Radius: 10, MaxSpeed: 2, MaxSkew: 64},
+		AgentCount: 3, LastStep: 3,
+	}
+	for step, latencies := range [][]uint32{{0, 0, 0}, {9, 1, 1}, {1, 9, 1}, {1, 1, 9}} {
+		trace.Frames = append(trace.Frames, &workload.Frame{
+			Step: world.Step(step), Positions: []world.Position{{X: x0}, {X: x1}, {X: x2}}, LatencyMicroseconds: latencies,
+		})
+	}
+	return trace
+}
+
+func TestComputeTimesMatchesWorkedExample(t *testing.T) {
+	const unit = time.Microsecond
+	trace := newStationaryTrace(0, 10, 500)
+	require.Equal(t, []Times{
+		{1, 33 * unit, 19 * unit, 33 * unit, 33 * unit, 33 * unit},
+		{2, 33 * unit, 19 * unit, 19 * unit, (10 + 9 + 10) * unit, (9 + 9 + 10) * unit},
+		{5, 33 * unit, 19 * unit, 19 * unit, 27 * unit, 27 * unit},
+	}, ComputeTimes(trace.Rules, slices.Values(trace.Frames), 1, 2, 5))
+}
+
+func TestClusterRuleCouplesAgentsWithinRadiusPlusSpeed(t *testing.T) {
+	require.Equal(t, 11*time.Microsecond, SimulateClusterRule(newStationaryTrace(0, 200, 500), 3))
+	require.Equal(t, 19*time.Microsecond, SimulateClusterRule(newStationaryTrace(0, 12, 500), 3))
+	require.Equal(t, 27*time.Microsecond, SimulateClusterRule(newStationaryTrace(0, 12, 24), 3))
+	require.Equal(t, 33*time.Microsecond, SimulateClusterRule(newStationaryTrace(0, 12, 24), 1))
+}
+
+func TestClusterRuleLiesBetweenBoundAndLockstep(t *testing.T) {
+	loaded, err := scenario.Load("../../../examples/quickstart.yaml")
+	require.NoError(t, err)
+	trace, err := workload.GenerateTrace(loaded.Spec, loaded.Agents)
+	require.NoError(t, err)
+	for _, times := range ComputeTimes(trace.Rules, slices.Values(trace.Frames), 25, 500) {
+		trace.Rules.MaxSkew = world.MaxSkew
+		require.IsIncreasing(t, []time.Duration{times.LowerBound, SimulateClusterRule(trace, times.SlotCount), times.SharedLockstep})
+		trace.Rules.MaxSkew = 1
+		require.Equal(t, times.SharedLockstep, SimulateClusterRule(trace, times.SlotCount))
+	}
+}

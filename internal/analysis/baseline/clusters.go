@@ -1,0 +1,114 @@
+package baseline
+
+import (
+	"container/heap"
+	"time"
+
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/analysis/workload"
+	"outstep/internal/schedule/scoreboard"
+	"outstep/internal/world"
+)
+
+// SimulateClusterRule returns the wall time under our reading of the AI
+// Metropolis rule (MLSys 2025), with the lowest step dispatched first. Agents
+// that are connected by distances of at most R + v form a cluster, which starts
+// and commits a step together, and an agent g steps behind blocks within
+// R + (g+1)v. The latter is the scoreboard's rule for a radius of R + v.
+func SimulateClusterRule(trace *workload.Trace, slotCount int) time.Duration {
+	simulation := newClusterSimulation(trace)
+	var currentTime int64
+	var running agentHeap // by finish time
+	for {
+		simulation.queueReadyClusters()
+		for len(running) < slotCount && len(simulation.queue) > 0 {
+			call := heap.Pop(&simulation.queue).(heapEntry)
+			latency := trace.GetFrame(world.Step(call.key)).GetLatency(call.agent)
+			heap.Push(&running, heapEntry{currentTime + int64(latency), call.agent})
+		}
+		if len(running) == 0 {
+			return time.Duration(currentTime)
+		}
+		finished := heap.Pop(&running).(heapEntry)
+		currentTime = finished.key
+		simulation.finishCall(finished.agent)
+	}
+}
+
+type cluster struct {
+	members                   []world.AgentIndex
+	readyCount, finishedCount int
+}
+
+type clusterSimulation struct {
+	trace *workload.Trace
+	rules world.Rules
+	board *scoreboard.Scoreboard
+	// clusters[t][agent] is the agent's cluster at clock t, from the lowest clock up.
+	clusters    map[world.Step][]*cluster
+	queue       agentHeap // by step
+	readyAgents []world.AgentIndex
+}
+
+func newClusterSimulation(trace *workload.Trace) *clusterSimulation {
+	rules := trace.Rules
+	rules.Radius, rules.MaxNeighbors = min(rules.Radius+rules.MaxSpeed, world.MaxCoordinate), 0
+	board := scoreboard.New(scoreboard.Config{Rules: rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep}, trace.BuildInitialStates())
+	return &clusterSimulation{trace: trace, rules: rules, board: board, clusters: map[world.Step][]*cluster{}}
+}
+
+func (simulation *clusterSimulation) queueReadyClusters() {
+	simulation.readyAgents = simulation.board.DrainReady(simulation.readyAgents[:0])
+	for _, agent := range simulation.readyAgents {
+		cluster := simulation.getCluster(agent)
+		if cluster.readyCount++; cluster.readyCount < len(cluster.members) {
+			continue
+		}
+		for _, member := range cluster.members {
+			heap.Push(&simulation.queue, heapEntry{int64(simulation.board.GetClock(agent) + 1), member})
+		}
+	}
+}
+
+func (simulation *clusterSimulation) finishCall(agent world.AgentIndex) {
+	cluster := simulation.getCluster(agent)
+	if cluster.finishedCount++; cluster.finishedCount < len(cluster.members) {
+		return
+	}
+	positions := simulation.trace.GetFrame(simulation.board.GetClock(agent) + 1).Positions
+	for _, member := range cluster.members {
+		simulation.board.Advance(member, world.State{Position: positions[member]})
+	}
+	delete(simulation.clusters, simulation.board.GetLowestClock()-1)
+}
+
+func (simulation *clusterSimulation) getCluster(agent world.AgentIndex) *cluster {
+	clock := simulation.board.GetClock(agent)
+	if simulation.clusters[clock] == nil {
+		simulation.clusters[clock] = findClusters(simulation.rules, simulation.trace.GetFrame(clock).Positions)
+	}
+	return simulation.clusters[clock][agent]
+}
+
+// findClusters returns each agent's connected component of the neighbor graph.
+func findClusters(rules world.Rules, positions []world.Position) []*cluster {
+	grid := lockstep.NewGrid(rules, positions)
+	clusters := make([]*cluster, len(positions))
+	var neighbors []world.AgentIndex
+	for root := range positions {
+		if clusters[root] != nil {
+			continue
+		}
+		component := &cluster{members: []world.AgentIndex{world.AgentIndex(root)}}
+		clusters[root] = component
+		for index := 0; index < len(component.members); index++ {
+			neighbors = grid.FindNeighbors(neighbors, component.members[index])
+			for _, neighbor := range neighbors {
+				if clusters[neighbor] == nil {
+					clusters[neighbor], component.members = component, append(component.members, neighbor)
+				}
+			}
+		}
+	}
+	return clusters
+}

@@ -1,0 +1,220 @@
+package planner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/analysis/baseline"
+	"outstep/internal/analysis/workload"
+)
+
+const (
+	// MaxAgentStepCount bounds the trace that a plan holds in memory to 4 GB.
+	MaxAgentStepCount = 250_000_000
+	// MaxSlotCount is the largest cluster that a plan simulates.
+	MaxSlotCount = 10_000_000
+
+	// sufficientSlowdown is how much slower than with unlimited slots a run may be for its slots to count as enough.
+	sufficientSlowdown = 1.05
+	// assumedRedrawShare replaces a redraw share of 0 in the trial of hedging, which cannot help at 0.
+	assumedRedrawShare = 0.5
+	// trialBudget is the budget with which each lever is tried.
+	trialBudget = 0.1
+)
+
+// Options describes a plan. Config.SlotCount and Config.GetLatency are ignored.
+type Options struct {
+	Config
+	// SlotCounts is ascending, from 1 to MaxSlotCount.
+	SlotCounts []int
+	// StepCount is the length of the run. Totals are extrapolated linearly from a shorter trace.
+	StepCount int
+	// IsRecorded is set if the trace comes from saved records.
+	IsRecorded bool
+	// TryLevers adds a trial of each lever that is off.
+	TryLevers bool
+}
+
+// Plan is the forecast for one scenario.
+type Plan struct {
+	AgentCount         int `json:"agent_count"`
+	StepCount          int `json:"step_count"`
+	SimulatedStepCount int `json:"simulated_step_count"`
+	// StoredBytes is the size of one copy of all records, before compression.
+	StoredBytes int64      `json:"stored_bytes"`
+	Forecasts   []Forecast `json:"forecasts"`
+	// UnlimitedSeconds is the wall time if no call ever waits for a slot, and
+	// MeanParallelism the mean number of concurrent calls in that case.
+	UnlimitedSeconds float64 `json:"unlimited_slots_seconds"`
+	MeanParallelism  int     `json:"mean_parallelism"`
+	// SufficientSlotCount is the lowest count tried whose wall time is within 5% of UnlimitedSeconds.
+	SufficientSlotCount int     `json:"sufficient_slots"`
+	Trials              []Trial `json:"trials"`
+}
+
+// Forecast holds the simulated run and the computed baselines at one slot count.
+// The baselines have no overhead and make no extra calls.
+type Forecast struct {
+	SlotCount int `json:"slots"`
+	Outcome
+	LowerBoundSeconds     float64 `json:"lower_bound_seconds"`
+	PinnedLockstepSeconds float64 `json:"pinned_lockstep_seconds"`
+	SharedLockstepSeconds float64 `json:"shared_lockstep_seconds"`
+	ClusterRuleSeconds    float64 `json:"cluster_rule_seconds"`
+}
+
+// Trial is the run at the highest slot count with one more lever on.
+type Trial struct {
+	// Lever is hedging or prediction.
+	Lever       string  `json:"lever"`
+	Budget      float64 `json:"budget"`
+	RedrawShare float64 `json:"redraw_share"`
+	Outcome
+	PaysOff bool `json:"pays_off"`
+}
+
+// BuildPlan runs its simulations in parallel.
+func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Plan, error) {
+	if trace.LastStep <= trace.FirstStep {
+		return nil, errors.New("a plan needs at least one step that every agent has completed")
+	}
+	options.GetLatency = trace.GetLatency
+	if options.IsRecorded {
+		options.GetLatency = newRecordedLatency(trace)
+	}
+	plan := &Plan{
+		AgentCount: trace.AgentCount, SimulatedStepCount: int(trace.LastStep - trace.FirstStep),
+		StoredBytes: int64(trace.MeanRecordBytes * float64(trace.AgentCount*len(trace.Frames))),
+		Forecasts:   make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	startSimulation := func(config Config, slotCount int, outcome *Outcome) {
+		config.SlotCount = slotCount
+		group.Go(func() (err error) {
+			*outcome, err = Simulate(ctx, trace, config)
+			return err
+		})
+	}
+
+	group.Go(func() error { return plan.findSufficientSlotCount(ctx, trace, options.Config) })
+	for index, trial := range plan.Trials {
+		startSimulation(trial.applyTo(options.Config), slices.Max(options.SlotCounts), &plan.Trials[index].Outcome)
+	}
+	for index, slotCount := range options.SlotCounts {
+		plan.Forecasts[index].SlotCount = slotCount
+		startSimulation(options.Config, slotCount, &plan.Forecasts[index].Outcome)
+	}
+	plan.startBaselines(group, trace, options)
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+
+	for index, trial := range plan.Trials {
+		plan.Trials[index].PaysOff = trial.WallSeconds < (1-minWorthwhileGain)*plan.Forecasts[len(plan.Forecasts)-1].WallSeconds
+	}
+	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
+	return plan, nil
+}
+
+func (plan *Plan) extrapolateTotals(stepCount int) {
+	plan.StepCount = stepCount
+	factor := float64(stepCount) / float64(plan.SimulatedStepCount)
+	scaleOutcome := func(outcome *Outcome) {
+		outcome.WallSeconds *= factor
+		scaleValues(factor, &outcome.CallCount, &outcome.HedgeCount, &outcome.HedgeWinCount, &outcome.PredictionCount, &outcome.PredictionHitCount)
+	}
+	plan.UnlimitedSeconds *= factor
+	scaleValues(factor, &plan.StoredBytes)
+	for index := range plan.Forecasts {
+		forecast := &plan.Forecasts[index]
+		scaleOutcome(&forecast.Outcome)
+		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds, &forecast.SharedLockstepSeconds, &forecast.ClusterRuleSeconds)
+	}
+	for index := range plan.Trials {
+		scaleOutcome(&plan.Trials[index].Outcome)
+	}
+}
+
+func scaleValues[Number int64 | float64](factor float64, values ...*Number) {
+	for _, value := range values {
+		*value = Number(float64(*value) * factor)
+	}
+}
+
+// findSufficientSlotCount tries slot counts in increments of 20% from the mean
+// parallelism, below which the total latency alone takes too long.
+func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.Trace, config Config) error {
+	// An agent has one ordinary call at a time; the rest is room for extra calls.
+	unlimitedSlotCount := 4 * trace.AgentCount
+	config.SlotCount = unlimitedSlotCount
+	unlimited, err := Simulate(ctx, trace, config)
+	if err != nil {
+		return err
+	}
+	plan.UnlimitedSeconds, plan.MeanParallelism = unlimited.WallSeconds, int(unlimited.SlotUse*float64(unlimitedSlotCount)+0.5)
+	for config.SlotCount = plan.MeanParallelism; ; {
+		config.SlotCount = min(unlimitedSlotCount, config.SlotCount+config.SlotCount/5+1)
+		plan.SufficientSlotCount = config.SlotCount
+		if outcome, err := Simulate(ctx, trace, config); err != nil || outcome.WallSeconds <= sufficientSlowdown*unlimited.WallSeconds {
+			return err
+		}
+	}
+}
+
+// startBaselines holds the baselines to the model's limits, as the simulated run is.
+func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, options Options) {
+	rateLimitedSeconds := 0.0
+	if rate := options.Model.GetMaxCallsPerSecond(); rate > 0 {
+		rateLimitedSeconds = float64(plan.AgentCount*plan.SimulatedStepCount-1) / rate
+	}
+	getSeconds := func(duration time.Duration) float64 {
+		return max(rateLimitedSeconds, duration.Seconds()*options.TimeScale)
+	}
+	var slotCounts []int
+	for _, slotCount := range options.SlotCounts {
+		slotCounts = append(slotCounts, min(slotCount, cmp.Or(int(options.Model.GetMaxConcurrentCalls()), slotCount)))
+	}
+	group.Go(func() error {
+		for index, times := range baseline.ComputeTimes(trace.Rules, slices.Values(trace.Frames), slotCounts...) {
+			forecast := &plan.Forecasts[index]
+			forecast.LowerBoundSeconds = getSeconds(times.LowerBound)
+			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds = getSeconds(times.PinnedLockstep), getSeconds(times.SharedLockstep)
+		}
+		return nil
+	})
+	for index, slotCount := range slotCounts {
+		group.Go(func() error {
+			plan.Forecasts[index].ClusterRuleSeconds = getSeconds(baseline.SimulateClusterRule(trace, slotCount))
+			return nil
+		})
+	}
+}
+
+func (options Options) listTrials() []Trial {
+	trials := []Trial{}
+	if options.TryLevers && options.Model.GetPredictionBudget() == 0 {
+		trials = append(trials, Trial{Lever: "prediction", Budget: trialBudget, RedrawShare: options.RedrawShare})
+	}
+	if options.TryLevers && options.Model.GetHedgeBudget() == 0 {
+		trials = append(trials, Trial{Lever: "hedging", Budget: trialBudget, RedrawShare: cmp.Or(options.RedrawShare, assumedRedrawShare)})
+	}
+	return trials
+}
+
+func (trial Trial) applyTo(config Config) Config {
+	config.Model, config.RedrawShare = proto.CloneOf(config.Model), trial.RedrawShare
+	if trial.Lever == "hedging" {
+		config.Model.HedgeBudget = trial.Budget
+	} else {
+		config.Model.PredictionBudget = trial.Budget
+	}
+	return config
+}

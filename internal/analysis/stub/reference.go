@@ -1,0 +1,23 @@
+package stub
+
+import (
+	"context"
+
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/analysis/stub/town"
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// NewReference returns the lockstep configuration of a run against the stub
+// service. Its Model computes the service's responses in process, without delay.
+func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
+	simulatedTown, err := town.ParseHeader(spec.GetModel().GetStub())
+	return lockstep.Config{
+		Run: run, Seed: spec.Seed, Rules: spec.GetRules(), FirstStep: world.Step(spec.FirstStep),
+		Model: func(_ context.Context, _ world.AgentIndex, _ *world.Request, body []byte) (lockstep.Result, error) {
+			input, err := town.ParseInput(body)
+			return lockstep.Result(simulatedTown.ComputeResponse(input)), err
+		},
+	}, err
+}

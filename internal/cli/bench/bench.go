@@ -1,0 +1,122 @@
+// Package bench measures a run of the stub town on a real cluster, compares it
+// with computed baselines, and checks every record against the lockstep reference.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"outstep/internal/analysis/baseline"
+	"outstep/internal/analysis/stub"
+	"outstep/internal/analysis/workload"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+// Target is one run on the cluster under test.
+type Target interface {
+	SubmitRun(ctx context.Context) error
+	GetStatus(ctx context.Context) (*api.RunStatus, error)
+	// ReadRecord and ReadSnapshot discard what they read.
+	ReadRecord(ctx context.Context, agentID string, step world.Step) error
+	ReadSnapshot(ctx context.Context, step world.Step) error
+	// ScanRecords visits the resolved records of steps 0 to lastStep in export order.
+	ScanRecords(ctx context.Context, lastStep world.Step, visit func(*world.Record) error) error
+}
+
+// Config describes a benchmark on a cluster whose workers are connected.
+type Config struct {
+	Target  Target
+	RunName string
+	// Scenario has at least one step and its own agents.
+	Scenario *scenario.Scenario
+	// StubURLs reaches, once each, every stub that the workers call. These stubs serve no other run.
+	StubURLs []string
+	// SlotCount is the total of all workers.
+	ServerCount, ShardCount, WorkerCount, SlotCount int
+	ServerProbes, WorkerProbes, StubProbes          []Probe
+
+	// MeasureReads and MeasureDispatch add latency figures. They are off by default
+	// because reads add load and timings take memory. Turn them on when latency,
+	// not wall time, is the question; see journal/benchmark-method.md.
+	MeasureReads, MeasureDispatch bool
+}
+
+// Run submits the scenario and measures it. It returns a report only if every record is right.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	spec := config.Scenario.Spec
+	before, err := sumStubStatistics(ctx, config.StubURLs)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{
+		AgentCount: int(spec.AgentCount), StepCount: int(spec.Steps), MaxSkew: int(spec.MaxSkew), Options: before.Options,
+		HedgeBudget: spec.Model.HedgeBudget, PredictionBudget: spec.Model.PredictionBudget,
+		ServerCount: config.ServerCount, ShardCount: config.ShardCount, WorkerCount: config.WorkerCount, SlotCount: config.SlotCount,
+	}
+	if config.MeasureDispatch {
+		if _, err := swapStubTimings(ctx, config.StubURLs, getLastTimedStep(spec)); err != nil {
+			return nil, err
+		}
+	}
+	if err := measureRun(ctx, config, report); err != nil {
+		return nil, err
+	}
+	slog.Info("run completed; checking its records", "wall_seconds", report.WallSeconds, "steps_per_second", int(report.StepsPerSecond))
+	after, err := sumStubStatistics(ctx, config.StubURLs)
+	if err != nil {
+		return nil, err
+	}
+	report.CallCount, report.CanceledCallCount = after.CallCount-before.CallCount, after.CanceledCount-before.CanceledCount
+	report.DuplicateCallCount = report.CallCount - int64(report.AgentCount*report.StepCount)
+	if report.DuplicateCallCount < 0 {
+		slog.Warn("the stubs counted fewer calls than saved steps; a stub is unlisted or was restarted", "calls", report.CallCount)
+	}
+	for _, completeReport := range []func(context.Context, Config, *Report) error{
+		measureDispatch, checkRecords, measureScans, compareBaselines,
+	} {
+		if err := completeReport(ctx, config, report); err != nil {
+			return nil, err
+		}
+	}
+	return report, nil
+}
+
+func sumStubStatistics(ctx context.Context, urls []string) (total stub.Statistics, err error) {
+	for index, url := range urls {
+		statistics, err := stub.Client{ModelURL: url}.GetStatistics(ctx)
+		if err != nil {
+			return total, fmt.Errorf("read stub statistics: %w", err)
+		}
+		if index > 0 && statistics.Options != total.Options {
+			return total, fmt.Errorf("stubs have different options: %+v and %+v", total.Options, statistics.Options)
+		}
+		total.Options = statistics.Options
+		total.CallCount += statistics.CallCount
+		total.CanceledCount += statistics.CanceledCount
+	}
+	return total, nil
+}
+
+// compareBaselines uses the stub's nominal latencies, so that oversleeping and
+// HTTP overhead count against the measured run only.
+func compareBaselines(_ context.Context, config Config, report *Report) error {
+	if report.TimeScale == 0 {
+		return nil
+	}
+	generator, err := workload.NewGenerator(config.Scenario.Spec, config.Scenario.Agents)
+	if err != nil {
+		return err
+	}
+	times := baseline.ComputeTimes(config.Scenario.Spec.GetRules(), generator.GenerateFrames(), config.SlotCount)[0]
+	report.LowerBoundSeconds = times.LowerBound.Seconds() * report.TimeScale
+	report.CriticalPathSeconds = times.CriticalPath.Seconds() * report.TimeScale
+	report.PinnedLockstepSeconds = times.PinnedLockstep.Seconds() * report.TimeScale
+	report.SharedLockstepSeconds = times.SharedLockstep.Seconds() * report.TimeScale
+	report.Efficiency = report.LowerBoundSeconds / report.WallSeconds
+	report.PinnedSpeedup = report.PinnedLockstepSeconds / report.WallSeconds
+	report.SharedSpeedup = report.SharedLockstepSeconds / report.WallSeconds
+	return nil
+}

@@ -1,0 +1,149 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/analysis/stub"
+	"outstep/internal/analysis/workload"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+// memoryTarget runs the scenario in lockstep on submission, and sends each call of agent 0 twice.
+type memoryTarget struct {
+	Target
+	loaded  *scenario.Scenario
+	service http.Handler
+	corrupt func([]world.Record) []world.Record
+	records []world.Record
+}
+
+func (target *memoryTarget) SubmitRun(ctx context.Context) error {
+	reference, err := stub.NewReference("bench", target.loaded.Spec)
+	config := reference
+	config.Model = func(ctx context.Context, agent world.AgentIndex, request *world.Request, body []byte) (lockstep.Result, error) {
+		for range max(1, 2-agent) {
+			target.service.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)))
+		}
+		return reference.Model(ctx, agent, request, body)
+	}
+	snapshot := lockstep.NewSnapshot(config, 0, target.loaded.Agents)
+	target.records = snapshot.BuildInitialRecords()
+	for err == nil && snapshot.Step < world.Step(target.loaded.Spec.Steps) {
+		var records []world.Record
+		snapshot, records, err = snapshot.ComputeNext(ctx)
+		target.records = append(target.records, records...)
+	}
+	target.records = target.corrupt(target.records)
+	return err
+}
+
+func (target *memoryTarget) GetStatus(context.Context) (*api.RunStatus, error) {
+	return &api.RunStatus{State: api.StateCompleted, SavedSteps: int64(target.loaded.Spec.Steps * target.loaded.Spec.AgentCount)}, nil
+}
+
+func (target *memoryTarget) ScanRecords(_ context.Context, _ world.Step, visit func(*world.Record) error) (err error) {
+	for index := 0; err == nil && index < len(target.records); index++ {
+		err = visit(&target.records[index])
+	}
+	return err
+}
+
+func runInMemory(t *testing.T, corrupt func([]world.Record) []world.Record) (*Report, error) {
+	service := stub.NewHandler(stub.Options{TimeScale: 0.0001})
+	server := httptest.NewServer(service)
+	defer server.Close()
+	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "steps=5", "agents.generate.count=20")
+	require.NoError(t, err)
+	return Run(t.Context(), Config{
+		Target:  &memoryTarget{loaded: loaded, service: service, corrupt: corrupt},
+		RunName: "bench", Scenario: loaded, StubURLs: []string{server.URL}, SlotCount: 4, MeasureDispatch: true,
+	})
+}
+
+func TestRunReportsCallsAndBaselines(t *testing.T) {
+	report, err := runInMemory(t, func(records []world.Record) []world.Record { return records })
+	require.NoError(t, err)
+	require.IsIncreasing(t, []float64{0, report.LowerBoundSeconds, report.SharedLockstepSeconds, report.PinnedLockstepSeconds})
+	require.Equal(t, 4*20, report.DispatchLatency.SampleCount)
+	var text strings.Builder
+	require.NoError(t, report.WriteText(&text))
+	require.Contains(t, text.String(), "105; 5 duplicates (5.00%)")
+	require.Contains(t, text.String(), "time scale 0.0001")
+	require.InDelta(t, 300, report.RecordBytes, 10)
+	require.Contains(t, text.String(), "all 120 records equal lockstep")
+}
+
+func TestRunRefusesWrongRecords(t *testing.T) {
+	for expected, corrupt := range map[string]func([]world.Record) []world.Record{
+		"step 0: initial record":    func(records []world.Record) []world.Record { records[3].Position.X++; return records },
+		"step 5: output differs":    func(records []world.Record) []world.Record { records[119].Output = nil; return records },
+		"step 5: record is missing": func(records []world.Record) []world.Record { return records[:100] },
+	} {
+		report, err := runInMemory(t, corrupt)
+		require.ErrorContains(t, err, expected)
+		require.Nil(t, report)
+	}
+}
+
+func TestDispatchLatencyCountsFromLastBlockingResponse(t *testing.T) {
+	// a and b are neighbors; c is out of reach.
+	frame := &workload.Frame{Positions: []world.Position{{X: 0}, {X: 5}, {X: 900}}}
+	trace := &workload.Trace{
+		Rules:      world.Rules{Width: 1000, Height: 1, Radius: 10, MaxSpeed: 2, MaxSkew: 64},
+		AgentCount: 3, LastStep: 2, Frames: []*workload.Frame{frame, frame, frame},
+	}
+	newTiming := func(id string, step world.Step, arrivalTime, responseTime int64) stub.Timing {
+		return stub.Timing{AgentID: id, Step: step, ArrivalTime: arrivalTime, ResponseTime: responseTime}
+	}
+	latencies := computeDispatchLatencies(trace, []string{"a", "b", "c"}, []stub.Timing{
+		newTiming("a", 1, 1, 100), newTiming("a", 2, 503, 600), newTiming("a", 2, 550, 650),
+		newTiming("b", 1, 1, 500), newTiming("b", 2, 507, 700),
+		newTiming("c", 1, 1, 200), newTiming("c", 2, 202, 800),
+	})
+	require.Equal(t, []time.Duration{3 * time.Microsecond, 7 * time.Microsecond, 2 * time.Microsecond}, latencies)
+	require.Equal(t, Distribution{SampleCount: 3, P50: 0.003, P99: 0.007, Max: 0.007}, summarizeSamples(latencies))
+}
+
+func TestTenthTrackerIncludesStalls(t *testing.T) {
+	tracker := tenthTracker{totalSteps: 1000}
+	tracker.addSample(1, 500)
+	tracker.addSample(1.6, 500)
+	tracker.addSample(3.6, 1000)
+	require.InDeltaSlice(t, []float64{500, 500, 500, 500, 500, 100, 250, 250, 250, 250}, tracker.rates, 1e-6)
+}
+
+func TestPollingIsSparseAndDetectsCompletionPromptly(t *testing.T) {
+	for _, duration := range []float64{0.5, 7, 1200} {
+		tracker, sampleCount := tenthTracker{totalSteps: 1e6}, 0
+		for ; len(tracker.rates) < 10; sampleCount++ {
+			seconds := tracker.sampleSeconds + tracker.getSampleInterval().Seconds()
+			tracker.addSample(seconds, int64(1e6*min(1, seconds/duration)))
+		}
+		require.InDelta(t, duration, tracker.sampleSeconds, minStatusInterval.Seconds())
+		require.Less(t, sampleCount, 80+int(duration))
+	}
+}
+
+func TestResourceMeterAccumulatesAcrossRestart(t *testing.T) {
+	var cpuSeconds int
+	meter := newResourceMeter("server", []Probe{NewMetricsProbe(func(context.Context, string) ([]byte, error) {
+		return fmt.Appendf(nil, "# TYPE process_cpu_seconds_total counter\nprocess_cpu_seconds_total %d\n"+
+			"# TYPE process_resident_memory_bytes gauge\nprocess_resident_memory_bytes %[1]d000\n", cpuSeconds), nil
+	})})
+	for _, cpuSeconds = range []int{10, 15, 2, 3} {
+		meter.sampleProcesses(t.Context())
+	}
+	require.Equal(t, ResourceUsage{"server", 1, 8, 8, 15_000}, meter.usage)
+}

@@ -1,0 +1,72 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"outstep/internal/cli/client"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+// NewConfig waits until every shard has a leader and workerCount workers are
+// connected. It returns a benchmark of loaded on that cluster, without probes.
+func NewConfig(ctx context.Context, connection *client.Client, runName string, loaded *scenario.Scenario, workerCount int) (Config, error) {
+	startTime := time.Now()
+	for waitForInterval(ctx, minStatusInterval) {
+		cluster, err := connection.GetCluster(ctx)
+		if err != nil {
+			return Config{}, err
+		}
+		hasLeaders := !slices.ContainsFunc(cluster.Shards, func(shard api.Shard) bool { return shard.Leader == 0 })
+		if hasLeaders && cluster.WorkerCount >= workerCount {
+			return Config{
+				Target: &clusterTarget{connection, api.RunReference{ID: runName}, loaded}, RunName: runName, Scenario: loaded,
+				ServerCount: len(cluster.Nodes), ShardCount: len(cluster.Shards), WorkerCount: cluster.WorkerCount, SlotCount: cluster.SlotCount,
+			}, nil
+		}
+		if time.Since(startTime) > maxOutage {
+			return Config{}, fmt.Errorf("cluster is not ready after %v: %d of %d workers connected; every shard has a leader: %t",
+				maxOutage, cluster.WorkerCount, workerCount, hasLeaders)
+		}
+	}
+	return Config{}, context.Cause(ctx)
+}
+
+type clusterTarget struct {
+	client *client.Client
+	run    api.RunReference
+	loaded *scenario.Scenario
+}
+
+func (target *clusterTarget) SubmitRun(ctx context.Context) error {
+	submission, err := target.client.SubmitRun(ctx, target.run.ID, target.loaded.Spec, target.loaded.Agents, false)
+	if err != nil {
+		return err
+	}
+	if !submission.Created {
+		return fmt.Errorf("run %q already exists, so it cannot be timed from its start", target.run.ID)
+	}
+	return nil
+}
+
+func (target *clusterTarget) GetStatus(ctx context.Context) (*api.RunStatus, error) {
+	return target.client.GetRun(ctx, target.run)
+}
+
+func (target *clusterTarget) ReadRecord(ctx context.Context, agentID string, step world.Step) error {
+	_, err := target.client.GetRecord(ctx, target.run, agentID, step)
+	return err
+}
+
+func (target *clusterTarget) ReadSnapshot(ctx context.Context, step world.Step) error {
+	_, err := target.client.GetSnapshot(ctx, target.run, step)
+	return err
+}
+
+func (target *clusterTarget) ScanRecords(ctx context.Context, lastStep world.Step, visit func(*world.Record) error) error {
+	return target.client.ScanRecords(ctx, target.run, 0, lastStep, visit)
+}

@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"outstep/internal/analysis/stub"
+)
+
+// Report holds the results of a run whose every record equals the reference.
+type Report struct {
+	AgentCount int `json:"agents"`
+	StepCount  int `json:"steps"`
+	SlotCount  int `json:"slots"`
+	MaxSkew    int `json:"max_skew"`
+	stub.Options
+	HedgeBudget      float64 `json:"hedging_budget"`
+	PredictionBudget float64 `json:"prediction_budget"`
+	ServerCount      int     `json:"servers"`
+	ShardCount       int     `json:"shards"`
+	WorkerCount      int     `json:"workers"`
+
+	SubmitSeconds float64 `json:"submit_seconds"`
+	// WallSeconds runs from the return of the submission to the first status that shows completion.
+	WallSeconds    float64 `json:"wall_seconds"`
+	StepsPerSecond float64 `json:"steps_per_second"`
+	// TenthRates holds the steps per second within each tenth of the saved steps.
+	TenthRates []float64 `json:"steps_per_second_by_tenth"`
+
+	LowerBoundSeconds     float64 `json:"computed_lower_bound_seconds"`
+	CriticalPathSeconds   float64 `json:"computed_critical_path_seconds"`
+	PinnedLockstepSeconds float64 `json:"computed_pinned_lockstep_seconds"`
+	SharedLockstepSeconds float64 `json:"computed_shared_lockstep_seconds"`
+	Efficiency            float64 `json:"efficiency"`
+	PinnedSpeedup         float64 `json:"speedup_over_pinned_lockstep"`
+	SharedSpeedup         float64 `json:"speedup_over_shared_lockstep"`
+
+	CallCount int64 `json:"calls"`
+	// DuplicateCallCount counts the calls beyond one per agent step, hedges and discarded predictions included.
+	DuplicateCallCount int64 `json:"duplicate_calls"`
+	CanceledCallCount  int64 `json:"canceled_calls"`
+
+	Resources       []ResourceUsage `json:"resources"`
+	DispatchLatency Distribution    `json:"dispatch_latency,omitzero"`
+	ReadLatency     Distribution    `json:"point_read_latency,omitzero"`
+	SnapshotLatency Distribution    `json:"snapshot_latency,omitzero"`
+
+	// RecordBytes is the mean size of an exported record.
+	RecordBytes            float64 `json:"record_bytes"`
+	ExportRecordsPerSecond float64 `json:"export_records_per_second"`
+	VerifyRecordsPerSecond float64 `json:"verify_records_per_second"`
+	CheckedRecordCount     int64   `json:"records_equal_to_reference"`
+	CheckSeconds           float64 `json:"reference_check_seconds"`
+}
+
+// Distribution summarizes latency samples by nearest-rank percentiles.
+type Distribution struct {
+	SampleCount int `json:"samples"`
+	// FailureCount counts failed requests, which are not among the samples.
+	FailureCount int     `json:"failures"`
+	P50          float64 `json:"p50_ms"`
+	P99          float64 `json:"p99_ms"`
+	Max          float64 `json:"max_ms"`
+}
+
+func summarizeSamples(samples []time.Duration) Distribution {
+	if len(samples) == 0 {
+		return Distribution{}
+	}
+	slices.Sort(samples)
+	getMilliseconds := func(quantile float64) float64 {
+		return float64(samples[int(math.Ceil(quantile*float64(len(samples))))-1]) / float64(time.Millisecond)
+	}
+	return Distribution{SampleCount: len(samples), P50: getMilliseconds(0.5), P99: getMilliseconds(0.99), Max: getMilliseconds(1)}
+}
+
+// WriteText writes the report as a table.
+func (report *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writeRow := func(label, format string, arguments ...any) {
+		fmt.Fprintf(table, "%s\t%s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	writeDistribution := func(label string, distribution Distribution) {
+		if distribution != (Distribution{}) {
+			writeRow(label, "p50 %.2f ms, p99 %.2f ms, max %.2f ms (%d samples, %d failures)",
+				distribution.P50, distribution.P99, distribution.Max, distribution.SampleCount, distribution.FailureCount)
+		}
+	}
+	writeRow("workload", "%d agents, %d steps, %.0f B records, time scale %g, max skew %d",
+		report.AgentCount, report.StepCount, report.RecordBytes, report.TimeScale, report.MaxSkew)
+	if report.HedgeBudget > 0 || report.PredictionBudget > 0 {
+		writeRow("extra call budgets", "hedging %g, prediction %g, at redraw share %g; computed times assume neither",
+			report.HedgeBudget, report.PredictionBudget, report.RedrawShare)
+	}
+	writeRow("cluster", "servers %d, shards %d, workers %d, slots %d",
+		report.ServerCount, report.ShardCount, report.WorkerCount, report.SlotCount)
+	writeRow("wall time", "%.2f s, after %.2f s to submit", report.WallSeconds, report.SubmitSeconds)
+	writeRow("saved steps/s", "%.0f; by tenth %.0f", report.StepsPerSecond, report.TenthRates)
+	if report.TimeScale > 0 {
+		writeRow("lower bound (computed)", "%.2f s; critical path %.2f s", report.LowerBoundSeconds, report.CriticalPathSeconds)
+		writeRow("efficiency", "%.3f", report.Efficiency)
+		writeRow("pinned lockstep (computed)", "%.2f s; speedup %.2fx", report.PinnedLockstepSeconds, report.PinnedSpeedup)
+		writeRow("shared lockstep (computed)", "%.2f s; speedup %.2fx", report.SharedLockstepSeconds, report.SharedSpeedup)
+	}
+	writeRow("model calls", "%d; %d duplicates (%.2f%%), %d canceled", report.CallCount, report.DuplicateCallCount,
+		100*float64(report.DuplicateCallCount)/float64(report.AgentCount*report.StepCount), report.CanceledCallCount)
+	for _, usage := range report.Resources {
+		writeRow(usage.Role+" processes", "%d; CPU %.1f µs/step, %.2f cores, busiest %.2f; largest peak memory %s",
+			usage.ProcessCount, 1e6*usage.CPUSeconds/float64(report.AgentCount*report.StepCount),
+			usage.CPUSeconds/report.WallSeconds, usage.MaxCPUSeconds/report.WallSeconds, humanize.IBytes(usage.MaxResidentBytes))
+	}
+	writeDistribution("unblocked to call started", report.DispatchLatency)
+	writeDistribution("point read", report.ReadLatency)
+	writeDistribution("snapshot", report.SnapshotLatency)
+	writeRow("export", "%.0f records/s", report.ExportRecordsPerSecond)
+	writeRow("verify", "%.0f records/s", report.VerifyRecordsPerSecond)
+	writeRow("reference check", "all %d records equal lockstep (%.1f s)", report.CheckedRecordCount, report.CheckSeconds)
+	return table.Flush()
+}

@@ -1,0 +1,181 @@
+// Package client calls the HTTP API. Every request is safe to repeat, so one that
+// a server does not answer is sent to the next.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
+)
+
+const (
+	// DefaultTimeout is the default of Client.Timeout.
+	DefaultTimeout = 30 * time.Second
+
+	// defaultSilenceTimeout exceeds the time in which a server without a quorum says so.
+	defaultSilenceTimeout = 5 * time.Second
+	retryInterval         = 50 * time.Millisecond
+	maxErrorBytes         = 64 << 10
+)
+
+// ErrUnavailable reports that no server answered within Client.Timeout.
+var ErrUnavailable = errors.New("no server could answer")
+
+// Client is safe for concurrent use.
+type Client struct {
+	// Timeout is how long a request is repeated while no server answers it.
+	Timeout time.Duration
+
+	servers        []string
+	scheme         string
+	authorization  string
+	transport      http.RoundTripper
+	silenceTimeout time.Duration
+	preferredIndex atomic.Int64 // the server that answered last
+}
+
+// New returns a client for one or more HOST:PORT addresses.
+func New(servers []string, security transport.Security) (*Client, error) {
+	if len(servers) == 0 {
+		return nil, errors.New("at least one server address is required")
+	}
+	client := &Client{Timeout: DefaultTimeout, servers: servers, authorization: security.GetAuthorization(), silenceTimeout: defaultSilenceTimeout}
+	var err error
+	client.scheme, client.transport, err = newTransport(servers, security)
+	return client, err
+}
+
+// GetURL returns the base URL of the first server.
+func (client *Client) GetURL() string { return client.scheme + "://" + client.servers[0] }
+
+// HasCode reports whether err is a server's refusal with the given code.
+func HasCode(err error, code string) bool {
+	refusal, ok := errors.AsType[*api.Error](err)
+	return ok && refusal.Code == code
+}
+
+type request struct {
+	method, path string
+	// writeBody, unless nil, is called once for each attempt.
+	writeBody func(io.Writer) error
+	// readBody consumes a response with status 200. It may change path for later attempts.
+	readBody func(io.Reader) error
+	// hasAdvanced is set by readBody to restart the timeout.
+	hasAdvanced bool
+}
+
+// permanentError is a failure that another attempt cannot avoid.
+type permanentError struct{ error }
+
+func (client *Client) sendRequest(ctx context.Context, request *request) error {
+	deadline, silenceTimeout := time.Now().Add(client.Timeout), client.silenceTimeout
+	firstIndex, failures := int(client.preferredIndex.Load()), make([]error, len(client.servers))
+	for attemptCount := 1; ; attemptCount++ {
+		index := (firstIndex + attemptCount - 1) % len(client.servers)
+		err := client.sendAttempt(ctx, client.servers[index], request, silenceTimeout)
+		if permanent, ok := errors.AsType[permanentError](err); ok {
+			return permanent.error
+		}
+		if refusal, ok := errors.AsType[*api.Error](err); err == nil || ok && refusal.Code != api.CodeUnavailable {
+			client.preferredIndex.Store(int64(index))
+			return err
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		failures[index] = fmt.Errorf("  %s: %w", client.servers[index], err)
+		if err := checkTLSFailures(failures); err != nil {
+			return err
+		}
+		if errors.Is(err, errSilent) {
+			silenceTimeout += client.silenceTimeout // the request may just be slow
+		}
+		if request.hasAdvanced {
+			deadline, request.hasAdvanced = time.Now().Add(client.Timeout), false
+		}
+		if attemptCount >= len(client.servers) && time.Now().After(deadline) {
+			return fmt.Errorf("%w within %v:\n%w", ErrUnavailable, client.Timeout, errors.Join(failures...))
+		}
+		if attemptCount%len(client.servers) == 0 {
+			time.Sleep(retryInterval)
+		}
+	}
+}
+
+func (client *Client) sendAttempt(ctx context.Context, server string, request *request, silenceTimeout time.Duration) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := startWatchdog(silenceTimeout, cancel)
+	defer watchdog.timer.Stop()
+
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, client.scheme+"://"+server+request.path, nil)
+	if err != nil {
+		return permanentError{err}
+	}
+	if client.authorization != "" {
+		httpRequest.Header.Set("Authorization", client.authorization)
+	}
+	if request.writeBody != nil {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		go func() { writer.CloseWithError(request.writeBody(watchedWriter{writer, watchdog})) }()
+		httpRequest.Body = reader
+	}
+	response, err := client.transport.RoundTrip(httpRequest)
+	if client.scheme == "http" && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		return fmt.Errorf("%w (if the server uses TLS, pass --tls-ca)", err)
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return request.readBody(watchedReader{response.Body, watchdog})
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // a partial body fails to parse
+	var failure api.ErrorResponse
+	if json.Unmarshal(body, &failure) != nil || failure.Error == nil {
+		return fmt.Errorf("unexpected response with status %d: %.200q", response.StatusCode, body)
+	}
+	return failure.Error
+}
+
+func requestJSON[Response any](ctx context.Context, client *Client, request request) (response *Response, err error) {
+	request.readBody = func(body io.Reader) error {
+		response = new(Response)
+		return json.UnmarshalRead(body, response)
+	}
+	if err := client.sendRequest(ctx, &request); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// GetBody returns the whole response to a GET request for path, such as /metrics.
+func (client *Client) GetBody(ctx context.Context, path string) (content []byte, err error) {
+	err = client.sendRequest(ctx, &request{path: path, readBody: func(body io.Reader) (err error) {
+		content, err = io.ReadAll(body)
+		return err
+	}})
+	return content, err
+}
+
+// buildRunPath takes query parameters as alternating names and values.
+func buildRunPath(run api.RunReference, suffix string, parameters ...any) string {
+	query := url.Values{"uid": {run.UID}}
+	for index := 0; index < len(parameters); index += 2 {
+		query.Set(fmt.Sprint(parameters[index]), fmt.Sprint(parameters[index+1]))
+	}
+	return "/v1/runs/" + url.PathEscape(run.ID) + suffix + "?" + query.Encode()
+}

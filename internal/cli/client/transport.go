@@ -1,0 +1,44 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"outstep/internal/rpc/transport"
+)
+
+const maxIdleConnectionCount = 64
+
+// newTransport uses no proxy, so the token reaches only the given servers.
+func newTransport(servers []string, security transport.Security) (scheme string, httpTransport *http.Transport, err error) {
+	httpTransport = &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true}
+	for _, server := range servers {
+		if httpTransport.TLSClientConfig, err = security.GetClientTLS(server); err != nil {
+			return "", nil, err
+		}
+	}
+	if httpTransport.TLSClientConfig == nil {
+		return "http", httpTransport, nil
+	}
+	return "https", httpTransport, nil
+}
+
+// isTLSMismatch reports whether err shows that the server and this client are configured differently.
+func isTLSMismatch(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	return isUntrusted || isPlaintext
+}
+
+// checkTLSFailures returns an error if no server can be reached with this client's TLS settings.
+func checkTLSFailures(failures []error) error {
+	for _, failure := range failures {
+		if !isTLSMismatch(failure) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the TLS handshake failed with every server; check --tls-ca:\n%w", errors.Join(failures...))
+}

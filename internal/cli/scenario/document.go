@@ -1,0 +1,178 @@
+package scenario
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/analysis/stub"
+	"outstep/internal/analysis/stub/town"
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// document is the schema of a scenario file.
+type document struct {
+	Seed  uint64 `json:"seed"`
+	Steps int32  `json:"steps"`
+	World struct {
+		Width  int64 `json:"width"`
+		Height int64 `json:"height"`
+	} `json:"world"`
+	Radius       int64  `json:"radius"`
+	MaxSpeed     int64  `json:"max_speed"`
+	Metric       string `json:"metric"`
+	MaxSkew      int32  `json:"max_skew"`
+	MaxNeighbors int32  `json:"max_neighbors"`
+	Agents       struct {
+		File     string `json:"file"`
+		Generate struct {
+			Count int `json:"count"`
+		} `json:"generate"`
+	} `json:"agents"`
+	From  *Origin      `json:"from"`
+	Model modelSection `json:"model"`
+}
+
+type modelSection struct {
+	Kind               string             `json:"kind"`
+	URL                string             `json:"url"`
+	URLs               []string           `json:"urls"`
+	Timeout            time.Duration      `json:"timeout"`
+	RetryTimeout       time.Duration      `json:"retry_timeout"`
+	Version            string             `json:"version"`
+	MaxCallsPerSecond  float64            `json:"max_calls_per_second"`
+	MaxConcurrentCalls int32              `json:"max_concurrent_calls"`
+	Budget             map[string]float64 `json:"budget"`
+	Hedging            struct {
+		Budget float64 `json:"budget"`
+	} `json:"hedging"`
+	Prediction struct {
+		Budget        float64 `json:"budget"`
+		NoSideEffects bool    `json:"no_side_effects"`
+	} `json:"prediction"`
+	OpenAI *pb.OpenAI `json:"openai"`
+	Stub   struct {
+		town.Settings
+		stub.Options
+	} `json:"stub"`
+}
+
+var (
+	metricsByName = map[string]pb.Metric{"euclidean": pb.Metric_METRIC_EUCLIDEAN, "chebyshev": pb.Metric_METRIC_CHEBYSHEV}
+	kindsByName   = map[string]pb.ModelKind{
+		"http": pb.ModelKind_MODEL_KIND_HTTP, "openai": pb.ModelKind_MODEL_KIND_OPENAI, "stub": pb.ModelKind_MODEL_KIND_STUB,
+	}
+	// requiredKeys pairs a section with a key that it must have if it is present.
+	requiredKeys = [][2]string{
+		{"", "seed"}, {"", "steps"}, {"", "world.width"}, {"", "world.height"}, {"", "radius"}, {"", "max_speed"},
+		{"", "model.kind"}, {"from", "from.run"}, {"from", "from.step"}, {"agents.generate", "agents.generate.count"},
+		{"model.hedging", "model.hedging.budget"}, {"model.prediction", "model.prediction.budget"},
+	}
+	exclusiveKeys = [][2]string{{"agents.file", "agents.generate"}, {"agents", "from"}, {"model.url", "model.urls"}}
+)
+
+// newDocument returns a document that holds every default.
+func newDocument() *document {
+	defaults := &document{Metric: "euclidean", MaxSkew: world.MaxSkew}
+	defaults.Model.Timeout, defaults.Model.RetryTimeout = time.Minute, 10*time.Minute
+	defaults.Model.OpenAI = &pb.OpenAI{MaxTokens: 1024, StructuredOutput: true, MaxMemories: 20}
+	defaults.Model.Stub.Settings, defaults.Model.Stub.TimeScale = town.NewSettings(), 1
+	return defaults
+}
+
+// buildScenario validates the document and returns its scenario without agents.
+func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
+	if err := validateKeys(keys); err != nil {
+		return nil, err
+	}
+	metric, ok := metricsByName[document.Metric]
+	if !ok {
+		return nil, newKeyError("metric", "must be euclidean or chebyshev, got %.64q", document.Metric)
+	}
+	model, err := document.Model.buildModel(keys)
+	if err != nil {
+		return nil, err
+	}
+	spec := &pb.RunSpec{
+		Seed: document.Seed, Steps: document.Steps, Width: document.World.Width, Height: document.World.Height,
+		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
+		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model,
+	}
+	if document.From != nil {
+		spec.FirstStep = int32(document.From.Step)
+	}
+	if err := document.validateAgentSource(keys); err != nil {
+		return nil, err
+	}
+	if err := validateSettings(spec); err != nil {
+		return nil, err
+	}
+	usesTown := keys.hasKey("agents.generate") || keys.hasKey("model.stub")
+	if model.Kind == pb.ModelKind_MODEL_KIND_STUB || model.Kind == pb.ModelKind_MODEL_KIND_HTTP && usesTown {
+		model.Stub = town.FormatHeader(spec.GetRules(), document.Model.Stub.Settings)
+	}
+	return &Scenario{
+		Spec: spec, From: document.From,
+		TimeScale: document.Model.Stub.TimeScale, RedrawShare: document.Model.Stub.RedrawShare,
+	}, nil
+}
+
+func validateKeys(keys keyLocations) error {
+	for _, pair := range requiredKeys {
+		if keys.hasKey(pair[0]) && !keys.hasKey(pair[1]) {
+			return newKeyError(pair[1], "required key is missing")
+		}
+	}
+	for _, pair := range exclusiveKeys {
+		if keys.hasKey(pair[0]) && keys.hasKey(pair[1]) {
+			return newKeyError(pair[1], "cannot be combined with %s", pair[0])
+		}
+	}
+	return nil
+}
+
+func (document *document) validateAgentSource(keys keyLocations) error {
+	switch {
+	case document.From != nil:
+		if err := ValidateRunName(document.From.Run); err != nil {
+			return &keyError{"from.run", err}
+		}
+	case keys.hasKey("agents.generate"):
+		return checkRange("agents.generate.count", document.Agents.Generate.Count, 1, world.MaxAgentCount)
+	case document.Agents.File == "":
+		return newKeyError("agents", "one of agents.file, agents.generate and from is required")
+	}
+	return nil
+}
+
+func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
+	kind, ok := kindsByName[section.Kind]
+	if !ok {
+		return nil, newKeyError("model.kind", "must be http, openai or stub, got %.64q", section.Kind)
+	}
+	if section.Prediction.Budget > 0 && !section.Prediction.NoSideEffects {
+		return nil, newKeyError("model.prediction", "needs no_side_effects: true, "+
+			"because the service receives predicted inputs that may never become true")
+	}
+	for _, validate := range []func() (string, error){section.Stub.Settings.Validate, section.Stub.Options.Validate} {
+		if key, err := validate(); err != nil {
+			return nil, &keyError{"model.stub." + key, err}
+		}
+	}
+	model := &pb.Model{
+		Kind: kind, Version: section.Version, Urls: section.URLs,
+		Timeout: durationpb.New(section.Timeout), RetryTimeout: durationpb.New(section.RetryTimeout),
+		MaxCallsPerSecond: section.MaxCallsPerSecond, MaxConcurrentCalls: section.MaxConcurrentCalls,
+		Budget: section.Budget, HedgeBudget: section.Hedging.Budget, PredictionBudget: section.Prediction.Budget,
+	}
+	if section.URL != "" {
+		model.Urls = []string{section.URL}
+	}
+	if kind == pb.ModelKind_MODEL_KIND_OPENAI {
+		model.Openai = section.OpenAI
+	} else if keys.hasKey("model.openai") {
+		return nil, newKeyError("model.openai", "needs kind openai, got kind %s", section.Kind)
+	}
+	return model, nil
+}

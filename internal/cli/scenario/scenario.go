@@ -1,0 +1,94 @@
+// Package scenario reads and validates scenario files and agents files.
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"outstep/internal/analysis/stub/town"
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+const maxScenarioBytes = 1 << 20
+
+// Scenario is a validated scenario file with its defaults filled in.
+type Scenario struct {
+	// With From, Spec.FirstStep is From.Step and the caller sets Spec.AgentCount.
+	// With kind stub, Spec.Model.Urls may be empty until the caller starts a stub.
+	Spec *pb.RunSpec
+	// Agents is in id order, with Public and Private never nil. It is empty with From.
+	Agents []world.Agent
+	From   *Origin
+	// TimeScale and RedrawShare configure a stub process that is started for the run.
+	TimeScale, RedrawShare float64
+}
+
+// Origin names the snapshot of another run that provides the initial states.
+type Origin struct {
+	Run  string     `json:"run"`
+	Step world.Step `json:"step"`
+}
+
+// Load reads the scenario at path and the agents that it names. Each override
+// has the form "model.timeout=5s" and replaces the file's value for that key.
+func Load(path string, overrides ...string) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxScenarioBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, content, overrides...)
+}
+
+// Parse is Load for content in memory. It uses path in errors and to locate agents.file.
+func Parse(path string, content []byte, overrides ...string) (*Scenario, error) {
+	if len(content) > maxScenarioBytes {
+		return nil, fmt.Errorf("%s: scenario file exceeds %d bytes", path, maxScenarioBytes)
+	}
+	document := newDocument()
+	keys := keyLocations{"": path + ":1"}
+	if err := keys.decodeFile(path, content, document); err != nil {
+		return nil, err
+	}
+	for _, override := range overrides {
+		if err := keys.decodeOverride(override, document); err != nil {
+			return nil, err
+		}
+	}
+	scenario, err := document.buildScenario(keys)
+	if err == nil && scenario.From == nil {
+		scenario.Agents, err = document.loadAgents(filepath.Dir(path), scenario.Spec)
+		scenario.Spec.AgentCount = int32(len(scenario.Agents))
+	}
+	if invalid, ok := errors.AsType[*keyError](err); ok {
+		return nil, fmt.Errorf("%s: %w", keys.locateKey(invalid.key), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]world.Agent, error) {
+	path := document.Agents.File
+	if path == "" {
+		return town.New(spec.GetRules(), document.Model.Stub.Settings).GenerateAgents(spec.Seed, document.Agents.Generate.Count), nil
+	}
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(directory, path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, &keyError{"agents.file", err}
+	}
+	defer file.Close()
+	return readAgents(path, file, spec.GetRules())
+}

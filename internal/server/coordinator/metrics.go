@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"outstep/internal/schedule/dispatch"
+)
+
+var (
+	workerCount     = newGauge("workers", "Workers with a session.")
+	slotCount       = newGauge("slots", "Slots of all workers.")
+	busySlotCount   = newGauge("busy_slots", "Slots that hold a model call.")
+	startedCalls    = newCounter("started_calls_total", "Model calls assigned to workers.")
+	lostCalls       = newCounter("lost_calls_total", "Calls requeued because their worker's session ended.")
+	silentSessions  = newCounter("silent_sessions_total", "Sessions ended for missed heartbeats.")
+	followedSteps   = newCounter("followed_steps_total", "Saved steps reported to the scoreboard.")
+	loopBusySeconds = newCounter("busy_seconds_total", "Time in which the scheduling goroutine was not idle.")
+)
+
+func newGauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "outstep_coordinator_" + name, Help: help})
+}
+
+func newCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "outstep_coordinator_" + name, Help: help})
+}
+
+func (coordinator *coordinator) publishMetrics(statistics dispatch.Statistics) {
+	workerCount.Set(float64(statistics.WorkerCount))
+	slotCount.Set(float64(statistics.SlotCount))
+	busySlotCount.Set(float64(statistics.BusySlotCount))
+	lostCalls.Add(float64(max(0, statistics.LostCallCount-coordinator.publishedMetrics.LostCallCount)))
+	coordinator.publishedMetrics = statistics
+}

@@ -1,0 +1,122 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/cli/scenario"
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+const (
+	// stageBatchBytes is the size at which received agents are written to the shards.
+	stageBatchBytes = 1 << 20
+	// maxStagingBatches are in flight at once. Shards accept them in any order.
+	maxStagingBatches = 8
+)
+
+// stageRun writes the stream's agents to the shards and returns their digest.
+func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]byte, error) {
+	coordinator, spec := submission.coordinator, entry.GetSpec()
+	create := &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
+		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(), FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(),
+	}}}
+	for shard := range coordinator.shardCount {
+		if err := coordinator.proposeToShard(ctx, shard, create); err != nil {
+			return nil, err
+		}
+	}
+	proposals, ctx := errgroup.WithContext(ctx)
+	proposals.SetLimit(maxStagingBatches * coordinator.shardCount)
+	digest, err := submission.receiveAgents(func(first world.AgentIndex, agents []world.Agent) error {
+		for shard := range coordinator.shardCount {
+			command := buildStageCommand(entry, shard, coordinator.shardCount, first, agents)
+			proposals.Go(func() error { return coordinator.proposeToShard(ctx, shard, command) })
+		}
+		if ctx.Err() != nil {
+			return errNotCoordinator
+		}
+		return nil
+	})
+	return digest, cmp.Or(proposals.Wait(), err)
+}
+
+// receiveAgents validates the stream's agents, passes them to handle in batches and returns their digest.
+func (submission *submission) receiveAgents(handle func(first world.AgentIndex, agents []world.Agent) error) ([]byte, error) {
+	spec, digest := submission.header.GetSpec(), sha256.New()
+	var batch []world.Agent
+	var line []byte
+	var previousID string
+	agentCount, batchBytes := 0, 0
+	for request, err := submission.header, error(nil); !errors.Is(err, io.EOF); request, err = submission.receive() {
+		if err != nil {
+			return nil, err
+		}
+		for _, initial := range request.GetAgents() {
+			agent, err := convertAgent(spec.GetRules(), initial, previousID)
+			if agentCount++; err == nil && agentCount > int(spec.GetAgentCount()) {
+				err = fmt.Errorf("agent_count is only %d", spec.GetAgentCount())
+			}
+			if err != nil {
+				return nil, status.Errorf(codes.InvalidArgument, "agent number %d: %v", agentCount, err)
+			}
+			line = world.AppendRecordJSON(line[:0], agent.ID, buildInitialRecord(spec, 0, &agent))
+			digest.Write(line)
+			previousID, batch = agent.ID, append(batch, agent)
+			if batchBytes += len(line); batchBytes >= stageBatchBytes || agentCount == int(spec.GetAgentCount()) {
+				if err := handle(world.AgentIndex(agentCount-len(batch)), batch); err != nil {
+					return nil, err
+				}
+				batch, batchBytes = batch[:0], 0
+			}
+		}
+	}
+	if agentCount != int(spec.GetAgentCount()) {
+		return nil, status.Errorf(codes.InvalidArgument, "received %d agents, but agent_count is %d", agentCount, spec.GetAgentCount())
+	}
+	return digest.Sum(nil), nil
+}
+
+func convertAgent(rules world.Rules, initial *pb.InitialAgent, previousID string) (world.Agent, error) {
+	agent := world.Agent{
+		ID: initial.GetId(), Position: world.Position{X: initial.GetX(), Y: initial.GetY()},
+		Public: initial.GetPublic(), Private: initial.GetPrivate(),
+	}
+	if err := scenario.ValidateAgent(rules, &agent); err != nil {
+		return agent, err
+	}
+	if agent.ID <= previousID {
+		return agent, fmt.Errorf("id %q follows %q, but ids must be unique and ascending", agent.ID, previousID)
+	}
+	return agent, nil
+}
+
+func buildInitialRecord(spec *pb.RunSpec, index world.AgentIndex, agent *world.Agent) *world.Record {
+	step := world.Step(spec.GetFirstStep())
+	return &world.Record{
+		AgentStep: world.AgentStep{Agent: index, Step: step}, Position: agent.Position,
+		Public: world.Value{Step: step, Bytes: agent.Public}, Private: world.Value{Step: step, Bytes: agent.Private},
+	}
+}
+
+func buildStageCommand(entry *pb.Run, shard, shardCount int, first world.AgentIndex, agents []world.Agent) *pb.Command {
+	stage := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: entry.GetUid()}, FirstAgent: int32(first)}
+	for offset := range agents {
+		if shard == 0 {
+			stage.Ids = append(stage.Ids, agents[offset].ID)
+		}
+		if index := first + world.AgentIndex(offset); index.GetShard(shardCount) == shard {
+			stage.Batch.Records = world.AppendRecord(stage.Batch.Records, buildInitialRecord(entry.GetSpec(), index, &agents[offset]))
+		}
+	}
+	return &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: stage}}
+}

@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
+)
+
+// checkAccess requires the token if one is set. Otherwise the server is on
+// loopback, and it refuses only what a web page could make a browser send.
+func (handler *handler) checkAccess(request *http.Request) error {
+	if handler.Security.Token != "" {
+		if !handler.Security.IsAuthorized(request.Header.Get("Authorization")) {
+			return newError(api.CodeUnauthenticated, "the bearer token is missing or wrong; set OUTSTEP_TOKEN or --token-file")
+		}
+		return nil
+	}
+	if !handler.isOwnHost(getHostname(request.Host)) {
+		return newError(api.CodeForbidden, "Host %.200q does not name this server, which has no token", request.Host)
+	}
+	origin, site := request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")
+	if _, originHost, _ := strings.Cut(origin, "://"); origin != "" && originHost != request.Host || site == "cross-site" || site == "same-site" {
+		return newError(api.CodeForbidden, "cross-origin requests are refused")
+	}
+	return nil
+}
+
+// isOwnHost excludes DNS rebinding, in which a page's own name resolves to a loopback address.
+func (handler *handler) isOwnHost(hostname string) bool {
+	if transport.IsLoopback(hostname) {
+		return true
+	}
+	for _, address := range handler.Cluster.GetAddresses() {
+		if getHostname(address) == hostname {
+			return true
+		}
+	}
+	return false
+}
+
+func getHostname(address string) string {
+	return strings.ToLower((&url.URL{Host: address}).Hostname())
+}

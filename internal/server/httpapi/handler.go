@@ -1,0 +1,130 @@
+// Package httpapi serves the HTTP API. Any server answers for the whole cluster.
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
+	"outstep/internal/server/query"
+)
+
+// Config holds the dependencies of the handler.
+type Config struct {
+	Cluster  *query.Cluster
+	Security transport.Security
+	IsReady  func() bool
+	// Dashboard, unless nil, serves static files at every other path, without authentication.
+	Dashboard http.Handler
+}
+
+// serveFunc returns an error only if it has not begun a response.
+type serveFunc func(http.ResponseWriter, *http.Request) error
+
+type route struct {
+	method, pattern string
+	serve           serveFunc
+}
+
+type handler struct {
+	Config
+	routes                      []route
+	waits, streams, submissions *limiter
+}
+
+// NewHandler returns the handler of one server.
+func NewHandler(config Config) http.Handler {
+	handler := &handler{
+		Config: config, waits: newLimiter("waiting reads", maxWaitingReadCount),
+		streams: newLimiter("bulk transfers", maxStreamCount), submissions: newLimiter("submissions", maxSubmissionCount),
+	}
+	handler.routes = []route{
+		{"GET", "/v1/runs/{run}/agents/{id}/steps/{t}", handler.bindRun(handler.serveRecord)},
+		{"GET", "/v1/runs/{run}/agents/{id}/blockers", handler.bindRun(handler.serveBlockers)},
+		{"GET", "/v1/runs/{run}/agents", handler.bindRun(handler.serveAgentIDs)},
+		{"GET", "/v1/runs/{run}/snapshots/{t}", handler.bindRun(handler.serveSnapshot)},
+		{"GET", "/v1/runs/{run}/records", handler.bindRun(handler.serveRecords)},
+		{"GET", "/v1/runs/{run}/map", handler.bindRun(handler.serveMap)},
+		{"GET", "/v1/runs/{run}/spec", handler.bindRun(serveSpec)},
+		{"GET", "/v1/runs/{run}", handler.bindRun(handler.serveStatus)},
+		{"PUT", "/v1/runs/{run}", handler.serveSubmission},
+		{"GET", "/v1/runs", handler.serveRunList},
+		{"GET", "/v1/cluster", handler.serveCluster},
+		{"GET", "/healthz", serveHealth},
+		{"GET", "/readyz", handler.serveReadiness},
+		{"GET", "/metrics", adaptHandler(promhttp.Handler().ServeHTTP)},
+		{"GET", "/debug/pprof/profile", adaptHandler(pprof.Profile)},
+		{"GET", "/debug/pprof/trace", adaptHandler(pprof.Trace)},
+		{"GET", "/debug/pprof/{name}", adaptHandler(pprof.Index)},
+	}
+	for name, action := range runActions {
+		handler.routes = append(handler.routes, route{"POST", "/v1/runs/{run}/" + name, handler.bindRun(handler.newActionServer(action))})
+	}
+	return handler
+}
+
+func adaptHandler(serve http.HandlerFunc) serveFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		serve(writer, request)
+		return nil
+	}
+}
+
+func (handler *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if err := handler.routeRequest(writer, request); err != nil {
+		writeError(writer, err)
+	}
+}
+
+// routeRequest replaces http.ServeMux, which redirects the segment ".." and cannot match the segment "%2F".
+func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.Request) error {
+	path := cmp.Or(request.URL.RawPath, request.URL.EscapedPath())
+	var allowedMethods []string
+	for _, route := range handler.routes {
+		if !matchPath(request, route.pattern, path) {
+			continue
+		}
+		if route.method == request.Method || route.method == http.MethodGet && request.Method == http.MethodHead {
+			if err := handler.checkAccess(request); err != nil && route.pattern != "/healthz" && route.pattern != "/readyz" {
+				return err
+			}
+			return route.serve(writer, request)
+		}
+		allowedMethods = append(allowedMethods, route.method)
+	}
+	if len(allowedMethods) > 0 {
+		writer.Header().Set("Allow", strings.Join(allowedMethods, ", "))
+		return cmp.Or(handler.checkAccess(request), newError(api.CodeMethodNotAllowed, "method %.20q is not allowed for this path", request.Method))
+	}
+	if handler.Dashboard == nil || strings.HasPrefix(path, "/v1/") {
+		return cmp.Or(handler.checkAccess(request), newError(api.CodeNotFound, "no route has the path %.200q", path))
+	}
+	handler.Dashboard.ServeHTTP(writer, request)
+	return nil
+}
+
+// matchPath reports whether the escaped path matches pattern. It sets the request's path values as it goes.
+func matchPath(request *http.Request, pattern, path string) bool {
+	if strings.Count(pattern, "/") != strings.Count(path, "/") {
+		return false
+	}
+	for expected := range strings.SplitSeq(pattern, "/") {
+		var segment string
+		segment, path, _ = strings.Cut(path, "/")
+		if strings.HasPrefix(expected, "{") {
+			value, _ := url.PathUnescape(segment) // net/http refuses invalid escapes
+			request.SetPathValue(strings.Trim(expected, "{}"), value)
+		} else if segment != expected {
+			return false
+		}
+	}
+	return true
+}

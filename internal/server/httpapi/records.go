@@ -1,0 +1,200 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+func parseStep(run *pb.Run, name, text string) (world.Step, error) {
+	step, err := strconv.ParseInt(text, 10, 32) // saturates if out of range
+	if errors.Is(err, strconv.ErrSyntax) {
+		return 0, newError(api.CodeInvalidArgument, "%s must be an integer, got %.50q", name, text)
+	}
+	if spec := run.GetSpec(); step < int64(spec.GetFirstStep()) || step > int64(spec.GetSteps()) {
+		return 0, newError(api.CodeNotFound, "step %.50s is outside the run's steps %d to %d", text, spec.GetFirstStep(), spec.GetSteps())
+	}
+	return world.Step(step), nil
+}
+
+// runWithWait calls read with the query parameter "wait", within the limit on waiting reads.
+func (handler *handler) runWithWait(request *http.Request, read func(wait time.Duration) error) error {
+	text := cmp.Or(request.URL.Query().Get("wait"), "0")
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 || wait > maxWait {
+		return newError(api.CodeInvalidArgument, "wait must be a duration from 0s to %v, such as 5s, got %.50q", maxWait, text)
+	}
+	if wait == 0 {
+		return read(0)
+	}
+	return handler.waits.runLimited(request, func() error { return read(wait) })
+}
+
+func newUnreachedStepError(step world.Step) error {
+	return newError(api.CodeNotSavedYet, "not every agent has saved step %d yet", step)
+}
+
+// waitForStep returns nil once every clock is at least step. Without the query
+// parameter "wait" it returns nil at once, and the scan that follows decides.
+func (handler *handler) waitForStep(request *http.Request, run *pb.Run, step world.Step) error {
+	return handler.runWithWait(request, func(wait time.Duration) error {
+		if wait == 0 {
+			return nil
+		}
+		reached, err := handler.Cluster.WaitForStep(request.Context(), run, step, wait)
+		if err == nil && !reached {
+			return newUnreachedStepError(step)
+		}
+		return err
+	})
+}
+
+// resolveAgent reads the path value "id", which is an index in id order with ?by=index.
+func (handler *handler) resolveAgent(request *http.Request, run *pb.Run) (agent world.AgentIndex, id string, err error) {
+	id = request.PathValue("id")
+	if request.URL.Query().Get("by") != "index" {
+		agent, err = handler.Cluster.FindAgent(request.Context(), getUID(run), id)
+		return agent, id, err
+	}
+	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
+	if err != nil {
+		return 0, "", err
+	}
+	index, err := strconv.Atoi(id)
+	if err != nil || index < 0 || index >= len(ids) {
+		return 0, "", newError(api.CodeNotFound, "the run has no agent with index %.50q", id)
+	}
+	return world.AgentIndex(index), ids[index], nil
+}
+
+func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
+	if err != nil {
+		return err
+	}
+	return handler.writeStream(writer, request, jsonContentType, func(output io.Writer) error { return encodeJSON(output, api.AgentList{IDs: ids}) })
+}
+
+func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	step, err := parseStep(run, "the step", request.PathValue("t"))
+	if err != nil {
+		return err
+	}
+	agent, id, err := handler.resolveAgent(request, run)
+	if err != nil {
+		return err
+	}
+	return handler.runWithWait(request, func(wait time.Duration) error {
+		record, err := handler.Cluster.GetRecord(request.Context(), getUID(run), world.AgentStep{Agent: agent, Step: step}, wait)
+		if status.Code(err) == codes.FailedPrecondition {
+			return newError(api.CodeNotSavedYet, "step %d of agent %q is not saved yet", step, id)
+		}
+		if err != nil {
+			return err
+		}
+		return writeEncodedJSON(writer, world.AppendRecordJSON(nil, id, record))
+	})
+}
+
+func (handler *handler) serveSnapshot(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	step, err := parseStep(run, "the step", request.PathValue("t"))
+	if err != nil {
+		return err
+	}
+	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
+	if err != nil {
+		return err
+	}
+	return handler.streamRecords(writer, request, run, step, step, "application/x-ndjson", func(buffer []byte, record *world.Record, _ []byte) []byte {
+		return append(world.AppendRecordJSON(buffer, ids[record.Agent], record), '\n')
+	})
+}
+
+func (handler *handler) serveRecords(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	firstStep, firstErr := parseStep(run, "first_step", request.URL.Query().Get("first_step"))
+	lastStep, lastErr := parseStep(run, "last_step", request.URL.Query().Get("last_step"))
+	if err := cmp.Or(firstErr, lastErr); err != nil {
+		return err
+	}
+	if firstStep > lastStep {
+		return newError(api.CodeInvalidArgument, "first_step %d is greater than last_step %d", firstStep, lastStep)
+	}
+	return handler.streamRecords(writer, request, run, firstStep, lastStep, "application/octet-stream", func(buffer []byte, _ *world.Record, encoded []byte) []byte {
+		return append(binary.AppendUvarint(buffer, uint64(len(encoded))), encoded...)
+	})
+}
+
+func (handler *handler) streamRecords(
+	writer http.ResponseWriter, request *http.Request, run *pb.Run, firstStep, lastStep world.Step,
+	contentType string, appendRecord func(buffer []byte, record *world.Record, encoded []byte) []byte,
+) error {
+	if !request.ProtoAtLeast(1, 1) {
+		return newError(api.CodeInvalidArgument, "record streams require HTTP/1.1, because in HTTP/1.0 an aborted response looks complete")
+	}
+	if err := handler.waitForStep(request, run, lastStep); err != nil {
+		return err
+	}
+	return handler.writeStream(writer, request, contentType, func(output io.Writer) error {
+		var buffer []byte
+		err := handler.Cluster.ScanRecords(request.Context(), run, firstStep, lastStep, func(record *world.Record, encoded []byte) error {
+			buffer = appendRecord(buffer[:0], record, encoded)
+			_, err := output.Write(buffer)
+			return err
+		})
+		if status.Code(err) == codes.FailedPrecondition {
+			return newUnreachedStepError(lastStep)
+		}
+		return err
+	})
+}
+
+func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	return handler.writeStream(writer, request, jsonContentType, func(output io.Writer) error {
+		positions, err := handler.readMap(request, run)
+		if err != nil {
+			return err
+		}
+		return encodeJSON(output, positions)
+	})
+}
+
+// readMap returns the positions at ?step. Without it, it returns the latest
+// positions of an active run, and those at the lowest clock of an ended one.
+func (handler *handler) readMap(request *http.Request, run *pb.Run) (*api.Map, error) {
+	ctx, stepText := request.Context(), request.URL.Query().Get("step")
+	if stepText == "" && run.IsActive() {
+		live, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetLiveMap, &pb.GetLiveMapRequest{RunUid: run.GetUid()}, inspectTimeout)
+		if status.Code(err) != codes.FailedPrecondition {
+			return &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks()}, err
+		}
+	}
+	progress, err := handler.Cluster.GetProgress(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	step, err := parseStep(run, "step", cmp.Or(stepText, strconv.Itoa(int(progress.GetMinStep()))))
+	if err != nil {
+		return nil, err
+	}
+	if step > world.Step(progress.GetMinStep()) {
+		return nil, newUnreachedStepError(step)
+	}
+	positions := &api.Map{}
+	return positions, handler.Cluster.ScanRecords(ctx, run, step, step, func(record *world.Record, _ []byte) error {
+		positions.X, positions.Y = append(positions.X, record.Position.X), append(positions.Y, record.Position.Y)
+		positions.Clocks = append(positions.Clocks, int32(step))
+		return nil
+	})
+}

@@ -1,0 +1,158 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/rpc/api"
+)
+
+// The limits of one server.
+const (
+	maxWait             = time.Hour
+	maxWaitingReadCount = 4096
+	// A bulk transfer holds up to a flow control window of each shard in memory.
+	maxStreamCount = 32
+	// Submissions are counted apart, so that slow readers cannot block them.
+	maxSubmissionCount = 16
+	// queueTimeout is how long a request waits for one of those to end.
+	queueTimeout = 2 * time.Second
+	// stallTimeout is how long a client may take to transfer streamBufferBytes or one frame.
+	stallTimeout      = 10 * time.Second
+	streamBufferBytes = 64 << 10
+)
+
+const jsonContentType = "application/json"
+
+var statusByCode = map[string]int{
+	api.CodeInvalidArgument:  http.StatusBadRequest,
+	api.CodeUnauthenticated:  http.StatusUnauthorized,
+	api.CodeForbidden:        http.StatusForbidden,
+	api.CodeNotFound:         http.StatusNotFound,
+	api.CodeMethodNotAllowed: http.StatusMethodNotAllowed,
+	api.CodeNotSavedYet:      http.StatusConflict,
+	api.CodeInvalidState:     http.StatusConflict,
+	api.CodeUnavailable:      http.StatusServiceUnavailable,
+}
+
+func newError(code, format string, arguments ...any) error {
+	return &api.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// convertError treats every error but an explicit refusal as "this server cannot tell".
+func convertError(err error) *api.Error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	}
+	converted := &api.Error{Code: api.CodeUnavailable, Message: status.Convert(err).Message()}
+	switch status.Code(err) {
+	case codes.InvalidArgument:
+		converted.Code = api.CodeInvalidArgument
+	case codes.NotFound:
+		converted.Code = api.CodeNotFound
+	case codes.FailedPrecondition:
+		converted.Code = api.CodeInvalidState
+	}
+	return converted
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	refusal := convertError(err)
+	if refusal.Code == api.CodeUnauthenticated {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writer.Header().Set("Content-Type", jsonContentType)
+	writer.WriteHeader(statusByCode[refusal.Code])
+	_ = writeJSON(writer, api.ErrorResponse{Error: refusal})
+}
+
+func encodeJSON(output io.Writer, value any) error {
+	return json.MarshalWrite(output, value, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+}
+
+func writeJSON(writer http.ResponseWriter, value any) error {
+	return writeBody(writer, jsonContentType, func(output io.Writer) error { return encodeJSON(output, value) })
+}
+
+func writeEncodedJSON(writer http.ResponseWriter, encoded []byte) error {
+	return writeBody(writer, jsonContentType, func(output io.Writer) error {
+		_, err := output.Write(encoded)
+		return err
+	})
+}
+
+// writeBody aborts the connection if produce fails after its first write, so
+// that a partial response never looks complete.
+func writeBody(writer http.ResponseWriter, contentType string, produce func(io.Writer) error) error {
+	writer.Header().Set("Content-Type", contentType)
+	output := &deadlineWriter{writer: writer}
+	err := produce(output)
+	if err != nil && output.hasWritten {
+		slog.Debug("aborting a response", "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// writeStream is writeBody for a response whose size grows with the run.
+func (handler *handler) writeStream(writer http.ResponseWriter, request *http.Request, contentType string, produce func(io.Writer) error) error {
+	return handler.streams.runLimited(request, func() error {
+		return writeBody(writer, contentType, func(output io.Writer) error {
+			buffered := bufio.NewWriterSize(output, streamBufferBytes)
+			if err := produce(buffered); err != nil {
+				return err
+			}
+			return buffered.Flush()
+		})
+	})
+}
+
+// deadlineWriter fails when the client stops reading. net/http clears the deadline after the response.
+type deadlineWriter struct {
+	writer     http.ResponseWriter
+	hasWritten bool
+}
+
+func (output *deadlineWriter) Write(data []byte) (int, error) {
+	output.hasWritten = true
+	for chunk := range slices.Chunk(data, streamBufferBytes) {
+		_ = http.NewResponseController(output.writer).SetWriteDeadline(time.Now().Add(stallTimeout)) // Write reports a closed connection
+		if _, err := output.writer.Write(chunk); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// limiter bounds the number of concurrent requests of one kind.
+type limiter struct {
+	permits *semaphore.Weighted
+	refusal error
+}
+
+func newLimiter(kind string, maxCount int64) *limiter {
+	return &limiter{semaphore.NewWeighted(maxCount), newError(api.CodeUnavailable, "this server is at its limit of %d %s", maxCount, kind)}
+}
+
+func (limiter *limiter) runLimited(request *http.Request, run func() error) error {
+	ctx, cancel := context.WithTimeout(request.Context(), queueTimeout)
+	defer cancel()
+	if limiter.permits.Acquire(ctx, 1) != nil {
+		return limiter.refusal
+	}
+	defer limiter.permits.Release(1)
+	return run()
+}

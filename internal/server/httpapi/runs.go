@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"outstep/internal/cli/scenario"
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+var runActions = map[string]pb.RunAction{
+	"pause": pb.RunAction_RUN_ACTION_PAUSE, "resume": pb.RunAction_RUN_ACTION_RESUME,
+	"cancel": pb.RunAction_RUN_ACTION_CANCEL, "delete": pb.RunAction_RUN_ACTION_DELETE,
+}
+
+type serveRunFunc func(http.ResponseWriter, *http.Request, *pb.Run) error
+
+// bindRun resolves the path value "run" and the optional query parameter "uid".
+func (handler *handler) bindRun(serve serveRunFunc) serveFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		name := request.PathValue("run")
+		if err := scenario.ValidateRunName(name); err != nil {
+			return newError(api.CodeNotFound, "no such run: %v", err)
+		}
+		run, err := handler.Cluster.GetRun(request.Context(), name)
+		if err != nil {
+			return err
+		}
+		if uid := request.URL.Query().Get("uid"); uid != "" && uid != getUID(run).String() {
+			return newError(api.CodeNotFound, "run %q with uid %.20q was deleted; the id now belongs to another submission", name, uid)
+		}
+		return serve(writer, request, run)
+	}
+}
+
+func getUID(run *pb.Run) world.RunUID { return world.RunUID(run.GetUid()) }
+
+func serveSpec(writer http.ResponseWriter, _ *http.Request, run *pb.Run) error {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(run.GetSpec())
+	if err != nil {
+		return err
+	}
+	return writeEncodedJSON(writer, encoded)
+}
+
+func (handler *handler) newActionServer(action pb.RunAction) serveRunFunc {
+	return func(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+		_, err := callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.ControlRun,
+			&pb.ControlRunRequest{RunUid: run.GetUid(), Action: action}, controlTimeout)
+		if err != nil {
+			return err
+		}
+		return writeJSON(writer, struct{}{})
+	}
+}
+
+func (handler *handler) serveSubmission(writer http.ResponseWriter, request *http.Request) error {
+	if err := scenario.ValidateRunName(request.PathValue("run")); err != nil {
+		return newError(api.CodeInvalidArgument, "%v", err)
+	}
+	coordinator, err := handler.Cluster.GetCoordinator()
+	if err != nil {
+		return err
+	}
+	return handler.submissions.runLimited(request, func() error {
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel() // discards an incomplete submission
+		stream, err := coordinator.Submit(ctx)
+		if err == nil {
+			err = forwardFrames(http.NewResponseController(writer), request, stream.Send)
+		}
+		if err != nil {
+			return err
+		}
+		response, err := stream.CloseAndRecv()
+		if err != nil {
+			return err
+		}
+		run := response.GetRun()
+		return writeJSON(writer, api.Submission{RunReference: getReference(run), State: stateNames[run.GetState()], Created: response.GetCreated()})
+	})
+}
+
+// forwardFrames sends each frame of the body. It stops early if the coordinator has ended the stream.
+func forwardFrames(controller *http.ResponseController, request *http.Request, send func(*pb.SubmitRequest) error) error {
+	body := bufio.NewReaderSize(request.Body, streamBufferBytes)
+	for frameCount := 0; ; frameCount++ {
+		frame := &pb.SubmitRequest{}
+		// The read reports a closed connection.
+		_ = controller.SetReadDeadline(time.Now().Add(stallTimeout))
+		err := protodelim.UnmarshalOptions{MaxSize: api.MaxFrameBytes}.UnmarshalFrom(body, frame)
+		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError {
+			return err
+		}
+		_ = controller.SetReadDeadline(time.Time{})
+		if errors.Is(err, io.EOF) && frameCount > 0 {
+			return nil
+		}
+		if err != nil {
+			return newError(api.CodeInvalidArgument, "the body is not a sequence of length-delimited SubmitRequest messages: %v", err)
+		}
+		frame.Name = request.PathValue("run")
+		if send(frame) != nil {
+			return nil // the response has the cause
+		}
+	}
+}

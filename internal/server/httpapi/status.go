@@ -1,0 +1,198 @@
+package httpapi
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/api"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
+)
+
+const (
+	// softStateTimeout bounds the wait for data that a response can omit.
+	softStateTimeout = 500 * time.Millisecond
+	inspectTimeout   = 3 * time.Second
+	controlTimeout   = time.Minute
+
+	maxBlockingStepCount = 10
+	listConcurrency      = 16
+)
+
+var stateNames = map[pb.RunState]string{
+	pb.RunState_RUN_STATE_RUNNING: api.StateRunning, pb.RunState_RUN_STATE_PAUSED: api.StatePaused,
+	pb.RunState_RUN_STATE_COMPLETED: api.StateCompleted, pb.RunState_RUN_STATE_CANCELED: api.StateCanceled,
+}
+
+func callCoordinator[Request, Response any](
+	ctx context.Context, handler *handler,
+	method func(rpc.CoordinatorServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+	request *Request, timeout time.Duration,
+) (*Response, error) {
+	coordinator, err := handler.Cluster.GetCoordinator()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return method(coordinator, ctx, request)
+}
+
+// getActivity returns nil if the coordinator does not answer. A uid of 0 selects no run.
+func (handler *handler) getActivity(ctx context.Context, uid uint64) *pb.Activity {
+	activity, _ := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetActivity,
+		&pb.GetActivityRequest{RunUid: uid, MaxBlockingSteps: maxBlockingStepCount}, softStateTimeout)
+	return activity
+}
+
+func getReference(run *pb.Run) api.RunReference {
+	return api.RunReference{ID: run.GetName(), UID: getUID(run).String()}
+}
+
+// getStatus reads the progress after run was read, so a completed run always has all its steps.
+func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunStatus, error) {
+	progress, err := handler.Cluster.GetProgress(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	return buildStatus(run, progress, handler.getActivity(ctx, run.GetUid())), nil
+}
+
+func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api.RunStatus {
+	spec := run.GetSpec()
+	result := &api.RunStatus{
+		RunReference: getReference(run), State: stateNames[run.GetState()], Reason: run.GetReason(),
+		RejectedResponse: string(run.GetRejectedResponse()), AgentCount: int(spec.GetAgentCount()),
+		FirstStep: world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
+		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: world.Step(spec.GetMaxSkew()),
+		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()), SavedSteps: progress.GetSavedSteps(),
+		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
+		Usage: map[string]float64{},
+	}
+	maps.Copy(result.Usage, progress.GetUsage())
+	result.Usage[dispatch.CallsUsage] = float64(progress.GetSavedSteps())
+	for name, amount := range run.GetUnsavedUsage() {
+		result.Usage[name] += amount
+	}
+	for _, change := range run.GetModelChanges() {
+		result.ModelChanges = append(result.ModelChanges, api.ModelChange{
+			MinStep: world.Step(change.GetMinStep()), MaxStep: world.Step(change.GetMaxStep()), Description: change.GetDescription(),
+		})
+	}
+	if activity != nil {
+		result.Activity = &api.Activity{
+			Capacity: convertCapacity(activity), BlockingSteps: convertSteps(activity.GetBlockingSteps()),
+			RunningCallCount: int(activity.GetRunningCallCount()), ReadyStepCount: int(activity.GetReadyStepCount()),
+			StartedCallCount: activity.GetStartedCallCount(), HedgeCount: activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
+			PredictionCount: activity.GetPredictionCount(), PredictionHitCount: activity.GetPredictionHitCount(),
+		}
+	}
+	return result
+}
+
+func convertCapacity(activity *pb.Activity) api.Capacity {
+	return api.Capacity{WorkerCount: int(activity.GetWorkerCount()), SlotCount: int(activity.GetSlotCount()), BusySlotCount: int(activity.GetBusySlotCount())}
+}
+
+func convertSteps(steps []*pb.StepStatus) (converted []api.StepStatus) {
+	for _, step := range steps {
+		converted = append(converted, api.StepStatus{
+			AgentID: step.GetAgentId(), Step: world.Step(step.GetStep()), Phase: step.GetPhase(),
+			Worker: step.GetWorker(), AgeSeconds: step.GetAge().AsDuration().Seconds(), FailureCount: int(step.GetFailureCount()),
+		})
+	}
+	return converted
+}
+
+func (handler *handler) serveStatus(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	result, err := handler.getStatus(request.Context(), run)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, result)
+}
+
+func (handler *handler) serveRunList(writer http.ResponseWriter, request *http.Request) error {
+	runs, err := handler.Cluster.ListRuns(request.Context())
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(a.GetName(), b.GetName()) })
+	statuses := make([]*api.RunStatus, len(runs))
+	group, ctx := errgroup.WithContext(request.Context())
+	group.SetLimit(listConcurrency)
+	for index, run := range runs {
+		group.Go(func() (err error) {
+			if statuses[index], err = handler.getStatus(ctx, run); status.Code(err) == codes.NotFound {
+				return nil // deleted since it was listed
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return writeJSON(writer, api.RunList{Runs: slices.DeleteFunc(statuses, func(run *api.RunStatus) bool { return run == nil })})
+}
+
+func (handler *handler) serveBlockers(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	agent, id, err := handler.resolveAgent(request, run)
+	if err != nil {
+		return err
+	}
+	if run.GetState() == pb.RunState_RUN_STATE_COMPLETED {
+		return writeJSON(writer, api.Explanation{Chain: []api.StepStatus{{AgentID: id, Step: world.Step(run.GetSpec().GetSteps()), Phase: api.StateCompleted}}})
+	}
+	explanation, err := callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.ExplainAgent,
+		&pb.ExplainAgentRequest{RunUid: run.GetUid(), Agent: int32(agent)}, inspectTimeout)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, api.Explanation{Chain: convertSteps(explanation.GetChain())})
+}
+
+func (handler *handler) serveCluster(writer http.ResponseWriter, request *http.Request) error {
+	ctx, cancel := context.WithTimeout(request.Context(), softStateTimeout)
+	defer cancel()
+	addresses := handler.Cluster.GetAddresses()
+	cluster := api.Cluster{Nodes: make([]api.Node, len(addresses))}
+	var group sync.WaitGroup
+	for index, id := range slices.Sorted(maps.Keys(addresses)) {
+		group.Go(func() {
+			node, err := handler.Cluster.GetNodeStatus(ctx, id)
+			cluster.Nodes[index] = api.Node{
+				ID: id, Address: addresses[id], Reachable: err == nil, Ready: node.GetReady(),
+				FreeDiskBytes: node.GetFreeDiskBytes(), TotalDiskBytes: node.GetTotalDiskBytes(),
+			}
+		})
+	}
+	cluster.Capacity = convertCapacity(handler.getActivity(ctx, 0))
+	group.Wait()
+	for id, route := range handler.Cluster.GetRouting().GetShards() {
+		cluster.Shards = append(cluster.Shards, api.Shard{ID: id, Leader: route.GetLeader(), Voters: route.GetVoters(), Replicas: route.GetReplicas()})
+	}
+	return writeJSON(writer, cluster)
+}
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(writer, struct{}{})
+}
+
+func (handler *handler) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	if !handler.IsReady() {
+		return newError(api.CodeUnavailable, "a replica on this server is not caught up, voting and in a quorum")
+	}
+	return serveHealth(writer, request)
+}

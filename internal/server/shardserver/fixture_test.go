@@ -1,0 +1,128 @@
+package shardserver
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/storage/replica"
+	"outstep/internal/storage/store"
+	"outstep/internal/world"
+)
+
+const (
+	testUID  = 7
+	testTerm = 3
+)
+
+var testRun = &pb.ShardRun{RunUid: testUID}
+
+type proposedEntry struct {
+	term uint64
+	data []byte
+	done func(error)
+}
+
+// fakeGroup is a real store under a Raft group whose commits the test controls.
+type fakeGroup struct {
+	store           *store.Store
+	proposed        chan proposedEntry
+	leadershipEnded chan struct{}
+
+	mutex sync.Mutex
+	// unapplied holds committed entries, which a read barrier applies.
+	unapplied    [][]byte
+	barrierError error
+}
+
+func newFakeGroup(t *testing.T) *fakeGroup {
+	local, err := store.Open(store.Config{Directory: "records", FS: vfs.NewMem(), ShardCount: 1, Resources: store.NewResources(1)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, local.Close()) })
+	return &fakeGroup{store: local, proposed: make(chan proposedEntry, 1000), leadershipEnded: make(chan struct{})}
+}
+
+func (group *fakeGroup) GetStateMachine() (replica.StateMachine, bool) { return group.store, true }
+
+func (group *fakeGroup) GetLeadership() (uint64, bool, <-chan struct{}) {
+	select {
+	case <-group.leadershipEnded:
+		return testTerm, false, nil
+	default:
+		return testTerm, true, group.leadershipEnded
+	}
+}
+
+func (group *fakeGroup) Propose(term uint64, data []byte, done func(error)) {
+	group.proposed <- proposedEntry{term, data, done}
+}
+
+func (group *fakeGroup) WaitReadBarrier(context.Context) error {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	for ; len(group.unapplied) > 0 && group.barrierError == nil; group.unapplied = group.unapplied[1:] {
+		group.barrierError = group.applyEntry(group.unapplied[0])
+	}
+	return group.barrierError
+}
+
+func (group *fakeGroup) applyEntry(data []byte) error {
+	return group.store.Apply([]replica.Entry{{Index: group.store.GetAppliedIndex() + 1, Data: data}})
+}
+
+func (group *fakeGroup) finishEntry(entry proposedEntry) { entry.done(group.applyEntry(entry.data)) }
+
+// commitElsewhere makes this replica lag by commands.
+func (group *fakeGroup) commitElsewhere(t *testing.T, commands ...*pb.Command) {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	for _, command := range commands {
+		data, err := proto.Marshal(command)
+		require.NoError(t, err)
+		group.unapplied = append(group.unapplied, data)
+	}
+}
+
+func (group *fakeGroup) loseQuorum() {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	group.barrierError = replica.ErrUnavailable
+}
+
+// startService serves a replica that has not yet applied the creation of a run of one agent.
+func startService(t *testing.T) (rpc.ShardServiceClient, *fakeGroup) {
+	group := newFakeGroup(t)
+	group.commitElsewhere(t,
+		&pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{RunUid: testUID, AgentCount: 1, LastStep: 1000}}},
+		&pb.Command{Kind: &pb.Command_StageAgents{StageAgents: &pb.StageAgents{Batch: makeBatches(0)[0], Ids: []string{"ada"}}}},
+		&pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: testUID, Name: "town", State: pb.RunState_RUN_STATE_RUNNING}}},
+		&pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: testUID + 1, Name: "town", State: pb.RunState_RUN_STATE_STAGING}}})
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	grpcServer := grpc.NewServer()
+	rpc.RegisterShardServiceServer(grpcServer, &server{shards: map[int32]*localShard{
+		0: {shardCount: 1, group: group, committer: newCommitter(group, proposalBudgetBytes)},
+	}})
+	go func() { _ = grpcServer.Serve(listener) }()
+	t.Cleanup(grpcServer.Stop)
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	return rpc.NewShardServiceClient(connection), group
+}
+
+func makeBatches(step world.Step) []*pb.RecordBatch {
+	value := world.Value{Step: step, Bytes: []byte("null")}
+	record := &world.Record{AgentStep: world.AgentStep{Step: step}, Public: value, Private: value}
+	return []*pb.RecordBatch{{RunUid: testUID, Records: world.AppendRecord(nil, record)}}
+}

@@ -1,0 +1,132 @@
+package shardserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/storage/store"
+	"outstep/internal/world"
+)
+
+// catalogShard stores the catalog.
+const catalogShard = 0
+
+func (shard *localShard) readLocally(read func(*store.Store) error) error {
+	stateMachine, isCaughtUp := shard.group.GetStateMachine()
+	if !isCaughtUp {
+		return fmt.Errorf("this replica of shard %d is catching up", shard.id)
+	}
+	return read(stateMachine.(*store.Store))
+}
+
+// readLinearizable calls read on a store that reflects every earlier commit.
+func (server *server) readLinearizable(ctx context.Context, id int32, read func(*store.Store) error) error {
+	shard, err := server.getShard(id)
+	if err == nil {
+		err = shard.group.WaitReadBarrier(ctx)
+	}
+	if err == nil {
+		err = shard.readLocally(read)
+	}
+	return convertError(err)
+}
+
+// readImmutable serves saved data, which never changes, without a quorum check.
+// Absence may only mean that this replica lags, so a refusal is decided by a
+// second, linearizable read.
+//
+// A streaming read is refused after its first message only if the run was dropped.
+// UIDs are never reused, so the second read is then refused before it sends anything.
+func (server *server) readImmutable(ctx context.Context, id int32, read func(*store.Store) error) error {
+	shard, err := server.getShard(id)
+	if err == nil {
+		err = shard.readLocally(read)
+	}
+	if errors.Is(err, store.ErrRunNotFound) || errors.Is(err, store.ErrNotSaved) {
+		return server.readLinearizable(ctx, id, read)
+	}
+	return convertError(err)
+}
+
+func getUID(run *pb.ShardRun) world.RunUID { return world.RunUID(run.GetRunUid()) }
+
+func (server *server) ListRuns(ctx context.Context, _ *emptypb.Empty) (*pb.ListRunsResponse, error) {
+	response := new(pb.ListRunsResponse)
+	return response, server.readLinearizable(ctx, catalogShard, func(local *store.Store) error {
+		runs, err := local.ListRuns()
+		response.Runs = slices.DeleteFunc(runs, func(run *pb.Run) bool { return !run.IsVisible() })
+		return err
+	})
+}
+
+func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Run, error) {
+	catalog, err := server.ListRuns(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, run := range catalog.GetRuns() {
+		if run.GetName() == request.GetName() {
+			return run, nil
+		}
+	}
+	return nil, convertError(fmt.Errorf("%w: %.64q", store.ErrRunNotFound, request.GetName()))
+}
+
+func (server *server) ListAgentIDs(run *pb.ShardRun, stream rpc.ShardService_ListAgentIDsServer) error {
+	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
+		return local.ListAgentIDs(getUID(run), stream.Send)
+	})
+}
+
+func (server *server) GetProgress(ctx context.Context, request *pb.GetProgressRequest) (progress *pb.Progress, err error) {
+	run := request.GetRun()
+	step := world.AgentStep{Agent: store.AllAgents, Step: world.Step(request.GetWaitForStep())}
+	if err := server.waitForStep(ctx, run, step, request.GetWait().AsDuration()); err != nil {
+		return nil, err
+	}
+	err = server.readLinearizable(ctx, run.GetShard(), func(local *store.Store) (err error) {
+		progress, err = local.GetProgress(getUID(run))
+		return err
+	})
+	return progress, err
+}
+
+func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordRequest) (*pb.RecordBatch, error) {
+	run := request.GetRun()
+	step := world.AgentStep{Agent: world.AgentIndex(request.GetAgent()), Step: world.Step(request.GetStep())}
+	if err := server.waitForStep(ctx, run, step, request.GetWait().AsDuration()); err != nil {
+		return nil, err
+	}
+	response := &pb.RecordBatch{RunUid: run.GetRunUid()}
+	return response, server.readImmutable(ctx, run.GetShard(), func(local *store.Store) (err error) {
+		response.Records, err = local.GetRecord(getUID(run), step)
+		return err
+	})
+}
+
+func (server *server) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.ShardService_ScanRecordsServer) error {
+	run := request.GetRun()
+	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
+		return local.ScanRecords(getUID(run), world.Step(request.GetFirstStep()), world.Step(request.GetLastStep()), stream.Send)
+	})
+}
+
+func (server *server) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) error {
+	run := request.GetRun()
+	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
+		return local.FetchValues(getUID(run), request.GetKeys(), stream.Send)
+	})
+}
+
+func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_FollowServer) error {
+	run := request.GetRun()
+	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
+		return local.FollowRun(stream.Context(), getUID(run), world.Step(request.GetFirstStep()), stream.Send)
+	})
+}

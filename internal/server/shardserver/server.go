@@ -1,0 +1,122 @@
+// Package shardserver implements rpc.ShardService on the replicas of one server.
+package shardserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/storage/replica"
+	"outstep/internal/storage/store"
+)
+
+// raftGroup is the part of *replica.Group that the service uses.
+type raftGroup interface {
+	GetStateMachine() (replica.StateMachine, bool)
+	GetLeadership() (term uint64, ok bool, changed <-chan struct{})
+	Propose(term uint64, data []byte, done func(error))
+	WaitReadBarrier(ctx context.Context) error
+}
+
+// localShard is the replica of one shard on this server.
+type localShard struct {
+	id, shardCount int
+	group          raftGroup
+	committer      *committer
+}
+
+type server struct {
+	rpc.UnimplementedShardServiceServer
+	host          *replica.Host
+	fs            vfs.FS
+	dataDirectory string
+	shards        map[int32]*localShard
+}
+
+// New returns the service for host, whose state machines must be of type
+// *store.Store. A nil fs is the operating system's file system.
+func New(host *replica.Host, fs vfs.FS, dataDirectory string) rpc.ShardServiceServer {
+	if fs == nil {
+		fs = vfs.Default
+	}
+	server := &server{host: host, fs: fs, dataDirectory: dataDirectory, shards: map[int32]*localShard{}}
+	routing, _ := host.GetRouting()
+	for id := range routing.GetShards() {
+		if group := host.GetGroup(id); group != nil {
+			server.shards[int32(id)] = &localShard{id: id, shardCount: len(routing.GetShards()), group: group}
+		}
+	}
+	for _, shard := range server.shards {
+		// Separate budgets keep a stalled shard from blocking the others.
+		shard.committer = newCommitter(shard.group, int64(proposalBudgetBytes/len(server.shards)))
+	}
+	return server
+}
+
+func (server *server) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {
+	for {
+		routing, changed := server.host.GetRouting()
+		if err := stream.Send(routing); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-stream.Context().Done():
+			return convertError(stream.Context().Err())
+		}
+	}
+}
+
+func (server *server) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeStatus, error) {
+	usage, err := server.fs.GetDiskUsage(server.dataDirectory)
+	if err != nil {
+		return nil, convertError(fmt.Errorf("read disk usage of %s: %w", server.dataDirectory, err))
+	}
+	routing, _ := server.host.GetRouting()
+	return &pb.NodeStatus{
+		Routing: routing, Ready: server.host.IsReady(), FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
+	}, nil
+}
+
+func (server *server) getShard(id int32) (*localShard, error) {
+	if shard := server.shards[id]; shard != nil {
+		return shard, nil
+	}
+	return nil, status.Errorf(codes.Unavailable, "this server has no replica of shard %d", id)
+}
+
+// getLeadership returns this replica's term as leader, and a channel that is closed when it ends.
+func (shard *localShard) getLeadership() (term uint64, ended <-chan struct{}, err error) {
+	term, isLeader, ended := shard.group.GetLeadership()
+	if !isLeader {
+		err = status.Errorf(codes.Unavailable, "this server is not the leader of shard %d", shard.id)
+	}
+	return term, ended, err
+}
+
+// convertError maps err to a gRPC status. Any failure of this replica, as opposed
+// to an answer, is UNAVAILABLE, so that the client tries another.
+func convertError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	code := codes.Unavailable
+	switch {
+	case errors.Is(err, store.ErrRunNotFound):
+		code = codes.NotFound
+	case errors.Is(err, store.ErrNotSaved):
+		code = codes.FailedPrecondition
+	case errors.Is(err, store.ErrInvalidArgument):
+		code = codes.InvalidArgument
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return status.FromContextError(err).Err()
+	}
+	return status.Error(code, err.Error())
+}

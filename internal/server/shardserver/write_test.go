@@ -1,0 +1,121 @@
+package shardserver
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/storage/replica"
+	"outstep/internal/world"
+)
+
+func sendSteps(t *testing.T, client rpc.ShardServiceClient, lastStep world.Step) rpc.ShardService_SaveClient {
+	stream, err := client.Save(t.Context())
+	require.NoError(t, err)
+	for step := range lastStep {
+		require.NoError(t, stream.Send(&pb.SaveRequest{Batches: makeBatches(step + 1)}))
+	}
+	return stream
+}
+
+func receiveAcknowledgments(stream rpc.ShardService_SaveClient) (appliedCount uint64, err error) {
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return appliedCount, err
+		}
+		appliedCount = response.GetAppliedRequestCount()
+	}
+}
+
+// A reordered step would not be its agent's next, so the clock would stop.
+func TestSaveKeepsOrderAndAcknowledgesEverythingBeforeEOF(t *testing.T) {
+	client, group := startService(t)
+	require.NoError(t, group.WaitReadBarrier(t.Context()))
+	stream := sendSteps(t, client, 500)
+	require.NoError(t, stream.CloseSend())
+	for progress := new(pb.Progress); progress.GetMinStep() < 500; progress, _ = group.store.GetProgress(testUID) {
+		group.finishEntry(<-group.proposed)
+	}
+	appliedCount, err := receiveAcknowledgments(stream)
+	require.ErrorIs(t, err, io.EOF)
+	require.EqualValues(t, 500, appliedCount)
+}
+
+func TestSaveAcknowledgesOnlyAppliedRequests(t *testing.T) {
+	for name, interrupt := range map[string]func(*fakeGroup){
+		"proposal fails":  func(group *fakeGroup) { (<-group.proposed).done(replica.ErrNotLeader) },
+		"leadership ends": func(group *fakeGroup) { close(group.leadershipEnded) },
+	} {
+		client, group := startService(t)
+		stream := sendSteps(t, client, 3)
+		group.finishEntry(<-group.proposed)
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.EqualValues(t, 1, response.GetAppliedRequestCount())
+		interrupt(group)
+		require.Equal(t, codes.Unavailable, status.Code(getError(stream.Recv())), name)
+	}
+}
+
+func TestRefusedWritesAreNotProposed(t *testing.T) {
+	client, group := startService(t)
+	getCode := func(request *pb.ProposeRequest) codes.Code {
+		return status.Code(getError(client.Propose(t.Context(), request)))
+	}
+	stream := sendSteps(t, client, 0)
+	require.NoError(t, stream.Send(&pb.SaveRequest{Batches: []*pb.RecordBatch{{Records: []byte{0xff}}}}))
+	require.Equal(t, codes.InvalidArgument, status.Code(getError(stream.Recv())))
+	require.Equal(t, codes.InvalidArgument, getCode(&pb.ProposeRequest{}))
+	require.Equal(t, codes.Unavailable, getCode(&pb.ProposeRequest{Shard: -1, Command: makeSaveCommand(nil)}))
+	close(group.leadershipEnded)
+	require.Equal(t, codes.Unavailable, getCode(&pb.ProposeRequest{Command: makeSaveCommand(nil)}))
+	require.Empty(t, group.proposed)
+}
+
+func TestCommitterMergesOnlyConsecutiveSavesOfOneTerm(t *testing.T) {
+	group := newFakeGroup(t)
+	committer := newCommitter(group, proposalBudgetBytes)
+	submitCommands := func(term uint64, command *pb.Command, count int) {
+		for range count {
+			require.NoError(t, committer.submitCommand(t.Context(), term, command, func(error) {}))
+		}
+	}
+	save := makeSaveCommand(makeBatches(1))
+	submitCommands(1, save, maxPartialEntries+10)
+	submitCommands(2, save, 5)
+	submitCommands(2, &pb.Command{Kind: &pb.Command_DropRun{}}, 1)
+	submitCommands(2, save, 3)
+	require.Len(t, group.proposed, maxPartialEntries)
+	for range maxPartialEntries {
+		(<-group.proposed).done(nil)
+	}
+	for _, expected := range [][2]int{{1, 10}, {2, 5}, {2, 0}, {2, 3}} {
+		entry, command := <-group.proposed, new(pb.Command)
+		require.NoError(t, proto.Unmarshal(entry.data, command))
+		require.Equal(t, expected, [2]int{int(entry.term), len(command.GetSaveRecords().GetBatches())})
+		entry.done(nil)
+	}
+}
+
+func TestCommitterBlocksWhileBudgetIsExhausted(t *testing.T) {
+	group := newFakeGroup(t)
+	committer := newCommitter(group, 1)
+	submitCommand := func(ctx context.Context) error {
+		return committer.submitCommand(ctx, testTerm, makeSaveCommand(makeBatches(1)), func(error) {})
+	}
+	require.NoError(t, submitCommand(t.Context()), "a command above the whole budget is accepted alone")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, submitCommand(ctx), context.DeadlineExceeded)
+	(<-group.proposed).done(replica.ErrNotLeader)
+	require.NoError(t, submitCommand(t.Context()))
+}

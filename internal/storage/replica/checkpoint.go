@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/transfer"
+)
+
+const (
+	// A checkpoint that took at most finalRoundDuration to copy is recent enough
+	// for the leader's log to continue it.
+	finalRoundDuration = time.Second
+	fetchRetryDelay    = 500 * time.Millisecond
+)
+
+// fetchCheckpoint returns only the errors of the local disk. After any other the
+// core requests a new fetch, which resumes from the files already copied.
+func (g *Group) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) error {
+	g.logger.Info("fetching a checkpoint", "source", fetch.Source)
+	startTime := time.Now()
+	manifest, err := g.copyUntilRecent(ctx, fetch)
+	if _, isLocal := errors.AsType[transfer.DiskError](err); isLocal {
+		return err
+	}
+	if err != nil {
+		g.logger.Warn("checkpoint transfer interrupted", "source", fetch.Source, "error", err)
+		contexts.Sleep(ctx, fetchRetryDelay)
+		g.events.push(func(core *consensus.Core) { core.HandleFetched(nil) })
+		return nil
+	}
+	fetched, err := g.machines.open(fetch.Generation)
+	if err != nil {
+		return fmt.Errorf("open the checkpoint fetched from node %d: %w", fetch.Source, err)
+	}
+	g.machines.fetched.Store(fetched)
+	checkpoint := &consensus.Checkpoint{AppliedIndex: fetched.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History}
+	g.logger.Info("fetched a checkpoint", "index", checkpoint.AppliedIndex, "duration", time.Since(startTime))
+	checkpointCount.Inc()
+	g.events.push(func(core *consensus.Core) { core.HandleFetched(checkpoint) })
+	return nil
+}
+
+// copyUntilRecent copies ever newer checkpoints. Their files are immutable, so a
+// round copies only what was written during the previous one. That lets a copy
+// of any size end under full load, while the leader's log stays bounded.
+func (g *Group) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb.CheckpointManifest, error) {
+	client := rpc.NewReplicationServiceClient(g.host.config.GetConnection(fetch.Source))
+	receiver := transfer.NewReceiver(g.host.config.FS, g.host.directory.GetStatePath(g.shard, fetch.Generation))
+	for previousDuration := time.Duration(math.MaxInt64); ; {
+		startTime := time.Now()
+		manifest, err := g.copyCheckpoint(ctx, client, receiver)
+		duration := time.Since(startTime)
+		if err != nil || duration <= finalRoundDuration || duration >= previousDuration {
+			return manifest, err
+		}
+		previousDuration = duration
+	}
+}
+
+func (g *Group) copyCheckpoint(ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver) (*pb.CheckpointManifest, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := client.FetchCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.Send(&pb.CheckpointRequest{Shard: int32(g.shard)}); err != nil {
+		return nil, err
+	}
+	return receiver.Receive(stream)
+}
+
+func (g *Group) sendCheckpoint(ctx context.Context, stream transfer.SenderStream) (err error) {
+	fs, directory := g.host.config.FS, g.host.directory.ChooseOutgoingPath(g.shard)
+	defer func() { err = errors.Join(err, fs.RemoveAll(directory)) }()
+	manifest := &pb.CheckpointManifest{}
+	err = g.machines.useCurrent(func(machine *machine) (err error) {
+		if _, err = machine.Checkpoint(directory); err == nil {
+			manifest.Files, err = transfer.ListFiles(fs, directory, machine.instanceID)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("create a checkpoint: %w", err)
+	}
+	described := make(chan struct{})
+	if !g.events.push(func(core *consensus.Core) {
+		manifest.SourceTerm, manifest.History = core.DescribeLog()
+		close(described)
+	}) {
+		return ErrUnavailable
+	}
+	select {
+	case <-described:
+		return transfer.Send(stream, fs, directory, manifest)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,357 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
+)
+
+const testTimeout = 30 * time.Second
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); !testing.Verbose() {
+		slog.SetDefault(slog.New(slog.DiscardHandler))
+	}
+	os.Exit(m.Run())
+}
+
+// digestState summarizes the non-empty entries that were applied, in order.
+type digestState struct {
+	Index, EntryCount, Digest uint64
+}
+
+func (s *digestState) add(data []byte) {
+	s.EntryCount++
+	s.Digest = s.Digest*1099511628211 ^ xxhash.Sum64(data)
+}
+
+type digestMachine struct {
+	fs        vfs.FS
+	directory string
+
+	mutex        sync.Mutex
+	state        digestState
+	durableIndex atomic.Uint64
+}
+
+func openDigestMachine(fileSystem vfs.FS, directory string) (*digestMachine, error) {
+	m := &digestMachine{fs: fileSystem, directory: directory}
+	file, err := fileSystem.Open(filepath.Join(directory, "state"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	err = binary.Read(file, binary.BigEndian, &m.state)
+	m.durableIndex.Store(m.state.Index)
+	return m, err
+}
+
+func (m *digestMachine) getState() digestState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state
+}
+
+func (m *digestMachine) Apply(entries []Entry) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, entry := range entries {
+		if m.state.Index++; entry.Index != m.state.Index {
+			return fmt.Errorf("got entry %d, expected %d", entry.Index, m.state.Index)
+		}
+		if len(entry.Data) > 0 {
+			m.state.add(entry.Data)
+		}
+	}
+	return nil
+}
+
+func (m *digestMachine) GetAppliedIndex() uint64 { return m.getState().Index }
+func (m *digestMachine) GetDurableIndex() uint64 { return m.durableIndex.Load() }
+func (m *digestMachine) Close() error            { return nil }
+
+func (m *digestMachine) Flush() error {
+	index, err := m.Checkpoint(m.directory)
+	if err == nil {
+		m.durableIndex.Store(index)
+	}
+	return err
+}
+
+func (m *digestMachine) Checkpoint(directory string) (uint64, error) {
+	state, path := m.getState(), filepath.Join(directory, "state")
+	if err := datadir.CreateDirectory(m.fs, directory); err != nil {
+		return 0, err
+	}
+	file, err := m.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(binary.Write(file, binary.BigEndian, state), file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	return state.Index, errors.Join(m.fs.Rename(path+".new", path), datadir.SyncDirectory(m.fs, directory))
+}
+
+// testCluster runs hosts in this process, with real sockets and directories.
+// Every start of a node listens on a new port.
+type testCluster struct {
+	t     testing.TB
+	nodes map[uint64]*testNode
+	// expected has the acknowledged entries of each shard.
+	expected []digestState
+}
+
+type testNode struct {
+	config  Config
+	address atomic.Pointer[string]
+	// These are nil while the node is stopped.
+	host   *Host
+	cancel context.CancelFunc
+	result chan error
+}
+
+// smallLimits makes a few hundred entries enough to truncate the log.
+var smallLimits = consensus.Limits{
+	MessageBytes: 4 << 10, InflightBytes: 64 << 10, BacklogBytes: 256 << 10,
+	CacheBytes: 8 << 10, UnflushedBytes: 16 << 10, RetainedBytes: 64 << 10, SegmentBytes: 16 << 10,
+}
+
+func createCluster(t testing.TB, nodeCount, shardCount int) *testCluster {
+	c := &testCluster{t: t, nodes: map[uint64]*testNode{}, expected: make([]digestState, shardCount)}
+	var ids []uint64
+	for id := range uint64(nodeCount) {
+		ids = append(ids, id+1)
+	}
+	for _, id := range ids {
+		c.nodes[id] = &testNode{config: Config{
+			NodeID: id, NodeIDs: ids, ShardCount: shardCount, Limits: smallLimits,
+			Directory: filepath.Join(t.TempDir(), "data"), FS: vfs.Default,
+		}}
+	}
+	t.Cleanup(c.stopAll)
+	return c
+}
+
+func startCluster(t testing.TB, nodeCount, shardCount int) *testCluster {
+	c := createCluster(t, nodeCount, shardCount)
+	c.startAll()
+	c.requireConverged()
+	return c
+}
+
+func (c *testCluster) dial(id uint64) *grpc.ClientConn {
+	connection, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(8<<20), grpc.WithStaticConnWindowSize(16<<20),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, MaxDelay: 500 * time.Millisecond, Multiplier: 2}, MinConnectTimeout: testTimeout}),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			if node := c.nodes[id]; node != nil {
+				if address := node.address.Load(); address != nil {
+					return new(net.Dialer).DialContext(ctx, "tcp", *address)
+				}
+			}
+			return nil, errors.New("the node is stopped")
+		}))
+	require.NoError(c.t, err)
+	return connection
+}
+
+func (c *testCluster) tryStart(id uint64) error {
+	node := c.nodes[id]
+	config, connections := node.config, map[uint64]*grpc.ClientConn{}
+	config.GetConnection = func(id uint64) *grpc.ClientConn { return connections[id] }
+	config.OpenStateMachine = func(_ int, directory string) (StateMachine, error) { return openDigestMachine(config.FS, directory) }
+	host, err := Open(config)
+	if err != nil {
+		return err
+	}
+	for _, peerID := range config.NodeIDs {
+		connections[peerID] = c.dial(peerID)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	server := grpc.NewServer(grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(16<<20), grpc.WaitForHandlers(true))
+	host.Register(server)
+	go func() { _ = server.Serve(listener) }()
+	node.address.Store(new(listener.Addr().String()))
+
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	node.host, node.cancel, node.result = host, cancel, result
+	go func() {
+		err := host.Run(ctx)
+		node.address.Store(nil)
+		server.Stop()
+		for _, connection := range connections {
+			connection.Close()
+		}
+		result <- err
+	}()
+	return nil
+}
+
+func (c *testCluster) start(ids ...uint64) {
+	for _, id := range ids {
+		require.NoError(c.t, c.tryStart(id))
+	}
+}
+
+func (c *testCluster) startAll() {
+	for id, node := range c.nodes {
+		if node.host == nil {
+			c.start(id)
+		}
+	}
+}
+
+func (c *testCluster) waitForExit(id uint64) error {
+	node := c.nodes[id]
+	defer node.cancel()
+	select {
+	case err := <-node.result:
+		node.host, node.cancel, node.result = nil, nil, nil
+		return err
+	case <-time.After(testTimeout):
+		require.FailNow(c.t, "the node did not exit", "node %d", id)
+		return nil
+	}
+}
+
+func (c *testCluster) stop(ids ...uint64) {
+	for _, id := range ids {
+		c.nodes[id].cancel()
+		require.NoError(c.t, c.waitForExit(id))
+	}
+}
+
+func (c *testCluster) stopAll() {
+	for id, node := range c.nodes {
+		if node.host != nil {
+			c.stop(id)
+		}
+	}
+}
+
+func (c *testCluster) wipe(ids ...uint64) {
+	for _, id := range ids {
+		require.NoError(c.t, os.RemoveAll(c.nodes[id].config.Directory))
+	}
+}
+
+// copyDirectory returns a copy of a stopped node's data directory.
+func (c *testCluster) copyDirectory(id uint64) string {
+	destination := filepath.Join(c.t.TempDir(), "copy")
+	require.NoError(c.t, os.CopyFS(destination, os.DirFS(c.nodes[id].config.Directory)))
+	return destination
+}
+
+func (c *testCluster) waitUntil(description string, holds func() bool) {
+	c.t.Helper()
+	require.Eventually(c.t, holds, testTimeout, 2*time.Millisecond, description)
+}
+
+// findLeader returns 0 if no running node leads the shard.
+func (c *testCluster) findLeader(shard int) (id, term uint64) {
+	for id, node := range c.nodes {
+		if node.host != nil && node.host.GetGroup(shard) != nil {
+			if term, ok, _ := node.host.GetGroup(shard).GetLeadership(); ok {
+				return id, term
+			}
+		}
+	}
+	return 0, 0
+}
+
+func (c *testCluster) waitForLeader(shard int) (id, term uint64) {
+	c.t.Helper()
+	c.waitUntil("the shard has a leader", func() bool {
+		id, term = c.findLeader(shard)
+		return id != 0
+	})
+	return id, term
+}
+
+// write commits entryCount more entries, each exactly once, through any changes of leader.
+func (c *testCluster) write(shard, entryCount int) {
+	c.t.Helper()
+	makeData := func(number uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 500), number) }
+	expected := &c.expected[shard]
+	acknowledgedCount := expected.EntryCount
+	for range entryCount {
+		expected.add(makeData(expected.EntryCount))
+	}
+	for {
+		id, term := c.waitForLeader(shard)
+		group := c.nodes[id].host.GetGroup(shard)
+		appliedCount := group.machines.getCurrent().(*digestMachine).getState().EntryCount
+		require.GreaterOrEqual(c.t, appliedCount, acknowledgedCount, "the leader lacks acknowledged entries")
+		if appliedCount == expected.EntryCount {
+			return
+		}
+		results := make(chan error, entryCount)
+		for number := appliedCount; number < expected.EntryCount; number++ {
+			group.Propose(term, makeData(number), func(err error) { results <- err })
+		}
+		for number := appliedCount; number < expected.EntryCount; number++ {
+			if <-results == nil {
+				acknowledgedCount = number + 1
+			}
+		}
+	}
+}
+
+// requireConverged waits until every running node is ready and holds exactly the acknowledged entries.
+func (c *testCluster) requireConverged() {
+	c.t.Helper()
+	for id, node := range c.nodes {
+		if node.host == nil {
+			continue
+		}
+		for _, group := range node.host.localGroups {
+			var machine StateMachine
+			c.waitUntil(fmt.Sprintf("node %d is ready", id), func() (ok bool) {
+				if node.host.IsReady() && group.WaitReadBarrier(context.Background()) == nil {
+					machine, ok = group.GetStateMachine()
+				}
+				return ok
+			})
+			state := machine.(*digestMachine).getState()
+			state.Index = 0
+			require.Equal(c.t, c.expected[group.shard], state, "node %d, shard %d", id, group.shard)
+		}
+	}
+}
+
+// requireNoLeader outlasts every election timeout.
+func (c *testCluster) requireNoLeader(shard int) {
+	c.t.Helper()
+	for range 250 {
+		id, _ := c.findLeader(shard)
+		require.Zero(c.t, id, "a leader was elected")
+		time.Sleep(10 * time.Millisecond)
+	}
+}

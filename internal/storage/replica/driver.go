@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/raftlog"
+)
+
+type callback struct {
+	done func(error)
+	err  error
+}
+
+// deferCallback delays done until the status that explains its result is published.
+func (g *Group) deferCallback(done func(error)) func(error) {
+	return func(err error) { g.callbacks = append(g.callbacks, callback{done: done, err: err}) }
+}
+
+func (g *Group) start(startOnHost startFunc) {
+	start := func(run func(context.Context) error) {
+		startOnHost(func(ctx context.Context) error {
+			if err := run(ctx); err != nil {
+				return fmt.Errorf("shard %d: %w", g.shard, err)
+			}
+			return nil
+		})
+	}
+	start(func(ctx context.Context) error { return g.runCore(ctx, start) })
+	start(func(ctx context.Context) error { return g.writes.consume(ctx, g.saveWrites) })
+	start(func(ctx context.Context) error { return g.tasks.consume(ctx, g.runTasks) })
+	for id, link := range g.links {
+		start(func(ctx context.Context) error { return g.host.maintainStream(ctx, id, g.shard, link) })
+	}
+}
+
+func (g *Group) runCore(ctx context.Context, start startFunc) (err error) {
+	defer func() {
+		// Raft panics with the error of a log entry that cannot be read.
+		if cause := recover(); cause != nil {
+			if _, isBug := cause.(runtime.Error); isBug {
+				panic(cause)
+			}
+			err = fmt.Errorf("%v", cause)
+		}
+		g.stopCore()
+	}()
+	ticker := time.NewTicker(consensus.TickInterval)
+	defer ticker.Stop()
+	startTime := time.Now()
+	var events []func(*consensus.Core)
+	for {
+		isTick := false
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			isTick = true
+		case <-g.events.nonEmpty:
+		}
+		g.core.SetTime(time.Since(startTime))
+		events = g.events.take(events)
+		for _, event := range events {
+			event(g.core)
+		}
+		if isTick {
+			g.core.Tick()
+		}
+		output := g.core.TakeOutput()
+		if output.Err != nil {
+			return output.Err
+		}
+		g.dispatchOutput(output, start)
+		g.publishStatus(g.core.GetStatus())
+	}
+}
+
+// stopCore fails every proposal and read barrier, those still queued included.
+func (g *Group) stopCore() {
+	g.core.Close()
+	g.events.close()
+	for _, event := range g.events.take(nil) {
+		event(g.core)
+	}
+	g.publishStatus(consensus.Status{IsDrained: true})
+}
+
+func (g *Group) dispatchOutput(output consensus.Output, start startFunc) {
+	for _, message := range output.Messages {
+		g.links[message.To].enqueue(message)
+	}
+	g.writes.push(output.Writes...)
+	g.tasks.push(output.Tasks...)
+	if output.Flush {
+		start(g.flushStateMachine)
+	}
+	if output.Fetch != nil {
+		start(func(ctx context.Context) error { return g.fetchCheckpoint(ctx, *output.Fetch) })
+	}
+}
+
+func (g *Group) publishStatus(status consensus.Status) {
+	if previous := g.view.Load(); status != previous.Status {
+		view := &groupView{Status: status, replaced: make(chan struct{}), leadershipChanged: previous.leadershipChanged}
+		if status.Term != previous.Term || status.IsLeading != previous.IsLeading {
+			view.leadershipChanged = make(chan struct{})
+		}
+		g.view.Store(view)
+		close(previous.replaced)
+		if view.leadershipChanged != previous.leadershipChanged {
+			close(previous.leadershipChanged)
+		}
+		recordStatus(g.shard, previous.Status, status)
+		signal(g.host.router.isStale)
+	}
+	for _, callback := range g.callbacks {
+		callback.done(callback.err)
+	}
+	clear(g.callbacks)
+	g.callbacks = g.callbacks[:0]
+}
+
+// saveWrites makes all the writes that queued during the previous fsync durable with one more.
+func (g *Group) saveWrites(writes []raftlog.Write) error {
+	startTime, writeCount := time.Now(), len(writes)
+	if err := g.log.Save(writes...); err != nil {
+		return err
+	}
+	logWriteSeconds.Observe(time.Since(startTime).Seconds())
+	g.events.push(func(core *consensus.Core) { core.HandleWritten(writeCount) })
+	return nil
+}
+
+func (g *Group) runTasks(tasks []consensus.Task) error {
+	startTime, taskCount := time.Now(), len(tasks)
+	var entries []Entry
+	for i, task := range tasks {
+		var err error
+		switch task.Kind {
+		case consensus.InstallCheckpoint:
+			err = g.machines.installFetched()
+		case consensus.DiscardCheckpoint:
+			err = g.machines.discardFetched()
+		case consensus.ApplyEntries:
+			for _, entry := range task.Entries {
+				entries = append(entries, Entry{Index: entry.GetIndex(), Data: entry.Data})
+			}
+			if i+1 == taskCount || tasks[i+1].Kind != consensus.ApplyEntries {
+				err, entries = g.machines.getCurrent().Apply(entries), nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	applySeconds.Observe(time.Since(startTime).Seconds())
+	durableIndex := g.machines.getCurrent().GetDurableIndex()
+	g.events.push(func(core *consensus.Core) { core.HandleTasksDone(taskCount, durableIndex) })
+	return nil
+}
+
+func (g *Group) flushStateMachine(context.Context) error {
+	return g.machines.useCurrent(func(machine *machine) error {
+		if err := machine.Flush(); err != nil {
+			return err
+		}
+		durableIndex := machine.GetDurableIndex()
+		g.events.push(func(core *consensus.Core) { core.HandleFlushed(durableIndex) })
+		return nil
+	})
+}

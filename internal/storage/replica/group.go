@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/raftlog"
+)
+
+// Group is the local replica of one shard. Its methods are safe for concurrent use.
+//
+// One goroutine owns the protocol core and never waits for a disk write or a
+// socket. Others write the log, run the state machine and send to each peer.
+type Group struct {
+	host     *Host
+	shard    int
+	logger   *slog.Logger
+	log      *raftlog.Log
+	machines *machineSet
+	view     atomic.Pointer[groupView]
+
+	events *queue[func(*consensus.Core)]
+	writes *queue[raftlog.Write]
+	tasks  *queue[consensus.Task]
+	links  map[uint64]*messageLink
+
+	// core and callbacks belong to the goroutine of runCore.
+	core      *consensus.Core
+	callbacks []callback
+
+	barrierMutex sync.Mutex
+	// nextBarrier, unless nil, has not reached the core, so more readers may join it.
+	nextBarrier *readBarrier
+}
+
+// groupView is an immutable copy of the core's status.
+type groupView struct {
+	consensus.Status
+	replaced, leadershipChanged chan struct{}
+}
+
+type readBarrier struct {
+	passed chan struct{}
+	err    error
+}
+
+func newGroup(host *Host, shard int) *Group {
+	g := &Group{
+		host: host, shard: shard,
+		logger: slog.With("node", host.config.NodeID, "shard", shard),
+		events: newQueue[func(*consensus.Core)](),
+		writes: newQueue[raftlog.Write](),
+		tasks:  newQueue[consensus.Task](),
+		links:  map[uint64]*messageLink{},
+	}
+	for _, id := range host.placement[shard] {
+		if id != host.config.NodeID {
+			g.links[id] = newMessageLink()
+		}
+	}
+	g.view.Store(&groupView{replaced: make(chan struct{}), leadershipChanged: make(chan struct{})})
+	return g
+}
+
+// open loads the replica. close must follow, even after an error.
+func (g *Group) open(isCopy bool) (err error) {
+	if g.log, err = g.host.openLog(g.shard); err != nil {
+		return err
+	}
+	if isCopy {
+		if err := g.log.RevokeVote(); err != nil {
+			return err
+		}
+	}
+	contents := g.log.GetContents()
+	if g.machines, err = openMachineSet(g.host, g.shard, contents.State.Generation); err != nil {
+		return err
+	}
+	g.core, err = consensus.New(consensus.Config{
+		NodeID:   g.host.config.NodeID,
+		Replicas: g.host.placement[g.shard],
+		// Moving the leader of shard 0 would move the coordinator.
+		Rebalance:    g.shard != 0,
+		BootID:       max(rand.Uint64(), 1),
+		Limits:       g.host.config.Limits,
+		Logger:       g.logger,
+		Log:          contents,
+		ReadEntries:  g.log.ReadEntries,
+		AppliedIndex: g.machines.getCurrent().GetAppliedIndex(),
+	})
+	// Without a log the generation is unknown, and any state machine may be the last copy.
+	if err != nil || contents.State.Term == 0 {
+		return err
+	}
+	return g.host.directory.CleanShard(g.shard, contents.State.Generation)
+}
+
+func (g *Group) close() (err error) {
+	if g.machines != nil {
+		err = g.machines.close()
+	}
+	if g.log != nil {
+		err = errors.Join(err, g.log.Close())
+	}
+	return err
+}
+
+// GetStateMachine returns the state machine once this replica votes and has
+// caught up. It is closed when a checkpoint replaces it or the host stops.
+func (g *Group) GetStateMachine() (StateMachine, bool) {
+	if !g.view.Load().IsServing {
+		return nil, false
+	}
+	return g.machines.getCurrent(), true
+}
+
+// GetLeadership reports whether this replica is the leader and has applied an
+// entry of its term. changed is closed when either result changes.
+func (g *Group) GetLeadership() (term uint64, ok bool, changed <-chan struct{}) {
+	view := g.view.Load()
+	return view.Term, view.IsLeading, view.leadershipChanged
+}
+
+// Propose appends data to the log if this replica leads in term. It never
+// blocks, so the caller bounds the size of its unfinished proposals, and leaves
+// data unmodified until done.
+//
+// done, which must not block, gets nil after the entry is applied here, or else
+// ErrNotLeader. Proposals finish in order; once one fails, all later ones of its term do.
+func (g *Group) Propose(term uint64, data []byte, done func(error)) {
+	accepted := g.events.push(func(core *consensus.Core) {
+		core.Propose(consensus.Proposal{Term: term, Data: data, Done: g.deferCallback(done)})
+	})
+	if !accepted {
+		done(ErrNotLeader)
+	}
+}
+
+// WaitReadBarrier returns nil once every entry that was committed before the
+// call is applied here. Without a quorum it returns ErrUnavailable within 2 s.
+func (g *Group) WaitReadBarrier(ctx context.Context) error {
+	barrier := g.joinBarrier()
+	if barrier == nil {
+		return ErrUnavailable
+	}
+	select {
+	case <-barrier.passed:
+		return barrier.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// joinBarrier returns nil if the group has stopped.
+func (g *Group) joinBarrier() *readBarrier {
+	g.barrierMutex.Lock()
+	defer g.barrierMutex.Unlock()
+	if g.nextBarrier == nil && g.events.push(g.submitBarrier) {
+		g.nextBarrier = &readBarrier{passed: make(chan struct{})}
+	}
+	return g.nextBarrier
+}
+
+func (g *Group) submitBarrier(core *consensus.Core) {
+	g.barrierMutex.Lock()
+	barrier := g.nextBarrier
+	g.nextBarrier = nil
+	g.barrierMutex.Unlock()
+	core.RequestRead(g.deferCallback(func(err error) {
+		barrier.err = err
+		close(barrier.passed)
+	}))
+}

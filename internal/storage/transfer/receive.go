@@ -1,0 +1,169 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
+)
+
+// pipelineDepth bounds both the files requested ahead and the fsyncs in flight.
+const pipelineDepth = 8
+
+// ReceiverStream is the destination's end of a copy.
+type ReceiverStream interface {
+	Send(*pb.CheckpointRequest) error
+	Recv() (*pb.CheckpointResponse, error)
+}
+
+// Receiver mirrors a source's directory. It must be the only writer of its own.
+type Receiver struct {
+	fs        vfs.FS
+	directory string
+	// complete has the files that are durable and verified, by name.
+	complete map[string]*pb.CheckpointFile
+}
+
+// DiskError is a failure of the receiver's own disk.
+type DiskError struct{ Cause error }
+
+func (e DiskError) Error() string {
+	return "disk failure while receiving a checkpoint: " + e.Cause.Error()
+}
+
+func (e DiskError) Unwrap() error { return e.Cause }
+
+func wrapDiskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return DiskError{Cause: err}
+}
+
+// NewReceiver returns a receiver that reuses the files in directory, as far as
+// their checksums match the source's.
+func NewReceiver(fileSystem vfs.FS, directory string) *Receiver {
+	return &Receiver{fs: fileSystem, directory: directory, complete: map[string]*pb.CheckpointFile{}}
+}
+
+// download is a requested file, of which digest covers the first offset bytes.
+type download struct {
+	file   *pb.CheckpointFile
+	offset int64
+	digest *xxhash.Digest
+}
+
+// Receive makes the directory a durable copy of the source's.
+func (r *Receiver) Receive(stream ReceiverStream) (*pb.CheckpointManifest, error) {
+	response, err := stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	files := response.Manifest.GetFiles()
+	isListed := map[string]bool{}
+	for _, file := range files {
+		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) || file.Name == "." {
+			return nil, fmt.Errorf("the manifest has the invalid file name %q", file.Name)
+		}
+		isListed[file.Name] = true
+	}
+	if err := errors.Join(
+		datadir.CreateDirectory(r.fs, r.directory),
+		datadir.RemoveMatching(r.fs, r.directory, func(name string) bool { return !isListed[name] }),
+	); err != nil {
+		return nil, wrapDiskError(err)
+	}
+	for name := range r.complete {
+		if !isListed[name] {
+			delete(r.complete, name)
+		}
+	}
+
+	var syncs errgroup.Group
+	syncs.SetLimit(pipelineDepth)
+	err = r.downloadFiles(stream, files, &syncs)
+	return response.Manifest, errors.Join(err, wrapDiskError(syncs.Wait()), wrapDiskError(datadir.SyncDirectory(r.fs, r.directory)))
+}
+
+func (r *Receiver) downloadFiles(stream ReceiverStream, files []*pb.CheckpointFile, syncs *errgroup.Group) error {
+	var requested []download
+	for index := 0; index < len(files) || len(requested) > 0; {
+		if index == len(files) || len(requested) == pipelineDepth {
+			if err := r.receiveFile(stream, requested[0], syncs); err != nil {
+				return fmt.Errorf("receive %s: %w", requested[0].file.Name, err)
+			}
+			requested = requested[1:]
+			continue
+		}
+		file := files[index]
+		if known := r.complete[file.Name]; known == nil || known.Size != file.Size || known.Version != file.Version {
+			delete(r.complete, file.Name)
+			prefix, err := r.readPrefix(file)
+			if err != nil {
+				return wrapDiskError(err)
+			}
+			if err := stream.Send(&pb.CheckpointRequest{FileIndex: int32(index), PrefixSize: prefix.offset, PrefixChecksum: prefix.digest.Sum64()}); err != nil {
+				return err
+			}
+			requested = append(requested, prefix)
+		}
+		index++
+	}
+	return nil
+}
+
+func (r *Receiver) readPrefix(file *pb.CheckpointFile) (download, error) {
+	prefix := download{file: file, digest: xxhash.New()}
+	existing, err := r.fs.Open(r.fs.PathJoin(r.directory, file.Name), vfs.SequentialReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		return prefix, nil
+	}
+	if err != nil {
+		return prefix, err
+	}
+	defer existing.Close()
+	prefix.offset, err = io.Copy(prefix.digest, existing)
+	return prefix, err
+}
+
+func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *errgroup.Group) error {
+	chunk, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	var file vfs.File
+	if path := r.fs.PathJoin(r.directory, progress.file.Name); chunk.Offset == 0 {
+		progress.offset, progress.digest = 0, xxhash.New()
+		file, err = r.fs.Create(path, vfs.WriteCategoryUnspecified)
+	} else {
+		file, err = r.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		return wrapDiskError(err)
+	}
+	defer syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
+	for {
+		_, _ = progress.digest.Write(chunk.Data)
+		if chunk.Offset != progress.offset || chunk.Checksum != progress.digest.Sum64() {
+			return fmt.Errorf("checksum mismatch in the chunk at offset %d", progress.offset)
+		}
+		if _, err := file.WriteAt(chunk.Data, progress.offset); err != nil {
+			return wrapDiskError(err)
+		}
+		if progress.offset += int64(len(chunk.Data)); progress.offset >= progress.file.Size {
+			r.complete[progress.file.Name] = progress.file
+			return nil
+		}
+		if chunk, err = stream.Recv(); err != nil {
+			return err
+		}
+	}
+}

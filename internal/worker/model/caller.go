@@ -1,0 +1,173 @@
+// Package model makes single attempts at model calls and validates their
+// responses. It never retries: the coordinator owns every retry decision.
+package model
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/worker/model/openai"
+	"outstep/internal/world"
+)
+
+// Options holds the settings that belong to the calling process and not to a run.
+type Options struct {
+	// GetEnvironment looks up OPENAI_API_KEY and OPENAI_BASE_URL. The default is os.Getenv.
+	GetEnvironment func(name string) string
+}
+
+// Attempt describes one model call.
+type Attempt struct {
+	Request *world.Request
+	// IdempotencyKey is the Idempotency-Key header; see FormatIdempotencyKey.
+	IdempotencyKey string
+	// Token is the Outstep-Attempt header.
+	Token string
+	// PreviousError is the Outstep-Previous-Error header, unless empty. It may be any text.
+	PreviousError string
+	// OnSent, unless nil, is called at most once, from any goroutine, when the request
+	// has been written. Request.Neighbors is not used after that.
+	OnSent func()
+}
+
+// Result is a valid response, with omitted fields filled in from the request.
+type Result struct {
+	Position world.Position
+	// Compact JSON; nil stands for null.
+	Public, Private, Output []byte
+	Usage                   []world.Usage
+	// InputDigest is world.ComputeDigest of the request body.
+	InputDigest uint64
+	Latency     time.Duration
+}
+
+// Caller calls the model of one run. It is safe for concurrent use.
+type Caller struct {
+	rules          world.Rules
+	timeout        time.Duration
+	stubParameters string
+	balancer       *balancer
+	adapter        *openai.Adapter // nil unless the model's kind is openai
+}
+
+// NewCaller returns a Caller for spec, which must name at least one URL.
+func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
+	settings := spec.GetModel()
+	endpoints, err := parseEndpoints(settings.GetUrls())
+	if err != nil {
+		return nil, err
+	}
+	if len(endpoints) == 0 {
+		return nil, errors.New("model.url is not set")
+	}
+	caller := &Caller{
+		rules:          spec.GetRules(),
+		timeout:        settings.GetTimeout().AsDuration(),
+		stubParameters: settings.GetStub(),
+		balancer:       &balancer{endpoints: endpoints},
+	}
+	if settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
+		if caller.adapter, err = openai.NewAdapter(settings.GetOpenai(), caller.rules); err != nil {
+			return nil, err
+		}
+		if options.GetEnvironment == nil {
+			options.GetEnvironment = os.Getenv
+		}
+		configureCompletionEndpoints(endpoints, options.GetEnvironment)
+	}
+	return caller, nil
+}
+
+// ValidateSettings checks the URLs that settings contains, and its adapter settings.
+func ValidateSettings(settings *pb.Model) error {
+	_, err := parseEndpoints(settings.GetUrls())
+	if err == nil && settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
+		_, err = openai.NewAdapter(settings.GetOpenai(), world.Rules{})
+	}
+	return err
+}
+
+// FormatIdempotencyKey returns the key of one variant of an agent step. Variant 0 is the ordinary call.
+func FormatIdempotencyKey(uid world.RunUID, step world.AgentStep, variant uint64) string {
+	key := strconv.AppendUint(make([]byte, 0, 64), uint64(uid), 16)
+	key = strconv.AppendInt(append(key, '-'), int64(step.Agent), 10)
+	key = strconv.AppendInt(append(key, '-'), int64(step.Step), 10)
+	return string(strconv.AppendUint(append(key, '-'), variant, 16))
+}
+
+// Call sends at most one request. Every error that it returns is an *Error.
+func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error) {
+	body := bodyPool.Get().(*[]byte)
+	*body = encodeRequest(*body, attempt.Request)
+	digest, onSent := world.ComputeDigest(*body), attempt.OnSent
+	attempt.OnSent = sync.OnceFunc(func() {
+		bodyPool.Put(body)
+		if onSent != nil {
+			onSent()
+		}
+	})
+	startTime := time.Now()
+	ctx, cancel := context.WithDeadline(ctx, startTime.Add(caller.timeout))
+	defer cancel()
+
+	target := caller.balancer.acquireEndpoint(startTime)
+	var result Result
+	var failure *Error
+	if caller.adapter != nil {
+		result, failure = caller.callCompletions(ctx, target, &attempt)
+	} else {
+		result, failure = caller.callService(ctx, target, &attempt, *body)
+	}
+	endTime := time.Now()
+	caller.balancer.releaseEndpoint(target, failure, endTime)
+	if failure != nil {
+		failure.sanitize(target.secrets)
+		return Result{}, failure
+	}
+	result.InputDigest, result.Latency = digest, endTime.Sub(startTime)
+	return result, nil
+}
+
+var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodeRequest overwrites buffer, and grows it at most once unless ids need many escapes.
+func encodeRequest(buffer []byte, request *world.Request) []byte {
+	const headerBytes, bytesPerNeighbor = 400, 48
+	size := headerBytes + len(request.Agent.Public) + len(request.Agent.Private)
+	for index := range request.Neighbors {
+		size += bytesPerNeighbor + len(request.Neighbors[index].ID) + len(request.Neighbors[index].Public)
+	}
+	return world.AppendRequest(slices.Grow(buffer[:0], size), request)
+}
+
+// callService speaks the model protocol.
+func (caller *Caller) callService(ctx context.Context, target *endpoint, attempt *Attempt, body []byte) (Result, *Error) {
+	header := make(http.Header, 8)
+	if caller.stubParameters != "" {
+		header.Set("Outstep-Stub", caller.stubParameters)
+	}
+	response, failure := caller.postRequest(ctx, target, attempt, header, body)
+	if failure != nil {
+		return Result{}, failure
+	}
+	result, err := ParseResponse(response.body, caller.rules, &attempt.Request.Agent)
+	if response.endsAtClose && errors.Is(err, io.ErrUnexpectedEOF) {
+		return Result{}, &Error{
+			Outcome: pb.Outcome_OUTCOME_FAILED,
+			Message: fmt.Sprintf("%s closed the connection before the response was complete", target.name),
+		}
+	}
+	if err != nil {
+		return Result{}, newInvalidError(err, response.body, result.Usage)
+	}
+	return result, nil
+}
