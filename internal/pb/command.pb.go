@@ -32,6 +32,8 @@ type Command struct {
 	//	*Command_DropRun
 	//	*Command_PutRun
 	//	*Command_PutRoster
+	//	*Command_OpenRun
+	//	*Command_RewindRun
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +130,24 @@ func (x *Command) GetPutRoster() *Roster {
 	return nil
 }
 
+func (x *Command) GetOpenRun() *OpenRun {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_OpenRun); ok {
+			return x.OpenRun
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRewindRun() *RewindRun {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RewindRun); ok {
+			return x.RewindRun
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -159,6 +179,14 @@ type Command_PutRoster struct {
 	PutRoster *Roster `protobuf:"bytes,6,opt,name=put_roster,json=putRoster,proto3,oneof"`
 }
 
+type Command_OpenRun struct {
+	OpenRun *OpenRun `protobuf:"bytes,7,opt,name=open_run,json=openRun,proto3,oneof"`
+}
+
+type Command_RewindRun struct {
+	RewindRun *RewindRun `protobuf:"bytes,8,opt,name=rewind_run,json=rewindRun,proto3,oneof"`
+}
+
 func (*Command_SaveRecords) isCommand_Kind() {}
 
 func (*Command_CreateRun) isCommand_Kind() {}
@@ -171,8 +199,12 @@ func (*Command_PutRun) isCommand_Kind() {}
 
 func (*Command_PutRoster) isCommand_Kind() {}
 
-// SaveRecords saves each record that is its agent's next step in an existing
-// run, and ignores the others: the first write wins.
+func (*Command_OpenRun) isCommand_Kind() {}
+
+func (*Command_RewindRun) isCommand_Kind() {}
+
+// SaveRecords saves each record that is its agent's next step in a run that is
+// open for the batch's generation, and ignores the others: the first write wins.
 type SaveRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batches       []*RecordBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
@@ -221,7 +253,10 @@ type RecordBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RunUid uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
 	// Concatenated encodings of world.Record.
-	Records       []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	// In SaveRecords, the generation whose coordinator built or rechecked the inputs.
+	// A run that has never had a generation is open for 0, as in logs of format 2.
+	Generation    uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +303,13 @@ func (x *RecordBatch) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *RecordBatch) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // CreateRun prepares a shard for the run's StageAgents commands. It is ignored
@@ -403,6 +445,259 @@ func (x *StageAgents) GetIds() []string {
 	return nil
 }
 
+// OpenRun lets the shard accept records of one generation until the shard's term
+// ends. A generation other than the current one is appended to the lineage. The
+// command is ignored unless the current generation is previous_generation and the
+// shard has at least min_saved_steps.
+type OpenRun struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RunUid             uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Generation         *Generation            `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	PreviousGeneration uint64                 `protobuf:"fixed64,3,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
+	MinSavedSteps      int64                  `protobuf:"varint,4,opt,name=min_saved_steps,json=minSavedSteps,proto3" json:"min_saved_steps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *OpenRun) Reset() {
+	*x = OpenRun{}
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenRun) ProtoMessage() {}
+
+func (x *OpenRun) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenRun.ProtoReflect.Descriptor instead.
+func (*OpenRun) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OpenRun) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *OpenRun) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *OpenRun) GetPreviousGeneration() uint64 {
+	if x != nil {
+		return x.PreviousGeneration
+	}
+	return 0
+}
+
+func (x *OpenRun) GetMinSavedSteps() int64 {
+	if x != nil {
+		return x.MinSavedSteps
+	}
+	return 0
+}
+
+// RewindRun deletes the records above generation.min_step, appends the generation
+// to the lineage and leaves the run sealed. Usage totals do not fall. The command
+// is ignored unless the current generation is previous_generation.
+type RewindRun struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RunUid             uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Generation         *Generation            `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	PreviousGeneration uint64                 `protobuf:"fixed64,3,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RewindRun) Reset() {
+	*x = RewindRun{}
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewindRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewindRun) ProtoMessage() {}
+
+func (x *RewindRun) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewindRun.ProtoReflect.Descriptor instead.
+func (*RewindRun) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RewindRun) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *RewindRun) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *RewindRun) GetPreviousGeneration() uint64 {
+	if x != nil {
+		return x.PreviousGeneration
+	}
+	return 0
+}
+
+// Generation is a fencing token: one coordinator's view of one run's history.
+type Generation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random and not 0, so that it differs from those of an abandoned history.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The lowest clock over all shards when the generation began.
+	MinStep int32 `protobuf:"varint,2,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
+	// Set by a shard once it has saved a record of this generation.
+	HasRecords    bool `protobuf:"varint,3,opt,name=has_records,json=hasRecords,proto3" json:"has_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Generation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Generation) GetMinStep() int32 {
+	if x != nil {
+		return x.MinStep
+	}
+	return 0
+}
+
+func (x *Generation) GetHasRecords() bool {
+	if x != nil {
+		return x.HasRecords
+	}
+	return false
+}
+
+// Lineage lists the latest generations that a shard has applied to a run, oldest first.
+type Lineage struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Generations []*Generation          `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty"`
+	// Older generations were dropped from the list.
+	Truncated     bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Lineage) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *Lineage) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
 // Roster lists the workers that may hold calls.
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +708,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +720,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +733,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Roster) GetWorkerIds() []uint64 {
@@ -453,7 +748,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x14outstep/v1/run.proto\"\xc3\x02\n" +
+	"outstep.v1\x1a\x14outstep/v1/run.proto\"\xad\x03\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -462,13 +757,19 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\bdrop_run\x18\x04 \x01(\x06H\x00R\adropRun\x12*\n" +
 	"\aput_run\x18\x05 \x01(\v2\x0f.outstep.v1.RunH\x00R\x06putRun\x123\n" +
 	"\n" +
-	"put_roster\x18\x06 \x01(\v2\x12.outstep.v1.RosterH\x00R\tputRosterB\x06\n" +
+	"put_roster\x18\x06 \x01(\v2\x12.outstep.v1.RosterH\x00R\tputRoster\x120\n" +
+	"\bopen_run\x18\a \x01(\v2\x13.outstep.v1.OpenRunH\x00R\aopenRun\x126\n" +
+	"\n" +
+	"rewind_run\x18\b \x01(\v2\x15.outstep.v1.RewindRunH\x00R\trewindRunB\x06\n" +
 	"\x04kind\"@\n" +
 	"\vSaveRecords\x121\n" +
-	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"@\n" +
+	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"`\n" +
 	"\vRecordBatch\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\fR\arecords\"\x81\x01\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x06R\n" +
+	"generation\"\x81\x01\n" +
 	"\tCreateRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1f\n" +
 	"\vagent_count\x18\x02 \x01(\x05R\n" +
@@ -480,7 +781,29 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\v2\x17.outstep.v1.RecordBatchR\x05batch\x12\x1f\n" +
 	"\vfirst_agent\x18\x02 \x01(\x05R\n" +
 	"firstAgent\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\tR\x03ids\"'\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03ids\"\xb3\x01\n" +
+	"\aOpenRun\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\v2\x16.outstep.v1.GenerationR\n" +
+	"generation\x12/\n" +
+	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\x12&\n" +
+	"\x0fmin_saved_steps\x18\x04 \x01(\x03R\rminSavedSteps\"\x8d\x01\n" +
+	"\tRewindRun\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\v2\x16.outstep.v1.GenerationR\n" +
+	"generation\x12/\n" +
+	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"X\n" +
+	"\n" +
+	"Generation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\bmin_step\x18\x02 \x01(\x05R\aminStep\x12\x1f\n" +
+	"\vhas_records\x18\x03 \x01(\bR\n" +
+	"hasRecords\"a\n" +
+	"\aLineage\x128\n" +
+	"\vgenerations\x18\x01 \x03(\v2\x16.outstep.v1.GenerationR\vgenerations\x12\x1c\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"'\n" +
 	"\x06Roster\x12\x1d\n" +
 	"\n" +
 	"worker_ids\x18\x01 \x03(\x06R\tworkerIdsB\x15Z\x13outstep/internal/pbb\x06proto3"
@@ -497,29 +820,38 @@ func file_outstep_v1_command_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_command_proto_rawDescData
 }
 
-var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_outstep_v1_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: outstep.v1.Command
 	(*SaveRecords)(nil), // 1: outstep.v1.SaveRecords
 	(*RecordBatch)(nil), // 2: outstep.v1.RecordBatch
 	(*CreateRun)(nil),   // 3: outstep.v1.CreateRun
 	(*StageAgents)(nil), // 4: outstep.v1.StageAgents
-	(*Roster)(nil),      // 5: outstep.v1.Roster
-	(*Run)(nil),         // 6: outstep.v1.Run
+	(*OpenRun)(nil),     // 5: outstep.v1.OpenRun
+	(*RewindRun)(nil),   // 6: outstep.v1.RewindRun
+	(*Generation)(nil),  // 7: outstep.v1.Generation
+	(*Lineage)(nil),     // 8: outstep.v1.Lineage
+	(*Roster)(nil),      // 9: outstep.v1.Roster
+	(*Run)(nil),         // 10: outstep.v1.Run
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
-	1, // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
-	3, // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
-	4, // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
-	6, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
-	5, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
-	2, // 5: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	2, // 6: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
+	3,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
+	4,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
+	10, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
+	9,  // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
+	5,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
+	6,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
+	2,  // 7: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	2,  // 8: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	7,  // 9: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	7,  // 10: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	7,  // 11: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -535,6 +867,8 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_DropRun)(nil),
 		(*Command_PutRun)(nil),
 		(*Command_PutRoster)(nil),
+		(*Command_OpenRun)(nil),
+		(*Command_RewindRun)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -542,7 +876,7 @@ func file_outstep_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_command_proto_rawDesc), len(file_outstep_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -330,6 +330,121 @@ func (x *ControlRunRequest) GetAction() RunAction {
 	return RunAction_RUN_ACTION_UNSPECIFIED
 }
 
+type RewindRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunUid uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	// Only compute the response.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RewindRequest) Reset() {
+	*x = RewindRequest{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewindRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewindRequest) ProtoMessage() {}
+
+func (x *RewindRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewindRequest.ProtoReflect.Descriptor instead.
+func (*RewindRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RewindRequest) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *RewindRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type RewindResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the shards disagree. Empty if they do not, and then nothing is changed.
+	Inconsistency string `protobuf:"bytes,1,opt,name=inconsistency,proto3" json:"inconsistency,omitempty"`
+	// The step to which every agent returns.
+	Step           int32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	DiscardedSteps int64 `protobuf:"varint,3,opt,name=discarded_steps,json=discardedSteps,proto3" json:"discarded_steps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RewindResponse) Reset() {
+	*x = RewindResponse{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RewindResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RewindResponse) ProtoMessage() {}
+
+func (x *RewindResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RewindResponse.ProtoReflect.Descriptor instead.
+func (*RewindResponse) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RewindResponse) GetInconsistency() string {
+	if x != nil {
+		return x.Inconsistency
+	}
+	return ""
+}
+
+func (x *RewindResponse) GetStep() int32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *RewindResponse) GetDiscardedSteps() int64 {
+	if x != nil {
+		return x.DiscardedSteps
+	}
+	return 0
+}
+
 type GetActivityRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 requests only the cluster's figures.
@@ -341,7 +456,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +468,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +481,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetActivityRequest) GetRunUid() uint64 {
@@ -409,7 +524,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +536,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +549,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Activity) GetWorkerCount() int32 {
@@ -545,7 +660,7 @@ type StepStatus struct {
 
 func (x *StepStatus) Reset() {
 	*x = StepStatus{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +672,7 @@ func (x *StepStatus) String() string {
 func (*StepStatus) ProtoMessage() {}
 
 func (x *StepStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +685,7 @@ func (x *StepStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStatus.ProtoReflect.Descriptor instead.
 func (*StepStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StepStatus) GetAgentId() string {
@@ -625,7 +740,7 @@ type ExplainAgentRequest struct {
 
 func (x *ExplainAgentRequest) Reset() {
 	*x = ExplainAgentRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +752,7 @@ func (x *ExplainAgentRequest) String() string {
 func (*ExplainAgentRequest) ProtoMessage() {}
 
 func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +765,7 @@ func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainAgentRequest.ProtoReflect.Descriptor instead.
 func (*ExplainAgentRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExplainAgentRequest) GetRunUid() uint64 {
@@ -677,7 +792,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +804,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +817,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Explanation) GetChain() []*StepStatus {
@@ -721,7 +836,7 @@ type GetLiveMapRequest struct {
 
 func (x *GetLiveMapRequest) Reset() {
 	*x = GetLiveMapRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +848,7 @@ func (x *GetLiveMapRequest) String() string {
 func (*GetLiveMapRequest) ProtoMessage() {}
 
 func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +861,7 @@ func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLiveMapRequest.ProtoReflect.Descriptor instead.
 func (*GetLiveMapRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLiveMapRequest) GetRunUid() uint64 {
@@ -769,7 +884,7 @@ type LiveMap struct {
 
 func (x *LiveMap) Reset() {
 	*x = LiveMap{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +896,7 @@ func (x *LiveMap) String() string {
 func (*LiveMap) ProtoMessage() {}
 
 func (x *LiveMap) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +909,7 @@ func (x *LiveMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveMap.ProtoReflect.Descriptor instead.
 func (*LiveMap) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LiveMap) GetX() []int32 {
@@ -840,7 +955,14 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"[\n" +
 	"\x11ControlRunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12-\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\"[\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\"A\n" +
+	"\rRewindRequest\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"s\n" +
+	"\x0eRewindResponse\x12$\n" +
+	"\rinconsistency\x18\x01 \x01(\tR\rinconsistency\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x05R\x04step\x12'\n" +
+	"\x0fdiscarded_steps\x18\x03 \x01(\x03R\x0ediscardedSteps\"[\n" +
 	"\x12GetActivityRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12,\n" +
 	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\"\xb3\x04\n" +
@@ -901,33 +1023,35 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(RunAction)(0),              // 0: outstep.v1.RunAction
 	(*SubmitRequest)(nil),       // 1: outstep.v1.SubmitRequest
 	(*InitialAgent)(nil),        // 2: outstep.v1.InitialAgent
 	(*SubmitResponse)(nil),      // 3: outstep.v1.SubmitResponse
 	(*ControlRunRequest)(nil),   // 4: outstep.v1.ControlRunRequest
-	(*GetActivityRequest)(nil),  // 5: outstep.v1.GetActivityRequest
-	(*Activity)(nil),            // 6: outstep.v1.Activity
-	(*StepStatus)(nil),          // 7: outstep.v1.StepStatus
-	(*ExplainAgentRequest)(nil), // 8: outstep.v1.ExplainAgentRequest
-	(*Explanation)(nil),         // 9: outstep.v1.Explanation
-	(*GetLiveMapRequest)(nil),   // 10: outstep.v1.GetLiveMapRequest
-	(*LiveMap)(nil),             // 11: outstep.v1.LiveMap
-	(*RunSpec)(nil),             // 12: outstep.v1.RunSpec
-	(*Run)(nil),                 // 13: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(*RewindRequest)(nil),       // 5: outstep.v1.RewindRequest
+	(*RewindResponse)(nil),      // 6: outstep.v1.RewindResponse
+	(*GetActivityRequest)(nil),  // 7: outstep.v1.GetActivityRequest
+	(*Activity)(nil),            // 8: outstep.v1.Activity
+	(*StepStatus)(nil),          // 9: outstep.v1.StepStatus
+	(*ExplainAgentRequest)(nil), // 10: outstep.v1.ExplainAgentRequest
+	(*Explanation)(nil),         // 11: outstep.v1.Explanation
+	(*GetLiveMapRequest)(nil),   // 12: outstep.v1.GetLiveMapRequest
+	(*LiveMap)(nil),             // 13: outstep.v1.LiveMap
+	(*RunSpec)(nil),             // 14: outstep.v1.RunSpec
+	(*Run)(nil),                 // 15: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	12, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	14, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	13, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	15, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
 	0,  // 3: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	14, // 4: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	7,  // 5: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	14, // 6: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	7,  // 7: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	16, // 4: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	9,  // 5: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	16, // 6: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	9,  // 7: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -947,7 +1071,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

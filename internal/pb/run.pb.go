@@ -192,9 +192,11 @@ type Run struct {
 	AgentsDigest []byte         `protobuf:"bytes,7,opt,name=agents_digest,json=agentsDigest,proto3" json:"agents_digest,omitempty"`
 	ModelChanges []*ModelChange `protobuf:"bytes,8,rep,name=model_changes,json=modelChanges,proto3" json:"model_changes,omitempty"`
 	// Totals of possibly billed calls that produced no record; "calls" counts them.
-	UnsavedUsage  map[string]float64 `protobuf:"bytes,9,rep,name=unsaved_usage,json=unsavedUsage,proto3" json:"unsaved_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnsavedUsage map[string]float64 `protobuf:"bytes,9,rep,name=unsaved_usage,json=unsavedUsage,proto3" json:"unsaved_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The generation of the latest completed rewind, or 0.
+	RewindGeneration uint64 `protobuf:"fixed64,10,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -288,6 +290,13 @@ func (x *Run) GetUnsavedUsage() map[string]float64 {
 		return x.UnsavedUsage
 	}
 	return nil
+}
+
+func (x *Run) GetRewindGeneration() uint64 {
+	if x != nil {
+		return x.RewindGeneration
+	}
+	return 0
 }
 
 // ModelChange records a resubmission with a setting that can change answers.
@@ -628,7 +637,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xb1\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xde\x03\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -638,7 +647,9 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x11rejected_response\x18\x06 \x01(\fR\x10rejectedResponse\x12#\n" +
 	"\ragents_digest\x18\a \x01(\fR\fagentsDigest\x12<\n" +
 	"\rmodel_changes\x18\b \x03(\v2\x17.outstep.v1.ModelChangeR\fmodelChanges\x12F\n" +
-	"\runsaved_usage\x18\t \x03(\v2!.outstep.v1.Run.UnsavedUsageEntryR\funsavedUsage\x1a?\n" +
+	"\runsaved_usage\x18\t \x03(\v2!.outstep.v1.Run.UnsavedUsageEntryR\funsavedUsage\x12+\n" +
+	"\x11rewind_generation\x18\n" +
+	" \x01(\x06R\x10rewindGeneration\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"e\n" +

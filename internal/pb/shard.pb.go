@@ -271,11 +271,13 @@ func (x *ListRunsResponse) GetRuns() []*Run {
 }
 
 type ShardRun struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	RunUid        uint64                 `protobuf:"fixed64,2,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RunUid uint64                 `protobuf:"fixed64,2,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	// Run.rewind_generation. A replica that has not applied it answers only after a quorum check.
+	RewindGeneration uint64 `protobuf:"fixed64,3,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardRun) Reset() {
@@ -318,6 +320,13 @@ func (x *ShardRun) GetShard() int32 {
 func (x *ShardRun) GetRunUid() uint64 {
 	if x != nil {
 		return x.RunUid
+	}
+	return 0
+}
+
+func (x *ShardRun) GetRewindGeneration() uint64 {
+	if x != nil {
+		return x.RewindGeneration
 	}
 	return 0
 }
@@ -370,10 +379,11 @@ type GetProgressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The response is delayed for at most this long, until min_step >= wait_for_step.
-	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	WaitForStep   int32                `protobuf:"varint,3,opt,name=wait_for_step,json=waitForStep,proto3" json:"wait_for_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wait           *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	WaitForStep    int32                `protobuf:"varint,3,opt,name=wait_for_step,json=waitForStep,proto3" json:"wait_for_step,omitempty"`
+	IncludeLineage bool                 `protobuf:"varint,4,opt,name=include_lineage,json=includeLineage,proto3" json:"include_lineage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetProgressRequest) Reset() {
@@ -427,6 +437,13 @@ func (x *GetProgressRequest) GetWaitForStep() int32 {
 	return 0
 }
 
+func (x *GetProgressRequest) GetIncludeLineage() bool {
+	if x != nil {
+		return x.IncludeLineage
+	}
+	return false
+}
+
 // Progress covers one shard's agents. A shard without agents reports the run's
 // last step as min_step and its first step as max_step.
 type Progress struct {
@@ -434,8 +451,16 @@ type Progress struct {
 	MinStep int32                  `protobuf:"varint,1,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
 	MaxStep int32                  `protobuf:"varint,2,opt,name=max_step,json=maxStep,proto3" json:"max_step,omitempty"`
 	// Excludes the initial records.
-	SavedSteps    int64              `protobuf:"varint,3,opt,name=saved_steps,json=savedSteps,proto3" json:"saved_steps,omitempty"`
-	Usage         map[string]float64 `protobuf:"bytes,4,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	SavedSteps int64              `protobuf:"varint,3,opt,name=saved_steps,json=savedSteps,proto3" json:"saved_steps,omitempty"`
+	Usage      map[string]float64 `protobuf:"bytes,4,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The last generation of the lineage, or 0.
+	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The shard accepts no record until the next OpenRun.
+	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// Steps that RewindRun has deleted. Their calls were paid for.
+	RewoundSteps int64 `protobuf:"varint,7,opt,name=rewound_steps,json=rewoundSteps,proto3" json:"rewound_steps,omitempty"`
+	// Only if GetProgressRequest.include_lineage is set.
+	Lineage       *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +519,34 @@ func (x *Progress) GetSavedSteps() int64 {
 func (x *Progress) GetUsage() map[string]float64 {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *Progress) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Progress) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *Progress) GetRewoundSteps() int64 {
+	if x != nil {
+		return x.RewoundSteps
+	}
+	return 0
+}
+
+func (x *Progress) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
 	}
 	return nil
 }
@@ -628,9 +681,11 @@ func (x *ScanRecordsRequest) GetLastStep() int32 {
 }
 
 type FetchValuesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Keys          []*ValueKey            `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Keys  []*ValueKey            `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The request is refused with FAILED_PRECONDITION unless this is the run's current generation.
+	Generation    uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +732,13 @@ func (x *FetchValuesRequest) GetKeys() []*ValueKey {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *FetchValuesRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type ValueKey struct {
@@ -1117,22 +1179,30 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\rGetRunRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
-	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\"9\n" +
+	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\"f\n" +
 	"\bShardRun\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x17\n" +
-	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\"\x1c\n" +
+	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12+\n" +
+	"\x11rewind_generation\x18\x03 \x01(\x06R\x10rewindGeneration\"\x1c\n" +
 	"\bAgentIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x8f\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xb8\x01\n" +
 	"\x12GetProgressRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\"\n" +
-	"\rwait_for_step\x18\x03 \x01(\x05R\vwaitForStep\"\xd2\x01\n" +
+	"\rwait_for_step\x18\x03 \x01(\x05R\vwaitForStep\x12'\n" +
+	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\"\xde\x02\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
 	"\vsaved_steps\x18\x03 \x01(\x03R\n" +
 	"savedSteps\x125\n" +
-	"\x05usage\x18\x04 \x03(\v2\x1f.outstep.v1.Progress.UsageEntryR\x05usage\x1a8\n" +
+	"\x05usage\x18\x04 \x03(\v2\x1f.outstep.v1.Progress.UsageEntryR\x05usage\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x06R\n" +
+	"generation\x12\x16\n" +
+	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12#\n" +
+	"\rrewound_steps\x18\a \x01(\x03R\frewoundSteps\x12-\n" +
+	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1146,10 +1216,13 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x05R\tfirstStep\x12\x1b\n" +
-	"\tlast_step\x18\x03 \x01(\x05R\blastStep\"f\n" +
+	"\tlast_step\x18\x03 \x01(\x05R\blastStep\"\x86\x01\n" +
 	"\x12FetchValuesRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12(\n" +
-	"\x04keys\x18\x02 \x03(\v2\x14.outstep.v1.ValueKeyR\x04keys\"N\n" +
+	"\x04keys\x18\x02 \x03(\v2\x14.outstep.v1.ValueKeyR\x04keys\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x06R\n" +
+	"generation\"N\n" +
 	"\bValueKey\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x05R\x04step\x12\x18\n" +
@@ -1218,6 +1291,7 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*RecordBatch)(nil),         // 21: outstep.v1.RecordBatch
 	(*Run)(nil),                 // 22: outstep.v1.Run
 	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
+	(*Lineage)(nil),             // 24: outstep.v1.Lineage
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
 	20, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
@@ -1226,20 +1300,21 @@ var file_outstep_v1_shard_proto_depIdxs = []int32{
 	5,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
 	23, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
 	19, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
-	5,  // 6: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	23, // 7: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
-	5,  // 8: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
-	5,  // 9: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
-	12, // 10: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	5,  // 11: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	8,  // 12: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	17, // 13: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	16, // 14: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	24, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
+	5,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
+	23, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	5,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
+	5,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
+	12, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
+	5,  // 12: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
+	8,  // 13: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	17, // 14: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	16, // 15: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }

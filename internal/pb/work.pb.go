@@ -103,9 +103,12 @@ type WorkerMessage struct {
 	Barrier uint64 `protobuf:"varint,3,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The worker takes no new tasks. The coordinator ends the stream with status
 	// OK once all of the worker's calls have ended and their results are saved.
-	Draining      bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Announced calls that failed their recheck, so that their results will never be
+	// saved. An unfinished one still gets its report.
+	DiscardedCallIds []uint64 `protobuf:"varint,5,rep,packed,name=discarded_call_ids,json=discardedCallIds,proto3" json:"discarded_call_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WorkerMessage) Reset() {
@@ -164,6 +167,13 @@ func (x *WorkerMessage) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *WorkerMessage) GetDiscardedCallIds() []uint64 {
+	if x != nil {
+		return x.DiscardedCallIds
+	}
+	return nil
 }
 
 type Announcement struct {
@@ -519,8 +529,14 @@ type Task struct {
 	// The Outstep-Previous-Error header, unless empty.
 	PreviousError string `protobuf:"bytes,6,opt,name=previous_error,json=previousError,proto3" json:"previous_error,omitempty"`
 	// The worker holds the result until the call is confirmed or canceled.
-	Predicted     bool   `protobuf:"varint,7,opt,name=predicted,proto3" json:"predicted,omitempty"`
-	Input         *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
+	Predicted bool   `protobuf:"varint,7,opt,name=predicted,proto3" json:"predicted,omitempty"`
+	Input     *Input `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
+	// Constant for a run within a session. The record and value fetches carry it.
+	Generation uint64 `protobuf:"fixed64,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The task starts no call: call_id is an announced call, and input is its step's true
+	// input. If the call's request equals it, the call joins this generation. Otherwise
+	// the worker aborts the call and lists it in WorkerMessage.discarded_call_ids.
+	Recheck       bool `protobuf:"varint,10,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,17 +627,32 @@ func (x *Task) GetInput() *Input {
 	return nil
 }
 
+func (x *Task) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Task) GetRecheck() bool {
+	if x != nil {
+		return x.Recheck
+	}
+	return false
+}
+
 var File_outstep_v1_work_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\"\xb5\x01\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\"\xe3\x01\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
-	"\bdraining\x18\x04 \x01(\bR\bdraining\"\xa5\x01\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xa5\x01\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -654,7 +685,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x12confirmed_call_ids\x18\x03 \x03(\x04R\x10confirmedCallIds\x12*\n" +
 	"\x11canceled_call_ids\x18\x04 \x03(\x04R\x0fcanceledCallIds\x12$\n" +
 	"\x0eended_run_uids\x18\x05 \x03(\x06R\fendedRunUids\x12\x18\n" +
-	"\abarrier\x18\x06 \x01(\x04R\abarrier\"\xf1\x01\n" +
+	"\abarrier\x18\x06 \x01(\x04R\abarrier\"\xab\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -664,7 +695,12 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"keyVariant\x12%\n" +
 	"\x0eprevious_error\x18\x06 \x01(\tR\rpreviousError\x12\x1c\n" +
 	"\tpredicted\x18\a \x01(\bR\tpredicted\x12'\n" +
-	"\x05input\x18\b \x01(\v2\x11.outstep.v1.InputR\x05input*\xa1\x01\n" +
+	"\x05input\x18\b \x01(\v2\x11.outstep.v1.InputR\x05input\x12\x1e\n" +
+	"\n" +
+	"generation\x18\t \x01(\x06R\n" +
+	"generation\x12\x18\n" +
+	"\arecheck\x18\n" +
+	" \x01(\bR\arecheck*\xa1\x01\n" +
 	"\aOutcome\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x00\x12\x17\n" +
 	"\x13OUTCOME_UNREACHABLE\x10\x01\x12\x14\n" +

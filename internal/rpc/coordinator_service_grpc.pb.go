@@ -24,6 +24,7 @@ const (
 	CoordinatorService_Schedule_FullMethodName     = "/outstep.v1.CoordinatorService/Schedule"
 	CoordinatorService_Submit_FullMethodName       = "/outstep.v1.CoordinatorService/Submit"
 	CoordinatorService_ControlRun_FullMethodName   = "/outstep.v1.CoordinatorService/ControlRun"
+	CoordinatorService_Rewind_FullMethodName       = "/outstep.v1.CoordinatorService/Rewind"
 	CoordinatorService_GetActivity_FullMethodName  = "/outstep.v1.CoordinatorService/GetActivity"
 	CoordinatorService_ExplainAgent_FullMethodName = "/outstep.v1.CoordinatorService/ExplainAgent"
 	CoordinatorService_GetLiveMap_FullMethodName   = "/outstep.v1.CoordinatorService/GetLiveMap"
@@ -41,6 +42,8 @@ type CoordinatorServiceClient interface {
 	Schedule(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.WorkerMessage, pb.CoordinatorMessage], error)
 	Submit(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.SubmitRequest, pb.SubmitResponse], error)
 	ControlRun(ctx context.Context, in *pb.ControlRunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
+	Rewind(ctx context.Context, in *pb.RewindRequest, opts ...grpc.CallOption) (*pb.RewindResponse, error)
 	GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error)
 	ExplainAgent(ctx context.Context, in *pb.ExplainAgentRequest, opts ...grpc.CallOption) (*pb.Explanation, error)
 	GetLiveMap(ctx context.Context, in *pb.GetLiveMapRequest, opts ...grpc.CallOption) (*pb.LiveMap, error)
@@ -90,6 +93,16 @@ func (c *coordinatorServiceClient) ControlRun(ctx context.Context, in *pb.Contro
 	return out, nil
 }
 
+func (c *coordinatorServiceClient) Rewind(ctx context.Context, in *pb.RewindRequest, opts ...grpc.CallOption) (*pb.RewindResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.RewindResponse)
+	err := c.cc.Invoke(ctx, CoordinatorService_Rewind_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorServiceClient) GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.Activity)
@@ -132,6 +145,8 @@ type CoordinatorServiceServer interface {
 	Schedule(grpc.BidiStreamingServer[pb.WorkerMessage, pb.CoordinatorMessage]) error
 	Submit(grpc.ClientStreamingServer[pb.SubmitRequest, pb.SubmitResponse]) error
 	ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error)
+	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
+	Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error)
 	GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error)
 	ExplainAgent(context.Context, *pb.ExplainAgentRequest) (*pb.Explanation, error)
 	GetLiveMap(context.Context, *pb.GetLiveMapRequest) (*pb.LiveMap, error)
@@ -153,6 +168,9 @@ func (UnimplementedCoordinatorServiceServer) Submit(grpc.ClientStreamingServer[p
 }
 func (UnimplementedCoordinatorServiceServer) ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ControlRun not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rewind not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
@@ -212,6 +230,24 @@ func _CoordinatorService_ControlRun_Handler(srv interface{}, ctx context.Context
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServiceServer).ControlRun(ctx, req.(*pb.ControlRunRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CoordinatorService_Rewind_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.RewindRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).Rewind(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_Rewind_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).Rewind(ctx, req.(*pb.RewindRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -280,6 +316,10 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ControlRun",
 			Handler:    _CoordinatorService_ControlRun_Handler,
+		},
+		{
+			MethodName: "Rewind",
+			Handler:    _CoordinatorService_Rewind_Handler,
 		},
 		{
 			MethodName: "GetActivity",
