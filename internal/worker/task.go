@@ -34,8 +34,9 @@ func (session *session) startTask(message *pb.Task) error {
 	if settings == nil {
 		return fmt.Errorf("settings of run %v were not sent", uid)
 	}
+	// A recheck is decoded too, because later inputs may refer to its states.
 	input, err := session.decoder.Decode(message.GetInput())
-	if err != nil {
+	if err != nil || message.GetRecheck() {
 		return err
 	}
 	ctx, cancel := context.WithCancel(session.worker.ctx)
