@@ -1,4 +1,4 @@
-package coordinator
+package submission
 
 import (
 	"bytes"
@@ -27,14 +27,12 @@ var (
 
 // updateRun applies a repeated submission to the existing run.
 func (submission *submission) updateRun(ctx context.Context, existing *pb.Run, agentsDigest []byte) (*pb.SubmitResponse, error) {
-	coordinator, uid := submission.coordinator, world.RunUID(existing.GetUid())
-	progress, err := coordinator.Cluster.GetProgress(ctx, existing)
+	progress, err := submission.catalog.GetProgress(ctx, existing)
 	if err != nil {
 		return nil, err
 	}
 	change := &pb.ModelChange{MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep()}
-	response := &pb.SubmitResponse{}
-	return response, coordinator.editRun(uid, func(entry *pb.Run) (err error) {
+	updated, err := submission.catalog.UpdateRun(ctx, world.RunUID(existing.GetUid()), func(entry *pb.Run) (err error) {
 		if change.Description, err = checkResubmission(entry, submission.header, agentsDigest); err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
@@ -46,15 +44,13 @@ func (submission *submission) updateRun(ctx context.Context, existing *pb.Run, a
 			}
 			entry.ModelChanges = append(entry.ModelChanges, change)
 		}
-		entry.Spec, response.Run = submission.header.GetSpec(), entry
-		if err := coordinator.putRun(entry); err != nil {
-			return err
-		}
-		return coordinator.executeEvent(coordinator.bindRun(uid, func(run *activeRun) {
-			run.description = describeRun(entry)
-			run.schedule.SetModel(entry.GetSpec().GetModel())
-		}))
+		entry.Spec = submission.header.GetSpec()
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.SubmitResponse{Run: updated}, nil
 }
 
 // checkResubmission returns the permitted changes that can affect answers, or an

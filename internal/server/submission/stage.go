@@ -1,4 +1,4 @@
-package coordinator
+package submission
 
 import (
 	"cmp"
@@ -26,24 +26,24 @@ const (
 
 // stageRun writes the stream's agents to the shards and returns their digest.
 func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]byte, error) {
-	coordinator, spec := submission.coordinator, entry.GetSpec()
+	catalog, spec, shardCount := submission.catalog, entry.GetSpec(), submission.catalog.GetShardCount()
 	create := &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
 		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(), FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(),
 	}}}
-	for shard := range coordinator.shardCount {
-		if err := coordinator.proposeToShard(ctx, shard, create); err != nil {
+	for shard := range shardCount {
+		if err := catalog.Propose(ctx, shard, create); err != nil {
 			return nil, err
 		}
 	}
 	proposals, ctx := errgroup.WithContext(ctx)
-	proposals.SetLimit(maxStagingBatches * coordinator.shardCount)
+	proposals.SetLimit(maxStagingBatches * shardCount)
 	digest, err := submission.receiveAgents(func(first world.AgentIndex, agents []world.Agent) error {
-		for shard := range coordinator.shardCount {
-			command := buildStageCommand(entry, shard, coordinator.shardCount, first, agents)
-			proposals.Go(func() error { return coordinator.proposeToShard(ctx, shard, command) })
+		for shard := range shardCount {
+			command := buildStageCommand(entry, shard, shardCount, first, agents)
+			proposals.Go(func() error { return catalog.Propose(ctx, shard, command) })
 		}
 		if ctx.Err() != nil {
-			return errNotCoordinator
+			return errInterrupted
 		}
 		return nil
 	})

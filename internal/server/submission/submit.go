@@ -1,0 +1,96 @@
+// Package submission creates runs and updates their settings. It stages a new
+// run on every shard under a fresh UID and makes it visible with one catalog
+// entry, so a crash leaves either the whole run or none.
+package submission
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/cli/scenario"
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+var errInterrupted = status.Error(codes.Unavailable, "staging of the run was interrupted")
+
+// Catalog is the part of the coordinator that a submission uses. Its operations are linearizable, and its errors are
+// gRPC statuses: UNAVAILABLE once the server no longer coordinates. Entries are never modified after they are passed.
+type Catalog interface {
+	// CreateRun returns the visible run with the name of entry, or else saves and returns the staging entry.
+	CreateRun(ctx context.Context, entry *pb.Run) (*pb.Run, error)
+	// ActivateRun saves entry, in any visible state, unless another visible run has its name. It returns the visible one.
+	ActivateRun(ctx context.Context, entry *pb.Run) (*pb.Run, error)
+	// UpdateRun saves and returns a visible run's entry as changed by edit, which is pure and quick, and gets a copy.
+	UpdateRun(ctx context.Context, uid world.RunUID, edit func(entry *pb.Run) error) (*pb.Run, error)
+	// AbandonRun drops the run in the background if it is still staging.
+	AbandonRun(uid world.RunUID)
+	// Propose repeats an idempotent command until the shard has applied it.
+	Propose(ctx context.Context, shard int, command *pb.Command) error
+	GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error)
+	GetShardCount() int
+}
+
+// submission is one Submit stream.
+type submission struct {
+	catalog Catalog
+	header  *pb.SubmitRequest
+	receive func() (*pb.SubmitRequest, error)
+}
+
+// Submit creates a run, or updates the settings of an existing one. receive returns io.EOF after the last request.
+func Submit(
+	ctx context.Context, catalog Catalog, receive func() (*pb.SubmitRequest, error),
+) (*pb.SubmitResponse, error) {
+	header, err := receive()
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(scenario.ValidateRunName(header.GetName()), scenario.ValidateSpec(header.GetSpec()))
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if len(header.GetSpec().GetModel().GetUrls()) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "model.url is required")
+	}
+	return (&submission{catalog, header, receive}).execute(ctx)
+}
+
+func generateUID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+
+func (submission *submission) execute(ctx context.Context) (*pb.SubmitResponse, error) {
+	catalog, header := submission.catalog, submission.header
+	entry, err := catalog.CreateRun(ctx, &pb.Run{Uid: generateUID(), Name: header.GetName(), Spec: header.GetSpec()})
+	if err != nil {
+		return nil, err
+	}
+	if entry.IsVisible() {
+		digest, err := submission.receiveAgents(func(world.AgentIndex, []world.Agent) error { return nil })
+		if err != nil {
+			return nil, err
+		}
+		return submission.updateRun(ctx, entry, digest)
+	}
+
+	defer catalog.AbandonRun(world.RunUID(entry.GetUid()))
+	digest, err := submission.stageRun(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	entry = proto.CloneOf(entry)
+	entry.State, entry.AgentsDigest = pb.RunState_RUN_STATE_RUNNING, digest
+	visible, err := catalog.ActivateRun(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	if visible.GetUid() != entry.GetUid() { // A concurrent submission was first.
+		return submission.updateRun(ctx, visible, digest)
+	}
+	return &pb.SubmitResponse{Run: visible, Created: true}, nil
+}
