@@ -6,15 +6,15 @@ import (
 	"outstep/internal/world"
 )
 
-// approach is the least distance that a laggard could have after catching up:
+// distanceBound is the least distance that a laggard could have after catching up:
 // sqrt(squaredDistance) - travel. It is irrational in general, and may be negative.
-type approach struct {
+type distanceBound struct {
 	squaredDistance int64 // below 2^61
 	travel          int64
 }
 
 // isAtMost compares exactly, by squaring twice in 128 bits.
-func (a approach) isAtMost(b approach) bool {
+func (a distanceBound) isAtMost(b distanceBound) bool {
 	// The question is whether sqrt(a.squaredDistance) <= sqrt(b.squaredDistance) + margin.
 	margin := a.travel - b.travel
 	if max(margin, -margin) >= 2*world.MaxCoordinate {
@@ -45,27 +45,33 @@ func (board *Scoreboard) findBlocker(agent world.AgentIndex) world.AgentIndex {
 	}
 	if rules.MaxNeighbors == 0 && status.blocker != noAgent {
 		previous := &board.agents[status.blocker]
-		if lag := status.clock - previous.clock; lag > 0 && rules.Metric.IsWithin(status.state.Position, previous.state.Position, rules.GetReach(lag)) {
+		lag := status.clock - previous.clock
+		if lag > 0 && rules.Metric.IsWithin(status.state.Position, previous.state.Position, rules.GetReach(lag)) {
 			return status.blocker
 		}
 	}
+	return board.findBlockerOfState(board.getLatestEntry(agent))
+}
 
-	search := board.newBlockerSearch(agent)
+// findBlockerOfState returns a laggard that could be a neighbor of a saved state, or noAgent.
+func (board *Scoreboard) findBlockerOfState(state entry) world.AgentIndex {
+	search, rules := board.newBlockerSearch(state), &board.rules
 	search.visit(&board.frontier.root, board.frontier.getRootSquare(search.center))
-	if rules.MaxNeighbors == 0 || search.blocker == noAgent || search.least.isAtMost(approach{}) {
+	if rules.MaxNeighbors == 0 || search.blocker == noAgent || search.least.isAtMost(distanceBound{}) {
 		return search.blocker
 	}
-	// No later arrival can be closer than the least approach, so if the cutoff
+	// No later arrival can be closer than the least distance bound, so if the cutoff
 	// admits this laggard now, it does so until the laggard advances.
-	nearest := board.findNearest(agent)
-	if len(nearest) == rules.MaxNeighbors && !search.least.isAtMost(approach{squaredDistance: nearest[0].squaredDistance}) {
+	nearest := board.findNearest(state)
+	if len(nearest) == rules.MaxNeighbors &&
+		!search.least.isAtMost(distanceBound{squaredDistance: nearest[0].squaredDistance}) {
 		return noAgent
 	}
 	return search.blocker
 }
 
-// blockerSearch finds any laggard whose approach is at most Radius or, under
-// MaxNeighbors, the one whose approach is least, with all values <= 0 equal.
+// blockerSearch finds any laggard whose distance bound is at most Radius or, under
+// MaxNeighbors, the one whose distance bound is least, with all values <= 0 equal.
 type blockerSearch struct {
 	rules    *world.Rules
 	maxSpeed int64
@@ -78,34 +84,34 @@ type blockerSearch struct {
 	// ceiling is Radius until a blocker is found, and then an upper bound of least.
 	ceiling int64
 	blocker world.AgentIndex
-	least   approach // of blocker
+	least   distanceBound // of blocker
 	// visitLaggard, if set, receives every laggard within ceiling instead.
 	visitLaggard func(world.AgentIndex) bool
 }
 
-func (board *Scoreboard) newBlockerSearch(agent world.AgentIndex) blockerSearch {
+func (board *Scoreboard) newBlockerSearch(state entry) blockerSearch {
 	board.searchCount++
-	status, order := &board.agents[agent], board.searchCount*0x9e3779b97f4a7c15
+	order := board.searchCount * 0x9e3779b97f4a7c15
 	return blockerSearch{
-		rules: &board.rules, maxSpeed: board.rules.MaxSpeed, center: status.state.Position, clock: status.clock,
+		rules: &board.rules, maxSpeed: board.rules.MaxSpeed, center: state.Position, clock: state.step,
 		order: order ^ order>>32, ceiling: board.rules.Radius, blocker: noAgent,
 	}
 }
 
-// testReach returns 1 if a state is a laggard's and its approach is at most ceiling, and otherwise 0.
+// testReach returns 1 if a state is a laggard's and its distance bound is at most ceiling, and otherwise 0.
 func (search *blockerSearch) testReach(squaredDistance int64, step world.Step) int {
 	lag := int64(search.clock) - int64(step)
 	reach := min(search.ceiling+lag*search.maxSpeed, 2*world.MaxCoordinate)
 	return getSignBit((squaredDistance - reach*reach - 1) & -lag)
 }
 
-func (search *blockerSearch) getApproach(squaredDistance int64, step world.Step) approach {
-	return approach{squaredDistance, int64(search.clock-step) * search.maxSpeed}
+func (search *blockerSearch) getDistanceBound(squaredDistance int64, step world.Step) distanceBound {
+	return distanceBound{squaredDistance, int64(search.clock-step) * search.maxSpeed}
 }
 
 // isImprovement decides exactly for a state that passed testReach.
 func (search *blockerSearch) isImprovement(squaredDistance int64, step world.Step) bool {
-	return search.blocker == noAgent || !search.least.isAtMost(search.getApproach(squaredDistance, step))
+	return search.blocker == noAgent || !search.least.isAtMost(search.getDistanceBound(squaredDistance, step))
 }
 
 // visit reports whether the search is complete.
@@ -150,8 +156,8 @@ func (search *blockerSearch) scan(entries []entry) bool {
 			}
 			continue
 		}
-		search.least, search.blocker = search.getApproach(squaredDistance, laggard.step), laggard.agent
-		if search.rules.MaxNeighbors == 0 || search.least.isAtMost(approach{}) {
+		search.least, search.blocker = search.getDistanceBound(squaredDistance, laggard.step), laggard.agent
+		if search.rules.MaxNeighbors == 0 || search.least.isAtMost(distanceBound{}) {
 			return true
 		}
 		search.ceiling = getRootCeiling(squaredDistance) - search.least.travel

@@ -12,10 +12,10 @@ import (
 func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
 	if board.rules.MaxNeighbors == 0 {
 		search := neighborSearch{all: buffer}
-		search.run(board, agent)
+		search.run(board, board.getLatestEntry(agent))
 		return search.all
 	}
-	for _, found := range board.findNearest(agent) {
+	for _, found := range board.findNearest(board.getLatestEntry(agent)) {
 		buffer = append(buffer, found.Neighbor)
 	}
 	return buffer
@@ -23,9 +23,9 @@ func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.Ag
 
 // findNearest returns up to MaxNeighbors known neighbors, the farthest at
 // index 0. The slice is valid until the next call.
-func (board *Scoreboard) findNearest(agent world.AgentIndex) []candidate {
+func (board *Scoreboard) findNearest(state entry) []candidate {
 	search := neighborSearch{nearest: board.nearest[:0]}
-	search.run(board, agent)
+	search.run(board, state)
 	board.nearest = search.nearest
 	return search.nearest
 }
@@ -51,11 +51,10 @@ type neighborSearch struct {
 	nearest       []candidate // a binary max-heap
 }
 
-func (search *neighborSearch) run(board *Scoreboard, agent world.AgentIndex) {
-	status := &board.agents[agent]
-	search.rules, search.agent, search.center = &board.rules, agent, status.state.Position
+func (search *neighborSearch) run(board *Scoreboard, state entry) {
+	search.rules, search.agent, search.center = &board.rules, state.agent, state.Position
 	search.squaredCutoff, search.cutoffAgent = board.rules.Radius*board.rules.Radius, world.MaxAgentCount
-	states := &board.getLayer(status.clock).states
+	states := &board.getLayer(state.step).states
 	search.visit(&states.root, states.getRootSquare(search.center), 0)
 }
 

@@ -139,6 +139,21 @@ func (current *node) findLowest() world.AgentIndex {
 	return current.entries[slices.IndexFunc(current.entries, func(held entry) bool { return held.step == step })].agent
 }
 
+func (tree *quadtree) yieldEntries(yield func(entry) bool) { tree.root.visitEntries(yield) }
+
+// visitEntries reports whether visit returned true for every entry.
+func (current *node) visitEntries(visit func(entry) bool) bool {
+	if current.children == nil {
+		return !slices.ContainsFunc(current.entries, func(held entry) bool { return !visit(held) })
+	}
+	for index := range current.children {
+		if !current.children[index].visitEntries(visit) {
+			return false
+		}
+	}
+	return true
+}
+
 // square is the area of a node, with its lowest corner relative to the center of a search.
 type square struct {
 	x, y  int64

@@ -162,6 +162,11 @@ func (board *Scoreboard) GetHighestClock() world.Step {
 	return board.lowestClock + world.Step(len(board.layers)-1)
 }
 
+func (board *Scoreboard) getLatestEntry(agent world.AgentIndex) entry {
+	status := &board.agents[agent]
+	return entry{status.state, agent, status.clock}
+}
+
 func (board *Scoreboard) getLayer(step world.Step) *layer {
 	return board.layers[step-board.lowestClock]
 }

@@ -120,7 +120,7 @@ func drawReference(t *rapid.T, random *rand.Rand) *pairwiseReference {
 	return reference
 }
 
-// checkAgainstReference drains the board and compares every agent's verdict.
+// checkAgainstReference drains the board and compares every agent's readiness.
 func checkAgainstReference(t *rapid.T, board *Scoreboard, reference *pairwiseReference, released []bool) {
 	for _, agent := range board.DrainReady(nil) {
 		require.False(t, released[agent], "agent %d was released twice", agent)
@@ -174,13 +174,13 @@ func TestReleasesExactlyWhatThePairwiseRuleReleases(t *testing.T) {
 	})
 }
 
-func TestApproachComparisonIsExact(t *testing.T) {
+func TestDistanceBoundComparisonIsExact(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// Near perfect squares, the two sides differ by less than a float64 resolves.
 		near, far := rapid.Int64Range(1, 1<<29).Draw(t, "near"), rapid.Int64Range(1<<29, 3<<29-1<<27).Draw(t, "far")
 		offsets := rapid.Int64Range(-1, 1)
-		a := approach{far*far + offsets.Draw(t, "far_offset"), far - near}
-		b := approach{near*near + offsets.Draw(t, "near_offset"), 0}
+		a := distanceBound{far*far + offsets.Draw(t, "far_offset"), far - near}
+		b := distanceBound{near*near + offsets.Draw(t, "near_offset"), 0}
 		expected := isRootWithin(a.squaredDistance, b.squaredDistance, a.travel)
 		isEqual := a == b || a.squaredDistance == far*far && b.squaredDistance == near*near
 		require.Equal(t, expected, a.isAtMost(b))

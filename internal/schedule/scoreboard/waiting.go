@@ -34,10 +34,11 @@ func (board *Scoreboard) CountWaiters(agent world.AgentIndex) float64 {
 // VisitLaggards calls visit for a superset of the laggards that block the
 // agent, until visit returns false. Without MaxNeighbors the set is exact.
 func (board *Scoreboard) VisitLaggards(agent world.AgentIndex, visit func(laggard world.AgentIndex) bool) {
-	search := board.newBlockerSearch(agent)
+	state := board.getLatestEntry(agent)
+	search := board.newBlockerSearch(state)
 	search.visitLaggard = visit
 	if board.rules.MaxNeighbors > 0 {
-		if nearest := board.findNearest(agent); len(nearest) == board.rules.MaxNeighbors {
+		if nearest := board.findNearest(state); len(nearest) == board.rules.MaxNeighbors {
 			search.ceiling = min(search.ceiling, getRootCeiling(nearest[0].squaredDistance))
 		}
 	}
