@@ -18,6 +18,7 @@ import (
 	"outstep/internal/rpc/transport"
 	"outstep/internal/storage/replica"
 	"outstep/internal/worker"
+	"outstep/internal/world/settings"
 )
 
 func init() { registerCommand(newBenchCommand) }
@@ -92,7 +93,7 @@ func newBenchCommand() *cobra.Command {
 
 func (options *benchOptions) validateFlags() error {
 	return cmp.Or(
-		scenario.ValidateRunName(options.runName),
+		settings.ValidateRunName(options.runName),
 		checkRange("workers", options.local.WorkerCount, 1, maxWorkerCount),
 		checkRange("slots", options.local.SlotCount, 1, worker.MaxSlotCount),
 		checkRange("server-count", options.local.ServerCount, 3, 64),

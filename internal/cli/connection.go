@@ -14,9 +14,9 @@ import (
 
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/localcluster"
-	"outstep/internal/cli/scenario"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 const (
@@ -106,7 +106,7 @@ type openRun struct {
 }
 
 func (flags *connectionFlags) useRun(ctx context.Context, reference api.RunReference, use func(context.Context, openRun) error) error {
-	if err := scenario.ValidateRunName(reference.ID); err != nil {
+	if err := settings.ValidateRunName(reference.ID); err != nil {
 		return inputError{err}
 	}
 	return flags.useConnection(ctx, func(ctx context.Context, opened connection) error {

@@ -13,6 +13,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 func init() { registerCommand(newSubmitCommand) }
@@ -35,7 +36,7 @@ func (submission *submission) register(command *cobra.Command) {
 		if !command.Flags().Changed("run-id") {
 			submission.runID = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
 		}
-		if err := scenario.ValidateRunName(submission.runID); err != nil {
+		if err := settings.ValidateRunName(submission.runID); err != nil {
 			return newInputError("%w; choose another with --run-id", err)
 		}
 		submission.Scenario, err = submission.flags.loadScenario(path)

@@ -16,6 +16,7 @@ import (
 
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 // maxLineBytes leaves room for whitespace within values of the largest size.
@@ -79,11 +80,11 @@ func parseAgent(decoder *jsontext.Decoder, line []byte, rules world.Rules) (worl
 	if err != nil {
 		return world.Agent{}, err
 	}
-	if err := checkPosition(rules, column, row); err != nil {
+	if err := settings.CheckPosition(rules, column, row); err != nil {
 		return world.Agent{}, fmt.Errorf("agent %.140q: %w", unquotedID, err)
 	}
 	agent := world.Agent{ID: string(unquotedID), Position: world.Position{X: int32(column), Y: int32(row)}, Public: public, Private: private}
-	err = ValidateAgent(rules, &agent)
+	err = settings.ValidateAgent(rules, &agent)
 	return agent, err
 }
 

@@ -8,7 +8,9 @@ import (
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/pb"
+	"outstep/internal/worker/model"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 // document is the schema of a scenario file.
@@ -88,7 +90,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 	}
 	metric, ok := metricsByName[document.Metric]
 	if !ok {
-		return nil, newKeyError("metric", "must be euclidean or chebyshev, got %.64q", document.Metric)
+		return nil, settings.NewKeyError("metric", "must be euclidean or chebyshev, got %.64q", document.Metric)
 	}
 	model, err := document.Model.buildModel(keys)
 	if err != nil {
@@ -105,7 +107,10 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 	if err := document.validateAgentSource(keys); err != nil {
 		return nil, err
 	}
-	if err := validateSettings(spec); err != nil {
+	if err := settings.ValidatePartialSpec(spec); err != nil {
+		return nil, err
+	}
+	if err := validateAdapter(model); err != nil {
 		return nil, err
 	}
 	usesTown := keys.hasKey("agents.generate") || keys.hasKey("model.stub")
@@ -118,15 +123,23 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 	}, nil
 }
 
+// validateAdapter checks what only the model client can: the prompt templates, which servers treat as opaque.
+func validateAdapter(modelSpec *pb.Model) error {
+	if err := model.ValidateSettings(modelSpec); err != nil {
+		return &settings.KeyError{Key: "model.openai", Cause: err}
+	}
+	return nil
+}
+
 func validateKeys(keys keyLocations) error {
 	for _, pair := range requiredKeys {
 		if keys.hasKey(pair[0]) && !keys.hasKey(pair[1]) {
-			return newKeyError(pair[1], "required key is missing")
+			return settings.NewKeyError(pair[1], "required key is missing")
 		}
 	}
 	for _, pair := range exclusiveKeys {
 		if keys.hasKey(pair[0]) && keys.hasKey(pair[1]) {
-			return newKeyError(pair[1], "cannot be combined with %s", pair[0])
+			return settings.NewKeyError(pair[1], "cannot be combined with %s", pair[0])
 		}
 	}
 	return nil
@@ -135,13 +148,13 @@ func validateKeys(keys keyLocations) error {
 func (document *document) validateAgentSource(keys keyLocations) error {
 	switch {
 	case document.From != nil:
-		if err := ValidateRunName(document.From.Run); err != nil {
-			return &keyError{"from.run", err}
+		if err := settings.ValidateRunName(document.From.Run); err != nil {
+			return &settings.KeyError{Key: "from.run", Cause: err}
 		}
 	case keys.hasKey("agents.generate"):
-		return checkRange("agents.generate.count", document.Agents.Generate.Count, 1, world.MaxAgentCount)
+		return settings.CheckRange("agents.generate.count", document.Agents.Generate.Count, 1, world.MaxAgentCount)
 	case document.Agents.File == "":
-		return newKeyError("agents", "one of agents.file, agents.generate and from is required")
+		return settings.NewKeyError("agents", "one of agents.file, agents.generate and from is required")
 	}
 	return nil
 }
@@ -149,15 +162,15 @@ func (document *document) validateAgentSource(keys keyLocations) error {
 func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 	kind, ok := kindsByName[section.Kind]
 	if !ok {
-		return nil, newKeyError("model.kind", "must be http, openai or stub, got %.64q", section.Kind)
+		return nil, settings.NewKeyError("model.kind", "must be http, openai or stub, got %.64q", section.Kind)
 	}
 	if section.Prediction.Budget > 0 && !section.Prediction.NoSideEffects {
-		return nil, newKeyError("model.prediction", "needs no_side_effects: true, "+
+		return nil, settings.NewKeyError("model.prediction", "needs no_side_effects: true, "+
 			"because the service receives predicted inputs that may never become true")
 	}
 	for _, validate := range []func() (string, error){section.Stub.Settings.Validate, section.Stub.Options.Validate} {
 		if key, err := validate(); err != nil {
-			return nil, &keyError{"model.stub." + key, err}
+			return nil, &settings.KeyError{Key: "model.stub." + key, Cause: err}
 		}
 	}
 	model := &pb.Model{
@@ -172,7 +185,7 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 	if kind == pb.ModelKind_MODEL_KIND_OPENAI {
 		model.Openai = section.OpenAI
 	} else if keys.hasKey("model.openai") {
-		return nil, newKeyError("model.openai", "needs kind openai, got kind %s", section.Kind)
+		return nil, settings.NewKeyError("model.openai", "needs kind openai, got kind %s", section.Kind)
 	}
 	return model, nil
 }

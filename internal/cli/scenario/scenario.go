@@ -11,6 +11,7 @@ import (
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 const maxScenarioBytes = 1 << 20
@@ -68,8 +69,8 @@ func Parse(path string, content []byte, overrides ...string) (*Scenario, error) 
 		scenario.Agents, err = document.loadAgents(filepath.Dir(path), scenario.Spec)
 		scenario.Spec.AgentCount = int32(len(scenario.Agents))
 	}
-	if invalid, ok := errors.AsType[*keyError](err); ok {
-		return nil, fmt.Errorf("%s: %w", keys.locateKey(invalid.key), err)
+	if invalid, ok := errors.AsType[*settings.KeyError](err); ok {
+		return nil, fmt.Errorf("%s: %w", keys.locateKey(invalid.Key), err)
 	}
 	if err != nil {
 		return nil, err
@@ -87,7 +88,7 @@ func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]worl
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, &keyError{"agents.file", err}
+		return nil, &settings.KeyError{Key: "agents.file", Cause: err}
 	}
 	defer file.Close()
 	return readAgents(path, file, spec.GetRules())

@@ -16,6 +16,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 const (
@@ -73,7 +74,7 @@ func TestLoadGivesSameResultForEveryEncoding(t *testing.T) {
 		actual, err := loadFiles(t, encode(minimalScenario), encode(minimalAgents))
 		require.NoError(t, err, name)
 		require.Empty(t, cmp.Diff(expected, actual, protocmp.Transform()), name)
-		require.NoError(t, ValidateSpec(actual.Spec))
+		require.NoError(t, settings.ValidateSpec(actual.Spec))
 	}
 	actual, err := loadFiles(t, `{
 	"seed": 42, "steps":50, "world": {"width": 2e2, "height": 100.0}, "radius": 10, "max_speed": 2, "metric": null,
@@ -199,20 +200,6 @@ func TestValueLimitsAreInclusiveAndIgnoreWhitespace(t *testing.T) {
 	}
 }
 
-func TestValidateRunName(t *testing.T) {
-	for name, isValid := range map[string]bool{
-		"a": true, "0a._-Z": true, strings.Repeat("a", 64): true,
-		"": false, ".a": false, "a/b": false, "a\n": false, "é": false, strings.Repeat("a", 65): false,
-	} {
-		require.Equal(t, isValid, ValidateRunName(name) == nil, name)
-	}
-}
-
-func TestValidateSpecRefusesAbsentFields(t *testing.T) {
-	require.Error(t, ValidateSpec(nil))
-	require.ErrorContains(t, ValidateSpec(&pb.RunSpec{Width: 1, Height: 1, MaxSkew: 1}), "model.timeout")
-}
-
 func TestExamplesLoad(t *testing.T) {
 	paths, _ := filepath.Glob("../../../examples/*.yaml")
 	require.NotEmpty(t, paths)
@@ -225,7 +212,7 @@ func TestExamplesLoad(t *testing.T) {
 
 func requireValidAgents(t *testing.T, rules world.Rules, agents []world.Agent) {
 	for index, agent := range agents {
-		require.NoError(t, ValidateAgent(rules, &agent))
+		require.NoError(t, settings.ValidateAgent(rules, &agent))
 		require.Equal(t, agents[index], agent)
 		require.True(t, index == 0 || agents[index-1].ID < agent.ID)
 	}
@@ -252,7 +239,7 @@ func FuzzDecodeScenario(f *testing.F) {
 			require.Regexp(t, `^scenario\.yaml:`, err.Error())
 		} else if loaded, err := document.buildScenario(keys); err == nil {
 			loaded.Spec.AgentCount, loaded.Spec.Model.Urls = 1, []string{"http://127.0.0.1:9000"}
-			require.NoError(t, ValidateSpec(loaded.Spec))
+			require.NoError(t, settings.ValidateSpec(loaded.Spec))
 		}
 	})
 }

@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 var runActions = map[string]pb.RunAction{
@@ -30,7 +30,7 @@ type serveRunFunc func(http.ResponseWriter, *http.Request, *pb.Run) error
 func (handler *handler) bindRun(serve serveRunFunc) serveFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		name := request.PathValue("run")
-		if err := scenario.ValidateRunName(name); err != nil {
+		if err := settings.ValidateRunName(name); err != nil {
 			return newError(api.CodeNotFound, "no such run: %v", err)
 		}
 		run, err := handler.Cluster.GetRun(request.Context(), name)
@@ -66,7 +66,7 @@ func (handler *handler) newActionServer(action pb.RunAction) serveRunFunc {
 }
 
 func (handler *handler) serveSubmission(writer http.ResponseWriter, request *http.Request) error {
-	if err := scenario.ValidateRunName(request.PathValue("run")); err != nil {
+	if err := settings.ValidateRunName(request.PathValue("run")); err != nil {
 		return newError(api.CodeInvalidArgument, "%v", err)
 	}
 	coordinator, err := handler.Cluster.GetCoordinator()

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 const (
@@ -91,7 +91,7 @@ func convertAgent(rules world.Rules, initial *pb.InitialAgent, previousID string
 		ID: initial.GetId(), Position: world.Position{X: initial.GetX(), Y: initial.GetY()},
 		Public: initial.GetPublic(), Private: initial.GetPrivate(),
 	}
-	if err := scenario.ValidateAgent(rules, &agent); err != nil {
+	if err := settings.ValidateAgent(rules, &agent); err != nil {
 		return agent, err
 	}
 	if agent.ID <= previousID {

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 var errInterrupted = status.Error(codes.Unavailable, "staging of the run was interrupted")
@@ -52,7 +52,7 @@ func Submit(
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(scenario.ValidateRunName(header.GetName()), scenario.ValidateSpec(header.GetSpec()))
+	err = errors.Join(settings.ValidateRunName(header.GetName()), settings.ValidateSpec(header.GetSpec()))
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}

@@ -1,0 +1,109 @@
+// Package settings validates what a run is created from: its name, its spec and
+// its initial agents. Clients and servers apply the same checks. It performs no I/O.
+package settings
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"regexp"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// maxExtraCallBudget bounds the hedges or predictions per ordinary call.
+const maxExtraCallBudget = 10
+
+var runNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// ValidateRunName checks a run id.
+func ValidateRunName(name string) error {
+	if !runNamePattern.MatchString(name) {
+		return fmt.Errorf("run id %.80q must have 1 to 64 ASCII letters, digits, '.', '_' or '-', "+
+			"and start with a letter or digit", name)
+	}
+	return nil
+}
+
+// ValidateSpec checks a spec that is ready for submission. Prompt templates and
+// stub parameters are opaque here: package scenario checks them on the client.
+func ValidateSpec(spec *pb.RunSpec) error {
+	if err := ValidatePartialSpec(spec); err != nil {
+		return err
+	}
+	if len(spec.Model.Urls) == 0 {
+		return NewKeyError("model.url",
+			"required to submit a scenario of kind stub; start the service with `outstep stub`")
+	}
+	return CheckRange("agent count", spec.AgentCount, 1, world.MaxAgentCount)
+}
+
+// ValidatePartialSpec checks a spec whose agent count and stub URLs may still be unset.
+// Every error is a *KeyError.
+func ValidatePartialSpec(spec *pb.RunSpec) error {
+	model := spec.GetModel()
+	return cmp.Or(
+		CheckRange("seed", spec.GetSeed(), 0, world.MaxSeed),
+		CheckRange("from.step", spec.GetFirstStep(), 0, world.MaxStep),
+		CheckRange("steps", spec.GetSteps(), spec.GetFirstStep(), world.MaxStep),
+		CheckRange("world.width", spec.GetWidth(), 1, world.MaxCoordinate),
+		CheckRange("world.height", spec.GetHeight(), 1, world.MaxCoordinate),
+		CheckRange("radius", spec.GetRadius(), 0, world.MaxCoordinate),
+		CheckRange("max_speed", spec.GetMaxSpeed(), 0, world.MaxCoordinate),
+		CheckRange("metric", spec.GetMetric(), pb.Metric_METRIC_EUCLIDEAN, pb.Metric_METRIC_CHEBYSHEV),
+		CheckRange("max_skew", spec.GetMaxSkew(), 1, world.MaxSkew),
+		CheckRange("max_neighbors", spec.GetMaxNeighbors(), 0, math.MaxInt32),
+		CheckRange("model.kind", model.GetKind(), pb.ModelKind_MODEL_KIND_HTTP, pb.ModelKind_MODEL_KIND_STUB),
+		CheckRange("model.max_calls_per_second", model.GetMaxCallsPerSecond(), 0, 1e9),
+		CheckRange("model.max_concurrent_calls", model.GetMaxConcurrentCalls(), 0, math.MaxInt32),
+		CheckRange("model.hedging.budget", model.GetHedgeBudget(), 0, maxExtraCallBudget),
+		CheckRange("model.prediction.budget", model.GetPredictionBudget(), 0, maxExtraCallBudget),
+		validateTimeouts(model),
+		validateBudget(model.GetBudget()),
+		validateURLs(model),
+	)
+}
+
+func validateTimeouts(model *pb.Model) error {
+	if timeout := model.GetTimeout().AsDuration(); timeout <= 0 {
+		return NewKeyError("model.timeout", "must be positive, got %v", timeout)
+	}
+	if timeout := model.GetRetryTimeout().AsDuration(); timeout < 0 {
+		return NewKeyError("model.retry_timeout", "must not be negative, got %v", timeout)
+	}
+	return nil
+}
+
+func validateBudget(budget map[string]float64) error {
+	for name, limit := range budget {
+		if limit <= 0 || math.IsNaN(limit) || math.IsInf(limit, 0) {
+			return NewKeyError("model.budget",
+				"limit %.64q must be positive and finite, got %v; omit the key for no limit", name, limit)
+		}
+	}
+	return nil
+}
+
+func validateURLs(model *pb.Model) error {
+	if len(model.GetUrls()) == 0 && model.GetKind() != pb.ModelKind_MODEL_KIND_STUB {
+		return NewKeyError("model.url", "required key is missing")
+	}
+	for index, address := range model.GetUrls() {
+		if _, err := ParseModelURL(address); err != nil {
+			return NewKeyError("model.url", "model URL %d %w", index+1, err)
+		}
+	}
+	return nil
+}
+
+// ParseModelURL parses the URL of a model service. Its error omits address, which may contain credentials.
+func ParseModelURL(address string) (*url.URL, error) {
+	parsed, err := url.Parse(address)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" {
+		return nil, errors.New("must have the form http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH")
+	}
+	return parsed, nil
+}
