@@ -1,0 +1,47 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/silence"
+	"outstep/internal/world"
+)
+
+// followSilenceTimeout is three heartbeats of an idle Follow stream.
+const followSilenceTimeout = 1500 * time.Millisecond
+
+// FollowShard passes the messages of one Follow stream to handle. It reads from the shard's leader, so that a slow
+// follower does not set the pace. It always ends with an error: that of handle, or a new leader, or silence.
+// Time spent in handle does not count as silence.
+func (cluster *Cluster) FollowShard(
+	ctx context.Context, request *pb.FollowRequest, handle func(*pb.FollowResponse) error,
+) error {
+	ctx, timer, cancel := silence.WithTimeout(ctx, followSilenceTimeout)
+	defer cancel()
+	leader, err := cluster.getLeader(int(request.GetRun().GetShard()))
+	if err != nil {
+		return err
+	}
+	stream, err := cluster.getClient(leader).Follow(ctx, request)
+	for err == nil {
+		var response *pb.FollowResponse
+		if response, err = stream.Recv(); err == nil {
+			timer.Stop()
+			if err := handle(response); err != nil {
+				return err
+			}
+			timer.Reset()
+		}
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// GetShardLineage is a linearizable read of one shard's progress, with its lineage.
+func (cluster *Cluster) GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error) {
+	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
+		return reader.GetProgress(ctx, &pb.GetProgressRequest{Run: newShardRun(shard, uid), IncludeLineage: true})
+	})
+}
