@@ -2,7 +2,12 @@
 // conversions to the types of package world.
 package pb
 
-import "outstep/internal/world"
+import (
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/world"
+)
 
 //go:generate go tool -modfile=../../tools/buf/go.mod buf generate ../../proto --template ../../proto/buf.gen.yaml
 
@@ -15,6 +20,15 @@ func (spec *RunSpec) GetRules() world.Rules {
 		MaxSkew:      world.Step(spec.GetMaxSkew()),
 		MaxNeighbors: int(spec.GetMaxNeighbors()),
 	}
+}
+
+// ComputeAnswerDigest identifies the settings that can change answers within a run. Equal
+// digests imply equal settings. The converse holds only among builds that encode them alike.
+func (model *Model) ComputeAnswerDigest() uint64 {
+	settings := &Model{Version: model.GetVersion(), Openai: model.GetOpenai(), Stub: model.GetStub()}
+	// Marshal fails only on invalid UTF-8, which no received message contains.
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(settings)
+	return xxhash.Sum64(encoded)
 }
 
 // IsVisible reports whether the run exists for users.

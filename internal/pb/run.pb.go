@@ -303,11 +303,14 @@ func (x *Run) GetRewindGeneration() uint64 {
 type ModelChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The range of clocks when the change was saved.
-	MinStep       int32  `protobuf:"varint,1,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
-	MaxStep       int32  `protobuf:"varint,2,opt,name=max_step,json=maxStep,proto3" json:"max_step,omitempty"`
-	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinStep     int32  `protobuf:"varint,1,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
+	MaxStep     int32  `protobuf:"varint,2,opt,name=max_step,json=maxStep,proto3" json:"max_step,omitempty"`
+	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	// Model.ComputeAnswerDigest of the replaced settings. A recheck accepts a call
+	// that was made with them if its step is at most max_step + 1.
+	PreviousDigest uint64 `protobuf:"fixed64,4,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ModelChange) Reset() {
@@ -359,6 +362,13 @@ func (x *ModelChange) GetDescription() string {
 		return x.Description
 	}
 	return ""
+}
+
+func (x *ModelChange) GetPreviousDigest() uint64 {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return 0
 }
 
 // RunSpec is a scenario without its agents, with every default filled in.
@@ -652,11 +662,12 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	" \x01(\x06R\x10rewindGeneration\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"e\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8e\x01\n" +
 	"\vModelChange\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\"\xeb\x02\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12'\n" +
+	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xeb\x02\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +

@@ -39,6 +39,8 @@ const (
 	Outcome_OUTCOME_FATAL Outcome = 5
 	// Canceled by the coordinator, or abandoned before the request was sent.
 	Outcome_OUTCOME_CANCELED Outcome = 6
+	// The worker could not fetch a value of the input, and sent no request. Not billed.
+	Outcome_OUTCOME_INPUT_UNAVAILABLE Outcome = 7
 )
 
 // Enum value maps for Outcome.
@@ -51,15 +53,17 @@ var (
 		4: "OUTCOME_INVALID",
 		5: "OUTCOME_FATAL",
 		6: "OUTCOME_CANCELED",
+		7: "OUTCOME_INPUT_UNAVAILABLE",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_SUCCEEDED":   0,
-		"OUTCOME_UNREACHABLE": 1,
-		"OUTCOME_REJECTED":    2,
-		"OUTCOME_FAILED":      3,
-		"OUTCOME_INVALID":     4,
-		"OUTCOME_FATAL":       5,
-		"OUTCOME_CANCELED":    6,
+		"OUTCOME_SUCCEEDED":         0,
+		"OUTCOME_UNREACHABLE":       1,
+		"OUTCOME_REJECTED":          2,
+		"OUTCOME_FAILED":            3,
+		"OUTCOME_INVALID":           4,
+		"OUTCOME_FATAL":             5,
+		"OUTCOME_CANCELED":          6,
+		"OUTCOME_INPUT_UNAVAILABLE": 7,
 	}
 )
 
@@ -700,7 +704,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"generation\x18\t \x01(\x06R\n" +
 	"generation\x12\x18\n" +
 	"\arecheck\x18\n" +
-	" \x01(\bR\arecheck*\xa1\x01\n" +
+	" \x01(\bR\arecheck*\xc0\x01\n" +
 	"\aOutcome\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x00\x12\x17\n" +
 	"\x13OUTCOME_UNREACHABLE\x10\x01\x12\x14\n" +
@@ -708,7 +712,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x0eOUTCOME_FAILED\x10\x03\x12\x13\n" +
 	"\x0fOUTCOME_INVALID\x10\x04\x12\x11\n" +
 	"\rOUTCOME_FATAL\x10\x05\x12\x14\n" +
-	"\x10OUTCOME_CANCELED\x10\x06B\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x10OUTCOME_CANCELED\x10\x06\x12\x1d\n" +
+	"\x19OUTCOME_INPUT_UNAVAILABLE\x10\aB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_work_proto_rawDescOnce sync.Once

@@ -34,7 +34,7 @@ type activeRun struct {
 }
 
 func describeRun(entry *pb.Run) *pb.Run {
-	return &pb.Run{Uid: entry.GetUid(), Name: entry.GetName(), Spec: entry.GetSpec()}
+	return &pb.Run{Uid: entry.GetUid(), Name: entry.GetName(), Spec: entry.GetSpec(), ModelChanges: entry.GetModelChanges()}
 }
 
 func (coordinator *coordinator) activateRun(entry *pb.Run) {

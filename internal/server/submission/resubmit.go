@@ -42,6 +42,7 @@ func (submission *submission) updateRun(ctx context.Context, existing *pb.Run, a
 			if !entry.IsActive() {
 				return status.Errorf(codes.InvalidArgument, "run %q has ended, so its model cannot change: %s", entry.GetName(), change.Description)
 			}
+			change.PreviousDigest = entry.GetSpec().GetModel().ComputeAnswerDigest()
 			entry.ModelChanges = append(entry.ModelChanges, change)
 		}
 		entry.Spec = submission.header.GetSpec()

@@ -34,6 +34,11 @@ type Attempt struct {
 	Token string
 	// PreviousError is the Outstep-Previous-Error header, unless empty. It may be any text.
 	PreviousError string
+	// BeforeSend, unless nil, is called with Result.InputDigest before any connection is
+	// used. If it returns false, nothing is sent and the outcome is OUTCOME_CANCELED.
+	BeforeSend func(inputDigest uint64) bool
+	// OnStarted, unless nil, is called from any goroutine when the request headers have been written.
+	OnStarted func()
 	// OnSent, unless nil, is called at most once, from any goroutine, when the request
 	// has been written. Request.Neighbors is not used after that.
 	OnSent func()
@@ -115,6 +120,9 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 			onSent()
 		}
 	})
+	if attempt.BeforeSend != nil && !attempt.BeforeSend(digest) {
+		return Result{}, &Error{Outcome: pb.Outcome_OUTCOME_CANCELED, Message: "call canceled"}
+	}
 	startTime := time.Now()
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(caller.timeout))
 	defer cancel()

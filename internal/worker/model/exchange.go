@@ -51,7 +51,12 @@ func (caller *Caller) postRequest(ctx context.Context, target *endpoint, attempt
 	addHeaders(header, target, attempt)
 	var mayBeBilled atomic.Bool
 	trace := &httptrace.ClientTrace{
-		WroteHeaders: func() { mayBeBilled.Store(true) },
+		WroteHeaders: func() {
+			mayBeBilled.Store(true)
+			if attempt.OnStarted != nil {
+				attempt.OnStarted()
+			}
+		},
 		WroteRequest: func(httptrace.WroteRequestInfo) { attempt.OnSent() }, // the transport has finished reading body
 	}
 	// GetBody stays nil: with it, the transport would resend a request that has
