@@ -77,6 +77,9 @@ func (c *coordinator) poll() {
 	}
 	decisions := c.dispatcher.Decide(c.now)
 	for _, start := range decisions.Starts {
+		if start.Recheck {
+			continue
+		}
 		if lowest := c.oracle.getLowestClock(); start.Step-lowest > world.Step(c.town.spec.MaxSkew) {
 			fail("skew: step %d was dispatched while the lowest clock is %d", start.Step, lowest)
 		}

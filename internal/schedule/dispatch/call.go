@@ -33,6 +33,8 @@ type call struct {
 	next     *call
 	// discarded is set once the call is counted in the run's unsaved usage.
 	discarded bool
+	// unchecked is set for an announced call until its recheck is sent.
+	unchecked bool
 }
 
 func (dispatcher *Dispatcher) startCall(now time.Duration, run *Run, step world.AgentStep, kind callKind, worker *worker) *call {
@@ -52,32 +54,6 @@ func (dispatcher *Dispatcher) startCall(now time.Duration, run *Run, step world.
 	}
 	dispatcher.pending.Starts = append(dispatcher.pending.Starts, start)
 	return started
-}
-
-// adoptCall takes over a call from an earlier session. Its step may lie ahead of
-// the scoreboard, since the feed can lag behind what an earlier coordinator saw.
-func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, announced *pb.AnnouncedCall) {
-	adopted := &call{
-		id:        CallID(announced.GetCallId()),
-		AgentStep: world.AgentStep{Agent: world.AgentIndex(announced.GetAgent()), Step: world.Step(announced.GetStep())},
-		startTime: now, worker: worker, finished: announced.GetFinished(),
-	}
-	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
-	if run != nil && adopted.Agent >= 0 && int(adopted.Agent) < len(run.agents) {
-		adopted.run = run
-	}
-	dispatcher.registerCall(adopted)
-	if adopted.run == nil || run.board != nil && adopted.Step <= run.board.GetClock(adopted.Agent) {
-		dispatcher.cancelCall(adopted)
-		return
-	}
-	for previous := range run.listCalls(adopted.Agent) {
-		if previous.id == adopted.id {
-			adopted.startTime = previous.startTime
-			run.detachCall(previous)
-		}
-	}
-	run.attachCall(adopted)
 }
 
 func (dispatcher *Dispatcher) registerCall(call *call) {
@@ -119,7 +95,7 @@ func (dispatcher *Dispatcher) forgetCall(call *call) {
 
 // cancelCall ends a detached call. A running one keeps its slot until its report arrives.
 func (dispatcher *Dispatcher) cancelCall(call *call) {
-	if !call.finished || call.kind == kindPrediction {
+	if call.worker != nil && (!call.finished || call.kind == kindPrediction || call.unchecked) {
 		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, Assignment{call.worker.id, call.id})
 	}
 	if call.finished {

@@ -16,7 +16,7 @@ import (
 // WorkerID identifies a worker process.
 type WorkerID uint64
 
-// CallID identifies one attempt at one step. It is unique across terms.
+// CallID identifies one attempt at one step. It is never 0.
 type CallID uint64
 
 // Decisions lists what the caller must do.
@@ -43,7 +43,9 @@ type Start struct {
 	// KeyVariant is 0, except where the attempt needs its own idempotency key.
 	KeyVariant    uint64
 	PreviousError string
-	Predicted     bool
+	// Recheck marks a Start that starts no call and takes no slot: it sends the true input to an announced call.
+	Recheck   bool
+	Predicted bool
 	// PredictedNeighbors must not be modified.
 	PredictedNeighbors []world.Neighbor
 }
@@ -68,6 +70,10 @@ type Dispatcher struct {
 	pool    workerPool
 	timers  timerHeap
 	random  *rand.Rand
+	// recheckQueue lists announced calls whose step is released. Entries are validated lazily.
+	recheckQueue []*call
+	// drainingCalls lists the announced calls of draining workers until their run has started.
+	drainingCalls []*call
 
 	lastCallID      CallID
 	lastSuccessTime time.Duration
@@ -85,14 +91,13 @@ type Statistics struct {
 	LostCallCount int64
 }
 
-// New returns a dispatcher without runs or workers. Dispatchers whose terms
-// differ modulo 2^24 never issue the same CallID.
-func New(term uint64) *Dispatcher {
-	return &Dispatcher{
-		workers:    map[WorkerID]*worker{},
-		random:     rand.New(rand.NewPCG(term, 0)),
-		lastCallID: CallID(term << 40),
-	}
+// New returns a dispatcher without runs or workers. The caller draws seed at random,
+// because any stored counter repeats after a rollback. Call ids, which also serve as key
+// variants, count up from one of 2^63 origins, so two dispatchers that each issue n
+// of them share one with probability n / 2^62.
+func New(seed uint64) *Dispatcher {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return &Dispatcher{workers: map[WorkerID]*worker{}, random: random, lastCallID: CallID(random.Int64())}
 }
 
 // GetStatistics returns the current figures of the cluster.
@@ -106,6 +111,8 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 		run.collectReadySteps()
 		run.enforceBudget()
 	}
+	dispatcher.cancelBlockedRechecks()
+	dispatcher.startRechecks()
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
@@ -123,7 +130,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 // GetDeadline returns the time at which Decide must be called even if no event
 // arrives. It is meaningful directly after Decide, and may lie in the past.
 func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
-	if dispatcher.truncated {
+	if dispatcher.truncated || len(dispatcher.recheckQueue) > 0 {
 		return 0, true
 	}
 	deadline, ok = dispatcher.timers.getEarliest()

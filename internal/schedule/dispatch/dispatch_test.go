@@ -156,9 +156,10 @@ func TestLargeRunStartsEveryStepRegionByRegion(t *testing.T) {
 	for agent := range int32(len(states)) {
 		states[agent].Position = world.Position{X: agent % 2 * (world.MaxCoordinate - 1), Y: world.MaxCoordinate - 1}
 	}
-	startRun(fixture.Dispatcher, &pb.RunSpec{
+	spec := &pb.RunSpec{
 		Steps: 1, AgentCount: minRegionalAgentCount, Width: world.MaxCoordinate, Height: world.MaxCoordinate, MaxSkew: 1,
-	}, states)
+	}
+	startRun(fixture.Dispatcher, spec, buildBoard(spec, states))
 	starts := fixture.takeStarts(0)
 	require.Len(t, starts, len(states))
 	require.True(t, slices.IsSortedFunc(starts, func(a, b Start) int { return int(a.Agent%2 - b.Agent%2) }))

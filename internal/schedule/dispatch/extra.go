@@ -217,7 +217,7 @@ func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 	shortage := 0
 	for _, run := range dispatcher.runs {
 		demand := run.ready.count
-		if run.paused || run.nextStartTime > now {
+		if !run.started || run.paused || run.nextStartTime > now {
 			demand = 0
 		}
 		if limit := int(run.model.GetMaxConcurrentCalls()); limit > 0 {

@@ -16,7 +16,8 @@ type fixture struct {
 	t *testing.T
 	*Dispatcher
 	Decisions
-	now time.Duration
+	rechecks []Start
+	now      time.Duration
 }
 
 // newFixture adds workers 1, 2, ... with the given slot counts.
@@ -42,19 +43,28 @@ func announceCall(start Start, finished bool) *pb.AnnouncedCall {
 	}
 }
 
-// addRun starts a run of 1,000 steps whose agents stand in a row, spacing apart, with radius 100.
-func (fixture *fixture) addRun(agentCount, spacing int32, model *pb.Model) *Run {
+// buildRow returns a run of 1,000 steps whose agents stand in a row, spacing apart, with radius 100.
+func buildRow(agentCount, spacing int32, model *pb.Model) (*pb.RunSpec, *scoreboard.Scoreboard) {
 	spec := &pb.RunSpec{Steps: 1000, AgentCount: agentCount, Width: 1 << 20, Height: 1, Radius: 100, MaxSkew: 64, Model: model}
 	states := make([]world.State, agentCount)
 	for agent := range agentCount {
 		states[agent] = world.State{Position: world.Position{X: agent * spacing}, Public: &world.Value{}}
 	}
-	return startRun(fixture.Dispatcher, spec, states)
+	return spec, buildBoard(spec, states)
 }
 
-func startRun(dispatcher *Dispatcher, spec *pb.RunSpec, states []world.State) *Run {
+func buildBoard(spec *pb.RunSpec, states []world.State) *scoreboard.Scoreboard {
+	return scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: world.Step(spec.Steps)}, states)
+}
+
+func (fixture *fixture) addRun(agentCount, spacing int32, model *pb.Model) *Run {
+	spec, board := buildRow(agentCount, spacing, model)
+	return startRun(fixture.Dispatcher, spec, board)
+}
+
+func startRun(dispatcher *Dispatcher, spec *pb.RunSpec, board *scoreboard.Scoreboard) *Run {
 	run := dispatcher.AddRun(world.RunUID(len(dispatcher.runs)+1), spec)
-	run.Load(scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: world.Step(spec.Steps)}, states))
+	run.Load(board)
 	run.Start()
 	return run
 }
@@ -68,7 +78,13 @@ func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 	endTime := fixture.now + duration
 	for {
 		decisions := fixture.Decide(fixture.now)
-		starts = append(starts, decisions.Starts...)
+		for _, start := range decisions.Starts {
+			if start.Recheck {
+				fixture.rechecks = append(fixture.rechecks, start)
+			} else {
+				starts = append(starts, start)
+			}
+		}
 		fixture.Confirms = append(fixture.Confirms, decisions.Confirms...)
 		fixture.Cancels = append(fixture.Cancels, decisions.Cancels...)
 		fixture.Pauses = append(fixture.Pauses, decisions.Pauses...)

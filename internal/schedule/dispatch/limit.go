@@ -20,7 +20,8 @@ const rateBurst = 10 * time.Millisecond
 func (run *Run) hasStartableStep() bool { return run.ready.count > 0 && run.hasCapacity() }
 
 func (run *Run) hasCapacity() bool {
-	if limit := int(run.model.GetMaxConcurrentCalls()); run.paused || limit > 0 && run.runningCallCount >= limit {
+	limit := int(run.model.GetMaxConcurrentCalls())
+	if !run.started || run.paused || limit > 0 && run.runningCallCount >= limit {
 		return false
 	}
 	// Calls in flight count against the budget, so it is never exceeded.

@@ -100,7 +100,7 @@ func (cluster *faultyCluster) isLockstepInput(step world.AgentStep, neighbors []
 func (cluster *faultyCluster) failOver() {
 	cluster.term++
 	cluster.dispatcher = New(cluster.term)
-	cluster.run = startRun(cluster.dispatcher, cluster.spec, cluster.history[0])
+	cluster.run = startRun(cluster.dispatcher, cluster.spec, buildBoard(cluster.spec, cluster.history[0]))
 	for worker := range cluster.slotCounts {
 		cluster.reconnectWorker(WorkerID(worker), false)
 	}
@@ -125,6 +125,9 @@ func (cluster *faultyCluster) reconnectWorker(worker WorkerID, hasCrashed bool) 
 func (cluster *faultyCluster) executeDecisions() {
 	board, decisions := cluster.run.board, cluster.dispatcher.Decide(cluster.now)
 	for _, start := range decisions.Starts {
+		if start.Recheck {
+			continue
+		}
 		neighbors := slices.Clone(start.PredictedNeighbors)
 		if !start.Predicted {
 			neighbors = board.AppendNeighbors(nil, start.Agent)

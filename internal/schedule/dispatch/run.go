@@ -79,12 +79,13 @@ func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run {
 	return nil
 }
 
-// Load hands over a new scoreboard. From then on the caller only reads it.
+// Load hands over a scoreboard on which DrainReady has not been called. Its clocks
+// may differ. From then on the run is its only owner.
 func (run *Run) Load(board *scoreboard.Scoreboard) {
 	run.board, run.rules = board, board.GetRules()
-	run.savedStepCount = int64(board.GetLowestClock()-run.firstStep) * int64(len(run.agents))
-	for agent := range run.agents {
-		run.settleCalls(world.AgentStep{Agent: world.AgentIndex(agent), Step: board.GetLowestClock()})
+	for agent := range world.AgentIndex(len(run.agents)) {
+		run.savedStepCount += int64(board.GetClock(agent) - run.firstStep)
+		run.settleCalls(world.AgentStep{Agent: agent, Step: board.GetClock(agent)})
 	}
 }
 

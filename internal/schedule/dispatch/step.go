@@ -23,13 +23,16 @@ type agentState struct {
 func (run *Run) getNextStep(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) + 1 }
 
 func (run *Run) collectReadySteps() {
-	if !run.started {
+	if run.board == nil {
 		return
 	}
 	run.readyBuffer = run.board.DrainReady(run.readyBuffer[:0])
 	for _, agent := range run.readyBuffer {
 		run.agents[agent].released = true
 		run.resolvePrediction(agent)
+		for call := range run.listCalls(agent) {
+			run.enqueueRecheck(call)
+		}
 		run.enqueueStep(agent)
 	}
 }

@@ -111,6 +111,8 @@ func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 		for _, callID := range slices.Sorted(maps.Keys(drained.calls)) {
 			if call := drained.calls[callID]; call.isExtra() {
 				call.run.dropExtraCall(call)
+			} else if call.unchecked {
+				dispatcher.drainingCalls = append(dispatcher.drainingCalls, call)
 			}
 		}
 	}

@@ -2,8 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"outstep/internal/schedule/dispatch"
@@ -14,10 +14,6 @@ import (
 
 // eventQueueLength bounds both memory and the events handled between two decisions.
 const eventQueueLength = 256
-
-// startCount keeps call ids unique if a coordinator restarts within a term. It is
-// added above the 16 bits in which a term counts elections.
-var startCount atomic.Uint64
 
 // coordinator lives for at most one term of shard 0.
 type coordinator struct {
@@ -56,7 +52,7 @@ func newCoordinator(ctx context.Context, stop context.CancelCauseFunc, config Co
 		group: config.Host.GetGroup(0), shardCount: len(routing.GetShards()), startTime: time.Now(),
 		workersAnnounced:   make(chan struct{}),
 		events:             make(chan func(), eventQueueLength),
-		dispatcher:         dispatch.New(term + startCount.Add(1)<<16),
+		dispatcher:         dispatch.New(rand.Uint64()),
 		runs:               map[world.RunUID]*activeRun{},
 		sessions:           map[dispatch.WorkerID]*session{},
 		drainingSessions:   map[*session]struct{}{},

@@ -131,7 +131,7 @@ func (encoder *taskEncoder) appendTask(message *pb.CoordinatorMessage, task *tas
 	}
 	message.Tasks = append(message.Tasks, &pb.Task{
 		CallId: uint64(task.Call), RunUid: uint64(task.Run), Agent: int32(task.Agent), Step: int32(task.Step),
-		KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted,
+		KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted, Recheck: task.Recheck,
 		Input: encoder.inputs.Encode(task.Run, task.ids, task.AgentStep, task.input),
 	})
 }

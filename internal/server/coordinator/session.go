@@ -112,7 +112,7 @@ func (coordinator *coordinator) receiveMessages(
 		if err != nil {
 			return err
 		}
-		if len(message.GetReports()) > 0 || message.GetBarrier() != 0 || message.GetDraining() {
+		if len(message.GetReports())+len(message.GetDiscardedCallIds()) > 0 || message.GetBarrier() != 0 || message.GetDraining() {
 			session.isPosting.Store(true)
 			coordinator.postEvent(func() { coordinator.handleMessage(session, message) })
 		}
@@ -146,6 +146,9 @@ func (coordinator *coordinator) handleMessage(session *session, message *pb.Work
 	if message.GetDraining() {
 		coordinator.dispatcher.DrainWorker(session.workerID)
 		coordinator.drainingSessions[session] = struct{}{}
+	}
+	for _, id := range message.GetDiscardedCallIds() {
+		coordinator.dispatcher.DiscardCall(coordinator.now, session.workerID, dispatch.CallID(id))
 	}
 	for _, report := range message.GetReports() {
 		coordinator.dispatcher.FinishCall(coordinator.now, session.workerID, report)

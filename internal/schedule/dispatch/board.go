@@ -1,0 +1,22 @@
+package dispatch
+
+import "outstep/internal/world"
+
+// The methods of this file read the run's scoreboard, so they require Load.
+
+// GetClock returns the agent's highest saved step.
+func (run *Run) GetClock(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) }
+
+// GetState returns the agent's state at its clock.
+func (run *Run) GetState(agent world.AgentIndex) world.State { return run.board.GetState(agent) }
+
+// AppendNeighbors appends the neighbors that the agent's next step sees. The step must be released.
+func (run *Run) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
+	return run.board.AppendNeighbors(buffer, agent)
+}
+
+// GetLowestClock returns the lowest clock of any agent.
+func (run *Run) GetLowestClock() world.Step { return run.board.GetLowestClock() }
+
+// GetHighestClock returns the highest clock of any agent.
+func (run *Run) GetHighestClock() world.Step { return run.board.GetHighestClock() }

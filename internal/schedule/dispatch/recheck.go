@@ -1,0 +1,94 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// A call that a worker announces was built by an earlier session, possibly from a
+// history that has since been rolled back. It holds its step's lease, so the step is
+// not repeated, but its result is saved only after a recheck: once the scoreboard
+// releases the step, the worker receives the true input and compares it with the call's.
+
+// adoptCall takes over an announced call. Its step may lie ahead of the scoreboard.
+func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, announced *pb.AnnouncedCall) {
+	adopted := &call{
+		id: CallID(announced.GetCallId()), startTime: now, worker: worker,
+		finished: announced.GetFinished(), unchecked: true,
+	}
+	adopted.Agent, adopted.Step = world.AgentIndex(announced.GetAgent()), world.Step(announced.GetStep())
+	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
+	if run != nil && adopted.Agent >= 0 && int(adopted.Agent) < len(run.agents) {
+		adopted.run = run
+	}
+	dispatcher.registerCall(adopted)
+	if adopted.run == nil || run.board != nil && adopted.Step <= run.board.GetClock(adopted.Agent) {
+		dispatcher.cancelCall(adopted)
+		return
+	}
+	for previous := range run.listCalls(adopted.Agent) {
+		if previous.id == adopted.id {
+			adopted.startTime = previous.startTime
+			run.detachCall(previous)
+		}
+	}
+	run.attachCall(adopted)
+	run.enqueueRecheck(adopted)
+}
+
+// enqueueRecheck queues the recheck of an attached call, if it needs one and its step is released.
+func (run *Run) enqueueRecheck(call *call) {
+	if call.unchecked && run.isReleased(call.AgentStep) {
+		run.dispatcher.recheckQueue = append(run.dispatcher.recheckQueue, call)
+	}
+}
+
+// startRechecks ignores pauses, limits and slots, because a recheck makes no model call.
+func (dispatcher *Dispatcher) startRechecks() {
+	for len(dispatcher.recheckQueue) > 0 && len(dispatcher.pending.Starts) < maxStartsPerDecision {
+		call := dispatcher.recheckQueue[0]
+		dispatcher.recheckQueue[0], dispatcher.recheckQueue = nil, dispatcher.recheckQueue[1:]
+		if call.attached && call.worker != nil {
+			call.unchecked = false
+			dispatcher.pending.Starts = append(dispatcher.pending.Starts, Start{
+				Assignment: Assignment{call.worker.id, call.id},
+				Run:        call.run.uid, AgentStep: call.AgentStep, Recheck: true,
+			})
+		}
+	}
+}
+
+// cancelBlockedRechecks ends the announced calls of draining workers whose step is not released although
+// the scoreboard is current. That follows a rollback, and the release may need calls that nobody makes.
+func (dispatcher *Dispatcher) cancelBlockedRechecks() {
+	dispatcher.drainingCalls = slices.DeleteFunc(dispatcher.drainingCalls, func(call *call) bool {
+		if call.attached && call.run.started && !call.run.isReleased(call.AgentStep) {
+			call.run.detachCall(call)
+			call.run.discardCall(call)
+			dispatcher.cancelCall(call)
+		}
+		return !call.attached || call.run.started
+	})
+}
+
+func (run *Run) isReleased(step world.AgentStep) bool {
+	return run.agents[step.Agent].released && step.Step == run.getNextStep(step.Agent)
+}
+
+// DiscardCall reports that a call failed its recheck, and requeues its step. An
+// unfinished call keeps its slot until its report arrives.
+func (dispatcher *Dispatcher) DiscardCall(_ time.Duration, id WorkerID, callID CallID) {
+	worker := dispatcher.workers[id]
+	if worker == nil {
+		return
+	}
+	if call := worker.calls[callID]; call != nil && call.attached {
+		call.run.detachCall(call)
+		call.run.discardCall(call)
+		dispatcher.cancelCall(call)
+		call.run.enqueueStep(call.Agent)
+	}
+}
