@@ -83,6 +83,9 @@ type SubmitRequest struct {
 	Name             string   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Spec             *RunSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	AllowModelChange bool     `protobuf:"varint,3,opt,name=allow_model_change,json=allowModelChange,proto3" json:"allow_model_change,omitempty"`
+	// The scenario keys that the user named on the command line. A resubmission
+	// removes a limit only if its key, or a section that contains it, is listed.
+	ExplicitKeys []string `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
 	// Over the whole stream: spec.agent_count agents in id order.
 	Agents        []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -138,6 +141,13 @@ func (x *SubmitRequest) GetAllowModelChange() bool {
 		return x.AllowModelChange
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetExplicitKeys() []string {
+	if x != nil {
+		return x.ExplicitKeys
+	}
+	return nil
 }
 
 func (x *SubmitRequest) GetAgents() []*InitialAgent {
@@ -228,7 +238,9 @@ type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *Run                   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// False if the run already existed.
-	Created       bool `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	Created bool `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	// Describes each limit that a resubmission raised or removed.
+	RelaxedLimits []string `protobuf:"bytes,3,rep,name=relaxed_limits,json=relaxedLimits,proto3" json:"relaxed_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +287,13 @@ func (x *SubmitResponse) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *SubmitResponse) GetRelaxedLimits() []string {
+	if x != nil {
+		return x.RelaxedLimits
+	}
+	return nil
 }
 
 type ControlRunRequest struct {
@@ -938,21 +957,23 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\"\xac\x01\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\"\xd1\x01\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
-	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x120\n" +
+	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
+	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x120\n" +
 	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\"l\n" +
 	"\fInitialAgent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\f\n" +
 	"\x01x\x18\x02 \x01(\x05R\x01x\x12\f\n" +
 	"\x01y\x18\x03 \x01(\x05R\x01y\x12\x16\n" +
 	"\x06public\x18\x04 \x01(\fR\x06public\x12\x18\n" +
-	"\aprivate\x18\x05 \x01(\fR\aprivate\"M\n" +
+	"\aprivate\x18\x05 \x01(\fR\aprivate\"t\n" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"[\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\x12%\n" +
+	"\x0erelaxed_limits\x18\x03 \x03(\tR\rrelaxedLimits\"[\n" +
 	"\x11ControlRunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12-\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\"A\n" +

@@ -195,8 +195,10 @@ type Run struct {
 	UnsavedUsage map[string]float64 `protobuf:"bytes,9,rep,name=unsaved_usage,json=unsavedUsage,proto3" json:"unsaved_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The generation of the latest completed rewind, or 0.
 	RewindGeneration uint64 `protobuf:"fixed64,10,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// RestoreRequest.restore_id, if the run was restored from a backup.
+	RestoreId     uint64 `protobuf:"fixed64,14,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -295,6 +297,13 @@ func (x *Run) GetUnsavedUsage() map[string]float64 {
 func (x *Run) GetRewindGeneration() uint64 {
 	if x != nil {
 		return x.RewindGeneration
+	}
+	return 0
+}
+
+func (x *Run) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
 	}
 	return 0
 }
@@ -647,7 +656,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xde\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xfd\x03\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -659,7 +668,9 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rmodel_changes\x18\b \x03(\v2\x17.outstep.v1.ModelChangeR\fmodelChanges\x12F\n" +
 	"\runsaved_usage\x18\t \x03(\v2!.outstep.v1.Run.UnsavedUsageEntryR\funsavedUsage\x12+\n" +
 	"\x11rewind_generation\x18\n" +
-	" \x01(\x06R\x10rewindGeneration\x1a?\n" +
+	" \x01(\x06R\x10rewindGeneration\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x0e \x01(\x06R\trestoreId\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8e\x01\n" +

@@ -623,8 +623,11 @@ type ScanRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Both inclusive.
-	FirstStep     int32 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
-	LastStep      int32 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	FirstStep int32 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
+	LastStep  int32 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	// Return unresolved records, and skip each agent's unsaved steps instead of
+	// refusing the scan. It covers every step that was saved before the request.
+	AsStored      bool `protobuf:"varint,4,opt,name=as_stored,json=asStored,proto3" json:"as_stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +681,13 @@ func (x *ScanRecordsRequest) GetLastStep() int32 {
 		return x.LastStep
 	}
 	return 0
+}
+
+func (x *ScanRecordsRequest) GetAsStored() bool {
+	if x != nil {
+		return x.AsStored
+	}
+	return false
 }
 
 type FetchValuesRequest struct {
@@ -1211,12 +1221,13 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x05R\x04step\x12-\n" +
-	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"x\n" +
+	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x95\x01\n" +
 	"\x12ScanRecordsRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x05R\tfirstStep\x12\x1b\n" +
-	"\tlast_step\x18\x03 \x01(\x05R\blastStep\"\x86\x01\n" +
+	"\tlast_step\x18\x03 \x01(\x05R\blastStep\x12\x1b\n" +
+	"\tas_stored\x18\x04 \x01(\bR\basStored\"\x86\x01\n" +
 	"\x12FetchValuesRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12(\n" +
 	"\x04keys\x18\x02 \x03(\v2\x14.outstep.v1.ValueKeyR\x04keys\x12\x1e\n" +

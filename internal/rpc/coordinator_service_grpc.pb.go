@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	CoordinatorService_Schedule_FullMethodName     = "/outstep.v1.CoordinatorService/Schedule"
 	CoordinatorService_Submit_FullMethodName       = "/outstep.v1.CoordinatorService/Submit"
+	CoordinatorService_Restore_FullMethodName      = "/outstep.v1.CoordinatorService/Restore"
 	CoordinatorService_ControlRun_FullMethodName   = "/outstep.v1.CoordinatorService/ControlRun"
 	CoordinatorService_Rewind_FullMethodName       = "/outstep.v1.CoordinatorService/Rewind"
 	CoordinatorService_GetActivity_FullMethodName  = "/outstep.v1.CoordinatorService/GetActivity"
@@ -41,6 +42,8 @@ type CoordinatorServiceClient interface {
 	// One stream is one session of a worker.
 	Schedule(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.WorkerMessage, pb.CoordinatorMessage], error)
 	Submit(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.SubmitRequest, pb.SubmitResponse], error)
+	// Creates a run from a backup. It is paused unless it had ended.
+	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.RestoreRequest, pb.SubmitResponse], error)
 	ControlRun(ctx context.Context, in *pb.ControlRunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(ctx context.Context, in *pb.RewindRequest, opts ...grpc.CallOption) (*pb.RewindResponse, error)
@@ -82,6 +85,19 @@ func (c *coordinatorServiceClient) Submit(ctx context.Context, opts ...grpc.Call
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorService_SubmitClient = grpc.ClientStreamingClient[pb.SubmitRequest, pb.SubmitResponse]
+
+func (c *coordinatorServiceClient) Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.RestoreRequest, pb.SubmitResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &CoordinatorService_ServiceDesc.Streams[2], CoordinatorService_Restore_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[pb.RestoreRequest, pb.SubmitResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CoordinatorService_RestoreClient = grpc.ClientStreamingClient[pb.RestoreRequest, pb.SubmitResponse]
 
 func (c *coordinatorServiceClient) ControlRun(ctx context.Context, in *pb.ControlRunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -144,6 +160,8 @@ type CoordinatorServiceServer interface {
 	// One stream is one session of a worker.
 	Schedule(grpc.BidiStreamingServer[pb.WorkerMessage, pb.CoordinatorMessage]) error
 	Submit(grpc.ClientStreamingServer[pb.SubmitRequest, pb.SubmitResponse]) error
+	// Creates a run from a backup. It is paused unless it had ended.
+	Restore(grpc.ClientStreamingServer[pb.RestoreRequest, pb.SubmitResponse]) error
 	ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error)
@@ -165,6 +183,9 @@ func (UnimplementedCoordinatorServiceServer) Schedule(grpc.BidiStreamingServer[p
 }
 func (UnimplementedCoordinatorServiceServer) Submit(grpc.ClientStreamingServer[pb.SubmitRequest, pb.SubmitResponse]) error {
 	return status.Error(codes.Unimplemented, "method Submit not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) Restore(grpc.ClientStreamingServer[pb.RestoreRequest, pb.SubmitResponse]) error {
+	return status.Error(codes.Unimplemented, "method Restore not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ControlRun not implemented")
@@ -215,6 +236,13 @@ func _CoordinatorService_Submit_Handler(srv interface{}, stream grpc.ServerStrea
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorService_SubmitServer = grpc.ClientStreamingServer[pb.SubmitRequest, pb.SubmitResponse]
+
+func _CoordinatorService_Restore_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(CoordinatorServiceServer).Restore(&grpc.GenericServerStream[pb.RestoreRequest, pb.SubmitResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CoordinatorService_RestoreServer = grpc.ClientStreamingServer[pb.RestoreRequest, pb.SubmitResponse]
 
 func _CoordinatorService_ControlRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(pb.ControlRunRequest)
@@ -344,6 +372,11 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Submit",
 			Handler:       _CoordinatorService_Submit_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Restore",
+			Handler:       _CoordinatorService_Restore_Handler,
 			ClientStreams: true,
 		},
 	},

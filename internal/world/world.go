@@ -2,7 +2,10 @@
 // geometry, records and the model request. It performs no I/O.
 package world
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Inclusive limits. Sizes of JSON values are taken after whitespace removal.
 const (
@@ -40,6 +43,11 @@ type Step int32
 type AgentStep struct {
 	Agent AgentIndex
 	Step  Step
+}
+
+// Compare orders records by step, then agent.
+func (key AgentStep) Compare(other AgentStep) int {
+	return cmp.Compare(int64(key.Step)<<32|int64(key.Agent), int64(other.Step)<<32|int64(other.Agent))
 }
 
 // Value is one immutable version of an agent's public or private JSON value.

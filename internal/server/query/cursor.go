@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -34,14 +35,21 @@ type scanCursor struct {
 	shard    int
 	uid      world.RunUID
 	lastStep world.Step
+	// asStored is pb.ScanRecordsRequest.AsStored: the stream may skip records, and may end early.
+	asStored bool
 	stream   *scanStream
 }
 
+// readRecord returns nil without an error if cursor.asStored is set and the expected record is not saved.
 func (cursor *scanCursor) readRecord(ctx context.Context, expected world.AgentStep, record *world.Record) ([]byte, error) {
 	for failureCount := 0; ; {
 		batch := cursor.stream.batch
 		if len(batch) == 0 {
-			if err := cursor.stream.receiveBatch(ctx, scanSilenceTimeout*time.Duration(1+failureCount)); err != nil {
+			err := cursor.stream.receiveBatch(ctx, scanSilenceTimeout*time.Duration(1+failureCount))
+			if cursor.isComplete(err) {
+				return nil, nil
+			}
+			if err != nil {
 				failureCount++
 				if err := cursor.replaceStream(ctx, expected.Step, err, failureCount); err != nil {
 					return nil, err
@@ -53,6 +61,9 @@ func (cursor *scanCursor) readRecord(ctx context.Context, expected world.AgentSt
 		if err != nil {
 			return nil, err
 		}
+		if cursor.asStored && record.Compare(expected) > 0 {
+			return nil, nil
+		}
 		if cursor.stream.batch = remaining; record.AgentStep == expected {
 			return batch[:len(batch)-len(remaining)], nil
 		}
@@ -61,6 +72,11 @@ func (cursor *scanCursor) readRecord(ctx context.Context, expected world.AgentSt
 			return nil, fmt.Errorf("shard %d returned record %+v instead of %+v", cursor.shard, record.AgentStep, expected)
 		}
 	}
+}
+
+// isComplete reports whether err is the regular end of the stream.
+func (cursor *scanCursor) isComplete(err error) bool {
+	return cursor.asStored && errors.Is(err, errScanEnded)
 }
 
 func (cursor *scanCursor) replaceStream(ctx context.Context, step world.Step, cause error, failureCount int) error {
@@ -78,11 +94,17 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, step world.Step, ca
 // openStream starts at the beginning of step, on the replica that is first to send
 // a batch. A replica sends one only if every clock of its shard is at least lastStep.
 func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) (err error) {
-	request := &pb.ScanRecordsRequest{Run: newShardRun(cursor.shard, cursor.uid), FirstStep: int32(step), LastStep: int32(cursor.lastStep)}
+	request := &pb.ScanRecordsRequest{
+		Run:       newShardRun(cursor.shard, cursor.uid),
+		FirstStep: int32(step), LastStep: int32(cursor.lastStep), AsStored: cursor.asStored,
+	}
 	var hasAnswer atomic.Bool
 	cursor.stream, err = readShard(ctx, cursor.cluster, cursor.shard, 0, func(attemptCtx context.Context, reader shardReader) (*scanStream, error) {
 		stream := startScanStream(ctx, reader, request)
 		err := stream.receiveBatch(attemptCtx, unavailableTimeout)
+		if cursor.isComplete(err) {
+			err = nil
+		}
 		if err == nil && hasAnswer.Swap(true) {
 			err = errScanSuperseded
 		}

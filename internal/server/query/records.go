@@ -28,13 +28,30 @@ func (cluster *Cluster) GetRecord(ctx context.Context, uid world.RunUID, key wor
 	return pollShard(ctx, cluster, shard, wait, read, func(_ *world.Record, err error) bool { return status.Code(err) == codes.FailedPrecondition })
 }
 
+// RecordVisitor receives a record and its encoding.
+type RecordVisitor = func(record *world.Record, encoded []byte) error
+
 // ScanRecords calls visit with every resolved record from firstStep to lastStep
 // inclusive, by step and then agent. The arguments of visit are valid only until
 // it returns. The scan survives the loss of a replica, and holds three batches a shard.
 //
 // Unless every clock is at least lastStep, it returns FailedPrecondition before the first visit.
 func (cluster *Cluster) ScanRecords(
-	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit func(record *world.Record, encoded []byte) error,
+	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit RecordVisitor,
+) error {
+	return cluster.scanShards(ctx, run, firstStep, lastStep, false, visit)
+}
+
+// ScanStoredRecords is ScanRecords for unresolved records, and accepts clocks below lastStep. It visits every step
+// that was saved before the call. A step that is saved during the call may be skipped, even if its successor is not.
+func (cluster *Cluster) ScanStoredRecords(
+	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit RecordVisitor,
+) error {
+	return cluster.scanShards(ctx, run, firstStep, lastStep, true, visit)
+}
+
+func (cluster *Cluster) scanShards(
+	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, asStored bool, visit RecordVisitor,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -42,7 +59,9 @@ func (cluster *Cluster) ScanRecords(
 	cursors := make([]scanCursor, min(shardCount, int(agentCount)))
 	var group errgroup.Group
 	for shard := range cursors {
-		cursors[shard] = scanCursor{cluster: cluster, shard: shard, uid: world.RunUID(run.GetUid()), lastStep: lastStep}
+		cursors[shard] = scanCursor{
+			cluster: cluster, shard: shard, uid: world.RunUID(run.GetUid()), lastStep: lastStep, asStored: asStored,
+		}
 		group.Go(func() error { return cursors[shard].openStream(ctx, firstStep) })
 	}
 	if err := group.Wait(); err != nil {
@@ -52,7 +71,7 @@ func (cluster *Cluster) ScanRecords(
 	for step := firstStep; step <= lastStep; step++ {
 		for agent := range world.AgentIndex(agentCount) {
 			encoded, err := cursors[agent.GetShard(shardCount)].readRecord(ctx, world.AgentStep{Agent: agent, Step: step}, &record)
-			if err == nil {
+			if encoded != nil {
 				err = visit(&record, encoded)
 			}
 			if err != nil {
