@@ -537,8 +537,12 @@ type Activity struct {
 	HedgeWinCount      int64         `protobuf:"varint,11,opt,name=hedge_win_count,json=hedgeWinCount,proto3" json:"hedge_win_count,omitempty"`
 	PredictionCount    int64         `protobuf:"varint,12,opt,name=prediction_count,json=predictionCount,proto3" json:"prediction_count,omitempty"`
 	PredictionHitCount int64         `protobuf:"varint,13,opt,name=prediction_hit_count,json=predictionHitCount,proto3" json:"prediction_hit_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The possibly billed calls of the whole run, without the unused reservation. A deposed
+	// coordinator's count is too low, which shows in a ledger_version below the catalog's.
+	CallCount     int64  `protobuf:"varint,20,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	LedgerVersion uint64 `protobuf:"varint,21,opt,name=ledger_version,json=ledgerVersion,proto3" json:"ledger_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
@@ -658,6 +662,20 @@ func (x *Activity) GetPredictionCount() int64 {
 func (x *Activity) GetPredictionHitCount() int64 {
 	if x != nil {
 		return x.PredictionHitCount
+	}
+	return 0
+}
+
+func (x *Activity) GetCallCount() int64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+func (x *Activity) GetLedgerVersion() uint64 {
+	if x != nil {
+		return x.LedgerVersion
 	}
 	return 0
 }
@@ -986,7 +1004,7 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x0fdiscarded_steps\x18\x03 \x01(\x03R\x0ediscardedSteps\"[\n" +
 	"\x12GetActivityRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12,\n" +
-	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\"\xb3\x04\n" +
+	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\"\xf9\x04\n" +
 	"\bActivity\x12!\n" +
 	"\fworker_count\x18\x01 \x01(\x05R\vworkerCount\x12\x1d\n" +
 	"\n" +
@@ -1004,7 +1022,10 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"hedgeCount\x12&\n" +
 	"\x0fhedge_win_count\x18\v \x01(\x03R\rhedgeWinCount\x12)\n" +
 	"\x10prediction_count\x18\f \x01(\x03R\x0fpredictionCount\x120\n" +
-	"\x14prediction_hit_count\x18\r \x01(\x03R\x12predictionHitCount\"\xbb\x01\n" +
+	"\x14prediction_hit_count\x18\r \x01(\x03R\x12predictionHitCount\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x14 \x01(\x03R\tcallCount\x12%\n" +
+	"\x0eledger_version\x18\x15 \x01(\x04R\rledgerVersion\"\xbb\x01\n" +
 	"\n" +
 	"StepStatus\x12\x19\n" +
 	"\bagent_id\x18\x01 \x01(\tR\aagentId\x12\x12\n" +

@@ -191,10 +191,12 @@ type Run struct {
 	// SHA-256 of the ids and initial states, which a resubmission must match.
 	AgentsDigest []byte         `protobuf:"bytes,7,opt,name=agents_digest,json=agentsDigest,proto3" json:"agents_digest,omitempty"`
 	ModelChanges []*ModelChange `protobuf:"bytes,8,rep,name=model_changes,json=modelChanges,proto3" json:"model_changes,omitempty"`
-	// Totals of possibly billed calls that produced no record; "calls" counts them.
+	// Totals of possibly billed calls that produced no record before the run had a
+	// ledger; "calls" counts them. Constant.
 	UnsavedUsage map[string]float64 `protobuf:"bytes,9,rep,name=unsaved_usage,json=unsavedUsage,proto3" json:"unsaved_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The generation of the latest completed rewind, or 0.
-	RewindGeneration uint64 `protobuf:"fixed64,10,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
+	RewindGeneration uint64  `protobuf:"fixed64,10,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
+	Ledger           *Ledger `protobuf:"bytes,11,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// RestoreRequest.restore_id, if the run was restored from a backup.
 	RestoreId     uint64 `protobuf:"fixed64,14,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -301,9 +303,124 @@ func (x *Run) GetRewindGeneration() uint64 {
 	return 0
 }
 
+func (x *Run) GetLedger() *Ledger {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 func (x *Run) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
+	}
+	return 0
+}
+
+// Ledger bounds a run's spending from above: until the next version is saved, at
+// most calls + reserved_calls calls can have been billed.
+type Ledger struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Calls that were assigned to workers, except those known not to be billed.
+	Calls int64 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
+	// Further calls that may be assigned, only to the listed workers.
+	ReservedCalls int64 `protobuf:"varint,3,opt,name=reserved_calls,json=reservedCalls,proto3" json:"reserved_calls,omitempty"`
+	// Parallel lists: the value of each worker's Announcement.call_counts that calls includes.
+	WorkerIds   []uint64 `protobuf:"fixed64,4,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
+	WorkerCalls []int64  `protobuf:"varint,5,rep,packed,name=worker_calls,json=workerCalls,proto3" json:"worker_calls,omitempty"`
+	// Totals of the responses that produced no record.
+	UnsavedUsage map[string]float64 `protobuf:"bytes,6,rep,name=unsaved_usage,json=unsavedUsage,proto3" json:"unsaved_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// A call is measured if its cost is known. These count the exceptions to the
+	// rule that exactly the calls with a record are measured.
+	MeasuredUnsavedCalls int64 `protobuf:"varint,7,opt,name=measured_unsaved_calls,json=measuredUnsavedCalls,proto3" json:"measured_unsaved_calls,omitempty"`
+	UnmeasuredSavedCalls int64 `protobuf:"varint,8,opt,name=unmeasured_saved_calls,json=unmeasuredSavedCalls,proto3" json:"unmeasured_saved_calls,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Ledger) Reset() {
+	*x = Ledger{}
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ledger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ledger) ProtoMessage() {}
+
+func (x *Ledger) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
+func (*Ledger) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ledger) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Ledger) GetCalls() int64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Ledger) GetReservedCalls() int64 {
+	if x != nil {
+		return x.ReservedCalls
+	}
+	return 0
+}
+
+func (x *Ledger) GetWorkerIds() []uint64 {
+	if x != nil {
+		return x.WorkerIds
+	}
+	return nil
+}
+
+func (x *Ledger) GetWorkerCalls() []int64 {
+	if x != nil {
+		return x.WorkerCalls
+	}
+	return nil
+}
+
+func (x *Ledger) GetUnsavedUsage() map[string]float64 {
+	if x != nil {
+		return x.UnsavedUsage
+	}
+	return nil
+}
+
+func (x *Ledger) GetMeasuredUnsavedCalls() int64 {
+	if x != nil {
+		return x.MeasuredUnsavedCalls
+	}
+	return 0
+}
+
+func (x *Ledger) GetUnmeasuredSavedCalls() int64 {
+	if x != nil {
+		return x.UnmeasuredSavedCalls
 	}
 	return 0
 }
@@ -324,7 +441,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +453,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +466,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -403,7 +520,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +532,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +545,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -539,7 +656,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +668,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +681,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -656,7 +773,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xfd\x03\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xa9\x04\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -668,9 +785,23 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\rmodel_changes\x18\b \x03(\v2\x17.outstep.v1.ModelChangeR\fmodelChanges\x12F\n" +
 	"\runsaved_usage\x18\t \x03(\v2!.outstep.v1.Run.UnsavedUsageEntryR\funsavedUsage\x12+\n" +
 	"\x11rewind_generation\x18\n" +
-	" \x01(\x06R\x10rewindGeneration\x12\x1d\n" +
+	" \x01(\x06R\x10rewindGeneration\x12*\n" +
+	"\x06ledger\x18\v \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x0e \x01(\x06R\trestoreId\x1a?\n" +
+	"\x11UnsavedUsageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x99\x03\n" +
+	"\x06Ledger\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
+	"\x0ereserved_calls\x18\x03 \x01(\x03R\rreservedCalls\x12\x1d\n" +
+	"\n" +
+	"worker_ids\x18\x04 \x03(\x06R\tworkerIds\x12!\n" +
+	"\fworker_calls\x18\x05 \x03(\x03R\vworkerCalls\x12I\n" +
+	"\runsaved_usage\x18\x06 \x03(\v2$.outstep.v1.Ledger.UnsavedUsageEntryR\funsavedUsage\x124\n" +
+	"\x16measured_unsaved_calls\x18\a \x01(\x03R\x14measuredUnsavedCalls\x124\n" +
+	"\x16unmeasured_saved_calls\x18\b \x01(\x03R\x14unmeasuredSavedCalls\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8e\x01\n" +
@@ -740,37 +871,41 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
 	(ModelKind)(0),              // 2: outstep.v1.ModelKind
 	(*Run)(nil),                 // 3: outstep.v1.Run
-	(*ModelChange)(nil),         // 4: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 5: outstep.v1.RunSpec
-	(*Model)(nil),               // 6: outstep.v1.Model
-	nil,                         // 7: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 8: outstep.v1.Model.BudgetEntry
-	(*OpenAI)(nil),              // 9: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*Ledger)(nil),              // 4: outstep.v1.Ledger
+	(*ModelChange)(nil),         // 5: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 6: outstep.v1.RunSpec
+	(*Model)(nil),               // 7: outstep.v1.Model
+	nil,                         // 8: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 9: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 10: outstep.v1.Model.BudgetEntry
+	(*OpenAI)(nil),              // 11: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	5,  // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	6,  // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	4,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	7,  // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
-	1,  // 4: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	6,  // 5: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	2,  // 6: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	9,  // 7: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	10, // 8: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	10, // 9: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	8,  // 10: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	8,  // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	4,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
+	9,  // 5: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	1,  // 6: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	7,  // 7: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	2,  // 8: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	11, // 9: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	12, // 10: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	12, // 11: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	10, // 12: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -785,7 +920,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

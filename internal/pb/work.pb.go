@@ -190,6 +190,9 @@ type Announcement struct {
 	// Running calls and unacknowledged results from earlier sessions. Waiting tasks
 	// and unconfirmed predictions end with their session and are not listed.
 	Calls []*AnnouncedCall `protobuf:"bytes,4,rep,name=calls,proto3" json:"calls,omitempty"`
+	// By run UID, the tasks other than rechecks received under this worker_id, except those
+	// that ended unbilled. A call that is announced as unfinished counts until it is reported.
+	CallCounts map[uint64]int64 `protobuf:"bytes,8,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Unless 0, the session is refused if this differs from Routing.epoch.
 	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -250,6 +253,13 @@ func (x *Announcement) GetSlotCount() int32 {
 func (x *Announcement) GetCalls() []*AnnouncedCall {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *Announcement) GetCallCounts() map[uint64]int64 {
+	if x != nil {
+		return x.CallCounts
 	}
 	return nil
 }
@@ -348,7 +358,9 @@ type CallReport struct {
 	// At most the first 4 KiB of an invalid response.
 	Response []byte `protobuf:"bytes,5,opt,name=response,proto3" json:"response,omitempty"`
 	// What the response reported, whatever the outcome.
-	Usage         map[string]float64 `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Usage map[string]float64 `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// With OUTCOME_CANCELED or OUTCOME_FATAL: the request was not sent, or the service refused to execute it.
+	Unbilled      bool `protobuf:"varint,7,opt,name=unbilled,proto3" json:"unbilled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +435,13 @@ func (x *CallReport) GetUsage() map[string]float64 {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *CallReport) GetUnbilled() bool {
+	if x != nil {
+		return x.Unbilled
+	}
+	return false
 }
 
 // The worker processes the fields of a message in the order of their numbers.
@@ -656,20 +675,25 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
-	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xa5\x01\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xaf\x02\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x03 \x01(\x05R\tslotCount\x12/\n" +
-	"\x05calls\x18\x04 \x03(\v2\x19.outstep.v1.AnnouncedCallR\x05calls\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x87\x01\n" +
+	"\x05calls\x18\x04 \x03(\v2\x19.outstep.v1.AnnouncedCallR\x05calls\x12I\n" +
+	"\vcall_counts\x18\b \x03(\v2(.outstep.v1.Announcement.CallCountsEntryR\n" +
+	"callCounts\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x1a=\n" +
+	"\x0fCallCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x87\x01\n" +
 	"\rAnnouncedCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
-	"\bfinished\x18\x05 \x01(\bR\bfinished\"\xb5\x02\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\"\xd1\x02\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -678,7 +702,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\vretry_after\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12\x1a\n" +
 	"\bresponse\x18\x05 \x01(\fR\bresponse\x127\n" +
-	"\x05usage\x18\x06 \x03(\v2!.outstep.v1.CallReport.UsageEntryR\x05usage\x1a8\n" +
+	"\x05usage\x18\x06 \x03(\v2!.outstep.v1.CallReport.UsageEntryR\x05usage\x12\x1a\n" +
+	"\bunbilled\x18\a \x01(\bR\bunbilled\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -728,7 +753,7 @@ func file_outstep_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_outstep_v1_work_proto_goTypes = []any{
 	(Outcome)(0),                // 0: outstep.v1.Outcome
 	(*WorkerMessage)(nil),       // 1: outstep.v1.WorkerMessage
@@ -737,26 +762,28 @@ var file_outstep_v1_work_proto_goTypes = []any{
 	(*CallReport)(nil),          // 4: outstep.v1.CallReport
 	(*CoordinatorMessage)(nil),  // 5: outstep.v1.CoordinatorMessage
 	(*Task)(nil),                // 6: outstep.v1.Task
-	nil,                         // 7: outstep.v1.CallReport.UsageEntry
-	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
-	(*Run)(nil),                 // 9: outstep.v1.Run
-	(*Input)(nil),               // 10: outstep.v1.Input
+	nil,                         // 7: outstep.v1.Announcement.CallCountsEntry
+	nil,                         // 8: outstep.v1.CallReport.UsageEntry
+	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*Run)(nil),                 // 10: outstep.v1.Run
+	(*Input)(nil),               // 11: outstep.v1.Input
 }
 var file_outstep_v1_work_proto_depIdxs = []int32{
 	2,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
 	4,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
 	3,  // 2: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
-	0,  // 3: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
-	8,  // 4: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
-	7,  // 5: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
-	9,  // 6: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
-	6,  // 7: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	10, // 8: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 3: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
+	0,  // 4: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
+	9,  // 5: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
+	8,  // 6: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
+	10, // 7: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
+	6,  // 8: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
+	11, // 9: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }
@@ -772,7 +799,7 @@ func file_outstep_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_work_proto_rawDesc), len(file_outstep_v1_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,116 @@
+package pb
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+)
+
+// CallsUsage is the usage total that counts possibly billed calls. The scheduler
+// computes it, and ignores a number of this name in a response.
+const CallsUsage = "calls"
+
+// MayBeBilled is false if the model is known not to have executed the call.
+func (report *CallReport) MayBeBilled() bool {
+	switch report.GetOutcome() {
+	case Outcome_OUTCOME_UNREACHABLE, Outcome_OUTCOME_REJECTED, Outcome_OUTCOME_INPUT_UNAVAILABLE:
+		return false
+	case Outcome_OUTCOME_CANCELED, Outcome_OUTCOME_FATAL:
+		return !report.GetUnbilled()
+	default:
+		return true
+	}
+}
+
+// ComputeUsage returns the run's usage totals, given the sum of its shards' progress. CallsUsage is
+// never below the calls billed when the entry was read: for a running run it includes the reservation.
+func (run *Run) ComputeUsage(progress *Progress) map[string]float64 {
+	usage := map[string]float64{}
+	for _, part := range run.listUsageParts(progress) {
+		for name, amount := range part {
+			usage[name] += amount
+		}
+	}
+	usage[CallsUsage] = float64(run.CountCalls(progress))
+	return usage
+}
+
+func (run *Run) listUsageParts(progress *Progress) [3]map[string]float64 {
+	return [...]map[string]float64{progress.GetUsage(), run.GetUnsavedUsage(), run.GetLedger().GetUnsavedUsage()}
+}
+
+// CountCalls returns the CallsUsage of ComputeUsage.
+func (run *Run) CountCalls(progress *Progress) int64 {
+	// Each record proves a call, even if the ledger is absent or was rolled back.
+	provenCount := progress.GetSavedSteps() + progress.GetRewoundSteps() + int64(run.GetUnsavedUsage()[CallsUsage])
+	return max(provenCount, run.GetLedger().GetCalls()+run.GetLedger().GetReservedCalls())
+}
+
+// CheckBudgets returns an error that names the first budget that allows no further call.
+func (run *Run) CheckBudgets(progress *Progress) error {
+	for _, name := range slices.Sorted(maps.Keys(run.GetSpec().GetModel().GetBudget())) {
+		if spending := run.ComputeSpending(name, progress); spending.IsExhausted() {
+			return errors.New(spending.FormatExhaustion())
+		}
+	}
+	return nil
+}
+
+// Spending compares one usage total with its budget.
+type Spending struct {
+	Name string
+	// Limit is 0 without a budget.
+	Limit float64
+	// Total is what the measured calls reported.
+	Total float64
+	// IsReported is false until a response has contained Name.
+	IsReported bool
+	// An unmeasured call is still in flight, or ended without telling its cost.
+	MeasuredCallCount, UnmeasuredCallCount int64
+}
+
+// ComputeSpending returns the state of the budget for one usage name.
+func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
+	spending := Spending{Name: name, Limit: run.GetSpec().GetModel().GetBudget()[name]}
+	callCount := run.CountCalls(progress)
+	if name == CallsUsage {
+		spending.Total, spending.IsReported, spending.MeasuredCallCount = float64(callCount), true, callCount
+		return spending
+	}
+	for _, part := range run.listUsageParts(progress) {
+		if amount, ok := part[name]; ok {
+			spending.Total, spending.IsReported = spending.Total+amount, true
+		}
+	}
+	measuredCount := progress.GetSavedSteps() + progress.GetRewoundSteps() +
+		run.GetLedger().GetMeasuredUnsavedCalls() - run.GetLedger().GetUnmeasuredSavedCalls()
+	spending.MeasuredCallCount = min(max(measuredCount, 0), callCount)
+	spending.UnmeasuredCallCount = callCount - spending.MeasuredCallCount
+	return spending
+}
+
+// EstimateTotal charges each unmeasured call the mean cost of the measured ones.
+func (spending Spending) EstimateTotal() float64 {
+	meanCost := max(spending.Total, 0) / float64(max(spending.MeasuredCallCount, 1))
+	return spending.Total + meanCost*float64(spending.UnmeasuredCallCount)
+}
+
+// IsExhausted reports whether the budget allows no further call.
+func (spending Spending) IsExhausted() bool {
+	if spending.Name == CallsUsage {
+		return spending.Limit > 0 && spending.Total+1 > spending.Limit
+	}
+	return spending.Limit > 0 && spending.EstimateTotal() >= spending.Limit
+}
+
+// FormatExhaustion describes an exhausted budget.
+func (spending Spending) FormatExhaustion() string {
+	text := fmt.Sprintf("the budget for %s is reached: %s of %s", spending.Name,
+		strconv.FormatFloat(spending.Total, 'f', -1, 64), strconv.FormatFloat(spending.Limit, 'f', -1, 64))
+	if spending.Total < spending.Limit && spending.UnmeasuredCallCount > 0 {
+		text += fmt.Sprintf(", plus %d calls of unknown cost, each counted at the mean", spending.UnmeasuredCallCount)
+	}
+	return text
+}
