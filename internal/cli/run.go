@@ -93,6 +93,7 @@ func (run *localRun) execute(ctx context.Context) error {
 	security, err := run.security.loadSecurity()
 	if err := cmp.Or(err,
 		run.security.checkListener(run.config.Listen),
+		passModelCredentials(run.Spec, security.AllowPlaintext),
 		checkRange("workers", run.workerCount, 1, maxWorkerCount),
 		checkRange("slots", run.slotCount, 1, worker.MaxSlotCount),
 		checkRange("shards", cmp.Or(run.config.ShardCount, 1), 1, replica.MaxShardCount),

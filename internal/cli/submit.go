@@ -103,6 +103,9 @@ func newSubmitCommand() *cobra.Command {
 		if model := submission.Spec.GetModel(); model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
 			return newInputError("model.url is required: submit starts no stub service, so start `outstep stub` and pass --set model.url=http://HOST:PORT/step")
 		}
+		if err := settings.CheckNoCredentials(submission.Spec.GetModel()); err != nil {
+			return inputError{err}
+		}
 		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
 			submitted, err := submission.submitRun(ctx, opened.Client)
 			if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"outstep/internal/worker"
+	"outstep/internal/worker/model"
 )
 
 const defaultWorkerSlotCount = 64
@@ -34,7 +35,10 @@ SIGTERM finishes and saves the calls in flight, then stops. A second signal aban
 			return err
 		}
 		worker.ConfigureRuntime(*slotCount)
-		return worker.Run(command.Context(), worker.Config{Servers: addresses, SlotCount: *slotCount, Security: security})
+		return worker.Run(command.Context(), worker.Config{
+			Servers: addresses, SlotCount: *slotCount, Security: security,
+			Model: model.Options{AllowPlaintext: security.AllowPlaintext},
+		})
 	}
 	return command
 }

@@ -21,8 +21,10 @@ import (
 
 // Options holds the settings that belong to the calling process and not to a run.
 type Options struct {
-	// GetEnvironment looks up OPENAI_API_KEY and OPENAI_BASE_URL. The default is os.Getenv.
+	// GetEnvironment looks up the variables that hold credentials. The default is os.Getenv.
 	GetEnvironment func(name string) string
+	// AllowPlaintext permits credentials in http requests to hosts other than loopback.
+	AllowPlaintext bool
 }
 
 // Attempt describes one model call.
@@ -67,12 +69,19 @@ type Caller struct {
 // NewCaller returns a Caller for spec, which must name at least one URL.
 func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 	settings := spec.GetModel()
-	endpoints, err := parseEndpoints(settings.GetUrls())
+	if options.GetEnvironment == nil {
+		options.GetEnvironment = os.Getenv
+	}
+	resolved, err := resolveCredentials(settings, options)
 	if err != nil {
 		return nil, err
 	}
-	if len(endpoints) == 0 {
+	if len(resolved) == 0 {
 		return nil, errors.New("model.url is not set")
+	}
+	endpoints := make([]*endpoint, len(resolved))
+	for index, entry := range resolved {
+		endpoints[index] = &endpoint{credentials: entry, name: entry.url.Scheme + "://" + entry.url.Host}
 	}
 	caller := &Caller{
 		rules:          spec.GetRules(),
@@ -84,18 +93,16 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 		if caller.adapter, err = openai.NewAdapter(settings.GetOpenai(), caller.rules); err != nil {
 			return nil, err
 		}
-		if options.GetEnvironment == nil {
-			options.GetEnvironment = os.Getenv
+		for _, target := range endpoints {
+			target.url = getCompletionURL(target.url)
 		}
-		configureCompletionEndpoints(endpoints, options.GetEnvironment)
 	}
 	return caller, nil
 }
 
-// ValidateSettings checks the URLs that settings contains, and its adapter settings.
-func ValidateSettings(settings *pb.Model) error {
-	_, err := parseEndpoints(settings.GetUrls())
-	if err == nil && settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
+// ValidateSettings checks the adapter settings of a model of kind openai.
+func ValidateSettings(settings *pb.Model) (err error) {
+	if settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
 		_, err = openai.NewAdapter(settings.GetOpenai(), world.Rules{})
 	}
 	return err

@@ -72,7 +72,7 @@ func TestCall_SendsTheProtocolsRequest(t *testing.T) {
 		requests <- request
 		fmt.Fprint(writer, `{"y":5}`)
 	})
-	spec := newTestSpec(strings.Replace(service.URL, "//", "//user:secret@", 1) + "/step?a=b")
+	spec := newTestSpec(service.URL + "/step?a=b")
 	spec.Model.Stub = "town"
 	caller, attempt := newTestCaller(t, spec, nil), newTestAttempt()
 	attempt.PreviousError = "bad \"é\"\r\nInjected: 1"
@@ -86,7 +86,7 @@ func TestCall_SendsTheProtocolsRequest(t *testing.T) {
 	require.Equal(t, `{"run":"demo","seed":42,"step":8,"agent":{"id":"ada","x":200,"y":2,"public":{"says":"old"},"private":{"goal":"market"}},`+
 		`"neighbors":[{"id":"bo","x":199,"y":1,"public":{"says":"hello"}},{"id":"cy","x":0,"y":0,"public":null}]}`, string(body))
 	require.Equal(t, http.Header{
-		"Authorization": {"Basic dXNlcjpzZWNyZXQ="}, "Content-Length": {fmt.Sprint(len(body))}, "Content-Type": {"application/json"},
+		"Content-Length": {fmt.Sprint(len(body))}, "Content-Type": {"application/json"},
 		"Idempotency-Key": {"key"}, "Outstep-Attempt": {"token"}, "Outstep-Stub": {"town"}, "User-Agent": {"outstep"},
 		"Outstep-Previous-Error": {`bad "\u00e9"\r\nInjected: 1`},
 	}, request.Header)
@@ -179,25 +179,6 @@ func TestCall_InvalidResponseKeepsItsUsageAndBody(t *testing.T) {
 	failure := requireFailure(t, newTestCaller(t, newTestSpec(service.URL), nil), pb.Outcome_OUTCOME_INVALID)
 	require.Equal(t, []world.Usage{{Name: "tokens", Amount: 9}}, failure.Usage)
 	require.Equal(t, body, string(failure.Response))
-}
-
-func TestCall_CredentialsNeverReachErrors(t *testing.T) {
-	service := startService(t, func(writer http.ResponseWriter, request *http.Request) {
-		_, password, _ := request.BasicAuth()
-		http.Error(writer, fmt.Sprint(request.URL, request.Header, password), http.StatusForbidden)
-	})
-	caller := newTestCaller(t, newTestSpec(strings.Replace(service.URL, "//", "//user:secret1@", 1)+"/?key=secret2"), nil)
-	echoed := requireFailure(t, caller, pb.Outcome_OUTCOME_INVALID)
-	require.Contains(t, echoed.Message, "Basic [redacted]")
-
-	closed := startService(t, nil)
-	closed.Close()
-	caller = newTestCaller(t, newTestSpec(strings.Replace(closed.URL, "//", "//secret1@", 1)+"/secret2?secret3"), nil)
-	unreachable := requireFailure(t, caller, pb.Outcome_OUTCOME_UNREACHABLE)
-
-	malformed := ValidateSettings(&pb.Model{Urls: []string{"http://127.0.0.1", "http://user:secret@127.0.0.1:port"}})
-	require.ErrorContains(t, malformed, "model URL 2")
-	require.NotContains(t, fmt.Sprint(echoed, string(echoed.Response), unreachable, malformed), "secret")
 }
 
 func TestParseRetryAfter(t *testing.T) {

@@ -7,39 +7,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
-	"strings"
 
 	"outstep/internal/pb"
 	"outstep/internal/worker/model/openai"
 )
 
-const (
-	apiKeyVariable  = "OPENAI_API_KEY"
-	baseURLVariable = "OPENAI_BASE_URL"
-	completionsPath = "chat/completions"
-	// A shorter key is a placeholder such as EMPTY, whose redaction would alter ordinary replies.
-	minRedactedKeyBytes = 8
-)
-
-// configureCompletionEndpoints turns base URLs into completion URLs. Anyone who
-// can submit a run chooses its URLs, so the API key goes only to those that this
-// process's operator has listed.
-func configureCompletionEndpoints(endpoints []*endpoint, getEnvironment func(string) string) {
-	apiKey := strings.TrimSpace(getEnvironment(apiKeyVariable))
-	trustedURLs := strings.Split(getEnvironment(baseURLVariable), ",")
-	for _, target := range endpoints {
-		target.url = getCompletionURL(target.url)
-		isTrusted := slices.ContainsFunc(trustedURLs, func(address string) bool {
-			trusted, err := url.Parse(strings.TrimSpace(address))
-			return err == nil && getCompletionURL(trusted).String() == target.url.String()
-		})
-		if apiKey != "" && isTrusted {
-			target.apiKey, target.authorization = apiKey, "Bearer "+apiKey
-			target.addSecrets(apiKey)
-		}
-	}
-}
+const completionsPath = "chat/completions"
 
 func getCompletionURL(base *url.URL) *url.URL {
 	rooted := *base
@@ -72,8 +45,8 @@ func (client *completionClient) Do(request *http.Request) (*http.Response, error
 		return nil, failure
 	}
 	client.responseBody = received.body
-	if apiKey := client.target.apiKey; len(apiKey) >= minRedactedKeyBytes {
-		client.responseBody = bytes.ReplaceAll(received.body, []byte(apiKey), []byte(redactionMarker))
+	for _, key := range client.target.keys {
+		client.responseBody = bytes.ReplaceAll(client.responseBody, []byte(key), []byte(redactionMarker))
 	}
 	return &http.Response{
 		StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/json"}},
@@ -111,7 +84,7 @@ func refineCompletionError(failure *Error, target *endpoint) *Error {
 	if apiError.IsQuotaExhausted || failure.Status == http.StatusPaymentRequired {
 		failure.Outcome = pb.Outcome_OUTCOME_FATAL
 	}
-	if failure.Status == http.StatusUnauthorized && target.apiKey == "" {
+	if failure.Status == http.StatusUnauthorized && !target.hasSecret() {
 		failure.Message = "no API key was sent (the worker needs " + apiKeyVariable + ", and model.url in " + baseURLVariable + "): " + failure.Message
 	}
 	return failure

@@ -2,11 +2,8 @@ package model
 
 import (
 	"cmp"
-	"encoding/base64"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
@@ -17,63 +14,18 @@ const (
 	// After n consecutive failures an endpoint is avoided for minAvoidance << min(n-1, maxAvoidanceShift).
 	minAvoidance      = 500 * time.Millisecond
 	maxAvoidanceShift = 6
-	// Shorter credentials are not redacted from a service's text, where they would match by chance.
-	minSecretBytes = 4
 )
 
 // endpoint is one URL of a model service.
 type endpoint struct {
-	url *url.URL
+	credentials
 	// name is the scheme and host, the only parts of url that messages may contain.
 	name string
-	// authorization is the Authorization header, unless empty.
-	authorization string
-	// apiKey is empty unless authorization holds it.
-	apiKey string
-	// secrets are redacted from messages, in case the service echoes them.
-	secrets []string
 
 	// Guarded by balancer.mutex.
 	runningCount int
 	failureCount int // consecutive
 	avoidUntil   time.Time
-}
-
-func parseEndpoints(addresses []string) ([]*endpoint, error) {
-	endpoints := make([]*endpoint, len(addresses))
-	for index, address := range addresses {
-		parsed, err := url.Parse(address)
-		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" {
-			// err quotes the address, which may contain credentials.
-			return nil, fmt.Errorf("model URL %d must have the form http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH", index+1)
-		}
-		endpoints[index] = newEndpoint(parsed)
-	}
-	return endpoints, nil
-}
-
-func newEndpoint(address *url.URL) *endpoint {
-	target := &endpoint{url: address, name: address.Scheme + "://" + address.Host}
-	target.addSecrets(address.RawQuery)
-	for _, values := range address.Query() {
-		target.addSecrets(values...)
-	}
-	if user := address.User; user != nil {
-		password, _ := user.Password()
-		encoded := base64.StdEncoding.EncodeToString([]byte(user.Username() + ":" + password))
-		target.authorization = "Basic " + encoded
-		target.addSecrets(encoded, cmp.Or(password, user.Username()))
-		address.User = nil
-	}
-	return target
-}
-
-func (target *endpoint) addSecrets(secrets ...string) {
-	for _, secret := range secrets {
-		if len(secret) >= minSecretBytes {
-			target.secrets = append(target.secrets, secret)
-		}
-	}
 }
 
 func (target *endpoint) getAvoidance() time.Duration {

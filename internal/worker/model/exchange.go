@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -100,9 +101,7 @@ func addHeaders(header http.Header, target *endpoint, attempt *Attempt) {
 	if attempt.PreviousError != "" {
 		header.Set("Outstep-Previous-Error", escapeHeaderValue(attempt.PreviousError))
 	}
-	if target.authorization != "" {
-		header.Set("Authorization", target.authorization)
-	}
+	maps.Copy(header, target.header)
 }
 
 // escapeHeaderValue returns at most maxMessageBytes of printable ASCII, with

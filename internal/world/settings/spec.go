@@ -31,7 +31,7 @@ func ValidateRunName(name string) error {
 // ValidateSpec checks a spec that is ready for submission. Prompt templates and
 // stub parameters are opaque here: package scenario checks them on the client.
 func ValidateSpec(spec *pb.RunSpec) error {
-	if err := ValidatePartialSpec(spec); err != nil {
+	if err := cmp.Or(ValidatePartialSpec(spec), CheckNoCredentials(spec.GetModel())); err != nil {
 		return err
 	}
 	if len(spec.Model.Urls) == 0 {

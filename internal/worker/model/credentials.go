@@ -1,0 +1,242 @@
+package model
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/transport"
+	"outstep/internal/world/settings"
+)
+
+// Whoever submits a run chooses its URLs, and whoever starts a worker owns its
+// credentials. So each credential is configured together with the URLs that may receive it.
+const (
+	// urlVariable lists complete URLs, which may have credentials, and which receive headersVariable.
+	urlVariable     = "OUTSTEP_MODEL_URL"
+	headersVariable = "OUTSTEP_MODEL_HEADERS"
+	// baseURLVariable lists the URLs that receive apiKeyVariable in runs of kind openai.
+	baseURLVariable = "OPENAI_BASE_URL"
+	apiKeyVariable  = "OPENAI_API_KEY"
+)
+
+const (
+	// Shorter credentials are not redacted from messages, where they would match by chance.
+	minSecretBytes = 4
+	// A shorter key is a placeholder such as EMPTY, whose redaction would alter ordinary replies.
+	minRedactedKeyBytes = 8
+)
+
+// reservedHeaders are set by the caller or by the HTTP transport.
+var reservedHeaders = []string{
+	"Accept-Encoding", "Connection", "Content-Encoding", "Content-Length", "Content-Type", "Host", "Idempotency-Key",
+	"Transfer-Encoding",
+}
+
+// HasCredentials reports whether a process with this environment would send a credential to some URL.
+func HasCredentials(getEnvironment func(name string) string) bool {
+	configured, err := loadCredentials(getEnvironment, pb.ModelKind_MODEL_KIND_OPENAI)
+	return err != nil || slices.ContainsFunc(configured, credentials.hasSecret)
+}
+
+// MoveCredentialsToEnvironment replaces the credentials in the URLs of model with placeholders,
+// and sets the variable from which this process and its children restore them.
+func MoveCredentialsToEnvironment(model *pb.Model) error {
+	err := settings.CheckNoCredentials(model)
+	// Adding to a configured list would let a scenario direct headersVariable to any URL.
+	if err == nil || os.Getenv(urlVariable)+os.Getenv(headersVariable) != "" {
+		return err
+	}
+	list := strings.Join(model.GetUrls(), ",")
+	settings.RedactModel(model)
+	return os.Setenv(urlVariable, list)
+}
+
+// credentials holds a URL and everything that authorizes requests to it.
+type credentials struct {
+	// url has no user information: header holds that as basic authentication.
+	url    *url.URL
+	header http.Header
+	// secrets are redacted from messages, in case the service echoes them.
+	secrets []string
+	// keys are the secrets that are redacted from chat completions too.
+	keys []string
+}
+
+func newCredentials(address *url.URL, header http.Header) credentials {
+	created := credentials{url: new(*address), header: header.Clone()}
+	// The proxy settings exempt localhost only in lower case.
+	created.url.User, created.url.Host = nil, strings.ToLower(address.Host)
+	for name, values := range header {
+		for _, value := range values {
+			secret := value[strings.LastIndexByte(value, ' ')+1:] // without a scheme such as Bearer
+			created.addSecrets(secret)
+			if settings.IsCredentialName(name) && len(secret) >= minRedactedKeyBytes {
+				created.keys = append(created.keys, secret)
+			}
+		}
+	}
+	ordinary := strings.Split(settings.RemoveCredentials(address).RawQuery, "&")
+	for parameter := range strings.SplitSeq(address.RawQuery, "&") {
+		if !slices.Contains(ordinary, parameter) {
+			value := parameter[strings.IndexByte(parameter, '=')+1:]
+			unescaped, _ := url.QueryUnescape(value) // empty if value is malformed
+			created.addSecrets(value, unescaped)
+		}
+	}
+	if user := address.User; user != nil && header.Get("Authorization") == "" {
+		password, _ := user.Password()
+		encoded := base64.StdEncoding.EncodeToString([]byte(user.Username() + ":" + password))
+		created.header.Set("Authorization", "Basic "+encoded)
+		created.addSecrets(encoded, cmp.Or(password, user.Username()))
+	}
+	return created
+}
+
+func (credentials *credentials) addSecrets(secrets ...string) {
+	for _, secret := range secrets {
+		if len(secret) >= minSecretBytes {
+			credentials.secrets = append(credentials.secrets, secret)
+		}
+	}
+}
+
+func (credentials credentials) hasSecret() bool {
+	return len(credentials.header) > 0 || settings.NeedsCredentials(credentials.url)
+}
+
+// loadCredentials returns the credentials that the environment holds for runs of this kind.
+func loadCredentials(getEnvironment func(string) string, kind pb.ModelKind) ([]credentials, error) {
+	header, headerError := parseHeaders(getEnvironment(headersVariable))
+	addresses, addressError := parseURLList(urlVariable, getEnvironment(urlVariable))
+	if err := cmp.Or(headerError, addressError); err != nil {
+		return nil, err
+	}
+	if len(header) > 0 && len(addresses) == 0 {
+		return nil, fmt.Errorf("%s is set, but %s lists no URL to send it to", headersVariable, urlVariable)
+	}
+	var baseURLs []*url.URL
+	apiKey := strings.TrimSpace(getEnvironment(apiKeyVariable))
+	if apiKey != "" && kind == pb.ModelKind_MODEL_KIND_OPENAI {
+		if !httpguts.ValidHeaderFieldValue(apiKey) {
+			return nil, fmt.Errorf("%s contains a control character", apiKeyVariable)
+		}
+		if baseURLs, addressError = parseURLList(baseURLVariable, getEnvironment(baseURLVariable)); addressError != nil {
+			return nil, addressError
+		}
+	}
+	var loaded []credentials
+	for index, address := range slices.Concat(addresses, baseURLs) {
+		isSame, combined := matchEndpoint(address), header.Clone()
+		if index >= len(addresses) {
+			if slices.ContainsFunc(addresses, isSame) {
+				continue
+			}
+			clear(combined)
+		}
+		if slices.ContainsFunc(baseURLs, isSame) && combined.Get("Authorization") == "" {
+			combined.Set("Authorization", "Bearer "+apiKey)
+		}
+		loaded = append(loaded, newCredentials(address, combined))
+	}
+	return loaded, nil
+}
+
+// parseURLList splits list at each comma that precedes a scheme, so a URL may contain commas.
+func parseURLList(variable, list string) (addresses []*url.URL, err error) {
+	var texts []string
+	for field := range strings.SplitSeq(list, ",") {
+		if last := len(texts) - 1; last >= 0 && !strings.Contains(field, "://") {
+			texts[last] += "," + field
+		} else if strings.TrimSpace(field) != "" {
+			texts = append(texts, field)
+		}
+	}
+	for index, text := range texts {
+		address, err := settings.ParseModelURL(strings.Trim(text, ", \t\r\n"))
+		if err != nil {
+			return nil, fmt.Errorf("URL %d of %s %w", index+1, variable, err)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
+// parseHeaders reads one header per line. Its errors quote no value.
+func parseHeaders(text string) (http.Header, error) {
+	header := http.Header{}
+	for index, line := range strings.Split(text, "\n") {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		name, value = http.CanonicalHeaderKey(name), strings.TrimSpace(value)
+		switch {
+		case name == "" && value == "":
+		case value == "" || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value):
+			return nil, fmt.Errorf("line %d of %s must have the form NAME: VALUE", index+1, headersVariable)
+		case slices.Contains(reservedHeaders, name) || strings.HasPrefix(name, "Outstep-"):
+			return nil, fmt.Errorf("line %d of %s sets the reserved header %s", index+1, headersVariable, name)
+		default:
+			header.Add(name, value)
+		}
+	}
+	return header, nil
+}
+
+// matchEndpoint returns a predicate for the URLs that equal address apart from credentials and a final slash.
+func matchEndpoint(address *url.URL) func(*url.URL) bool {
+	identity := formatEndpointIdentity(address)
+	return func(other *url.URL) bool { return formatEndpointIdentity(other) == identity }
+}
+
+func formatEndpointIdentity(address *url.URL) string {
+	return address.Scheme + "://" + strings.ToLower(address.Host) + strings.TrimSuffix(address.EscapedPath(), "/") +
+		"?" + settings.RemoveCredentials(address).RawQuery
+}
+
+// resolveCredentials returns the credentials for each URL of model. If the environment has
+// several entries for one endpoint, the nth URL of model with that endpoint gets the nth entry.
+func resolveCredentials(model *pb.Model, options Options) ([]credentials, error) {
+	configured, err := loadCredentials(options.GetEnvironment, model.GetKind())
+	if err != nil {
+		return nil, err
+	}
+	entriesByEndpoint, useCounts := map[string][]credentials{}, map[string]int{}
+	for _, entry := range configured {
+		identity := formatEndpointIdentity(entry.url)
+		entriesByEndpoint[identity] = append(entriesByEndpoint[identity], entry)
+	}
+	resolved := make([]credentials, len(model.GetUrls()))
+	for index, text := range model.GetUrls() {
+		address, err := settings.ParseModelURL(text)
+		if err != nil {
+			return nil, fmt.Errorf("model URL %d %w", index+1, err)
+		}
+		identity := formatEndpointIdentity(address)
+		switch entries := entriesByEndpoint[identity]; {
+		case len(entries) > 0:
+			entry := entries[useCounts[identity]%len(entries)]
+			entry.url = new(*entry.url)
+			entry.url.Path, entry.url.RawPath = address.Path, address.RawPath // with the run's final slash, if any
+			resolved[index] = entry
+			useCounts[identity]++
+		case settings.NeedsCredentials(address):
+			return nil, fmt.Errorf("model URL %d needs credentials: list the complete URL in %s of each worker (%s)",
+				index+1, urlVariable, settings.RedactURL(text))
+		default:
+			resolved[index] = newCredentials(address, http.Header{})
+		}
+		isExposed := address.Scheme == "http" && !transport.IsLoopback(address.Host)
+		if isExposed && resolved[index].hasSecret() && !options.AllowPlaintext {
+			return nil, fmt.Errorf("refusing to send model credentials to http://%s unencrypted: "+
+				"use https, or pass --allow-plaintext on a trusted network", address.Host)
+		}
+	}
+	return resolved, nil
+}
