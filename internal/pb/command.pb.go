@@ -256,6 +256,7 @@ type RecordBatch struct {
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// In SaveRecords, the generation whose coordinator built or rechecked the inputs.
 	// A run that has never had a generation is open for 0, as in logs of format 2.
+	// In a response of ScanRecords, that of the last rewind that the replica has applied, or 0.
 	Generation    uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

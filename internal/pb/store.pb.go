@@ -28,6 +28,8 @@ type StoreHeader struct {
 	Shard         int32                  `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	ShardCount    int32                  `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	AppliedIndex  uint64                 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The term of the entry at applied_index, or 0 if format 1 applied it.
+	AppliedTerm   uint64 `protobuf:"varint,5,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,13 +92,25 @@ func (x *StoreHeader) GetAppliedIndex() uint64 {
 	return 0
 }
 
-// StoredRun is written with every batch that refers to the run.
+func (x *StoreHeader) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+// StoredRun is written with every batch that modifies the run.
 type StoredRun struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Definition    *CreateRun             `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
-	Progress      *Progress              `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Definition *CreateRun             `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	// Without generation, sealed and lineage.
+	Progress *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The term of the last OpenRun, or 0 after a rewind. In any other term a run with a lineage is sealed.
+	OpenTerm uint64 `protobuf:"varint,3,opt,name=open_term,json=openTerm,proto3" json:"open_term,omitempty"`
+	// The generation of the last RewindRun, or 0.
+	RewindGeneration uint64 `protobuf:"fixed64,4,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredRun) Reset() {
@@ -143,23 +157,40 @@ func (x *StoredRun) GetProgress() *Progress {
 	return nil
 }
 
+func (x *StoredRun) GetOpenTerm() uint64 {
+	if x != nil {
+		return x.OpenTerm
+	}
+	return 0
+}
+
+func (x *StoredRun) GetRewindGeneration() uint64 {
+	if x != nil {
+		return x.RewindGeneration
+	}
+	return 0
+}
+
 var File_outstep_v1_store_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/store.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/command.proto\x1a\x16outstep/v1/shard.proto\"\x90\x01\n" +
+	"outstep.v1\x1a\x18outstep/v1/command.proto\x1a\x16outstep/v1/shard.proto\"\xb3\x01\n" +
 	"\vStoreHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\x05R\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\x05R\n" +
 	"shardCount\x12#\n" +
-	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\"t\n" +
+	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\"\xbe\x01\n" +
 	"\tStoredRun\x125\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x15.outstep.v1.CreateRunR\n" +
 	"definition\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogressB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\x12\x1b\n" +
+	"\topen_term\x18\x03 \x01(\x04R\bopenTerm\x12+\n" +
+	"\x11rewind_generation\x18\x04 \x01(\x06R\x10rewindGenerationB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_store_proto_rawDescOnce sync.Once

@@ -42,11 +42,12 @@ const (
 // ShardService exposes the replicas on one server. UNAVAILABLE means that this
 // server cannot answer for the shard now, and that another replica may.
 // NOT_FOUND (no such run) and FAILED_PRECONDITION (not saved yet) are returned
-// only after a quorum check.
+// only after a quorum check. ABORTED ends a read that overlaps a rewind.
 type ShardServiceClient interface {
 	// Leader only. Returns once the command is applied.
 	Propose(ctx context.Context, in *pb.ProposeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// Leader only. The stream fails when leadership ends.
+	// Leader only. The stream fails when leadership ends. It ends with ABORTED, without
+	// acknowledging the request, if a run that lacks steps is not open for its batch's generation.
 	Save(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.SaveRequest, pb.SaveResponse], error)
 	// Shard 0, linearizable. Staging and deleting runs are omitted.
 	GetRun(ctx context.Context, in *pb.GetRunRequest, opts ...grpc.CallOption) (*pb.Run, error)
@@ -64,7 +65,8 @@ type ShardServiceClient interface {
 	FetchValues(ctx context.Context, in *pb.FetchValuesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.FetchValuesResponse], error)
 	// Returns every record from first_step on, exactly once and in step order for
 	// each agent: first the stored ones by step, then new ones as they are applied.
-	// A consumer that falls too far behind gets UNAVAILABLE.
+	// The stream begins after a quorum check, and reports a change of generation or seal
+	// at once. A consumer that falls too far behind gets UNAVAILABLE.
 	Follow(ctx context.Context, in *pb.FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.FollowResponse], error)
 	// Sends the routing table at once and after each change.
 	WatchRouting(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.Routing], error)
@@ -254,11 +256,12 @@ func (c *shardServiceClient) GetNodeStatus(ctx context.Context, in *emptypb.Empt
 // ShardService exposes the replicas on one server. UNAVAILABLE means that this
 // server cannot answer for the shard now, and that another replica may.
 // NOT_FOUND (no such run) and FAILED_PRECONDITION (not saved yet) are returned
-// only after a quorum check.
+// only after a quorum check. ABORTED ends a read that overlaps a rewind.
 type ShardServiceServer interface {
 	// Leader only. Returns once the command is applied.
 	Propose(context.Context, *pb.ProposeRequest) (*emptypb.Empty, error)
-	// Leader only. The stream fails when leadership ends.
+	// Leader only. The stream fails when leadership ends. It ends with ABORTED, without
+	// acknowledging the request, if a run that lacks steps is not open for its batch's generation.
 	Save(grpc.BidiStreamingServer[pb.SaveRequest, pb.SaveResponse]) error
 	// Shard 0, linearizable. Staging and deleting runs are omitted.
 	GetRun(context.Context, *pb.GetRunRequest) (*pb.Run, error)
@@ -276,7 +279,8 @@ type ShardServiceServer interface {
 	FetchValues(*pb.FetchValuesRequest, grpc.ServerStreamingServer[pb.FetchValuesResponse]) error
 	// Returns every record from first_step on, exactly once and in step order for
 	// each agent: first the stored ones by step, then new ones as they are applied.
-	// A consumer that falls too far behind gets UNAVAILABLE.
+	// The stream begins after a quorum check, and reports a change of generation or seal
+	// at once. A consumer that falls too far behind gets UNAVAILABLE.
 	Follow(*pb.FollowRequest, grpc.ServerStreamingServer[pb.FollowResponse]) error
 	// Sends the routing table at once and after each change.
 	WatchRouting(*emptypb.Empty, grpc.ServerStreamingServer[pb.Routing]) error

@@ -55,7 +55,7 @@ var plantedBugs = []plantedBug{
 				ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
 				for agent, id := range ids {
 					key := world.AgentStep{Agent: world.AgentIndex(agent), Step: step}
-					if record, err := handler.Cluster.GetRecord(request.Context(), getUID(run), key, 0); err == nil {
+					if record, err := handler.Cluster.GetRecord(request.Context(), run, key, 0); err == nil {
 						writer.Write(append(world.AppendRecordJSON(nil, id, record), '\n'))
 					}
 				}

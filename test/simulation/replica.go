@@ -166,7 +166,7 @@ func (r *replica) runTask(task consensus.Task) {
 		entries := make([]replicahost.Entry, len(task.Entries))
 		for i, entry := range task.Entries {
 			r.record(r.server.id, r.oracle.observeEntry(r.shard, entry))
-			entries[i] = replicahost.Entry{Index: entry.GetIndex(), Data: entry.Data}
+			entries[i] = replicahost.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
 		}
 		check(r.machine.Apply(entries))
 		return

@@ -97,7 +97,7 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	return handler.runWithWait(request, func(wait time.Duration) error {
-		record, err := handler.Cluster.GetRecord(request.Context(), getUID(run), world.AgentStep{Agent: agent, Step: step}, wait)
+		record, err := handler.Cluster.GetRecord(request.Context(), run, world.AgentStep{Agent: agent, Step: step}, wait)
 		if status.Code(err) == codes.FailedPrecondition {
 			return newError(api.CodeNotSavedYet, "step %d of agent %q is not saved yet", step, id)
 		}

@@ -104,3 +104,8 @@ func (cluster *Cluster) getClient(nodeID uint64) rpc.ShardServiceClient {
 func newShardRun(shard int, uid world.RunUID) *pb.ShardRun {
 	return &pb.ShardRun{Shard: int32(shard), RunUid: uint64(uid)}
 }
+
+// newRecordSource is newShardRun for a read of records, which a replica that missed a rewind must not serve.
+func newRecordSource(shard int, run *pb.Run) *pb.ShardRun {
+	return &pb.ShardRun{Shard: int32(shard), RunUid: run.GetUid(), RewindGeneration: run.GetRewindGeneration()}
+}

@@ -26,6 +26,7 @@ const (
 var (
 	errScanSilent     = status.Error(codes.Unavailable, "the replica stopped sending records")
 	errScanEnded      = status.Error(codes.Unavailable, "the replica ended the scan before last_step")
+	errScanRewound    = status.Error(codes.Unavailable, "the run was rewound during the scan")
 	errScanSuperseded = status.Error(codes.Unavailable, "another replica answered first")
 )
 
@@ -33,7 +34,7 @@ var (
 type scanCursor struct {
 	cluster  *Cluster
 	shard    int
-	uid      world.RunUID
+	source   *pb.ShardRun
 	lastStep world.Step
 	// asStored is pb.ScanRecordsRequest.AsStored: the stream may skip records, and may end early.
 	asStored bool
@@ -88,14 +89,19 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, step world.Step, ca
 		return newUnavailableError(cursor.shard, cause)
 	}
 	cursor.cluster.avoidReplica(cursor.shard, cursor.stream.reader)
-	return cursor.openStream(ctx, step)
+	previous := cursor.stream
+	err := cursor.openStream(ctx, step)
+	if err == nil && cursor.stream.rewindGeneration != previous.rewindGeneration {
+		return errScanRewound
+	}
+	return err
 }
 
 // openStream starts at the beginning of step, on the replica that is first to send
 // a batch. A replica sends one only if every clock of its shard is at least lastStep.
 func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) (err error) {
 	request := &pb.ScanRecordsRequest{
-		Run:       newShardRun(cursor.shard, cursor.uid),
+		Run:       cursor.source,
 		FirstStep: int32(step), LastStep: int32(cursor.lastStep), AsStored: cursor.asStored,
 	}
 	var hasAnswer atomic.Bool
@@ -121,20 +127,22 @@ type scanStream struct {
 	reader shardReader
 	cancel context.CancelFunc
 	// batches is closed once err, which is never nil, is set.
-	batches chan []byte
+	batches chan *pb.RecordBatch
 	err     error
 	// batch is the unread part of the current batch.
 	batch []byte
+	// rewindGeneration identifies the history from which the batches come.
+	rewindGeneration uint64
 }
 
 func startScanStream(ctx context.Context, reader shardReader, request *pb.ScanRecordsRequest) *scanStream {
 	ctx, cancel := context.WithCancel(ctx)
-	stream := &scanStream{reader: reader, cancel: cancel, batches: make(chan []byte, 1)}
+	stream := &scanStream{reader: reader, cancel: cancel, batches: make(chan *pb.RecordBatch, 1)}
 	go func() {
 		defer close(stream.batches)
 		stream.err = cmp.Or(reader.ScanRecords(request, newCallbackStream(ctx, func(batch *pb.RecordBatch) error {
 			select {
-			case stream.batches <- batch.GetRecords():
+			case stream.batches <- batch:
 			case <-ctx.Done():
 			}
 			return ctx.Err()
@@ -146,9 +154,10 @@ func startScanStream(ctx context.Context, reader shardReader, request *pb.ScanRe
 func (stream *scanStream) receiveBatch(ctx context.Context, timeout time.Duration) error {
 	select {
 	case batch, isOpen := <-stream.batches:
-		if stream.batch = batch; !isOpen {
+		if !isOpen {
 			return stream.err
 		}
+		stream.batch, stream.rewindGeneration = batch.GetRecords(), batch.GetGeneration()
 		return nil
 	case <-time.After(timeout):
 		return errScanSilent

@@ -68,7 +68,7 @@ func failEvery(interval int64, fail func(context.Context, int32) error) func(con
 func (f *fixture) requireRead(t *testing.T, step world.Step, wait time.Duration, expectedCode codes.Code, expectedDuration time.Duration) {
 	t.Helper()
 	startTime := time.Now()
-	record, err := f.GetRecord(t.Context(), testUID, world.AgentStep{Agent: 4, Step: step}, wait)
+	record, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: 4, Step: step}, wait)
 	require.Equal(t, expectedCode, status.Code(err), err)
 	require.WithinDuration(t, startTime.Add(expectedDuration), time.Now(), querytest.PollInterval)
 	if err == nil {
@@ -93,6 +93,15 @@ func requireCompleteScan(t *testing.T, cluster *Cluster, run *pb.Run) {
 	recordCount, err := scanInOrder(t, cluster, run, testClock)
 	require.NoError(t, err)
 	require.Equal(t, (testClock+1)*run.GetSpec().GetAgentCount(), recordCount)
+}
+
+func TestAScanDoesNotContinueOnAReplicaWithAnotherHistory(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.local.Intercept = failEvery(3, refuseMessage)
+		f.leader.RewindGeneration, f.follower.RewindGeneration = 1, 1
+		_, err := scanInOrder(t, f.Cluster, f.run, testClock)
+		require.ErrorIs(t, err, errScanRewound)
+	})
 }
 
 func TestAHealthyLocalReplicaServesEveryRead(t *testing.T) {

@@ -14,10 +14,14 @@ import (
 )
 
 // GetRecord returns a resolved record, waiting up to wait for it to be saved.
-func (cluster *Cluster) GetRecord(ctx context.Context, uid world.RunUID, key world.AgentStep, wait time.Duration) (*world.Record, error) {
+func (cluster *Cluster) GetRecord(
+	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration,
+) (*world.Record, error) {
 	shard := key.Agent.GetShard(cluster.getShardCount())
 	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*world.Record, error) {
-		batch, err := reader.GetRecord(ctx, &pb.GetRecordRequest{Run: newShardRun(shard, uid), Agent: int32(key.Agent), Step: int32(key.Step), Wait: wait})
+		batch, err := reader.GetRecord(ctx, &pb.GetRecordRequest{
+			Run: newRecordSource(shard, run), Agent: int32(key.Agent), Step: int32(key.Step), Wait: wait,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -60,7 +64,7 @@ func (cluster *Cluster) scanShards(
 	var group errgroup.Group
 	for shard := range cursors {
 		cursors[shard] = scanCursor{
-			cluster: cluster, shard: shard, uid: world.RunUID(run.GetUid()), lastStep: lastStep, asStored: asStored,
+			cluster: cluster, shard: shard, source: newRecordSource(shard, run), lastStep: lastStep, asStored: asStored,
 		}
 		group.Go(func() error { return cursors[shard].openStream(ctx, firstStep) })
 	}

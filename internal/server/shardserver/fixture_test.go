@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/storage/replica"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/storage/store"
 	"outstep/internal/world"
 )
@@ -37,6 +39,7 @@ type fakeGroup struct {
 	store           *store.Store
 	proposed        chan proposedEntry
 	leadershipEnded chan struct{}
+	electionCount   atomic.Uint64
 
 	mutex sync.Mutex
 	// unapplied holds committed entries, which a read barrier applies.
@@ -45,7 +48,9 @@ type fakeGroup struct {
 }
 
 func newFakeGroup(t *testing.T) *fakeGroup {
-	local, err := store.Open(store.Config{Directory: "records", FS: vfs.NewMem(), ShardCount: 1, Resources: store.NewResources(1)})
+	local, err := store.Open(store.Config{
+		Directory: "records", FS: vfs.NewMem(), ShardCount: 1, Resources: store.NewResources(1),
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, local.Close()) })
 	return &fakeGroup{store: local, proposed: make(chan proposedEntry, 1000), leadershipEnded: make(chan struct{})}
@@ -76,7 +81,8 @@ func (group *fakeGroup) WaitReadBarrier(context.Context) error {
 }
 
 func (group *fakeGroup) applyEntry(data []byte) error {
-	return group.store.Apply([]replica.Entry{{Index: group.store.GetAppliedIndex() + 1, Data: data}})
+	index, term := group.store.GetAppliedIndex()+1, testTerm+group.electionCount.Load()
+	return group.store.Apply([]statemachine.Entry{{Index: index, Term: term, Data: data}})
 }
 
 func (group *fakeGroup) finishEntry(entry proposedEntry) { entry.done(group.applyEntry(entry.data)) }
@@ -102,23 +108,36 @@ func (group *fakeGroup) loseQuorum() {
 func startService(t *testing.T) (rpc.ShardServiceClient, *fakeGroup) {
 	group := newFakeGroup(t)
 	group.commitElsewhere(t,
-		&pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{RunUid: testUID, AgentCount: 1, LastStep: 1000}}},
-		&pb.Command{Kind: &pb.Command_StageAgents{StageAgents: &pb.StageAgents{Batch: makeBatches(0)[0], Ids: []string{"ada"}}}},
-		&pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: testUID, Name: "town", State: pb.RunState_RUN_STATE_RUNNING}}},
-		&pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: testUID + 1, Name: "town", State: pb.RunState_RUN_STATE_STAGING}}})
+		makeCreate(testUID, 1), makeStage(makeBatches(0)[0], 0, "ada"),
+		makePut(testUID, pb.RunState_RUN_STATE_RUNNING), makePut(testUID+1, pb.RunState_RUN_STATE_STAGING))
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	grpcServer := grpc.NewServer()
 	rpc.RegisterShardServiceServer(grpcServer, &server{shards: map[int32]*localShard{
-		0: {shardCount: 1, group: group, committer: newCommitter(group, proposalBudgetBytes)},
+		0: {group: group, committer: newCommitter(group, proposalBudgetBytes)},
 	}})
 	go func() { _ = grpcServer.Serve(listener) }()
 	t.Cleanup(grpcServer.Stop)
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	plaintext := grpc.WithTransportCredentials(insecure.NewCredentials())
+	connection, err := grpc.NewClient(listener.Addr().String(), plaintext)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
 	return rpc.NewShardServiceClient(connection), group
+}
+
+func makeCreate(uid uint64, agentCount int32) *pb.Command {
+	definition := &pb.CreateRun{RunUid: uid, AgentCount: agentCount, LastStep: 1000}
+	return &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: definition}}
+}
+
+func makeStage(batch *pb.RecordBatch, agent int32, id string) *pb.Command {
+	stage := &pb.StageAgents{Batch: batch, FirstAgent: agent, Ids: []string{id}}
+	return &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: stage}}
+}
+
+func makePut(uid uint64, state pb.RunState) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: uid, Name: "town", State: state}}}
 }
 
 func makeBatches(step world.Step) []*pb.RecordBatch {

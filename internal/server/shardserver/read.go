@@ -2,10 +2,10 @@ package shardserver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/pb"
@@ -17,12 +17,12 @@ import (
 // catalogShard stores the catalog.
 const catalogShard = 0
 
-func (shard *localShard) readLocally(read func(*store.Store) error) error {
+func (shard *localShard) useStore(use func(*store.Store) error) error {
 	stateMachine, isCaughtUp := shard.group.GetStateMachine()
 	if !isCaughtUp {
 		return fmt.Errorf("this replica of shard %d is catching up", shard.id)
 	}
-	return read(stateMachine.(*store.Store))
+	return use(stateMachine.(*store.Store))
 }
 
 // readLinearizable calls read on a store that reflects every earlier commit.
@@ -32,26 +32,43 @@ func (server *server) readLinearizable(ctx context.Context, id int32, read func(
 		err = shard.group.WaitReadBarrier(ctx)
 	}
 	if err == nil {
-		err = shard.readLocally(read)
+		err = shard.useStore(read)
 	}
 	return convertError(err)
 }
 
-// readImmutable serves saved data, which never changes, without a quorum check.
-// Absence may only mean that this replica lags, so a refusal is decided by a
-// second, linearizable read.
+// readImmutable serves saved data without a quorum check. Only a rewind changes it,
+// so that is safe on a replica that has applied the rewind which the request names.
+// A refusal may only mean that this replica lags, so a second, linearizable read decides it.
 //
 // A streaming read is refused after its first message only if the run was dropped.
 // UIDs are never reused, so the second read is then refused before it sends anything.
-func (server *server) readImmutable(ctx context.Context, id int32, read func(*store.Store) error) error {
-	shard, err := server.getShard(id)
-	if err == nil {
-		err = shard.readLocally(read)
+func (server *server) readImmutable(ctx context.Context, run *pb.ShardRun, read func(*store.Store) error) error {
+	shard, err := server.getShard(run.GetShard())
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, store.ErrRunNotFound) || errors.Is(err, store.ErrNotSaved) {
-		return server.readLinearizable(ctx, id, read)
+	err = shard.useStore(func(local *store.Store) error {
+		if err := checkRewindApplied(local, run); err != nil {
+			return err
+		}
+		return read(local)
+	})
+	if code := getCode(err); code == codes.NotFound || code == codes.FailedPrecondition {
+		return server.readLinearizable(ctx, run.GetShard(), read)
 	}
 	return convertError(err)
+}
+
+func checkRewindApplied(local *store.Store, run *pb.ShardRun) error {
+	if run.GetRewindGeneration() == 0 {
+		return nil
+	}
+	applied, err := local.GetRewindGeneration(getUID(run))
+	if err == nil && applied != run.GetRewindGeneration() {
+		return store.ErrWrongGeneration
+	}
+	return err
 }
 
 func getUID(run *pb.ShardRun) world.RunUID { return world.RunUID(run.GetRunUid()) }
@@ -79,19 +96,22 @@ func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (*p
 }
 
 func (server *server) ListAgentIDs(run *pb.ShardRun, stream rpc.ShardService_ListAgentIDsServer) error {
-	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
+	return server.readImmutable(stream.Context(), run, func(local *store.Store) error {
 		return local.ListAgentIDs(getUID(run), stream.Send)
 	})
 }
 
-func (server *server) GetProgress(ctx context.Context, request *pb.GetProgressRequest) (progress *pb.Progress, err error) {
+func (server *server) GetProgress(ctx context.Context, request *pb.GetProgressRequest) (*pb.Progress, error) {
 	run := request.GetRun()
 	step := world.AgentStep{Agent: store.AllAgents, Step: world.Step(request.GetWaitForStep())}
 	if err := server.waitForStep(ctx, run, step, request.GetWait().AsDuration()); err != nil {
 		return nil, err
 	}
-	err = server.readLinearizable(ctx, run.GetShard(), func(local *store.Store) (err error) {
-		progress, err = local.GetProgress(getUID(run))
+	var progress *pb.Progress
+	err := server.readLinearizable(ctx, run.GetShard(), func(local *store.Store) (err error) {
+		if progress, err = local.GetProgress(getUID(run)); err == nil && !request.GetIncludeLineage() {
+			progress.Lineage = nil
+		}
 		return err
 	})
 	return progress, err
@@ -104,7 +124,7 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 		return nil, err
 	}
 	response := &pb.RecordBatch{RunUid: run.GetRunUid()}
-	return response, server.readImmutable(ctx, run.GetShard(), func(local *store.Store) (err error) {
+	return response, server.readImmutable(ctx, run, func(local *store.Store) (err error) {
 		response.Records, err = local.GetRecord(getUID(run), step)
 		return err
 	})
@@ -112,21 +132,28 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 
 func (server *server) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.ShardService_ScanRecordsServer) error {
 	run := request.GetRun()
-	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
-		return local.ScanRecords(getUID(run), world.Step(request.GetFirstStep()), world.Step(request.GetLastStep()), stream.Send)
+	first, last := world.Step(request.GetFirstStep()), world.Step(request.GetLastStep())
+	if request.GetAsStored() {
+		return server.readLinearizable(stream.Context(), run.GetShard(), func(local *store.Store) error {
+			return local.ScanStoredRecords(getUID(run), first, last, stream.Send)
+		})
+	}
+	return server.readImmutable(stream.Context(), run, func(local *store.Store) error {
+		return local.ScanRecords(getUID(run), first, last, stream.Send)
 	})
 }
 
 func (server *server) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) error {
 	run := request.GetRun()
-	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
-		return local.FetchValues(getUID(run), request.GetKeys(), stream.Send)
+	return server.readImmutable(stream.Context(), run, func(local *store.Store) error {
+		return local.FetchValues(getUID(run), request.GetGeneration(), request.GetKeys(), stream.Send)
 	})
 }
 
 func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_FollowServer) error {
 	run := request.GetRun()
-	return server.readImmutable(stream.Context(), run.GetShard(), func(local *store.Store) error {
+	// Without the barrier, the coordinator could not tell a lagging replica from a rolled-back shard.
+	return server.readLinearizable(stream.Context(), run.GetShard(), func(local *store.Store) error {
 		return local.FollowRun(stream.Context(), getUID(run), world.Step(request.GetFirstStep()), stream.Send)
 	})
 }

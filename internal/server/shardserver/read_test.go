@@ -44,7 +44,8 @@ var reads = map[string]func(context.Context, rpc.ShardServiceClient) error{
 		return receiveFirst(client.ScanRecords(ctx, &pb.ScanRecordsRequest{Run: testRun, LastStep: 1}))
 	},
 	"FetchValues": func(ctx context.Context, client rpc.ShardServiceClient) error {
-		return receiveFirst(client.FetchValues(ctx, &pb.FetchValuesRequest{Run: testRun, Keys: []*pb.ValueKey{{}, {Step: 1}}}))
+		request := &pb.FetchValuesRequest{Run: testRun, Keys: []*pb.ValueKey{{}, {Step: 1}}}
+		return receiveFirst(client.FetchValues(ctx, request))
 	},
 	"Follow": func(ctx context.Context, client rpc.ShardServiceClient) error {
 		return receiveFirst(client.Follow(ctx, &pb.FollowRequest{Run: testRun, FirstStep: 1}))
@@ -72,7 +73,8 @@ func TestReadsAreRefusedOnlyAfterQuorumCheck(t *testing.T) {
 			group, getCode = startLagging()
 			require.NoError(t, group.WaitReadBarrier(t.Context()))
 			group.loseQuorum()
-			require.Equal(t, name != "GetRun" && name != "GetProgress", getCode() == codes.OK, "only immutable data is served without a quorum")
+			isImmutable := name != "GetRun" && name != "GetProgress" && name != "Follow"
+			require.Equal(t, isImmutable, getCode() == codes.OK, "only immutable data is served without a quorum")
 		})
 	}
 }
@@ -115,22 +117,26 @@ func TestWaitingReads(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err), "an isolated replica must release its readers")
 }
 
-func TestReplicaInMidStagingRepeatsNoID(t *testing.T) {
+func TestReplicaInMidStagingServesTheWholeIDTable(t *testing.T) {
 	const uid = testUID + 2
-	client, group := startService(t)
-	makeStage := func(first int32, id string) *pb.Command {
-		stage := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: uid}, FirstAgent: first, Ids: []string{id}}
-		return &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: stage}}
-	}
-	group.commitElsewhere(t, &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{RunUid: uid, AgentCount: 2}}}, makeStage(0, "ada"))
-	require.NoError(t, group.WaitReadBarrier(t.Context()))
-	group.commitElsewhere(t, makeStage(1, "bo"))
+	expected, batch := []string{"ada", "bo", "cy"}, &pb.RecordBatch{RunUid: uid}
+	for lagging := range expected {
+		client, group := startService(t)
+		group.commitElsewhere(t, makeCreate(uid, 3))
+		for agent, id := range expected {
+			if agent != lagging {
+				group.commitElsewhere(t, makeStage(batch, int32(agent), id))
+			}
+		}
+		require.NoError(t, group.WaitReadBarrier(t.Context()))
+		group.commitElsewhere(t, makeStage(batch, int32(lagging), expected[lagging]))
 
-	var ids []string
-	stream, err := client.ListAgentIDs(t.Context(), &pb.ShardRun{RunUid: uid})
-	for chunk := new(pb.AgentIDs); err == nil; chunk, err = stream.Recv() {
-		ids = append(ids, chunk.GetIds()...)
+		var ids []string
+		stream, err := client.ListAgentIDs(t.Context(), &pb.ShardRun{RunUid: uid})
+		for chunk := new(pb.AgentIDs); err == nil; chunk, err = stream.Recv() {
+			ids = append(ids, chunk.GetIds()...)
+		}
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, expected, ids)
 	}
-	require.ErrorIs(t, err, io.EOF)
-	require.Equal(t, []string{"ada", "bo"}, ids)
 }

@@ -27,9 +27,9 @@ type raftGroup interface {
 
 // localShard is the replica of one shard on this server.
 type localShard struct {
-	id, shardCount int
-	group          raftGroup
-	committer      *committer
+	id        int
+	group     raftGroup
+	committer *committer
 }
 
 type server struct {
@@ -50,7 +50,7 @@ func New(host *replica.Host, fs vfs.FS, dataDirectory string) rpc.ShardServiceSe
 	routing, _ := host.GetRouting()
 	for id := range routing.GetShards() {
 		if group := host.GetGroup(id); group != nil {
-			server.shards[int32(id)] = &localShard{id: id, shardCount: len(routing.GetShards()), group: group}
+			server.shards[int32(id)] = &localShard{id: id, group: group}
 		}
 	}
 	for _, shard := range server.shards {
@@ -101,22 +101,32 @@ func (shard *localShard) getLeadership() (term uint64, ended <-chan struct{}, er
 	return term, ended, err
 }
 
-// convertError maps err to a gRPC status. Any failure of this replica, as opposed
-// to an answer, is UNAVAILABLE, so that the client tries another.
+// convertError maps err to a gRPC status.
 func convertError(err error) error {
 	if _, isStatus := status.FromError(err); isStatus {
 		return err
 	}
-	code := codes.Unavailable
-	switch {
-	case errors.Is(err, store.ErrRunNotFound):
-		code = codes.NotFound
-	case errors.Is(err, store.ErrNotSaved):
-		code = codes.FailedPrecondition
-	case errors.Is(err, store.ErrInvalidArgument):
-		code = codes.InvalidArgument
-	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return status.FromContextError(err).Err()
 	}
-	return status.Error(code, err.Error())
+	return status.Error(getCode(err), err.Error())
+}
+
+// getCode classifies an error of the store. Any failure of this replica, as opposed
+// to an answer, is UNAVAILABLE, so that the client tries another.
+func getCode(err error) codes.Code {
+	switch {
+	case err == nil:
+		return codes.OK
+	case errors.Is(err, store.ErrRunNotFound):
+		return codes.NotFound
+	case errors.Is(err, store.ErrNotSaved), errors.Is(err, store.ErrWrongGeneration):
+		return codes.FailedPrecondition
+	case errors.Is(err, store.ErrRewound), errors.Is(err, store.ErrSealed):
+		return codes.Aborted
+	case errors.Is(err, store.ErrInvalidArgument):
+		return codes.InvalidArgument
+	default:
+		return codes.Unavailable
+	}
 }

@@ -21,7 +21,7 @@ const quorumCheckInterval = time.Second
 func (server *server) waitForStep(ctx context.Context, run *pb.ShardRun, step world.AgentStep, timeout time.Duration) error {
 	for start := time.Now(); time.Since(start) < timeout; {
 		interval, cancel := context.WithTimeout(ctx, min(timeout-time.Since(start), quorumCheckInterval))
-		err := server.readImmutable(ctx, run.GetShard(), func(local *store.Store) error {
+		err := server.readImmutable(ctx, run, func(local *store.Store) error {
 			return local.WaitForStep(interval, getUID(run), step)
 		})
 		cancel()
@@ -30,7 +30,7 @@ func (server *server) waitForStep(ctx context.Context, run *pb.ShardRun, step wo
 			return convertError(ctx.Err())
 		case code == codes.Unavailable:
 			return err
-		case code != codes.FailedPrecondition:
+		case code != codes.FailedPrecondition && code != codes.Aborted:
 			return nil
 		}
 	}

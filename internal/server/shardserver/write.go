@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"outstep/internal/rpc"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
+	"outstep/internal/world"
 )
 
 // Applied requests are acknowledged after acknowledgmentDelay, or as soon as they total acknowledgmentBytes.
@@ -24,8 +27,11 @@ const (
 	acknowledgmentBytes = 1 << 20
 )
 
+// reopenTimeout is how long a request waits for the coordinator to reopen a run that a new term has sealed.
+const reopenTimeout = time.Second
+
 func (shard *localShard) submitCommand(ctx context.Context, term uint64, command *pb.Command, done func(error)) error {
-	if err := store.ValidateCommand(command, shard.id, shard.shardCount); err != nil {
+	if err := shard.useStore(func(local *store.Store) error { return local.ValidateCommand(command) }); err != nil {
 		return err
 	}
 	return shard.committer.submitCommand(ctx, term, command, done)
@@ -52,8 +58,15 @@ func (server *server) Propose(ctx context.Context, request *pb.ProposeRequest) (
 	}
 }
 
+// runGeneration is what a batch claims the right to write.
+type runGeneration struct {
+	uid        world.RunUID
+	generation uint64
+}
+
 // saveStream is one Save call. It is bound to one term, in which proposals finish
 // in order and none succeeds after a failure, so the applied requests are a prefix.
+// Applying a request may discard it, so it is acknowledged only under the rule of store.CheckSave.
 type saveStream struct {
 	rpc.ShardService_SaveServer
 	shard *localShard
@@ -67,6 +80,8 @@ type saveStream struct {
 	mutex                           sync.Mutex
 	appliedCount, acknowledgedCount uint64
 	unacknowledgedBytes             int
+	// unacknowledgedRuns covers the requests between the two counts.
+	unacknowledgedRuns map[runGeneration]struct{}
 }
 
 func (server *server) Save(call rpc.ShardService_SaveServer) error {
@@ -92,7 +107,10 @@ func (server *server) Save(call rpc.ShardService_SaveServer) error {
 	}
 	ctx, cancel := context.WithCancelCause(call.Context())
 	defer cancel(nil)
-	stream := &saveStream{ShardService_SaveServer: call, shard: shard, term: term, cancel: cancel, timer: time.NewTimer(acknowledgmentDelay)}
+	stream := &saveStream{
+		ShardService_SaveServer: call, shard: shard, term: term, cancel: cancel,
+		timer: time.NewTimer(acknowledgmentDelay), unacknowledgedRuns: map[runGeneration]struct{}{},
+	}
 	defer stream.timer.Stop()
 	go func() { cancel(stream.receiveRequests(ctx, first)) }()
 
@@ -118,12 +136,18 @@ func (stream *saveStream) receiveRequests(ctx context.Context, request *pb.SaveR
 	var unapplied sync.WaitGroup
 	for ; err == nil; request, err = stream.Recv() {
 		if int(request.GetShard()) != stream.shard.id {
-			return status.Errorf(codes.InvalidArgument, "shard changed from %d to %d within a stream", stream.shard.id, request.GetShard())
+			return status.Errorf(codes.InvalidArgument, "shard changed from %d to %d within a stream",
+				stream.shard.id, request.GetShard())
+		}
+		runs, err := stream.admitRequest(ctx, request)
+		if err != nil {
+			unapplied.Wait() // The earlier requests are still acknowledged.
+			return err
 		}
 		size := proto.Size(request)
 		unapplied.Add(1)
-		err := stream.shard.submitCommand(ctx, stream.term, makeSaveCommand(request.GetBatches()), func(err error) {
-			stream.finishRequest(size, err)
+		err = stream.shard.submitCommand(ctx, stream.term, makeSaveCommand(request.GetBatches()), func(err error) {
+			stream.finishRequest(runs, size, err)
 			unapplied.Done()
 		})
 		if err != nil {
@@ -134,7 +158,38 @@ func (stream *saveStream) receiveRequests(ctx context.Context, request *pb.SaveR
 	return err
 }
 
-func (stream *saveStream) finishRequest(size int, err error) {
+// admitRequest returns the runs of the request once each of them is open for it.
+func (stream *saveStream) admitRequest(ctx context.Context, request *pb.SaveRequest) ([]runGeneration, error) {
+	runs := make([]runGeneration, len(request.GetBatches()))
+	for index, batch := range request.GetBatches() {
+		runs[index] = runGeneration{world.RunUID(batch.GetRunUid()), batch.GetGeneration()}
+	}
+	return runs, stream.checkRuns(runs, func(local *store.Store, uid world.RunUID, generation uint64) error {
+		if err := local.CheckSave(uid, generation); !errors.Is(err, store.ErrSealed) {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, reopenTimeout)
+		defer cancel()
+		return local.WaitUntilUnsealed(ctx, uid, generation)
+	})
+}
+
+func (stream *saveStream) checkRuns(runs []runGeneration, check func(*store.Store, world.RunUID, uint64) error) error {
+	err := stream.shard.useStore(func(local *store.Store) error {
+		for _, run := range runs {
+			if err := check(local, run.uid, run.generation); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, store.ErrWrongGeneration) {
+		return status.Error(codes.Aborted, err.Error())
+	}
+	return convertError(err)
+}
+
+func (stream *saveStream) finishRequest(runs []runGeneration, size int, err error) {
 	if err != nil {
 		stream.cancel(err)
 		return
@@ -142,6 +197,9 @@ func (stream *saveStream) finishRequest(size int, err error) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	stream.appliedCount++
+	for _, run := range runs {
+		stream.unacknowledgedRuns[run] = struct{}{}
+	}
 	if stream.unacknowledgedBytes += size; stream.unacknowledgedBytes >= acknowledgmentBytes {
 		stream.timer.Reset(0)
 	} else if stream.appliedCount == stream.acknowledgedCount+1 {
@@ -153,9 +211,14 @@ func (stream *saveStream) sendAcknowledgment() error {
 	stream.mutex.Lock()
 	count, isNew := stream.appliedCount, stream.appliedCount > stream.acknowledgedCount
 	stream.acknowledgedCount, stream.unacknowledgedBytes = count, 0
+	runs := slices.Collect(maps.Keys(stream.unacknowledgedRuns))
+	clear(stream.unacknowledgedRuns)
 	stream.mutex.Unlock()
 	if !isNew {
 		return nil
+	}
+	if err := stream.checkRuns(runs, (*store.Store).CheckSave); err != nil {
+		return err
 	}
 	return stream.Send(&pb.SaveResponse{AppliedRequestCount: count})
 }

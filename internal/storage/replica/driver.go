@@ -146,7 +146,7 @@ func (g *Group) runTasks(tasks []consensus.Task) error {
 			err = g.machines.discardFetched()
 		case consensus.ApplyEntries:
 			for _, entry := range task.Entries {
-				entries = append(entries, Entry{Index: entry.GetIndex(), Data: entry.Data})
+				entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
 			}
 			if i+1 == taskCount || tasks[i+1].Kind != consensus.ApplyEntries {
 				err, entries = g.machines.getCurrent().Apply(entries), nil

@@ -9,42 +9,36 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/replica"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
 
 // Apply applies consecutive entries as one atomic batch, without syncing.
 // Commands must have passed ValidateCommand.
-func (store *Store) Apply(entries []replica.Entry) error {
+func (store *Store) Apply(entries []statemachine.Entry) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
 	return store.useDatabase(func(*pebble.DB) error {
 		store.applyMutex.Lock()
 		defer store.applyMutex.Unlock()
-		update := &update{store: store, batch: store.batch, runs: map[world.RunUID]*run{}}
-		defer store.batch.Reset()
-		index := store.GetAppliedIndex()
+		update := &update{
+			store: store, batch: store.batch, index: store.GetAppliedIndex(), term: store.appliedTerm,
+			runs: map[world.RunUID]*runUpdate{},
+		}
+		defer update.releaseResources()
 		for _, entry := range entries {
-			if index++; entry.Index != index {
-				return fmt.Errorf("received log entry %d, expected %d", entry.Index, index)
+			if entry.Index != update.index+1 {
+				return fmt.Errorf("received log entry %d, expected %d", entry.Index, update.index+1)
 			}
+			if entry.Term == 0 {
+				return fmt.Errorf("log entry %d has no term", entry.Index)
+			}
+			update.index, update.term = entry.Index, entry.Term
 			if err := update.applyCommand(entry.Data); err != nil {
-				return fmt.Errorf("apply log entry %d: %w", index, err)
+				return fmt.Errorf("apply log entry %d: %w", entry.Index, err)
 			}
 		}
-		return update.commitBatch(index)
+		return update.commitBatch()
 	})
-}
-
-// update accumulates the effects of one call of Apply.
-type update struct {
-	store *Store
-	batch *pebble.Batch
-	// runs holds the runs that the batch refers to; nil for one that does not exist.
-	runs map[world.RunUID]*run
-	// droppedUIDs lists the runs whose records the batch deletes.
-	droppedUIDs []world.RunUID
-	// summary is a reused buffer.
-	summary []byte
 }
 
 func (update *update) applyCommand(data []byte) error {
@@ -64,16 +58,18 @@ func (update *update) applyCommand(data []byte) error {
 		}
 		return nil
 	case *pb.Command_CreateRun:
-		if uid := world.RunUID(kind.CreateRun.GetRunUid()); update.findRun(uid) == nil && !update.store.droppedUIDs[uid] {
-			update.runs[uid] = newRun(update.store.config, kind.CreateRun, &pb.Progress{MinStep: kind.CreateRun.GetFirstStep() - 1})
-		}
-		return nil
+		return update.createRun(kind.CreateRun)
 	case *pb.Command_StageAgents:
 		return update.stageAgents(kind.StageAgents)
+	case *pb.Command_OpenRun:
+		return update.openRun(kind.OpenRun)
+	case *pb.Command_RewindRun:
+		return update.rewindRun(kind.RewindRun)
 	case *pb.Command_DropRun:
 		return update.dropRun(world.RunUID(kind.DropRun))
 	case *pb.Command_PutRun:
-		return writeMessage(update.batch, appendRunKey(nil, prefixCatalog, world.RunUID(kind.PutRun.GetUid())), kind.PutRun)
+		key := appendRunKey(nil, prefixCatalog, world.RunUID(kind.PutRun.GetUid()))
+		return writeMessage(update.batch, key, kind.PutRun)
 	case *pb.Command_PutRoster:
 		return writeMessage(update.batch, []byte{prefixRoster}, kind.PutRoster)
 	default:
@@ -82,31 +78,57 @@ func (update *update) applyCommand(data []byte) error {
 	}
 }
 
-func (update *update) findRun(uid world.RunUID) *run {
-	run, known := update.runs[uid]
-	if !known {
-		// store.runs changes only under applyMutex.
-		run = update.store.runs[uid]
-		update.runs[uid] = run
+func (update *update) createRun(definition *pb.CreateRun) error {
+	uid := world.RunUID(definition.GetRunUid())
+	found, err := update.findRun(uid)
+	if err != nil || found.run != nil || found.isModified { // A modified run that does not exist was just dropped.
+		return err
 	}
-	return run
+	if wasDropped, err := hasKey(update.store.database, appendRunKey(nil, prefixDropped, uid)); wasDropped || err != nil {
+		return err
+	}
+	clock := definition.GetFirstStep() - 1
+	stored := &pb.StoredRun{Definition: definition, Progress: &pb.Progress{MinStep: clock, MaxStep: clock}}
+	found.run, found.isModified = newRun(update.store.config, stored, nil), true
+	return update.store.loadClocks(found.run)
+}
+
+func (update *update) stageAgents(stage *pb.StageAgents) error {
+	return update.modifyRun(stage.GetBatch().GetRunUid(), func(*run) bool { return true }, func(run *run) error {
+		if len(stage.GetIds()) > 0 {
+			key := makeIDsKey(run.uid, world.AgentIndex(stage.GetFirstAgent()))
+			if err := writeMessage(update.batch, key, &pb.AgentIDs{Ids: stage.GetIds()}); err != nil {
+				return err
+			}
+		}
+		return update.writeRecords(run, stage.GetBatch().GetRecords())
+	})
 }
 
 func (update *update) saveRecords(batch *pb.RecordBatch) error {
-	run := update.findRun(world.RunUID(batch.GetRunUid()))
-	if run == nil {
-		return nil
-	}
+	return update.modifyRun(batch.GetRunUid(), func(run *run) bool {
+		return run.pending.checkOpen(batch.GetGeneration(), update.term) == nil
+	}, func(run *run) error {
+		previousCount := len(run.pending.steps)
+		err := update.writeRecords(run, batch.GetRecords())
+		if len(run.pending.steps) > previousCount {
+			run.pending.lineage = markHasRecords(run.pending.lineage)
+		}
+		return err
+	})
+}
+
+func (update *update) writeRecords(run *run, records []byte) error {
 	update.store.mutex.Lock()
 	hasSubscription := len(run.subscriptions) > 0
 	update.store.mutex.Unlock()
 
-	return decodeRecords(batch.GetRecords(), func(record *world.Record, encoded []byte) error {
+	return decodeRecords(records, func(record *world.Record, encoded []byte) error {
 		if !run.acceptRecord(record) {
 			return nil
 		}
 		if hasSubscription {
-			run.unpublishedFeed = appendSummary(run.unpublishedFeed, record, run.firstStep)
+			run.pending.summaries = appendSummary(run.pending.summaries, record, run.firstStep)
 		}
 		return update.writeRecord(run.uid, record, encoded)
 	})
@@ -117,15 +139,17 @@ const minSummarySavingBytes = 1 << 10
 
 // writeRecord adds a summary to a large record, so that FollowRun need not read it.
 func (update *update) writeRecord(uid world.RunUID, record *world.Record, encoded []byte) error {
-	var key [recordKeyBytes]byte
+	var buffer [recordKeyBytes]byte
 	if len(encoded) > minSummarySavingBytes {
-		if update.summary = appendSummary(update.summary[:0], record, record.Step); len(encoded)-len(update.summary) >= minSummarySavingBytes {
-			if err := update.batch.Set(appendRecordKey(key[:0], prefixSummary, uid, record.AgentStep), update.summary, nil); err != nil {
+		update.summary = appendSummary(update.summary[:0], record, record.Step)
+		if len(encoded)-len(update.summary) >= minSummarySavingBytes {
+			key := appendRecordKey(buffer[:0], prefixSummary, uid, record.AgentStep)
+			if err := update.batch.Set(key, update.summary, nil); err != nil {
 				return err
 			}
 		}
 	}
-	return update.batch.Set(appendRecordKey(key[:0], prefixRecord, uid, record.AgentStep), encoded, nil)
+	return update.batch.Set(appendRecordKey(buffer[:0], prefixRecord, uid, record.AgentStep), encoded, nil)
 }
 
 // decodeRecords calls visit for each record of a batch. The record is reused between calls.
@@ -140,53 +164,6 @@ func decodeRecords(batch []byte, visit func(record *world.Record, encoded []byte
 			return err
 		}
 		batch = remaining
-	}
-	return nil
-}
-
-func (update *update) stageAgents(stage *pb.StageAgents) error {
-	uid := world.RunUID(stage.GetBatch().GetRunUid())
-	if update.findRun(uid) != nil && len(stage.GetIds()) > 0 {
-		key := makeIDsKey(uid, world.AgentIndex(stage.GetFirstAgent()))
-		if err := writeMessage(update.batch, key, &pb.AgentIDs{Ids: stage.GetIds()}); err != nil {
-			return err
-		}
-	}
-	return update.saveRecords(stage.GetBatch())
-}
-
-// commitBatch publishes only after the commit, so a reader that sees a clock finds its record.
-func (update *update) commitBatch(appliedIndex uint64) error {
-	store := update.store
-	progress := map[world.RunUID]*pb.Progress{}
-	err := writeMessage(update.batch, []byte{prefixHeader}, store.buildHeader(appliedIndex))
-	for uid, run := range update.runs {
-		if run != nil {
-			progress[uid] = run.buildProgress()
-			stored := &pb.StoredRun{Definition: run.definition, Progress: progress[uid]}
-			err = errors.Join(err, writeMessage(update.batch, appendRunKey(nil, prefixRun, uid), stored))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	if err := update.batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	for uid, run := range update.runs {
-		if run == nil {
-			delete(store.runs, uid)
-			continue
-		}
-		store.runs[uid] = run
-		run.publishBatch(progress[uid])
-	}
-	store.appliedIndex.Store(appliedIndex)
-	if len(update.droppedUIDs) > 0 {
-		go store.reclaimDisk(update.droppedUIDs)
 	}
 	return nil
 }

@@ -25,7 +25,10 @@ func (layout layout) getOrdinal(step world.AgentStep) int64 {
 // getAgentStep is the inverse of getOrdinal.
 func (layout layout) getAgentStep(ordinal int64) world.AgentStep {
 	agentCount := int64(layout.getLocalAgentCount())
-	return world.AgentStep{Agent: world.AgentIndex(int(ordinal%agentCount)*layout.shardCount + layout.shard), Step: world.Step(ordinal / agentCount)}
+	return world.AgentStep{
+		Agent: world.AgentIndex(int(ordinal%agentCount)*layout.shardCount + layout.shard),
+		Step:  world.Step(ordinal / agentCount),
+	}
 }
 
 func (layout layout) hasAgent(agent world.AgentIndex) bool {
@@ -75,4 +78,17 @@ func (table *clockTable) advanceClock(localIndex int, step world.Step) bool {
 		table.recordCounts = table.recordCounts[1:]
 	}
 	return true
+}
+
+// rewindClocks lowers every clock above step to it, and returns the number of steps removed.
+func (table *clockTable) rewindClocks(step world.Step) (removedCount int64) {
+	for index, clock := range table.clocks {
+		table.clocks[index] = min(clock, step)
+		removedCount += int64(clock - table.clocks[index])
+	}
+	if removedCount > 0 {
+		table.lowest, table.highest = min(table.lowest, step), step
+		table.recordCounts = table.recordCounts[:table.highest-table.lowest]
+	}
+	return removedCount
 }

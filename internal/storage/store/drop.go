@@ -19,20 +19,27 @@ func listKeyRanges(uid world.RunUID) (ranges []pebble.KeyRange) {
 
 // dropRun takes constant time: it only writes tombstones.
 func (update *update) dropRun(uid world.RunUID) error {
-	update.store.droppedUIDs[uid] = true
-	err := errors.Join(
+	found, err := update.findRun(uid)
+	if err != nil {
+		return err
+	}
+	run := found.run
+	found.run, found.isModified = nil, true
+	// The marker keeps a delayed CreateRun from recreating a run that nobody would drop again.
+	err = errors.Join(
 		update.batch.Set(appendRunKey(nil, prefixDropped, uid), nil, nil),
 		update.batch.Delete(appendRunKey(nil, prefixCatalog, uid), nil))
-	run := update.findRun(uid)
 	if run == nil {
 		return err
 	}
-	close(run.dropped)
-	update.runs[uid], update.droppedUIDs = nil, append(update.droppedUIDs, uid)
+	run.invalidate(ErrRunNotFound)
+	update.droppedUIDs = append(update.droppedUIDs, uid)
 	for _, keys := range listKeyRanges(uid) {
 		err = errors.Join(err, update.batch.DeleteRange(keys.Start, keys.End, nil))
 	}
-	return errors.Join(err, update.batch.Delete(appendRunKey(nil, prefixRun, uid), nil))
+	return errors.Join(err,
+		update.batch.Delete(appendRunKey(nil, prefixRun, uid), nil),
+		update.batch.Delete(appendRunKey(nil, prefixLineage, uid), nil))
 }
 
 // reclaimDisk removes the files of dropped runs, which Pebble's compactions might

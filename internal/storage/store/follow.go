@@ -1,9 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"outstep/internal/pb"
@@ -25,6 +25,8 @@ type subscription struct {
 	overflowed bool
 	// changed has capacity 1.
 	changed chan struct{}
+	// fenceChanged is the run's channel as of the last response. Only the consumer uses it.
+	fenceChanged <-chan struct{}
 }
 
 // enqueueSummaries never blocks, so a slow consumer cannot delay Apply.
@@ -46,7 +48,9 @@ func (subscription *subscription) enqueueSummaries(summaries []byte) {
 // appendSummary appends the part of a record that scheduling needs, as
 // pb.FollowResponse defines it for a stream that begins at firstStep.
 func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []byte {
-	summary := world.Record{AgentStep: record.AgentStep, Position: record.Position, Public: record.Public, Private: record.Private}
+	summary := world.Record{
+		AgentStep: record.AgentStep, Position: record.Position, Public: record.Public, Private: record.Private,
+	}
 	for _, value := range [...]*world.Value{&summary.Public, &summary.Private} {
 		if len(value.Bytes) > world.MaxInlineBytes || value.Step != record.Step && record.Step != firstStep {
 			value.Bytes = nil
@@ -57,66 +61,80 @@ func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []
 
 // FollowRun passes the summary of every record from firstStep on to send, exactly
 // once and in step order for each agent, until an error occurs or ctx ends.
-// Every clock must be at least firstStep.
-func (store *Store) FollowRun(ctx context.Context, uid world.RunUID, firstStep world.Step, send func(*pb.FollowResponse) error) error {
-	// Between two batches, the clocks separate the records that the scan sends
-	// from those that the subscription receives. No Pebble snapshot is needed.
-	subscription := &subscription{changed: make(chan struct{}, 1)}
-	var clocks []world.Step
-	response := new(pb.FollowResponse)
-	store.applyMutex.Lock()
-	followed, err := store.inspectRun(uid, func(run *run) error {
-		err := run.checkSaved(world.AgentStep{Agent: AllAgents, Step: firstStep})
-		if err == nil {
-			clocks, response.Progress = slices.Clone(run.clocks), run.progress
-			run.subscriptions[subscription] = struct{}{}
+// Every clock must be at least firstStep. A change of generation or seal is sent at once.
+func (store *Store) FollowRun(
+	ctx context.Context, uid world.RunUID, firstStep world.Step, send func(*pb.FollowResponse) error,
+) error {
+	return store.useRunWithClocks(uid, func(run *run) error {
+		subscription := &subscription{changed: make(chan struct{}, 1)}
+		scan := &scan{
+			store: store, run: run, isSummary: true,
+			firstStep: firstStep, lastResolvedStep: firstStep, lastStep: run.lastStep,
+		}
+		response, err := store.addSubscription(scan, subscription)
+		if err != nil {
+			return err
+		}
+		defer store.removeSubscription(run, subscription)
+
+		err = scan.sendChunks(func(chunk []byte) error { return send(&pb.FollowResponse{Records: chunk}) })
+		for err == nil {
+			if err = send(response); err == nil {
+				response, err = store.waitForResponse(ctx, run, subscription)
+			}
 		}
 		return err
 	})
-	store.applyMutex.Unlock()
-	if err != nil {
-		return err
-	}
-	defer func() {
-		store.mutex.Lock()
-		defer store.mutex.Unlock()
-		delete(followed.subscriptions, subscription)
-	}()
-
-	scan := &scan{
-		store: store, run: followed, isSummary: true, clocks: clocks,
-		firstStep: firstStep, lastResolvedStep: firstStep, lastStep: world.Step(response.GetProgress().GetMaxStep()),
-	}
-	err = scan.sendChunks(func(chunk []byte) error { return send(&pb.FollowResponse{Records: chunk}) })
-	heartbeat := time.NewTimer(heartbeatInterval)
-	defer heartbeat.Stop()
-	for err == nil {
-		if err := send(response); err != nil {
-			return err
-		}
-		heartbeat.Reset(heartbeatInterval)
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-subscription.changed:
-		case <-heartbeat.C:
-		case <-followed.dropped:
-			return ErrRunNotFound
-		case <-store.stopped:
-			return store.stopCause
-		}
-		response, err = store.drainBacklog(followed, subscription)
-	}
-	return err
 }
 
-func (store *Store) drainBacklog(run *run, subscription *subscription) (*pb.FollowResponse, error) {
+// addSubscription limits scan to the stored records, and returns the response that follows them.
+// Between two batches, the clocks separate those from the records that the subscription
+// receives, so no Pebble snapshot is needed.
+func (store *Store) addSubscription(scan *scan, subscription *subscription) (*pb.FollowResponse, error) {
+	store.applyMutex.Lock()
+	defer store.applyMutex.Unlock()
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
+	run := scan.run
+	if err := run.checkSaved(world.AgentStep{Agent: AllAgents, Step: scan.firstStep}); err != nil {
+		return nil, err
+	}
+	scan.excludeUnsavedSteps()
+	run.subscriptions[subscription] = struct{}{}
+	return store.drainBacklog(run, subscription)
+}
+
+func (store *Store) removeSubscription(run *run, subscription *subscription) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	delete(run.subscriptions, subscription)
+}
+
+func (store *Store) waitForResponse(
+	ctx context.Context, run *run, subscription *subscription,
+) (*pb.FollowResponse, error) {
+	select {
+	case <-subscription.changed:
+	case <-subscription.fenceChanged:
+	case <-time.After(heartbeatInterval):
+	case <-ctx.Done():
+	case <-run.lifetime.Done():
+	case <-store.stopped:
+	}
+	if err := cmp.Or(ctx.Err(), context.Cause(run.lifetime), store.getStopCause()); err != nil {
+		return nil, err
+	}
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return store.drainBacklog(run, subscription)
+}
+
+// drainBacklog requires store.mutex.
+func (store *Store) drainBacklog(run *run, subscription *subscription) (*pb.FollowResponse, error) {
 	if subscription.overflowed {
 		return nil, ErrBacklogExceeded
 	}
-	response := &pb.FollowResponse{Records: subscription.backlog, Progress: run.progress}
-	subscription.backlog = nil
+	response := &pb.FollowResponse{Records: subscription.backlog, Progress: run.buildProgress(store.appliedTerm)}
+	subscription.backlog, subscription.fenceChanged = nil, run.fenceChanged
 	return response, nil
 }

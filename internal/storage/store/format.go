@@ -12,7 +12,7 @@ import (
 )
 
 // formatVersion covers the keys below, their values and the encoding of world.Record.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of a key. Integers in keys are big endian, so keys sort numerically.
 const (
@@ -21,6 +21,7 @@ const (
 	prefixCatalog = 'c' // + run UID: pb.Run
 	prefixRun     = 'd' // + run UID: pb.StoredRun
 	prefixDropped = 'e' // + run UID: empty
+	prefixLineage = 'f' // + run UID: pb.Lineage
 	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
 	prefixRecord  = 'r' // + run UID, step, agent: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
@@ -43,12 +44,18 @@ func makeRunLimit(prefix byte, uid world.RunUID) []byte {
 	return append(appendRunKey(nil, prefix, uid), 0xff)
 }
 
-func makeIDsKey(uid world.RunUID, first world.AgentIndex) []byte {
-	return binary.BigEndian.AppendUint32(appendRunKey(nil, prefixIDs, uid), uint32(first))
+func makePrefixRange(prefix byte) pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{prefix}, End: []byte{prefix + 1}}
 }
 
-func decodeIDsKey(key []byte) world.AgentIndex {
-	return world.AgentIndex(binary.BigEndian.Uint32(key[runKeyBytes:]))
+// makeRangeAbove returns the range of the run's records or summaries above step.
+func makeRangeAbove(prefix byte, uid world.RunUID, step world.Step) pebble.KeyRange {
+	start := appendRecordKey(nil, prefix, uid, world.AgentStep{Step: step + 1})
+	return pebble.KeyRange{Start: start, End: makeRunLimit(prefix, uid)}
+}
+
+func makeIDsKey(uid world.RunUID, first world.AgentIndex) []byte {
+	return binary.BigEndian.AppendUint32(appendRunKey(nil, prefixIDs, uid), uint32(first))
 }
 
 func appendRecordKey(key []byte, prefix byte, uid world.RunUID, step world.AgentStep) []byte {
@@ -76,24 +83,41 @@ func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error 
 
 // readMessage leaves message unchanged if key is absent.
 func readMessage(database *pebble.DB, key []byte, message proto.Message) error {
-	return iterateRange(database, key, append(slices.Clip(key), 0), func(iterator *pebble.Iterator) (bool, error) {
-		return false, decodeMessage(iterator, message)
+	return readKey(database, key, func(iterator *pebble.Iterator) error { return decodeMessage(iterator, message) })
+}
+
+func hasKey(database *pebble.DB, key []byte) (exists bool, err error) {
+	err = readKey(database, key, func(*pebble.Iterator) error {
+		exists = true
+		return nil
+	})
+	return exists, err
+}
+
+// readKey calls visit if key exists.
+func readKey(database *pebble.DB, key []byte, visit func(*pebble.Iterator) error) error {
+	keys := pebble.KeyRange{Start: key, End: append(slices.Clip(key), 0)}
+	return useIterator(database, keys, func(iterator *pebble.Iterator) error {
+		if !iterator.First() {
+			return nil
+		}
+		return visit(iterator)
 	})
 }
 
-// iterateRange calls visit at each key in [lower, upper) until it returns false or an error.
-func iterateRange(database *pebble.DB, lower, upper []byte, visit func(*pebble.Iterator) (bool, error)) error {
-	return useIterator(database, lower, upper, func(iterator *pebble.Iterator) (err error) {
-		for more := iterator.First(); more; more = more && err == nil && iterator.Next() {
-			more, err = visit(iterator)
+// iterateRange calls visit at each stored key until it fails.
+func iterateRange(database *pebble.DB, keys pebble.KeyRange, visit func(*pebble.Iterator) error) error {
+	return useIterator(database, keys, func(iterator *pebble.Iterator) (err error) {
+		for isValid := iterator.First(); isValid; isValid = err == nil && iterator.Next() {
+			err = visit(iterator)
 		}
 		return err
 	})
 }
 
 // useIterator serves every read. Unlike DB.Get, it releases its files if Pebble panics.
-func useIterator(database *pebble.DB, lower, upper []byte, use func(*pebble.Iterator) error) (err error) {
-	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+func useIterator(database *pebble.DB, keys pebble.KeyRange, use func(*pebble.Iterator) error) (err error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End})
 	if err != nil {
 		return err
 	}

@@ -19,10 +19,10 @@ var updateFlag = flag.Bool("update", false, "write the golden files of a new for
 
 func dumpKeys(t *testing.T, store *Store) string {
 	var dump strings.Builder
-	require.NoError(t, iterateRange(store.database, nil, nil, func(iterator *pebble.Iterator) (bool, error) {
+	require.NoError(t, iterateRange(store.database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
 		value, err := iterator.ValueAndErr()
 		fmt.Fprintf(&dump, "%c[%x] = [%x]\n", iterator.Key()[0], iterator.Key()[1:], value)
-		return true, err
+		return err
 	}))
 	return dump.String()
 }

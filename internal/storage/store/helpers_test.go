@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/replica"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
 
@@ -35,14 +35,21 @@ func openStore(t testingT, config Config) *Store {
 	return store
 }
 
+// newTerm stands for the empty entry with which a leader begins its term.
+var newTerm = new(pb.Command)
+
 func tryCommands(store *Store, commands ...*pb.Command) error {
-	entries := make([]replica.Entry, len(commands))
+	entries := make([]statemachine.Entry, len(commands))
+	index, term := store.GetAppliedIndex(), max(store.appliedTerm, 1)
 	for offset, command := range commands {
 		data, err := proto.Marshal(command)
 		if err != nil {
 			return err
 		}
-		entries[offset] = replica.Entry{Index: store.GetAppliedIndex() + uint64(offset) + 1, Data: data}
+		if index++; command == newTerm {
+			term++
+		}
+		entries[offset] = statemachine.Entry{Index: index, Term: term, Data: data}
 	}
 	return store.Apply(entries)
 }
@@ -62,13 +69,29 @@ func makeDrop(uid world.RunUID) *pb.Command {
 }
 
 func makeSave(uid world.RunUID, records ...world.Record) *pb.Command {
-	batch := &pb.RecordBatch{RunUid: uint64(uid), Records: encodeRecords(records...)}
+	return makeFencedSave(uid, 0, records...)
+}
+
+func makeFencedSave(uid world.RunUID, generation uint64, records ...world.Record) *pb.Command {
+	batch := &pb.RecordBatch{RunUid: uint64(uid), Records: encodeRecords(records...), Generation: generation}
 	return &pb.Command{Kind: &pb.Command_SaveRecords{SaveRecords: &pb.SaveRecords{Batches: []*pb.RecordBatch{batch}}}}
 }
 
 func makeStage(uid world.RunUID, first int32, ids []string, records ...world.Record) *pb.Command {
 	batch := &pb.RecordBatch{RunUid: uint64(uid), Records: encodeRecords(records...)}
-	return &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: &pb.StageAgents{Batch: batch, FirstAgent: first, Ids: ids}}}
+	stage := &pb.StageAgents{Batch: batch, FirstAgent: first, Ids: ids}
+	return &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: stage}}
+}
+
+func makeOpen(uid world.RunUID, previous uint64, generation *pb.Generation, minSavedSteps int64) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_OpenRun{OpenRun: &pb.OpenRun{
+		RunUid: uint64(uid), PreviousGeneration: previous, Generation: generation, MinSavedSteps: minSavedSteps,
+	}}}
+}
+
+func makeRewind(uid world.RunUID, previous uint64, generation *pb.Generation) *pb.Command {
+	rewind := &pb.RewindRun{RunUid: uint64(uid), PreviousGeneration: previous, Generation: generation}
+	return &pb.Command{Kind: &pb.Command_RewindRun{RewindRun: rewind}}
 }
 
 func encodeRecords(records ...world.Record) (encoded []byte) {
@@ -112,8 +135,9 @@ func scanRecords(store *Store, uid world.RunUID, first, last world.Step) (encode
 var errStopFollowing = errors.New("received all stored records")
 
 // followStored passes the stored summaries to receive, and returns the progress that ends them.
-func followStored(store *Store, uid world.RunUID, first world.Step, receive func([]byte)) (progress *pb.Progress, err error) {
-	err = store.FollowRun(context.Background(), uid, first, func(response *pb.FollowResponse) error {
+func followStored(store *Store, uid world.RunUID, first world.Step, receive func([]byte)) (*pb.Progress, error) {
+	var progress *pb.Progress
+	err := store.FollowRun(context.Background(), uid, first, func(response *pb.FollowResponse) error {
 		receive(response.GetRecords())
 		if progress = response.GetProgress(); progress != nil {
 			return errStopFollowing

@@ -2,13 +2,16 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
@@ -20,6 +23,18 @@ type modelRun struct {
 	agents      []world.AgentIndex // of this shard
 	first, last world.Step
 	records     map[world.AgentStep]world.Record
+	// rewound holds the records that rewinds have deleted.
+	rewound          []world.Record
+	generations      []*pb.Generation
+	rewindGeneration uint64
+	isSealed         bool
+}
+
+func (run *modelRun) getGeneration() uint64 {
+	if len(run.generations) == 0 {
+		return 0
+	}
+	return run.generations[len(run.generations)-1].GetId()
 }
 
 func (run *modelRun) getClock(agent world.AgentIndex) world.Step {
@@ -33,7 +48,11 @@ func (run *modelRun) getClock(agent world.AgentIndex) world.Step {
 }
 
 func (run *modelRun) getProgress() *pb.Progress {
-	progress := &pb.Progress{MinStep: int32(run.last), MaxStep: int32(run.first), Usage: map[string]float64{}}
+	progress := &pb.Progress{
+		MinStep: int32(run.last), MaxStep: int32(run.first), Usage: map[string]float64{},
+		Generation: run.getGeneration(), Sealed: run.isSealed,
+		RewoundSteps: int64(len(run.rewound)),
+	}
 	for index, agent := range run.agents {
 		clock := int32(run.getClock(agent))
 		if progress.MinStep = min(progress.MinStep, clock); index == 0 || clock > progress.MaxStep {
@@ -44,6 +63,8 @@ func (run *modelRun) getProgress() *pb.Progress {
 		if record.Step > run.first {
 			progress.SavedSteps++
 		}
+	}
+	for _, record := range slices.AppendSeq(slices.Clip(run.rewound), maps.Values(run.records)) {
 		for _, usage := range record.Usage {
 			progress.Usage[usage.Name] += usage.Amount
 		}
@@ -80,7 +101,8 @@ var (
 
 func (test *modelTest) createRun(t *rapid.T) {
 	uid, agentCount := uidGenerator.Draw(t, "uid"), rapid.IntRange(1, 6).Draw(t, "agent count")
-	run := &modelRun{first: world.Step(rapid.SampledFrom([]int{0, 254}).Draw(t, "first step")), records: map[world.AgentStep]world.Record{}}
+	run := &modelRun{records: map[world.AgentStep]world.Record{}}
+	run.first = rapid.SampledFrom([]world.Step{0, 254}).Draw(t, "first step")
 	run.last = run.first + world.Step(6-rapid.IntRange(0, 6).Draw(t, "missing steps"))
 	for agent := test.config.Shard; agent < agentCount; agent += test.config.ShardCount {
 		run.agents = append(run.agents, world.AgentIndex(agent))
@@ -101,13 +123,67 @@ func (test *modelTest) dropRun(t *rapid.T) {
 	test.log = append(test.log, makeDrop(uid))
 }
 
-// saveRecords mixes next steps with repeats, gaps, foreign agents and unknown runs.
-func (test *modelTest) saveRecords(t *rapid.T) {
-	uid := uidGenerator.Draw(t, "uid")
-	run := test.runs[uid]
-	if run == nil {
-		run = new(modelRun)
+// drawRun returns a run without agents for a UID that does not exist, and usually its current generation.
+func (test *modelTest) drawRun(t *rapid.T) (uid world.RunUID, run *modelRun, generation uint64) {
+	uid = uidGenerator.Draw(t, "uid")
+	run = cmp.Or(test.runs[uid], new(modelRun))
+	if rapid.IntRange(0, 4).Draw(t, "generation kind") < 4 {
+		return uid, run, run.getGeneration()
 	}
+	others := append([]*pb.Generation{{}, {Id: math.MaxUint64}}, run.generations...)
+	return uid, run, rapid.SampledFrom(others).Draw(t, "generation").GetId()
+}
+
+func (test *modelTest) drawGeneration(t *rapid.T, run *modelRun) *pb.Generation {
+	step := max(0, int32(run.first)+rapid.Int32Range(-1, 7).Draw(t, "min_step offset"))
+	return &pb.Generation{Id: uint64(len(test.log)), MinStep: step}
+}
+
+func (test *modelTest) openRun(t *rapid.T) {
+	uid, run, previous := test.drawRun(t)
+	generation, missingSteps := test.drawGeneration(t, run), rapid.Int64Range(-2, 1).Draw(t, "missing steps")
+	if previous != 0 && rapid.Bool().Draw(t, "is reopening") {
+		generation.Id = previous
+	}
+	test.log = append(test.log, makeOpen(uid, previous, generation, run.getProgress().GetSavedSteps()+missingSteps))
+	if previous == run.getGeneration() && missingSteps <= 0 {
+		if run.isSealed = false; generation.GetId() != previous {
+			run.generations = append(run.generations, proto.CloneOf(generation))
+		}
+	}
+}
+
+func (test *modelTest) rewindRun(t *rapid.T) {
+	uid, run, previous := test.drawRun(t)
+	generation := test.drawGeneration(t, run)
+	test.log = append(test.log, makeRewind(uid, previous, generation))
+	if previous != run.getGeneration() {
+		return
+	}
+	for key, record := range run.records {
+		if key.Step > run.first && int32(key.Step) > generation.GetMinStep() {
+			run.rewound = append(run.rewound, record)
+			delete(run.records, key)
+		}
+	}
+	run.generations, run.rewindGeneration = append(run.generations, proto.CloneOf(generation)), generation.GetId()
+	if run.isSealed = rapid.Bool().Draw(t, "stays sealed"); !run.isSealed {
+		test.log = append(test.log, makeOpen(uid, generation.GetId(), generation, 0))
+	}
+}
+
+func (test *modelTest) startTerm(*rapid.T) {
+	test.log = append(test.log, newTerm)
+	for _, run := range test.runs {
+		run.isSealed = len(run.generations) > 0
+	}
+}
+
+// saveRecords mixes next steps with repeats, gaps, foreign agents, other generations and unknown runs.
+func (test *modelTest) saveRecords(t *rapid.T) {
+	uid, run, generation := test.drawRun(t)
+	isStaged := rapid.IntRange(0, 4).Draw(t, "command kind") == 4
+	isAccepted := isStaged || generation == run.getGeneration() && !run.isSealed
 	var records []world.Record
 	for range rapid.IntRange(4, 12).Draw(t, "record count") {
 		agent := world.AgentIndex(rapid.IntRange(0, 6).Draw(t, "agent"))
@@ -121,17 +197,22 @@ func (test *modelTest) saveRecords(t *rapid.T) {
 			if hasPrevious && rapid.Bool().Draw(t, "is unchanged") {
 				return unchanged
 			}
-			return world.Value{Step: step, Bytes: bytes.Repeat([]byte{rapid.Byte().Draw(t, "content")}, sizeGenerator.Draw(t, "size"))}
+			content := []byte{rapid.Byte().Draw(t, "content")}
+			return world.Value{Step: step, Bytes: bytes.Repeat(content, sizeGenerator.Draw(t, "size"))}
 		}
 		record.Public, record.Private = drawValue(previous.Public), drawValue(world.Value{Step: previous.Private.Step})
 		records = append(records, record)
-		for _, local := range run.agents {
-			if local == agent && step == clock+1 && step <= run.last {
-				run.records[record.AgentStep] = record
+		if isAccepted && slices.Contains(run.agents, agent) && step == clock+1 && step <= run.last {
+			if run.records[record.AgentStep] = record; !isStaged && generation != 0 {
+				run.generations[len(run.generations)-1].HasRecords = true
 			}
 		}
 	}
-	test.log = append(test.log, makeSave(uid, records...))
+	if isStaged {
+		test.log = append(test.log, makeStage(uid, 0, nil, records...))
+	} else {
+		test.log = append(test.log, makeFencedSave(uid, generation, records...))
+	}
 }
 
 // reopenStore requires that the store on fs has applied at least expectedIndex.
@@ -152,8 +233,13 @@ func (test *modelTest) applyAndCompare(t *rapid.T) {
 			require.ErrorIs(t, err, ErrRunNotFound)
 			continue
 		}
-		requireEqualMessages(t, run.getProgress(), progress)
+		expected := run.getProgress()
+		if len(run.generations) > 0 {
+			expected.Lineage = &pb.Lineage{Generations: run.generations}
+		}
+		requireEqualMessages(t, expected, progress)
 		test.comparePointReads(t, uid, run)
+		test.compareStoredRecords(t, uid, run)
 		lowest := world.Step(progress.GetMinStep())
 		if lowest < run.last {
 			_, err := scanRecords(test.store, uid, run.first, lowest+1)
@@ -168,6 +254,19 @@ func (test *modelTest) applyAndCompare(t *rapid.T) {
 	}
 }
 
+func (test *modelTest) compareStoredRecords(t *rapid.T, uid world.RunUID, run *modelRun) {
+	var expected, actual []byte
+	for _, key := range slices.SortedFunc(maps.Keys(run.records), world.AgentStep.Compare) {
+		expected = append(expected, encodeRecords(run.records[key])...)
+	}
+	require.NoError(t, test.store.ScanStoredRecords(uid, run.first, run.last, func(batch *pb.RecordBatch) error {
+		require.Equal(t, run.rewindGeneration, batch.GetGeneration())
+		actual = append(actual, batch.GetRecords()...)
+		return nil
+	}))
+	require.Equal(t, expected, actual)
+}
+
 func (test *modelTest) comparePointReads(t *rapid.T, uid world.RunUID, run *modelRun) {
 	var keys []*pb.ValueKey
 	var expected, fetched [][]byte
@@ -179,10 +278,11 @@ func (test *modelTest) comparePointReads(t *rapid.T, uid world.RunUID, run *mode
 			&pb.ValueKey{Agent: int32(record.Agent), Step: int32(record.Private.Step), Private: true})
 		expected = append(expected, record.Public.Bytes, record.Private.Bytes)
 	}
-	require.NoError(t, test.store.FetchValues(uid, keys, func(response *pb.FetchValuesResponse) error {
+	err := test.store.FetchValues(uid, run.getGeneration(), keys, func(response *pb.FetchValuesResponse) error {
 		fetched = append(fetched, response.GetValues()...)
 		return nil
-	}))
+	})
+	require.NoError(t, err)
 	require.Equal(t, expected, fetched)
 	for _, agent := range run.agents {
 		if next := run.getClock(agent) + 1; next <= run.last {
@@ -202,7 +302,8 @@ func (test *modelTest) compareFollow(t *rapid.T, uid world.RunUID, run *modelRun
 			return world.Value{Step: value.Step}
 		}
 		expected = world.AppendRecord(expected, &world.Record{
-			AgentStep: record.AgentStep, Position: record.Position, Public: filterValue(record.Public), Private: filterValue(record.Private),
+			AgentStep: record.AgentStep, Position: record.Position,
+			Public: filterValue(record.Public), Private: filterValue(record.Private),
 		})
 	}
 	progress, err := followStored(test.store, uid, first, func(chunk []byte) { actual = append(actual, chunk...) })
@@ -213,7 +314,8 @@ func (test *modelTest) compareFollow(t *rapid.T, uid world.RunUID, run *modelRun
 
 func TestStoreEqualsModelThroughCrashesAndCheckpoints(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		test := &modelTest{config: makeConfig(vfs.NewCrashableMem()), runs: map[world.RunUID]*modelRun{}, dropped: map[world.RunUID]bool{}}
+		test := &modelTest{runs: map[world.RunUID]*modelRun{}, dropped: map[world.RunUID]bool{}}
+		test.config = makeConfig(vfs.NewCrashableMem())
 		test.config.ShardCount = rapid.IntRange(1, 3).Draw(t, "shard count")
 		test.config.Shard = rapid.IntRange(0, test.config.ShardCount-1).Draw(t, "shard")
 		test.store = openStore(t, test.config)
@@ -223,6 +325,10 @@ func TestStoreEqualsModelThroughCrashesAndCheckpoints(t *testing.T) {
 			"":            test.saveRecords, // Runs after every action.
 			"create":      test.createRun,
 			"drop":        test.dropRun,
+			"open":        test.openRun,
+			"rewind":      test.rewindRun,
+			"new term":    test.startTerm,
+			"evict":       func(*rapid.T) { test.store.evictIdleRuns() },
 			"apply":       test.applyAndCompare,
 			"empty entry": func(*rapid.T) { test.log = append(test.log, nil) },
 			"flush":       func(t *rapid.T) { require.NoError(t, test.store.Flush()) },

@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -23,6 +24,7 @@ type Resources struct {
 	cache         *pebble.Cache
 	memtableBytes uint64
 	privateValues privateCache
+	lastStoreID   atomic.Uint64
 }
 
 // NewResources returns the budget for localShardCount stores. Memory is allocated on demand.

@@ -10,12 +10,12 @@ const (
 	privateCacheSlots = 1 << 18
 	privateCacheBytes = 32 << 20
 	// cacheEntryOverheadBytes is the size of a cachedValue.
-	cacheEntryOverheadBytes = 48
+	cacheEntryOverheadBytes = 64
 )
 
 // privateCache holds each agent's last resolved private value, if it is small, so
-// that scanning consecutive steps reads it once. Saved values never change, so
-// nothing is invalidated. It is lock-free, and its zero value is empty.
+// that scanning consecutive steps reads it once. Within a history saved values never
+// change, so nothing is invalidated. It is lock-free, and its zero value is empty.
 type privateCache struct {
 	table atomic.Pointer[cacheTable]
 }
@@ -26,16 +26,23 @@ type cacheTable struct {
 	usedBytes atomic.Int64
 }
 
+// historyID identifies the records of a run in one open store, between two rewinds.
+type historyID struct {
+	storeID, rewindGeneration uint64
+	uid                       world.RunUID
+}
+
 type cachedValue struct {
-	uid    world.RunUID
-	source world.AgentStep
-	bytes  []byte
+	history historyID
+	source  world.AgentStep
+	bytes   []byte
 }
 
 // getValue returns the private value that the record at source stores, or nil.
-func (cache *privateCache) getValue(uid world.RunUID, source world.AgentStep) []byte {
+func (cache *privateCache) getValue(history historyID, source world.AgentStep) []byte {
 	if table := cache.table.Load(); table != nil {
-		if cached := table.slots[source.Agent%privateCacheSlots].Load(); cached != nil && cached.uid == uid && cached.source == source {
+		cached := table.slots[source.Agent%privateCacheSlots].Load()
+		if cached != nil && cached.history == history && cached.source == source {
 			return cached.bytes
 		}
 	}
@@ -43,7 +50,7 @@ func (cache *privateCache) getValue(uid world.RunUID, source world.AgentStep) []
 }
 
 // putValue retains value.
-func (cache *privateCache) putValue(uid world.RunUID, source world.AgentStep, value []byte) {
+func (cache *privateCache) putValue(history historyID, source world.AgentStep, value []byte) {
 	if len(value) > world.MaxInlineBytes {
 		return
 	}
@@ -53,7 +60,7 @@ func (cache *privateCache) putValue(uid world.RunUID, source world.AgentStep, va
 		cache.table.Store(table)
 	}
 	growth := len(value) + cacheEntryOverheadBytes
-	if evicted := table.slots[source.Agent%privateCacheSlots].Swap(&cachedValue{uid, source, value}); evicted != nil {
+	if evicted := table.slots[source.Agent%privateCacheSlots].Swap(&cachedValue{history, source, value}); evicted != nil {
 		growth = len(value) - len(evicted.bytes)
 	}
 	table.usedBytes.Add(int64(growth))

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,9 +19,9 @@ const chunkBytes = 256 << 10
 // ListRuns returns the catalog in UID order, staging and deleting runs included.
 func (store *Store) ListRuns() (runs []*pb.Run, err error) {
 	err = store.useDatabase(func(database *pebble.DB) error {
-		return iterateRange(database, []byte{prefixCatalog}, []byte{prefixCatalog + 1}, func(iterator *pebble.Iterator) (bool, error) {
+		return iterateRange(database, makePrefixRange(prefixCatalog), func(iterator *pebble.Iterator) error {
 			runs = append(runs, new(pb.Run))
-			return true, decodeMessage(iterator, runs[len(runs)-1])
+			return decodeMessage(iterator, runs[len(runs)-1])
 		})
 	})
 	return runs, err
@@ -28,89 +30,127 @@ func (store *Store) ListRuns() (runs []*pb.Run, err error) {
 // GetRoster returns the saved roster, which is initially empty.
 func (store *Store) GetRoster() (*pb.Roster, error) {
 	roster := new(pb.Roster)
-	return roster, store.useDatabase(func(database *pebble.DB) error { return readMessage(database, []byte{prefixRoster}, roster) })
+	return roster, store.useDatabase(func(database *pebble.DB) error {
+		return readMessage(database, []byte{prefixRoster}, roster)
+	})
+}
+
+// GetProgress returns the run's progress on this shard, with its lineage.
+// The caller must not modify the usage totals or the lineage.
+func (store *Store) GetProgress(uid world.RunUID) (progress *pb.Progress, err error) {
+	err = store.inspectRun(uid, func(run *run) error {
+		if progress = run.buildProgress(store.appliedTerm); progress.GetGeneration() != 0 {
+			progress.Lineage = run.published.lineage
+		}
+		return nil
+	})
+	return progress, err
+}
+
+// GetRewindGeneration returns the generation of the last rewind that this replica has applied, or 0.
+func (store *Store) GetRewindGeneration(uid world.RunUID) (generation uint64, err error) {
+	err = store.useRun(uid, func(run *run) error {
+		generation = run.rewindGeneration
+		return nil
+	})
+	return generation, err
 }
 
 // ListAgentIDs passes the run's ids to send, in id order and in chunks.
 // Until all are staged, it returns ErrNotSaved and sends nothing.
 func (store *Store) ListAgentIDs(uid world.RunUID, send func(*pb.AgentIDs) error) error {
-	run, err := store.inspectRun(uid, func(*run) error { return nil })
-	if err == nil {
-		err = store.checkIDsStaged(run)
-	}
-	for first := 0; err == nil && first < run.agentCount; {
+	return store.useRun(uid, func(run *run) error {
+		// Chunks are staged in any order, so only a whole pass shows that none is missing.
+		if err := store.visitAgentIDs(run, func(*pb.AgentIDs) error { return nil }); err != nil {
+			return err
+		}
+		return store.visitAgentIDs(run, send)
+	})
+}
+
+func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) error {
+	for first := 0; first < run.agentCount; {
 		chunk := new(pb.AgentIDs)
-		err = store.readRun(run, func(database *pebble.DB) error {
-			return readMessage(database, makeIDsKey(uid, world.AgentIndex(first)), chunk)
+		err := store.readRun(run, func(database *pebble.DB) error {
+			return readMessage(database, makeIDsKey(run.uid, world.AgentIndex(first)), chunk)
 		})
 		if err != nil {
 			return err
 		}
 		if len(chunk.GetIds()) == 0 {
-			return fmt.Errorf("run %s was staged without the id of agent %d", uid, first)
+			return fmt.Errorf("the id of agent %d is not staged: %w", first, ErrNotSaved)
 		}
 		first += len(chunk.GetIds())
-		err = send(chunk)
-	}
-	return err
-}
-
-// checkIDsStaged examines only the last chunk, since ids are staged in order.
-func (store *Store) checkIDsStaged(run *run) error {
-	var first world.AgentIndex
-	var chunk pb.AgentIDs
-	err := store.readRun(run, func(database *pebble.DB) error {
-		return useIterator(database, makeIDsKey(run.uid, 0), makeRunLimit(prefixIDs, run.uid), func(iterator *pebble.Iterator) error {
-			if !iterator.Last() {
-				return nil
-			}
-			first = decodeIDsKey(iterator.Key())
-			return decodeMessage(iterator, &chunk)
-		})
-	})
-	if err == nil && int(first)+len(chunk.GetIds()) < run.agentCount {
-		return ErrNotSaved
-	}
-	return err
-}
-
-// GetRecord returns the encoding of one resolved record.
-func (store *Store) GetRecord(uid world.RunUID, step world.AgentStep) ([]byte, error) {
-	return store.readRecord(uid, step, true)
-}
-
-// FetchValues passes the values of keys to send, in order and in chunks.
-func (store *Store) FetchValues(uid world.RunUID, keys []*pb.ValueKey, send func(*pb.FetchValuesResponse) error) error {
-	// Checking every key first lets the caller retry ErrNotSaved without repeating a value.
-	for _, key := range keys {
-		if _, err := store.findSavedRun(uid, convertValueKey(key)); err != nil {
+		if err := visit(chunk); err != nil {
 			return err
-		}
-	}
-	chunk, size := new(pb.FetchValuesResponse), 0
-	for index, key := range keys {
-		value, err := store.getValue(uid, convertValueKey(key), key.GetPrivate())
-		if err != nil {
-			return err
-		}
-		chunk.Values = append(chunk.Values, value)
-		if size += len(value); size >= chunkBytes || index == len(keys)-1 {
-			if err := send(chunk); err != nil {
-				return err
-			}
-			chunk, size = new(pb.FetchValuesResponse), 0
 		}
 	}
 	return nil
+}
+
+// GetRecord returns the encoding of one resolved record.
+func (store *Store) GetRecord(uid world.RunUID, step world.AgentStep) (encoded []byte, err error) {
+	err = store.useRunWithClocks(uid, func(run *run) error {
+		if err = store.callLocked(func() error { return run.checkRecordSaved(step) }); err == nil {
+			encoded, err = store.readRecord(run, step, true)
+		}
+		return err
+	})
+	return encoded, err
+}
+
+func (run *run) checkRecordSaved(step world.AgentStep) error {
+	if step.Agent < 0 {
+		return newArgumentError("agent %d is negative", step.Agent)
+	}
+	return run.checkSaved(step)
+}
+
+// FetchValues passes the values of keys to send, in order and in chunks. It returns
+// ErrWrongGeneration or ErrNotSaved before the first, so a retry repeats no value.
+//
+// The keys were taken from the history of generation. A rollback may have removed
+// some, but only another generation can save other values under them.
+func (store *Store) FetchValues(
+	uid world.RunUID, generation uint64, keys []*pb.ValueKey, send func(*pb.FetchValuesResponse) error,
+) error {
+	return store.useRunWithClocks(uid, func(run *run) error {
+		if err := store.callLocked(func() error { return run.checkValuesSaved(generation, keys) }); err != nil {
+			return err
+		}
+		chunk, size := new(pb.FetchValuesResponse), 0
+		for index, key := range keys {
+			value, err := store.readValue(run, convertValueKey(key), key.GetPrivate())
+			if err != nil {
+				return err
+			}
+			chunk.Values = append(chunk.Values, value)
+			if size += len(value); size >= chunkBytes || index == len(keys)-1 {
+				if err := send(chunk); err != nil {
+					return err
+				}
+				chunk, size = new(pb.FetchValuesResponse), 0
+			}
+		}
+		return nil
+	})
+}
+
+func (run *run) checkValuesSaved(generation uint64, keys []*pb.ValueKey) error {
+	err := run.published.checkGeneration(generation)
+	for ; err == nil && len(keys) > 0; keys = keys[1:] {
+		err = run.checkRecordSaved(convertValueKey(keys[0]))
+	}
+	return err
 }
 
 func convertValueKey(key *pb.ValueKey) world.AgentStep {
 	return world.AgentStep{Agent: world.AgentIndex(key.GetAgent()), Step: world.Step(key.GetStep())}
 }
 
-func (store *Store) getValue(uid world.RunUID, step world.AgentStep, isPrivate bool) ([]byte, error) {
+func (store *Store) readValue(run *run, step world.AgentStep, isPrivate bool) ([]byte, error) {
 	var record world.Record
-	encoded, err := store.readRecord(uid, step, isPrivate)
+	encoded, err := store.readRecord(run, step, isPrivate)
 	if err == nil {
 		_, err = world.DecodeRecord(encoded, &record)
 	}
@@ -120,14 +160,7 @@ func (store *Store) getValue(uid world.RunUID, step world.AgentStep, isPrivate b
 	return bytes.Clone(record.Public.Bytes), err
 }
 
-func (store *Store) readRecord(uid world.RunUID, step world.AgentStep, isResolved bool) ([]byte, error) {
-	if step.Agent < 0 {
-		return nil, fmt.Errorf("%w: agent %d is negative", ErrInvalidArgument, step.Agent)
-	}
-	run, err := store.findSavedRun(uid, step)
-	if err != nil {
-		return nil, err
-	}
+func (store *Store) readRecord(run *run, step world.AgentStep, isResolved bool) ([]byte, error) {
 	scan := &scan{store: store, run: run}
 	if isResolved {
 		scan.lastResolvedStep = step.Step
@@ -136,21 +169,14 @@ func (store *Store) readRecord(uid world.RunUID, step world.AgentStep, isResolve
 	return segment.chunk, segment.err
 }
 
-func (store *Store) findSavedRun(uid world.RunUID, step world.AgentStep) (*run, error) {
-	return store.inspectRun(uid, func(run *run) error { return run.checkSaved(step) })
-}
-
-// readRun is useDatabase for the keys of a run, which may be dropped during read.
-// Otherwise a published record that is missing means corruption.
+// readRun is useDatabase for the keys of a pinned run, which may be dropped or rewound
+// during read. Otherwise a published record that is missing means corruption.
 func (store *Store) readRun(run *run, read func(*pebble.DB) error) error {
 	err := store.useDatabase(func(database *pebble.DB) error {
-		if err := read(database); !run.isDropped() {
+		if err := read(database); run.lifetime.Err() == nil {
 			return err
 		}
 		return nil
 	})
-	if err == nil && run.isDropped() {
-		return ErrRunNotFound
-	}
-	return err
+	return cmp.Or(err, context.Cause(run.lifetime))
 }

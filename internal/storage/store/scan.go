@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
+	"slices"
+	"sync"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -31,22 +33,67 @@ type scan struct {
 
 // ScanRecords passes the resolved records of steps first to last, inclusive, to
 // send, ordered by step, then agent. Every clock must be at least last.
+// Each batch carries the generation of the last rewind, which identifies the history.
 func (store *Store) ScanRecords(uid world.RunUID, first, last world.Step, send func(*pb.RecordBatch) error) error {
-	run, err := store.inspectRun(uid, func(run *run) error {
-		if first < run.firstStep || first > last {
-			return fmt.Errorf("%w: first_step %d is outside %d to %d", ErrInvalidArgument, first, run.firstStep, last)
+	return store.useRun(uid, func(run *run) error {
+		err := store.callLocked(func() error {
+			return cmp.Or(run.validateSteps(first, last), run.checkSaved(world.AgentStep{Agent: AllAgents, Step: last}))
+		})
+		if err != nil {
+			return err
 		}
-		return run.checkSaved(world.AgentStep{Agent: AllAgents, Step: last})
+		scan := &scan{store: store, run: run, firstStep: first, lastResolvedStep: last, lastStep: last}
+		return scan.sendBatches(send)
 	})
-	if err != nil {
-		return err
+}
+
+// ScanStoredRecords is ScanRecords without resolution, and omits the steps that are not saved when it begins.
+// Its first batch is empty, so that a scan without records also identifies its history.
+func (store *Store) ScanStoredRecords(
+	uid world.RunUID, first, last world.Step, send func(*pb.RecordBatch) error,
+) error {
+	return store.useRunWithClocks(uid, func(run *run) error {
+		if err := run.validateSteps(first, last); err != nil {
+			return err
+		}
+		scan := &scan{store: store, run: run, firstStep: first, lastResolvedStep: -1, lastStep: last}
+		store.mutex.Lock()
+		scan.excludeUnsavedSteps()
+		store.mutex.Unlock()
+		if err := send(run.buildBatch(nil)); err != nil {
+			return err
+		}
+		return scan.sendBatches(send)
+	})
+}
+
+func (layout layout) validateSteps(first, last world.Step) error {
+	if first < layout.firstStep || first > last || last > layout.lastStep {
+		return newArgumentError("steps %d to %d are not a range within %d to %d",
+			first, last, layout.firstStep, layout.lastStep)
 	}
-	scan := &scan{store: store, run: run, firstStep: first, lastResolvedStep: last, lastStep: last}
-	return scan.sendChunks(func(chunk []byte) error { return send(&pb.RecordBatch{RunUid: uint64(uid), Records: chunk}) })
+	return nil
+}
+
+// excludeUnsavedSteps requires Store.mutex, and clocks that are loaded or all equal.
+func (scan *scan) excludeUnsavedSteps() {
+	published := &scan.run.published
+	scan.clocks = slices.Clone(published.clocks)
+	scan.lastStep = min(scan.lastStep, world.Step(published.progress.GetMaxStep()))
+}
+
+func (scan *scan) sendBatches(send func(*pb.RecordBatch) error) error {
+	return scan.sendChunks(func(chunk []byte) error { return send(scan.run.buildBatch(chunk)) })
+}
+
+func (run *run) buildBatch(records []byte) *pb.RecordBatch {
+	return &pb.RecordBatch{RunUid: uint64(run.uid), Records: records, Generation: run.rewindGeneration}
 }
 
 // sendChunks sizes each segment from the last one read, to yield about chunkBytes.
 func (scan *scan) sendChunks(send func([]byte) error) error {
+	var readers sync.WaitGroup
+	defer readers.Wait() // The run must stay pinned while it is read.
 	agentCount := int64(scan.run.getLocalAgentCount())
 	next, end := int64(scan.firstStep)*agentCount, int64(scan.lastStep+1)*agentCount
 	recordCount := int64(initialSegmentRecords)
@@ -54,7 +101,8 @@ func (scan *scan) sendChunks(send func([]byte) error) error {
 		for ; next < end && len(pending) < readAheadSegments; next += recordCount {
 			result := make(chan *segment, 1)
 			pending = append(pending, result)
-			go func(start, end int64) { result <- scan.readSegment(start, end) }(next, min(next+recordCount, end))
+			start, limit := next, min(next+recordCount, end)
+			readers.Go(func() { result <- scan.readSegment(start, limit) })
 		}
 		segment := <-pending[0]
 		size, err := scan.sendSegment(segment, send)

@@ -35,7 +35,7 @@ type privateReference struct {
 	value      []byte
 }
 
-// readSegment is the only place where records are read. The ordinals must be published.
+// readSegment is the only function that reads records. The ordinals must be published.
 func (scan *scan) readSegment(start, end int64) *segment {
 	segment := &segment{scan: scan, start: start, end: end}
 	uid, limit := scan.run.uid, scan.run.getAgentStep(end)
@@ -44,7 +44,9 @@ func (scan *scan) readSegment(start, end int64) *segment {
 			if !scan.isSummary {
 				return segment.fillChunk(records)
 			}
-			return useCursor(database, prefixSummary, uid, limit, func(summaries *cursor) error { return segment.fillChunk(summaries, records) })
+			return useCursor(database, prefixSummary, uid, limit, func(summaries *cursor) error {
+				return segment.fillChunk(summaries, records)
+			})
 		})
 	})
 	segment.err = cmp.Or(err, segment.err)
@@ -54,9 +56,6 @@ func (scan *scan) readSegment(start, end int64) *segment {
 func (segment *segment) fillChunk(cursors ...*cursor) error {
 	if err := segment.readRecords(cursors); err != nil || segment.err != nil || len(segment.unresolved) == 0 {
 		return err
-	}
-	for _, cursor := range cursors {
-		cursor.isPositioned = false
 	}
 	return segment.resolveRecords(cursors)
 }
@@ -72,7 +71,22 @@ func (segment *segment) decodeStored(cursors []*cursor, step world.AgentStep, re
 			return encoded, err
 		}
 	}
-	return nil, fmt.Errorf("step %d of agent %d in run %s is missing or unreadable", step.Step, step.Agent, segment.run.uid)
+	return nil, fmt.Errorf("step %d of agent %d in run %s is missing or unreadable",
+		step.Step, step.Agent, segment.run.uid)
+}
+
+// decodeSource decodes the record that holds the private value as of step. That is
+// the record at step, unless its writer referred to a step that changed nothing.
+func (segment *segment) decodeSource(cursors []*cursor, step world.AgentStep, record *world.Record) error {
+	for ; ; step.Step = record.Private.Step {
+		if _, err := segment.decodeStored(cursors, step, record); err != nil || record.Private.Step >= step.Step {
+			return err
+		}
+	}
+}
+
+func (scan *scan) getHistoryID() historyID {
+	return historyID{storeID: scan.store.id, uid: scan.run.uid, rewindGeneration: scan.run.rewindGeneration}
 }
 
 func (segment *segment) appendRecord(buffer []byte, record *world.Record) []byte {
@@ -106,7 +120,7 @@ func (segment *segment) readRecords(cursors []*cursor) error {
 		source := world.AgentStep{Agent: step.Agent, Step: record.Private.Step}
 		needsPrivate := source != step && step.Step <= segment.lastResolvedStep
 		if needsPrivate {
-			record.Private.Bytes = privateValues.getValue(run.uid, source)
+			record.Private.Bytes = privateValues.getValue(segment.getHistoryID(), source)
 		}
 		start := len(segment.chunk)
 		if needsPrivate || segment.isSummary {
@@ -115,7 +129,8 @@ func (segment *segment) readRecords(cursors []*cursor) error {
 			segment.chunk = append(segment.chunk, encoded...)
 		}
 		if needsPrivate && record.Private.Bytes == nil {
-			segment.unresolved = append(segment.unresolved, &privateReference{start: start, end: len(segment.chunk), source: source})
+			reference := &privateReference{start: start, end: len(segment.chunk), source: source}
+			segment.unresolved = append(segment.unresolved, reference)
 		}
 		segment.checkSize(len(segment.chunk))
 	}
@@ -127,20 +142,18 @@ func (segment *segment) resolveRecords(cursors []*cursor) error {
 	var record world.Record
 	size := len(segment.chunk)
 	for _, reference := range slices.SortedFunc(slices.Values(segment.unresolved), func(a, b *privateReference) int {
-		return cmp.Or(cmp.Compare(a.source.Step, b.source.Step), cmp.Compare(a.source.Agent, b.source.Agent))
+		return a.source.Compare(b.source)
 	}) {
-		if _, err := segment.decodeStored(cursors, reference.source, &record); err != nil {
+		if err := segment.decodeSource(cursors, reference.source, &record); err != nil {
 			return err
-		}
-		if record.Private.Step != record.Step {
-			segment.err = fmt.Errorf("a record of agent %d takes its private value from step %d, which stores none", record.Agent, record.Step)
 		}
 		reference.value = bytes.Clone(record.Private.Bytes)
 		size += len(reference.value) + 2 // The length prefix grows too.
 		if segment.checkSize(size); segment.err != nil {
 			return nil
 		}
-		segment.store.config.Resources.privateValues.putValue(segment.run.uid, reference.source, reference.value)
+		// After a rewind the value may be of the next history, but every read of this one then fails.
+		segment.store.config.Resources.privateValues.putValue(segment.getHistoryID(), reference.source, reference.value)
 	}
 
 	resolved, offset := make([]byte, 0, size), 0

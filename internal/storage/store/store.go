@@ -9,10 +9,9 @@ package store
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,11 +19,14 @@ import (
 	"outstep/internal/world"
 )
 
-// ErrRunNotFound and ErrNotSaved describe this replica, which may lag its group.
+// The errors about a run describe this replica, which may lag its group.
 var (
 	ErrClosed          = errors.New("record store is closed")
 	ErrRunNotFound     = errors.New("run does not exist")
 	ErrNotSaved        = errors.New("step is not saved yet")
+	ErrRewound         = errors.New("run was rewound during the request")
+	ErrWrongGeneration = errors.New("generation is not the run's current one")
+	ErrSealed          = errors.New("run is sealed until the coordinator reopens it")
 	ErrInvalidArgument = errors.New("invalid argument")
 )
 
@@ -40,10 +42,12 @@ type Config struct {
 	OnFatal func(error)
 }
 
-// Store implements replica.StateMachine. It is safe for concurrent use.
+// Store implements statemachine.StateMachine. It is safe for concurrent use.
 // Its mutexes are declared in lock order.
 type Store struct {
 	config Config
+	// id is unique among the stores that share config.Resources.
+	id uint64
 
 	// databaseMutex is held for reading while database is in use, and never while
 	// waiting for a consumer, so a slow reader cannot delay Close.
@@ -51,17 +55,16 @@ type Store struct {
 	database      *pebble.DB
 
 	// applyMutex is held from the first command of a batch until it is published.
-	// It guards batch and droppedUIDs.
+	// It guards batch.
 	applyMutex sync.Mutex
 	// batch is reused, with its buffer.
 	batch *pebble.Batch
-	// droppedUIDs keeps a delayed CreateRun from recreating a run that nobody
-	// would drop again.
-	droppedUIDs map[world.RunUID]bool
 
 	// mutex guards runs and each run's published state. It is never held during I/O.
 	mutex sync.Mutex
-	runs  map[world.RunUID]*run
+	runs  map[world.RunUID]*runEntry
+	// appliedTerm is written under both applyMutex and mutex.
+	appliedTerm uint64
 
 	// durableIndex <= appliedIndex, except between a commit and its publication.
 	appliedIndex, durableIndex atomic.Uint64
@@ -79,7 +82,8 @@ func Open(config Config) (*Store, error) {
 		config.FS = vfs.Default
 	}
 	store := &Store{
-		config: config, droppedUIDs: map[world.RunUID]bool{}, runs: map[world.RunUID]*run{}, stopped: make(chan struct{}),
+		config: config, id: config.Resources.lastStoreID.Add(1),
+		runs: map[world.RunUID]*runEntry{}, stopped: make(chan struct{}),
 	}
 	opened := make(chan error, 1)
 	go func() { opened <- store.openDatabase() }()
@@ -91,9 +95,7 @@ func Open(config Config) (*Store, error) {
 	case <-store.stopped: // See blockOnError.
 		return nil, store.stopCause
 	}
-	if len(store.droppedUIDs) > 0 {
-		go store.reclaimDisk(slices.Collect(maps.Keys(store.droppedUIDs)))
-	}
+	go store.runMaintenance()
 	return store, nil
 }
 
@@ -101,15 +103,28 @@ func (store *Store) openDatabase() (err error) {
 	if err := store.config.FS.MkdirAll(store.config.Directory, 0o700); err != nil {
 		return err
 	}
-	store.database, err = pebble.Open(store.config.Directory, store.installFailureHandlers(store.config.Resources.makeOptions()))
-	if err != nil {
+	options := store.installFailureHandlers(store.config.Resources.makeOptions())
+	if store.database, err = pebble.Open(store.config.Directory, options); err != nil {
 		return err
 	}
-	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(store.config.Resources.memtableBytes / 4)))
+	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(options.MemTableSize / 4)))
 	if err := store.recoverState(); err != nil {
 		return errors.Join(err, store.database.Close())
 	}
 	return nil
+}
+
+func (store *Store) runMaintenance() {
+	ticker := time.NewTicker(evictionInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			store.evictIdleRuns()
+		case <-store.stopped:
+			return
+		}
+	}
 }
 
 // GetAppliedIndex returns the index of the last entry that reads reflect.
@@ -181,6 +196,12 @@ func (store *Store) useDatabase(operation func(*pebble.DB) error) error {
 		store.executeOperation(operation)
 	}
 	return store.getStopCause()
+}
+
+func (store *Store) callLocked(operation func() error) error {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return operation()
 }
 
 func (store *Store) getStopCause() error {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/replica"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
 
@@ -23,7 +23,8 @@ const testAgentCount = 100
 // openRun returns a store with steps 0 to 9 of a run of 1,000 steps: several chunks.
 func openRun(t *testing.T, config Config) *Store {
 	store := openStore(t, config)
-	applyCommands(t, store, makeCreate(testUID, testAgentCount, 0, 1000), makeSave(testUID, makeSteps(testAgentCount, 0, 9, 3000)...))
+	applyCommands(t, store, makeCreate(testUID, testAgentCount, 0, 1000),
+		makeSave(testUID, makeSteps(testAgentCount, 0, 9, 3000)...))
 	return store
 }
 
@@ -56,7 +57,8 @@ func TestUsageTotalsStayBoundedAndFinite(t *testing.T) {
 	store := openRun(t, makeConfig(vfs.NewMem()))
 	record := makeRecord(0, 10, 1)
 	record.Usage = []world.Usage{
-		{Name: "huge", Amount: math.MaxFloat64}, {Name: "huge", Amount: math.MaxFloat64}, {Name: "huge", Amount: math.NaN()}, {Name: "\xff"},
+		{Name: "huge", Amount: math.MaxFloat64}, {Name: "huge", Amount: math.MaxFloat64},
+		{Name: "huge", Amount: math.NaN()}, {Name: "\xff"},
 	}
 	for index := range 2 * MaxUsageNames {
 		record.Usage = append(record.Usage, world.Usage{Name: fmt.Sprint(index), Amount: 1})
@@ -69,6 +71,9 @@ func TestUsageTotalsStayBoundedAndFinite(t *testing.T) {
 }
 
 func TestValidateCommand(t *testing.T) {
+	config := makeConfig(vfs.NewMem())
+	config.Shard, config.ShardCount = 1, 2
+	store := openStore(t, config)
 	truncated := makeSave(testUID, makeRecord(1, 0, 10))
 	batch := truncated.GetSaveRecords().GetBatches()[0]
 	batch.Records = batch.Records[:len(batch.Records)-1]
@@ -81,21 +86,25 @@ func TestValidateCommand(t *testing.T) {
 		"first_agent -1":     makeStage(testUID, -1, nil),
 		"agent_count 0":      makeCreate(testUID, 0, 0, 1),
 		"steps 2 to 1":       makeCreate(testUID, 1, 2, 1),
+		"generation.id is 0": makeOpen(testUID, 1, nil, 0),
+		"min_step -1":        makeRewind(testUID, 1, &pb.Generation{Id: 2, MinStep: -1}),
+		"equals previous":    makeRewind(testUID, 1, &pb.Generation{Id: 1}),
 		"nor the roster":     {Kind: &pb.Command_PutRoster{}},
 	} {
-		err := ValidateCommand(command, 1, 2)
+		err := store.ValidateCommand(command)
 		require.ErrorIs(t, err, ErrInvalidArgument)
 		require.ErrorContains(t, err, message)
 	}
-	require.NoError(t, ValidateCommand(makeSave(testUID, makeRecord(1, 0, world.MaxOutputBytes)), 1, 2))
+	require.NoError(t, store.ValidateCommand(makeSave(testUID, makeRecord(1, 0, world.MaxOutputBytes))))
 }
 
 func TestApplyFailsOnEntryThatItCannotApply(t *testing.T) {
-	for message, entry := range map[string]replica.Entry{
+	for message, entry := range map[string]statemachine.Entry{
 		"received log entry 2, expected 1": {Index: 2},
-		"unknown command kind":             {Index: 1, Data: []byte{15 << 3, 1}},
+		"has no term":                      {Index: 1},
+		"unknown command kind":             {Index: 1, Term: 1, Data: []byte{15 << 3, 1}},
 	} {
-		require.ErrorContains(t, openStore(t, makeConfig(vfs.NewMem())).Apply([]replica.Entry{entry}), message)
+		require.ErrorContains(t, openStore(t, makeConfig(vfs.NewMem())).Apply([]statemachine.Entry{entry}), message)
 	}
 }
 
@@ -112,7 +121,7 @@ func TestInvalidReadsAreRefusedWithoutFailure(t *testing.T) {
 
 func TestWaitForStep(t *testing.T) {
 	store := openRun(t, makeConfig(vfs.NewMem()))
-	waiters := store.runs[testUID].waiters
+	waiters := store.runs[testUID].run.waiters
 	startWait := func(ctx context.Context, agent world.AgentIndex, step world.Step) <-chan error {
 		key, result := world.AgentStep{Agent: agent, Step: step}, make(chan error, 1)
 		go func() { result <- store.WaitForStep(ctx, testUID, key) }()
@@ -124,7 +133,7 @@ func TestWaitForStep(t *testing.T) {
 		return result
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	canceled, dropped := startWait(ctx, 4, 10), startWait(t.Context(), 3, 11)
+	canceled, rewound := startWait(ctx, 4, 10), startWait(t.Context(), 3, 11)
 	oneAgent, allAgents := startWait(t.Context(), 3, 10), startWait(t.Context(), AllAgents, 10)
 
 	cancel()
@@ -134,6 +143,10 @@ func TestWaitForStep(t *testing.T) {
 	require.ErrorIs(t, store.WaitForStep(ctx, testUID, world.AgentStep{Agent: AllAgents, Step: 10}), ErrNotSaved)
 	applyCommands(t, store, makeSave(testUID, makeRecord(testAgentCount-1, 10, 1)))
 	require.NoError(t, <-allAgents)
+	applyCommands(t, store, makeRewind(testUID, 0, &pb.Generation{Id: 1, MinStep: 9}))
+	require.ErrorIs(t, <-rewound, ErrRewound)
+	waiters = store.runs[testUID].run.waiters
+	dropped := startWait(t.Context(), 3, 10)
 	applyCommands(t, store, makeDrop(testUID))
 	require.ErrorIs(t, <-dropped, ErrRunNotFound)
 	require.Empty(t, waiters)
@@ -141,13 +154,18 @@ func TestWaitForStep(t *testing.T) {
 
 // The consumer calls Close itself, which would deadlock if a consumer held Pebble.
 func TestStreamsFailWhenInterrupted(t *testing.T) {
+	rewind, reopen := makeRewind(testUID, 0, &pb.Generation{Id: 1}), makeOpen(testUID, 1, &pb.Generation{Id: 2}, 0)
+	regrow := makeFencedSave(testUID, 2, makeSteps(testAgentCount, 1, 9, 10)...)
 	for expected, interrupt := range map[error]func(*Store) error{
 		ErrRunNotFound: func(store *Store) error { return tryCommands(store, makeDrop(testUID)) },
+		ErrRewound:     func(store *Store) error { return tryCommands(store, rewind, reopen, regrow) },
 		ErrClosed:      (*Store).Close,
 	} {
 		scanned, followed := openRun(t, makeConfig(vfs.NewMem())), openRun(t, makeConfig(vfs.NewMem()))
-		require.ErrorIs(t, scanned.ScanRecords(testUID, 0, 9, func(*pb.RecordBatch) error { return interrupt(scanned) }), expected)
-		require.ErrorIs(t, followed.FollowRun(t.Context(), testUID, 0, func(*pb.FollowResponse) error { return interrupt(followed) }), expected)
+		err := scanned.ScanRecords(testUID, 0, 9, func(*pb.RecordBatch) error { return interrupt(scanned) })
+		require.ErrorIs(t, err, expected)
+		err = followed.FollowRun(t.Context(), testUID, 0, func(*pb.FollowResponse) error { return interrupt(followed) })
+		require.ErrorIs(t, err, expected)
 	}
 }
 
@@ -186,12 +204,13 @@ func TestFollowDeliversEachRecordOnceWhileApplying(t *testing.T) {
 
 func TestFollowRepeatsProgressWhileIdleAndDropsSlowConsumer(t *testing.T) {
 	store := openRun(t, makeConfig(vfs.NewMem()))
+	const lastStep = 10 + maxBacklogBytes/world.MaxInlineBytes/testAgentCount
 	progressCount := 0
 	err := store.FollowRun(t.Context(), testUID, 9, func(response *pb.FollowResponse) error {
 		if response.GetProgress() != nil {
 			progressCount++
 		}
-		for step := world.Step(10); progressCount == 2 && step < 11+maxBacklogBytes/world.MaxInlineBytes/testAgentCount; step++ {
+		for step := world.Step(10); progressCount == 2 && step <= lastStep; step++ {
 			records := makeSteps(testAgentCount, step, step, 1)
 			for index := range records {
 				records[index].Public.Bytes = make([]byte, world.MaxInlineBytes)
@@ -201,7 +220,7 @@ func TestFollowRepeatsProgressWhileIdleAndDropsSlowConsumer(t *testing.T) {
 		return nil
 	})
 	require.ErrorIs(t, err, ErrBacklogExceeded)
-	require.Empty(t, store.runs[testUID].subscriptions)
+	require.Empty(t, store.runs[testUID].run.subscriptions)
 }
 
 // The records grow suddenly: at step 5 when stored, and at step 6 only once resolved.

@@ -13,59 +13,104 @@ import (
 // MaxCommandBytes keeps every log entry small enough to replicate in one message.
 const MaxCommandBytes = 64 << 20
 
+func newArgumentError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalidArgument, fmt.Sprintf(format, arguments...))
+}
+
 // ValidateCommand returns ErrInvalidArgument for a command that must not enter
 // the shard's log, where it would stop every replica or be dropped unnoticed.
-func ValidateCommand(command *pb.Command, shard, shardCount int) error {
+func (store *Store) ValidateCommand(command *pb.Command) error {
 	if size := proto.Size(command); size > MaxCommandBytes {
-		return fmt.Errorf("%w: command has %d bytes, above the limit of %d", ErrInvalidArgument, size, MaxCommandBytes)
+		return newArgumentError("command has %d bytes, above the limit of %d", size, MaxCommandBytes)
 	}
-	var err error
 	switch kind := command.GetKind().(type) {
 	case *pb.Command_SaveRecords:
 		for _, batch := range kind.SaveRecords.GetBatches() {
-			if err = validateRecords(batch, shard, shardCount); err != nil {
-				break
+			if err := store.validateBatch(batch); err != nil {
+				return err
 			}
 		}
 	case *pb.Command_StageAgents:
-		if err = validateRecords(kind.StageAgents.GetBatch(), shard, shardCount); kind.StageAgents.GetFirstAgent() < 0 {
-			err = fmt.Errorf("first_agent %d is negative", kind.StageAgents.GetFirstAgent())
+		if first := kind.StageAgents.GetFirstAgent(); first < 0 {
+			return newArgumentError("first_agent %d is negative", first)
 		}
+		return store.validateBatch(kind.StageAgents.GetBatch())
 	case *pb.Command_CreateRun:
-		err = validateDefinition(kind.CreateRun)
+		return validateDefinition(kind.CreateRun)
+	case *pb.Command_OpenRun:
+		return validateGeneration(kind.OpenRun.GetGeneration())
+	case *pb.Command_RewindRun:
+		if id := kind.RewindRun.GetGeneration().GetId(); id == kind.RewindRun.GetPreviousGeneration() {
+			return newArgumentError("generation %016x of a rewind equals previous_generation", id)
+		}
+		return validateGeneration(kind.RewindRun.GetGeneration())
 	case *pb.Command_PutRun, *pb.Command_PutRoster:
-		if shard != 0 {
-			err = fmt.Errorf("shard %d stores neither the catalog nor the roster", shard)
+		if store.config.Shard != 0 {
+			return newArgumentError("shard %d stores neither the catalog nor the roster", store.config.Shard)
 		}
 	case *pb.Command_DropRun:
 	default:
-		err = errors.New("command kind is missing or unknown")
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+		return newArgumentError("command kind is missing or unknown")
 	}
 	return nil
 }
 
 func validateDefinition(definition *pb.CreateRun) error {
 	if count := definition.GetAgentCount(); count < 1 || count > world.MaxAgentCount {
-		return fmt.Errorf("agent_count %d is outside 1 to %d", count, world.MaxAgentCount)
+		return newArgumentError("agent_count %d is outside 1 to %d", count, world.MaxAgentCount)
 	}
-	if first, last := definition.GetFirstStep(), definition.GetLastStep(); first < 0 || first > last || last > world.MaxStep {
-		return fmt.Errorf("steps %d to %d are not a range within 0 to %d", first, last, world.MaxStep)
+	first, last := world.Step(definition.GetFirstStep()), world.Step(definition.GetLastStep())
+	return layout{lastStep: world.MaxStep}.validateSteps(first, last)
+}
+
+func validateGeneration(generation *pb.Generation) error {
+	if generation.GetId() == 0 {
+		return newArgumentError("generation.id is 0")
+	}
+	if step := generation.GetMinStep(); step < 0 || step > world.MaxStep {
+		return newArgumentError("generation.min_step %d is outside 0 to %d", step, world.MaxStep)
 	}
 	return nil
 }
 
-func validateRecords(batch *pb.RecordBatch, shard, shardCount int) error {
-	return decodeRecords(batch.GetRecords(), func(record *world.Record, _ []byte) error {
-		if owner := record.Agent.GetShard(shardCount); owner != shard {
-			return fmt.Errorf("agent %d belongs to shard %d, not to shard %d", record.Agent, owner, shard)
-		}
-		if len(record.Public.Bytes) > world.MaxPublicBytes || len(record.Private.Bytes) > world.MaxPrivateBytes ||
-			len(record.Output) > world.MaxOutputBytes {
-			return fmt.Errorf("step %d of agent %d has an oversized value", record.Step, record.Agent)
-		}
+func (store *Store) validateBatch(batch *pb.RecordBatch) error {
+	// For a run that does not exist yet, Apply repeats the check of the references.
+	layout := layout{shard: store.config.Shard, shardCount: store.config.ShardCount}
+	err := ignoreMissingRun(store.useRun(world.RunUID(batch.GetRunUid()), func(run *run) error {
+		layout = run.layout
 		return nil
-	})
+	}))
+	if err == nil {
+		err = decodeRecords(batch.GetRecords(), func(record *world.Record, _ []byte) error {
+			return layout.validateRecord(record)
+		})
+	}
+	if errors.Is(err, world.ErrMalformedRecord) {
+		return newArgumentError("%v", err)
+	}
+	return err
+}
+
+func (layout layout) validateRecord(record *world.Record) error {
+	if owner := record.Agent.GetShard(layout.shardCount); owner != layout.shard {
+		return newArgumentError("agent %d belongs to shard %d, not to shard %d", record.Agent, owner, layout.shard)
+	}
+	if len(record.Public.Bytes) > world.MaxPublicBytes || len(record.Private.Bytes) > world.MaxPrivateBytes ||
+		len(record.Output) > world.MaxOutputBytes {
+		return newArgumentError("step %d of agent %d has an oversized value", record.Step, record.Agent)
+	}
+	return layout.validateReferences(record)
+}
+
+// validateReferences checks that each value is in the record or in an earlier step of the run.
+// An agent's steps have no gaps, so by induction every stored record can be resolved.
+func (layout layout) validateReferences(record *world.Record) error {
+	if source := min(record.Public.Step, record.Private.Step); source < layout.firstStep {
+		return newArgumentError("step %d of agent %d refers to a value of step %d, below first_step %d",
+			record.Step, record.Agent, source, layout.firstStep)
+	}
+	if record.Public.Bytes == nil || record.Private.Step == record.Step && record.Private.Bytes == nil {
+		return newArgumentError("step %d of agent %d lacks its public or private value", record.Step, record.Agent)
+	}
+	return nil
 }

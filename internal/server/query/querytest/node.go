@@ -55,6 +55,8 @@ type Node struct {
 	State *State
 	// Intercept, unless nil, precedes each response message. It may block, and its error ends the call.
 	Intercept func(ctx context.Context, shard int32) error
+	// RewindGeneration is sent with the batches of a scan.
+	RewindGeneration uint64
 	// MessageCount counts the messages that were begun.
 	MessageCount atomic.Int64
 }
@@ -120,7 +122,9 @@ func (node *Node) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.ShardSe
 	for step := request.GetFirstStep(); step <= request.GetLastStep(); step++ {
 		for agent := shard; err == nil && agent < agentCount; agent += ShardCount {
 			if err = node.beginMessage(stream.Context(), shard); err == nil {
-				err = stream.Send(buildBatch(agent, step))
+				batch := buildBatch(agent, step)
+				batch.Generation = node.RewindGeneration
+				err = stream.Send(batch)
 			}
 		}
 	}

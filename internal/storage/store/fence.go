@@ -1,0 +1,142 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// MaxLineageLength is the number of latest generations that a shard keeps for a run.
+const MaxLineageLength = 1024
+
+// fence decides which generation may save records of a run. It is an immutable value.
+//
+// A record may be saved only if its input is the saved history. The generation names the
+// coordinator that built the input from that history, and a rollback of the shard must
+// revoke it, although the rolled-back state shows no trace of one. But a rollback restarts
+// the replicas, so the next entry has a later term than every entry that survived, the
+// last OpenRun included. A run is therefore open only in the term of its last OpenRun.
+//
+// The seal is thus a function of two terms of the log, and a new term writes nothing to
+// any run. Both terms are at or after the run's first OpenRun, so replicas agree on the seal
+// whatever index they had reached when they left format 1, which stored no term.
+type fence struct {
+	lineage *pb.Lineage
+	// openTerm is the term of the last OpenRun that took effect, or 0 after a rewind.
+	openTerm uint64
+}
+
+// getLast returns nil for an empty lineage.
+func (fence fence) getLast() *pb.Generation {
+	if generations := fence.lineage.GetGenerations(); len(generations) > 0 {
+		return generations[len(generations)-1]
+	}
+	return nil
+}
+
+func (fence fence) getGeneration() uint64 { return fence.getLast().GetId() }
+
+func (fence fence) isSealed(term uint64) bool {
+	return fence.getLast() != nil && fence.openTerm != term
+}
+
+func (fence fence) checkGeneration(generation uint64) error {
+	if current := fence.getGeneration(); generation != current {
+		return fmt.Errorf("%w: received %016x, expected %016x", ErrWrongGeneration, generation, current)
+	}
+	return nil
+}
+
+func (fence fence) checkOpen(generation, term uint64) error {
+	err := fence.checkGeneration(generation)
+	if err == nil && fence.isSealed(term) {
+		return ErrSealed
+	}
+	return err
+}
+
+func appendGeneration(lineage *pb.Lineage, generation *pb.Generation) *pb.Lineage {
+	added := &pb.Generation{Id: generation.GetId(), MinStep: generation.GetMinStep()}
+	generations := append(slices.Clip(lineage.GetGenerations()), added)
+	excess := max(0, len(generations)-MaxLineageLength)
+	return &pb.Lineage{Generations: generations[excess:], Truncated: lineage.GetTruncated() || excess > 0}
+}
+
+// markHasRecords returns lineage itself, unless the mark is new.
+func markHasRecords(lineage *pb.Lineage) *pb.Lineage {
+	last := fence{lineage: lineage}.getLast()
+	if last == nil || last.GetHasRecords() {
+		return lineage
+	}
+	generations := slices.Clone(lineage.GetGenerations())
+	generations[len(generations)-1] = &pb.Generation{Id: last.GetId(), MinStep: last.GetMinStep(), HasRecords: true}
+	return &pb.Lineage{Generations: generations, Truncated: lineage.GetTruncated()}
+}
+
+func (update *update) openRun(command *pb.OpenRun) error {
+	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
+		return run.pending.getGeneration() == command.GetPreviousGeneration() &&
+			run.pending.savedSteps >= command.GetMinSavedSteps()
+	}, func(run *run) error {
+		if command.GetGeneration().GetId() != command.GetPreviousGeneration() {
+			run.pending.lineage = appendGeneration(run.pending.lineage, command.GetGeneration())
+		}
+		run.pending.openTerm = update.term
+		return nil
+	})
+}
+
+// signalFenceChange requires Store.mutex.
+func (run *run) signalFenceChange() {
+	close(run.fenceChanged)
+	run.fenceChanged = make(chan struct{})
+}
+
+// CheckSave returns ErrWrongGeneration or ErrSealed if the shard would now discard a
+// record of this generation that the run may still need. It returns nil if the run is
+// open for the generation, has all its steps or does not exist.
+//
+// A batch may be acknowledged if the leader passes this check both before it proposes
+// the batch and after it has applied it. The proposal is applied in the leader's term or
+// not at all, and within a term a run that ceases to be open for a generation has moved
+// to another for good. So the run was open when the batch was applied.
+func (store *Store) CheckSave(uid world.RunUID, generation uint64) error {
+	return ignoreMissingRun(store.inspectRun(uid, func(run *run) error {
+		return run.checkSave(generation, store.appliedTerm)
+	}))
+}
+
+// WaitUntilUnsealed is CheckSave, but returns ErrSealed only once ctx has ended.
+func (store *Store) WaitUntilUnsealed(ctx context.Context, uid world.RunUID, generation uint64) error {
+	return ignoreMissingRun(store.useRun(uid, func(run *run) error {
+		for {
+			store.mutex.Lock()
+			changed, err := run.fenceChanged, run.checkSave(generation, store.appliedTerm)
+			store.mutex.Unlock()
+			if !errors.Is(err, ErrSealed) {
+				return err
+			}
+			if err := store.waitForSignal(ctx, run, changed, err); err != nil {
+				return err
+			}
+		}
+	}))
+}
+
+func (run *run) checkSave(generation, appliedTerm uint64) error {
+	if err := run.published.checkOpen(generation, appliedTerm); err != nil && !run.hasAllSteps() {
+		return fmt.Errorf("shard %d refuses records of run %s: %w", run.shard, run.uid, err)
+	}
+	return nil
+}
+
+func ignoreMissingRun(err error) error {
+	if errors.Is(err, ErrRunNotFound) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,150 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// Only the runs in use are in memory, so old runs cost neither memory nor time at Open.
+//
+// A run is loaded without blocking Apply for other runs, and without a snapshot. Its
+// keys change only in a batch that pins its entry from before the first change until
+// the publication. Pinning waits for the load, so no load overlaps such a batch, and a
+// pinned entry is never evicted, so no later load does either. The clocks, whose load
+// reads every key above the lowest one, are a second stage under the same rule.
+
+// evictionInterval is the shortest time for which an unfinished run's clocks are kept after their last use.
+const evictionInterval = 5 * time.Minute
+
+// runEntry is an element of Store.runs.
+type runEntry struct {
+	uid      world.RunUID
+	loadOnce sync.Once
+
+	// Store.mutex guards the fields below. run is nil if the run does not exist.
+	run            *run
+	pinCount       int
+	isRecentlyUsed bool
+}
+
+// pinRun returns the published run, or nil. unpinRun must follow, even after an error.
+func (store *Store) pinRun(uid world.RunUID) (*runEntry, *run, error) {
+	store.mutex.Lock()
+	entry := store.runs[uid]
+	if entry == nil {
+		entry = &runEntry{uid: uid}
+		store.runs[uid] = entry
+	}
+	entry.pinCount++
+	store.mutex.Unlock()
+
+	entry.loadOnce.Do(func() {
+		_ = store.useDatabase(func(database *pebble.DB) error { return store.loadEntry(database, entry) })
+	})
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return entry, entry.run, store.getStopCause()
+}
+
+func (store *Store) loadEntry(database *pebble.DB, entry *runEntry) error {
+	stored, lineage := new(pb.StoredRun), new(pb.Lineage)
+	err := errors.Join(
+		readMessage(database, appendRunKey(nil, prefixRun, entry.uid), stored),
+		readMessage(database, appendRunKey(nil, prefixLineage, entry.uid), lineage))
+	if err == nil && stored.GetDefinition() != nil {
+		store.mutex.Lock()
+		defer store.mutex.Unlock()
+		entry.run = newRun(store.config, stored, lineage)
+	}
+	return err
+}
+
+// unpinRun evicts the entry at once, unless it holds clocks that would be costly to load again.
+func (store *Store) unpinRun(entry *runEntry) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	entry.pinCount--
+	entry.isRecentlyUsed = true
+	if run := entry.run; entry.pinCount == 0 && (run == nil || run.published.clocks == nil || run.hasAllSteps()) {
+		delete(store.runs, entry.uid)
+	}
+}
+
+// evictIdleRuns evicts the runs that have not been used since its previous call.
+func (store *Store) evictIdleRuns() {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	maps.DeleteFunc(store.runs, func(_ world.RunUID, entry *runEntry) bool {
+		isIdle := entry.pinCount == 0 && !entry.isRecentlyUsed
+		entry.isRecentlyUsed = false
+		return isIdle
+	})
+}
+
+// useRun calls use on the pinned run, holding no mutex.
+func (store *Store) useRun(uid world.RunUID, use func(*run) error) error {
+	entry, run, err := store.pinRun(uid)
+	defer store.unpinRun(entry)
+	if err != nil || run == nil {
+		return cmp.Or(err, ErrRunNotFound)
+	}
+	return use(run)
+}
+
+// useRunWithClocks is useRun for a run whose clocks are loaded or all equal.
+// Apply loads them before it advances one, so this stays true during use.
+func (store *Store) useRunWithClocks(uid world.RunUID, use func(*run) error) error {
+	return store.useRun(uid, func(run *run) error {
+		store.mutex.Lock()
+		progress := run.published.progress
+		store.mutex.Unlock()
+		if progress.GetMinStep() < progress.GetMaxStep() {
+			if err := store.loadClocks(run); err != nil {
+				return err
+			}
+		}
+		return use(run)
+	})
+}
+
+// inspectRun calls inspect on the run while holding store.mutex.
+func (store *Store) inspectRun(uid world.RunUID, inspect func(*run) error) error {
+	return store.useRun(uid, func(run *run) error { return store.callLocked(func() error { return inspect(run) }) })
+}
+
+// loadClocks reads the keys above the lowest clock, and none of their values.
+func (store *Store) loadClocks(run *run) error {
+	run.clocksOnce.Do(func() {
+		// No batch has modified the run, since that would have loaded its clocks.
+		table := newClockTable(run.layout, world.Step(run.published.progress.GetMinStep()))
+		advanceClock := func(iterator *pebble.Iterator) error {
+			step := decodeRecordKey(iterator.Key())
+			if run.hasAgent(step.Agent) && table.advanceClock(run.getLocalIndex(step.Agent), step.Step) {
+				return nil
+			}
+			return fmt.Errorf("corrupt run %s: step %d of agent %d has no predecessor", run.uid, step.Step, step.Agent)
+		}
+		_ = store.readRun(run, func(database *pebble.DB) error {
+			return iterateRange(database, makeRangeAbove(prefixRecord, run.uid, table.lowest), advanceClock)
+		})
+		store.mutex.Lock()
+		defer store.mutex.Unlock()
+		run.setClocks(table)
+	})
+	return cmp.Or(store.getStopCause(), context.Cause(run.lifetime))
+}
+
+func (run *run) setClocks(table clockTable) {
+	run.pending.table, run.published.clocks = table, slices.Clone(table.clocks)
+}

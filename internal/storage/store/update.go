@@ -1,0 +1,119 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// update accumulates the effects of one call of Apply.
+type update struct {
+	store *Store
+	batch *pebble.Batch
+	// index and term are those of the entry being applied.
+	index, term uint64
+	// runs holds the runs that the batch refers to.
+	runs map[world.RunUID]*runUpdate
+	// droppedUIDs lists the runs whose records the batch deletes.
+	droppedUIDs []world.RunUID
+	// summary is a reused buffer.
+	summary []byte
+}
+
+type runUpdate struct {
+	// entry is pinned until the batch is published.
+	entry *runEntry
+	// run will replace entry.run. It is nil if the run does not exist.
+	run        *run
+	isModified bool
+	// storedLineage is the lineage before the batch.
+	storedLineage *pb.Lineage
+	// progress is set when the run is written to the batch.
+	progress *pb.Progress
+}
+
+func (update *update) findRun(uid world.RunUID) (_ *runUpdate, err error) {
+	found := update.runs[uid]
+	if found == nil {
+		found = new(runUpdate)
+		update.runs[uid] = found
+		if found.entry, found.run, err = update.store.pinRun(uid); found.run != nil {
+			found.storedLineage = found.run.pending.lineage
+		}
+	}
+	return found, err
+}
+
+// modifyRun calls modify, with the clocks loaded, if the run exists and meets precondition.
+func (update *update) modifyRun(uid uint64, precondition func(*run) bool, modify func(*run) error) error {
+	found, err := update.findRun(world.RunUID(uid))
+	if err != nil || found.run == nil || !precondition(found.run) {
+		return err
+	}
+	if err := update.store.loadClocks(found.run); err != nil {
+		return err
+	}
+	found.isModified = true
+	return modify(found.run)
+}
+
+func (update *update) writeRun(modified *runUpdate) error {
+	run, stored := modified.run, modified.run.buildStoredRun()
+	modified.progress = stored.GetProgress()
+	err := writeMessage(update.batch, appendRunKey(nil, prefixRun, run.uid), stored)
+	if err != nil || run.pending.lineage == modified.storedLineage {
+		return err
+	}
+	return writeMessage(update.batch, appendRunKey(nil, prefixLineage, run.uid), run.pending.lineage)
+}
+
+// commitBatch publishes only after the commit, so a reader that sees a clock finds its record.
+func (update *update) commitBatch() error {
+	err := writeMessage(update.batch, []byte{prefixHeader}, update.store.buildHeader(update.index, update.term))
+	for _, found := range update.runs {
+		if found.run != nil && found.isModified {
+			err = errors.Join(err, update.writeRun(found))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := update.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	update.publishBatch()
+	return nil
+}
+
+func (update *update) publishBatch() {
+	store := update.store
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	for _, found := range update.runs {
+		if found.entry.run = found.run; found.progress != nil {
+			found.run.publishBatch(found.progress)
+		}
+	}
+	if store.appliedTerm != update.term {
+		store.appliedTerm = update.term
+		for _, entry := range store.runs {
+			if entry.run != nil {
+				entry.run.signalFenceChange()
+			}
+		}
+	}
+	store.appliedIndex.Store(update.index)
+	if len(update.droppedUIDs) > 0 {
+		go store.reclaimDisk(update.droppedUIDs)
+	}
+}
+
+func (update *update) releaseResources() {
+	update.batch.Reset()
+	for _, found := range update.runs {
+		update.store.unpinRun(found.entry)
+	}
+}
