@@ -103,7 +103,7 @@ type WorkerMessage struct {
 	// Exactly one for each task and each announced unfinished call. It frees the slot.
 	Reports []*CallReport `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	// Echoes CoordinatorMessage.barrier once every task received up to and with it
-	// has sent its request or has ended.
+	// has begun to write its request or is reported, and every aborted call is reported.
 	Barrier uint64 `protobuf:"varint,3,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The worker takes no new tasks. The coordinator ends the stream with status
 	// OK once all of the worker's calls have ended and their results are saved.
@@ -182,19 +182,17 @@ func (x *WorkerMessage) GetDiscardedCallIds() []uint64 {
 
 type Announcement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, and constant for the life of the process or until the epoch changes.
+	// Random, and constant for the life of the process.
 	WorkerId uint64 `protobuf:"fixed64,1,opt,name=worker_id,json=workerId,proto3" json:"worker_id,omitempty"`
 	// For display, such as host:pid.
 	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	SlotCount int32  `protobuf:"varint,3,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	// Running calls and unacknowledged results from earlier sessions. Waiting tasks
-	// and unconfirmed predictions end with their session and are not listed.
+	// Running calls and unacknowledged results from earlier sessions. Tasks whose call has
+	// not begun and unconfirmed predictions end with their session and are not listed.
 	Calls []*AnnouncedCall `protobuf:"bytes,4,rep,name=calls,proto3" json:"calls,omitempty"`
 	// By run UID, the tasks other than rechecks received under this worker_id, except those
 	// that ended unbilled. A call that is announced as unfinished counts until it is reported.
-	CallCounts map[uint64]int64 `protobuf:"bytes,8,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Unless 0, the session is refused if this differs from Routing.epoch.
-	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	CallCounts    map[uint64]int64 `protobuf:"bytes,8,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,13 +260,6 @@ func (x *Announcement) GetCallCounts() map[uint64]int64 {
 		return x.CallCounts
 	}
 	return nil
-}
-
-func (x *Announcement) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 type AnnouncedCall struct {
@@ -448,13 +439,14 @@ func (x *CallReport) GetUnbilled() bool {
 type CoordinatorMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sent before a run's first task in the session, and again after its settings change.
+	// The worker reads uid, name, spec and model_changes.
 	Runs  []*Run  `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	Tasks []*Task `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Predictions whose input proved true. They continue as ordinary calls.
 	ConfirmedCallIds []uint64 `protobuf:"varint,3,rep,packed,name=confirmed_call_ids,json=confirmedCallIds,proto3" json:"confirmed_call_ids,omitempty"`
-	// Calls to abort and predicted results to discard. Unknown ids are ignored.
+	// Calls to abort and results to discard. Unknown ids are ignored.
 	CanceledCallIds []uint64 `protobuf:"varint,4,rep,packed,name=canceled_call_ids,json=canceledCallIds,proto3" json:"canceled_call_ids,omitempty"`
-	// Runs that will get no more tasks.
+	// Runs that will get no more tasks. Their calls are aborted and their results discarded.
 	EndedRunUids []uint64 `protobuf:"fixed64,5,rep,packed,name=ended_run_uids,json=endedRunUids,proto3" json:"ended_run_uids,omitempty"`
 	// 0, or increasing within the session.
 	Barrier       uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
@@ -675,7 +667,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
-	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xaf\x02\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xa6\x02\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -683,11 +675,10 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"slot_count\x18\x03 \x01(\x05R\tslotCount\x12/\n" +
 	"\x05calls\x18\x04 \x03(\v2\x19.outstep.v1.AnnouncedCallR\x05calls\x12I\n" +
 	"\vcall_counts\x18\b \x03(\v2(.outstep.v1.Announcement.CallCountsEntryR\n" +
-	"callCounts\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x1a=\n" +
+	"callCounts\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x87\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"\x87\x01\n" +
 	"\rAnnouncedCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +

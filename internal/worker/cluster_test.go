@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,10 +18,12 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/inputcodec"
 	"outstep/internal/rpc/transport"
+	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
 )
 
@@ -56,10 +59,12 @@ func requireNoEvent[Event any](t *testing.T, events <-chan Event) {
 // fakeCluster is three servers on the real transport, and a model service. It
 // passes each stream and request to the test, which plays the other side.
 type fakeCluster struct {
-	t          testing.TB
-	addresses  []string // for workers, indexed by node id - 1
-	silentNode atomic.Uint64
-	modelURL   string
+	t               testing.TB
+	addresses       []string // for workers, indexed by node id - 1
+	silentNode      atomic.Uint64
+	generation      atomic.Uint64 // of the latest session
+	modelURL        string
+	refusesSessions atomic.Bool
 
 	sessions   chan *fakeSession
 	saves      chan *fakeSave
@@ -68,13 +73,14 @@ type fakeCluster struct {
 
 	mutex          sync.Mutex
 	route          *pb.ShardRoute // of every shard
+	shardCount     int
 	routingChanged chan struct{}
 }
 
 func startFakeCluster(t testing.TB) *fakeCluster {
 	const capacity = 100
 	cluster := &fakeCluster{
-		t: t, route: &pb.ShardRoute{Leader: 1, Term: 1}, routingChanged: make(chan struct{}),
+		t: t, route: &pb.ShardRoute{Leader: 1, Term: 1}, shardCount: 2, routingChanged: make(chan struct{}),
 		sessions: make(chan *fakeSession, capacity), saves: make(chan *fakeSave, capacity),
 		fetches: make(chan *fakeFetch, capacity), modelCalls: make(chan *modelCall, capacity),
 	}
@@ -110,31 +116,36 @@ func startFakeCluster(t testing.TB) *fakeCluster {
 }
 
 // startWorker returns a function that begins the drain, and a channel for the result of Run.
-func (cluster *fakeCluster) startWorker(config Config) (context.CancelFunc, <-chan error) {
-	if config.Servers == nil {
-		config.Servers = cluster.addresses
-	}
-	config.SlotCount, config.DrainTimeout = cmp.Or(config.SlotCount, 8), max(config.DrainTimeout, time.Millisecond)
-	ctx, drain := context.WithCancel(cluster.t.Context())
+func (cluster *fakeCluster) startWorker(limits calltable.Limits) (context.CancelFunc, <-chan error) {
+	limits.SlotCount = cmp.Or(limits.SlotCount, 8)
+	limits.RequestBytes = cmp.Or(limits.RequestBytes, maxRequestBytes)
+	limits.QueuedBytes = cmp.Or(limits.QueuedBytes, maxQueuedBytes)
+	limits.UnacknowledgedBytes = cmp.Or(limits.UnacknowledgedBytes, maxUnacknowledgedBytes)
+	config := Config{Servers: cluster.addresses, SlotCount: limits.SlotCount}
+	ctx, drain := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	var goroutine sync.WaitGroup
-	goroutine.Go(func() { result <- Run(ctx, config) })
+	goroutine.Go(func() { result <- runWorker(cluster.t.Context(), ctx.Done(), config, limits) })
 	cluster.t.Cleanup(goroutine.Wait)
 	return drain, result
 }
 
 // startSession starts a parallel test with a cluster and a worker that has joined it.
-func startSession(t *testing.T, config Config) (*fakeCluster, *fakeSession) {
+func startSession(t *testing.T, limits calltable.Limits) (*fakeCluster, *fakeSession) {
 	t.Parallel()
 	cluster := startFakeCluster(t)
-	cluster.startWorker(config)
+	cluster.startWorker(limits)
 	return cluster, receive(t, cluster.sessions)
 }
 
 func (cluster *fakeCluster) electLeader(nodeID uint64) {
+	cluster.changeRouting(func() { cluster.route = &pb.ShardRoute{Leader: nodeID, Term: cluster.route.Term + 1} })
+}
+
+func (cluster *fakeCluster) changeRouting(change func()) {
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	cluster.route = &pb.ShardRoute{Leader: nodeID, Term: cluster.route.Term + 1}
+	change()
 	close(cluster.routingChanged)
 	cluster.routingChanged = make(chan struct{})
 }
@@ -187,9 +198,9 @@ func (connection workerConnection) Write(data []byte) (int, error) {
 func (node *fakeNode) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {
 	for stream.Context().Err() == nil {
 		node.mutex.Lock()
-		route, changed := node.route, node.routingChanged
+		routes, changed := slices.Repeat([]*pb.ShardRoute{node.route}, node.shardCount), node.routingChanged
 		node.mutex.Unlock()
-		_ = stream.Send(&pb.Routing{NodeId: node.id, Shards: []*pb.ShardRoute{route, route}})
+		_ = stream.Send(&pb.Routing{NodeId: node.id, Shards: routes})
 		select {
 		case <-changed:
 		case <-stream.Context().Done():
@@ -202,6 +213,7 @@ func (node *fakeNode) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_Wat
 type fakeSave struct {
 	nodeID      uint64
 	shard       int
+	generation  uint64
 	record      world.Record
 	acknowledge func() // covers the record's request and all earlier ones
 }
@@ -214,7 +226,7 @@ func (node *fakeNode) Save(stream rpc.ShardService_SaveServer) error {
 		}
 		for _, batch := range request.Batches {
 			for records := batch.Records; len(records) > 0; {
-				save := &fakeSave{nodeID: node.id, shard: int(request.Shard)}
+				save := &fakeSave{nodeID: node.id, shard: int(request.Shard), generation: batch.Generation}
 				save.acknowledge = func() { _ = stream.Send(&pb.SaveResponse{AppliedRequestCount: requestCount}) }
 				if records, err = world.DecodeRecord(records, &save.record); err != nil {
 					return err
@@ -248,13 +260,15 @@ func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream rpc.Sha
 type fakeSession struct {
 	*fakeNode
 	announcement *pb.Announcement
+	generation   uint64
 	encoder      *inputcodec.Encoder
 	outgoing     chan *pb.CoordinatorMessage
 	end          chan error
 	ended        <-chan struct{}
 	reports      chan *pb.CallReport
 	barriers     chan uint64
-	draining     signal
+	discards     chan uint64
+	draining     contexts.Signal
 }
 
 func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) error {
@@ -262,29 +276,33 @@ func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) err
 	if err != nil {
 		return err
 	}
+	if node.refusesSessions.Load() {
+		return errUnavailable
+	}
 	session := &fakeSession{
 		fakeNode: node, announcement: first.Announcement, encoder: inputcodec.NewEncoder(),
 		outgoing: make(chan *pb.CoordinatorMessage, 100), end: make(chan error, 1), ended: stream.Context().Done(),
-		reports: make(chan *pb.CallReport, 100), barriers: make(chan uint64, 100), draining: newSignal(),
+		reports: make(chan *pb.CallReport, 100), barriers: make(chan uint64, 100), draining: contexts.NewSignal(),
+		discards: make(chan uint64, 100), generation: node.generation.Add(1),
 	}
 	go func() {
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
 			for _, report := range message.Reports {
 				session.reports <- report
 			}
+			for _, id := range message.DiscardedCallIds {
+				session.discards <- id
+			}
 			if message.Barrier != 0 {
 				session.barriers <- message.Barrier
 			}
 			if message.Draining {
-				session.draining.notify()
+				session.draining.Notify()
 			}
 		}
 	}()
 	node.sessions <- session
-	message := &pb.CoordinatorMessage{Runs: []*pb.Run{{Uid: testUID, Name: "demo", Spec: &pb.RunSpec{
-		Seed: 7, Width: 100, Height: 100, MaxSpeed: 2,
-		Model: &pb.Model{Urls: []string{node.modelURL}, Timeout: durationpb.New(time.Minute)},
-	}}}}
+	message := &pb.CoordinatorMessage{Runs: []*pb.Run{node.newRun()}}
 	for {
 		if err := stream.Send(message); err != nil {
 			return err
@@ -301,6 +319,13 @@ func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) err
 	}
 }
 
+func (cluster *fakeCluster) newRun() *pb.Run {
+	return &pb.Run{Uid: testUID, Name: "demo", Spec: &pb.RunSpec{
+		Seed: 7, Width: 100, Height: 100, MaxSpeed: 2,
+		Model: &pb.Model{Urls: []string{cluster.modelURL}, Timeout: durationpb.New(time.Minute)},
+	}}
+}
+
 func newTestInput() inputcodec.Input {
 	return inputcodec.Input{
 		State:   world.State{Position: world.Position{X: 10, Y: 20}, Public: &world.Value{Step: 2, Bytes: []byte(`"public"`)}},
@@ -308,9 +333,9 @@ func newTestInput() inputcodec.Input {
 	}
 }
 
-// sendTask fills in the task's run, step and input.
+// sendTask fills in the task's run, step, generation and input.
 func (session *fakeSession) sendTask(task *pb.Task, input inputcodec.Input) {
-	task.RunUid, task.Step = testUID, testStep
+	task.RunUid, task.Step, task.Generation = testUID, testStep, session.generation
 	task.Input = session.encoder.Encode(testUID, testIDs, world.AgentStep{Agent: world.AgentIndex(task.Agent), Step: testStep}, input)
 	session.outgoing <- &pb.CoordinatorMessage{Tasks: []*pb.Task{task}}
 }

@@ -6,18 +6,6 @@ import (
 	"time"
 )
 
-// signal wakes one goroutine. Notifications coalesce until it receives.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (signal signal) notify() {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // addJitter returns a uniformly random duration in [duration/2, duration).
 func addJitter(duration time.Duration) time.Duration { return duration/2 + rand.N(duration/2) }
 

@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,25 +19,13 @@ import (
 )
 
 const (
-	// A task is abandoned when its next value takes longer than fetchTimeout,
-	// so that an unavailable shard blocks neither a slot nor a pause.
-	fetchTimeout = 10 * time.Second
-	// refusalDelay limits the rate at which a task with a refused value is abandoned and dispatched again.
-	refusalDelay       = 100 * time.Millisecond
-	maxKeysPerFetch    = 1024
-	cacheEntryOverhead = 160
+	// A task fails when its next value takes longer than fetchTimeout, so
+	// that an unavailable shard is reported and does not hold a slot.
+	fetchTimeout    = 10 * time.Second
+	maxKeysPerFetch = 1024
 )
 
-// getValueCacheBytes grows with the slot count, because a machine runs either many small workers or a few large ones.
-func getValueCacheBytes(slotCount int) int { return min(8<<20+slotCount<<18, 256<<20) }
-
-// valueKey names a saved value, which is immutable.
-type valueKey struct {
-	uid     world.RunUID
-	agent   world.AgentIndex
-	step    world.Step
-	private bool
-}
+var errFetchTimeout = fmt.Errorf("no value within %v", fetchTimeout)
 
 // valueReference is a value that a task lacks.
 type valueReference struct {
@@ -53,80 +38,91 @@ type valueReference struct {
 type pendingValue struct {
 	key       valueKey
 	cacheable bool
-	done      chan struct{} // closed once bytes or err is set
-	bytes     []byte
-	err       error
+	// waiterCount is guarded by fetcher.mutex. At 0 the value is not requested again.
+	waiterCount int
+
+	done  chan struct{} // closed once bytes or err is set
+	bytes []byte
+	err   error
 }
 
-// fetcher reads values from the shard leaders through an LRU cache. Each shard
-// has one request in flight, and the keys that arrive meanwhile form the next.
+// fetcher reads one session's values from the shard leaders through a cache. Each
+// shard has one request in flight, and the keys that arrive meanwhile form the next.
 type fetcher struct {
-	maxCacheBytes int
-	queues        shardMap[*fetchQueue]
+	shardCount int
+	queues     shardMap[*fetchQueue]
 
-	mutex      sync.Mutex
-	pending    map[valueKey]*pendingValue
-	cache      *simplelru.LRU[valueKey, []byte]
-	cacheBytes int
+	mutex sync.Mutex
+	// A key is never both pending and cached.
+	pending map[valueKey]*pendingValue
+	cache   *valueCache
 }
 
 type fetchQueue struct {
+	*fetcher
 	shard    int
-	enqueued signal
-	values   []*pendingValue // not in flight; guarded by fetcher.mutex
+	enqueued contexts.Signal
+
+	// Guarded by fetcher.mutex.
+	values    []*pendingValue // not in flight
+	lastError error           // of the latest request
 }
 
-// newFetcher calls startLeaderLoop for a shard when it first needs one of its values.
-func newFetcher(maxCacheBytes int, startLeaderLoop func(shard int, serve func(*link) error)) *fetcher {
-	fetcher := &fetcher{maxCacheBytes: maxCacheBytes, pending: map[valueKey]*pendingValue{}}
-	// NewLRU fails only on a size that is not positive.
-	fetcher.cache, _ = simplelru.NewLRU(math.MaxInt, func(_ valueKey, value []byte) {
-		fetcher.cacheBytes -= len(value) + cacheEntryOverhead
-	})
+// newFetcher calls startQueue for a shard when it first needs one of its values.
+func newFetcher(shardCount, minCacheBytes int, startQueue func(*fetchQueue)) *fetcher {
+	fetcher := &fetcher{
+		shardCount: shardCount, pending: map[valueKey]*pendingValue{}, cache: newValueCache(minCacheBytes),
+	}
 	fetcher.queues.create = func(shard int) *fetchQueue {
-		queue := &fetchQueue{shard: shard, enqueued: newSignal()}
-		startLeaderLoop(shard, func(link *link) error { return fetcher.serveLink(link, queue) })
+		queue := &fetchQueue{fetcher: fetcher, shard: shard, enqueued: contexts.NewSignal()}
+		startQueue(queue)
 		return queue
 	}
 	return fetcher
 }
 
-func (fetcher *fetcher) clearCache() {
+func (fetcher *fetcher) getQueue(key valueKey) *fetchQueue {
+	return fetcher.queues.get(key.agent.GetShard(fetcher.shardCount))
+}
+
+func (fetcher *fetcher) evictRun(uid world.RunUID) {
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
-	fetcher.cache.Purge()
+	fetcher.cache.evictRun(uid)
 }
 
 // resolveReferences stores each value in its destination.
-func (fetcher *fetcher) resolveReferences(ctx context.Context, shardCount int, references []valueReference) error {
+func (fetcher *fetcher) resolveReferences(ctx context.Context, references []valueReference) error {
 	if len(references) == 0 {
 		return nil
 	}
+	values := fetcher.requestValues(references)
+	defer fetcher.releaseValues(references, values)
 	timeout := time.NewTimer(fetchTimeout)
 	defer timeout.Stop()
-	for index, value := range fetcher.requestValues(shardCount, references) {
+	for index, value := range values {
 		if value == nil {
 			continue
 		}
 		timeout.Reset(fetchTimeout)
+		var err error
 		select {
 		case <-value.done:
+			*references[index].destination, err = value.bytes, value.err
 		case <-timeout.C:
-			return fmt.Errorf("shard %d returned no value within %v", value.key.agent.GetShard(shardCount), fetchTimeout)
+			err = fetcher.getQueue(value.key).describeTimeout()
 		case <-ctx.Done():
-			return ctx.Err()
+			err = ctx.Err()
 		}
-		if value.err != nil {
-			contexts.Sleep(ctx, refusalDelay)
-			return value.err
+		if err != nil {
+			return fmt.Errorf("cannot fetch a value from shard %d: %w", fetcher.getQueue(value.key).shard, err)
 		}
-		*references[index].destination = value.bytes
 	}
 	return nil
 }
 
 // requestValues returns the fetch of each reference, or nil where the cache has resolved it.
-func (fetcher *fetcher) requestValues(shardCount int, references []valueReference) []*pendingValue {
+func (fetcher *fetcher) requestValues(references []valueReference) []*pendingValue {
 	values := make([]*pendingValue, len(references))
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
@@ -139,19 +135,45 @@ func (fetcher *fetcher) requestValues(shardCount int, references []valueReferenc
 		if value == nil {
 			value = &pendingValue{key: reference.key, cacheable: reference.cacheable, done: make(chan struct{})}
 			fetcher.pending[reference.key] = value
-			queue := fetcher.queues.get(reference.key.agent.GetShard(shardCount))
+			queue := fetcher.getQueue(reference.key)
 			queue.values = append(queue.values, value)
-			queue.enqueued.notify()
+			queue.enqueued.Notify()
 		}
+		value.waiterCount++
 		values[index] = value
 	}
 	return values
 }
 
-func (fetcher *fetcher) serveLink(link *link, queue *fetchQueue) error {
+// releaseValues ends a task's interest in values, and lets the cache grow to hold inputs of its size.
+func (fetcher *fetcher) releaseValues(references []valueReference, values []*pendingValue) {
+	fetcher.mutex.Lock()
+	defer fetcher.mutex.Unlock()
+	inputBytes := 0
+	for index, reference := range references {
+		if values[index] != nil {
+			values[index].waiterCount--
+		}
+		if reference.cacheable {
+			inputBytes += getEntryBytes(*reference.destination)
+		}
+	}
+	fetcher.cache.maxInputBytes = max(fetcher.cache.maxInputBytes, inputBytes)
+}
+
+func (queue *fetchQueue) describeTimeout() error {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.lastError == nil {
+		return errFetchTimeout
+	}
+	return fmt.Errorf("%w: %w", errFetchTimeout, queue.lastError)
+}
+
+func (queue *fetchQueue) serveLink(link *link) error {
 	watchdog := newWatchdog(link)
 	for link.ctx.Err() == nil {
-		batch := fetcher.takeBatch(queue)
+		batch := queue.takeBatch()
 		if len(batch) == 0 {
 			select {
 			case <-queue.enqueued:
@@ -160,57 +182,57 @@ func (fetcher *fetcher) serveLink(link *link, queue *fetchQueue) error {
 			continue
 		}
 		watchdog.reset(true)
-		remaining, err := fetcher.fetchBatch(link, queue.shard, batch)
+		remaining, err := queue.fetchBatch(link, batch)
 		watchdog.reset(false)
-		switch status.Code(err) {
-		case codes.OK:
-		case codes.NotFound, codes.FailedPrecondition, codes.InvalidArgument:
-			slog.Warn("shard refused to return values", "shard", queue.shard, "error", err)
-			for _, value := range remaining {
-				fetcher.completeValue(value, nil, err)
-			}
-		default:
-			fetcher.mutex.Lock()
-			queue.values = append(remaining, queue.values...)
-			fetcher.mutex.Unlock()
+		if queue.finishBatch(remaining, err) {
 			return err
 		}
 	}
 	return link.ctx.Err()
 }
 
-// takeBatch removes the oldest queued value and further ones of the same run.
-func (fetcher *fetcher) takeBatch(queue *fetchQueue) (batch []*pendingValue) {
-	fetcher.mutex.Lock()
-	defer fetcher.mutex.Unlock()
+// takeBatch removes the oldest awaited value and further ones of the same history.
+func (queue *fetchQueue) takeBatch() (batch []*pendingValue) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
 	queue.values = slices.DeleteFunc(queue.values, func(value *pendingValue) bool {
-		isTaken := len(batch) == 0 || (len(batch) < maxKeysPerFetch && value.key.uid == batch[0].key.uid)
-		if isTaken {
+		switch {
+		case value.waiterCount == 0:
+			delete(queue.pending, value.key)
+		case len(batch) == 0 || len(batch) < maxKeysPerFetch && value.key.history == batch[0].key.history:
 			batch = append(batch, value)
+		default:
+			return false
 		}
-		return isTaken
+		return true
 	})
 	return batch
 }
 
 // fetchBatch completes a prefix of batch and returns the remainder, which is empty unless it fails.
-func (fetcher *fetcher) fetchBatch(link *link, shard int, batch []*pendingValue) ([]*pendingValue, error) {
-	request := &pb.FetchValuesRequest{Run: &pb.ShardRun{Shard: int32(shard), RunUid: uint64(batch[0].key.uid)}}
+func (queue *fetchQueue) fetchBatch(link *link, batch []*pendingValue) ([]*pendingValue, error) {
+	request := &pb.FetchValuesRequest{
+		Run:        &pb.ShardRun{Shard: int32(queue.shard), RunUid: uint64(batch[0].key.uid)},
+		Generation: batch[0].key.generation,
+	}
 	for _, value := range batch {
-		request.Keys = append(request.Keys, &pb.ValueKey{Agent: int32(value.key.agent), Step: int32(value.key.step), Private: value.key.private})
+		key := &pb.ValueKey{Agent: int32(value.key.agent), Step: int32(value.key.step), Private: value.key.private}
+		request.Keys = append(request.Keys, key)
 	}
 	stream, err := rpc.NewShardServiceClient(link.server.connection).FetchValues(link.addTarget(link.ctx), request)
 	for err == nil {
 		var response *pb.FetchValuesResponse
 		response, err = stream.Recv()
 		if len(response.GetValues()) > len(batch) {
-			return batch, fmt.Errorf("received more than the %d requested values", len(request.Keys))
+			err = fmt.Errorf("received more than the %d requested values", len(request.Keys))
+			link.fail(err)
+			break
 		}
 		for _, bytes := range response.GetValues() {
 			if len(bytes) == 0 {
 				bytes = []byte("null")
 			}
-			fetcher.completeValue(batch[0], bytes, nil)
+			queue.completeValue(batch[0], bytes, nil)
 			batch = batch[1:]
 		}
 	}
@@ -220,17 +242,26 @@ func (fetcher *fetcher) fetchBatch(link *link, shard int, batch []*pendingValue)
 	return batch, err
 }
 
+// finishBatch reports whether the link has failed, and then queues the remaining values
+// again, behind those of other runs. Any other error is the shard's answer, and fails them.
+func (queue *fetchQueue) finishBatch(remaining []*pendingValue, err error) (linkFailed bool) {
+	linkFailed = status.Code(err) == codes.Unavailable || status.Code(err) == codes.Canceled
+	for ; !linkFailed && len(remaining) > 0; remaining = remaining[1:] {
+		queue.completeValue(remaining[0], nil, err)
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.values, queue.lastError = append(queue.values, remaining...), err
+	return linkFailed
+}
+
 func (fetcher *fetcher) completeValue(value *pendingValue, bytes []byte, err error) {
-	value.bytes, value.err = bytes, err
-	close(value.done)
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
 	delete(fetcher.pending, value.key)
 	if err == nil && value.cacheable {
-		// A key is never both pending and cached, so Add replaces nothing.
-		fetcher.cache.Add(value.key, bytes)
-		for fetcher.cacheBytes += len(bytes) + cacheEntryOverhead; fetcher.cacheBytes > fetcher.maxCacheBytes; {
-			fetcher.cache.RemoveOldest()
-		}
+		fetcher.cache.addValue(value.key, bytes)
 	}
+	value.bytes, value.err = bytes, err
+	close(value.done)
 }

@@ -1,165 +1,113 @@
 package worker
 
 import (
-	"context"
 	"fmt"
+	"slices"
 	"sync"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/worker/calltable"
 )
 
 // A SaveRequest takes no further record once it has this many bytes.
 const saveRequestTargetBytes = 1 << 20
 
-// saver holds the records of one shard until its leader has applied them.
-// Resending is safe, because the first write of a record wins.
+// saver sends one session's records to one shard.
 type saver struct {
-	shard    int
-	epoch    uint64
-	maxBytes int
-	onSaved  func([]*call)
-	enqueued signal
-
-	mutex       sync.Mutex
-	queue       []*call // unacknowledged, oldest first
-	queuedBytes int
-	released    chan struct{} // unless nil, closed when queuedBytes decreases
+	session      *session
+	shard        int
+	recordsReady contexts.Signal
 }
 
-func newSaver(shard int, epoch uint64, maxBytes int, onSaved func([]*call)) *saver {
-	return &saver{shard: shard, epoch: epoch, maxBytes: maxBytes, onSaved: onSaved, enqueued: newSignal()}
-}
-
-func (saver *saver) enqueueRecord(call *call) {
-	saver.mutex.Lock()
-	defer saver.mutex.Unlock()
-	saver.queue = append(saver.queue, call)
-	saver.queuedBytes += len(call.record)
-	saver.enqueued.notify()
-}
-
-// waitForCapacity returns once at most maxBytes are unacknowledged, or ctx has ended.
-func (saver *saver) waitForCapacity(ctx context.Context) {
-	saver.mutex.Lock()
-	defer saver.mutex.Unlock()
-	for saver.queuedBytes > saver.maxBytes && ctx.Err() == nil {
-		if saver.released == nil {
-			saver.released = make(chan struct{})
-		}
-		released := saver.released
-		saver.mutex.Unlock()
-		select {
-		case <-released:
-		case <-ctx.Done():
-		}
-		saver.mutex.Lock()
-	}
-}
-
-// saveStream is the progress of one Save stream through the saver's queue.
+// saveStream is one Save stream.
 type saveStream struct {
 	*saver
+	link     *link
+	client   rpc.ShardService_SaveClient
 	watchdog *watchdog
 
-	// Guarded by saver.mutex.
-	sentCount           int   // length of the prefix of queue that has been sent
-	requestRecordCounts []int // of the unacknowledged requests; the sum is sentCount
+	mutex sync.Mutex
+	// requests holds the records of each unacknowledged request, oldest first.
+	requests            [][]calltable.Record
 	appliedRequestCount uint64
 }
 
-// serveLink sends the whole queue, and then each new record, until the link fails.
+// serveLink sends records until the link fails, and then returns the unacknowledged ones to the table.
 func (saver *saver) serveLink(link *link) error {
 	client, err := rpc.NewShardServiceClient(link.server.connection).Save(link.addTarget(link.ctx))
 	if err != nil {
 		return err
 	}
-	stream := &saveStream{saver: saver, watchdog: newWatchdog(link)}
+	stream := &saveStream{saver: saver, link: link, client: client, watchdog: newWatchdog(link)}
 	defer stream.watchdog.reset(false)
 	var sender sync.WaitGroup
-	defer sender.Wait()
-	sender.Go(func() { stream.sendRequests(link.ctx, client) })
-	for err == nil {
-		var response *pb.SaveResponse
-		if response, err = client.Recv(); err == nil {
-			var saved []*call
-			saved, err = stream.removeApplied(response.GetAppliedRequestCount())
-			saver.onSaved(saved)
-			clear(saved) // the queue's backing array must not retain the records
-		}
-	}
+	sender.Go(stream.sendRequests)
+	err = stream.receiveResponses()
 	link.fail(err)
+	sender.Wait()
+	unacknowledged := slices.Concat(stream.requests...)
+	saver.session.worker.updateTable(func(table *calltable.Table) { table.ResendRecords(unacknowledged) })
 	return err
 }
 
-func (stream *saveStream) sendRequests(ctx context.Context, client rpc.ShardService_SaveClient) {
-	for ctx.Err() == nil {
-		if request := stream.takeRequest(); request != nil {
-			if client.Send(request) != nil {
-				return // Recv returns the stream's status
+// sendRequests leaves the reporting of a failed stream to receiveResponses, which gets its status.
+func (stream *saveStream) sendRequests() {
+	for stream.link.ctx.Err() == nil {
+		var records []calltable.Record
+		stream.session.worker.updateTable(func(table *calltable.Table) {
+			records = table.TakeRecords(stream.shard, saveRequestTargetBytes)
+		})
+		if len(records) == 0 {
+			select {
+			case <-stream.recordsReady:
+			case <-stream.link.ctx.Done():
 			}
 			continue
 		}
-		select {
-		case <-stream.enqueued:
-		case <-ctx.Done():
+		stream.addRequest(records)
+		request := &pb.SaveRequest{Shard: int32(stream.shard), Batches: calltable.BuildBatches(records)}
+		if !stream.session.isAlive() || stream.client.Send(request) != nil {
+			return
 		}
 	}
 }
 
-// takeRequest returns the next unsent records, or nil if there are none.
-func (stream *saveStream) takeRequest() *pb.SaveRequest {
+func (stream *saveStream) receiveResponses() error {
+	for {
+		response, err := stream.client.Recv()
+		if err != nil {
+			return err
+		}
+		saved, err := stream.removeAppliedRequests(response.GetAppliedRequestCount())
+		if err != nil {
+			return err
+		}
+		stream.session.worker.updateTable(func(table *calltable.Table) { table.MarkSaved(saved) })
+	}
+}
+
+func (stream *saveStream) addRequest(records []calltable.Record) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	unsent := stream.queue[stream.sentCount:]
-	if len(unsent) == 0 {
-		return nil
-	}
-	recordCount, size := 0, 0
-	for ; recordCount < len(unsent) && size < saveRequestTargetBytes; recordCount++ {
-		size += len(unsent[recordCount].record)
-	}
-	request := &pb.SaveRequest{Shard: int32(stream.shard), Epoch: stream.epoch}
-	// Each batch continues in the spare capacity of the previous one.
-	batch := &pb.RecordBatch{Records: make([]byte, 0, size)}
-	for _, call := range unsent[:recordCount] {
-		if batch.RunUid != uint64(call.uid) {
-			batch = &pb.RecordBatch{RunUid: uint64(call.uid), Records: batch.Records[len(batch.Records):]}
-			request.Batches = append(request.Batches, batch)
-		}
-		batch.Records = append(batch.Records, call.record...)
-	}
-	if stream.sentCount == 0 {
+	if len(stream.requests) == 0 {
 		stream.watchdog.reset(true)
 	}
-	stream.sentCount += recordCount
-	stream.requestRecordCounts = append(stream.requestRecordCounts, recordCount)
-	return request
+	stream.requests = append(stream.requests, records)
 }
 
-// removeApplied removes and returns the calls of the stream's first appliedRequestCount requests.
-func (stream *saveStream) removeApplied(appliedRequestCount uint64) ([]*call, error) {
+// removeAppliedRequests returns the records that the stream's first appliedRequestCount requests add to those saved.
+func (stream *saveStream) removeAppliedRequests(appliedRequestCount uint64) ([]calltable.Record, error) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	newCount := appliedRequestCount - stream.appliedRequestCount
-	if newCount > uint64(len(stream.requestRecordCounts)) {
+	if newCount > uint64(len(stream.requests)) {
 		return nil, fmt.Errorf("applied_request_count changed from %d to %d with %d requests outstanding",
-			stream.appliedRequestCount, appliedRequestCount, len(stream.requestRecordCounts))
+			stream.appliedRequestCount, appliedRequestCount, len(stream.requests))
 	}
-	recordCount := 0
-	for _, count := range stream.requestRecordCounts[:newCount] {
-		recordCount += count
-	}
-	saved := stream.queue[:recordCount]
-	for _, call := range saved {
-		stream.queuedBytes -= len(call.record)
-	}
-	stream.queue, stream.sentCount = stream.queue[recordCount:], stream.sentCount-recordCount
-	stream.requestRecordCounts, stream.appliedRequestCount = stream.requestRecordCounts[newCount:], appliedRequestCount
-	stream.watchdog.reset(stream.sentCount > 0)
-	if stream.released != nil {
-		close(stream.released)
-		stream.released = nil
-	}
+	saved := slices.Concat(stream.requests[:newCount]...)
+	stream.requests, stream.appliedRequestCount = slices.Delete(stream.requests, 0, int(newCount)), appliedRequestCount
+	stream.watchdog.reset(len(stream.requests) > 0)
 	return saved, nil
 }

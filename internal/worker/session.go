@@ -13,6 +13,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/worker/calltable"
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
@@ -23,52 +24,50 @@ const (
 	// A call starts only while this much of the lease remains. In a partition, the
 	// coordinator's timeout may begin up to one heartbeat earlier than the worker's.
 	minLeaseToStartCall = 750 * time.Millisecond
+	// A barrier waits this long for tasks to begin writing their requests, and then returns them.
+	barrierTimeout = 100 * time.Millisecond
 )
 
 var errSessionExpired = fmt.Errorf("no message was exchanged with the coordinator for %v", sessionTimeout)
 
-// lease tracks whether the coordinator can still consider a session alive. It is
-// checked at each use, because a process that wakes from a freeze may see buffered
-// tasks, since given to other workers, before any timer fires. Expiry is permanent.
-type lease struct {
-	mutex                 sync.Mutex
-	sendTime, receiveTime time.Time
-}
-
-// getRemaining returns the time until expiry, which is not positive once the lease has expired.
-func (lease *lease) getRemaining(now time.Time) time.Duration { return lease.renew(nil, now) }
-
-// renew sets field, unless it is nil or the lease has expired, and returns the time until expiry.
-func (lease *lease) renew(field *time.Time, now time.Time) time.Duration {
-	lease.mutex.Lock()
-	defer lease.mutex.Unlock()
-	computeRemaining := func() time.Duration {
-		return sessionTimeout - max(now.Sub(lease.sendTime), now.Sub(lease.receiveTime))
-	}
-	if field != nil && computeRemaining() > 0 {
-		*field = now
-	}
-	return computeRemaining()
-}
-
 // runSettings is an immutable version of a run's settings.
 type runSettings struct {
-	name   string
-	seed   uint64
-	caller *model.Caller
-	err    error // why caller is nil
+	*pb.Run
+	modelDigest uint64
+	caller      *model.Caller
+	err         error // why caller is nil
 }
 
-// session is one Schedule stream.
+// session is one Schedule stream, with the shard streams and the value cache that serve it.
 type session struct {
-	worker *worker
-	link   *link
-	stream rpc.CoordinatorService_ScheduleClient
-	lease  lease
+	worker  *worker
+	link    *link
+	stream  rpc.CoordinatorService_ScheduleClient
+	lease   lease
+	savers  shardMap[*saver]
+	fetcher *fetcher
 
 	// Used only by receiveMessages.
-	decoder *inputcodec.Decoder
-	runs    map[world.RunUID]*runSettings
+	decoder     *inputcodec.Decoder
+	runs        map[world.RunUID]*runSettings
+	generations map[world.RunUID]uint64 // of ended runs too
+}
+
+func (worker *worker) newSession(link *link, stream rpc.CoordinatorService_ScheduleClient) *session {
+	now := time.Now()
+	session := &session{
+		worker: worker, link: link, stream: stream, lease: lease{sendTime: now, receiveTime: now},
+		decoder: inputcodec.NewDecoder(), runs: map[world.RunUID]*runSettings{}, generations: map[world.RunUID]uint64{},
+	}
+	session.savers.create = func(shard int) *saver {
+		saver := &saver{session: session, shard: shard, recordsReady: contexts.NewSignal()}
+		worker.startLeaderLoop(link.ctx, shard, "save", saver.serveLink)
+		return saver
+	}
+	session.fetcher = newFetcher(link.shardCount, getMinCacheBytes(worker.config.SlotCount), func(queue *fetchQueue) {
+		worker.startLeaderLoop(link.ctx, queue.shard, "fetch", queue.serveLink)
+	})
+	return session
 }
 
 // serveSession returns only when the session can no longer change the call
@@ -78,13 +77,15 @@ func (worker *worker) serveSession(link *link) error {
 	if err != nil {
 		return err
 	}
-	now := time.Now()
-	session := &session{
-		worker: worker, link: link, stream: stream, lease: lease{sendTime: now, receiveTime: now},
-		decoder: inputcodec.NewDecoder(), runs: map[world.RunUID]*runSettings{},
-	}
+	session := worker.newSession(link, stream)
+	var announcement *pb.Announcement
+	worker.updateTable(func(table *calltable.Table) {
+		worker.session, announcement = session, table.BuildAnnouncement()
+	})
+	announcement.WorkerId, announcement.Name = worker.id, worker.config.Name
+
 	var goroutines sync.WaitGroup
-	goroutines.Go(session.sendMessages)
+	goroutines.Go(func() { session.sendMessages(announcement) })
 	goroutines.Go(func() {
 		for session.isAlive() {
 			contexts.Sleep(link.ctx, session.lease.getRemaining(time.Now()))
@@ -93,9 +94,13 @@ func (worker *worker) serveSession(link *link) error {
 	err = session.receiveMessages()
 	link.fail(err)
 	goroutines.Wait()
-	worker.calls.endSession()
-	// A cluster that is restored from a backup may save other values under the same keys.
-	worker.fetcher.clearCache()
+	worker.updateTable(func(table *calltable.Table) {
+		table.EndSession()
+		worker.session = nil
+	})
+	for uid := range session.runs {
+		session.removeRun(uid) // Running calls retain the session.
+	}
 
 	if errors.Is(err, io.EOF) && worker.draining.Load() {
 		worker.stop()
@@ -124,45 +129,40 @@ func (session *session) checkLease(remaining time.Duration) bool {
 }
 
 // sendMessages leaves the reporting of a failed stream to receiveMessages, which gets its status.
-func (session *session) sendMessages() {
+func (session *session) sendMessages(announcement *pb.Announcement) {
 	worker := session.worker
-	message := &pb.WorkerMessage{Announcement: &pb.Announcement{
-		WorkerId: worker.id, Name: worker.config.Name, Epoch: worker.epoch,
-		SlotCount: int32(worker.config.SlotCount), Calls: worker.calls.listAnnouncedCalls(),
-	}}
+	message := &pb.WorkerMessage{Announcement: announcement, Draining: worker.draining.Load()}
 	// The previous session may have consumed the notification of a queued report.
-	worker.calls.changed.notify()
+	worker.messageReady.Notify()
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
-	for {
-		message.Draining = worker.draining.Load()
-		if session.stream.Send(message) != nil {
-			return
-		}
+	for session.stream.Send(message) == nil {
 		heartbeat.Reset(heartbeatInterval)
 		select {
-		case <-worker.calls.changed:
+		case <-worker.messageReady:
 		case <-heartbeat.C:
 		case <-session.link.ctx.Done():
 		}
 		if !session.checkLease(session.lease.renew(&session.lease.sendTime, time.Now())) {
 			return
 		}
-		message = worker.calls.takeMessage()
+		worker.updateTable(func(table *calltable.Table) { message = table.TakeMessage() })
 	}
 }
 
 func (session *session) receiveMessages() error {
+	link := session.link
 	for {
 		message, err := session.stream.Recv()
 		if err != nil {
 			return err
 		}
 		if !session.checkLease(session.lease.renew(&session.lease.receiveTime, time.Now())) {
-			return context.Cause(session.link.ctx)
+			return context.Cause(link.ctx)
 		}
 		if !session.worker.inSession.Swap(true) {
-			slog.Info("session started", "coordinator", session.link.nodeID, "address", session.link.server.address, "relayed", session.link.relayed)
+			slog.Info("session started", "coordinator", link.nodeID,
+				"address", link.server.address, "relayed", link.relayed)
 		}
 		if err := session.handleMessage(message); err != nil {
 			return err
@@ -171,28 +171,32 @@ func (session *session) receiveMessages() error {
 }
 
 func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
-	calls := session.worker.calls
+	worker := session.worker
 	for _, run := range message.GetRuns() {
-		settings := &runSettings{name: run.GetName(), seed: run.GetSpec().GetSeed()}
-		settings.caller, settings.err = model.NewCaller(run.GetSpec(), session.worker.config.Model)
+		settings := &runSettings{Run: run, modelDigest: run.GetSpec().GetModel().ComputeAnswerDigest()}
+		settings.caller, settings.err = model.NewCaller(run.GetSpec(), worker.config.Model)
 		session.runs[world.RunUID(run.GetUid())] = settings
 	}
-	for _, task := range message.GetTasks() {
-		if err := session.startTask(task); err != nil {
-			return fmt.Errorf("task for agent %d, step %d: %w", task.GetAgent(), task.GetStep(), err)
+	for _, encoded := range message.GetTasks() {
+		task, err := session.decodeTask(encoded)
+		if err != nil {
+			return fmt.Errorf("task for agent %d, step %d: %w", encoded.GetAgent(), encoded.GetStep(), err)
 		}
+		worker.updateTable(func(table *calltable.Table) { table.AddTask(task.Task) })
 	}
-	for _, id := range message.GetConfirmedCallIds() {
-		calls.confirmCall(id)
-	}
-	for _, id := range message.GetCanceledCallIds() {
-		calls.cancelCall(id)
-	}
+	worker.updateTable(func(table *calltable.Table) { table.ApplyControls(message) })
 	for _, uid := range message.GetEndedRunUids() {
-		delete(session.runs, world.RunUID(uid))
+		session.removeRun(world.RunUID(uid))
 	}
-	if barrier := message.GetBarrier(); barrier != 0 {
-		calls.setBarrier(barrier)
+	if message.GetBarrier() != 0 {
+		time.AfterFunc(barrierTimeout, func() { worker.updateTable((*calltable.Table).ExpireBarrier) })
 	}
 	return nil
+}
+
+func (session *session) removeRun(uid world.RunUID) {
+	if session.runs[uid] != nil {
+		delete(session.runs, uid)
+		session.worker.goroutines.Go(func() { session.fetcher.evictRun(uid) })
+	}
 }

@@ -5,171 +5,189 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"log/slog"
 	"strconv"
-	"sync"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/worker/calltable"
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
 
-// task holds what a call needs only until its attempt has ended.
+// A recheck outlasts any outage of a shard. Only a shard that answers, and refuses
+// a value this many times, costs the call. The step's next task then reports the error.
+const (
+	maxRecheckRefusalCount = 40
+	recheckRetryDelay      = 250 * time.Millisecond
+)
+
+// maxErrorBytes is the limit of CallReport.error.
+const maxErrorBytes = 1 << 10
+
+// task is the I/O of one calltable.Task. The table drops it at ActionRelease.
 type task struct {
-	*call
+	*calltable.Task
 	session       *session
 	settings      *runSettings
 	input         inputcodec.Decoded
 	keyVariant    uint64
 	previousError string
-	usage         []world.Usage // of a successful attempt
+
+	// Set by start.
+	cancel      context.CancelFunc
+	slotGranted contexts.Signal
 }
 
-func (session *session) startTask(message *pb.Task) error {
-	uid := world.RunUID(message.GetRunUid())
+func (session *session) decodeTask(message *pb.Task) (*task, error) {
+	uid, generation := world.RunUID(message.GetRunUid()), message.GetGeneration()
 	settings := session.runs[uid]
 	if settings == nil {
-		return fmt.Errorf("settings of run %v were not sent", uid)
+		return nil, fmt.Errorf("settings of run %v were not sent", uid)
 	}
-	// A recheck is decoded too, because later inputs may refer to its states.
+	// The decoder's table identifies a value by run, agent and step, which is unique only within a generation.
+	if previous, exists := session.generations[uid]; !exists {
+		session.generations[uid] = generation
+	} else if previous != generation {
+		return nil, fmt.Errorf("generation of run %v changed from %x to %x", uid, previous, generation)
+	}
 	input, err := session.decoder.Decode(message.GetInput())
-	if err != nil || message.GetRecheck() {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithCancel(session.worker.ctx)
 	step := world.AgentStep{Agent: world.AgentIndex(message.GetAgent()), Step: world.Step(message.GetStep())}
 	task := &task{
-		call: &call{
-			id: message.GetCallId(), uid: uid, step: step, shard: step.Agent.GetShard(session.link.shardCount),
-			cancel: cancel, unconfirmed: message.GetPredicted(),
-		},
 		session: session, settings: settings, input: input,
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
 	}
-	session.worker.calls.addCall(task.call)
-	session.worker.goroutines.Go(func() { task.run(ctx) })
-	return nil
+	task.Task = &calltable.Task{
+		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.shardCount),
+		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
+		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step,
+		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(),
+		QueuedBytes: input.AllocatedBytes, RequestBytes: computeMaxRequestBytes(&input), Payload: task,
+	}
+	return task, nil
 }
 
-func (task *task) run(ctx context.Context) {
+// start requires worker.mutex.
+func (task *task) start() {
 	worker := task.session.worker
-	record, err := task.computeRecord(ctx)
-	task.cancel()
-	worker.calls.finishCall(task.call, record)
-	if err == nil {
-		// Withholding the report keeps the slot occupied, which bounds the unacknowledged bytes.
-		worker.savers.get(task.shard).waitForCapacity(worker.ctx)
-	}
-	worker.calls.addReport(task.call, task.buildReport(err))
+	ctx, cancel := context.WithCancel(worker.ctx)
+	task.cancel, task.slotGranted = cancel, contexts.NewSignal()
+	worker.goroutines.Go(func() {
+		if task.Recheck {
+			task.runRecheck(ctx)
+		} else {
+			task.runCall(ctx)
+		}
+	})
 }
 
-// computeRecord makes the attempt and returns the encoded record.
-func (task *task) computeRecord(ctx context.Context) ([]byte, error) {
-	worker := task.session.worker
-	if err := task.settings.err; err != nil {
-		return nil, &model.Error{Outcome: pb.Outcome_OUTCOME_FATAL, Message: fmt.Sprintf("%.250s", err)}
+func (task *task) runRecheck(ctx context.Context) {
+	for refusalCount := 0; ; {
+		request, err := task.loadRequest(ctx)
+		if err == nil {
+			digest := world.ComputeRequestDigest(&request.Request)
+			request.releaseNeighbors()
+			task.session.worker.updateTable(func(table *calltable.Table) { table.FinishRecheck(task.Task, digest) })
+			return
+		}
+		if !errors.Is(err, errFetchTimeout) {
+			refusalCount++
+		}
+		if refusalCount == maxRecheckRefusalCount {
+			slog.Warn("discarding a call that cannot be rechecked", "run", task.settings.GetName(), "error", err)
+			task.failLoad(err)
+		}
+		if !contexts.Sleep(ctx, recheckRetryDelay) {
+			return
+		}
 	}
-	buffers := neighborBufferPool.Get().(*neighborBuffers)
-	request, err := task.buildRequest(ctx, buffers)
+}
+
+func (task *task) failLoad(err error) {
+	message := fmt.Sprintf("input of agent %q, step %d: %v", task.input.State.ID, task.Step, err)
+	message = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], "")
+	task.session.worker.updateTable(func(table *calltable.Table) { table.FailLoad(task.Task, message) })
+}
+
+func (task *task) runCall(ctx context.Context) {
+	worker := task.session.worker
+	request, err := task.loadRequest(ctx)
 	if err != nil {
-		return nil, err
+		task.failLoad(err)
+		return
 	}
-	if !task.waitForSlot(ctx) {
-		return nil, context.Canceled
+	task.input = inputcodec.Decoded{}
+	requestBytes := request.computeBytes()
+	worker.updateTable(func(table *calltable.Table) { table.FinishLoad(task.Task, requestBytes) })
+	select {
+	case <-task.slotGranted:
+	case <-ctx.Done():
+		return
 	}
-	result, err := task.settings.caller.Call(ctx, model.Attempt{
-		Request:        request,
-		IdempotencyKey: model.FormatIdempotencyKey(task.uid, task.step, task.keyVariant),
-		Token:          strconv.FormatUint(task.id, 16),
+
+	var record []byte
+	result, err := task.callModel(ctx, request)
+	if err == nil {
+		record = task.encodeRecord(&request.Agent, &result)
+	}
+	report := task.buildReport(result.Usage, err)
+	worker.updateTable(func(table *calltable.Table) { table.FinishCall(task.Task, report, record) })
+}
+
+// callModel makes the attempt. Every error that it returns is a *model.Error.
+func (task *task) callModel(ctx context.Context, request *request) (model.Result, error) {
+	if err := task.settings.err; err != nil {
+		return model.Result{}, &model.Error{Outcome: pb.Outcome_OUTCOME_FATAL, Message: fmt.Sprintf("%.250s", err)}
+	}
+	worker := task.session.worker
+	return task.settings.caller.Call(ctx, model.Attempt{
+		Request:        &request.Request,
+		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
+		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,
+		BeforeSend: func(digest uint64) (maySend bool) {
+			if task.session.mayStartCall() {
+				worker.updateTable(func(table *calltable.Table) { maySend = table.BeginCall(task.Task, digest) })
+			}
+			return maySend
+		},
+		OnStarted: func() { worker.updateTable(func(table *calltable.Table) { table.MarkStarted(task.Task) }) },
 		OnSent: func() {
-			worker.calls.markSent(task.call)
-			neighborBufferPool.Put(buffers)
+			request.releaseNeighbors()
+			worker.updateTable(func(table *calltable.Table) { table.MarkSent(task.Task) })
 		},
 	})
-	if err != nil {
-		return nil, err
-	}
-	task.usage = result.Usage
-	return task.encodeRecord(&request.Agent, &result), nil
 }
 
-// waitForSlot reports whether the request may be sent now.
-func (task *task) waitForSlot(ctx context.Context) bool {
-	if task.session.worker.draining.Load() {
-		return false
-	}
-	if task.slotGranted != nil {
-		select {
-		case <-task.slotGranted:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil && task.session.mayStartCall()
-}
-
-// neighborBuffers are reused once a request has been sent. In a crowd they would
-// otherwise be most of a worker's memory and garbage.
-type neighborBuffers struct {
-	sortKeys []uint64 // agent index << 32 | index in the input
-	agents   []world.Agent
-}
-
-var neighborBufferPool = sync.Pool{New: func() any { return new(neighborBuffers) }}
-
-func (task *task) buildRequest(ctx context.Context, buffers *neighborBuffers) (*world.Request, error) {
-	input := &task.input
-	buffers.sortKeys = buffers.sortKeys[:0]
-	for index, neighbor := range input.Neighbors {
-		buffers.sortKeys = append(buffers.sortKeys, uint64(neighbor.Agent)<<32|uint64(index))
-	}
-	slices.Sort(buffers.sortKeys)
-	buffers.agents = slices.Grow(buffers.agents[:0], len(input.Neighbors))[:len(input.Neighbors)]
-	request := &world.Request{Run: task.settings.name, Seed: task.settings.seed, Step: task.step.Step, Neighbors: buffers.agents}
-	var references []valueReference
-	copyState := func(agent *world.Agent, state *inputcodec.AgentState) {
-		*agent = world.Agent{ID: state.ID, Position: state.Position, Public: state.Public.Bytes}
-		if agent.Public == nil {
-			references = append(references, valueReference{valueKey{task.uid, state.Agent, state.Public.Step, false}, &agent.Public, true})
-		}
-	}
-	copyState(&request.Agent, input.State)
-	for index, key := range buffers.sortKeys {
-		copyState(&request.Neighbors[index], input.Neighbors[uint32(key)])
-	}
-	input.Neighbors = nil
-	if request.Agent.Private = input.Private.Bytes; input.Private.Bytes == nil {
-		// A private value that changed in the previous step is unlikely to be read twice.
-		isReusable := input.Private.Step < task.step.Step-1
-		references = append(references, valueReference{valueKey{task.uid, task.step.Agent, input.Private.Step, true}, &request.Agent.Private, isReusable})
-	}
-	return request, task.session.worker.fetcher.resolveReferences(ctx, task.session.link.shardCount, references)
-}
-
-// encodeRecord keeps the Value.Step of each value that equals its predecessor, and omits the bytes of such a private value.
+// encodeRecord keeps the Value.Step of each unchanged value, and omits the bytes of an unchanged private value.
 func (task *task) encodeRecord(previous *world.Agent, result *model.Result) []byte {
 	record := world.Record{
-		AgentStep: task.step, Position: result.Position,
-		Public:  world.Value{Step: task.step.Step, Bytes: result.Public},
-		Private: world.Value{Step: task.step.Step, Bytes: result.Private},
+		AgentStep: task.AgentStep, Position: result.Position,
+		Public:  world.Value{Step: task.Step, Bytes: result.Public},
+		Private: world.Value{Step: task.Step, Bytes: result.Private},
 		Output:  result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
 	}
 	if bytes.Equal(result.Public, previous.Public) {
-		record.Public.Step = task.input.State.Public.Step
+		record.Public.Step = task.PublicStep
 	}
 	if bytes.Equal(result.Private, previous.Private) {
-		record.Private = world.Value{Step: task.input.Private.Step}
+		record.Private = world.Value{Step: task.PrivateStep}
 	}
 	const typicalHeaderBytes = 64
 	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) + len(record.Output)
 	return world.AppendRecord(make([]byte, 0, size), &record)
 }
 
-func (task *task) buildReport(err error) *pb.CallReport {
-	report, usage := &pb.CallReport{CallId: task.id}, task.usage
+func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {
+	report := &pb.CallReport{CallId: task.CallID}
 	if failure, ok := errors.AsType[*model.Error](err); ok {
 		report.Outcome, report.Error, usage = failure.Outcome, failure.Message, failure.Usage
 		if failure.RetryAfter > 0 {
@@ -178,9 +196,6 @@ func (task *task) buildReport(err error) *pb.CallReport {
 		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			report.Response = failure.Response
 		}
-	} else if err != nil {
-		report.Outcome = pb.Outcome_OUTCOME_CANCELED
-		report.Error = fmt.Sprintf("abandoned before the request was sent: %.200s", err)
 	}
 	if len(usage) > 0 {
 		report.Usage = make(map[string]float64, len(usage))

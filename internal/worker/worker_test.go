@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
+	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
 )
 
@@ -20,7 +21,7 @@ func TestRun_RefusesInvalidConfig(t *testing.T) {
 }
 
 func TestTask_BecomesARequestAndARecord(t *testing.T) {
-	cluster, session := startSession(t, Config{})
+	cluster, session := startSession(t, calltable.Limits{})
 	input := newTestInput()
 	input.Neighbors = []world.Neighbor{{Agent: 3, State: input.State}, {Agent: 0, State: input.State}}
 	session.sendTask(&pb.Task{CallId: 26, Agent: 1, KeyVariant: 15, PreviousError: "too fast"}, input)
@@ -45,7 +46,7 @@ func TestTask_BecomesARequestAndARecord(t *testing.T) {
 }
 
 func TestTask_UnchangedValuesKeepTheirStep(t *testing.T) {
-	cluster, session := startSession(t, Config{})
+	cluster, session := startSession(t, calltable.Limits{})
 	for index, response := range []string{`{}`, `{"public": "public", "private": "private"}`} {
 		session.startCall(&pb.Task{CallId: uint64(index)}).response <- response
 		record := receive(t, cluster.saves).record
@@ -55,7 +56,7 @@ func TestTask_UnchangedValuesKeepTheirStep(t *testing.T) {
 }
 
 func TestTask_InvalidResponseIsReportedAndNotRetried(t *testing.T) {
-	cluster, session := startSession(t, Config{})
+	cluster, session := startSession(t, calltable.Limits{})
 	session.startCall(&pb.Task{CallId: 1}).response <- `{"x":13}`
 	report := session.requireReport(1, pb.Outcome_OUTCOME_INVALID)
 	require.Contains(t, report.Error, "max_speed")
@@ -65,7 +66,7 @@ func TestTask_InvalidResponseIsReportedAndNotRetried(t *testing.T) {
 }
 
 func TestTask_CancelAbortsTheRequest(t *testing.T) {
-	_, session := startSession(t, Config{})
+	_, session := startSession(t, calltable.Limits{})
 	call := session.startCall(&pb.Task{CallId: 1})
 	session.outgoing <- &pb.CoordinatorMessage{CanceledCallIds: []uint64{99, 1}}
 	receive(t, call.aborted)
@@ -73,7 +74,7 @@ func TestTask_CancelAbortsTheRequest(t *testing.T) {
 }
 
 func TestWaitingTask_StartsInOrderWhenACallEnds(t *testing.T) {
-	cluster, session := startSession(t, Config{SlotCount: 1})
+	cluster, session := startSession(t, calltable.Limits{SlotCount: 1})
 	running := session.startCall(&pb.Task{CallId: 1})
 	for callID := uint64(2); callID <= 4; callID++ {
 		session.sendTask(&pb.Task{CallId: callID}, newTestInput())
@@ -92,7 +93,7 @@ func TestWaitingTask_IsReturnedAtABarrierADrainOrAFailure(t *testing.T) {
 	t.Parallel()
 	for _, event := range []string{"barrier", "drain", "failure"} {
 		cluster := startFakeCluster(t)
-		drain, _ := cluster.startWorker(Config{SlotCount: 1})
+		drain, _ := cluster.startWorker(calltable.Limits{SlotCount: 1})
 		session := receive(t, cluster.sessions)
 		running := session.startCall(&pb.Task{CallId: 1})
 		session.sendTask(&pb.Task{CallId: 2}, newTestInput())
@@ -112,7 +113,7 @@ func TestWaitingTask_IsReturnedAtABarrierADrainOrAFailure(t *testing.T) {
 }
 
 func TestWaitingTask_EndsWithItsSession(t *testing.T) {
-	cluster, first := startSession(t, Config{SlotCount: 1})
+	cluster, first := startSession(t, calltable.Limits{SlotCount: 1})
 	running := first.startCall(&pb.Task{CallId: 1})
 	first.sendTask(&pb.Task{CallId: 2}, newTestInput())
 	requireNoEvent(t, first.reports)
@@ -125,30 +126,8 @@ func TestWaitingTask_EndsWithItsSession(t *testing.T) {
 	second.completeCall(&pb.Task{CallId: 3})
 }
 
-func TestFailover_KeepsCallsAndResendsRecords(t *testing.T) {
-	cluster, first := startSession(t, Config{})
-	first.completeCall(&pb.Task{CallId: 1, Agent: 1})
-	unacknowledged := receive(t, cluster.saves)
-	running := first.startCall(&pb.Task{CallId: 2, Agent: 2})
-
-	cluster.electLeader(2)
-	second := receive(t, cluster.sessions)
-	receive(t, first.ended)
-	require.EqualValues(t, 2, second.id)
-	require.Equal(t, first.announcement.WorkerId, second.announcement.WorkerId)
-	require.Equal(t, map[uint64]bool{1: true, 2: false}, second.getAnnouncedCalls())
-	resent := receive(t, cluster.saves)
-	require.EqualValues(t, 2, resent.nodeID)
-	require.Equal(t, unacknowledged.record, resent.record)
-
-	running.response <- "{}"
-	second.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
-	require.EqualValues(t, 2, receive(t, cluster.saves).record.Agent)
-	require.Empty(t, cluster.modelCalls)
-}
-
 func TestSession_SurvivesAnUnknownLeaderAndASlowShard(t *testing.T) {
-	cluster, session := startSession(t, Config{})
+	cluster, session := startSession(t, calltable.Limits{})
 	session.completeCall(&pb.Task{CallId: 1})
 	receive(t, cluster.saves)
 	cluster.electLeader(0)
@@ -161,7 +140,8 @@ func TestSession_SurvivesAnUnknownLeaderAndASlowShard(t *testing.T) {
 func TestRelay_ReachesALeaderThatIsNotListed(t *testing.T) {
 	t.Parallel()
 	cluster := startFakeCluster(t)
-	cluster.startWorker(Config{Servers: cluster.addresses[2:]})
+	cluster.addresses = cluster.addresses[2:]
+	cluster.startWorker(calltable.Limits{})
 	session := receive(t, cluster.sessions)
 	require.EqualValues(t, 1, session.id)
 	session.completeCall(&pb.Task{CallId: 1})
@@ -169,19 +149,20 @@ func TestRelay_ReachesALeaderThatIsNotListed(t *testing.T) {
 }
 
 func TestRelay_ReachesALeaderThatBecameSilent(t *testing.T) {
-	cluster, first := startSession(t, Config{})
+	cluster, first := startSession(t, calltable.Limits{})
 	first.completeCall(&pb.Task{CallId: 1})
 	unacknowledged := receive(t, cluster.saves)
 	cluster.silentNode.Store(1)
 
 	second := receive(t, cluster.sessions)
 	require.EqualValues(t, 1, second.id)
+	second.sendTask(&pb.Task{CallId: 1, Recheck: true}, newTestInput())
 	require.Equal(t, unacknowledged.record, receive(t, cluster.saves).record)
 	second.completeCall(&pb.Task{CallId: 2, Agent: 1})
 }
 
 func TestSaver_FullQueueWithholdsTheSlot(t *testing.T) {
-	cluster, session := startSession(t, Config{MaxUnacknowledgedBytes: 1})
+	cluster, session := startSession(t, calltable.Limits{UnacknowledgedBytes: 1})
 	session.startCall(&pb.Task{CallId: 1}).response <- "{}"
 	save := receive(t, cluster.saves)
 	requireNoEvent(t, session.reports)
@@ -194,7 +175,7 @@ func TestSaver_FullQueueWithholdsTheSlot(t *testing.T) {
 }
 
 func TestPrediction_IsSavedOnlyOnceConfirmed(t *testing.T) {
-	cluster, session := startSession(t, Config{})
+	cluster, session := startSession(t, calltable.Limits{})
 	session.completeCall(&pb.Task{CallId: 1, Agent: 1, Predicted: true})
 	session.completeCall(&pb.Task{CallId: 2, Agent: 2, Predicted: true})
 	running := session.startCall(&pb.Task{CallId: 3, Agent: 3, Predicted: true})
@@ -209,7 +190,7 @@ func TestPrediction_IsSavedOnlyOnceConfirmed(t *testing.T) {
 }
 
 func TestPrediction_EndsWithItsSession(t *testing.T) {
-	cluster, first := startSession(t, Config{})
+	cluster, first := startSession(t, calltable.Limits{})
 	first.completeCall(&pb.Task{CallId: 1, Predicted: true})
 	running := first.startCall(&pb.Task{CallId: 2, Agent: 1, Predicted: true})
 	first.end <- errUnavailable
@@ -222,75 +203,21 @@ func TestPrediction_EndsWithItsSession(t *testing.T) {
 	require.Empty(t, cluster.saves)
 }
 
-// sendTaskWithReferences sends a task of agent 0 whose values are all in shard 0.
-func sendTaskWithReferences(session *fakeSession, callID uint64) {
-	input := newTestInput()
-	input.Private.Bytes = nil
-	input.Neighbors = []world.Neighbor{{Agent: 2, State: world.State{Public: &world.Value{Step: 1}}}}
-	session.sendTask(&pb.Task{CallId: callID}, input)
-}
-
-func TestFetch_IsRetriedSharedAndCached(t *testing.T) {
-	cluster, session := startSession(t, Config{})
-	sendTaskWithReferences(session, 1)
-	sendTaskWithReferences(session, 2)
-	receive(t, cluster.fetches).result <- errUnavailable
-	fetch := receive(t, cluster.fetches)
-	require.Len(t, fetch.request.Keys, 2)
-	fetch.result <- nil
-	for callID := range uint64(3) {
-		require.Contains(t, receive(t, cluster.modelCalls).body, `"private":[0,3,true]},"neighbors":[{"id":"c","x":0,"y":0,"public":[2,1,false]}]`)
-		sendTaskWithReferences(session, 3+callID)
-	}
-	require.Empty(t, cluster.fetches)
-}
-
-func TestFetch_RefusalAbandonsTheTask(t *testing.T) {
-	cluster, session := startSession(t, Config{})
-	sendTaskWithReferences(session, 1)
-	receive(t, cluster.fetches).result <- status.Error(codes.NotFound, "no such run")
-	require.Contains(t, session.requireReport(1, pb.Outcome_OUTCOME_CANCELED).Error, "no such run")
-	require.Empty(t, cluster.modelCalls)
-}
-
-func TestFetch_CacheEvictsByBytes(t *testing.T) {
-	const valueBytes = 1000
-	fetcher := newFetcher(3*(valueBytes+cacheEntryOverhead), nil)
-	for step := range world.Step(5) {
-		fetcher.completeValue(&pendingValue{key: valueKey{step: step}, cacheable: true, done: make(chan struct{})}, make([]byte, valueBytes), nil)
-	}
-	require.Equal(t, []valueKey{{step: 2}, {step: 3}, {step: 4}}, fetcher.cache.Keys())
-}
-
 func TestSession_UnsentTaskDoesNotOutliveIt(t *testing.T) {
-	cluster, first := startSession(t, Config{})
+	cluster, first := startSession(t, calltable.Limits{})
 	sendTaskWithReferences(first, 1)
 	fetch := receive(t, cluster.fetches)
 	first.end <- errUnavailable
 	second := receive(t, cluster.sessions)
 	fetch.result <- nil
-	second.requireReport(1, pb.Outcome_OUTCOME_CANCELED)
-	require.Empty(t, cluster.modelCalls)
-}
-
-func TestBarrier_WaitsForUnsentRequestsButNotForResponses(t *testing.T) {
-	cluster, session := startSession(t, Config{})
-	session.outgoing <- &pb.CoordinatorMessage{Barrier: 1}
-	require.EqualValues(t, 1, receive(t, session.barriers))
-
-	sendTaskWithReferences(session, 1)
-	session.outgoing <- &pb.CoordinatorMessage{Barrier: 2}
-	fetch := receive(t, cluster.fetches)
-	requireNoEvent(t, session.barriers)
-	fetch.result <- nil
-	require.EqualValues(t, 2, receive(t, session.barriers))
-	receive(t, cluster.modelCalls)
+	require.Empty(t, second.getAnnouncedCalls())
+	requireNoEvent(t, cluster.modelCalls)
 }
 
 func TestDrain_FinishesRunningCallsAndRefusesNewOnes(t *testing.T) {
 	t.Parallel()
 	cluster := startFakeCluster(t)
-	drain, result := cluster.startWorker(Config{DrainTimeout: time.Minute})
+	drain, result := cluster.startWorker(calltable.Limits{})
 	session := receive(t, cluster.sessions)
 	running := session.startCall(&pb.Task{CallId: 1})
 	drain()
@@ -307,11 +234,49 @@ func TestDrain_FinishesRunningCallsAndRefusesNewOnes(t *testing.T) {
 	require.Empty(t, cluster.modelCalls)
 }
 
-func TestDrain_TimesOutWhenRecordsCannotBeSaved(t *testing.T) {
+func TestDrain_SavesARecordAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	cluster := startFakeCluster(t)
-	drain, result := cluster.startWorker(Config{})
-	receive(t, cluster.sessions).completeCall(&pb.Task{CallId: 1})
+	drain, result := cluster.startWorker(calltable.Limits{})
+	first := receive(t, cluster.sessions)
+	running := first.startCall(&pb.Task{CallId: 1})
+	cluster.refusesSessions.Store(true)
+	first.end <- errUnavailable
+	requireNoEvent(t, cluster.sessions)
 	drain()
-	require.ErrorContains(t, receive(t, result), "0 running calls and 1 unsaved records")
+	running.response <- "{}"
+	time.Sleep(drainConfirmationTimeout)
+	requireNoEvent(t, result)
+
+	cluster.refusesSessions.Store(false)
+	second := receive(t, cluster.sessions)
+	second.sendTask(&pb.Task{CallId: 1, Recheck: true}, newTestInput())
+	require.Equal(t, second.generation, receive(t, cluster.saves).generation)
+	second.end <- nil
+	require.NoError(t, receive(t, result))
+}
+
+func TestBarrier_WaitsNeitherForAFetchNorForAResponse(t *testing.T) {
+	cluster, session := startSession(t, calltable.Limits{})
+	running := session.startCall(&pb.Task{CallId: 1, Agent: 1})
+	sendTaskWithReferences(session, 2)
+	fetch := receive(t, cluster.fetches)
+	session.outgoing <- &pb.CoordinatorMessage{Barrier: 1}
+	require.EqualValues(t, 1, receive(t, session.barriers))
+	require.Len(t, session.reports, 1, "the report must not follow the echo")
+	require.Empty(t, session.requireReport(2, pb.Outcome_OUTCOME_CANCELED).Error)
+
+	fetch.result <- nil
+	requireNoEvent(t, cluster.modelCalls)
+	running.response <- "{}"
+	session.requireReport(1, pb.Outcome_OUTCOME_SUCCEEDED)
+}
+
+func TestBarrier_FollowsTheReportsOfAnEndedRun(t *testing.T) {
+	_, session := startSession(t, calltable.Limits{})
+	session.startCall(&pb.Task{CallId: 1})
+	session.outgoing <- &pb.CoordinatorMessage{EndedRunUids: []uint64{testUID}, Barrier: 1}
+	receive(t, session.barriers)
+	require.Len(t, session.reports, 1)
+	session.requireReport(1, pb.Outcome_OUTCOME_CANCELED)
 }

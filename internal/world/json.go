@@ -30,27 +30,48 @@ type Request struct {
 // AppendRequest appends the request body of the model protocol. Stored digests
 // cover these bytes, so they are part of the on-disk format.
 func AppendRequest(buffer []byte, request *Request) []byte {
+	buffer = appendRequestPrefix(buffer, request)
+	for index := range request.Neighbors {
+		buffer = appendNeighbor(buffer, request, index)
+	}
+	return append(buffer, requestSuffix...)
+}
+
+const requestSuffix = "]}"
+
+func appendRequestPrefix(buffer []byte, request *Request) []byte {
 	buffer = appendString(append(buffer, `{"run":`...), request.Run)
 	buffer = strconv.AppendUint(append(buffer, `,"seed":`...), request.Seed, 10)
 	buffer = strconv.AppendInt(append(buffer, `,"step":`...), int64(request.Step), 10)
 	buffer = appendString(append(buffer, `,"agent":{"id":`...), request.Agent.ID)
 	buffer = appendVisibleState(buffer, request.Agent.Position, request.Agent.Public)
 	buffer = appendValue(append(buffer, `,"private":`...), request.Agent.Private)
-	buffer = append(buffer, `},"neighbors":[`...)
-	for index := range request.Neighbors {
-		if index > 0 {
-			buffer = append(buffer, ',')
-		}
-		neighbor := &request.Neighbors[index]
-		buffer = appendString(append(buffer, `{"id":`...), neighbor.ID)
-		buffer = append(appendVisibleState(buffer, neighbor.Position, neighbor.Public), '}')
-	}
-	return append(buffer, "]}"...)
+	return append(buffer, `},"neighbors":[`...)
 }
 
-// ComputeDigest returns the checksum of a request body. It detects a wrong
-// input during verification; no scheduling decision depends on it.
+func appendNeighbor(buffer []byte, request *Request, index int) []byte {
+	if index > 0 {
+		buffer = append(buffer, ',')
+	}
+	neighbor := &request.Neighbors[index]
+	buffer = appendString(append(buffer, `{"id":`...), neighbor.ID)
+	return append(appendVisibleState(buffer, neighbor.Position, neighbor.Public), '}')
+}
+
+// ComputeDigest returns the checksum of a request body. It detects a wrong input in verification and rechecks.
 func ComputeDigest(body []byte) uint64 { return xxhash.Sum64(body) }
+
+// ComputeRequestDigest returns ComputeDigest of the request's body without holding that body in memory.
+func ComputeRequestDigest(request *Request) uint64 {
+	digest := xxhash.New()
+	buffer := appendRequestPrefix(nil, request)
+	for index := range request.Neighbors {
+		_, _ = digest.Write(buffer) // it never fails
+		buffer = appendNeighbor(buffer[:0], request, index)
+	}
+	_, _ = digest.Write(append(buffer, requestSuffix...))
+	return digest.Sum64()
+}
 
 // AppendRecordJSON appends the public form of a resolved record, without a newline.
 func AppendRecordJSON(buffer []byte, id string, record *Record) []byte {

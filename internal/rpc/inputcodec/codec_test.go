@@ -61,7 +61,9 @@ func TestCodec_SessionRoundTrip(t *testing.T) {
 			encoded := encoder.Encode(uid, ids, world.AgentStep{Agent: agents[0].Agent, Step: 9}, Input{agents[0].State, private, agents[1:]})
 			decoded, err := decoder.Decode(encoded)
 			require.NoError(t, err)
-			expected, actual = append(expected, Decoded{states[0], private, states[1:]}), append(actual, decoded)
+			require.Greater(t, decoded.AllocatedBytes, len(encoded.States))
+			expected = append(expected, Decoded{states[0], private, states[1:], decoded.AllocatedBytes})
+			actual = append(actual, decoded)
 		}
 		// Comparing at the end also shows that a later input changes no earlier one.
 		require.Equal(t, expected, actual)

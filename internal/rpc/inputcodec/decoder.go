@@ -25,6 +25,8 @@ type Decoded struct {
 	State     *AgentState
 	Private   world.Value
 	Neighbors []*AgentState // in any order
+	// AllocatedBytes estimates the memory that the input does not share with earlier ones.
+	AllocatedBytes int
 }
 
 // Decoder decodes the inputs of one session. It is not safe for concurrent use.
@@ -50,6 +52,8 @@ func (decoder *Decoder) Decode(input *pb.Input) (Decoded, error) {
 	if source.failed || len(source.remaining) > 0 {
 		return Decoded{}, ErrMalformed
 	}
+	const pointerBytes, stateBytes = 8, 80
+	decoded.AllocatedBytes = len(input.GetStates()) + pointerBytes*len(decoded.Neighbors) + stateBytes*source.stateCount
 	return decoded, nil
 }
 
@@ -70,6 +74,7 @@ func (decoder *Decoder) readUpdate(source *reader) *AgentState {
 		return state
 	default:
 		state = new(*state)
+		source.stateCount++
 	}
 	if header&flagMoved != 0 {
 		state.Position = world.Position{X: source.readMovedCoordinate(state.Position.X), Y: source.readMovedCoordinate(state.Position.Y)}
@@ -86,11 +91,13 @@ func (decoder *Decoder) readUpdate(source *reader) *AgentState {
 
 // reader returns zero values after its first failure.
 type reader struct {
-	remaining []byte
-	failed    bool
+	remaining  []byte
+	failed     bool
+	stateCount int // of the states allocated
 }
 
 func (source *reader) readState() *AgentState {
+	source.stateCount++
 	return &AgentState{
 		Agent: world.AgentIndex(source.readNumber(world.MaxAgentCount - 1)),
 		ID:    string(source.readField()),

@@ -13,7 +13,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/schedule/dispatch"
-	"outstep/internal/storage/consensus"
 )
 
 const (
@@ -53,9 +52,6 @@ func (service *Service) Schedule(stream rpc.CoordinatorService_ScheduleServer) e
 	announcement := first.GetAnnouncement()
 	if announcement == nil || announcement.GetSlotCount() < 0 {
 		return status.Error(codes.InvalidArgument, "the first message needs an announcement with slot_count >= 0")
-	}
-	if err := rpc.CheckEpoch(announcement.GetEpoch(), consensus.GetEpoch(coordinator.term)); err != nil {
-		return err
 	}
 
 	ctx, end := context.WithCancelCause(coordinator.ctx)

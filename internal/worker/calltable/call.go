@@ -1,0 +1,222 @@
+package calltable
+
+import "outstep/internal/pb"
+
+// validity says whether a call's result may be saved.
+type validity uint8
+
+const (
+	validityConfirmed  validity = iota // the input is true in call.generation
+	validityPredicted                  // waiting for the coordinator's confirmation
+	validityUnverified                 // from an earlier session; waiting for a recheck
+	validityAborted                    // the result is never saved
+)
+
+// call is a task that is no recheck.
+type call struct {
+	*Task
+	validity validity
+	// generation and shard apply while validity is validityConfirmed. A recheck replaces the task's.
+	generation uint64
+	shard      *shard
+	recheck    *Task // in progress, or nil
+
+	// requestDigest is set with hasBegun, in BeginCall.
+	requestDigest uint64
+	hasBegun      bool
+	hasSlot       bool
+	blocksBarrier bool
+
+	report *pb.CallReport
+	// record is set from a successful FinishCall until it is saved or the call is aborted.
+	record []byte
+}
+
+func (call *call) isRunning() bool {
+	return phaseConnecting <= call.phase && call.phase <= phaseRunning
+}
+
+// findCall returns the call of task, or nil if it has left the table.
+func (table *Table) findCall(task *Task) *call {
+	if call := table.calls[task.CallID]; call != nil && call.Task == task {
+		return call
+	}
+	return nil
+}
+
+// AddTask handles a task of the current session.
+func (table *Table) AddTask(task *Task) {
+	switch {
+	case task.Recheck:
+		table.addRecheck(task)
+	case table.calls[task.CallID] != nil: // The report of the first task with this id answers both.
+		table.setPhase(task, phaseReported)
+		table.addAction(ActionRelease, task)
+	default:
+		table.addCall(task)
+	}
+}
+
+func (table *Table) addCall(task *Task) {
+	added := &call{Task: task, generation: task.Generation, shard: table.getShard(task.Shard)}
+	if task.Predicted {
+		added.validity = validityPredicted
+	}
+	table.calls[task.CallID] = added
+	table.counts.addCall(task.Run)
+	if table.draining {
+		table.abortCall(added)
+	} else if table.enqueueTask(task) {
+		table.waiting = append(table.waiting, added)
+		table.grantSlots()
+		table.admitTasks()
+	}
+}
+
+func (table *Table) grantSlots() {
+	for len(table.waiting) > 0 {
+		if first := table.waiting[0]; first.phase <= phaseLoaded {
+			if table.freeSlotCount == 0 {
+				return
+			}
+			table.freeSlotCount--
+			first.hasSlot = true
+			table.callIfReady(first)
+		}
+		table.waiting.pop()
+	}
+}
+
+func (table *Table) callIfReady(call *call) {
+	if call.hasSlot && call.phase == phaseLoaded {
+		table.setPhase(call.Task, phaseEncoding)
+		table.addAction(ActionCall, call.Task)
+	}
+}
+
+// FinishLoad reports that the task's values are in memory, and that its request has requestBytes.
+func (table *Table) FinishLoad(task *Task, requestBytes int) {
+	if call := table.findCall(task); call != nil && task.phase == phaseLoading {
+		table.accountTask(task, -1)
+		task.phase, task.RequestBytes = phaseLoaded, requestBytes
+		table.accountTask(task, 1)
+		table.callIfReady(call)
+	}
+}
+
+// FailLoad ends a task whose values cannot be fetched. For a recheck, it discards the call.
+func (table *Table) FailLoad(task *Task, message string) {
+	if task.phase != phaseLoading {
+		return
+	}
+	if call := table.calls[task.CallID]; task.Recheck {
+		table.discardCall(task.CallID)
+	} else {
+		call.report = &pb.CallReport{CallId: task.CallID, Outcome: pb.Outcome_OUTCOME_INPUT_UNAVAILABLE, Error: message}
+		table.queueReport(call)
+	}
+}
+
+// BeginCall reports whether the request, whose body has requestDigest, may be sent.
+// If so, the call outlives its session.
+func (table *Table) BeginCall(task *Task, requestDigest uint64) bool {
+	if task.phase != phaseEncoding {
+		return false
+	}
+	call := table.findCall(task)
+	call.requestDigest, call.hasBegun = requestDigest, true
+	table.setPhase(task, phaseConnecting)
+	return true
+}
+
+// MarkStarted reports that the writing of the request has begun.
+func (table *Table) MarkStarted(task *Task) { table.advanceRunningCall(task, phaseWriting) }
+
+// MarkSent reports that the request has been written and its memory is free. It implies MarkStarted.
+func (table *Table) MarkSent(task *Task) { table.advanceRunningCall(task, phaseRunning) }
+
+func (table *Table) advanceRunningCall(task *Task, next phase) {
+	if phaseConnecting <= task.phase && task.phase < next {
+		table.setPhase(task, next)
+		table.updateBarrier(table.findCall(task))
+	}
+}
+
+// FinishCall reports the end of an ActionCall. record is nil unless the attempt succeeded.
+func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte) {
+	if task.phase < phaseEncoding || task.phase > phaseRunning {
+		return
+	}
+	call := table.findCall(task)
+	call.report = report
+	if call.validity != validityAborted {
+		call.record = record
+	}
+	if record == nil && report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
+		// The coordinator may respond by backing off or by avoiding this worker.
+		defer table.abortWaitingCalls()
+	}
+	if table.saveIfConfirmed(call) && call.shard.unacknowledgedBytes > table.limits.UnacknowledgedBytes {
+		// Without the report the slot stays occupied, which bounds the unacknowledged bytes.
+		table.setPhase(task, phaseWithheld)
+		table.updateBarrier(call)
+		call.shard.withheld = append(call.shard.withheld, call)
+	} else {
+		table.queueReport(call)
+	}
+}
+
+// queueReport frees everything but the call's record.
+func (table *Table) queueReport(call *call) {
+	table.setPhase(call.Task, phaseFinished)
+	if !call.hasBegun {
+		call.report.Unbilled = true
+	}
+	if call.hasSlot {
+		table.freeSlotCount++
+	}
+	table.finished = append(table.finished, call)
+	table.updateBarrier(call)
+	table.addAction(ActionRelease, call.Task)
+	table.addAction(ActionSendMessage, nil)
+}
+
+// abortCall ensures that the call's result is never saved. The call is still reported: at
+// once, or if it is running then by FinishCall, which knows what the attempt has used.
+func (table *Table) abortCall(call *call) {
+	table.endRecheck(call)
+	table.dropRecord(call)
+	call.validity = validityAborted
+	switch {
+	case call.phase < phaseConnecting:
+		table.reportCanceled(call)
+	case call.isRunning():
+		table.addAction(ActionRelease, call.Task)
+	}
+}
+
+func (table *Table) reportCanceled(call *call) {
+	call.report = &pb.CallReport{CallId: call.CallID, Outcome: pb.Outcome_OUTCOME_CANCELED}
+	table.queueReport(call)
+}
+
+func (table *Table) abortCalls(matches func(*call) bool) {
+	for _, call := range table.listCalls(matches) {
+		table.abortCall(call)
+	}
+}
+
+func (table *Table) abortWaitingCalls() {
+	for len(table.waiting) > 0 {
+		if call := table.waiting.pop(); call.phase <= phaseLoaded {
+			table.abortCall(call)
+		}
+	}
+}
+
+func (table *Table) removeIfComplete(call *call) {
+	if call.phase == phaseReported && call.record == nil {
+		table.endRecheck(call)
+		delete(table.calls, call.CallID)
+	}
+}

@@ -1,0 +1,133 @@
+package calltable
+
+import (
+	"maps"
+	"slices"
+
+	"outstep/internal/pb"
+)
+
+// BuildAnnouncement returns the announcement of a new session, without the worker's id and name.
+// A call that has not been reported is listed as unfinished, so the new session receives its outcome.
+func (table *Table) BuildAnnouncement() *pb.Announcement {
+	var announced []*pb.AnnouncedCall
+	for _, call := range table.listCalls(func(*call) bool { return true }) {
+		announced = append(announced, &pb.AnnouncedCall{
+			CallId: call.CallID, RunUid: uint64(call.Run), Agent: int32(call.Agent), Step: int32(call.Step),
+			Finished: call.phase == phaseReported,
+		})
+	}
+	return &pb.Announcement{
+		SlotCount: int32(table.limits.SlotCount), Calls: announced, CallCounts: maps.Clone(table.counts.byRun),
+	}
+}
+
+// ApplyControls handles the fields of a message that follow its tasks.
+func (table *Table) ApplyControls(message *pb.CoordinatorMessage) {
+	for _, id := range message.GetConfirmedCallIds() {
+		if call := table.calls[id]; call != nil && call.validity == validityPredicted {
+			call.validity = validityConfirmed
+			table.saveIfConfirmed(call)
+		}
+	}
+	for _, id := range message.GetCanceledCallIds() {
+		if call := table.calls[id]; call != nil {
+			table.abortCall(call)
+		}
+	}
+	if ended := message.GetEndedRunUids(); len(ended) > 0 {
+		table.abortCalls(func(call *call) bool { return slices.Contains(ended, uint64(call.Run)) })
+		for _, uid := range ended {
+			table.counts.endRun(uid)
+		}
+	}
+	if message.GetBarrier() != 0 {
+		table.setBarrier(message.GetBarrier())
+	}
+}
+
+// mustPrecedeBarrier reports whether the call could still start, or was aborted and has no report yet.
+func (call *call) mustPrecedeBarrier() bool {
+	return call.phase < phaseWriting || call.validity == validityAborted && call.phase < phaseFinished
+}
+
+func (table *Table) setBarrier(barrier uint64) {
+	table.barrier = barrier
+	table.abortCalls(func(call *call) bool { return call.phase < phaseLoading })
+	table.abortWaitingCalls()
+	for _, call := range table.calls {
+		if call.mustPrecedeBarrier() && !call.blocksBarrier {
+			call.blocksBarrier = true
+			table.barrierCallCount++
+		}
+	}
+	table.addAction(ActionSendMessage, nil)
+}
+
+// ExpireBarrier aborts the calls that still delay a barrier, none of which has begun to write its
+// request. The driver calls it shortly after each barrier, so that no slow fetch or dial delays the echo.
+func (table *Table) ExpireBarrier() {
+	table.abortCalls(func(call *call) bool { return call.blocksBarrier })
+}
+
+func (table *Table) updateBarrier(call *call) {
+	if call.blocksBarrier && !call.mustPrecedeBarrier() {
+		call.blocksBarrier = false
+		if table.barrierCallCount--; table.barrierCallCount == 0 {
+			table.addAction(ActionSendMessage, nil)
+		}
+	}
+}
+
+// Drain returns every task whose call has not begun, now and from now on. Rechecks continue.
+func (table *Table) Drain() {
+	table.draining = true
+	table.abortCalls(func(call *call) bool { return call.phase < phaseConnecting })
+	table.addAction(ActionSendMessage, nil)
+}
+
+// TakeMessage returns the session's next message, which is a heartbeat if nothing is new.
+func (table *Table) TakeMessage() *pb.WorkerMessage {
+	message := &pb.WorkerMessage{Draining: table.draining, DiscardedCallIds: table.discardedIDs}
+	for _, call := range table.finished {
+		message.Reports = append(message.Reports, call.report)
+		table.markReported(call)
+	}
+	clear(table.finished)
+	table.finished, table.discardedIDs = table.finished[:0], nil
+	if table.barrierCallCount == 0 {
+		message.Barrier, table.barrier = table.barrier, 0
+	}
+	return message
+}
+
+func (table *Table) markReported(call *call) {
+	if !call.report.MayBeBilled() {
+		table.counts.removeUnbilledCall(call.Run)
+	}
+	call.report = nil
+	table.setPhase(call.Task, phaseReported)
+	table.removeIfComplete(call)
+}
+
+// EndSession forgets the tasks whose call has not begun and the unconfirmed
+// predictions. Every other call loses its generation until it is rechecked.
+func (table *Table) EndSession() {
+	for _, call := range table.listCalls(func(*call) bool { return true }) {
+		call.blocksBarrier = false
+		table.endRecheck(call)
+		table.releaseWithheldReport(call)
+		switch {
+		case !call.hasBegun || call.validity == validityPredicted:
+			if table.abortCall(call); call.isRunning() {
+				table.reportCanceled(call)
+			}
+			table.markReported(call)
+		case call.validity == validityConfirmed:
+			call.validity = validityUnverified
+		}
+	}
+	table.finished = slices.DeleteFunc(table.finished, func(call *call) bool { return call.phase == phaseReported })
+	table.discardedIDs, table.barrier, table.barrierCallCount = nil, 0, 0
+	clear(table.shards)
+}

@@ -1,0 +1,96 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/world"
+)
+
+// agentOverheadBytes covers an agent's JSON syntax in a request, its world.Agent and its valueReference.
+const agentOverheadBytes = 192
+
+// request is the input of a task with every value in memory.
+type request struct {
+	world.Request
+	buffers *neighborBuffers
+}
+
+// neighborBuffers are reused once a request has been sent. In a crowd they would
+// otherwise be most of a worker's memory and garbage.
+type neighborBuffers struct {
+	sortKeys []uint64 // agent index << 32 | index in the input
+	agents   []world.Agent
+}
+
+var neighborBufferPool = sync.Pool{New: func() any { return new(neighborBuffers) }}
+
+// releaseNeighbors invalidates Neighbors, so that a running call retains none of their values.
+func (request *request) releaseNeighbors() {
+	clear(request.buffers.agents)
+	neighborBufferPool.Put(request.buffers)
+}
+
+// computeMaxRequestBytes returns an upper bound of computeBytes before any value is fetched.
+func computeMaxRequestBytes(input *inputcodec.Decoded) int {
+	computeStateBytes := func(state *inputcodec.AgentState) int {
+		return agentOverheadBytes + len(state.ID) + cmp.Or(len(state.Public.Bytes), world.MaxPublicBytes)
+	}
+	size := computeStateBytes(input.State) + cmp.Or(len(input.Private.Bytes), world.MaxPrivateBytes)
+	for _, neighbor := range input.Neighbors {
+		size += computeStateBytes(neighbor)
+	}
+	return size
+}
+
+func (request *request) computeBytes() int {
+	size := agentOverheadBytes + len(request.Agent.ID) + len(request.Agent.Public) + len(request.Agent.Private)
+	for index := range request.Neighbors {
+		size += agentOverheadBytes + len(request.Neighbors[index].ID) + len(request.Neighbors[index].Public)
+	}
+	return size
+}
+
+// loadRequest sorts the neighbors into id order and fetches the values that the task lacks.
+func (task *task) loadRequest(ctx context.Context) (*request, error) {
+	input, buffers := &task.input, neighborBufferPool.Get().(*neighborBuffers)
+	buffers.sortKeys = buffers.sortKeys[:0]
+	for index, neighbor := range input.Neighbors {
+		buffers.sortKeys = append(buffers.sortKeys, uint64(neighbor.Agent)<<32|uint64(index))
+	}
+	slices.Sort(buffers.sortKeys)
+	buffers.agents = slices.Grow(buffers.agents[:0], len(input.Neighbors))[:len(input.Neighbors)]
+	loaded := &request{buffers: buffers, Request: world.Request{
+		Run: task.settings.GetName(), Seed: task.settings.GetSpec().GetSeed(),
+		Step: task.Step, Neighbors: buffers.agents,
+	}}
+
+	var references []valueReference
+	history := history{task.Run, task.Generation}
+	copyState := func(agent *world.Agent, state *inputcodec.AgentState) {
+		*agent = world.Agent{ID: state.ID, Position: state.Position, Public: state.Public.Bytes}
+		if agent.Public == nil {
+			key := valueKey{history: history, agent: state.Agent, step: state.Public.Step}
+			references = append(references, valueReference{key: key, destination: &agent.Public, cacheable: true})
+		}
+	}
+	agent := &loaded.Agent
+	copyState(agent, input.State)
+	for index, key := range buffers.sortKeys {
+		copyState(&loaded.Neighbors[index], input.Neighbors[uint32(key)])
+	}
+	// The agent's values outlive the request, and would otherwise retain the whole encoded input.
+	agent.Public, agent.Private = slices.Clone(agent.Public), slices.Clone(input.Private.Bytes)
+	if agent.Private == nil {
+		references = append(references, valueReference{
+			key:         valueKey{history: history, agent: task.Agent, step: task.PrivateStep, private: true},
+			destination: &agent.Private,
+			// A private value that changed in the previous step is unlikely to be read twice.
+			cacheable: task.PrivateStep < task.Step-1,
+		})
+	}
+	return loaded, task.session.fetcher.resolveReferences(ctx, references)
+}
