@@ -77,10 +77,8 @@ func (x *ProposeRequest) GetCommand() *Command {
 type SaveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same in every request of a stream.
-	Shard   int32          `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Batches []*RecordBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
-	// Unless 0, the stream is refused if this differs from Routing.epoch.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Shard         int32          `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Batches       []*RecordBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,13 +125,6 @@ func (x *SaveRequest) GetBatches() []*RecordBatch {
 		return x.Batches
 	}
 	return nil
-}
-
-func (x *SaveRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 // SaveResponse only frees the worker's memory, so it is delayed by up to 250 ms to save messages.
@@ -1179,11 +1170,10 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
-	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"l\n" +
+	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"c\n" +
 	"\vSaveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x121\n" +
-	"\abatches\x18\x02 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"B\n" +
+	"\abatches\x18\x02 \x03(\v2\x17.outstep.v1.RecordBatchR\abatchesJ\x04\b\x03\x10\x04R\x05epoch\"B\n" +
 	"\fSaveResponse\x122\n" +
 	"\x15applied_request_count\x18\x01 \x01(\x04R\x13appliedRequestCount\"#\n" +
 	"\rGetRunRequest\x12\x12\n" +

@@ -99,12 +99,6 @@ func (server *server) Save(call rpc.ShardService_SaveServer) error {
 	if err != nil {
 		return err
 	}
-	if epoch := first.GetEpoch(); epoch != 0 {
-		routing, _ := server.host.GetRouting()
-		if err := rpc.CheckEpoch(epoch, routing.GetEpoch()); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithCancelCause(call.Context())
 	defer cancel(nil)
 	stream := &saveStream{
