@@ -326,9 +326,10 @@ type Ledger struct {
 	Calls int64 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
 	// Further calls that may be assigned, only to the listed workers.
 	ReservedCalls int64 `protobuf:"varint,3,opt,name=reserved_calls,json=reservedCalls,proto3" json:"reserved_calls,omitempty"`
-	// Parallel lists: the value of each worker's Announcement.call_counts that calls includes.
-	WorkerIds   []uint64 `protobuf:"fixed64,4,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
-	WorkerCalls []int64  `protobuf:"varint,5,rep,packed,name=worker_calls,json=workerCalls,proto3" json:"worker_calls,omitempty"`
+	// Parallel lists: each worker's latest session, and the value of its Announcement.call_counts that calls includes.
+	WorkerIds            []uint64 `protobuf:"fixed64,4,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
+	WorkerSessionNumbers []uint64 `protobuf:"varint,9,rep,packed,name=worker_session_numbers,json=workerSessionNumbers,proto3" json:"worker_session_numbers,omitempty"`
+	WorkerCalls          []int64  `protobuf:"varint,5,rep,packed,name=worker_calls,json=workerCalls,proto3" json:"worker_calls,omitempty"`
 	// Totals of the responses that produced no record.
 	UnsavedUsage map[string]float64 `protobuf:"bytes,6,rep,name=unsaved_usage,json=unsavedUsage,proto3" json:"unsaved_usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// A call is measured if its cost is known. These count the exceptions to the
@@ -393,6 +394,13 @@ func (x *Ledger) GetReservedCalls() int64 {
 func (x *Ledger) GetWorkerIds() []uint64 {
 	if x != nil {
 		return x.WorkerIds
+	}
+	return nil
+}
+
+func (x *Ledger) GetWorkerSessionNumbers() []uint64 {
+	if x != nil {
+		return x.WorkerSessionNumbers
 	}
 	return nil
 }
@@ -791,13 +799,14 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"restore_id\x18\x0e \x01(\x06R\trestoreId\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x99\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcf\x03\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
 	"\x0ereserved_calls\x18\x03 \x01(\x03R\rreservedCalls\x12\x1d\n" +
 	"\n" +
-	"worker_ids\x18\x04 \x03(\x06R\tworkerIds\x12!\n" +
+	"worker_ids\x18\x04 \x03(\x06R\tworkerIds\x124\n" +
+	"\x16worker_session_numbers\x18\t \x03(\x04R\x14workerSessionNumbers\x12!\n" +
 	"\fworker_calls\x18\x05 \x03(\x03R\vworkerCalls\x12I\n" +
 	"\runsaved_usage\x18\x06 \x03(\v2$.outstep.v1.Ledger.UnsavedUsageEntryR\funsavedUsage\x124\n" +
 	"\x16measured_unsaved_calls\x18\a \x01(\x03R\x14measuredUnsavedCalls\x124\n" +

@@ -192,7 +192,9 @@ type Announcement struct {
 	Calls []*AnnouncedCall `protobuf:"bytes,4,rep,name=calls,proto3" json:"calls,omitempty"`
 	// By run UID, the tasks other than rechecks received under this worker_id, except those
 	// that ended unbilled. A call that is announced as unfinished counts until it is reported.
-	CallCounts    map[uint64]int64 `protobuf:"bytes,8,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CallCounts map[uint64]int64 `protobuf:"bytes,8,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Increases with each announcement of this worker_id, which exposes one that was delayed.
+	SessionNumber uint64 `protobuf:"varint,9,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *Announcement) GetCallCounts() map[uint64]int64 {
 		return x.CallCounts
 	}
 	return nil
+}
+
+func (x *Announcement) GetSessionNumber() uint64 {
+	if x != nil {
+		return x.SessionNumber
+	}
+	return 0
 }
 
 type AnnouncedCall struct {
@@ -667,7 +676,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
-	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xa6\x02\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xcd\x02\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -675,7 +684,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"slot_count\x18\x03 \x01(\x05R\tslotCount\x12/\n" +
 	"\x05calls\x18\x04 \x03(\v2\x19.outstep.v1.AnnouncedCallR\x05calls\x12I\n" +
 	"\vcall_counts\x18\b \x03(\v2(.outstep.v1.Announcement.CallCountsEntryR\n" +
-	"callCounts\x1a=\n" +
+	"callCounts\x12%\n" +
+	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"\x87\x01\n" +
