@@ -58,6 +58,32 @@ paths:
     post: {summary: End a run and keep its records, parameters: [*run, *uid], responses: *empty}
   /v1/runs/{run}/delete:
     post: {summary: Remove a run and its records, parameters: [*run, *uid], responses: *empty}
+  /v1/runs/{run}/backup:
+    get:
+      summary: Get a consistent copy of a run
+      parameters: [*run, *uid]
+      responses:
+        "200":
+          description: A file as described in backup-format.md
+          content: {application/octet-stream: {}}
+        default: *error
+    put:
+      summary: Create a run from a backup of a run with the same id
+      description: Until it answers, the server sends "102 Processing" every second.
+      parameters:
+        - *run
+        - name: restore_id
+          in: query
+          description: A random unsigned 64-bit number. A repeated request with the same one succeeds although the run exists.
+          schema: {type: integer}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The run is saved
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Submission"}
+        default: *error
   /v1/runs/{run}/spec:
     get:
       summary: Get the settings of a run

@@ -44,6 +44,9 @@ type connectionFlags struct {
 	security      securityFlags
 	// listen is the address of the first temporary server. Only dashboard sets it.
 	listen string
+	// createsDirectory permits a new data directory, which gets shardCount shards. Only restore sets them.
+	createsDirectory bool
+	shardCount       int
 }
 
 func (flags *connectionFlags) register(command *cobra.Command) {
@@ -90,8 +93,13 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 }
 
 func (flags *connectionFlags) attachDirectory(ctx context.Context) (*localcluster.Attachment, error) {
-	attachment, err := localcluster.Attach(ctx, localcluster.Config{
-		Directory: cmp.Or(flags.dataDirectory, defaultDataDirectory), Listen: flags.listen, SecurityFlags: flags.security.formatArguments(),
+	attach := localcluster.Attach
+	if flags.createsDirectory {
+		attach = localcluster.CreateOrAttach
+	}
+	attachment, err := attach(ctx, localcluster.Config{
+		ShardCount: flags.shardCount,
+		Directory:  cmp.Or(flags.dataDirectory, defaultDataDirectory), Listen: flags.listen, SecurityFlags: flags.security.formatArguments(),
 	})
 	if errors.Is(err, localcluster.ErrNoCluster) {
 		err = newInputError("%w; pass --data-dir or --servers", err)

@@ -197,8 +197,8 @@ type BackupTrailer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The catalog entry after the last record was read, which covers every model change that a record can reflect.
 	Run *Run `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	// The usage that the run's status reported at that time.
-	Usage         map[string]float64 `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The sum over all shards at that time, which also counts the steps that the backup lacks.
+	Progress      *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,9 +240,9 @@ func (x *BackupTrailer) GetRun() *Run {
 	return nil
 }
 
-func (x *BackupTrailer) GetUsage() map[string]float64 {
+func (x *BackupTrailer) GetProgress() *Progress {
 	if x != nil {
-		return x.Usage
+		return x.Progress
 	}
 	return nil
 }
@@ -324,14 +324,10 @@ const file_outstep_v1_backup_proto_rawDesc = "" +
 	"\x04kind\"L\n" +
 	"\fBackupHeader\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x19\n" +
-	"\bmin_step\x18\x02 \x01(\x05R\aminStep\"\xa8\x01\n" +
+	"\bmin_step\x18\x02 \x01(\x05R\aminStep\"d\n" +
 	"\rBackupTrailer\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12:\n" +
-	"\x05usage\x18\x02 \x03(\v2$.outstep.v1.BackupTrailer.UsageEntryR\x05usage\x1a8\n" +
-	"\n" +
-	"UsageEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"]\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x120\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"]\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -350,23 +346,23 @@ func file_outstep_v1_backup_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_backup_proto_rawDescData
 }
 
-var file_outstep_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_outstep_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_outstep_v1_backup_proto_goTypes = []any{
 	(*BackupBlock)(nil),    // 0: outstep.v1.BackupBlock
 	(*BackupHeader)(nil),   // 1: outstep.v1.BackupHeader
 	(*BackupTrailer)(nil),  // 2: outstep.v1.BackupTrailer
 	(*RestoreRequest)(nil), // 3: outstep.v1.RestoreRequest
-	nil,                    // 4: outstep.v1.BackupTrailer.UsageEntry
-	(*AgentIDs)(nil),       // 5: outstep.v1.AgentIDs
-	(*Run)(nil),            // 6: outstep.v1.Run
+	(*AgentIDs)(nil),       // 4: outstep.v1.AgentIDs
+	(*Run)(nil),            // 5: outstep.v1.Run
+	(*Progress)(nil),       // 6: outstep.v1.Progress
 }
 var file_outstep_v1_backup_proto_depIdxs = []int32{
 	1, // 0: outstep.v1.BackupBlock.header:type_name -> outstep.v1.BackupHeader
-	5, // 1: outstep.v1.BackupBlock.ids:type_name -> outstep.v1.AgentIDs
+	4, // 1: outstep.v1.BackupBlock.ids:type_name -> outstep.v1.AgentIDs
 	2, // 2: outstep.v1.BackupBlock.trailer:type_name -> outstep.v1.BackupTrailer
-	6, // 3: outstep.v1.BackupHeader.run:type_name -> outstep.v1.Run
-	6, // 4: outstep.v1.BackupTrailer.run:type_name -> outstep.v1.Run
-	4, // 5: outstep.v1.BackupTrailer.usage:type_name -> outstep.v1.BackupTrailer.UsageEntry
+	5, // 3: outstep.v1.BackupHeader.run:type_name -> outstep.v1.Run
+	5, // 4: outstep.v1.BackupTrailer.run:type_name -> outstep.v1.Run
+	6, // 5: outstep.v1.BackupTrailer.progress:type_name -> outstep.v1.Progress
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -393,7 +389,7 @@ func file_outstep_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_backup_proto_rawDesc), len(file_outstep_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

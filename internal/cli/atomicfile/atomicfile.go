@@ -21,5 +21,12 @@ func Write(path string, write func(*os.File) error) error {
 	if err := cmp.Or(err, file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(directory.Sync(), directory.Close())
 }

@@ -3,11 +3,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"sync/atomic"
 	"syscall"
@@ -71,8 +75,10 @@ type request struct {
 	writeBody func(io.Writer) error
 	// readBody consumes a response with status 200. It may change path for later attempts.
 	readBody func(io.Reader) error
-	// hasAdvanced is set by readBody to restart the timeout.
+	// hasAdvanced is set by readBody or by an interim response, to restart the timeout.
 	hasAdvanced bool
+	// maxRestartCount, unless 0, bounds those restarts, for a request whose attempts cannot build on each other.
+	maxRestartCount int
 }
 
 // permanentError is a failure that another attempt cannot avoid.
@@ -81,7 +87,7 @@ type permanentError struct{ error }
 func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	deadline, silenceTimeout := time.Now().Add(client.Timeout), client.silenceTimeout
 	firstIndex, failures := int(client.preferredIndex.Load()), make([]error, len(client.servers))
-	for attemptCount := 1; ; attemptCount++ {
+	for attemptCount, restartCount := 1, 0; ; attemptCount++ {
 		index := (firstIndex + attemptCount - 1) % len(client.servers)
 		err := client.sendAttempt(ctx, client.servers[index], request, silenceTimeout)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
@@ -101,7 +107,8 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 		if errors.Is(err, errSilent) {
 			silenceTimeout += client.silenceTimeout // the request may just be slow
 		}
-		if request.hasAdvanced {
+		if request.hasAdvanced && restartCount < cmp.Or(request.maxRestartCount, math.MaxInt) {
+			restartCount++
 			deadline, request.hasAdvanced = time.Now().Add(client.Timeout), false
 		}
 		if attemptCount >= len(client.servers) && time.Now().After(deadline) {
@@ -118,6 +125,12 @@ func (client *Client) sendAttempt(ctx context.Context, server string, request *r
 	defer cancel(nil)
 	watchdog := startWatchdog(silenceTimeout, cancel)
 	defer watchdog.timer.Stop()
+	var hasInterimResponse atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		hasInterimResponse.Store(true)
+		watchdog.timer.Reset(silenceTimeout)
+		return nil
+	}})
 
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, client.scheme+"://"+server+request.path, nil)
 	if err != nil {
@@ -133,6 +146,7 @@ func (client *Client) sendAttempt(ctx context.Context, server string, request *r
 		httpRequest.Body = reader
 	}
 	response, err := client.transport.RoundTrip(httpRequest)
+	request.hasAdvanced = hasInterimResponse.Load()
 	if client.scheme == "http" && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
 		return fmt.Errorf("%w (if the server uses TLS, pass --tls-ca)", err)
 	}

@@ -30,6 +30,14 @@ func Attach(ctx context.Context, config Config) (*Attachment, error) {
 	if _, err := os.Stat(filepath.Join(config.Directory, layoutName)); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, fmt.Errorf("%s is %w: it has no %s", config.Directory, ErrNoCluster, layoutName)
 	}
+	return CreateOrAttach(ctx, config)
+}
+
+// CreateOrAttach is Attach for a directory that may be new.
+func CreateOrAttach(ctx context.Context, config Config) (*Attachment, error) {
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
 	var attachment *Attachment
 	var err error
 	// Neither attempt succeeds while another owner is starting or stopping.

@@ -20,6 +20,17 @@ func (service *Service) Submit(stream rpc.CoordinatorService_SubmitServer) error
 	})
 }
 
+// Restore creates a run from a backup.
+func (service *Service) Restore(stream rpc.CoordinatorService_RestoreServer) error {
+	return service.useCatalog(stream.Context(), func(ctx context.Context, catalog submission.Catalog) error {
+		response, err := submission.Restore(ctx, catalog, stream.Recv)
+		if err != nil {
+			return err
+		}
+		return stream.SendAndClose(response)
+	})
+}
+
 // useCatalog calls use with a context that also ends with the coordinator's term.
 func (service *Service) useCatalog(ctx context.Context, use func(context.Context, submission.Catalog) error) error {
 	coordinator, err := service.getCoordinator(ctx)

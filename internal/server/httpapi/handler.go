@@ -52,6 +52,8 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/runs/{run}/records", handler.bindRun(handler.serveRecords)},
 		{"GET", "/v1/runs/{run}/map", handler.bindRun(handler.serveMap)},
 		{"GET", "/v1/runs/{run}/spec", handler.bindRun(serveSpec)},
+		{"GET", "/v1/runs/{run}/backup", handler.bindRun(handler.serveBackup)},
+		{"PUT", "/v1/runs/{run}/backup", handler.serveRestore},
 		{"GET", "/v1/runs/{run}", handler.bindRun(handler.serveStatus)},
 		{"PUT", "/v1/runs/{run}", handler.serveSubmission},
 		{"GET", "/v1/runs", handler.serveRunList},

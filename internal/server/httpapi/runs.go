@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -87,23 +86,26 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		if err != nil {
 			return err
 		}
-		run := response.GetRun()
-		return writeJSON(writer, api.Submission{RunReference: getReference(run), State: stateNames[run.GetState()], Created: response.GetCreated()})
+		return writeJSON(writer, convertSubmission(response))
 	})
+}
+
+func convertSubmission(response *pb.SubmitResponse) api.Submission {
+	run := response.GetRun()
+	return api.Submission{
+		RunReference: getReference(run), State: stateNames[run.GetState()], Created: response.GetCreated(),
+	}
 }
 
 // forwardFrames sends each frame of the body. It stops early if the coordinator has ended the stream.
 func forwardFrames(controller *http.ResponseController, request *http.Request, send func(*pb.SubmitRequest) error) error {
-	body := bufio.NewReaderSize(request.Body, streamBufferBytes)
+	body := bufio.NewReaderSize(deadlineReader{request.Body, controller}, streamBufferBytes)
 	for frameCount := 0; ; frameCount++ {
 		frame := &pb.SubmitRequest{}
-		// The read reports a closed connection.
-		_ = controller.SetReadDeadline(time.Now().Add(stallTimeout))
 		err := protodelim.UnmarshalOptions{MaxSize: api.MaxFrameBytes}.UnmarshalFrom(body, frame)
 		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError {
 			return err
 		}
-		_ = controller.SetReadDeadline(time.Time{})
 		if errors.Is(err, io.EOF) && frameCount > 0 {
 			return nil
 		}

@@ -24,16 +24,25 @@ const (
 	maxStagingBatches = 8
 )
 
+func createOnShards(ctx context.Context, catalog Catalog, entry *pb.Run) error {
+	spec := entry.GetSpec()
+	create := &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
+		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(),
+		FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(),
+	}}}
+	for shard := range catalog.GetShardCount() {
+		if err := catalog.Propose(ctx, shard, create); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // stageRun writes the stream's agents to the shards and returns their digest.
 func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]byte, error) {
-	catalog, spec, shardCount := submission.catalog, entry.GetSpec(), submission.catalog.GetShardCount()
-	create := &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
-		RunUid: entry.GetUid(), AgentCount: spec.GetAgentCount(), FirstStep: spec.GetFirstStep(), LastStep: spec.GetSteps(),
-	}}}
-	for shard := range shardCount {
-		if err := catalog.Propose(ctx, shard, create); err != nil {
-			return nil, err
-		}
+	catalog, shardCount := submission.catalog, submission.catalog.GetShardCount()
+	if err := createOnShards(ctx, catalog, entry); err != nil {
+		return nil, err
 	}
 	proposals, ctx := errgroup.WithContext(ctx)
 	proposals.SetLimit(maxStagingBatches * shardCount)
@@ -118,5 +127,9 @@ func buildStageCommand(entry *pb.Run, shard, shardCount int, first world.AgentIn
 			stage.Batch.Records = world.AppendRecord(stage.Batch.Records, buildInitialRecord(entry.GetSpec(), index, &agents[offset]))
 		}
 	}
+	return wrapStage(stage)
+}
+
+func wrapStage(stage *pb.StageAgents) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_StageAgents{StageAgents: stage}}
 }

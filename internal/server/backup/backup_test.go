@@ -1,0 +1,201 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/backupfile"
+	"outstep/internal/world"
+)
+
+// memorySource is a cluster of one shard with three agents. a and b are neighbors at step 1, and c is far, at step 2.
+type memorySource struct {
+	run       *pb.Run
+	ids       []string
+	records   []world.Record
+	lineage   []*pb.Generation
+	afterScan func(*memorySource)
+}
+
+func newMemorySource() *memorySource {
+	source := &memorySource{
+		run: &pb.Run{Uid: 1, Name: "town", Spec: &pb.RunSpec{
+			AgentCount: 3, Steps: 5, Width: 100, Height: 1, Radius: 5, MaxSpeed: 1, MaxSkew: 8,
+			Model: &pb.Model{Urls: []string{"http://127.0.0.1/step"}, Timeout: &durationpb.Duration{Seconds: 1}},
+		}},
+		ids: []string{"a", "b", "c"}, lineage: []*pb.Generation{{Id: 1, HasRecords: true}, {Id: 2}},
+	}
+	for _, key := range [][2]int32{{0, 0}, {1, 0}, {2, 0}, {0, 1}, {1, 1}, {2, 1}, {2, 2}} {
+		source.addRecord(key[0], key[1])
+	}
+	return source
+}
+
+func (source *memorySource) addRecord(agent, step int32) {
+	record := newRecord(world.AgentIndex(agent), world.Step(step), world.Position{X: agent / 2 * 90})
+	source.records = append(source.records, record)
+}
+
+func (source *memorySource) GetRouting() *pb.Routing {
+	return &pb.Routing{Shards: make([]*pb.ShardRoute, 1)}
+}
+
+func (source *memorySource) GetRun(context.Context, string) (*pb.Run, error) { return source.run, nil }
+
+func (source *memorySource) GetAgentIDs(context.Context, world.RunUID) ([]string, error) {
+	return source.ids, nil
+}
+
+func (source *memorySource) GetShardLineage(context.Context, int, world.RunUID) (*pb.Progress, error) {
+	return &pb.Progress{
+		MinStep: 1, MaxStep: 2, SavedSteps: 4,
+		Generation: source.lineage[len(source.lineage)-1].GetId(), Lineage: &pb.Lineage{Generations: source.lineage},
+	}, nil
+}
+
+func (source *memorySource) ScanStoredRecords(
+	_ context.Context, _ *pb.Run, _, _ world.Step, visit func(*world.Record, []byte) error,
+) (err error) {
+	for _, record := range source.records {
+		err = cmp.Or(err, visit(&record, world.AppendRecord(nil, &record)))
+	}
+	source.afterScan(source)
+	return err
+}
+
+func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
+	addGeneration := func(generation *pb.Generation) func(*memorySource) {
+		return func(source *memorySource) { source.lineage = append(source.lineage, generation) }
+	}
+	for name, testCase := range map[string]struct {
+		change   func(*memorySource)
+		expected codes.Code
+	}{
+		"new settings":            {func(source *memorySource) { source.run.Spec.Model.Version = "2" }, codes.OK},
+		"new idle generation":     {addGeneration(&pb.Generation{Id: 3}), codes.OK},
+		"new generation has data": {addGeneration(&pb.Generation{Id: 3, HasRecords: true}), codes.Unavailable},
+		"rolled back": {func(source *memorySource) { source.lineage = source.lineage[:1] }, codes.Unavailable},
+
+		"rewound":     {func(source *memorySource) { source.run.RewindGeneration = 3 }, codes.Unavailable},
+		"resubmitted": {func(source *memorySource) { source.run.Uid++ }, codes.NotFound},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := newMemorySource()
+			source.afterScan = testCase.change
+			var file bytes.Buffer
+			err := WriteRun(t.Context(), source, proto.CloneOf(source.run), &file)
+			require.Equal(t, testCase.expected, status.Code(err), err)
+			_, checkErr := backupfile.CheckFile(&file)
+			require.Equal(t, err == nil, checkErr == nil, checkErr)
+		})
+	}
+}
+
+func TestABackupHasNoCredentialsAndTheLatestSettings(t *testing.T) {
+	source := newMemorySource()
+	source.run.Spec.Model.Urls = []string{"http://ada:secret@127.0.0.1/step?key=secret"}
+	source.afterScan = func(source *memorySource) { source.run.Spec.Model.Version = "2" }
+	var file bytes.Buffer
+	require.NoError(t, WriteRun(t.Context(), source, proto.CloneOf(source.run), &file))
+
+	reader, err := backupfile.NewReader(&file)
+	require.NoError(t, err)
+	var blocks []*pb.BackupBlock
+	for payload, err := reader.ReadPayload(); err == nil; payload, err = reader.ReadPayload() {
+		block, err := backupfile.DecodeBlock(payload)
+		require.NoError(t, err)
+		require.NotContains(t, block.String(), "secret")
+		blocks = append(blocks, block)
+	}
+	require.NoError(t, readBlocks(blocks))
+	require.Equal(t, "2", blocks[len(blocks)-1].GetTrailer().GetRun().GetSpec().GetModel().GetVersion())
+}
+
+// buildBlocks returns the header, ids, records and trailer of the source, without any check.
+func (source *memorySource) buildBlocks() []*pb.BackupBlock {
+	var records []byte
+	for _, record := range source.records {
+		records = world.AppendRecord(records, &record)
+	}
+	return []*pb.BackupBlock{
+		{Kind: &pb.BackupBlock_Header{Header: &pb.BackupHeader{Run: source.run, MinStep: 1}}},
+		{Kind: &pb.BackupBlock_Ids{Ids: &pb.AgentIDs{Ids: source.ids}}},
+		{Kind: &pb.BackupBlock_Records{Records: records}},
+		{Kind: &pb.BackupBlock_Trailer{Trailer: &pb.BackupTrailer{Run: newMemorySource().run}}},
+	}
+}
+
+func readBlocks(blocks []*pb.BackupBlock) error {
+	reader, err := NewReader(func() (block *pb.BackupBlock, err error) {
+		if len(blocks) == 0 {
+			return nil, io.EOF
+		}
+		block, blocks = blocks[0], blocks[1:]
+		return block, nil
+	})
+	if err == nil {
+		err = reader.ReadIDs(func(world.AgentIndex, []string) error { return nil })
+	}
+	if err == nil {
+		err = reader.ReadRecords(func(*world.Record, []byte) error { return nil })
+	}
+	if err == nil {
+		_, err = reader.ReadTrailer()
+	}
+	return err
+}
+
+func TestTheReaderRefusesAnImpossibleRun(t *testing.T) {
+	require.NoError(t, readBlocks(newMemorySource().buildBlocks()))
+	for _, testCase := range []struct {
+		expected string
+		corrupt  func(*memorySource)
+	}{
+		{"header: run id", func(source *memorySource) { source.run.Name = "../town" }},
+		{"header: agent count", func(source *memorySource) { source.run.Spec.AgentCount = -1 }},
+		{"header: min_step", func(source *memorySource) { source.run.Spec.Steps = 0 }},
+		{"different runs", func(source *memorySource) { source.run.Spec.Seed++ }},
+		{"found 2 ids", func(source *memorySource) { source.ids = source.ids[:2] }},
+		{`id "a" is out of order`, func(source *memorySource) { source.ids[1] = "a" }},
+		{"1 of agent 1 is missing", func(source *memorySource) { source.records = source.records[:4] }},
+		{"0 of agent 0 is missing", func(source *memorySource) { source.records = source.records[1:] }},
+		{"2 of agent 2 is out of order", func(source *memorySource) { source.addRecord(2, 2) }},
+		{"outside the run", func(source *memorySource) { source.addRecord(3, 2) }},
+		{"4 of agent 2 may depend on a missing step", func(source *memorySource) { source.addRecord(2, 4) }},
+		{"3 of agent 0 may depend on a missing step", func(source *memorySource) {
+			source.records = source.records[:6]
+			source.addRecord(0, 2)
+			source.addRecord(0, 3)
+		}},
+		{"outside the world", func(source *memorySource) { source.records[0].Position.Y = 1 }},
+		{"exceeds max_speed", func(source *memorySource) { source.records[6].Position.X += 2 }},
+		{"latest change", func(source *memorySource) { source.records[6].Private.Step = 1 }},
+		{"is absent", func(source *memorySource) { source.records[0].Private.Bytes = nil }},
+		{"size limit", func(source *memorySource) { source.records[6].Public.Bytes = make([]byte, 1<<15) }},
+	} {
+		source := newMemorySource()
+		testCase.corrupt(source)
+		err := readBlocks(source.buildBlocks())
+		require.ErrorContains(t, err, testCase.expected)
+		require.ErrorIs(t, err, backupfile.ErrInvalid)
+	}
+}
+
+func TestTheReaderRefusesAMissingOrRepeatedBlock(t *testing.T) {
+	blocks := newMemorySource().buildBlocks()
+	for index := range blocks {
+		require.ErrorIs(t, readBlocks(slices.Concat(blocks[:index], blocks[index+1:])), backupfile.ErrInvalid)
+		require.ErrorIs(t, readBlocks(slices.Concat(blocks[:index+1], blocks[index:])), backupfile.ErrInvalid)
+	}
+}

@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/backupfile"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+// Reader checks that the blocks of a backup describe a possible run. The caller uses ReadIDs, ReadRecords and
+// ReadTrailer once each, in this order. An error wraps backupfile.ErrInvalid unless a callback returned it.
+type Reader struct {
+	Header *pb.BackupHeader
+
+	readBlock func() (*pb.BackupBlock, error)
+	// block is the first unconsumed block, or nil at the end.
+	block *pb.BackupBlock
+}
+
+// NewReader reads the header. readBlock returns io.EOF after the last block.
+func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
+	reader := &Reader{readBlock: readBlock}
+	if err := reader.advanceBlock(); err != nil {
+		return nil, err
+	}
+	reader.Header = reader.block.GetHeader()
+	run := reader.Header.GetRun()
+	spec := run.GetSpec()
+	if err := cmp.Or(
+		settings.ValidateRunName(run.GetName()), settings.ValidateSpec(spec),
+		settings.CheckRange("min_step", reader.Header.GetMinStep(), spec.GetFirstStep(), spec.GetSteps()),
+	); err != nil {
+		return nil, backupfile.NewInvalidError("header: %w", err)
+	}
+	return reader, reader.advanceBlock()
+}
+
+func (reader *Reader) advanceBlock() (err error) {
+	if reader.block, err = reader.readBlock(); errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// ReadIDs passes the run's ids to visit in chunks, with the index of the first id of each.
+func (reader *Reader) ReadIDs(visit func(first world.AgentIndex, ids []string) error) error {
+	agentCount, idCount, previousID := int(reader.Header.GetRun().GetSpec().GetAgentCount()), 0, ""
+	for idCount < agentCount {
+		ids := reader.block.GetIds().GetIds()
+		if len(ids) == 0 || idCount+len(ids) > agentCount {
+			return backupfile.NewInvalidError("found %d ids, but agent_count is %d", idCount+len(ids), agentCount)
+		}
+		for _, id := range ids {
+			if id <= previousID || len(id) > world.MaxIDBytes {
+				return backupfile.NewInvalidError("id %.140q is out of order or too long", id)
+			}
+			previousID = id
+		}
+		if err := visit(world.AgentIndex(idCount), ids); err != nil {
+			return err
+		}
+		idCount += len(ids)
+		if err := reader.advanceBlock(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadRecords passes each unresolved record and its encoding to visit, which may retain neither.
+func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byte) error) error {
+	cut := newCut(reader.Header)
+	var record world.Record
+	for len(reader.block.GetRecords()) > 0 {
+		for batch := reader.block.GetRecords(); len(batch) > 0; {
+			remaining, err := decodeIntoCut(cut, batch, &record)
+			if err != nil {
+				return backupfile.NewInvalidError("%w", err)
+			}
+			if err := visit(&record, batch[:len(batch)-len(remaining)]); err != nil {
+				return err
+			}
+			batch = remaining
+		}
+		if err := reader.advanceBlock(); err != nil {
+			return err
+		}
+	}
+	if err := cut.checkComplete(); err != nil {
+		return backupfile.NewInvalidError("%w", err)
+	}
+	return nil
+}
+
+func decodeIntoCut(cut *cut, batch []byte, record *world.Record) (remaining []byte, err error) {
+	if remaining, err = world.DecodeRecord(batch, record); err != nil {
+		return nil, err
+	}
+	isInCut, err := cut.offerRecord(record)
+	if err == nil && !isInCut {
+		err = fmt.Errorf("step %d of agent %d may depend on a missing step", record.Step, record.Agent)
+	}
+	return remaining, err
+}
+
+// ReadTrailer returns the trailer, which must be the last block.
+func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
+	trailer := reader.block.GetTrailer()
+	if trailer == nil {
+		return nil, backupfile.NewInvalidError("the records are not followed by the trailer")
+	}
+	earlier, later := reader.Header.GetRun(), trailer.GetRun()
+	expectedSpec := proto.CloneOf(earlier.GetSpec())
+	expectedSpec.Model = later.GetSpec().GetModel()
+	if later.GetName() != earlier.GetName() || !proto.Equal(later.GetSpec(), expectedSpec) {
+		return nil, backupfile.NewInvalidError("the header and the trailer describe different runs")
+	}
+	if err := settings.ValidateSpec(later.GetSpec()); err != nil {
+		return nil, backupfile.NewInvalidError("trailer: %w", err)
+	}
+	if err := reader.advanceBlock(); err != nil {
+		return nil, err
+	}
+	if reader.block != nil {
+		return nil, backupfile.NewInvalidError("a block follows the trailer")
+	}
+	return trailer, nil
+}

@@ -1,0 +1,167 @@
+// Package backup copies one run out of a cluster while it advances, and reads such a copy back. The copy does not
+// depend on the cluster's layout. Package backupfile frames it, and package submission restores it.
+package backup
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/backupfile"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+const idsPerBlock = backupfile.TargetBlockBytes / world.MaxIDBytes
+
+var errHistoryChanged = status.Error(codes.Unavailable,
+	"the run was rewound or continued under another coordinator during the backup")
+
+// Source is the part of query.Cluster that a backup reads.
+type Source interface {
+	GetRouting() *pb.Routing
+	GetRun(ctx context.Context, name string) (*pb.Run, error)
+	GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error)
+	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
+	ScanStoredRecords(
+		ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit func(*world.Record, []byte) error,
+	) error
+}
+
+// WriteRun writes a backup that has at least every step that was saved before the call. After an error, which is a gRPC
+// status unless output returned it, the output is truncated, so no reader accepts it.
+func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer) error {
+	shards, err := readShards(ctx, source, run)
+	if err != nil {
+		return err
+	}
+	ids, err := source.GetAgentIDs(ctx, world.RunUID(run.GetUid()))
+	if err != nil {
+		return err
+	}
+	file, err := backupfile.NewWriter(output)
+	if err != nil {
+		return err
+	}
+	progress := pb.SumProgress(shards)
+	header := &pb.BackupHeader{Run: redactRun(run), MinStep: progress.GetMinStep()}
+	if err := file.WriteBlock(&pb.BackupBlock{Kind: &pb.BackupBlock_Header{Header: header}}); err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(ids, idsPerBlock) {
+		block := &pb.BackupBlock{Kind: &pb.BackupBlock_Ids{Ids: &pb.AgentIDs{Ids: chunk}}}
+		if err := file.WriteBlock(block); err != nil {
+			return err
+		}
+	}
+	if err := writeRecords(ctx, source, header, world.Step(progress.GetMaxStep()), file); err != nil {
+		return err
+	}
+	trailer, err := buildTrailer(ctx, source, run, shards)
+	if err != nil {
+		return err
+	}
+	if err := file.WriteBlock(&pb.BackupBlock{Kind: &pb.BackupBlock_Trailer{Trailer: trailer}}); err != nil {
+		return err
+	}
+	return file.Finish()
+}
+
+// redactRun removes the credentials that the URLs of a run from the first release may hold.
+func redactRun(run *pb.Run) *pb.Run {
+	run = proto.CloneOf(run)
+	settings.RedactModel(run.GetSpec().GetModel())
+	return run
+}
+
+// readShards returns each shard's progress and lineage.
+func readShards(ctx context.Context, source Source, run *pb.Run) ([]*pb.Progress, error) {
+	shards := make([]*pb.Progress, len(source.GetRouting().GetShards()))
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range shards {
+		group.Go(func() (err error) {
+			shards[shard], err = source.GetShardLineage(ctx, shard, world.RunUID(run.GetUid()))
+			return err
+		})
+	}
+	return shards, group.Wait()
+}
+
+func writeRecords(
+	ctx context.Context, source Source, header *pb.BackupHeader, lastStep world.Step, file *backupfile.Writer,
+) error {
+	cut, block := newCut(header), &pb.BackupBlock_Records{}
+	addRecord := func(record *world.Record, encoded []byte) error {
+		if isInCut, err := cut.offerRecord(record); !isInCut {
+			return err
+		}
+		if len(block.Records) >= backupfile.TargetBlockBytes {
+			if err := file.WriteBlock(&pb.BackupBlock{Kind: block}); err != nil {
+				return err
+			}
+			block.Records = block.Records[:0]
+		}
+		block.Records = append(block.Records, encoded...)
+		return nil
+	}
+	if err := source.ScanStoredRecords(ctx, header.GetRun(), cut.firstStep, lastStep, addRecord); err != nil {
+		return err
+	}
+	if err := cut.checkComplete(); err != nil {
+		return err
+	}
+	return file.WriteBlock(&pb.BackupBlock{Kind: block})
+}
+
+// buildTrailer reads the run again, and fails unless the records that were read meanwhile belong to one history.
+func buildTrailer(
+	ctx context.Context, source Source, earlierRun *pb.Run, earlierShards []*pb.Progress,
+) (*pb.BackupTrailer, error) {
+	run, err := source.GetRun(ctx, earlierRun.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if run.GetUid() != earlierRun.GetUid() {
+		return nil, status.Errorf(codes.NotFound, "run %q was deleted during the backup", run.GetName())
+	}
+	shards, err := readShards(ctx, source, run)
+	if err != nil {
+		return nil, err
+	}
+	if run.GetRewindGeneration() != earlierRun.GetRewindGeneration() || mayHaveForked(earlierShards, shards) {
+		return nil, errHistoryChanged
+	}
+	return &pb.BackupTrailer{Run: redactRun(run), Progress: pb.SumProgress(shards)}, nil
+}
+
+// mayHaveForked reports whether a key can have had two different records between the two readings. A shard that loses
+// a step is sealed, and saves that step again only in another generation. So the history is the same if each shard's
+// lineage still has its earlier generation, and no generation that began meanwhile has saved a record.
+func mayHaveForked(earlierShards, laterShards []*pb.Progress) bool {
+	isKnown := map[uint64]bool{}
+	for _, shard := range earlierShards {
+		for _, generation := range shard.GetLineage().GetGenerations() {
+			isKnown[generation.GetId()] = true
+		}
+	}
+	for index, shard := range laterShards {
+		earlierID := earlierShards[index].GetGeneration()
+		hasEarlier := earlierID == 0
+		for _, generation := range shard.GetLineage().GetGenerations() {
+			if generation.GetHasRecords() && !isKnown[generation.GetId()] {
+				return true
+			}
+			hasEarlier = hasEarlier || generation.GetId() == earlierID
+		}
+		if !hasEarlier {
+			return true
+		}
+	}
+	return false
+}

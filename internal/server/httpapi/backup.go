@@ -1,0 +1,103 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/api"
+	"outstep/internal/server/backup"
+	"outstep/internal/storage/backupfile"
+)
+
+// interimInterval separates the interim responses of a restore. It is below a client's silence timeout.
+const interimInterval = time.Second
+
+func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	return handler.writeStream(writer, request, "application/octet-stream", func(output io.Writer) error {
+		return backup.WriteRun(request.Context(), handler.Cluster, run, output)
+	})
+}
+
+func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.Request) (err error) {
+	first := &pb.RestoreRequest{Name: request.PathValue("run")}
+	if text := request.URL.Query().Get("restore_id"); text != "" {
+		if first.RestoreId, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return newError(api.CodeInvalidArgument, "restore_id must be an unsigned 64-bit integer, got %.50q", text)
+		}
+	}
+	coordinator, err := handler.Cluster.GetCoordinator()
+	if err != nil {
+		return err
+	}
+	var response *pb.SubmitResponse
+	err = handler.submissions.runLimited(request, func() error {
+		// The first read may write "100 Continue", so it must precede the interim responses.
+		file, err := backupfile.NewReader(deadlineReader{request.Body, http.NewResponseController(writer)})
+		if err != nil {
+			return err
+		}
+		return runWithInterimResponses(writer, func() (err error) {
+			response, err = forwardBackup(request.Context(), coordinator, first, file)
+			return err
+		})
+	})
+	if errors.Is(err, backupfile.ErrInvalid) {
+		return newError(api.CodeInvalidArgument, "%v", err)
+	}
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, convertSubmission(response))
+}
+
+// forwardBackup closes the stream only after the end of an intact file. Otherwise it cancels it, which drops the run.
+func forwardBackup(
+	ctx context.Context, coordinator rpc.CoordinatorServiceClient, first *pb.RestoreRequest, file *backupfile.Reader,
+) (*pb.SubmitResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := coordinator.Restore(ctx)
+	for request := first; err == nil; request = (&pb.RestoreRequest{}) {
+		if request.Payload, err = file.ReadPayload(); err == nil {
+			err = stream.Send(request) // io.EOF if the coordinator has already responded
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return stream.CloseAndRecv()
+}
+
+// runWithInterimResponses sends "102 Processing" while work runs. A client cannot take the flow of its request body as
+// a sign of life: a compressed body that fits in the network's buffers may expand to minutes of work.
+func runWithInterimResponses(writer http.ResponseWriter, work func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	for ticks := time.Tick(interimInterval); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ticks:
+			writer.WriteHeader(http.StatusProcessing)
+		}
+	}
+}
+
+// deadlineReader fails when the client stops sending a request body.
+type deadlineReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (reader deadlineReader) Read(buffer []byte) (int, error) {
+	// The read reports a closed connection.
+	_ = reader.controller.SetReadDeadline(time.Now().Add(stallTimeout))
+	defer func() { _ = reader.controller.SetReadDeadline(time.Time{}) }()
+	return reader.body.Read(buffer)
+}
