@@ -110,6 +110,11 @@ func (table *Table) markReported(call *call) {
 	table.removeIfComplete(call)
 }
 
+func (call *call) isSavedButUnreported() bool {
+	return call.validity == validityConfirmed && call.record == nil &&
+		call.phase == phaseFinished && call.report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED
+}
+
 // EndSession forgets the tasks whose call has not begun and the unconfirmed
 // predictions. Every other call loses its generation until it is rechecked.
 func (table *Table) EndSession() {
@@ -122,6 +127,8 @@ func (table *Table) EndSession() {
 			if table.abortCall(call); call.isRunning() {
 				table.reportCanceled(call)
 			}
+			table.markReported(call)
+		case call.isSavedButUnreported(): // Announcing it would invite a recheck that can only fail.
 			table.markReported(call)
 		case call.validity == validityConfirmed:
 			call.validity = validityUnverified

@@ -1,0 +1,141 @@
+//go:build linux
+
+// Package memory measures the peak memory of real worker processes under the largest legal inputs.
+package memory
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/world"
+)
+
+// binaryVariable names an outstep executable to measure instead of the working tree's.
+const binaryVariable = "OUTSTEP_BINARY"
+
+const (
+	slotCount    = 250
+	modelLatency = time.Second
+)
+
+// workload is a run whose agents all have the same position.
+type workload struct {
+	name                                             string
+	workerCount, agentCount, stepCount, maxNeighbors int
+	publicBytes                                      int
+	// buildResponse returns the parts of the response to the model's callCount-th call.
+	buildResponse func(callCount int64) []string
+}
+
+func listWorkloads() []workload {
+	value, whitespace := strings.Repeat("v", world.MaxPrivateBytes-16), strings.Repeat(" ", 16<<20)
+	respondIdle := func(int64) []string { return []string{"{}"} }
+	return []workload{
+		{"crowd_3000x16KiB", 4, 3000, 1, 0, world.MaxPublicBytes, respondIdle},
+		{"crowd_1000x16KiB", 4, 1000, 2, 0, world.MaxPublicBytes, func(callCount int64) []string {
+			return []string{fmt.Sprintf(`{"public":"%08d`, callCount), value[:world.MaxPublicBytes-10], `"}`}
+		}},
+		{"crowd_9000x1KiB", 4, 9000, 1, 0, world.MaxInlineBytes, respondIdle},
+		{"records_2MiB", 1, 250, 3, 1, 2, func(callCount int64) []string {
+			return []string{fmt.Sprintf(`{"private":"%d`, callCount), value, `","output":"`, value, `"}`}
+		}},
+		{"responses_16MiB", 1, 250, 2, 1, 2, func(int64) []string { return []string{"{", whitespace, "}"} }},
+	}
+}
+
+// BenchmarkWorkerMemory reports the largest worker's peak resident memory and the repeated model calls.
+func BenchmarkWorkerMemory(b *testing.B) {
+	binary := os.Getenv(binaryVariable)
+	if binary == "" {
+		binary = filepath.Join(b.TempDir(), "outstep")
+		output, err := exec.Command("go", "build", "-o", binary, "outstep/cmd/outstep").CombinedOutput()
+		require.NoError(b, err, "%s", output)
+	}
+	for _, workload := range listWorkloads() {
+		b.Run(workload.name, func(b *testing.B) {
+			for b.Loop() {
+				workload.measureRun(b, binary)
+			}
+		})
+	}
+}
+
+func (workload *workload) measureRun(b *testing.B, binary string) {
+	var callCount atomic.Int64
+	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		parts := workload.buildResponse(callCount.Add(1))
+		buffer := make([]byte, 256<<10) // io.Discard alone would read 8 KiB at a time
+		_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, request.Body, buffer)
+		time.Sleep(modelLatency)
+		for _, part := range parts {
+			for size := 0; len(part) > 0; part = part[size:] {
+				size = copy(buffer, part)
+				_, _ = writer.Write(buffer[:size])
+			}
+		}
+	}))
+	defer service.Close()
+
+	var output bytes.Buffer
+	command := exec.CommandContext(b.Context(), binary, "run", "scenario.yaml",
+		"--workers", fmt.Sprint(workload.workerCount), "--slots", fmt.Sprint(slotCount))
+	command.Dir, command.Stderr = workload.writeScenario(b, service.URL), &output
+	require.NoError(b, command.Start())
+	exited := make(chan error, 1)
+	go func() { exited <- command.Wait() }()
+	var peakBytes uint64
+	for len(exited) == 0 {
+		peakBytes = max(peakBytes, readPeakWorkerBytes(b, command.Process.Pid))
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.NoError(b, <-exited, "%s", &output)
+	require.Positive(b, peakBytes, "no worker process was found")
+	b.ReportMetric(float64(peakBytes>>20), "MiB/worker")
+	b.ReportMetric(float64(int(callCount.Load())-workload.agentCount*workload.stepCount), "repeated-calls")
+}
+
+// writeScenario returns the directory of scenario.yaml.
+func (workload *workload) writeScenario(b *testing.B, modelURL string) string {
+	directory := b.TempDir()
+	scenario := fmt.Appendf(nil, `{seed: 1, steps: %d, world: {width: 9, height: 9}, radius: 1, max_speed: 1,
+  max_neighbors: %d, agents: {file: agents.jsonl}, model: {kind: http, url: %q}}`,
+		workload.stepCount, workload.maxNeighbors, modelURL)
+	require.NoError(b, os.WriteFile(filepath.Join(directory, "scenario.yaml"), scenario, 0o600))
+	var agents []byte
+	public := strings.Repeat("p", workload.publicBytes-2)
+	for index := range workload.agentCount {
+		agents = fmt.Appendf(agents, `{"id":"a%d","x":0,"y":0,"public":"%s"}`+"\n", index, public)
+	}
+	require.NoError(b, os.WriteFile(filepath.Join(directory, "agents.jsonl"), agents, 0o600))
+	return directory
+}
+
+// readPeakWorkerBytes skips processes that exit while it reads them.
+func readPeakWorkerBytes(b *testing.B, parentPID int) (peakBytes uint64) {
+	processes, err := procfs.AllProcs()
+	require.NoError(b, err)
+	for _, process := range processes {
+		if stat, _ := process.Stat(); stat.PPID != parentPID {
+			continue
+		}
+		if arguments, _ := process.CmdLine(); slices.Contains(arguments, "worker") {
+			status, _ := process.NewStatus()
+			peakBytes = max(peakBytes, status.VmHWM)
+		}
+	}
+	return peakBytes
+}
