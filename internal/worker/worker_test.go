@@ -280,3 +280,20 @@ func TestBarrier_FollowsTheReportsOfAnEndedRun(t *testing.T) {
 	require.Len(t, session.reports, 1)
 	session.requireReport(1, pb.Outcome_OUTCOME_CANCELED)
 }
+
+func TestRequestBytes_DelayFetchesButLeaveNoSlotIdle(t *testing.T) {
+	const taskCount = 4
+	cluster, session := startSession(t, calltable.Limits{SlotCount: taskCount, RequestBytes: world.MaxPrivateBytes})
+	for index := range taskCount {
+		input := newTestInput()
+		input.Private = world.Value{Step: world.Step(index)}
+		session.sendTask(&pb.Task{CallId: uint64(index)}, input)
+	}
+	requireNoEvent(t, cluster.modelCalls)
+	for range taskCount {
+		fetch := receive(t, cluster.fetches)
+		require.Len(t, fetch.request.Keys, 1)
+		fetch.result <- nil
+		receive(t, cluster.modelCalls)
+	}
+}

@@ -209,6 +209,7 @@ func (driver *randomDriver) replaceSession() {
 	driver.table.EndSession()
 	driver.generation, driver.barrierCallCount = driver.generation+1, 0
 	announcement := driver.table.BuildAnnouncement()
+	driver.require(announcement.SessionNumber == driver.generation-1, "session_number did not increase")
 	for _, announced := range announcement.Calls {
 		call, recheck := driver.calls[announced.CallId], driver.newTask(announced.CallId)
 		driver.require(call.reported == announced.Finished, "an announcement is wrong about a report")

@@ -17,8 +17,10 @@ func (table *Table) BuildAnnouncement() *pb.Announcement {
 			Finished: call.phase == phaseReported,
 		})
 	}
+	table.sessionNumber++
 	return &pb.Announcement{
-		SlotCount: int32(table.limits.SlotCount), Calls: announced, CallCounts: maps.Clone(table.counts.byRun),
+		SessionNumber: table.sessionNumber, SlotCount: int32(table.limits.SlotCount),
+		Calls: announced, CallCounts: maps.Clone(table.counts.byRun),
 	}
 }
 

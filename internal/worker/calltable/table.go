@@ -119,6 +119,8 @@ type Table struct {
 	actions  []Action
 	counts   callCounts
 	draining bool
+	// sessionNumber counts announcements.
+	sessionNumber uint64
 
 	// waiting holds the calls without a slot, oldest first, and may hold ended ones.
 	waiting       queue[*call]
