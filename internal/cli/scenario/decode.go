@@ -1,8 +1,7 @@
 package scenario
 
 import (
-	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"go.yaml.in/yaml/v4"
 )
 
@@ -32,71 +30,53 @@ func (keys keyLocations) locateKey(key string) string {
 	return keys[key]
 }
 
-func (keys keyLocations) decodeFile(path string, content []byte, target *document) error {
-	var root yaml.Node
-	if err := yaml.Load(unescapeSurrogatePairs(content), &root); err != nil {
-		if syntax, ok := errors.AsType[*yaml.LoadError](err); ok {
-			return fmt.Errorf("%s:%d: invalid YAML: %s", path, max(1, syntax.Mark.Line), syntax.Message)
-		}
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	decoder := nodeDecoder{keys, func(node *yaml.Node) string { return fmt.Sprintf("%s:%d", path, node.Line) }}
-	return decoder.decodeValue("", &root, &root, reflect.ValueOf(target))
+// maxKeyBytes exceeds the length of every dotted path in the schema.
+const maxKeyBytes = 100
+
+// joinKey returns the dotted path of name within section. It truncates the path, which bounds its cost.
+func joinKey(section, name string) string {
+	key := strings.TrimPrefix(section+"."+name, ".")
+	return key[:min(len(key), maxKeyBytes)]
 }
 
-// The first alternative consumes an escaped backslash, which starts no escape.
-var surrogatePairPattern = regexp.MustCompile(`\\\\|(?i:\\ud[89ab]..\\ud[c-f]..)`)
-
-// unescapeSurrogatePairs rewrites the one JSON escape that YAML lacks. Python's
-// json.dump, for example, writes every emoji as a surrogate pair.
-func unescapeSurrogatePairs(content []byte) []byte {
-	if !jsontext.Value(bytes.TrimPrefix(content, []byte("\ufeff"))).IsValid() {
-		return content
+// decodeDocument returns the scenario file with the overrides applied.
+func decodeDocument(path string, content []byte, overrides []string) (*document, keyLocations, error) {
+	file, err := parseFile(path, content)
+	if err != nil {
+		return nil, nil, err
 	}
-	return surrogatePairPattern.ReplaceAllFunc(content, func(escape []byte) []byte {
-		if string(escape) == `\\` {
-			return escape
+	decoder := nodeDecoder{keyLocations{"": file.formatLocation(1)}, file, map[*yaml.Node]*source{}}
+	root := file.root
+	for _, text := range overrides {
+		override, err := parseOverride(text)
+		if err != nil {
+			return nil, nil, err
 		}
-		character, _ := jsontext.AppendUnquote(nil, `"`+string(escape)+`"`)
-		return character
-	})
-}
-
-func (keys keyLocations) decodeOverride(override string, target *document) error {
-	location := fmt.Sprintf("override %q", override)
-	key, value, _ := strings.Cut(override, "=")
-	node := new(yaml.Node)
-	if err := yaml.Load([]byte(value), node); err != nil {
-		return fmt.Errorf("%s: expected KEY=VALUE with a YAML value: %w", location, err)
+		walkNodes(override.root, func(node *yaml.Node) { decoder.overridesByNode[node] = override })
+		root = mergeOverride(root, override.root)
 	}
-	for _, name := range slices.Backward(strings.Split(key, ".")) {
-		node = &yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{{Kind: yaml.ScalarNode, Value: name}, node}}
-	}
-	decoder := nodeDecoder{keys, func(*yaml.Node) string { return location }}
-	return decoder.decodeValue("", node, node, reflect.ValueOf(target))
+	decoded := newDocument()
+	return decoded, decoder.keys, decoder.decodeValue("", root, root, reflect.ValueOf(decoded))
 }
 
 type nodeDecoder struct {
-	keys       keyLocations
-	locateNode func(*yaml.Node) string
+	keys keyLocations
+	// A node belongs to file unless overridesByNode has it.
+	file            *source
+	overridesByNode map[*yaml.Node]*source
+}
+
+func (decoder nodeDecoder) locateNode(node *yaml.Node) string {
+	return cmp.Or(decoder.overridesByNode[node], decoder.file).formatLocation(node.Line)
 }
 
 func (decoder nodeDecoder) newError(key string, node *yaml.Node, format string, arguments ...any) error {
-	if key != "" {
-		key += ": "
-	}
-	return fmt.Errorf("%s: %s%s", decoder.locateNode(node), key, fmt.Sprintf(format, arguments...))
+	return newLocatedError(decoder.locateNode(node), key, format, arguments...)
 }
 
-// decodeValue assigns node to target. A null counts as an absent key. The
-// depth of recursion is bounded by target's type, whatever aliases node has.
+// decodeValue assigns node to target. A null counts as an absent key.
 func (decoder nodeDecoder) decodeValue(key string, keyNode, node *yaml.Node, target reflect.Value) error {
-	if node.Kind == yaml.DocumentNode && len(node.Content) == 1 {
-		node = node.Content[0]
-	}
-	if node.Kind == yaml.AliasNode {
-		node = node.Alias
-	}
+	node = resolveAlias(node)
 	if node.ShortTag() == "!!null" {
 		return nil
 	}
@@ -134,22 +114,17 @@ func (decoder nodeDecoder) decodeMapping(key string, node *yaml.Node, target ref
 	} else if target.IsNil() {
 		target.Set(reflect.MakeMap(target.Type()))
 	}
-	linesByName := map[string]int{}
 	for pair := range slices.Chunk(node.Content, 2) {
 		name := pair[0].Value
-		if line, ok := linesByName[name]; ok {
-			return decoder.newError(key, pair[0], "duplicate key %.64q, first defined on line %d", name, line)
-		}
-		linesByName[name] = pair[0].Line
 		var err error
 		switch {
 		case target.Kind() == reflect.Map:
-			// A null leaves element nil, and SetMapIndex then deletes the entry.
+			// A null leaves element nil, and SetMapIndex then adds no entry.
 			element := reflect.New(reflect.PointerTo(target.Type().Elem())).Elem()
-			err = decoder.decodeValue(key, node, pair[1], element)
+			err = decoder.decodeValue(key, pair[0], pair[1], element)
 			target.SetMapIndex(reflect.ValueOf(name), element.Elem())
 		case fields[name] != nil:
-			err = decoder.decodeValue(strings.TrimPrefix(key+"."+name, "."), pair[0], pair[1], target.FieldByIndex(fields[name]))
+			err = decoder.decodeValue(joinKey(key, name), pair[0], pair[1], target.FieldByIndex(fields[name]))
 		default:
 			err = decoder.newError(key, pair[0], "unknown key %.64q; expected %s", name, describeType(target.Type()))
 		}
@@ -223,6 +198,8 @@ func describeNode(node *yaml.Node) string {
 		return "a mapping"
 	case node.Kind == yaml.SequenceNode:
 		return "a list"
+	case node.Kind == yaml.AliasNode:
+		return "an alias"
 	case node.ShortTag() == "!!str":
 		return fmt.Sprintf("the string %.64q", node.Value)
 	case leadingZeroPattern.MatchString(node.Value):

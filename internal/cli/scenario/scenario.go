@@ -14,8 +14,6 @@ import (
 	"outstep/internal/world/settings"
 )
 
-const maxScenarioBytes = 1 << 20
-
 // Scenario is a validated scenario file with its defaults filled in.
 type Scenario struct {
 	// With From, Spec.FirstStep is From.Step and the caller sets Spec.AgentCount.
@@ -51,18 +49,9 @@ func Load(path string, overrides ...string) (*Scenario, error) {
 
 // Parse is Load for content in memory. It uses path in errors and to locate agents.file.
 func Parse(path string, content []byte, overrides ...string) (*Scenario, error) {
-	if len(content) > maxScenarioBytes {
-		return nil, fmt.Errorf("%s: scenario file exceeds %d bytes", path, maxScenarioBytes)
-	}
-	document := newDocument()
-	keys := keyLocations{"": path + ":1"}
-	if err := keys.decodeFile(path, content, document); err != nil {
+	document, keys, err := decodeDocument(path, content, overrides)
+	if err != nil {
 		return nil, err
-	}
-	for _, override := range overrides {
-		if err := keys.decodeOverride(override, document); err != nil {
-			return nil, err
-		}
 	}
 	scenario, err := document.buildScenario(keys)
 	if err == nil && scenario.From == nil {

@@ -157,7 +157,7 @@ func TestLoadLocatesScenarioErrors(t *testing.T) {
 		require.ErrorContains(t, err, "scenario.yaml"+testCase.expected)
 	}
 	_, err := loadFiles(t, minimalScenario, minimalAgents, "max_skew=65")
-	require.ErrorContains(t, err, `override "max_skew=65": max_skew: must be from 1 to 64`)
+	require.ErrorContains(t, err, `--set max_skew: max_skew: must be from 1 to 64`)
 }
 
 func TestReadAgentsLocatesErrors(t *testing.T) {
@@ -234,8 +234,7 @@ func FuzzDecodeScenario(f *testing.F) {
 	f.Add(minimalScenario)
 	f.Add(minimalScenario + "  stub: {gathering: &g {agents: 1, steps: 2}}\n  budget: *g\nfrom: ~")
 	f.Fuzz(func(t *testing.T, text string) {
-		document, keys := newDocument(), keyLocations{"": "scenario.yaml:1"}
-		if err := keys.decodeFile("scenario.yaml", []byte(text), document); err != nil {
+		if document, keys, err := decodeDocument("scenario.yaml", []byte(text), nil); err != nil {
 			require.Regexp(t, `^scenario\.yaml:`, err.Error())
 		} else if loaded, err := document.buildScenario(keys); err == nil {
 			loaded.Spec.AgentCount, loaded.Spec.Model.Urls = 1, []string{"http://127.0.0.1:9000"}

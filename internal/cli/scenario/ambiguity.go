@@ -1,0 +1,120 @@
+package scenario
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
+
+var (
+	// namePattern matches the keys that need no quotes.
+	namePattern = regexp.MustCompile(`^[\pL_$][^\s:=]*$`)
+	// The tags of the JSON types, except for !!null, which discards the text after it.
+	allowedTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!map", "!!seq"}
+	// The values of singleWordKeys contain no space, so " #" cannot be a part of them.
+	singleWordKeys = []string{"metric", "from.run", "model.kind", "model.url", "model.urls"}
+	promptKeys     = []string{"model.openai.prompt", "model.openai.system_prompt"}
+)
+
+// ambiguityChecker refuses valid YAML in which the parser would silently drop a part of what was
+// typed as a value: the text after ',' in "{tokens: 500,000}", or after '#' in "prompt: Villager #7".
+type ambiguityChecker struct {
+	*source
+	isAliased map[*yaml.Node]bool
+}
+
+func checkAmbiguities(source *source) error {
+	checker := ambiguityChecker{source, map[*yaml.Node]bool{}}
+	walkNodes(source.root, func(node *yaml.Node) { checker.isAliased[node.Alias] = true })
+	return checker.checkValue("", nil, source.root)
+}
+
+// checkValue takes a nil keyNode for the root and for the elements of a list.
+func (checker ambiguityChecker) checkValue(key string, keyNode, node *yaml.Node) error {
+	if text, role := checker.findDroppedText(key, keyNode, node); text != "" {
+		return checker.newError(node.Line, key,
+			"YAML reads %.64q as %s, not as a part of the value; put the value in quotes", text, role)
+	}
+	if node.Kind == yaml.MappingNode {
+		return checker.checkMapping(key, node)
+	}
+	for _, element := range node.Content {
+		if err := checker.checkValue(key, nil, element); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) error {
+	linesByName := map[string]int{}
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		name, line := pair[0].Value, pair[0].Line
+		// In a block mapping, an empty value selects the default. A budget has none.
+		lacksValue := isEmptyValue(pair[1]) && (mapping.Style&yaml.FlowStyle != 0 || key == "model.budget")
+		switch {
+		case pair[0].Kind != yaml.ScalarNode:
+			return checker.newError(line, key, "a key must be a name, got %s; "+
+				"put a string that starts with '{' in quotes", describeNode(pair[0]))
+		case lacksValue && strings.Contains(name, ":"):
+			return checker.newError(line, key, "key %.64q has no value; put a space after ':'", name)
+		case lacksValue:
+			return checker.newError(line, key, "key %.64q has no value; expected KEY: VALUE, "+
+				"with no ',' in a number or in an unquoted string", name)
+		case isPlainScalar(pair[0]) && !namePattern.MatchString(name):
+			return checker.newError(line, key, "key %.64q must be a name that starts with a letter "+
+				"and has no space, ':' or '=', or else be in quotes", name)
+		case linesByName[name] != 0:
+			return checker.newError(line, key, "duplicate key %.64q, first defined on line %d", name, linesByName[name])
+		}
+		linesByName[name] = line
+		if err := checker.checkValue(joinKey(key, name), pair[0], pair[1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDroppedText returns the text next to a value that may be meant as a part of it, and its role in YAML.
+func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.Node) (text, role string) {
+	isPrompt := slices.Contains(promptKeys, key) && keyNode != nil
+	isPhrase := node.Tag == "!!str" && !slices.Contains(singleWordKeys, key)
+	switch {
+	case node.Tag == "!" || node.Style&yaml.TaggedStyle != 0 && !slices.Contains(allowedTags, node.Tag):
+		return node.Tag, "a tag"
+	case !isPlainScalar(node):
+		return "", ""
+	case isPhrase && node.Anchor != "" && !checker.isAliased[node]:
+		return "&" + node.Anchor, "an anchor"
+	case isPrompt:
+		return cmp.Or(node.LineComment, checker.findIndentedComment(keyNode)), "a comment"
+	case checker.isOverride, isPhrase && !strings.HasPrefix(strings.TrimLeft(node.LineComment, "#")+" ", " "):
+		// Outside a prompt, '#' and a space is a comment by convention, but "#7" is not.
+		return node.LineComment, "a comment"
+	default:
+		return "", ""
+	}
+}
+
+// findIndentedComment returns the first comment line that is indented like a continuation of the key's value.
+func (checker ambiguityChecker) findIndentedComment(keyNode *yaml.Node) string {
+	for _, line := range checker.lines[min(keyNode.Line, len(checker.lines)):] {
+		text := strings.TrimSpace(line)
+		if text != "" && len(line)-len(strings.TrimLeft(line, " ")) < keyNode.Column {
+			break
+		}
+		if strings.HasPrefix(text, "#") {
+			return text
+		}
+	}
+	return ""
+}
+
+func isPlainScalar(node *yaml.Node) bool {
+	return node.Kind == yaml.ScalarNode && node.Style&^yaml.TaggedStyle == 0
+}
+
+func isEmptyValue(node *yaml.Node) bool { return node.Tag == "!!null" && node.Value == "" }

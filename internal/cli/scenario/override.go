@@ -1,0 +1,86 @@
+package scenario
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// parseOverride returns the document that has only the key of text, which has the form KEY=VALUE.
+// The value of a string key is verbatim, since the shell has already removed its quotes. Any other is YAML.
+func parseOverride(text string) (*source, error) {
+	key, value, hasValue := strings.Cut(text, "=")
+	// The name omits the value, which may be a URL with credentials.
+	override := &source{name: fmt.Sprintf("--set %.*s", maxKeyBytes, key), isOverride: true}
+	names, isString := splitKey(key)
+	switch {
+	case !hasValue:
+		return nil, override.newError(0, "", "expected KEY=VALUE")
+	case !utf8.ValidString(text):
+		return nil, override.newError(0, "", "the text is not valid UTF-8")
+	case isString:
+		override.root = newStringNode(value)
+	case strings.TrimSpace(value) != "":
+		if err := override.parseText([]byte(value)); err != nil {
+			return nil, err
+		}
+	}
+	if override.root == nil || isEmptyValue(override.root) {
+		return nil, override.newError(0, "", "the value is empty; null restores the default")
+	}
+	for _, name := range slices.Backward(names) {
+		override.root = &yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{newStringNode(name), override.root}}
+	}
+	return override, checkAmbiguities(override)
+}
+
+// splitKey returns the names in a dotted path, of which a map's key is the last and may contain dots.
+// An unknown key counts as a string, so that the error is about the key and not about its value.
+func splitKey(key string) (names []string, isString bool) {
+	valueType := reflect.TypeFor[document]()
+	for valueType.Kind() == reflect.Struct {
+		name, remainder, hasRemainder := strings.Cut(key, ".")
+		names, key = append(names, name), remainder
+		index := getFieldIndexes(valueType)[name]
+		if index == nil {
+			return names, true
+		}
+		if valueType = valueType.FieldByIndex(index).Type; valueType.Kind() == reflect.Pointer {
+			valueType = valueType.Elem()
+		}
+		if !hasRemainder {
+			return names, valueType.Kind() == reflect.String
+		}
+	}
+	return append(names, key), valueType.Kind() == reflect.Map && valueType.Elem().Kind() == reflect.String
+}
+
+func newStringNode(value string) *yaml.Node {
+	return &yaml.Node{Kind: yaml.ScalarNode, Style: yaml.DoubleQuotedStyle, Tag: "!!str", Value: value}
+}
+
+// mergeOverride returns base with the keys of override replaced, or override itself unless that is a
+// mapping with keys. It modifies neither, because aliases may share their nodes.
+func mergeOverride(base, override *yaml.Node) *yaml.Node {
+	base, override = resolveAlias(base), resolveAlias(override)
+	if base.Kind != yaml.MappingNode || override.Kind != yaml.MappingNode || len(override.Content) == 0 {
+		return override
+	}
+	merged, indexesByName := *base, map[string]int{}
+	merged.Content = slices.Clone(base.Content)
+	for index := 0; index < len(base.Content); index += 2 {
+		indexesByName[base.Content[index].Value] = index
+	}
+	for pair := range slices.Chunk(override.Content, 2) {
+		if index, ok := indexesByName[pair[0].Value]; ok {
+			merged.Content[index], merged.Content[index+1] = pair[0], mergeOverride(base.Content[index+1], pair[1])
+		} else {
+			merged.Content = append(merged.Content, pair...)
+		}
+	}
+	return &merged
+}

@@ -1,0 +1,65 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverrideOfStringKeyIsVerbatim(t *testing.T) {
+	for _, text := range []string{
+		"You are villager #7.", "Name: {{.Agent.ID}}", `{"say": "hi"}`, `"Hi"`, "'Hi'", "null", "~", "1.10", "a=b",
+		" padded ", "two\nlines\n", "!important", "&a b", "*bold*", "- item", "| a", "--- a", `C:\new`,
+	} {
+		loaded, err := loadFiles(t, promptScenario, minimalAgents, "model.openai.prompt="+text, "model.version="+text)
+		if assert.NoError(t, err, text) {
+			assert.Equal(t, text, loaded.Spec.Model.Openai.Prompt)
+			assert.Equal(t, text, loaded.Spec.Model.Version)
+		}
+	}
+}
+
+func TestOverrideMergesMappingsAndNullRestoresDefault(t *testing.T) {
+	text := minimalScenario + "  timeout: 5s\n  budget: {calls: 5, tokens: 9}\n"
+	for override, expected := range map[string]map[string]float64{
+		"model.budget={calls: 6}":  {"calls": 6, "tokens": 9},
+		"model.budget.gpt-4.1=2.5": {"calls": 5, "tokens": 9, "gpt-4.1": 2.5},
+		"model.budget.calls=null":  {"tokens": 9},
+		"model.budget={}":          {},
+		"model.budget=null":        nil,
+	} {
+		loaded, err := loadFiles(t, text, minimalAgents, override, "model.timeout=null")
+		if assert.NoError(t, err, override) {
+			assert.Equal(t, expected, loaded.Spec.Model.Budget, override)
+			assert.Equal(t, time.Minute, loaded.Spec.Model.Timeout.AsDuration())
+		}
+	}
+}
+
+func TestOverrideLeavesOtherAliasesOfItsSectionUnchanged(t *testing.T) {
+	text := minimalScenario + "  hedging: &extra {budget: 0.1}\n  prediction: *extra\n"
+	loaded, err := loadFiles(t, text, minimalAgents, "model.prediction={budget: 0.2, no_side_effects: true}")
+	require.NoError(t, err)
+	require.Equal(t, []float64{0.1, 0.2}, []float64{loaded.Spec.Model.HedgeBudget, loaded.Spec.Model.PredictionBudget})
+}
+
+func TestOverrideRefusesValuesThatYAMLWouldTruncate(t *testing.T) {
+	for override, expected := range map[string]string{
+		"model.budget={tokens: 500,000}": `key "000" has no value`,
+		"model.budget={tokens:5000}":     `key "tokens:5000" has no value`,
+		"model.budget.tokens=500,000":    "expected a number",
+		"model.budget.tokens=":           "the value is empty",
+		"model=version: build # 7":       `YAML reads "# 7" as a comment`,
+		"steps=5 #0":                     `YAML reads "#0" as a comment`,
+		"steps=---":                      "the value is empty",
+		"model.version":                  "expected KEY=VALUE",
+		"model.version=\xff":             "not valid UTF-8",
+		"model.verison=1":                `unknown key "verison"`,
+	} {
+		_, err := loadFiles(t, minimalScenario, minimalAgents, override)
+		assert.ErrorContains(t, err, expected)
+		assert.Regexp(t, `^--set `, err)
+	}
+}

@@ -1,0 +1,92 @@
+package scenario
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+// promptScenario ends inside model.openai, before line 13.
+var promptScenario = strings.Replace(minimalScenario, "kind: http", "kind: openai", 1) + "  openai:\n    model: small\n"
+
+func TestLoadRefusesValuesThatYAMLWouldTruncate(t *testing.T) {
+	for text, expected := range map[string]string{
+		"budget: {tokens: 500,000}":          `:11: model.budget: key "000" has no value`,
+		"budget: {tokens: 1,500}":            `:11: model.budget: key "500" has no value`,
+		"budget: {tokens: 500, 000}":         `:11: model.budget: key "000" has no value`,
+		"budget: {tokens: 500,000 calls: 9}": `:11: model.budget: key "000 calls" must be a name`,
+		"budget: {tokens:5000}":              `:11: model.budget: key "tokens:5000" has no value; put a space after ':'`,
+		"budget: {tokens=5000}":              `:11: model.budget: key "tokens=5000" has no value`,
+		"budget:\n    tokens:":               `:12: model.budget: key "tokens" has no value`,
+		"budget: {[tokens]: 5}":              `:11: model.budget: a key must be a name, got a list`,
+		"version: build #7":                  `:11: model.version: YAML reads "#7" as a comment`,
+		"version: !v2 final":                 `:11: model.version: YAML reads "!v2" as a tag`,
+		"version: ! final":                   `:11: model.version: YAML reads "!" as a tag`,
+		"version: !!binary djI=":             `:11: model.version: YAML reads "!!binary" as a tag`,
+	} {
+		_, err := loadFiles(t, minimalScenario+"  "+text, minimalAgents)
+		assert.ErrorContains(t, err, "scenario.yaml"+expected)
+	}
+	for text, expected := range map[string]string{
+		"You are villager #7.":           `"#7." as a comment`,
+		"Villager # 7":                   `"# 7" as a comment`,
+		"You are\n      villager #7.":    `"#7." as a comment`,
+		"You are villager\n      #7.":    `"#7." as a comment`,
+		"\n      # Role\n      A baker.": `"# Role" as a comment`,
+		"&name is your name":             `"&name" as an anchor`,
+	} {
+		_, err := loadFiles(t, promptScenario+"    prompt: "+text, minimalAgents)
+		assert.ErrorContains(t, err, "model.openai.prompt: YAML reads "+expected)
+	}
+}
+
+func TestLoadAcceptsUnambiguousCommentsAndAliases(t *testing.T) {
+	text := strings.NewReplacer("small", "small # the name", "kind: openai", "kind: openai #kind", "42", "42 #seed").
+		Replace(promptScenario)
+	loaded, err := loadFiles(t, text+`    prompt: &text You are villager#7.
+    # The same text.
+    system_prompt: *text # again
+  version: !!str "build #7" #label
+  budget: {"gpt-4.1 tokens": 500_000,calls: 7, images: null} # limits
+  timeout:
+`, minimalAgents)
+	require.NoError(t, err)
+	require.Equal(t, "You are villager#7.", loaded.Spec.Model.Openai.SystemPrompt)
+	require.Equal(t, "build #7", loaded.Spec.Model.Version)
+	require.Equal(t, map[string]float64{"gpt-4.1 tokens": 500_000, "calls": 7}, loaded.Spec.Model.Budget)
+}
+
+func TestLoadBoundsExpansionAndDepth(t *testing.T) {
+	longURL := "http://127.0.0.1/" + strings.Repeat("a", 500_000)
+	nestedAliases := "[&a0 []"
+	for level := range 40 {
+		nestedAliases += fmt.Sprintf(", &a%d [*a%d, *a%d]", level+1, level, level)
+	}
+	tagPrefixes := "%TAG !a! " + longURL + "\n---\n[" + strings.Repeat("!a!b ,", 1000) + "]"
+	tagPrefixesUTF16, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(tagPrefixes)
+	require.NoError(t, err)
+
+	const prefix, tooLarge, tooDeep = "model:\n  urls: ", "aliases expand to more than", "depth of 64"
+	for name, testCase := range map[string]struct{ text, expected string }{
+		"repeated alias":       {prefix + "[&a " + longURL + strings.Repeat(",*a", 100_000) + "]", tooLarge},
+		"nested aliases":       {prefix + nestedAliases + "]", tooLarge},
+		"cyclic alias":         {prefix + "&a [*a]", tooDeep},
+		"merge key":            {"model: &a {}\nworld: {<<: [*a, *a]}", `key "<<" must be a name`},
+		"flow depth":           {prefix + strings.Repeat("[", 5000) + strings.Repeat("]", 5000), tooDeep},
+		"block depth":          {strings.Repeat("- ", 5000), tooDeep},
+		"tag prefix":           {tagPrefixes, "%TAG"},
+		"tag prefix after CR":  {"#\r" + tagPrefixes, "%TAG"},
+		"tag prefix in UTF-16": {tagPrefixesUTF16, "%TAG"},
+		"second document":      {minimalScenario + "---\nseed: 1", "expected single document"},
+	} {
+		_, err := Parse("scenario.yaml", []byte(testCase.text))
+		assert.ErrorContains(t, err, testCase.expected, name)
+		assert.Regexp(t, `^scenario\.yaml:\d+: `, err, name)
+	}
+	_, err = loadFiles(t, minimalScenario, minimalAgents, "model.urls="+nestedAliases+"]")
+	require.ErrorContains(t, err, tooLarge)
+}
