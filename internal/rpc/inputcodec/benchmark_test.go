@@ -39,7 +39,8 @@ func simulateExample(b *testing.B, name string, firstStep world.Step, stepCount 
 			if !bytes.Equal(agent.Public, publics[index].Bytes) {
 				publics[index] = &world.Value{Step: snapshot.Step, Bytes: agent.Public}
 			}
-			states[index], positions[index] = world.State{Position: agent.Position, Public: publics[index]}, agent.Position
+			states[index] = world.State{Position: agent.Position, Public: publics[index]}
+			positions[index] = agent.Position
 		}
 		if snapshot.Step >= firstStep {
 			steps = append(steps, worldStep{states, lockstep.NewGrid(config.Rules, positions)})
@@ -86,7 +87,8 @@ func measureSessions(b *testing.B, ids []string, steps []worldStep, sessionCount
 				neighbors = append(neighbors, world.Neighbor{Agent: index, State: step.states[index]})
 			}
 			session, startTime := random.IntN(sessionCount), time.Now()
-			encoded := encoders[session].Encode(1, ids, world.AgentStep{Agent: world.AgentIndex(agent)}, Input{State: step.states[agent], Neighbors: neighbors})
+			input := Input{State: step.states[agent], Neighbors: neighbors}
+			encoded := encoders[session].Encode(1, ids, world.AgentStep{Agent: world.AgentIndex(agent)}, input)
 			wire, _ = proto.MarshalOptions{}.MarshalAppend(wire[:0], encoded)
 			encodeTime += time.Since(startTime)
 			byteCount, neighborCount = byteCount+len(wire), neighborCount+len(neighbors)

@@ -25,7 +25,8 @@ func buildIDs(prefix string, count int) []string {
 func buildCrowd(neighborCount int, public []byte) Input {
 	input := Input{State: world.State{Public: &world.Value{Step: 3, Bytes: public}}}
 	for index := range neighborCount {
-		input.Neighbors = append(input.Neighbors, world.Neighbor{Agent: world.AgentIndex(index + 1), State: input.State})
+		neighbor := world.Neighbor{Agent: world.AgentIndex(index + 1), State: input.State}
+		input.Neighbors = append(input.Neighbors, neighbor)
 	}
 	return input
 }
@@ -48,17 +49,20 @@ func TestCodec_SessionRoundTrip(t *testing.T) {
 			var agents []world.Neighbor
 			for _, index := range random.Perm(agentCount)[:1+random.IntN(agentCount)] {
 				state := &AgentState{
-					Agent: world.AgentIndex(index * stride), ID: ids[index*stride], Public: world.Value{Step: world.Step(random.IntN(3))},
+					Agent: world.AgentIndex(index * stride), ID: ids[index*stride],
+					Public:   world.Value{Step: world.Step(random.IntN(3))},
 					Position: world.Position{X: coordinates[random.IntN(5)], Y: coordinates[random.IntN(5)]},
 				}
 				if state.Public.Step > 0 {
 					state.Public.Bytes = fmt.Appendf(nil, "[%d,%d,%d]", uid, index, state.Public.Step)
 				}
 				states = append(states, state)
-				agents = append(agents, world.Neighbor{Agent: state.Agent, State: world.State{Position: state.Position, Public: &state.Public}})
+				visible := world.State{Position: state.Position, Public: &state.Public}
+				agents = append(agents, world.Neighbor{Agent: state.Agent, State: visible})
 			}
 			private := states[len(states)-1].Public
-			encoded := encoder.Encode(uid, ids, world.AgentStep{Agent: agents[0].Agent, Step: 9}, Input{agents[0].State, private, agents[1:]})
+			input := Input{agents[0].State, private, agents[1:]}
+			encoded := encoder.Encode(uid, ids, world.AgentStep{Agent: agents[0].Agent, Step: 9}, input)
 			decoded, err := decoder.Decode(encoded)
 			require.NoError(t, err)
 			require.Greater(t, decoded.AllocatedBytes, len(encoded.States))
@@ -103,7 +107,8 @@ func TestEncode_SendsValuesPastTheLimitByReference(t *testing.T) {
 }
 
 func TestDecode_RefusesEveryTruncation(t *testing.T) {
-	encoded := NewEncoder().Encode(1, buildIDs("", 101), world.AgentStep{Step: 4}, buildCrowd(100, []byte("true"))).States
+	input := buildCrowd(100, []byte("true"))
+	encoded := NewEncoder().Encode(1, buildIDs("", 101), world.AgentStep{Step: 4}, input).States
 	for size := range encoded {
 		_, err := NewDecoder().Decode(&pb.Input{States: encoded[:size]})
 		require.ErrorIs(t, err, ErrMalformed)
@@ -113,7 +118,8 @@ func TestDecode_RefusesEveryTruncation(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	encoder := NewEncoder()
 	encodeCrowd := func(neighborCount int) []byte {
-		return encoder.Encode(1, buildIDs("", neighborCount+1), world.AgentStep{Step: 4}, buildCrowd(neighborCount, []byte("1"))).States
+		input := buildCrowd(neighborCount, []byte("1"))
+		return encoder.Encode(1, buildIDs("", neighborCount+1), world.AgentStep{Step: 4}, input).States
 	}
 	f.Add(encodeCrowd(0), encodeCrowd(2))
 	f.Add(encodeCrowd(70), encodeCrowd(71))

@@ -77,7 +77,8 @@ func (decoder *Decoder) readUpdate(source *reader) *AgentState {
 		source.stateCount++
 	}
 	if header&flagMoved != 0 {
-		state.Position = world.Position{X: source.readMovedCoordinate(state.Position.X), Y: source.readMovedCoordinate(state.Position.Y)}
+		state.Position.X = source.readMovedCoordinate(state.Position.X)
+		state.Position.Y = source.readMovedCoordinate(state.Position.Y)
 	}
 	if header&flagPublicChanged != 0 {
 		state.Public = source.readValue()

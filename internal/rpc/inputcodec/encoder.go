@@ -2,8 +2,8 @@
 //
 // The agents of a crowd appear in many inputs of one session, so the worker keeps
 // a table of agent states, and an input names a table entry and what has changed
-// in it. The encoder alone chooses the entries, and the decoder only obeys, so the
-// two sides cannot disagree about what is cached.
+// in it. The encoder alone chooses the entries, so the two sides
+// cannot disagree about what is cached.
 //
 // Numbers are uvarints, and a field is a length followed by that many bytes:
 //
@@ -51,7 +51,8 @@ type Input struct {
 }
 
 // Encoder encodes the inputs of one session. The session's Decoder must receive
-// every encoded input, in order. An Encoder is not safe for concurrent use.
+// every encoded input, in order, and all inputs of a run must be of one generation.
+// An Encoder is not safe for concurrent use.
 type Encoder struct {
 	table *tableIndex // nil until the first large input
 }
@@ -85,7 +86,8 @@ func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []st
 	encoder.table.prefetchSets(neighbors)
 	for index := range neighbors {
 		neighbor := &neighbors[index]
-		current := entry{key: runTag | uint32(neighbor.Agent), publicStep: neighbor.Public.Step, position: neighbor.Position}
+		key := runTag | uint32(neighbor.Agent)
+		current := entry{key: key, publicStep: neighbor.Public.Step, position: neighbor.Position}
 		entryIndex, previous := encoder.table.swapEntry(current)
 		header := uint16(entryIndex << flagBitCount)
 		flagsOffset := len(output.buffer)

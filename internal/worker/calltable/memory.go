@@ -61,7 +61,9 @@ func (table *Table) admitTasks() {
 	for _, lane := range table.lanes {
 		table.admitLane(lane)
 	}
-	table.lanes = slices.DeleteFunc(table.lanes, func(lane *lane) bool { return lane.queuedCount+lane.activeCount == 0 })
+	table.lanes = slices.DeleteFunc(table.lanes, func(lane *lane) bool {
+		return lane.queuedCount+lane.activeCount == 0
+	})
 }
 
 func (table *Table) admitLane(lane *lane) {

@@ -89,7 +89,8 @@ func (table *Table) MarkSaved(records []Record) {
 
 func (table *Table) dropRecord(call *call) {
 	if shard := call.shard; call.isSaving() {
-		if shard.unacknowledgedBytes -= len(call.record); shard.unacknowledgedBytes <= table.limits.UnacknowledgedBytes {
+		shard.unacknowledgedBytes -= len(call.record)
+		if shard.unacknowledgedBytes <= table.limits.UnacknowledgedBytes {
 			for len(shard.withheld) > 0 {
 				table.releaseWithheldReport(shard.withheld.pop())
 			}
