@@ -48,6 +48,13 @@ func (run *Run) CountCalls(progress *Progress) int64 {
 	return max(provenCount, run.GetLedger().GetCalls()+run.GetLedger().GetReservedCalls())
 }
 
+// CountUnmeasuredCalls returns the calls that are in flight, or ended without reporting their cost.
+func (run *Run) CountUnmeasuredCalls(progress *Progress) int64 {
+	measuredCount := progress.GetSavedSteps() + progress.GetRewoundSteps() +
+		run.GetLedger().GetMeasuredUnsavedCalls() - run.GetLedger().GetUnmeasuredSavedCalls()
+	return max(0, run.CountCalls(progress)-max(0, measuredCount))
+}
+
 // CheckBudgets returns an error that names the first budget that allows no further call.
 func (run *Run) CheckBudgets(progress *Progress) error {
 	for _, name := range slices.Sorted(maps.Keys(run.GetSpec().GetModel().GetBudget())) {
@@ -67,7 +74,7 @@ type Spending struct {
 	Total float64
 	// IsReported is false until a response has contained Name.
 	IsReported bool
-	// An unmeasured call is still in flight, or ended without telling its cost.
+	// A call is measured if its cost is known.
 	MeasuredCallCount, UnmeasuredCallCount int64
 }
 
@@ -84,10 +91,8 @@ func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
 			spending.Total, spending.IsReported = spending.Total+amount, true
 		}
 	}
-	measuredCount := progress.GetSavedSteps() + progress.GetRewoundSteps() +
-		run.GetLedger().GetMeasuredUnsavedCalls() - run.GetLedger().GetUnmeasuredSavedCalls()
-	spending.MeasuredCallCount = min(max(measuredCount, 0), callCount)
-	spending.UnmeasuredCallCount = callCount - spending.MeasuredCallCount
+	spending.UnmeasuredCallCount = run.CountUnmeasuredCalls(progress)
+	spending.MeasuredCallCount = callCount - spending.UnmeasuredCallCount
 	return spending
 }
 

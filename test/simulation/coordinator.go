@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/schedule/dispatch"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
@@ -39,7 +40,7 @@ func (r *replica) startCoordinator() {
 		latest:   make([]*world.Record, len(r.town.ids)),
 		sessions: map[dispatch.WorkerID]*session{}, readIndexes: make([]uint64, r.shardCount),
 	}
-	c.run = c.dispatcher.AddRun(runUID, r.town.spec)
+	c.run = c.dispatcher.AddRun(&pb.Run{Uid: runUID, Spec: r.town.spec})
 	r.coordinator = c
 	r.repeat(pollInterval, func() bool {
 		if c.isActive() {
@@ -87,6 +88,9 @@ func (c *coordinator) poll() {
 			c.counts["hedge"]++
 		}
 		c.sessions[start.Worker].startCall(start, c.buildRequest(start.AgentStep))
+	}
+	for range decisions.LedgerSaves {
+		c.run.HandleLedgerSaved(c.run.PrepareLedger())
 	}
 	for _, canceled := range decisions.Cancels {
 		c.sessions[canceled.Worker].cancelCall(canceled.Call)

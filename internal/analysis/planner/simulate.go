@@ -119,9 +119,10 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	model := &pb.Model{}
 	proto.Merge(model, config.Model)
 	model.Budget = nil
-	simulation.run = simulation.dispatcher.AddRun(1, &pb.RunSpec{
-		FirstStep: int32(trace.FirstStep), Steps: int32(trace.LastStep), AgentCount: int32(trace.AgentCount), Model: model,
-	})
+	simulation.run = simulation.dispatcher.AddRun(&pb.Run{Spec: &pb.RunSpec{
+		FirstStep: int32(trace.FirstStep), Steps: int32(trace.LastStep), AgentCount: int32(trace.AgentCount),
+		Model: model,
+	}})
 	simulation.run.Load(simulation.board)
 	simulation.run.Start()
 	for remaining := config.SlotCount; remaining > 0; remaining -= config.WorkerSlotCount {
@@ -158,7 +159,11 @@ func (simulation *simulation) executeDecisions() (nextTime time.Duration) {
 			simulation.finishCall(call, pb.Outcome_OUTCOME_CANCELED)
 		}
 	}
-	if len(decisions.Cancels) > 0 {
+	if len(decisions.LedgerSaves) > 0 {
+		// A reservation is renewed before it runs out, so the latency of its save is left out.
+		simulation.run.HandleLedgerSaved(simulation.run.PrepareLedger())
+	}
+	if len(decisions.Cancels)+len(decisions.LedgerSaves) > 0 {
 		return simulation.now
 	}
 

@@ -7,147 +7,218 @@ import (
 	"outstep/internal/world"
 )
 
-// call is one attempt at one step. It has two independent ties: to its worker
-// (a slot until finished, then an unsaved result) and to its step (a lease).
+// callState is the position of a call in its life cycle. It determines the call's three ties:
+//
+//	             occupies a slot   held by its worker   attached to its step
+//	running            yes                yes                  yes
+//	succeeded                             yes                  yes
+//	disconnected                                               yes
+//	canceled           yes                yes
+//	saved              yes                yes
+//	ended
+type callState uint8
+
+const (
+	callEnded callState = iota
+	callRunning
+	// callSucceeded waits for its result to be saved, after any confirmation or recheck.
+	callSucceeded
+	// callDisconnected waits for the next session of its worker to announce it.
+	callDisconnected
+	// callCanceled waits for its report. Its result will not be saved.
+	callCanceled
+	// callSaved waits for its report, which its record is presumed to have overtaken.
+	callSaved
+)
+
+func (state callState) occupiesSlot() bool {
+	return state == callRunning || state == callCanceled || state == callSaved
+}
+
+func (state callState) isHeld() bool { return state != callEnded && state != callDisconnected }
+
+func (state callState) isAttached() bool {
+	return state == callRunning || state == callSucceeded || state == callDisconnected
+}
+
+// callKind says what a call needs before its result may be saved. It becomes ordinary once it has that.
+type callKind uint8
+
+const (
+	kindOrdinary   callKind = iota
+	kindAnnounced           // needs a recheck
+	kindHedge               // needs to succeed
+	kindPrediction          // needs its input to prove true
+)
+
+func (kind callKind) isSpeculative() bool { return kind >= kindHedge }
+
+// call is one attempt at one step. While it is attached and not speculative, it
+// holds the step's lease, which keeps the step out of the ready queue.
 type call struct {
 	id CallID
 	// run is nil for an announced call of a run that has ended.
 	run *Run
 	world.AgentStep
+	worker    *worker
 	startTime time.Duration
-	kind      callKind
+	// Only setCallState and promoteCall change these two, since counters depend on them.
+	state callState
+	kind  callKind
 	// prediction is set while kind is kindPrediction.
 	prediction *prediction
-
-	// worker is nil once the dispatcher expects nothing more from it.
-	worker *worker
-	// finished is set once the call occupies no slot.
-	finished bool
-	// canceled is set once the worker is told to abort the call.
-	canceled bool
-	usage    map[string]float64
-
-	// attached is set while the call is in its agent's list. An attached
-	// ordinary call keeps the step out of the ready queue.
-	attached bool
-	next     *call
-	// discarded is set once the call is counted in the run's unsaved usage.
-	discarded bool
-	// unchecked is set for an announced call until its recheck is sent.
-	unchecked bool
+	// usage is nil while the call's cost is unknown.
+	usage map[string]float64
+	// next links the attached calls of one agent.
+	next *call
 }
 
-func (dispatcher *Dispatcher) startCall(now time.Duration, run *Run, step world.AgentStep, kind callKind, worker *worker) *call {
+func (call *call) getAssignment() Assignment { return Assignment{call.worker.id, call.id} }
+
+// startCall returns the call and its Start, which is valid until the next one is added.
+func (run *Run) startCall(now time.Duration, step world.AgentStep, kind callKind, worker *worker) (*call, *Start) {
+	dispatcher := run.dispatcher
 	dispatcher.lastCallID++
 	started := &call{id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind, worker: worker}
 	if worker.busySlotCount >= worker.slotCount {
 		worker.waiting = append(worker.waiting, started)
 	}
-	dispatcher.registerCall(started)
+	dispatcher.setCallState(started, callRunning)
 	dispatcher.pool.add(worker)
-	run.attachCall(started)
-	run.recordStart(now, started.id)
+	run.recordStart(now, started)
 
-	start := Start{Assignment: Assignment{worker.id, started.id}, Run: run.uid, AgentStep: step}
+	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step}
 	if retry := run.agents[step.Agent].retry; retry != nil {
 		start.KeyVariant, start.PreviousError = retry.keyVariant, retry.previousError
 	}
 	dispatcher.pending.Starts = append(dispatcher.pending.Starts, start)
-	return started
+	return started, &dispatcher.pending.Starts[len(dispatcher.pending.Starts)-1]
 }
 
-func (dispatcher *Dispatcher) registerCall(call *call) {
-	call.worker.calls[call.id] = call
-	if !call.finished {
-		dispatcher.addBusySlots(call, 1)
-	}
-}
+// setCallState updates every list and counter that depends on the call's state.
+func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
+	previous := call.state
+	dispatcher.countCall(call, -1)
+	call.state = state
+	dispatcher.countCall(call, 1)
 
-func (dispatcher *Dispatcher) releaseSlot(call *call) {
-	if !call.finished {
-		call.finished = true
-		dispatcher.addBusySlots(call, -1)
+	if previous.occupiesSlot() && !state.occupiesSlot() {
 		dispatcher.pool.add(call.worker)
 	}
-}
-
-func (dispatcher *Dispatcher) addBusySlots(call *call, count int) {
-	worker := call.worker
-	dispatcher.statistics.BusySlotCount += min(worker.busySlotCount+count, worker.announcedSlotCount) - min(worker.busySlotCount, worker.announcedSlotCount)
-	worker.busySlotCount += count
-	if call.run != nil {
-		call.run.runningCallCount += count
-		if call.canceled {
-			call.run.canceledCallCount += count
-		} else if call.kind != kindOrdinary {
-			call.run.extra.runningCount += count
-		}
-	}
-}
-
-// forgetCall ends the tie between a finished call and its worker.
-func (dispatcher *Dispatcher) forgetCall(call *call) {
-	if call.worker != nil {
+	if state.isHeld() && !previous.isHeld() {
+		call.worker.calls[call.id] = call
+	} else if previous.isHeld() && !state.isHeld() {
 		delete(call.worker.calls, call.id)
-		call.worker = nil
+	}
+	if state.isAttached() && !previous.isAttached() {
+		call.run.attachCall(call)
+	} else if previous.isAttached() && !state.isAttached() {
+		call.run.detachCall(call)
 	}
 }
 
-// cancelCall ends a detached call. A running one keeps its slot until its report arrives.
-func (dispatcher *Dispatcher) cancelCall(call *call) {
-	if call.worker != nil && (!call.finished || call.kind == kindPrediction || call.unchecked) {
-		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, Assignment{call.worker.id, call.id})
+// countCall adds delta to each counter that includes the call.
+func (dispatcher *Dispatcher) countCall(call *call, delta int) {
+	if worker := call.worker; call.state.occupiesSlot() {
+		dispatcher.statistics.BusySlotCount -= min(worker.busySlotCount, worker.announcedSlotCount)
+		worker.busySlotCount += delta
+		dispatcher.statistics.BusySlotCount += min(worker.busySlotCount, worker.announcedSlotCount)
 	}
-	if call.finished {
-		dispatcher.forgetCall(call)
+	if call.run == nil {
 		return
 	}
-	dispatcher.addBusySlots(call, -1)
-	call.canceled = true
-	dispatcher.addBusySlots(call, 1)
+	switch counts := &call.run.callCounts; {
+	case call.state == callRunning:
+		counts.running += delta
+		if call.kind.isSpeculative() {
+			counts.speculative += delta
+		}
+	case call.state.occupiesSlot():
+		counts.running += delta
+		counts.canceled += delta
+	case call.state == callDisconnected, call.state == callSucceeded && call.kind == kindOrdinary:
+		counts.saving += delta
+	}
+}
+
+// promoteCall makes an attached call of a released step ordinary.
+func (run *Run) promoteCall(call *call) {
+	run.dispatcher.countCall(call, -1)
+	call.kind, call.prediction = kindOrdinary, nil
+	run.dispatcher.countCall(call, 1)
+	run.dequeueStep(call.Agent)
+}
+
+// cancelCall ends an attached call whose result will not be saved.
+func (run *Run) cancelCall(call *call) {
+	run.ledger.addUnsavedUsage(call.usage)
+	run.dispatcher.abortCall(call, callCanceled)
+}
+
+// abortCall detaches a call, and tells the worker unless it is already saving the
+// result. A running call keeps its slot in unreportedState until its report arrives.
+func (dispatcher *Dispatcher) abortCall(call *call, unreportedState callState) {
+	if call.state == callRunning || call.state == callSucceeded && call.kind != kindOrdinary {
+		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, call.getAssignment())
+	}
+	if call.state == callRunning {
+		dispatcher.setCallState(call, unreportedState)
+	} else {
+		dispatcher.setCallState(call, callEnded)
+	}
+}
+
+// findCall returns the call if the worker's current session holds it, or else nil.
+func (dispatcher *Dispatcher) findCall(id WorkerID, callID CallID) *call {
+	if worker := dispatcher.workers[id]; worker != nil {
+		return worker.calls[callID]
+	}
+	return nil
 }
 
 // FinishCall processes a worker's report. The slot is free at once; a successful
 // call keeps its lease until the step is saved.
 func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report *pb.CallReport) {
-	worker := dispatcher.workers[id]
-	if worker == nil {
+	call := dispatcher.findCall(id, CallID(report.GetCallId()))
+	if call == nil || !call.state.occupiesSlot() {
 		return
 	}
-	call := worker.calls[CallID(report.GetCallId())]
-	if call == nil || call.finished {
-		return
-	}
-	call.usage = report.GetUsage()
 	dispatcher.updateWorkerHealth(now, call, report.GetOutcome())
-	worker.startWaitingCall(now, call)
-	dispatcher.releaseSlot(call)
-	if call.run != nil && report.GetOutcome() == pb.Outcome_OUTCOME_REJECTED {
-		call.run.extra.nextScanTime = now + max(rejectionCooldown, report.GetRetryAfter().AsDuration())
+	call.worker.startWaitingCall(now, call)
+	run := call.run
+	if run != nil {
+		run.recordCost(call, report)
+		run.speculation.observeReport(now, call, report)
 	}
-	switch {
-	case !call.attached:
-		if call.discarded {
-			call.run.addUnsavedUsage(call.usage)
-		}
-		dispatcher.forgetCall(call)
-	case report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:
-		call.run.acceptResult(now, call)
-	case call.kind != kindOrdinary:
-		call.run.dropExtraCall(call)
+	switch isAttached := call.state.isAttached(); {
+	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:
+		dispatcher.setCallState(call, callSucceeded)
+		run.consecutiveRejectionCount = 0
+		run.speculation.resolveCall(call)
+	case isAttached && !call.kind.isSpeculative():
+		dispatcher.setCallState(call, callEnded)
+		run.retryStep(now, call, report)
 	default:
-		dispatcher.forgetCall(call)
-		call.run.detachCall(call)
-		call.run.retryStep(now, call, report)
+		dispatcher.setCallState(call, callEnded)
 	}
+	dispatcher.closeAccountsIfDrained(call.worker)
 }
 
-func (run *Run) acceptResult(now time.Duration, succeeded *call) {
-	run.consecutiveRejectionCount = 0
-	run.recordHedgeOutcome(now, succeeded)
-	if succeeded.kind == kindHedge {
-		run.promoteCall(succeeded)
-	} else {
-		run.extra.meanLatency.addSample(float64(now-succeeded.startTime), latencyWindow)
+// settleCalls ends the agent's calls up to its clock. A record does not name its
+// call, so one that is no longer running is presumed to have produced it.
+func (run *Run) settleCalls(agent world.AgentIndex) {
+	var winner *call
+	clock := run.board.GetClock(agent)
+	for call := range run.listCalls(agent) {
+		if call.Step == clock && call.kind != kindPrediction && (winner == nil || call.state != callRunning) {
+			winner = call
+		}
+	}
+	for call := range run.listCalls(agent) {
+		if call == winner || call.Step < clock {
+			run.dispatcher.abortCall(call, callSaved)
+		} else if call.Step == clock {
+			run.cancelCall(call)
+		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package dispatch decides which worker makes which model call, and when. It
-// owns leases, retries, limits and the fair sharing of slots between runs.
+// owns leases, retries, limits, budgets and the fair sharing of slots between runs.
 //
 // A Dispatcher is soft state and pure: the caller reports events, supplies the
 // time as an offset from any fixed instant, and carries out what Decide returns.
@@ -26,6 +26,8 @@ type Decisions struct {
 	Confirms []Assignment
 	Cancels  []Assignment
 	Pauses   []Pause
+	// LedgerSaves lists the runs for which the caller must save the result of PrepareLedger.
+	LedgerSaves []world.RunUID
 }
 
 // Assignment names a call and the worker that holds it.
@@ -109,21 +111,28 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.timers.fireExpired(now)
 	for _, run := range dispatcher.runs {
 		run.collectReadySteps()
-		run.enforceBudget()
 	}
 	dispatcher.cancelBlockedRechecks()
 	dispatcher.startRechecks()
+	for _, run := range dispatcher.runs {
+		run.enforceBudgets()
+	}
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
 		for _, run := range dispatcher.runs {
-			run.startExtraCalls(now)
+			run.speculation.startCalls(now)
 		}
+	}
+	for _, run := range dispatcher.runs {
+		run.renewReservation(now)
 	}
 
 	spare := dispatcher.returned
 	dispatcher.returned = dispatcher.pending
-	dispatcher.pending = Decisions{spare.Starts[:0], spare.Confirms[:0], spare.Cancels[:0], spare.Pauses[:0]}
+	dispatcher.pending = Decisions{
+		spare.Starts[:0], spare.Confirms[:0], spare.Cancels[:0], spare.Pauses[:0], spare.LedgerSaves[:0],
+	}
 	return &dispatcher.returned
 }
 
@@ -134,16 +143,16 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 		return 0, true
 	}
 	deadline, ok = dispatcher.timers.getEarliest()
-	if dispatcher.pool.peek() == nil {
-		return deadline, ok
+	addDeadline := func(candidate time.Duration, applies bool) {
+		if applies && (!ok || candidate < deadline) {
+			deadline, ok = candidate, true
+		}
 	}
+	hasFreeSlot := dispatcher.pool.peek() != nil
 	for _, run := range dispatcher.runs {
-		if run.hasStartableStep() && (!ok || run.nextStartTime < deadline) {
-			deadline, ok = run.nextStartTime, true
-		}
-		if run.needsScan() && (!ok || run.extra.nextScanTime < deadline) {
-			deadline, ok = run.extra.nextScanTime, true
-		}
+		addDeadline(run.getLedgerDeadline())
+		addDeadline(run.nextStartTime, hasFreeSlot && run.hasStartableStep())
+		addDeadline(run.speculation.nextScanTime, hasFreeSlot && run.speculation.needsScan())
 	}
 	return deadline, ok
 }
@@ -164,7 +173,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		if selected == nil {
 			return
 		}
-		dispatcher.startCall(now, run, run.popReadyStep(), kindOrdinary, selected)
+		run.startCall(now, run.popReadyStep(), kindOrdinary, selected)
 	}
 	dispatcher.truncated = true
 }
@@ -177,8 +186,8 @@ func (dispatcher *Dispatcher) selectRun(now time.Duration) *Run {
 		if !run.hasStartableStep() || run.nextStartTime > now {
 			continue
 		}
-		if best == nil || run.runningCallCount < best.runningCallCount ||
-			run.runningCallCount == best.runningCallCount && run.lastCallID < best.lastCallID {
+		if best == nil || run.callCounts.running < best.callCounts.running ||
+			run.callCounts.running == best.callCounts.running && run.lastCallID < best.lastCallID {
 			best = run
 		}
 	}

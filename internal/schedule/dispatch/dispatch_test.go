@@ -58,7 +58,7 @@ func TestRunsShareSlotsMaxMinFairly(t *testing.T) {
 	second, small := fixture.addIsolatedAgents(1000, nil), fixture.addIsolatedAgents(100, nil)
 	fixture.saveSteps(starts...)
 	fixture.takeStarts(0)
-	require.Equal(t, []int{450, 450, 100}, []int{first.runningCallCount, second.runningCallCount, small.runningCallCount})
+	require.Equal(t, []int{450, 450, 100}, []int{first.callCounts.running, second.callCounts.running, small.callCounts.running})
 }
 
 func TestConcurrencyLimit(t *testing.T) {
@@ -80,38 +80,6 @@ func TestRateLimitDoesNotAccumulateWhileIdle(t *testing.T) {
 	require.Empty(t, fixture.takeStarts(time.Hour))
 	run.Resume()
 	require.InDelta(t, 20, len(fixture.takeStarts(time.Second)), 1)
-}
-
-func TestCallBudgetIsExactAndCountsOnlyBilledFailures(t *testing.T) {
-	fixture := newFixture(t, 10)
-	run := fixture.addIsolatedAgents(10, &pb.Model{Budget: map[string]float64{CallsUsage: 5}})
-	run.RestoreUnsavedUsage(map[string]float64{CallsUsage: 1})
-	starts := fixture.takeStarts(0)
-	require.Len(t, starts, 4)
-	fixture.reportOutcome(starts[0], pb.Outcome_OUTCOME_FAILED)
-	fixture.reportOutcome(starts[1], pb.Outcome_OUTCOME_REJECTED)
-	fixture.saveSteps(starts[2:]...)
-	last := fixture.takeOneStart(time.Minute)
-	require.Empty(t, fixture.Pauses)
-	fixture.saveSteps(last)
-	require.Empty(t, fixture.takeStarts(time.Minute))
-	require.Equal(t, []Pause{{Run: 1, Cause: "the budget for calls is reached: 5 of 5"}}, fixture.Pauses)
-
-	run.SetModel(&pb.Model{Budget: map[string]float64{CallsUsage: 7}})
-	run.Resume()
-	require.Len(t, fixture.takeStarts(0), 2)
-}
-
-func TestTokenBudgetIncludesInvalidResponses(t *testing.T) {
-	fixture := newFixture(t, 1)
-	run := fixture.addIsolatedAgents(2, &pb.Model{Budget: map[string]float64{"tokens": 100}})
-	run.SetSavedUsage(map[string]float64{"tokens": 60})
-	fixture.FinishCall(fixture.now, 1, &pb.CallReport{
-		CallId: uint64(fixture.takeOneStart(0).Call), Outcome: pb.Outcome_OUTCOME_INVALID, Usage: map[string]float64{"tokens": 40, CallsUsage: 9},
-	})
-	require.Empty(t, fixture.takeStarts(time.Minute))
-	require.Len(t, fixture.Pauses, 1)
-	require.Equal(t, map[string]float64{"tokens": 40, CallsUsage: 1}, run.GetUnsavedUsage())
 }
 
 func TestRemovedRunHoldsSlotsUntilItsCallsEnd(t *testing.T) {

@@ -18,11 +18,16 @@ type fixture struct {
 	Decisions
 	rechecks []Start
 	now      time.Duration
+	// callCounts is what each worker would announce.
+	callCounts map[WorkerID]map[uint64]int64
+	// savedLedger is the latest of any run.
+	savedLedger      *pb.Ledger
+	isCatalogStalled bool
 }
 
 // newFixture adds workers 1, 2, ... with the given slot counts.
 func newFixture(t *testing.T, slotCounts ...int32) *fixture {
-	fixture := &fixture{t: t, Dispatcher: New(1), now: time.Hour}
+	fixture := &fixture{t: t, Dispatcher: New(1), now: time.Hour, callCounts: map[WorkerID]map[uint64]int64{}}
 	for index, slotCount := range slotCounts {
 		fixture.addWorker(WorkerID(index+1), slotCount)
 	}
@@ -30,11 +35,47 @@ func newFixture(t *testing.T, slotCounts ...int32) *fixture {
 }
 
 func (fixture *fixture) addWorker(id WorkerID, slotCount int32, running ...Start) {
-	announcement := &pb.Announcement{WorkerId: uint64(id), Name: "worker", SlotCount: slotCount}
+	announcement := &pb.Announcement{
+		WorkerId: uint64(id), Name: "worker", SlotCount: slotCount, CallCounts: fixture.getCallCounts(id),
+	}
 	for _, start := range running {
 		announcement.Calls = append(announcement.Calls, announceCall(start, false))
 	}
 	fixture.AddWorker(fixture.now, announcement)
+}
+
+func (fixture *fixture) getCallCounts(id WorkerID) map[uint64]int64 {
+	if fixture.callCounts[id] == nil {
+		fixture.callCounts[id] = map[uint64]int64{}
+	}
+	return fixture.callCounts[id]
+}
+
+func (fixture *fixture) saveLedger(run *Run) {
+	fixture.savedLedger = run.PrepareLedger()
+	run.HandleLedgerSaved(fixture.savedLedger)
+}
+
+// getStoredCallCount returns the count that a reader gets without the coordinator.
+func (fixture *fixture) getStoredCallCount() int64 {
+	return (&pb.Run{Ledger: fixture.savedLedger}).CountCalls(nil)
+}
+
+// failOver replaces the dispatcher with one that has no workers, and starts the only run of isolated agents on it.
+func (fixture *fixture) failOver() *Run {
+	previous := fixture.runs[0]
+	spec, board := buildRow(int32(len(previous.agents)), 1000, previous.model)
+	for agent := range world.AgentIndex(spec.AgentCount) {
+		for range previous.GetClock(agent) {
+			board.Advance(agent, board.GetState(agent))
+		}
+	}
+	fixture.Dispatcher = New(fixture.random.Uint64())
+	run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec, Ledger: fixture.savedLedger})
+	run.Load(board)
+	run.SetProgress(previous.progress)
+	run.Start()
+	return run
 }
 
 func announceCall(start Start, finished bool) *pb.AnnouncedCall {
@@ -63,7 +104,7 @@ func (fixture *fixture) addRun(agentCount, spacing int32, model *pb.Model) *Run 
 }
 
 func startRun(dispatcher *Dispatcher, spec *pb.RunSpec, board *scoreboard.Scoreboard) *Run {
-	run := dispatcher.AddRun(world.RunUID(len(dispatcher.runs)+1), spec)
+	run := dispatcher.AddRun(&pb.Run{Uid: uint64(len(dispatcher.runs) + 1), Spec: spec})
 	run.Load(board)
 	run.Start()
 	return run
@@ -83,11 +124,20 @@ func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 				fixture.rechecks = append(fixture.rechecks, start)
 			} else {
 				starts = append(starts, start)
+				fixture.getCallCounts(start.Worker)[uint64(start.Run)]++
 			}
 		}
 		fixture.Confirms = append(fixture.Confirms, decisions.Confirms...)
 		fixture.Cancels = append(fixture.Cancels, decisions.Cancels...)
 		fixture.Pauses = append(fixture.Pauses, decisions.Pauses...)
+		fixture.LedgerSaves = append(fixture.LedgerSaves, decisions.LedgerSaves...)
+		if len(fixture.LedgerSaves) > 0 && !fixture.isCatalogStalled {
+			for _, uid := range fixture.LedgerSaves {
+				fixture.saveLedger(fixture.findRun(uid))
+			}
+			fixture.LedgerSaves = nil
+			continue
+		}
 		deadline, ok := fixture.GetDeadline()
 		if !ok || deadline > endTime {
 			fixture.now = endTime
@@ -106,16 +156,30 @@ func (fixture *fixture) takeOneStart(duration time.Duration) Start {
 }
 
 func (fixture *fixture) reportOutcome(start Start, outcome pb.Outcome) {
-	fixture.FinishCall(fixture.now, start.Worker, &pb.CallReport{
-		CallId: uint64(start.Call), Outcome: outcome, Error: outcome.String(), Response: []byte("response"),
-	})
+	fixture.sendReport(start, &pb.CallReport{Outcome: outcome, Error: outcome.String(), Response: []byte("response")})
+}
+
+func (fixture *fixture) sendReport(start Start, report *pb.CallReport) {
+	if report.CallId = uint64(start.Call); !report.MayBeBilled() {
+		fixture.getCallCounts(start.Worker)[uint64(start.Run)]--
+	}
+	fixture.FinishCall(fixture.now, start.Worker, report)
 }
 
 // saveSteps reports success, and saves each step with an unchanged state.
-func (fixture *fixture) saveSteps(starts ...Start) {
+func (fixture *fixture) saveSteps(starts ...Start) { fixture.saveStepsWithUsage(nil, starts...) }
+
+func (fixture *fixture) saveStepsWithUsage(usage usageMap, starts ...Start) {
 	for _, start := range starts {
-		fixture.reportOutcome(start, pb.Outcome_OUTCOME_SUCCEEDED)
+		fixture.sendReport(start, &pb.CallReport{Usage: usage})
 		run := fixture.findRun(start.Run)
-		run.Advance(start.Agent, run.board.GetState(start.Agent))
+		run.Advance(start.Agent, run.GetState(start.Agent))
+		run.SetProgress(addRecord(run.progress, usage))
 	}
+}
+
+type usageMap = map[string]float64
+
+func addRecord(progress *pb.Progress, usage usageMap) *pb.Progress {
+	return pb.SumProgress([]*pb.Progress{progress, {SavedSteps: 1, Usage: usage}})
 }

@@ -4,13 +4,14 @@ import (
 	"math"
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
 const (
-	// The win rate is judged over periods of at least minPeriodSteps hedged steps and
+	// The win rate is measured over periods of at least minPeriodSamples samples and
 	// minPeriodLatencies mean latencies. After a burst of hedges the losses come first.
-	minPeriodSteps     = 128
+	minPeriodSamples   = 128
 	minPeriodLatencies = 16
 	// Below minWinRate, hedging only probes, with probeShare of its budget.
 	minWinRate = 0.05
@@ -19,33 +20,68 @@ const (
 	maxCallsPerStep = 16
 )
 
-// hedging repeats slow calls that other agents wait for.
+// hedger is the speculator that repeats slow calls that other agents wait for.
 //
 // It is off unless Model.HedgeBudget is set, because it costs calls and favors
 // short responses. Turn it on when slots are spare and a second attempt is often
 // faster than the first; journal/hedging.md has the gains.
-type hedging struct {
+type hedger struct {
+	run *Run
 	// credit is the number of hedges that the budget still allows.
 	credit    float64
 	isProbing bool
-	// A win is a hedged step of the current period in which a hedge finished first.
-	periodStartTime     time.Duration
-	stepCount, winCount float64
+	// A sample is the first success of a hedged step, or a failed hedge. A win is a hedge's success.
+	periodStartTime       time.Duration
+	sampleCount, winCount float64
 }
 
-func (hedging *hedging) earnCredit(budget float64) {
-	if hedging.isProbing {
-		hedging.credit = min(hedging.credit+probeShare*budget, maxCallsPerStep)
+func (hedger *hedger) observeStep(world.AgentIndex, world.State) {
+	if budget := hedger.run.model.GetHedgeBudget(); hedger.isProbing {
+		hedger.credit = min(hedger.credit+probeShare*budget, maxCallsPerStep)
 	} else {
-		hedging.credit += budget
+		hedger.credit += budget
 	}
 }
 
-func (run *Run) collectHedges(now time.Duration) {
-	if run.model.GetHedgeBudget() == 0 || run.hedging.credit < 1 {
+func (hedger *hedger) observeOutcome(now time.Duration, ended *call, outcome pb.Outcome) {
+	run, hasSucceeded := hedger.run, outcome == pb.Outcome_OUTCOME_SUCCEEDED
+	// The count saves a cache miss.
+	if run.callCounts.speculative == 0 || !hasSucceeded && ended.kind != kindHedge {
 		return
 	}
-	threshold := max(run.getThreshold(run.model.GetHedgeBudget(), run.hedging.credit), run.getSlotThreshold())
+	isHedged := false
+	for call := range run.listCalls(ended.Agent) {
+		if call.state == callSucceeded {
+			return
+		}
+		isHedged = isHedged || call.kind == kindHedge
+	}
+	if isHedged {
+		hedger.addSample(now, hasSucceeded && ended.kind == kindHedge)
+	}
+}
+
+func (hedger *hedger) addSample(now time.Duration, isWin bool) {
+	if hedger.sampleCount++; hedger.sampleCount == 1 {
+		hedger.periodStartTime = now
+	}
+	if isWin {
+		hedger.winCount++
+		hedger.run.statistics.HedgeWinCount++
+	}
+	minPeriod := time.Duration(minPeriodLatencies * hedger.run.speculation.meanLatency.value)
+	if hedger.sampleCount >= minPeriodSamples && now-hedger.periodStartTime >= minPeriod {
+		hedger.isProbing = hedger.winCount < minWinRate*hedger.sampleCount
+		hedger.sampleCount, hedger.winCount = 0, 0
+	}
+}
+
+func (hedger *hedger) appendCandidates(now time.Duration, candidates []candidate) []candidate {
+	run := hedger.run
+	if run.model.GetHedgeBudget() == 0 || hedger.credit < 1 {
+		return candidates
+	}
+	threshold := run.speculation.getThreshold(run.model.GetHedgeBudget(), hedger.credit)
 	for index := range run.agents {
 		agent, state := world.AgentIndex(index), &run.agents[index]
 		if state.calls == nil || !state.released || state.retry != nil {
@@ -55,11 +91,11 @@ func (run *Run) collectHedges(now time.Duration) {
 		if waiterCount == 0 {
 			continue
 		}
-		original, callCount := run.findHedgeableCall(agent)
+		original, callCount := hedger.findHedgeableCall(agent)
 		if original == nil {
 			continue
 		}
-		age := float64(now-original.startTime) / run.extra.meanLatency.value
+		age := float64(now-original.startTime) / run.speculation.meanLatency.value
 		firstBenefit := run.getCriticality(agent) * math.Sqrt(waiterCount) * age
 		for ; callCount < maxCallsPerStep; callCount++ {
 			// Each further call is less likely to be the fastest, and wins by less.
@@ -67,53 +103,40 @@ func (run *Run) collectHedges(now time.Duration) {
 			if benefit < threshold {
 				break
 			}
-			run.extra.candidates = append(run.extra.candidates, candidate{agent, kindHedge, benefit})
+			candidates = append(candidates, candidate{hedger, agent, benefit})
 		}
 	}
+	return candidates
 }
 
-// findHedgeableCall returns the ordinary call of the agent's next step and the
-// number of calls of that step, or nil if one of them has already succeeded.
-func (run *Run) findHedgeableCall(agent world.AgentIndex) (original *call, callCount float64) {
-	for call := range run.listCalls(agent) {
-		if call.finished || call.Step != run.getNextStep(agent) {
+// findHedgeableCall returns the call that holds the lease of the agent's next step and
+// the number of calls of that step, or nil unless all of them are running.
+func (hedger *hedger) findHedgeableCall(agent world.AgentIndex) (original *call, callCount float64) {
+	for call := range hedger.run.listCalls(agent) {
+		if call.state != callRunning || call.Step != hedger.run.getNextStep(agent) {
 			return nil, 0
 		}
 		callCount++
 	}
-	return run.findOldestCall(agent), callCount
+	return hedger.run.findLeaseHolder(agent), callCount
 }
 
-func (run *Run) startHedge(now time.Duration, agent world.AgentIndex) {
-	if run.hedging.credit < 1 {
+func (hedger *hedger) startCall(now time.Duration, agent world.AgentIndex) {
+	run := hedger.run
+	if hedger.credit < 1 {
 		return
 	}
-	if pool := &run.dispatcher.pool; pool.peek() == run.findOldestCall(agent).worker {
+	if pool := &run.dispatcher.pool; pool.peek() == run.findLeaseHolder(agent).worker {
 		// The worker may be why the call is slow, so any other is preferred.
 		pool.add(pool.pop())
 	}
-	run.startExtraCall(now, agent, kindHedge)
-	run.agents[agent].hedged = true
-	run.hedging.credit--
+	run.speculation.startCall(now, agent, kindHedge)
+	hedger.credit--
 	run.statistics.HedgeCount++
 }
 
-// recordHedgeOutcome is called for each successful call, and counts the first of a hedged step.
-func (run *Run) recordHedgeOutcome(now time.Duration, winner *call) {
-	state, hedging := &run.agents[winner.Agent], &run.hedging
-	if run.statistics.HedgeCount == 0 || !state.hedged { // The count saves a cache miss.
-		return
-	}
-	state.hedged = false
-	if hedging.stepCount++; hedging.stepCount == 1 {
-		hedging.periodStartTime = now
-	}
-	if winner.kind == kindHedge {
-		hedging.winCount++
-		run.statistics.HedgeWinCount++
-	}
-	if hedging.stepCount >= minPeriodSteps && float64(now-hedging.periodStartTime) >= minPeriodLatencies*run.extra.meanLatency.value {
-		hedging.isProbing = hedging.winCount < minWinRate*hedging.stepCount
-		hedging.stepCount, hedging.winCount = 0, 0
+func (hedger *hedger) resolveCall(hedge *call) {
+	if hedge.state == callSucceeded {
+		hedger.run.promoteCall(hedge)
 	}
 }

@@ -17,14 +17,16 @@ const (
 )
 
 func (worker *worker) canPrefetch() bool {
-	return !worker.suspended && worker.consecutiveFailureCount == 0 && worker.slotCount > 0 &&
-		worker.slotCount <= worker.busySlotCount && worker.busySlotCount <= worker.slotCount+worker.slotCount/slotsPerWaitingTask
+	waitingCount := worker.busySlotCount - worker.slotCount
+	return worker.acceptsTasks() && worker.consecutiveFailureCount == 0 &&
+		0 <= waitingCount && waitingCount <= worker.slotCount/slotsPerWaitingTask
 }
 
-// canPrefetch is false if a limit, a budget or another run depends on when calls start.
+// canPrefetch is false if a limit or another run depends on when calls start. Budgets
+// do not, because they count a task from its assignment.
 func (run *Run) canPrefetch() bool {
 	return run.ready.count >= minReadyStepsPerSlot*run.dispatcher.statistics.SlotCount &&
-		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 && len(run.model.GetBudget()) == 0 &&
+		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
 		run.consecutiveRejectionCount == 0 &&
 		!slices.ContainsFunc(run.dispatcher.runs, func(other *Run) bool { return other != run && !other.paused })
 }

@@ -157,8 +157,11 @@ func (cluster *faultyCluster) executeDecisions() {
 	if slices.Min(freeCounts) < 0 || runningCount > limit || runningCount-waitingCount != cluster.dispatcher.GetStatistics().BusySlotCount {
 		cluster.t.Fatalf("%d running calls, free slots %v, %+v", runningCount, freeCounts, cluster.dispatcher.GetStatistics())
 	}
-	if run := cluster.run; !run.paused && run.extra.runningCount > 0 && run.ready.count > run.canceledCallCount {
-		cluster.t.Fatalf("%d ready steps wait behind %d extra calls", run.ready.count, run.extra.runningCount)
+	if run := cluster.run; !run.paused && run.countReservedCalls() > 0 && run.callCounts.speculative > 0 && run.ready.count > run.callCounts.canceled {
+		cluster.t.Fatalf("%d ready steps wait behind %d speculative calls", run.ready.count, run.callCounts.speculative)
+	}
+	for range decisions.LedgerSaves {
+		cluster.run.HandleLedgerSaved(cluster.run.PrepareLedger())
 	}
 	cluster.run.Resume()
 }
@@ -213,13 +216,13 @@ func TestEveryLeverAndFaultPreservesLockstepInputs(t *testing.T) {
 			}
 		}
 		run := cluster.run
-		require.Zero(t, [...]int{run.runningCallCount, run.attachedCallCount, run.canceledCallCount, run.extra.runningCount, run.ready.count})
+		require.Zero(t, [...]int{run.callCounts.running, run.callCounts.saving, run.callCounts.canceled, run.callCounts.speculative, run.ready.count})
 		statistics := run.GetStatistics()
 		missCount := statistics.PredictionCount - statistics.PredictionHitCount
 		require.LessOrEqual(t, float64(max(statistics.HedgeCount, missCount)), 0.3*float64(stepCount))
 		if failureShare == 0 {
 			require.Equal(t, int64(stepCount)+statistics.HedgeCount+missCount, statistics.StartedCallCount)
-			require.Equal(t, float64(statistics.StartedCallCount), run.getUsage(CallsUsage))
+			require.Equal(t, statistics.StartedCallCount, statistics.CallCount)
 		}
 		total.HedgeWinCount += statistics.HedgeWinCount
 		total.PredictionCount += statistics.PredictionCount

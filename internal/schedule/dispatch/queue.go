@@ -48,12 +48,14 @@ func newReadyQueue(agentCount int) readyQueue {
 // made the agent's next step startable.
 func (run *Run) enqueueStep(agent world.AgentIndex) {
 	state := &run.agents[agent]
-	if state.queued || !state.released || state.retry != nil && run.delayedAgents[agent] || run.findOldestCall(agent) != nil {
+	if state.queued || !state.released || state.retry != nil && run.delayedAgents[agent] ||
+		run.findLeaseHolder(agent) != nil {
 		return
 	}
 	step, position, queue := run.getNextStep(agent), run.board.GetState(agent).Position, &run.ready
 	bucket := &queue.buckets[step%world.MaxSkew]
-	region := int64(position.Y)*queue.gridSize/run.rules.Height*queue.gridSize + int64(position.X)*queue.gridSize/run.rules.Width
+	row := int64(position.Y) * queue.gridSize / run.rules.Height
+	region := row*queue.gridSize + int64(position.X)*queue.gridSize/run.rules.Width
 	if state.attempted && len(bucket.regions) > 0 {
 		// A repeated step is already late, so it displaces the first entry.
 		region = bucket.regions[0]

@@ -15,33 +15,36 @@ import (
 
 // adoptCall takes over an announced call. Its step may lie ahead of the scoreboard.
 func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, announced *pb.AnnouncedCall) {
-	adopted := &call{
-		id: CallID(announced.GetCallId()), startTime: now, worker: worker,
-		finished: announced.GetFinished(), unchecked: true,
-	}
+	adopted := &call{id: CallID(announced.GetCallId()), startTime: now, worker: worker, kind: kindAnnounced}
 	adopted.Agent, adopted.Step = world.AgentIndex(announced.GetAgent()), world.Step(announced.GetStep())
 	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
 	if run != nil && adopted.Agent >= 0 && int(adopted.Agent) < len(run.agents) {
 		adopted.run = run
 	}
-	dispatcher.registerCall(adopted)
 	if adopted.run == nil || run.board != nil && adopted.Step <= run.board.GetClock(adopted.Agent) {
-		dispatcher.cancelCall(adopted)
+		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, adopted.getAssignment())
+		if !announced.GetFinished() {
+			dispatcher.setCallState(adopted, callSaved)
+		}
 		return
 	}
 	for previous := range run.listCalls(adopted.Agent) {
 		if previous.id == adopted.id {
-			adopted.startTime = previous.startTime
-			run.detachCall(previous)
+			adopted.startTime, adopted.usage = previous.startTime, previous.usage
+			dispatcher.setCallState(previous, callEnded)
 		}
 	}
-	run.attachCall(adopted)
+	if announced.GetFinished() {
+		dispatcher.setCallState(adopted, callSucceeded)
+	} else {
+		dispatcher.setCallState(adopted, callRunning)
+	}
 	run.enqueueRecheck(adopted)
 }
 
-// enqueueRecheck queues the recheck of an attached call, if it needs one and its step is released.
+// enqueueRecheck queues the recheck of a call, if it needs one and its step is released.
 func (run *Run) enqueueRecheck(call *call) {
-	if call.unchecked && run.isReleased(call.AgentStep) {
+	if call.kind == kindAnnounced && run.isReleased(call.AgentStep) {
 		run.dispatcher.recheckQueue = append(run.dispatcher.recheckQueue, call)
 	}
 }
@@ -51,12 +54,10 @@ func (dispatcher *Dispatcher) startRechecks() {
 	for len(dispatcher.recheckQueue) > 0 && len(dispatcher.pending.Starts) < maxStartsPerDecision {
 		call := dispatcher.recheckQueue[0]
 		dispatcher.recheckQueue[0], dispatcher.recheckQueue = nil, dispatcher.recheckQueue[1:]
-		if call.attached && call.worker != nil {
-			call.unchecked = false
-			dispatcher.pending.Starts = append(dispatcher.pending.Starts, Start{
-				Assignment: Assignment{call.worker.id, call.id},
-				Run:        call.run.uid, AgentStep: call.AgentStep, Recheck: true,
-			})
+		if call.state.isAttached() && call.state.isHeld() {
+			call.run.promoteCall(call)
+			dispatcher.pending.Starts = append(dispatcher.pending.Starts,
+				Start{Assignment: call.getAssignment(), Run: call.run.uid, AgentStep: call.AgentStep, Recheck: true})
 		}
 	}
 }
@@ -65,30 +66,21 @@ func (dispatcher *Dispatcher) startRechecks() {
 // the scoreboard is current. That follows a rollback, and the release may need calls that nobody makes.
 func (dispatcher *Dispatcher) cancelBlockedRechecks() {
 	dispatcher.drainingCalls = slices.DeleteFunc(dispatcher.drainingCalls, func(call *call) bool {
-		if call.attached && call.run.started && !call.run.isReleased(call.AgentStep) {
-			call.run.detachCall(call)
-			call.run.discardCall(call)
-			dispatcher.cancelCall(call)
+		if !call.state.isAttached() || !call.state.isHeld() {
+			return true
 		}
-		return !call.attached || call.run.started
+		if call.run.started && !call.run.isReleased(call.AgentStep) {
+			call.run.cancelCall(call)
+		}
+		return call.run.started
 	})
-}
-
-func (run *Run) isReleased(step world.AgentStep) bool {
-	return run.agents[step.Agent].released && step.Step == run.getNextStep(step.Agent)
 }
 
 // DiscardCall reports that a call failed its recheck, and requeues its step. An
 // unfinished call keeps its slot until its report arrives.
 func (dispatcher *Dispatcher) DiscardCall(_ time.Duration, id WorkerID, callID CallID) {
-	worker := dispatcher.workers[id]
-	if worker == nil {
-		return
-	}
-	if call := worker.calls[callID]; call != nil && call.attached {
-		call.run.detachCall(call)
-		call.run.discardCall(call)
-		dispatcher.cancelCall(call)
+	if call := dispatcher.findCall(id, callID); call != nil && call.state.isAttached() {
+		call.run.cancelCall(call)
 		call.run.enqueueStep(call.Agent)
 	}
 }

@@ -28,7 +28,7 @@ func (fixture *fixture) announceResults(slotCount int32, finished ...Start) {
 func TestRecheckNeedsNeitherStartNorResumeNorASlot(t *testing.T) {
 	fixture := newFixture(t)
 	spec, board := buildRow(2, 1000, nil)
-	run := fixture.AddRun(1, spec)
+	run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec})
 	run.Pause()
 	saved, next := buildRecheck(7, 0, 1), buildRecheck(8, 0, 2)
 	fixture.addWorker(1, 1, saved, next)
@@ -104,7 +104,7 @@ func TestResultsThatGetNoRecheckAreCanceled(t *testing.T) {
 func TestDrainCancelsAnnouncedCallsThatARollbackBlocked(t *testing.T) {
 	fixture := newFixture(t)
 	spec, board := buildRow(2, 1000, nil)
-	run := fixture.AddRun(1, spec)
+	run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec})
 	released, blocked := buildRecheck(7, 0, 1), buildRecheck(8, 1, 5)
 	fixture.announceResults(1, released, blocked)
 	fixture.DrainWorker(1)

@@ -41,13 +41,9 @@ func (dispatcher *Dispatcher) drawBackoff(failureCount int) time.Duration {
 
 // retryStep handles the failure of a call that has just been detached.
 func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport) {
-	outcome := report.GetOutcome()
-	if outcome == pb.Outcome_OUTCOME_FAILED || outcome == pb.Outcome_OUTCOME_INVALID {
-		run.discardCall(failed)
-	}
 	// Adopted hedges look like ordinary calls, so only the last call of a step counts as its failure.
-	if outcome == pb.Outcome_OUTCOME_CANCELED || run.board == nil || failed.Step != run.getNextStep(failed.Agent) ||
-		run.findOldestCall(failed.Agent) != nil {
+	if report.GetOutcome() == pb.Outcome_OUTCOME_CANCELED || run.board == nil ||
+		failed.Step != run.getNextStep(failed.Agent) || run.findLeaseHolder(failed.Agent) != nil {
 		run.enqueueStep(failed.Agent)
 		return
 	}
@@ -71,6 +67,10 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 
 func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call, report *pb.CallReport) {
 	retry.failureCount++
+	pause := Pause{Step: &failed.AgentStep, Cause: report.GetError(), Response: report.GetResponse()}
+	if report.MayBeBilled() {
+		run.lastBilledFailure = pause
+	}
 	switch report.GetOutcome() {
 	case pb.Outcome_OUTCOME_REJECTED:
 		if run.consecutiveRejectionCount++; run.consecutiveRejectionCount%rejectionBurst == 0 {
@@ -83,17 +83,18 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 		}
 		elapsed := now - retry.firstBilledFailureTime
 		if retry.billedFailureCount >= maxBilledFailureCount && elapsed >= run.model.GetRetryTimeout().AsDuration() {
-			run.requestPause(&failed.AgentStep, fmt.Sprintf("%d attempts failed in %s, the last with: %s",
-				retry.billedFailureCount, elapsed.Round(time.Second), report.GetError()), report.GetResponse())
+			pause.Cause = fmt.Sprintf("%d attempts failed in %s, the last with: %s",
+				retry.billedFailureCount, elapsed.Round(time.Second), pause.Cause)
+			run.requestPause(pause)
 		}
 	case pb.Outcome_OUTCOME_INVALID:
 		retry.keyVariant, retry.previousError = uint64(failed.id), report.GetError()
 		if retry.invalidCount++; retry.invalidCount >= maxInvalidCount {
-			run.requestPause(&failed.AgentStep, fmt.Sprintf("%d invalid responses, the last with: %s",
-				retry.invalidCount, report.GetError()), report.GetResponse())
+			pause.Cause = fmt.Sprintf("%d invalid responses, the last with: %s", retry.invalidCount, pause.Cause)
+			run.requestPause(pause)
 		}
 	case pb.Outcome_OUTCOME_FATAL:
-		run.requestPause(&failed.AgentStep, report.GetError(), report.GetResponse())
+		run.requestPause(pause)
 	}
 }
 
@@ -104,13 +105,13 @@ func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, 
 	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {
 		worker.consecutiveFailureCount, worker.lastSuccessTime, dispatcher.lastSuccessTime = 0, now, now
 	}
-	// The failure of an extra call must not take a worker from ordinary calls.
-	if call.kind != kindOrdinary || outcome != pb.Outcome_OUTCOME_UNREACHABLE && outcome != pb.Outcome_OUTCOME_FAILED {
+	// The failure of a speculative call must not take a worker from ordinary calls.
+	if call.kind.isSpeculative() || outcome != pb.Outcome_OUTCOME_UNREACHABLE && outcome != pb.Outcome_OUTCOME_FAILED {
 		return
 	}
 	worker.consecutiveFailureCount++
 	// A step that has failed before is a likelier cause than the worker.
-	isFirstFailure := call.attached && call.run.agents[call.Agent].retry == nil
+	isFirstFailure := call.state.isAttached() && call.run.agents[call.Agent].retry == nil
 	if worker.suspended || worker.consecutiveFailureCount < workerFailureThreshold ||
 		outcome == pb.Outcome_OUTCOME_FAILED && !isFirstFailure {
 		return

@@ -21,7 +21,7 @@ func TestUnbilledFailuresAreRetriedWithoutLimit(t *testing.T) {
 			require.Empty(t, fixture.takeStarts(initialBackoff/2-1))
 		}
 		require.Empty(t, fixture.Pauses)
-		require.Empty(t, run.GetUnsavedUsage())
+		require.Zero(t, run.countCalls())
 		require.Equal(t, outcome.String(), run.GetStatistics().LastError)
 	}
 }

@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,12 +14,14 @@ import (
 // Run is the scheduling state of one run. It starts calls once it is loaded and
 // started, while it is not paused.
 type Run struct {
-	dispatcher *Dispatcher
-	uid        world.RunUID
-	model      *pb.Model
-	rules      world.Rules
+	dispatcher          *Dispatcher
+	uid                 world.RunUID
+	model               *pb.Model
+	rules               world.Rules
+	firstStep, lastStep world.Step
 	// board is nil until Load.
 	board           *scoreboard.Scoreboard
+	savedStepCount  int64
 	started, paused bool
 
 	agents      []agentState
@@ -26,47 +30,68 @@ type Run struct {
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
 
-	runningCallCount, attachedCallCount int
-	// canceledCallCount counts the running calls that are canceled.
-	canceledCallCount         int
+	callCounts                callCounts
 	consecutiveRejectionCount int
 	// nextStartTime is the earliest start that the rate limit and backoff allow.
 	nextStartTime time.Duration
 	lastCallID    CallID
 
-	savedStepCount           int64
-	savedUsage, unsavedUsage map[string]float64
-	firstStep, lastStep      world.Step
-	statistics               RunStatistics
+	// entry is the live equivalent of the catalog entry. It refers to model and ledger.totals.
+	entry          *pb.Run
+	progress       *pb.Progress
+	ledger         ledger
+	renewal        renewal
+	budgetNames    []string // sorted
+	budgetBaseline budgetBaseline
+	// lastBilledFailure explains a pause that calls of unknown cost cause.
+	lastBilledFailure Pause
 
-	extra      extraCalls
-	hedging    hedging
-	predicting predicting
+	speculation speculation
+	statistics  RunStatistics
 }
 
-// AddRun registers a run, so that announced calls of it are adopted.
-func (dispatcher *Dispatcher) AddRun(uid world.RunUID, spec *pb.RunSpec) *Run {
+type callCounts struct {
+	// running counts the calls that occupy a slot. canceled and speculative are disjoint parts of it.
+	running, canceled, speculative int
+	// saving counts the other calls that end without a further call, by a save or a timeout.
+	saving int
+}
+
+// AddRun registers the run of a catalog entry, so that announced calls of it are adopted.
+func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
+	spec := entry.GetSpec()
 	run := &Run{
-		dispatcher: dispatcher, uid: uid, model: spec.GetModel(),
+		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()),
+		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
 		agents:        make([]agentState, spec.GetAgentCount()),
 		ready:         newReadyQueue(int(spec.GetAgentCount())),
 		delayedAgents: map[world.AgentIndex]bool{},
-		unsavedUsage:  map[string]float64{},
-		firstStep:     world.Step(spec.GetFirstStep()),
-		lastStep:      world.Step(spec.GetSteps()),
+		ledger:        newLedger(entry.GetLedger()),
+	}
+	run.entry = &pb.Run{Spec: &pb.RunSpec{}, UnsavedUsage: entry.GetUnsavedUsage(), Ledger: run.ledger.totals}
+	run.speculation = newSpeculation(run)
+	run.SetModel(spec.GetModel())
+	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
+		worker := dispatcher.workers[id]
+		run.ledger.reconcileAccount(worker, worker.callCounts[run.uid])
 	}
 	dispatcher.runs = append(dispatcher.runs, run)
 	return run
 }
 
-// RemoveRun cancels the run's calls and forgets it.
+// RemoveRun cancels the run's calls and forgets it. It may be added again with its latest prepared ledger.
 func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 	for agent := range run.agents {
 		for call := range run.listCalls(world.AgentIndex(agent)) {
-			run.detachCall(call)
-			dispatcher.cancelCall(call)
+			run.cancelCall(call)
 		}
 	}
+	for _, account := range run.ledger.accounts {
+		if session := account.session; session != nil && session.callCounts[run.uid] != account.callCount {
+			session.callCounts[run.uid] = account.callCount
+		}
+	}
+	run.releaseWaiters(math.MaxUint64)
 	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, func(other *Run) bool { return other == run })
 }
 
@@ -85,26 +110,41 @@ func (run *Run) Load(board *scoreboard.Scoreboard) {
 	run.board, run.rules = board, board.GetRules()
 	for agent := range world.AgentIndex(len(run.agents)) {
 		run.savedStepCount += int64(board.GetClock(agent) - run.firstStep)
-		run.settleCalls(world.AgentStep{Agent: agent, Step: board.GetClock(agent)})
+		run.settleCalls(agent)
 	}
 }
 
 // Start allows calls, after Load. To repeat no call, the caller first lets every
 // worker announce its calls, and then reports every step saved up to that moment.
-func (run *Run) Start() { run.started = true }
+func (run *Run) Start() {
+	if run.started {
+		return
+	}
+	run.started = true
+	// This adds the calls of records that are older than the ledger.
+	run.ledger.totals.Calls = run.countCalls() - run.ledger.totals.ReservedCalls
+	run.resetBudgetBaseline()
+}
+
+func (run *Run) isRunning() bool { return run.started && !run.paused }
+
+func (run *Run) getRemainingStepCount() int64 {
+	return int64(run.lastStep-run.firstStep)*int64(len(run.agents)) - run.savedStepCount
+}
 
 // SetModel replaces the run's limits, timeouts and budgets.
 func (run *Run) SetModel(model *pb.Model) {
 	if model.GetMaxCallsPerSecond() != run.model.GetMaxCallsPerSecond() {
 		run.nextStartTime = 0
 	}
-	run.model = model
+	run.model, run.entry.Spec.Model = model, model
+	run.budgetNames = slices.Sorted(maps.Keys(model.GetBudget()))
 }
 
 // Pause stops new calls. Ordinary calls in flight continue.
 func (run *Run) Pause() {
 	run.paused = true
-	run.dropExtraCalls(func(*call) bool { return true })
+	run.speculation.cancelCalls()
 }
 
 // Resume undoes a pause and resets the failure counts of every step.
@@ -112,7 +152,8 @@ func (run *Run) Resume() {
 	if !run.paused {
 		return
 	}
-	run.paused = false
+	run.paused, run.lastBilledFailure = false, Pause{}
+	run.resetBudgetBaseline()
 	for agent := range run.agents {
 		if retry := run.agents[agent].retry; retry != nil {
 			retry.failureCount, retry.billedFailureCount, retry.invalidCount = 0, 0, 0
@@ -120,47 +161,21 @@ func (run *Run) Resume() {
 	}
 }
 
-func (run *Run) requestPause(step *world.AgentStep, cause string, response []byte) {
+func (run *Run) requestPause(pause Pause) {
 	if !run.paused {
 		run.Pause()
-		pauses := &run.dispatcher.pending.Pauses
-		*pauses = append(*pauses, Pause{Run: run.uid, Step: step, Cause: cause, Response: response})
+		pause.Run = run.uid
+		run.dispatcher.pending.Pauses = append(run.dispatcher.pending.Pauses, pause)
 	}
 }
 
 // Advance reports that the agent's next step was saved with the given state.
 func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 	run.dequeueStep(agent)
-	run.trainPredictor(agent, state)
+	run.speculation.observeStep(agent, state)
 	run.board.Advance(agent, state)
-	if run.started {
-		// Steps that are replayed before the start earned their credit under an earlier dispatcher.
-		run.hedging.earnCredit(run.model.GetHedgeBudget())
-		run.predicting.credit += run.model.GetPredictionBudget()
-	}
 	run.savedStepCount++
 	delete(run.delayedAgents, agent)
 	run.agents[agent] = agentState{calls: run.agents[agent].calls}
-	run.settleCalls(world.AgentStep{Agent: agent, Step: run.board.GetClock(agent)})
-}
-
-// settleCalls ends the agent's calls up to a saved step. A record does not name
-// its call, so a finished call is presumed to have produced it.
-func (run *Run) settleCalls(saved world.AgentStep) {
-	var winner *call
-	for call := range run.listCalls(saved.Agent) {
-		if call.Step == saved.Step && call.kind != kindPrediction && (winner == nil || call.finished) {
-			winner = call
-		}
-	}
-	for call := range run.listCalls(saved.Agent) {
-		if call.Step > saved.Step {
-			continue
-		}
-		run.detachCall(call)
-		if call != winner && call.Step == saved.Step {
-			run.discardCall(call)
-		}
-		run.dispatcher.cancelCall(call)
-	}
+	run.settleCalls(agent)
 }

@@ -8,13 +8,17 @@ import (
 	"outstep/internal/world"
 )
 
-// RunStatistics counts from the creation of the dispatcher.
+// RunStatistics counts from the creation of the dispatcher, except for CallCount.
 type RunStatistics struct {
 	RunningCallCount, ReadyStepCount    int
 	StartedCallCount                    int64
 	HedgeCount, HedgeWinCount           int64
 	PredictionCount, PredictionHitCount int64
 	LastError                           string
+	// CallCount is the run's possibly billed calls. It is an upper bound while
+	// the catalog has no ledger later than LedgerVersion, the latest saved one.
+	CallCount     int64
+	LedgerVersion uint64
 }
 
 // Phase is the position of a step in its life cycle.
@@ -47,7 +51,9 @@ type StepStatus struct {
 func (run *Run) GetStatistics() RunStatistics {
 	statistics := run.statistics
 	// The run's own count includes prefetched tasks.
-	statistics.RunningCallCount, statistics.ReadyStepCount = min(run.runningCallCount, run.dispatcher.statistics.BusySlotCount), run.ready.count
+	statistics.RunningCallCount = min(run.callCounts.running, run.dispatcher.statistics.BusySlotCount)
+	statistics.ReadyStepCount = run.ready.count
+	statistics.CallCount, statistics.LedgerVersion = run.countCalls(), run.ledger.saved.version
 	return statistics
 }
 
@@ -58,16 +64,13 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 	if state.retry != nil {
 		status.FailureCount = state.retry.failureCount
 	}
-	switch call := run.findOldestCall(agent); {
+	switch call := run.findLeaseHolder(agent); {
 	case status.Step > run.lastStep:
 		status.Step, status.Phase = run.lastStep, PhaseCompleted
 	case call != nil:
-		status.Phase, status.Age = PhaseRunning, now-call.startTime
-		if call.finished {
+		status.Phase, status.Age, status.WorkerName = PhaseRunning, now-call.startTime, call.worker.name
+		if call.state == callSucceeded {
 			status.Phase = PhaseSaving
-		}
-		if call.worker != nil {
-			status.WorkerName = call.worker.name
 		}
 	case run.delayedAgents[agent]:
 		status.Phase = PhaseBackoff
@@ -97,13 +100,14 @@ func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 	}
 	for _, worker := range run.dispatcher.workers {
 		for _, call := range worker.calls {
-			if rank := (stepRank{call.AgentStep, call.startTime}); call.run == run && isWithinLimit(rank) && run.findOldestCall(call.Agent) == call {
+			rank := stepRank{call.AgentStep, call.startTime}
+			if call.run == run && isWithinLimit(rank) && run.findLeaseHolder(call.Agent) == call {
 				addRank(rank)
 			}
 		}
 	}
 	for agent := range run.delayedAgents {
-		if run.findOldestCall(agent) == nil {
+		if run.findLeaseHolder(agent) == nil {
 			addRank(stepRank{world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}, now})
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // agentState describes an agent's next step.
 //
-// Invariant: queued == released && not in Run.delayedAgents && the step has no attached ordinary call.
+// Invariant: queued == released && not in Run.delayedAgents && no call holds the step's lease.
 type agentState struct {
 	// calls lists the attached calls, newest first. All are above the agent's clock.
 	calls *call
@@ -17,10 +17,13 @@ type agentState struct {
 	released  bool // by the scoreboard
 	queued    bool
 	attempted bool
-	hedged    bool // and no call has succeeded yet
 }
 
 func (run *Run) getNextStep(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) + 1 }
+
+func (run *Run) isReleased(step world.AgentStep) bool {
+	return run.agents[step.Agent].released && step.Step == run.getNextStep(step.Agent)
+}
 
 func (run *Run) collectReadySteps() {
 	if run.board == nil {
@@ -29,8 +32,8 @@ func (run *Run) collectReadySteps() {
 	run.readyBuffer = run.board.DrainReady(run.readyBuffer[:0])
 	for _, agent := range run.readyBuffer {
 		run.agents[agent].released = true
-		run.resolvePrediction(agent)
 		for call := range run.listCalls(agent) {
+			run.speculation.resolveCall(call)
 			run.enqueueRecheck(call)
 		}
 		run.enqueueStep(agent)
@@ -50,10 +53,10 @@ func (run *Run) listCalls(agent world.AgentIndex) iter.Seq[*call] {
 	}
 }
 
-// findOldestCall returns the oldest attached ordinary call of the agent's next step, or nil.
-func (run *Run) findOldestCall(agent world.AgentIndex) (oldest *call) {
+// findLeaseHolder returns the oldest call that holds the lease of the agent's next step, or nil.
+func (run *Run) findLeaseHolder(agent world.AgentIndex) (oldest *call) {
 	for call := range run.listCalls(agent) {
-		if call.kind == kindOrdinary && call.Step == run.getNextStep(agent) {
+		if !call.kind.isSpeculative() && call.Step == run.getNextStep(agent) {
 			oldest = call
 		}
 	}
@@ -62,8 +65,7 @@ func (run *Run) findOldestCall(agent world.AgentIndex) (oldest *call) {
 
 func (run *Run) attachCall(call *call) {
 	state := &run.agents[call.Agent]
-	call.attached, call.next, state.calls = true, state.calls, call
-	run.attachedCallCount++
+	call.next, state.calls = state.calls, call
 	state.attempted = true
 	if state.queued && call.Step == run.getNextStep(call.Agent) {
 		run.dequeueStep(call.Agent)
@@ -75,6 +77,5 @@ func (run *Run) detachCall(call *call) {
 	for *link != call {
 		link = &(*link).next
 	}
-	*link, call.next, call.attached = call.next, nil, false
-	run.attachedCallCount--
+	*link, call.next = call.next, nil
 }

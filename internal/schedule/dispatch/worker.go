@@ -1,27 +1,53 @@
 package dispatch
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
-// requeueDelay separates the end of a session from the requeue of its steps. In
-// that time a result that was already sent commits, and its call is not repeated.
-const requeueDelay = 25 * time.Millisecond
+const (
+	// ReconnectTimeout is how long the calls of a closed session keep their leases. A reset connection
+	// looks exactly like a crash until the worker reconnects; journal/worker-sessions.md has the trade-off.
+	ReconnectTimeout = 500 * time.Millisecond
+	// commitTimeout is the same for an expired session. In that time a result that was already sent commits.
+	commitTimeout = 25 * time.Millisecond
+)
 
+type sessionState uint8
+
+const (
+	sessionActive sessionState = iota
+	sessionDraining
+	// sessionDisconnected lasts while the worker is expected to return and account for unreported calls.
+	sessionDisconnected
+	sessionEnded
+)
+
+// worker is one session of a worker process.
 type worker struct {
-	id   WorkerID
-	name string
-	// busySlotCount counts unfinished calls. It includes waiting, the prefetched ones.
+	id            WorkerID
+	name          string
+	sessionNumber uint64
+	state         sessionState
+	endTime       time.Duration
+
+	// busySlotCount counts unreported calls. It includes waiting, the prefetched ones.
 	busySlotCount int
 	waiting       []*call
-	// slotCount is announcedSlotCount until a drain, and then 0.
+	// slotCount is announcedSlotCount while the session is active, and then 0.
 	slotCount, announcedSlotCount int
-	// calls holds unfinished calls, and finished ones whose result is not saved yet.
+	// calls has those whose state isHeld.
 	calls map[CallID]*call
+
+	// callCounts has the worker's count for each run that is not added. An added run's is in its ledger.
+	callCounts map[world.RunUID]int64
+	// unsavedLedgerCount is the number of ledgerWaiters for this session.
+	unsavedLedgerCount int
 
 	consecutiveFailureCount int
 	lastSuccessTime         time.Duration
@@ -29,123 +55,122 @@ type worker struct {
 	pooled, pooledAsFull    bool
 }
 
-func (worker *worker) isAvailable() bool {
-	return !worker.suspended && worker.busySlotCount < worker.slotCount
+func (worker *worker) listCalls() []*call {
+	return slices.SortedFunc(maps.Values(worker.calls), func(a, b *call) int { return cmp.Compare(a.id, b.id) })
 }
 
-// workerPool hands out workers with a free slot in rotation. A worker whose last
-// call failed is used only when no other is free. Entries are validated lazily.
-type workerPool struct {
-	healthy, failing []*worker
-	// full lists the workers that can take a waiting task.
-	full []*worker
-}
-
-func (pool *workerPool) add(worker *worker) {
-	if !worker.pooled && worker.isAvailable() {
-		worker.pooled = true
-		pool.healthy = append(pool.healthy, worker)
-	}
-	if !worker.pooledAsFull && worker.canPrefetch() {
-		worker.pooledAsFull = true
-		pool.full = append(pool.full, worker)
-	}
-}
-
-func (pool *workerPool) peek() *worker {
-	for len(pool.healthy) > 0 {
-		first := pool.healthy[0]
-		if first.isAvailable() && first.consecutiveFailureCount == 0 {
-			return first
-		}
-		pool.healthy = pool.healthy[1:]
-		if first.pooled = first.isAvailable(); first.pooled {
-			pool.failing = append(pool.failing, first)
-		}
-	}
-	for ; len(pool.failing) > 0; pool.failing = pool.failing[1:] {
-		if pool.failing[0].isAvailable() {
-			return pool.failing[0]
-		}
-		pool.failing[0].pooled = false
-	}
-	return nil
-}
-
-// pop removes the worker that peek returns, which must exist.
-func (pool *workerPool) pop() *worker {
-	first := pool.peek()
-	if len(pool.healthy) > 0 {
-		pool.healthy = pool.healthy[1:]
-	} else {
-		pool.failing = pool.failing[1:]
-	}
-	first.pooled = false
-	return first
-}
-
-// AddWorker begins a worker's session, replacing an earlier one, and adopts the
-// calls that it announces.
+// AddWorker begins a worker's session, replacing an earlier one, and adopts the calls that it announces.
+// It ignores an announcement that a later one has overtaken, since the worker has left that session.
 func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Announcement) {
 	id := WorkerID(announcement.GetWorkerId())
 	dispatcher.RemoveWorker(now, id)
-	added := &worker{
-		id: id, name: announcement.GetName(),
-		slotCount: int(announcement.GetSlotCount()), calls: map[CallID]*call{},
+	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.ledger.hasLaterSession(announcement) }) {
+		return
 	}
-	added.announcedSlotCount = added.slotCount
+	slotCount := int(announcement.GetSlotCount())
+	added := &worker{
+		id: id, name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
+		slotCount: slotCount, announcedSlotCount: slotCount,
+		calls: map[CallID]*call{}, callCounts: map[world.RunUID]int64{},
+	}
+	for uid, callCount := range announcement.GetCallCounts() {
+		added.callCounts[world.RunUID(uid)] = callCount
+	}
 	dispatcher.workers[id] = added
 	dispatcher.statistics.WorkerCount++
-	dispatcher.statistics.SlotCount += added.slotCount
+	dispatcher.statistics.SlotCount += slotCount
+	for _, run := range dispatcher.runs {
+		run.ledger.reconcileAccount(added, added.callCounts[run.uid])
+	}
+	dispatcher.requireLedgerSaves(added)
 	for _, announced := range announcement.GetCalls() {
 		dispatcher.adoptCall(now, added, announced)
 	}
 	dispatcher.pool.add(added)
 }
 
-// DrainWorker stops assigning calls to a worker, and cancels its extra calls.
+// DrainWorker stops assigning calls to a worker, and cancels its speculative calls.
 func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
-	if drained := dispatcher.workers[id]; drained != nil {
-		dispatcher.statistics.SlotCount -= drained.slotCount
-		drained.slotCount = 0
-		for _, callID := range slices.Sorted(maps.Keys(drained.calls)) {
-			if call := drained.calls[callID]; call.isExtra() {
-				call.run.dropExtraCall(call)
-			} else if call.unchecked {
-				dispatcher.drainingCalls = append(dispatcher.drainingCalls, call)
-			}
+	drained := dispatcher.workers[id]
+	if drained == nil || drained.state != sessionActive {
+		return
+	}
+	dispatcher.statistics.SlotCount -= drained.slotCount
+	drained.state, drained.slotCount = sessionDraining, 0
+	for _, call := range drained.listCalls() {
+		if call.isSpeculating() {
+			call.run.cancelCall(call)
+		} else if call.kind == kindAnnounced {
+			dispatcher.drainingCalls = append(dispatcher.drainingCalls, call)
 		}
+	}
+	dispatcher.closeAccountsIfDrained(drained)
+}
+
+// closeAccountsIfDrained saves the final counts of a worker that no later coordinator will hear from.
+func (dispatcher *Dispatcher) closeAccountsIfDrained(worker *worker) {
+	if worker.state == sessionDraining && worker.busySlotCount == 0 {
+		dispatcher.requireLedgerSaves(worker)
 	}
 }
 
-// IsWorkerIdle reports whether a worker holds neither a call nor an unsaved result.
+// IsWorkerIdle reports whether a worker holds no call, no unsaved result and no count that a ledger needs.
 func (dispatcher *Dispatcher) IsWorkerIdle(id WorkerID) bool {
 	worker := dispatcher.workers[id]
-	return worker == nil || len(worker.calls) == 0
+	return worker == nil || len(worker.calls) == 0 && worker.unsavedLedgerCount == 0
 }
 
-// RemoveWorker ends a worker's session. Its steps are requeued after
-// requeueDelay, unless they are saved or announced again by then.
+// RemoveWorker ends a session whose stream has closed. Its steps are requeued after
+// ReconnectTimeout, unless they are saved or announced again by then.
 func (dispatcher *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
-	removed := dispatcher.workers[id]
-	if removed == nil {
+	dispatcher.endSession(now, id, ReconnectTimeout)
+}
+
+// ExpireWorker ends a session that has timed out. The worker has had its time to reconnect.
+func (dispatcher *Dispatcher) ExpireWorker(now time.Duration, id WorkerID) {
+	dispatcher.endSession(now, id, commitTimeout)
+}
+
+func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID, requeueDelay time.Duration) {
+	ended := dispatcher.workers[id]
+	if ended == nil {
 		return
 	}
 	dispatcher.DrainWorker(id)
 	delete(dispatcher.workers, id)
-	dispatcher.pool.full = slices.DeleteFunc(dispatcher.pool.full, func(other *worker) bool { return other == removed })
+	dispatcher.pool.full = slices.DeleteFunc(dispatcher.pool.full, func(other *worker) bool { return other == ended })
 	dispatcher.statistics.WorkerCount--
-	for _, callID := range slices.Sorted(maps.Keys(removed.calls)) {
-		lost := removed.calls[callID]
-		dispatcher.releaseSlot(lost)
-		dispatcher.forgetCall(lost)
-		dispatcher.timers.schedule(now+requeueDelay, func() {
-			if lost.attached {
-				dispatcher.statistics.LostCallCount++
-				lost.run.detachCall(lost)
-				lost.run.discardCall(lost)
-				lost.run.enqueueStep(lost.Agent)
-			}
-		})
+	ended.state, ended.endTime = sessionEnded, now
+	if ended.busySlotCount > 0 {
+		ended.state = sessionDisconnected
+	}
+	calls := ended.listCalls()
+	for _, call := range calls {
+		if call.state.isAttached() {
+			dispatcher.setCallState(call, callDisconnected)
+		} else {
+			dispatcher.setCallState(call, callEnded)
+		}
+	}
+	if len(calls) > 0 {
+		dispatcher.timers.schedule(now+requeueDelay, func() { dispatcher.requeueLostCalls(ended, calls) })
+	}
+}
+
+// requeueLostCalls gives up the calls of an ended session that are still disconnected. They remain counted.
+func (dispatcher *Dispatcher) requeueLostCalls(ended *worker, calls []*call) {
+	ended.state = sessionEnded
+	for _, lost := range calls {
+		if lost.state == callDisconnected {
+			dispatcher.statistics.LostCallCount++
+			lost.run.cancelCall(lost)
+			lost.run.enqueueStep(lost.Agent)
+		}
+	}
+	if dispatcher.workers[ended.id] == nil {
+		// The worker's open accounts would keep the next coordinator from releasing a reservation.
+		for _, run := range dispatcher.runs {
+			run.requireLedgerSave()
+		}
 	}
 }

@@ -19,11 +19,11 @@ func TestLostWorkerRepeatsOnlyUnsavedSteps(t *testing.T) {
 	fixture.RemoveWorker(fixture.now, 1)
 	fixture.saveSteps(starts[0])
 
-	repeated := fixture.takeStarts(requeueDelay)
+	repeated := fixture.takeStarts(ReconnectTimeout)
 	require.Len(t, repeated, 2)
 	require.ElementsMatch(t, []world.AgentStep{starts[1].AgentStep, starts[2].AgentStep}, []world.AgentStep{repeated[0].AgentStep, repeated[1].AgentStep})
 	require.Equal(t, Statistics{WorkerCount: 1, SlotCount: 3, BusySlotCount: 2, LostCallCount: 2}, fixture.GetStatistics())
-	require.Equal(t, map[string]float64{CallsUsage: 2}, run.GetUnsavedUsage())
+	require.EqualValues(t, 5, run.countCalls())
 }
 
 func TestAnnouncedCallsAreNotRepeated(t *testing.T) {
@@ -32,10 +32,9 @@ func TestAnnouncedCallsAreNotRepeated(t *testing.T) {
 	starts := fixture.takeStarts(0)
 	fixture.addWorker(1, 5, starts...)
 	require.Empty(t, fixture.takeStarts(time.Minute), "after a reconnection")
-	require.Empty(t, run.GetUnsavedUsage())
+	require.EqualValues(t, 2, run.countCalls())
 
-	fixture.Dispatcher = New(2)
-	fixture.addIsolatedAgents(2, nil)
+	fixture.failOver()
 	fixture.addWorker(1, 5, starts...)
 	require.Empty(t, fixture.takeStarts(time.Minute), "after a failover")
 	fixture.reportOutcome(starts[0], pb.Outcome_OUTCOME_FAILED)
@@ -99,14 +98,14 @@ func TestFullWorkerHoldsOneWaitingTask(t *testing.T) {
 	fixture.saveSteps(starts[0])
 	waiting := fixture.takeOneStart(time.Second)
 	require.Equal(t, time.Second, run.GetStepStatus(fixture.now, starts[1].Agent).Age)
-	fixture.reportOutcome(waiting, pb.Outcome_OUTCOME_CANCELED)
+	fixture.sendReport(waiting, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_CANCELED, Unbilled: true})
 	require.Equal(t, waiting.AgentStep, fixture.takeOneStart(0).AgentStep)
-	require.Empty(t, run.GetUnsavedUsage())
+	require.EqualValues(t, 3, run.countCalls())
 }
 
 func TestNoPrefetchWhereStartTimesMatter(t *testing.T) {
 	for _, models := range [][]*pb.Model{
-		{{MaxCallsPerSecond: 1000}}, {{MaxConcurrentCalls: 5}}, {{Budget: map[string]float64{"tokens": 9}}}, {nil, nil},
+		{{MaxCallsPerSecond: 1000}}, {{MaxConcurrentCalls: 5}}, {nil, nil},
 	} {
 		fixture := newFixture(t, 1)
 		for _, model := range models {
@@ -119,7 +118,8 @@ func TestNoPrefetchWhereStartTimesMatter(t *testing.T) {
 func TestEveryEventIsAcceptedBeforeTheRunIsLoaded(t *testing.T) {
 	for outcome := range pb.Outcome_name {
 		fixture := newFixture(t)
-		run := fixture.AddRun(1, &pb.RunSpec{AgentCount: 2, Steps: 9, Model: &pb.Model{HedgeBudget: 1, PredictionBudget: 1}})
+		spec, _ := buildRow(2, 1, &pb.Model{HedgeBudget: 1, PredictionBudget: 1})
+		run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec})
 		first := Start{Assignment: Assignment{1, 7}, Run: 1, AgentStep: world.AgentStep{Agent: 0, Step: 2}}
 		second := Start{Assignment: Assignment{1, 8}, Run: 1, AgentStep: world.AgentStep{Agent: 1, Step: 2}}
 		fixture.addWorker(1, 5, first, second)

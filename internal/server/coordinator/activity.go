@@ -34,6 +34,7 @@ func (service *Service) GetActivity(ctx context.Context, request *pb.GetActivity
 		activity.LastError, activity.StartedCallCount = statistics.LastError, statistics.StartedCallCount
 		activity.HedgeCount, activity.HedgeWinCount = statistics.HedgeCount, statistics.HedgeWinCount
 		activity.PredictionCount, activity.PredictionHitCount = statistics.PredictionCount, statistics.PredictionHitCount
+		activity.CallCount, activity.LedgerVersion = statistics.CallCount, statistics.LedgerVersion
 		if !run.paused {
 			activity.Stalled = durationpb.New(coordinator.now - run.lastSaveTime)
 		}

@@ -5,19 +5,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
-
-// usageSaveInterval bounds the usage of failed and discarded calls that a failover forgets.
-const usageSaveInterval = time.Second
 
 // catalog mirrors the replicated catalog, of which the coordinator is the only writer.
 type catalog struct {
@@ -107,15 +102,22 @@ func (coordinator *coordinator) findRun(name string) *pb.Run {
 	return nil
 }
 
-// putRunWithUsage is putRun with the current unsaved usage of an active run.
-func (coordinator *coordinator) putRunWithUsage(entry *pb.Run) error {
-	err := coordinator.executeEvent(coordinator.bindRun(world.RunUID(entry.GetUid()), func(run *activeRun) {
-		entry.UnsavedUsage = run.schedule.GetUnsavedUsage()
+// putRunWithLedger is putRun with the next ledger of an active run.
+func (coordinator *coordinator) putRunWithLedger(entry *pb.Run) error {
+	uid := world.RunUID(entry.GetUid())
+	err := coordinator.executeEvent(coordinator.bindRun(uid, func(run *activeRun) {
+		entry.Ledger = run.schedule.PrepareLedger()
 	}))
 	if err != nil {
 		return err
 	}
-	return coordinator.putRun(entry)
+	if err := coordinator.putRun(entry); err != nil {
+		return err
+	}
+	coordinator.postEvent(coordinator.bindRun(uid, func(run *activeRun) {
+		run.schedule.HandleLedgerSaved(entry.GetLedger())
+	}))
+	return nil
 }
 
 // listActiveRuns returns nil once the coordinator has stopped.
@@ -125,15 +127,6 @@ func (coordinator *coordinator) listActiveRuns() []world.RunUID {
 		return nil
 	}
 	return uids
-}
-
-func (coordinator *coordinator) saveUsagePeriodically() {
-	for contexts.Sleep(coordinator.ctx, usageSaveInterval) {
-		for _, uid := range coordinator.listActiveRuns() {
-			// The run may have been deleted, and any other error ends the loop.
-			_ = coordinator.editRun(uid, coordinator.putRunWithUsage)
-		}
-	}
 }
 
 // proposeToShard repeats an idempotent command until the shard has applied it.

@@ -61,7 +61,7 @@ func (coordinator *coordinator) pauseRun(uid world.RunUID, reason string, reject
 		}
 		slog.Warn("pausing run", "run", entry.GetName(), "reason", reason)
 		entry.State, entry.Reason, entry.RejectedResponse = pb.RunState_RUN_STATE_PAUSED, reason, rejectedResponse
-		return coordinator.putRunWithUsage(entry)
+		return coordinator.putRunWithLedger(entry)
 	})
 }
 
@@ -93,7 +93,7 @@ func (coordinator *coordinator) endRun(uid world.RunUID, state pb.RunState) erro
 			}
 		}
 		entry.State, entry.Reason, entry.RejectedResponse = state, "", nil
-		if err := coordinator.putRunWithUsage(entry); err != nil {
+		if err := coordinator.putRunWithLedger(entry); err != nil {
 			return err
 		}
 		slog.Info("run ended", "run", entry.GetName(), "state", state)

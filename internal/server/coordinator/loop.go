@@ -79,7 +79,6 @@ func (coordinator *coordinator) restoreState() error {
 	}
 	coordinator.restoreRoster(roster)
 	coordinator.restoreCatalog(runs)
-	coordinator.tasks.Go(coordinator.saveUsagePeriodically)
 	coordinator.tasks.Go(coordinator.monitorDisks)
 	return nil
 }
@@ -126,6 +125,10 @@ func (coordinator *coordinator) executeDecisions(decisions *dispatch.Decisions) 
 		if session := coordinator.sessions[cancel.Worker]; session != nil {
 			session.outbox.addCancel(cancel.Call)
 		}
+	}
+	for _, uid := range decisions.LedgerSaves {
+		// The run may have been deleted, and any other error stops the coordinator.
+		coordinator.tasks.Go(func() { _ = coordinator.editRun(uid, coordinator.putRunWithLedger) })
 	}
 	for _, pause := range decisions.Pauses {
 		if run := coordinator.runs[pause.Run]; run != nil {

@@ -42,10 +42,9 @@ func (coordinator *coordinator) activateRun(entry *pb.Run) {
 	ctx, cancel := context.WithCancel(coordinator.ctx)
 	run := &activeRun{
 		uid: uid, description: describeRun(entry), stopFeeds: cancel,
-		schedule: coordinator.dispatcher.AddRun(uid, entry.GetSpec()),
+		schedule: coordinator.dispatcher.AddRun(entry),
 		progress: make([]*pb.Progress, coordinator.shardCount),
 	}
-	run.schedule.RestoreUnsavedUsage(entry.GetUnsavedUsage())
 	run.setPaused(coordinator.now, entry.GetState() == pb.RunState_RUN_STATE_PAUSED)
 	coordinator.runs[uid] = run
 	feed := &feed{coordinator: coordinator, uid: uid, agentCount: int(entry.GetSpec().GetAgentCount())}
@@ -127,9 +126,7 @@ func (coordinator *coordinator) applySteps(run *activeRun, shard int, steps []sa
 
 func (run *activeRun) setProgress(shard int, progress *pb.Progress) {
 	run.progress[shard] = progress
-	if len(progress.GetUsage()) > 0 {
-		run.schedule.SetSavedUsage(pb.SumProgress(run.progress).GetUsage())
-	}
+	run.schedule.SetProgress(pb.SumProgress(run.progress))
 	run.startIfCurrent()
 }
 

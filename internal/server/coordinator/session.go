@@ -131,7 +131,11 @@ func (coordinator *coordinator) removeSession(session *session) {
 	}
 	delete(coordinator.sessions, session.workerID)
 	delete(coordinator.drainingSessions, session)
-	coordinator.dispatcher.RemoveWorker(coordinator.now, session.workerID)
+	if session.silentTickCount.Load() > int32(sessionTimeout/sessionTick) {
+		coordinator.dispatcher.ExpireWorker(coordinator.now, session.workerID)
+	} else {
+		coordinator.dispatcher.RemoveWorker(coordinator.now, session.workerID)
+	}
 	coordinator.barriers.acknowledge(session, coordinator.barriers.lastNumber)
 }
 

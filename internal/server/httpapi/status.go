@@ -17,7 +17,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
-	"outstep/internal/schedule/dispatch"
 	"outstep/internal/world"
 )
 
@@ -79,12 +78,11 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: world.Step(spec.GetMaxSkew()),
 		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()), SavedSteps: progress.GetSavedSteps(),
 		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
-		Usage: map[string]float64{},
+		Usage: run.ComputeUsage(progress),
 	}
-	maps.Copy(result.Usage, progress.GetUsage())
-	result.Usage[dispatch.CallsUsage] = float64(progress.GetSavedSteps())
-	for name, amount := range run.GetUnsavedUsage() {
-		result.Usage[name] += amount
+	// A later coordinator saves a ledger before its first call, so this one has seen every call.
+	if version := run.GetLedger().GetVersion(); version > 0 && activity.GetLedgerVersion() >= version {
+		result.Usage[pb.CallsUsage] = float64(max(activity.GetCallCount(), progress.GetSavedSteps()))
 	}
 	for _, change := range run.GetModelChanges() {
 		result.ModelChanges = append(result.ModelChanges, api.ModelChange{

@@ -15,7 +15,7 @@ import (
 func (fixture *fixture) addStraggler(model *pb.Model) (*Run, Start) {
 	run := fixture.addRun(2, 1, model)
 	for range 20 {
-		fixture.saveSteps(fixture.takeStarts(time.Second)...)
+		fixture.saveStepsWithUsage(usageMap{"tokens": 10}, fixture.takeStarts(time.Second)...)
 	}
 	starts := fixture.takeStarts(time.Second)
 	require.Len(fixture.t, starts, 2, "a call that nobody waits for is not hedged")
@@ -24,7 +24,7 @@ func (fixture *fixture) addStraggler(model *pb.Model) (*Run, Start) {
 	return run, starts[stragglerIndex]
 }
 
-// Budgets that allow exactly one extra call after addStraggler.
+// Budgets that allow exactly one speculative call after addStraggler.
 var (
 	oneHedge      = &pb.Model{HedgeBudget: 0.04}
 	onePrediction = &pb.Model{PredictionBudget: 0.04}
@@ -42,7 +42,7 @@ func TestWinningHedgeCancelsTheOriginal(t *testing.T) {
 	require.Len(t, fixture.takeStarts(0), 2)
 	require.Equal(t, []Assignment{original.Assignment}, fixture.Cancels)
 	require.Equal(t, int64(1), run.GetStatistics().HedgeWinCount)
-	require.Equal(t, map[string]float64{CallsUsage: 1}, run.GetUnsavedUsage())
+	require.Equal(t, run.savedStepCount+3, run.countCalls(), "one call was wasted and two are running")
 }
 
 func TestHedgeDoesNotDelayARetry(t *testing.T) {
@@ -67,7 +67,7 @@ func TestTruePredictionReplacesTheOrdinaryCall(t *testing.T) {
 	fixture.saveSteps(straggler)
 	require.Equal(t, straggler.Agent, fixture.takeOneStart(0).Agent)
 	require.Equal(t, []Assignment{predicted.Assignment}, fixture.Confirms)
-	require.Empty(t, run.GetUnsavedUsage())
+	require.Equal(t, run.savedStepCount+2, run.countCalls())
 }
 
 func TestFalsePredictionIsDiscarded(t *testing.T) {
@@ -80,10 +80,10 @@ func TestFalsePredictionIsDiscarded(t *testing.T) {
 	require.Len(t, fixture.takeStarts(0), 2)
 	require.Empty(t, fixture.Confirms)
 	require.Equal(t, []Assignment{predicted.Assignment}, fixture.Cancels)
-	require.Equal(t, map[string]float64{CallsUsage: 1}, run.GetUnsavedUsage())
+	require.Equal(t, run.savedStepCount+3, run.countCalls(), "one call was wasted and two are running")
 }
 
-func TestFailedExtraCallIsInvisible(t *testing.T) {
+func TestFailedSpeculativeCallIsInvisible(t *testing.T) {
 	for _, model := range []*pb.Model{oneHedge, onePrediction} {
 		fixture := newFixture(t, 5)
 		run, _ := fixture.addStraggler(model)
@@ -94,7 +94,7 @@ func TestFailedExtraCallIsInvisible(t *testing.T) {
 	}
 }
 
-func TestFailedExtraCallsDoNotSuspendTheWorker(t *testing.T) {
+func TestFailedSpeculativeCallsDoNotSuspendTheWorker(t *testing.T) {
 	fixture := newFixture(t, 10)
 	_, original := fixture.addStraggler(&pb.Model{HedgeBudget: 1})
 	for _, hedge := range fixture.takeStarts(time.Minute) {
@@ -104,7 +104,7 @@ func TestFailedExtraCallsDoNotSuspendTheWorker(t *testing.T) {
 	require.Len(t, fixture.takeStarts(0), 2)
 }
 
-func TestExtraCallsAreCanceled(t *testing.T) {
+func TestSpeculativeCallsAreCanceled(t *testing.T) {
 	for cause, trigger := range map[string]func(*fixture, *Run){
 		"pause":                      func(_ *fixture, run *Run) { run.Pause() },
 		"drain":                      func(fixture *fixture, _ *Run) { fixture.DrainWorker(1) },
@@ -132,21 +132,20 @@ func TestPreemptionCancelsOneCallForEachReadyStep(t *testing.T) {
 	require.Len(t, fixture.Cancels, 3)
 }
 
-func TestExtraCallsLeaveLimitsAndBudgetsToOrdinaryCalls(t *testing.T) {
+func TestSpeculativeCallsLeaveLimitsAndBudgetsToOrdinaryCalls(t *testing.T) {
 	for _, model := range []*pb.Model{
 		{MaxCallsPerSecond: 50},
-		{Budget: map[string]float64{CallsUsage: 2000}},
+		{Budget: map[string]float64{pb.CallsUsage: 2000}},
 		{Budget: map[string]float64{"tokens": 20_000}},
 	} {
 		model.HedgeBudget, model.PredictionBudget = 1, 1
 		fixture := newFixture(t, 5)
-		run, _ := fixture.addStraggler(model)
-		run.SetSavedUsage(map[string]float64{"tokens": 410})
+		fixture.addStraggler(model)
 		require.Empty(t, fixture.takeStarts(time.Minute), model)
 	}
 }
 
-func TestRejectionSuspendsExtraCalls(t *testing.T) {
+func TestRejectionSuspendsSpeculativeCalls(t *testing.T) {
 	fixture := newFixture(t, 2)
 	fixture.addStraggler(&pb.Model{HedgeBudget: 1})
 	fixture.reportOutcome(fixture.takeOneStart(time.Minute), pb.Outcome_OUTCOME_REJECTED)

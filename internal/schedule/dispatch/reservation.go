@@ -1,0 +1,104 @@
+package dispatch
+
+import (
+	"time"
+
+	"outstep/internal/pb"
+)
+
+// A reservation is renewed when half of it is used, so calls wait only for a save that outlasts the
+// other half. A larger one absorbs slower saves and needs fewer, but is overcounted if the coordinator
+// and a worker crash together. journal/budgets.md has the measurements behind these constants.
+const (
+	// A reservation covers the starts of a horizon, which is savesPerHorizon times the latency of a save.
+	minHorizon      = 200 * time.Millisecond
+	maxHorizon      = 2 * time.Second
+	savesPerHorizon = 4
+	// For bursts, it also covers one call for each slotsPerReservedCall usable slots, or minBurstSize slots.
+	slotsPerReservedCall = 4
+	minBurstSize         = 16
+
+	// changeSaveInterval delays refunds and usage totals while a run is reserving.
+	changeSaveInterval = time.Second
+)
+
+// reservation is the permission that one version of the ledger gives.
+type reservation struct {
+	version uint64
+	// startLimit is the inclusive limit of RunStatistics.StartedCallCount.
+	startLimit int64
+}
+
+// renewal decides when a run's ledger is saved, and how many calls it reserves.
+type renewal struct {
+	// size is the number of starts expected in a horizon.
+	size float64
+	// saveLatency is a decaying maximum.
+	saveLatency time.Duration
+
+	// These describe the latest request. requestedVersion is 0 once it has been saved.
+	requestedVersion  uint64
+	requestTime       time.Duration
+	requestStartCount int64
+}
+
+// countReservedCalls returns the number of calls that may start without another save.
+func (run *Run) countReservedCalls() int64 {
+	startLimit := run.ledger.saved.startLimit
+	for _, prepared := range run.ledger.prepared {
+		startLimit = min(startLimit, prepared.startLimit)
+	}
+	return startLimit - run.statistics.StartedCallCount
+}
+
+// getReservationSize returns the number of calls that a version would reserve if it were prepared now.
+func (run *Run) getReservationSize() int64 {
+	slotCount := int64(min(run.dispatcher.statistics.SlotCount, len(run.agents)))
+	if !run.isRunning() || slotCount == 0 {
+		return 0
+	}
+	size := max(int64(run.renewal.size), slotCount/slotsPerReservedCall, min(slotCount, minBurstSize))
+	size = min(size, run.getRemainingStepCount())
+	if budget := run.model.GetBudget()[pb.CallsUsage]; budget > 0 {
+		return int64(min(float64(size), max(0, budget-float64(run.countCalls()))))
+	}
+	return size
+}
+
+// getLedgerDeadline returns the time of the next request for a save, given no further event.
+func (run *Run) getLedgerDeadline() (deadline time.Duration, ok bool) {
+	ledger := &run.ledger
+	if run.renewal.requestedVersion > 0 || len(ledger.prepared) > 0 {
+		return 0, false
+	}
+	size, reservedCount := run.getReservationSize(), run.countReservedCalls()
+	hasChanges := ledger.hasChanges && run.started
+	needsSettling := size == 0 && (reservedCount > 0 || hasChanges)
+	if ledger.requiredVersion > ledger.saved.version || 2*reservedCount < size || needsSettling {
+		return 0, true
+	}
+	return run.renewal.requestTime + changeSaveInterval, hasChanges
+}
+
+// renewReservation requests a save of the ledger if one is due.
+func (run *Run) renewReservation(now time.Duration) {
+	ledger, renewal := &run.ledger, &run.renewal
+	elapsed := now - renewal.requestTime
+	if renewal.requestedVersion > 0 && ledger.saved.version >= renewal.requestedVersion {
+		renewal.requestedVersion = 0
+		renewal.saveLatency = min(max(elapsed, renewal.saveLatency*15/16), maxHorizon/savesPerHorizon)
+	}
+	if deadline, ok := run.getLedgerDeadline(); !ok || deadline > now {
+		return
+	}
+	startCount := float64(run.statistics.StartedCallCount - renewal.requestStartCount)
+	horizon := max(minHorizon, savesPerHorizon*renewal.saveLatency)
+	// The rate within a burst says little about a whole horizon, so the size at most doubles.
+	expectedCount := startCount * float64(horizon) / float64(max(elapsed, 1))
+	renewal.size = max(renewal.size/2, min(expectedCount, 2*max(renewal.size, startCount)))
+
+	renewal.requestedVersion, renewal.requestTime = ledger.totals.Version+1, now
+	renewal.requestStartCount = run.statistics.StartedCallCount
+	ledger.deleteExpiredAccounts(now)
+	run.dispatcher.pending.LedgerSaves = append(run.dispatcher.pending.LedgerSaves, run.uid)
+}
