@@ -3,7 +3,7 @@
 //	FORMAT                  the version of this layout and of the Raft log
 //	LOCK                    held while a server runs
 //	NODE                    a pb.NodeRecord, then its XXH64
-//	marker-ID               empty; its inode and change time reveal a copy
+//	marker-ID/marker        empty; its metadata reveals a copy
 //	shard-K/log/            the Raft log
 //	shard-K/state-G/        the state machine; G + 1 receives a checkpoint
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
@@ -21,20 +21,17 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 )
 
 const (
-	format       = "outstep data directory, format 2\n"
-	markerPrefix = "marker-"
-	shardPrefix  = "shard-"
+	format = "outstep data directory, format 3\n"
+	// previousFormat is a subset of format: its logs lack some commands, and its stores migrate themselves.
+	previousFormat = "outstep data directory, format 2\n"
+	shardPrefix    = "shard-"
 )
-
-// ErrCorrupt reports that data which was once durable is damaged or missing.
-var ErrCorrupt = errors.New("is corrupt")
 
 // Directory is a locked data directory.
 type Directory struct {
@@ -44,6 +41,7 @@ type Directory struct {
 }
 
 // Open creates the directory if necessary, locks it and checks its format.
+// It upgrades the previous format before any other write, so that an older binary refuses whatever follows.
 func Open(fileSystem vfs.FS, path string) (*Directory, error) {
 	if err := CreateDirectory(fileSystem, path); err != nil {
 		return nil, err
@@ -66,11 +64,12 @@ func (d *Directory) Close() error {
 
 func (d *Directory) checkFormat() error {
 	content, err := d.readFile("FORMAT")
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || string(content) == previousFormat {
 		return d.writeFile("FORMAT", []byte(format))
 	}
 	if err == nil && string(content) != format {
-		return fmt.Errorf("its FORMAT file has %.100q instead of %q, so it needs another version of outstep or %w", content, format, ErrCorrupt)
+		return fmt.Errorf("its FORMAT file has %.100q instead of %q, so it needs another version of outstep or %w",
+			content, format, ErrCorrupt)
 	}
 	return err
 }
@@ -168,39 +167,6 @@ func (d *Directory) HasShards() (bool, error) {
 // RemoveShards deletes every shard's directory.
 func (d *Directory) RemoveShards() error {
 	return RemoveMatching(d.fs, d.path, isShardName)
-}
-
-// CreateMarker creates a durable marker. Each start has its own, so even a
-// restore that skips unchanged files has to create the backup's marker anew.
-func (d *Directory) CreateMarker() (name, identity string, err error) {
-	name = markerPrefix + rand.Text()
-	if err := errors.Join(d.createFile(d.fs.PathJoin(d.path, name), nil), SyncDirectory(d.fs, d.path)); err != nil {
-		return "", "", err
-	}
-	identity, err = d.ReadMarkerIdentity(name)
-	return name, identity, err
-}
-
-// ReadMarkerIdentity returns a value that no copy of the marker shares.
-func (d *Directory) ReadMarkerIdentity(name string) (string, error) {
-	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	if file.Fd() == vfs.InvalidFd { // An in-memory file has only its name.
-		return name, nil
-	}
-	var status unix.Stat_t
-	err = unix.Fstat(int(file.Fd()), &status)
-	return fmt.Sprintf("%d/%d", status.Ino, status.Ctim.Nano()), err
-}
-
-// RemoveOtherMarkers deletes every marker but the named one.
-func (d *Directory) RemoveOtherMarkers(keptName string) error {
-	return RemoveMatching(d.fs, d.path, func(name string) bool {
-		return strings.HasPrefix(name, markerPrefix) && name != keptName
-	})
 }
 
 // CreateDirectory durably creates path and its missing parents.

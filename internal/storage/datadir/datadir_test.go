@@ -1,10 +1,8 @@
 package datadir
 
 import (
-	"os"
-	"path/filepath"
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -19,21 +17,22 @@ func openDirectory(t *testing.T, fs vfs.FS, path string) *Directory {
 	return directory
 }
 
-func TestMarkerIdentity_SurvivesRenameButNotOverwrite(t *testing.T) {
-	path, movedPath := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "moved")
-	name, identity, err := openDirectory(t, vfs.Default, path).CreateMarker()
-	require.NoError(t, err)
-	require.NoError(t, os.Rename(path, movedPath))
-	moved := openDirectory(t, vfs.Default, movedPath)
-	actual, err := moved.ReadMarkerIdentity(name)
-	require.NoError(t, err)
-	require.Equal(t, identity, actual)
-
-	time.Sleep(20 * time.Millisecond) // File times advance in steps of up to 10 ms.
-	require.NoError(t, os.WriteFile(filepath.Join(movedPath, name), nil, 0o600))
-	actual, err = moved.ReadMarkerIdentity(name)
-	require.NoError(t, err)
-	require.NotEqual(t, identity, actual)
+func TestOpen_DurablyUpgradesThePreviousFormatAndRefusesOthers(t *testing.T) {
+	for version := 1; version <= 4; version++ {
+		disk := vfs.NewCrashableMem()
+		require.NoError(t, CreateDirectory(disk, "/data"))
+		expected := fmt.Sprintf("outstep data directory, format %d\n", version)
+		require.NoError(t, (&Directory{fs: disk, path: "/data"}).writeFile("FORMAT", []byte(expected)))
+		if _, err := Open(disk, "/data"); version == 2 || version == 3 {
+			require.NoError(t, err)
+			expected = "outstep data directory, format 3\n"
+		} else {
+			require.ErrorContains(t, err, "needs another version of outstep")
+		}
+		content, err := (&Directory{fs: disk.CrashClone(vfs.CrashCloneCfg{}), path: "/data"}).readFile("FORMAT")
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content))
+	}
 }
 
 func TestSaveNodeRecord_SurvivesPowerLossInANewNestedDirectory(t *testing.T) {

@@ -30,7 +30,9 @@ var magic = []byte{0xff, 'l', 'o', 'g'}
 var littleEndian = binary.LittleEndian
 
 type frame struct {
-	serial    uint64
+	serial uint64
+	// offset is that of the header in its file.
+	offset    int64
 	state     *pb.ReplicaState
 	history   *pb.TermHistory
 	locations []location
@@ -67,7 +69,9 @@ func encodeFrame(buffer []byte, segment *segment, serial uint64, write Write) ([
 	littleEndian.PutUint64(buffer[8:], serial)
 	littleEndian.PutUint64(buffer[16:], xxhash.Sum64(buffer[headerSize:]))
 	littleEndian.PutUint64(buffer[24:], xxhash.Sum64(buffer[:24])^uint64(segment.size))
-	return buffer, frame{serial: serial, state: write.State, history: write.History, locations: locations}, nil
+	return buffer, frame{
+		serial: serial, offset: segment.size, state: write.State, history: write.History, locations: locations,
+	}, nil
 }
 
 // decodeSerial returns 0 unless file has a valid header at offset.
@@ -95,10 +99,11 @@ func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 		if err := proto.Unmarshal(rest[headerSize+4:start], metadata); err != nil {
 			return nil, err
 		}
-		decoded := frame{serial: serial, state: metadata.State, history: metadata.History}
+		decoded := frame{serial: serial, offset: segment.size, state: metadata.State, history: metadata.History}
 		for start < size {
 			end := start + entryHeaderSize + int(littleEndian.Uint32(rest[start:]))
-			decoded.locations = append(decoded.locations, locateEntry(segment, segment.size+int64(start), rest[start:end]))
+			location := locateEntry(segment, segment.size+int64(start), rest[start:end])
+			decoded.locations = append(decoded.locations, location)
 			start = end
 		}
 		frames, segment.size = append(frames, decoded), segment.size+int64(size)
@@ -119,7 +124,9 @@ func findMaxSerial(file []byte, offset int) (serial uint64) {
 
 func decodeEntry(encoded []byte, location location, index uint64) (*raftpb.Entry, error) {
 	if encoded = encoded[:location.size:location.size]; xxhash.Sum64(encoded) != location.checksum {
-		return nil, fmt.Errorf("%w: checksum mismatch at offset %d of %s", errCorrupt, location.offset, location.segment.path)
+		return nil, fmt.Errorf("%w: checksum mismatch at offset %d of %s",
+			errCorrupt, location.offset, location.segment.path)
 	}
-	return &raftpb.Entry{Index: &index, Term: new(littleEndian.Uint64(encoded[4:])), Data: encoded[entryHeaderSize:]}, nil
+	term := littleEndian.Uint64(encoded[4:])
+	return &raftpb.Entry{Index: &index, Term: &term, Data: encoded[entryHeaderSize:]}, nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -35,11 +34,14 @@ func (l *Log) load() error {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
 		}
-		segment, err := l.openSegment(l.fs.PathJoin(l.directory, name))
+		segment := &segment{path: l.fs.PathJoin(l.directory, name)}
+		l.segments = append(l.segments, segment)
+		info, err := l.fs.Stat(segment.path)
 		if err != nil {
 			return err
 		}
-		if file, err = readSegment(file, segment); err != nil {
+		file = slices.Grow(file[:0], int(info.Size()))[:info.Size()]
+		if err := l.readSegment(segment, file, 0); err != nil {
 			return err
 		}
 		if frames[segment], err = decodeFrames(file, segment); err != nil {
@@ -54,29 +56,45 @@ func (l *Log) load() error {
 		}
 		return frames[segment][0].serial
 	}
-	slices.SortStableFunc(l.segments, func(a, b *segment) int { return cmp.Compare(getFirstSerial(a), getFirstSerial(b)) })
+	slices.SortStableFunc(l.segments, func(a, b *segment) int {
+		return cmp.Compare(getFirstSerial(a), getFirstSerial(b))
+	})
 	for _, segment := range l.segments {
 		for _, frame := range frames[segment] {
 			l.applyFrame(segment, frame)
 		}
 	}
 	if maxSerial > l.lastSerial+1 {
-		return fmt.Errorf("%w: checksum mismatch in write %d of %d in %s", errCorrupt, l.lastSerial+1, maxSerial, l.directory)
+		return fmt.Errorf("%w: checksum mismatch in write %d of %d in %s",
+			errCorrupt, l.lastSerial+1, maxSerial, l.directory)
 	}
 	if missingIndex := l.state.LastIndex - uint64(len(l.locations)); missingIndex > l.state.TruncatedIndex {
-		return fmt.Errorf("%w: checksum mismatch or missing file near entry %d in %s", errCorrupt, missingIndex, l.directory)
+		return fmt.Errorf("%w: checksum mismatch or missing file near entry %d in %s",
+			errCorrupt, missingIndex, l.directory)
 	}
-	return datadir.SyncDirectory(l.fs, l.directory)
+	if len(l.segments) == 0 {
+		return nil
+	}
+	if err := l.openLastSegment(); err != nil {
+		return err
+	}
+	last := l.segments[len(l.segments)-1]
+	return errors.Join(l.rewriteLastFrame(last, frames[last]), datadir.SyncDirectory(l.fs, l.directory))
 }
 
-// readSegment also syncs the file: a process that was killed may have left a
-// frame that is readable but not durable.
-func readSegment(buffer []byte, segment *segment) ([]byte, error) {
-	info, err := segment.file.Stat()
-	if err != nil {
-		return nil, err
+// rewriteLastFrame makes the loaded log durable. The previous process may have died before
+// it synced its last frame, or because that sync failed. In the second case Linux has marked
+// the pages clean: they remain readable, and only a new write gets them to the disk. Every
+// earlier frame is durable, since a frame is begun only after a successful write and sync,
+// in Save or here, of the one before.
+func (l *Log) rewriteLastFrame(segment *segment, frames []frame) error {
+	if len(frames) == 0 {
+		return nil
 	}
-	buffer = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
-	_, err = io.ReadFull(io.NewSectionReader(segment.file, 0, info.Size()), buffer)
-	return buffer, errors.Join(err, segment.file.SyncData())
+	offset := frames[len(frames)-1].offset
+	buffer := make([]byte, segment.size-offset)
+	if err := l.readSegment(segment, buffer, offset); err != nil {
+		return err
+	}
+	return datadir.WrapIOError("rewriting "+segment.path, l.writeDurably(buffer, offset))
 }

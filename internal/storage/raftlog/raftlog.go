@@ -9,6 +9,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -19,6 +20,10 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 )
+
+// MaxOpenFileCount bounds the file descriptors of a Log with one reader: the segment being
+// written, the one being read, and the directory.
+const MaxOpenFileCount = 3
 
 const (
 	// Obsolete segments beyond maxSpareCount are deleted instead of reused.
@@ -50,8 +55,9 @@ type Log struct {
 	directory    string
 	segmentBytes int64
 
-	// segments is in the order of their frames. The last one is being written.
+	// segments is in the order of their frames. The last one is being written, through activeFile.
 	segments   []*segment
+	activeFile vfs.File
 	lastSerial uint64
 	buffer     []byte
 
@@ -65,7 +71,6 @@ type Log struct {
 
 type segment struct {
 	path string
-	file vfs.File
 	// size is the end of the valid frames. The file may be longer.
 	size int64
 	// maxIndex is the highest index of any entry in the segment.
@@ -82,12 +87,13 @@ func Open(fs vfs.FS, directory string, segmentBytes int64) (*Log, error) {
 	return l, nil
 }
 
-// Close closes the files.
-func (l *Log) Close() (err error) {
-	for _, segment := range l.segments {
-		err = errors.Join(err, segment.file.Close())
+// Close closes the file that is being written.
+func (l *Log) Close() error {
+	file := l.activeFile
+	if l.activeFile = nil; file == nil {
+		return nil
 	}
-	return err
+	return file.Close()
 }
 
 // GetContents returns the state after the latest Save.
@@ -103,13 +109,10 @@ func (l *Log) GetContents() Contents {
 
 // Save applies one or more writes atomically and returns once they are durable.
 func (l *Log) Save(writes ...Write) error {
-	if err := l.appendFrame(mergeWrites(writes)); err != nil {
-		return fmt.Errorf("disk failure while writing the Raft log: %w", err)
-	}
-	return nil
+	return datadir.WrapIOError("writing the Raft log", l.appendFrame(mergeWrites(writes)))
 }
 
-// RevokeVote makes the replica start as a suspect.
+// RevokeVote makes the replica recover from its peers before it votes again.
 func (l *Log) RevokeVote() error {
 	state := proto.CloneOf(l.state)
 	state.IsVoter = false
@@ -153,10 +156,7 @@ func (l *Log) appendFrame(write Write) error {
 	if int64(cap(buffer)) <= 2*l.segmentBytes+pageSize {
 		l.buffer = buffer
 	}
-	if _, err := active.file.WriteAt(buffer, active.size); err != nil {
-		return err
-	}
-	if err := active.file.SyncData(); err != nil {
+	if err := l.writeDurably(buffer, active.size); err != nil {
 		return err
 	}
 	active.size = end
@@ -193,34 +193,52 @@ func (l *Log) startSegment() error {
 	if obsoleteCount == 0 {
 		return l.createSegment()
 	}
-	if oldest := l.segments[0]; obsoleteCount > maxSpareCount {
-		l.segments = l.segments[1:]
-		if err := errors.Join(oldest.file.Close(), l.fs.Remove(oldest.path)); err != nil {
+	if obsoleteCount > maxSpareCount {
+		if err := l.fs.Remove(l.segments[0].path); err != nil {
 			return err
 		}
+		l.segments = l.segments[1:]
 	}
-	l.segments = append(l.segments[1:], &segment{path: l.segments[0].path, file: l.segments[0].file})
-	return nil
+	l.segments = append(l.segments[1:], &segment{path: l.segments[0].path})
+	return l.openLastSegment()
 }
 
 func (l *Log) createSegment() error {
 	for number := 0; ; number++ {
 		path := l.fs.PathJoin(l.directory, fmt.Sprintf("%04d%s", number, segmentSuffix))
 		if !slices.ContainsFunc(l.segments, func(segment *segment) bool { return segment.path == path }) {
-			_, err := l.openSegment(path)
-			return errors.Join(err, datadir.SyncDirectory(l.fs, l.directory))
+			l.segments = append(l.segments, &segment{path: path})
+			return errors.Join(l.openLastSegment(), datadir.SyncDirectory(l.fs, l.directory))
 		}
 	}
 }
 
-func (l *Log) openSegment(path string) (*segment, error) {
-	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
+func (l *Log) openLastSegment() error {
+	if err := l.Close(); err != nil {
+		return err
 	}
-	opened := &segment{path: path, file: file}
-	l.segments = append(l.segments, opened)
-	return opened, nil
+	file, err := l.fs.OpenReadWrite(l.segments[len(l.segments)-1].path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		l.activeFile = file
+	}
+	return err
+}
+
+func (l *Log) writeDurably(data []byte, offset int64) error {
+	if _, err := l.activeFile.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return l.activeFile.SyncData()
+}
+
+// readSegment fills buffer from offset on.
+func (l *Log) readSegment(segment *segment, buffer []byte, offset int64) error {
+	file, err := l.fs.Open(segment.path)
+	if err == nil {
+		defer file.Close()
+		_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(buffer))), buffer)
+	}
+	return datadir.WrapIOError("reading "+segment.path, err)
 }
 
 // ReadEntries returns the entries in [low, high). They must be saved, and no
@@ -236,8 +254,8 @@ func (l *Log) ReadEntries(low, high uint64) ([]*raftpb.Entry, error) {
 			count++
 		}
 		span := make([]byte, locations[count-1].offset+locations[count-1].size-first.offset)
-		if _, err := first.segment.file.ReadAt(span, int64(first.offset)); err != nil {
-			return nil, fmt.Errorf("disk failure while reading %s: %w", first.segment.path, err)
+		if err := l.readSegment(first.segment, span, int64(first.offset)); err != nil {
+			return nil, err
 		}
 		for _, location := range locations[:count] {
 			entry, err := decodeEntry(span[location.offset-first.offset:], location, low+uint64(len(entries)))

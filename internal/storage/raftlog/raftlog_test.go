@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/disktest"
 )
 
 const testSegmentBytes = 3 * pageSize
@@ -63,7 +65,9 @@ func (m model) matches(t *testing.T, log *Log) bool {
 	require.NoError(t, err)
 	return proto.Equal(m.state, contents.State) && proto.Equal(m.history, contents.History) &&
 		slices.EqualFunc(m.entries, entries, func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) }) &&
-		slices.EqualFunc(m.entries, contents.DataSizes, func(entry *raftpb.Entry, size int) bool { return len(entry.Data) == size })
+		slices.EqualFunc(m.entries, contents.DataSizes, func(entry *raftpb.Entry, size int) bool {
+			return len(entry.Data) == size
+		})
 }
 
 func openLog(t *testing.T, fs vfs.FS) *Log {
@@ -109,9 +113,11 @@ func TestSave_IsAtomicAndDurableAcrossPowerLoss(t *testing.T) {
 	}
 }
 
-func flipBit(t *testing.T, file vfs.File, offset int64) {
+func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
 	value := make([]byte, 1)
-	_, err := file.ReadAt(value, offset)
+	_, err = file.ReadAt(value, offset)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{value[0] ^ 1}, offset)
 	require.NoError(t, err)
@@ -131,7 +137,7 @@ func TestOpen_DetectsDamageToAnyWriteButTheLast(t *testing.T) {
 		if index := random.IntN(len(log.segments)); index < len(log.segments)-1 && random.IntN(4) == 0 {
 			require.NoError(t, disk.Remove(log.segments[index].path))
 		} else {
-			flipBit(t, log.segments[index].file, random.Int64N(log.segments[index].size))
+			flipBit(t, disk, log.segments[index].path, random.Int64N(log.segments[index].size))
 		}
 		reopened, err := Open(disk, "/log", testSegmentBytes)
 		if err == nil {
@@ -144,17 +150,21 @@ func TestOpen_DetectsDamageToAnyWriteButTheLast(t *testing.T) {
 	require.Positive(t, detectedCount)
 }
 
-func saveEntry(t *testing.T, log *Log, index, truncatedIndex uint64) {
-	require.NoError(t, log.Save(Write{
+func makeWrite(index, truncatedIndex uint64) Write {
+	return Write{
 		Entries: []*raftpb.Entry{{Index: &index, Data: make([]byte, pageSize)}},
 		State:   &pb.ReplicaState{TruncatedIndex: truncatedIndex, LastIndex: index},
-	}))
+	}
+}
+
+func saveEntry(t *testing.T, log *Log, index, truncatedIndex uint64) {
+	require.NoError(t, log.Save(makeWrite(index, truncatedIndex)))
 }
 
 func TestReadEntries_DetectsDamageAfterOpen(t *testing.T) {
 	log := openLog(t, vfs.NewMem())
 	saveEntry(t, log, 1, 0)
-	flipBit(t, log.segments[0].file, 1000)
+	flipBit(t, log.fs, log.segments[0].path, 1000)
 	_, err := log.ReadEntries(1, 2)
 	require.ErrorIs(t, err, errCorrupt)
 }
@@ -171,4 +181,32 @@ func TestSave_ReleasesTruncatedSegments(t *testing.T) {
 	names, err := disk.List("/log")
 	require.NoError(t, err)
 	require.Len(t, names, maxSpareCount+1)
+}
+
+func TestOpen_MakesAFrameDurableWhoseSyncHadFailed(t *testing.T) {
+	for lastIndex := uint64(1); lastIndex <= 12; lastIndex++ { // The frame is in a new, continued or reused segment.
+		disk := disktest.New()
+		log := openLog(t, disk)
+		for index := uint64(1); index < lastIndex; index++ {
+			saveEntry(t, log, index, index-1)
+		}
+		disk.FailNextSync(segmentSuffix)
+		require.ErrorIs(t, log.Save(makeWrite(lastIndex, lastIndex-1)), syscall.EIO)
+
+		loadedIndex := openLog(t, disk).GetContents().State.LastIndex
+		require.Equal(t, loadedIndex, openLog(t, disk.LosePower(t)).GetContents().State.LastIndex)
+	}
+}
+
+func TestLog_KeepsOnlyOneSegmentOpen(t *testing.T) {
+	disk := disktest.New()
+	log := openLog(t, disk)
+	for index := uint64(1); index <= 100; index++ {
+		saveEntry(t, log, index, 0)
+	}
+	require.NoError(t, log.Close())
+	entries, err := openLog(t, disk).ReadEntries(1, 101)
+	require.NoError(t, err)
+	require.Len(t, entries, 100)
+	require.Equal(t, 1, disk.GetOpenCount())
 }

@@ -36,7 +36,7 @@ type Receiver struct {
 type DiskError struct{ Cause error }
 
 func (e DiskError) Error() string {
-	return "disk failure while receiving a checkpoint: " + e.Cause.Error()
+	return datadir.WrapIOError("receiving a checkpoint", e.Cause).Error()
 }
 
 func (e DiskError) Unwrap() error { return e.Cause }
@@ -140,7 +140,8 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 		return err
 	}
 	var file vfs.File
-	if path := r.fs.PathJoin(r.directory, progress.file.Name); chunk.Offset == 0 {
+	path := r.fs.PathJoin(r.directory, progress.file.Name)
+	if chunk.Offset == 0 {
 		progress.offset, progress.digest = 0, xxhash.New()
 		file, err = r.fs.Create(path, vfs.WriteCategoryUnspecified)
 	} else {
@@ -149,7 +150,7 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 	if err != nil {
 		return wrapDiskError(err)
 	}
-	defer syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
+	defer syncs.Go(func() error { return r.syncOrRemove(file, path) })
 	for {
 		_, _ = progress.digest.Write(chunk.Data)
 		if chunk.Offset != progress.offset || chunk.Checksum != progress.digest.Sum64() {
@@ -166,4 +167,13 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 			return err
 		}
 	}
+}
+
+// syncOrRemove closes file. After a failed sync Linux keeps the data readable but
+// never writes it, so a later attempt would take the file for durable.
+func (r *Receiver) syncOrRemove(file vfs.File, path string) error {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, r.fs.Remove(path))
+	}
+	return nil
 }

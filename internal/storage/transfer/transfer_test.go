@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/disktest"
 )
 
 // pipeEnd is one end of an in-memory stream.
@@ -157,4 +158,15 @@ func TestReceive_ReportsErrors(t *testing.T) {
 	_, err = copyDirectory(t, source, NewReceiver(fullDisk, "/copy"), nil)
 	require.ErrorAs(t, err, &DiskError{})
 	require.ErrorIs(t, err, syscall.ENOSPC)
+}
+
+func TestReceive_DoesNotReuseAFileWhoseSyncFailed(t *testing.T) {
+	source, disk := t.TempDir(), disktest.New()
+	writeRandomFile(t, source, "table", 1000, 1)
+	disk.FailNextSync("table")
+	_, err := copyDirectory(t, source, NewReceiver(disk, "/copy"), nil)
+	require.ErrorIs(t, err, syscall.EIO)
+	_, err = copyDirectory(t, source, NewReceiver(disk, "/copy"), nil)
+	require.NoError(t, err)
+	require.Equal(t, readFiles(t, vfs.Default, source), readFiles(t, disk.LosePower(t), "/copy"))
 }

@@ -1,0 +1,22 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+// ErrCorrupt reports that data which was once durable is damaged or missing.
+var ErrCorrupt = errors.New("is corrupt")
+
+// WrapIOError names the activity that failed, and blames the disk unless the cause is a lack of file descriptors.
+func WrapIOError(activity string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		return fmt.Errorf("out of file descriptors while %s: %w", activity, err)
+	default:
+		return fmt.Errorf("disk failure while %s: %w", activity, err)
+	}
+}

@@ -1,0 +1,80 @@
+package datadir
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// The marker tells the directory that a server last used from a copy, which may be older.
+// Its identity must differ in every copy, but survive chown, chmod, rename and a new hard
+// link, all of which alter the change time. A copy can come about in four ways:
+//
+//   - The marker is created anew (cp, tar, rsync). No program can set its inode and birth time.
+//   - It is a hard link (cp -al). Its parent directory cannot be one, and is part of the identity.
+//   - It is skipped as unchanged (rsync). Each start has its own marker, so that of an
+//     earlier start is missing and has to be created.
+//   - It is overwritten in place (cp -a). That truncates it, which frees the blocks that
+//     are allocated beyond its end.
+//
+// Where a file system has no birth times or no such blocks, the identity is the inode and
+// change time, which errs toward reporting a copy. Neither form reveals a block-level
+// snapshot, or a restore that leaves the current marker alone: the peers detect those.
+
+const (
+	markerPrefix = "marker-"
+	// markerReserveBytes exceeds what any file system allocates for an empty file by itself.
+	markerReserveBytes = 256 << 10
+)
+
+// CreateMarker creates a durable marker.
+func (d *Directory) CreateMarker() (name, identity string, err error) {
+	name = d.fs.PathJoin(markerPrefix+rand.Text(), "marker")
+	path := d.fs.PathJoin(d.path, name)
+	if err := CreateDirectory(d.fs, d.fs.PathDir(path)); err != nil {
+		return "", "", err
+	}
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", "", err
+	}
+	_ = file.Preallocate(0, markerReserveBytes) // Without the blocks, the identity has its conservative form.
+	if err := errors.Join(file.Sync(), file.Close(), SyncDirectory(d.fs, d.fs.PathDir(path))); err != nil {
+		return "", "", err
+	}
+	identity, err = d.ReadMarkerIdentity(name)
+	return name, identity, err
+}
+
+// ReadMarkerIdentity returns a value that no copy of the marker shares.
+func (d *Directory) ReadMarkerIdentity(name string) (string, error) {
+	path := d.fs.PathJoin(d.path, name)
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	if file.Fd() == vfs.InvalidFd { // An in-memory file has only its name.
+		return name, nil
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return "", err
+	}
+	fileBirth, parentBirth := describeBirth(path), describeBirth(d.fs.PathDir(path))
+	if fileBirth != "" && parentBirth != "" && status.Blocks*512 >= markerReserveBytes {
+		return fileBirth + " in " + parentBirth, nil
+	}
+	return fmt.Sprintf("%d/%d", status.Ino, status.Ctim.Nano()), nil
+}
+
+// RemoveOtherMarkers deletes every marker but the named one.
+func (d *Directory) RemoveOtherMarkers(keptName string) error {
+	return RemoveMatching(d.fs, d.path, func(name string) bool {
+		return strings.HasPrefix(name, markerPrefix) && name != d.fs.PathDir(keptName)
+	})
+}
