@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 
 func openHost(config Config, peers *transport.Peers, onFatal func(error)) (*replica.Host, error) {
 	nodeIDs := slices.Sorted(maps.Keys(config.Peers))
-	resources := store.NewResources(len(replica.ListLocalShards(config.NodeID, nodeIDs, config.ShardCount)))
+	resources := store.NewResources(len(replica.ListLocalShards(config.NodeID, nodeIDs, config.ShardCount)), 1000)
 	return replica.Open(replica.Config{
 		NodeID: config.NodeID, NodeIDs: nodeIDs, ShardCount: config.ShardCount,
 		Directory: config.DataDirectory, FS: config.FS, GetConnection: peers.GetConnection,

@@ -9,7 +9,7 @@ import (
 
 // resources has the smallest memtables. A simulation never fills one, so Pebble
 // flushes only on request and a crash loses the same writes every time.
-var resources = store.NewResources(64)
+var resources = store.NewResources(64, 1000)
 
 // machine is a record store on a simulated disk.
 type machine struct {

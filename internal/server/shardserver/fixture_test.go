@@ -49,7 +49,7 @@ type fakeGroup struct {
 
 func newFakeGroup(t *testing.T) *fakeGroup {
 	local, err := store.Open(store.Config{
-		Directory: "records", FS: vfs.NewMem(), ShardCount: 1, Resources: store.NewResources(1),
+		Directory: "records", FS: vfs.NewMem(), ShardCount: 1, Resources: store.NewResources(1, 1000),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, local.Close()) })

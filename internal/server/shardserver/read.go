@@ -82,17 +82,12 @@ func (server *server) ListRuns(ctx context.Context, _ *emptypb.Empty) (*pb.ListR
 	})
 }
 
-func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (*pb.Run, error) {
-	catalog, err := server.ListRuns(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	for _, run := range catalog.GetRuns() {
-		if run.GetName() == request.GetName() {
-			return run, nil
-		}
-	}
-	return nil, convertError(fmt.Errorf("%w: %.64q", store.ErrRunNotFound, request.GetName()))
+func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (run *pb.Run, err error) {
+	err = server.readLinearizable(ctx, catalogShard, func(local *store.Store) error {
+		run, err = local.GetRun(request.GetName())
+		return err
+	})
+	return run, err
 }
 
 func (server *server) ListAgentIDs(run *pb.ShardRun, stream rpc.ShardService_ListAgentIDsServer) error {

@@ -22,7 +22,7 @@ func (store *Store) Apply(entries []statemachine.Entry) error {
 		defer store.applyMutex.Unlock()
 		update := &update{
 			store: store, batch: store.batch, index: store.GetAppliedIndex(), term: store.appliedTerm,
-			runs: map[world.RunUID]*runUpdate{},
+			runs: map[world.RunUID]*runUpdate{}, names: map[world.RunUID]string{},
 		}
 		defer update.releaseResources()
 		for _, entry := range entries {
@@ -68,8 +68,7 @@ func (update *update) applyCommand(data []byte) error {
 	case *pb.Command_DropRun:
 		return update.dropRun(world.RunUID(kind.DropRun))
 	case *pb.Command_PutRun:
-		key := appendRunKey(nil, prefixCatalog, world.RunUID(kind.PutRun.GetUid()))
-		return writeMessage(update.batch, key, kind.PutRun)
+		return update.putCatalogEntry(kind.PutRun)
 	case *pb.Command_PutRoster:
 		return writeMessage(update.batch, []byte{prefixRoster}, kind.PutRoster)
 	default:
@@ -84,7 +83,8 @@ func (update *update) createRun(definition *pb.CreateRun) error {
 	if err != nil || found.run != nil || found.isModified { // A modified run that does not exist was just dropped.
 		return err
 	}
-	if wasDropped, err := hasKey(update.store.database, appendRunKey(nil, prefixDropped, uid)); wasDropped || err != nil {
+	wasDropped, err := hasKey(update.store.database, appendRunKey(nil, prefixDropped, uid))
+	if err != nil || wasDropped {
 		return err
 	}
 	clock := definition.GetFirstStep() - 1

@@ -24,7 +24,7 @@ var (
 	bytesFlag   = flag.Int("record-bytes", 300, "approximate size of a record whose private value changes")
 	changeFlag  = flag.Float64("private-change", 1, "probability that a step changes the private value")
 	spreadFlag  = flag.Int("spread", 10, "range of the clocks while records are applied")
-	rateFlag    = flag.Float64("rate", 0, "records applied per second, with concurrent point reads; 0 is unlimited, without reads")
+	rateFlag    = flag.Float64("rate", 0, "records applied per second, with point reads; 0 is unlimited, without")
 	contentFlag = flag.String("text", "", "file from which values are excerpted; by default they are random bytes")
 )
 
@@ -51,7 +51,8 @@ func generateCommands(content []byte, checksums []uint64, commands chan<- *pb.Co
 			record := world.Record{
 				AgentStep: world.AgentStep{Agent: world.AgentIndex(agent), Step: step},
 				Position:  world.Position{X: random.Int32N(200_000), Y: random.Int32N(200_000)},
-				Public:    world.Value{Step: step, Bytes: drawValue(32)}, Private: private[agent], Output: drawValue(valueBytes),
+				Public:    world.Value{Step: step, Bytes: drawValue(32)},
+				Private:   private[agent], Output: drawValue(valueBytes),
 				InputDigest: random.Uint64(), Latency: time.Duration(random.IntN(2e6)) * time.Microsecond,
 			}
 			resolved = world.AppendRecord(resolved[:0], &record)
@@ -92,7 +93,9 @@ func measurePointReads(ctx context.Context, b *testing.B, store *Store) {
 	var seconds []float64
 	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		if progress, _ := store.GetProgress(testUID); progress.GetMinStep() > 0 {
-			key := world.AgentStep{Agent: world.AgentIndex(rand.IntN(*agentsFlag)), Step: world.Step(rand.Int32N(progress.GetMinStep()))}
+			key := world.AgentStep{
+				Agent: rand.N(world.AgentIndex(*agentsFlag)), Step: rand.N(world.Step(progress.GetMinStep())),
+			}
 			seconds = append(seconds, measureSeconds(func() {
 				if _, err := store.GetRecord(testUID, key); err != nil {
 					b.Error(err)
@@ -166,11 +169,11 @@ func BenchmarkRun(b *testing.B) {
 	}
 	require.NoError(b, err)
 	for range b.N {
-		config := Config{Directory: b.TempDir(), ShardCount: 1, Resources: NewResources(1)}
+		config := Config{Directory: b.TempDir(), ShardCount: 1, Resources: NewResources(1, 1000)}
 		store := openStore(b, config)
 		reopenStore := func() float64 {
 			require.NoError(b, store.Close())
-			config.Resources = NewResources(1)
+			config.Resources = NewResources(1, 1000)
 			return measureSeconds(func() { store = openStore(b, config) })
 		}
 		applyCommands(b, store, makeCreate(testUID, *agentsFlag, 0, world.Step(*stepsFlag)))
@@ -181,7 +184,9 @@ func BenchmarkRun(b *testing.B) {
 		lowest := world.Step(*stepsFlag - world.MaxSkew)
 		b.ReportMetric(1e3*reopenStore(), "open-ms")
 		reportCPUTime(b, "follow-cpu-µs/record", *agentsFlag*(world.MaxSkew+1), func() {
-			b.ReportMetric(1e3*measureSeconds(func() { _, err = followStored(store, testUID, lowest, func([]byte) {}) }), "follow-ms")
+			b.ReportMetric(1e3*measureSeconds(func() {
+				_, err = followStored(store, testUID, lowest, func([]byte) {})
+			}), "follow-ms")
 		})
 		require.NoError(b, err)
 		reopenStore()
@@ -191,5 +196,9 @@ func BenchmarkRun(b *testing.B) {
 		reportCPUTime(b, "scan-cpu-µs/record", recordCount, func() {
 			b.ReportMetric(float64(recordCount)/measureScan(b, store, 0, lowest, checksums), "scanned/s")
 		})
+		b.ReportMetric(1e3*measureSeconds(func() {
+			applyCommands(b, store, makeDrop(testUID))
+			waitForDiskUsage(b, store.config, 1<<20)
+		}), "drop-ms")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,11 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/disktest"
 	"outstep/internal/world"
 )
 
 // listDataFiles returns the sizes of the table and blob files by path.
-func listDataFiles(t *testing.T, config Config) (sizes map[string]int64, totalBytes int64) {
+func listDataFiles(t testingT, config Config) (sizes map[string]int64, totalBytes int64) {
 	names, err := config.FS.List(config.Directory)
 	require.NoError(t, err)
 	sizes = map[string]int64{}
@@ -34,31 +34,60 @@ func listDataFiles(t *testing.T, config Config) (sizes map[string]int64, totalBy
 	return sizes, totalBytes
 }
 
-func TestDropRunFreesDiskAndSparesConcurrentRun(t *testing.T) {
-	config := makeConfig(vfs.NewMem())
-	store := openStore(t, config)
-	applyCommands(t, store, makeCreate(1, 5, 0, 99), makeCreate(2, 50, 0, 99), makeCreate(3, 5, 0, 99))
-	random := rand.NewChaCha8([32]byte{})
-	for step := range world.Step(100) {
-		small, incompressible := makeSteps(5, step, step, 3000), makeSteps(50, step, step, 3000)
-		for _, record := range incompressible {
-			_, _ = random.Read(record.Output)
-		}
-		applyCommands(t, store, makeSave(1, small...), makeSave(2, incompressible...), makeSave(3, small...))
-	}
-	require.NoError(t, store.Flush())
-	_, bytesBefore := listDataFiles(t, config)
-	applyCommands(t, store, makeDrop(2))
+func waitForDiskUsage(t testingT, config Config, maxBytes int64) {
 	require.Eventually(t, func() bool {
-		_, bytesAfter := listDataFiles(t, config)
-		return bytesAfter < bytesBefore/10
+		_, totalBytes := listDataFiles(t, config)
+		return totalBytes <= maxBytes
 	}, time.Minute, 10*time.Millisecond)
-	for _, uid := range []world.RunUID{1, 3} {
-		scanned, err := scanRecords(store, uid, 0, 99)
-		require.NoError(t, err)
-		require.Equal(t, encodeRecords(makeSteps(5, 0, 99, 3000)...), scanned)
+}
+
+func TestDeletionFreesDiskAndSparesConcurrentRuns(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	store := openStore(t, makeConfig(original))
+	applyCommands(t, store, makeCreate(1, 5, 0, 99), makeCreate(2, 50, 0, 99), makeCreate(3, 5, 0, 99))
+	for step := range world.Step(100) {
+		small, large := makeSteps(5, step, step, 3000), makeIncompressibleSteps(int(step), 50, step, step, 3000)
+		applyCommands(t, store, makeSave(1, small...), makeSave(2, large...), makeSave(3, small...))
+	}
+	require.NoError(t, store.Close())
+	_, bytesBefore := listDataFiles(t, store.config)
+
+	for _, deletion := range []*pb.Command{makeDrop(2), makeRewind(2, 0, &pb.Generation{Id: 1, MinStep: 2})} {
+		for _, isInterrupted := range []bool{false, true} {
+			store := openStore(t, makeConfig(original.CrashClone(vfs.CrashCloneCfg{})))
+			if applyCommands(t, store, deletion); isInterrupted {
+				require.NoError(t, store.Close())
+				store = openStore(t, store.config)
+			}
+			waitForDiskUsage(t, store.config, bytesBefore/10)
+			for _, uid := range []world.RunUID{1, 3} {
+				scanned, err := scanRecords(store, uid, 0, 99)
+				require.NoError(t, err)
+				require.Equal(t, encodeRecords(makeSteps(5, 0, 99, 3000)...), scanned)
+			}
+		}
 	}
 }
+
+// The failed edit stays readable but is never written. This relies on Pebble writing a new manifest when it opens.
+func TestDurableIndexSurvivesRestartAfterFailedManifestSync(t *testing.T) {
+	disk := disktest.New()
+	config := makeConfig(unlockedFS{disk})
+	failed := openRun(t, config)
+	require.NoError(t, failed.Flush())
+	require.NoError(t, failed.database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	applyCommands(t, failed, makeSave(testUID, makeRecord(0, 10, 1)))
+	disk.FailNextSync("MANIFEST")
+	require.Error(t, failed.Flush())
+
+	durableIndex := openStore(t, config).GetDurableIndex()
+	require.GreaterOrEqual(t, openStore(t, makeConfig(disk.LosePower(t))).GetAppliedIndex(), durableIndex)
+}
+
+// unlockedFS lets a store be opened again although a failed one, which cannot close, is in the same process.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func TestOpenRefusesOtherShardOrVersion(t *testing.T) {
 	config := makeConfig(vfs.NewMem())

@@ -1,8 +1,8 @@
 package store
 
 import (
-	"context"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,40 +26,42 @@ func (update *update) dropRun(uid world.RunUID) error {
 	run := found.run
 	found.run, found.isModified = nil, true
 	// The marker keeps a delayed CreateRun from recreating a run that nobody would drop again.
-	err = errors.Join(
-		update.batch.Set(appendRunKey(nil, prefixDropped, uid), nil, nil),
-		update.batch.Delete(appendRunKey(nil, prefixCatalog, uid), nil))
+	err = errors.Join(update.batch.Set(appendRunKey(nil, prefixDropped, uid), nil, nil), update.deleteCatalogEntry(uid))
 	if run == nil {
 		return err
 	}
 	run.invalidate(ErrRunNotFound)
-	update.droppedUIDs = append(update.droppedUIDs, uid)
-	for _, keys := range listKeyRanges(uid) {
-		err = errors.Join(err, update.batch.DeleteRange(keys.Start, keys.End, nil))
-	}
 	return errors.Join(err,
+		update.deleteRanges(uid, listKeyRanges(uid)...),
 		update.batch.Delete(appendRunKey(nil, prefixRun, uid), nil),
 		update.batch.Delete(appendRunKey(nil, prefixLineage, uid), nil))
 }
 
-// reclaimDisk removes the files of dropped runs, which Pebble's compactions might
-// never reach in an idle store. Open repeats it, in case a crash interrupted it.
-// Errors go to OnFatal.
-func (store *Store) reclaimDisk(uids []world.RunUID) {
-	// Excise is durable at once, so the entry that dropped the run must be durable first.
-	_ = store.Flush()
-	_ = store.useDatabase(func(database *pebble.DB) error {
-		for _, uid := range uids {
-			for _, keys := range listKeyRanges(uid) {
-				size, err := database.EstimateDiskUsage(keys.Start, keys.End)
-				if err == nil && size > 0 {
-					err = database.Excise(context.Background(), keys)
-				}
-				if err != nil {
-					return err
-				}
-			}
-		}
+// deleteRanges deletes keys of a run, and queues the run for reclaimDisk.
+func (update *update) deleteRanges(uid world.RunUID, ranges ...pebble.KeyRange) error {
+	update.hasGarbage = true
+	err := update.batch.Set(makeGarbageKey(update.index, uid), nil, nil)
+	for _, keys := range ranges {
+		err = errors.Join(err, update.batch.DeleteRange(keys.Start, keys.End, nil))
+	}
+	return err
+}
+
+// reclaimDisk compacts the queued runs, whose tombstones Pebble might never reach in an
+// idle store. The queue is stored with the tombstones, so it survives a crash with them.
+func (store *Store) reclaimDisk(database *pebble.DB) error {
+	var queue [][]byte // An open iterator would keep the deleted files.
+	err := iterateRange(database, makePrefixRange(prefixGarbage), func(iterator *pebble.Iterator) error {
+		queue = append(queue, slices.Clone(iterator.Key()))
 		return nil
 	})
+	for ; err == nil && len(queue) > 0; queue = queue[1:] {
+		for _, keys := range listKeyRanges(decodeTrailingUID(queue[0])) {
+			if err := database.Compact(store.lifetime, keys.Start, keys.End, false); err != nil {
+				return err
+			}
+		}
+		err = database.Delete(queue[0], pebble.NoSync)
+	}
+	return err
 }

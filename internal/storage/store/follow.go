@@ -119,7 +119,7 @@ func (store *Store) waitForResponse(
 	case <-time.After(heartbeatInterval):
 	case <-ctx.Done():
 	case <-run.lifetime.Done():
-	case <-store.stopped:
+	case <-store.lifetime.Done():
 	}
 	if err := cmp.Or(ctx.Err(), context.Cause(run.lifetime), store.getStopCause()); err != nil {
 		return nil, err

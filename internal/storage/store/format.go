@@ -22,6 +22,8 @@ const (
 	prefixRun     = 'd' // + run UID: pb.StoredRun
 	prefixDropped = 'e' // + run UID: empty
 	prefixLineage = 'f' // + run UID: pb.Lineage
+	prefixName    = 'g' // + run name, 0, run UID: empty
+	prefixGarbage = 'h' // + log index, run UID: empty; each replica deletes it by itself
 	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
 	prefixRecord  = 'r' // + run UID, step, agent: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
@@ -36,7 +38,22 @@ func appendRunKey(key []byte, prefix byte, uid world.RunUID) []byte {
 	return binary.BigEndian.AppendUint64(append(key, prefix), uint64(uid))
 }
 
-func decodeRunKey(key []byte) world.RunUID { return world.RunUID(binary.BigEndian.Uint64(key[1:])) }
+func decodeTrailingUID(key []byte) world.RunUID {
+	return world.RunUID(binary.BigEndian.Uint64(key[len(key)-8:]))
+}
+
+func makeNameRange(name string) pebble.KeyRange {
+	key := string(prefixName) + name
+	return pebble.KeyRange{Start: []byte(key + "\x00"), End: []byte(key + "\x01")}
+}
+
+func makeNameKey(name string, uid world.RunUID) []byte {
+	return binary.BigEndian.AppendUint64(makeNameRange(name).Start, uint64(uid))
+}
+
+func makeGarbageKey(logIndex uint64, uid world.RunUID) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{prefixGarbage}, logIndex), uint64(uid))
+}
 
 // makeRunLimit returns a key above all of the run's keys with this prefix.
 // Steps and agent indexes are below 2^31, so none begins with 0xff.

@@ -6,57 +6,133 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
 )
 
 var updateFlag = flag.Bool("update", false, "write the golden files of a new formatVersion")
 
+// dumpKeys omits the garbage queue, which empties in the background.
 func dumpKeys(t *testing.T, store *Store) string {
 	var dump strings.Builder
 	require.NoError(t, iterateRange(store.database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
 		value, err := iterator.ValueAndErr()
-		fmt.Fprintf(&dump, "%c[%x] = [%x]\n", iterator.Key()[0], iterator.Key()[1:], value)
+		if key := iterator.Key(); key[0] != prefixGarbage {
+			fmt.Fprintf(&dump, "%c[%x] = [%x]\n", key[0], key[1:], value)
+		}
 		return err
 	}))
 	return dump.String()
 }
 
+func getGoldenPath(version int, extension string) string {
+	return fmt.Sprintf("testdata/format-%d.%s", version, extension)
+}
+
+func readGoldenKeys(t *testing.T, version int) string {
+	keys, err := os.ReadFile(getGoldenPath(version, "txt"))
+	require.NoError(t, err)
+	return string(keys)
+}
+
+// extractGoldenStore returns the configuration of a durable copy on a *vfs.MemFS.
+func extractGoldenStore(t *testing.T, version int) Config {
+	archive, err := zip.OpenReader(getGoldenPath(version, "zip"))
+	require.NoError(t, err)
+	defer archive.Close()
+	config, directory := makeConfig(vfs.NewCrashableMem()), t.TempDir()
+	config.ShardCount = 2
+	require.NoError(t, os.CopyFS(directory, archive))
+	require.NoError(t, datadir.CreateDirectory(config.FS, config.Directory))
+	_, err = vfs.Clone(vfs.Default, config.FS, directory, config.Directory, vfs.CloneSync)
+	require.NoError(t, err)
+	return config
+}
+
 // A failure means that existing data directories would be misread: raise formatVersion.
 func TestFormatMatchesGoldenFiles(t *testing.T) {
-	config := Config{Directory: t.TempDir(), ShardCount: 2, Resources: NewResources(1)}
+	config := makeConfig(vfs.Default)
+	config.Directory, config.ShardCount = t.TempDir(), 2
 	store := openStore(t, config)
 	record := makeRecord(2, 301, minSummarySavingBytes)
 	record.Private, record.InputDigest, record.Latency = world.Value{Step: 300}, 0x0102030405060708, 1e9
 	record.Usage = []world.Usage{{Name: "tokens", Amount: 812}}
+	rewind := &pb.Generation{Id: 0xbb, MinStep: 301}
 	applyCommands(t, store, makeDrop(9), makeCreate(testUID, 3, 300, 400),
-		makeStage(testUID, 0, []string{"ada", "bo", "cy"}, makeRecord(0, 300, 0), makeRecord(2, 300, 0)), makeSave(testUID, record),
-		&pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: uint64(testUID), Name: "town", State: pb.RunState_RUN_STATE_PAUSED}}},
+		makeStage(testUID, 0, []string{"ada", "bo", "cy"}, makeRecord(0, 300, 0), makeRecord(2, 300, 0)),
+		makeOpen(testUID, 0, &pb.Generation{Id: 0xaa, MinStep: 300}, 0),
+		makeFencedSave(testUID, 0xaa, record, makeRecord(2, 302, 0)),
+		makeRewind(testUID, 0xaa, rewind), newTerm, makeOpen(testUID, 0xbb, rewind, 1),
+		makePut(testUID, "town", pb.RunState_RUN_STATE_PAUSED),
 		&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: &pb.Roster{WorkerIds: []uint64{5}}}})
-	dump, path := dumpKeys(t, store), fmt.Sprint("testdata/format-", formatVersion)
+	dump := dumpKeys(t, store)
 	require.NoError(t, store.Close())
 	if *updateFlag {
 		var archive strings.Builder
 		writer := zip.NewWriter(&archive)
 		require.NoError(t, writer.AddFS(os.DirFS(config.Directory)))
 		require.NoError(t, writer.Close())
-		require.NoError(t, os.WriteFile(path+".zip", []byte(archive.String()), 0o600))
-		require.NoError(t, os.WriteFile(path+".txt", []byte(dump), 0o600))
+		require.NoError(t, os.WriteFile(getGoldenPath(formatVersion, "zip"), []byte(archive.String()), 0o600))
+		require.NoError(t, os.WriteFile(getGoldenPath(formatVersion, "txt"), []byte(dump), 0o600))
 	}
 
-	expected, err := os.ReadFile(path + ".txt")
-	require.NoError(t, err)
-	require.Equal(t, string(expected), dump, "newly written keys")
+	expected := readGoldenKeys(t, formatVersion)
+	require.Equal(t, expected, dump, "newly written keys")
+	require.Equal(t, expected, dumpKeys(t, openStore(t, extractGoldenStore(t, formatVersion))), "archived keys")
+}
 
-	archive, err := zip.OpenReader(path + ".zip")
+func TestFormat1StoreOpensWholeAndContinues(t *testing.T) {
+	store := openStore(t, extractGoldenStore(t, 1))
+	expected := strings.NewReplacer(
+		"a[] = [0801", "a[] = [0802", // The format version.
+		"\ni[", "\ng[746f776e000000000000000007] = []\ni[", // The name index.
+	).Replace(readGoldenKeys(t, 1))
+	require.Equal(t, expected, dumpKeys(t, store))
+
+	// The rest of the old log has no generation, may span terms, and may hold credentials.
+	put := makePut(testUID, "town", pb.RunState_RUN_STATE_RUNNING)
+	put.GetPutRun().Spec = &pb.RunSpec{Model: &pb.Model{Urls: []string{"http://user:secret@127.0.0.1/step"}}}
+	applyCommands(t, store,
+		makeSave(testUID, makeRecord(0, 301, 1)), newTerm, makeSave(testUID, makeRecord(2, 302, 1)), put)
+	progress, err := store.GetProgress(testUID)
 	require.NoError(t, err)
-	defer archive.Close()
-	config.Directory = t.TempDir()
-	require.NoError(t, os.CopyFS(config.Directory, archive))
-	require.Equal(t, string(expected), dumpKeys(t, openStore(t, config)), "keys of the archived directory")
+	usage := map[string]float64{"tokens": 812}
+	requireEqualMessages(t, &pb.Progress{MinStep: 301, MaxStep: 302, SavedSteps: 3, Usage: usage}, progress)
+	entry, err := store.GetRun("town")
+	require.NoError(t, err)
+	require.Contains(t, entry.String(), "127.0.0.1/step")
+	require.NotContains(t, entry.String(), "secret")
+}
+
+// The power fails at each write of the migration in turn.
+func TestMigrationSurvivesPowerLoss(t *testing.T) {
+	expected, original := dumpKeys(t, openStore(t, extractGoldenStore(t, 1))), extractGoldenStore(t, 1)
+	for failureIndex, hasFailed := int64(0), true; hasFailed; failureIndex++ {
+		config, disk := original, original.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		var operationCount atomic.Int64
+		crashed := make(chan vfs.FS, 1)
+		config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operationCount.Add(1) == failureIndex+1 {
+				crashed <- disk.CrashClone(vfs.CrashCloneCfg{})
+			}
+			return nil
+		}))
+		require.NoError(t, openStore(t, config).Close())
+		if hasFailed = len(crashed) > 0; hasFailed {
+			config.FS = <-crashed
+			recovered := openStore(t, config)
+			require.Equal(t, expected, dumpKeys(t, recovered), "power loss at write %d", failureIndex)
+			require.NoError(t, recovered.Close())
+		}
+		require.True(t, hasFailed || failureIndex > 20, "too few operations were intercepted")
+	}
 }

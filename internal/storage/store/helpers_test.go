@@ -25,7 +25,7 @@ type testingT interface {
 
 // makeConfig uses small memtables, so that small tests reach the files.
 func makeConfig(fs vfs.FS) Config {
-	return Config{Directory: "/records", FS: fs, ShardCount: 1, Resources: NewResources(1000)}
+	return Config{Directory: "/records", FS: fs, ShardCount: 1, Resources: NewResources(1000, 1000)}
 }
 
 func openStore(t testingT, config Config) *Store {
@@ -62,6 +62,10 @@ func makeCreate(uid world.RunUID, agentCount int, first, last world.Step) *pb.Co
 	return &pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
 		RunUid: uint64(uid), AgentCount: int32(agentCount), FirstStep: int32(first), LastStep: int32(last),
 	}}}
+}
+
+func makePut(uid world.RunUID, name string, state pb.RunState) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: uint64(uid), Name: name, State: state}}}
 }
 
 func makeDrop(uid world.RunUID) *pb.Command {

@@ -19,31 +19,37 @@ const (
 	minMemtableBytes    = 1 << 20
 )
 
-// Resources is the memory budget that the stores of one server share.
+// Resources is the budget of memory and file descriptors that the stores of one server share.
 type Resources struct {
 	cache         *pebble.Cache
+	fileCache     *pebble.FileCache
 	memtableBytes uint64
 	privateValues privateCache
 	lastStoreID   atomic.Uint64
 }
 
 // NewResources returns the budget for localShardCount stores. Memory is allocated on demand.
-func NewResources(localShardCount int) *Resources {
+// Together the stores keep at most cachedFileCount files open that no operation is using.
+func NewResources(localShardCount, cachedFileCount int) *Resources {
 	resources := &Resources{
 		cache:         pebble.NewCache(memoryBudgetBytes),
+		fileCache:     pebble.NewFileCache(1, cachedFileCount),
 		memtableBytes: uint64(max(memtableBudgetBytes/memtablesPerStore/max(localShardCount, 1), minMemtableBytes)),
 	}
-	// Each open store holds its own reference to the cache.
+	// Each open store holds its own references to the caches.
 	runtime.AddCleanup(resources, (*pebble.Cache).Unref, resources.cache)
+	runtime.AddCleanup(resources, (*pebble.FileCache).Unref, resources.fileCache)
 	return resources
 }
 
 // makeOptions returns the settings that journal/record-store.md measures.
-func (resources *Resources) makeOptions() *pebble.Options {
+func (store *Store) makeOptions() *pebble.Options {
+	resources := store.config.Resources
 	options := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
 		Cache:                       resources.cache,
+		FileCache:                   resources.fileCache,
 		MemTableSize:                resources.memtableBytes,
 		MemTableStopWritesThreshold: memtablesPerStore,
 		L0StopWritesThreshold:       100,
@@ -58,19 +64,11 @@ func (resources *Resources) makeOptions() *pebble.Options {
 	options.Levels[0].BlockSize = 32 << 10
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		// Records are immutable and are deleted by whole files, so no blob file is ever rewritten.
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 1}
+		// Records are immutable, so only a dropped or rewound run causes a blob file to be rewritten.
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 0.05,
+		}
 	}
-	options.Experimental.SpanPolicyFunc = getFileBoundary
+	options.Experimental.SpanPolicyFunc = store.getFileBoundary
 	return options
-}
-
-// getFileBoundary gives the ids, records and summaries of each run their own files,
-// so dropping a run rewrites nothing. It also keeps the header, which every flush
-// contains, from making a new file overlap all older records.
-func getFileBoundary(firstKey []byte) (policy pebble.SpanPolicy, limit []byte, err error) {
-	if firstKey[0] < prefixIDs {
-		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, []byte{prefixIDs}, nil
-	}
-	return policy, makeRunLimit(firstKey[0], decodeRunKey(firstKey)), nil
 }

@@ -16,25 +16,6 @@ import (
 // called outside Pebble, so a stalled one holds a few chunks, and no memtable or file.
 const chunkBytes = 256 << 10
 
-// ListRuns returns the catalog in UID order, staging and deleting runs included.
-func (store *Store) ListRuns() (runs []*pb.Run, err error) {
-	err = store.useDatabase(func(database *pebble.DB) error {
-		return iterateRange(database, makePrefixRange(prefixCatalog), func(iterator *pebble.Iterator) error {
-			runs = append(runs, new(pb.Run))
-			return decodeMessage(iterator, runs[len(runs)-1])
-		})
-	})
-	return runs, err
-}
-
-// GetRoster returns the saved roster, which is initially empty.
-func (store *Store) GetRoster() (*pb.Roster, error) {
-	roster := new(pb.Roster)
-	return roster, store.useDatabase(func(database *pebble.DB) error {
-		return readMessage(database, []byte{prefixRoster}, roster)
-	})
-}
-
 // GetProgress returns the run's progress on this shard, with its lineage.
 // The caller must not modify the usage totals or the lineage.
 func (store *Store) GetProgress(uid world.RunUID) (progress *pb.Progress, err error) {
@@ -137,11 +118,15 @@ func (store *Store) FetchValues(
 }
 
 func (run *run) checkValuesSaved(generation uint64, keys []*pb.ValueKey) error {
-	err := run.published.checkGeneration(generation)
-	for ; err == nil && len(keys) > 0; keys = keys[1:] {
-		err = run.checkRecordSaved(convertValueKey(keys[0]))
+	if err := run.published.checkGeneration(generation); err != nil {
+		return err
 	}
-	return err
+	for _, key := range keys {
+		if err := run.checkRecordSaved(convertValueKey(key)); err != nil {
+			return fmt.Errorf("value of agent %d at step %d: %w", key.GetAgent(), key.GetStep(), err)
+		}
+	}
+	return nil
 }
 
 func convertValueKey(key *pb.ValueKey) world.AgentStep {

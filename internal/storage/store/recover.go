@@ -1,12 +1,12 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"outstep/internal/pb"
-	"outstep/internal/world"
 )
 
 func (store *Store) buildHeader(appliedIndex, appliedTerm uint64) *pb.StoreHeader {
@@ -16,12 +16,7 @@ func (store *Store) buildHeader(appliedIndex, appliedTerm uint64) *pb.StoreHeade
 	}
 }
 
-// recoverState checks the header, and resumes the removal of dropped runs.
-func (store *Store) recoverState() error {
-	header := store.buildHeader(0, 0)
-	if err := readMessage(store.database, []byte{prefixHeader}, header); err != nil {
-		return err
-	}
+func (store *Store) checkHeader(header *pb.StoreHeader) error {
 	if version := header.GetFormatVersion(); version < 1 || version > formatVersion {
 		return fmt.Errorf("format version is %d, but this binary supports only 1 to %d", version, formatVersion)
 	}
@@ -29,17 +24,51 @@ func (store *Store) recoverState() error {
 		return fmt.Errorf("directory holds shard %d of %d, expected shard %d of %d",
 			header.GetShard(), header.GetShardCount(), store.config.Shard, store.config.ShardCount)
 	}
+	return nil
+}
+
+// recoverState checks the header, and leaves the store in the current format.
+func (store *Store) recoverState() error {
+	header := store.buildHeader(0, 0)
+	if err := readMessage(store.database, []byte{prefixHeader}, header); err != nil {
+		return err
+	}
+	if err := store.checkHeader(header); err != nil {
+		return err
+	}
 	store.appliedIndex.Store(header.GetAppliedIndex())
 	store.durableIndex.Store(header.GetAppliedIndex())
 	store.appliedTerm = header.GetAppliedTerm()
-
-	var droppedUIDs []world.RunUID
-	err := iterateRange(store.database, makePrefixRange(prefixDropped), func(iterator *pebble.Iterator) error {
-		droppedUIDs = append(droppedUIDs, decodeRunKey(iterator.Key()))
-		return nil
-	})
-	if err == nil && len(droppedUIDs) > 0 {
-		go store.reclaimDisk(droppedUIDs)
+	if header.GetFormatVersion() == 1 {
+		return store.migrateFormat1()
 	}
-	return err
+	return nil
+}
+
+// migrateFormat1 adds the name index and the garbage queue. Records and runs stay as they are.
+// All changes share one batch with the new version, so a crash leaves them complete or not begun.
+func (store *Store) migrateFormat1() error {
+	database, batch := store.database, store.batch
+	defer batch.Reset()
+	err := errors.Join(
+		writeMessage(batch, []byte{prefixHeader}, store.buildHeader(store.GetAppliedIndex(), 0)),
+		iterateRange(database, makePrefixRange(prefixCatalog), func(iterator *pebble.Iterator) error {
+			entry := new(pb.Run)
+			if err := decodeMessage(iterator, entry); err != nil {
+				return err
+			}
+			return writeCatalogEntry(batch, entry)
+		}),
+		iterateRange(database, makePrefixRange(prefixDropped), func(iterator *pebble.Iterator) error {
+			return batch.Set(makeGarbageKey(0, decodeTrailingUID(iterator.Key())), nil, nil)
+		}))
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err != nil {
+		return err
+	}
+	// This flushes the batch, and removes the replaced catalog entries with their credentials.
+	catalog := makePrefixRange(prefixCatalog)
+	return database.Compact(store.lifetime, []byte{prefixHeader}, catalog.End, false)
 }

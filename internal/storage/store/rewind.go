@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -13,7 +11,7 @@ import (
 func (update *update) rewindRun(command *pb.RewindRun) error {
 	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
 		return run.pending.getGeneration() == command.GetPreviousGeneration()
-	}, func(abandoned *run) (err error) {
+	}, func(abandoned *run) error {
 		abandoned.invalidate(ErrRewound)
 		generation, table := command.GetGeneration(), &abandoned.pending.table
 		// Nothing could recompute the initial records.
@@ -28,10 +26,7 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		run.clocksOnce.Do(func() { run.setClocks(*table) })
 		update.runs[run.uid].run = run
 
-		for _, prefix := range []byte{prefixRecord, prefixSummary} {
-			keys := makeRangeAbove(prefix, run.uid, keptStep)
-			err = errors.Join(err, update.batch.DeleteRange(keys.Start, keys.End, nil))
-		}
-		return err
+		return update.deleteRanges(run.uid,
+			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))
 	})
 }

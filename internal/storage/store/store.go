@@ -7,6 +7,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -15,7 +16,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 
+	"outstep/internal/contexts"
 	"outstep/internal/world"
 )
 
@@ -69,9 +72,13 @@ type Store struct {
 	// durableIndex <= appliedIndex, except between a commit and its publication.
 	appliedIndex, durableIndex atomic.Uint64
 
-	// stopped is closed by the first failure or by Close, after stopCause is set.
-	stopped   chan struct{}
-	stopCause error
+	// recentlyModified holds the runs that get files of their own.
+	recentlyModified *lru.Cache[world.RunUID, struct{}]
+	hasGarbage       contexts.Signal
+
+	// lifetime ends with the first failure or with ErrClosed.
+	lifetime  context.Context
+	stop      context.CancelCauseFunc
 	stopOnce  sync.Once
 	closeOnce sync.Once
 }
@@ -81,10 +88,15 @@ func Open(config Config) (*Store, error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
+	recentlyModified, err := lru.New[world.RunUID, struct{}](separatedRunCount)
+	if err != nil {
+		return nil, err
+	}
 	store := &Store{
 		config: config, id: config.Resources.lastStoreID.Add(1),
-		runs: map[world.RunUID]*runEntry{}, stopped: make(chan struct{}),
+		runs: map[world.RunUID]*runEntry{}, recentlyModified: recentlyModified, hasGarbage: contexts.NewSignal(),
 	}
+	store.lifetime, store.stop = context.WithCancelCause(context.Background())
 	opened := make(chan error, 1)
 	go func() { opened <- store.openDatabase() }()
 	select {
@@ -92,9 +104,10 @@ func Open(config Config) (*Store, error) {
 		if err != nil {
 			return nil, fmt.Errorf("open record store %s: %w", config.Directory, err)
 		}
-	case <-store.stopped: // See blockOnError.
-		return nil, store.stopCause
+	case <-store.lifetime.Done(): // See blockOnError.
+		return nil, store.getStopCause()
 	}
+	store.hasGarbage.Notify()
 	go store.runMaintenance()
 	return store, nil
 }
@@ -103,7 +116,7 @@ func (store *Store) openDatabase() (err error) {
 	if err := store.config.FS.MkdirAll(store.config.Directory, 0o700); err != nil {
 		return err
 	}
-	options := store.installFailureHandlers(store.config.Resources.makeOptions())
+	options := store.installFailureHandlers(store.makeOptions())
 	if store.database, err = pebble.Open(store.config.Directory, options); err != nil {
 		return err
 	}
@@ -119,9 +132,11 @@ func (store *Store) runMaintenance() {
 	defer ticker.Stop()
 	for {
 		select {
+		case <-store.hasGarbage:
+			_ = store.useDatabase(store.reclaimDisk) // An error goes to OnFatal.
 		case <-ticker.C:
 			store.evictIdleRuns()
-		case <-store.stopped:
+		case <-store.lifetime.Done():
 			return
 		}
 	}
@@ -150,8 +165,8 @@ func (store *Store) Flush() error {
 		defer store.mutex.Unlock()
 		store.durableIndex.Store(max(index, store.GetDurableIndex()))
 		return nil
-	case <-store.stopped: // Pebble retries a failed flush without limit.
-		return store.stopCause
+	case <-store.lifetime.Done(): // Pebble retries a failed flush without limit.
+		return store.getStopCause()
 	}
 }
 
@@ -187,7 +202,7 @@ func (store *Store) closeDatabase() error {
 
 // useDatabase calls operation unless the store has stopped. Any error of operation is fatal.
 func (store *Store) useDatabase(operation func(*pebble.DB) error) error {
-	// TryRLock fails only once closeDatabase has begun, and then stopCause is set.
+	// TryRLock fails only once closeDatabase has begun, and then the store has stopped.
 	if !store.databaseMutex.TryRLock() {
 		return store.getStopCause()
 	}
@@ -204,19 +219,12 @@ func (store *Store) callLocked(operation func() error) error {
 	return operation()
 }
 
-func (store *Store) getStopCause() error {
-	select {
-	case <-store.stopped:
-		return store.stopCause
-	default:
-		return nil
-	}
-}
+func (store *Store) getStopCause() error { return context.Cause(store.lifetime) }
 
 func (store *Store) stopOperations(cause error) (isFirst bool) {
 	store.stopOnce.Do(func() {
-		store.stopCause, isFirst = cause, true
-		close(store.stopped)
+		isFirst = true
+		store.stop(cause)
 	})
 	return isFirst
 }

@@ -30,18 +30,23 @@ func openRun(t *testing.T, config Config) *Store {
 
 func TestCatalogRosterAndIDs(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
-	makePut := func(uid uint64, name string) *pb.Command {
-		return &pb.Command{Kind: &pb.Command_PutRun{PutRun: &pb.Run{Uid: uid, Name: name}}}
-	}
+	const staging, running = pb.RunState_RUN_STATE_STAGING, pb.RunState_RUN_STATE_RUNNING
 	roster := &pb.Roster{WorkerIds: []uint64{5, 6}}
-	applyCommands(t, store, makePut(1, "never created"), makePut(2, "old"), makePut(2, "new"), makeDrop(1),
-		&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: roster}}, makeCreate(2, 3, 0, 5),
-		makeStage(2, 0, []string{"a", "b"}, makeSteps(2, 0, 0, 0)...), makeStage(2, 2, []string{"c"}, makeRecord(2, 0, 0)))
+	applyCommands(t, store, makePut(1, "town", staging), makePut(2, "town", staging), makePut(3, "town2", running))
+	_, err := store.GetRun("town")
+	require.ErrorIs(t, err, ErrRunNotFound)
+	applyCommands(t, store, makePut(2, "town", running), makePut(4, "town", staging), makeDrop(1), makeDrop(3),
+		makeDrop(4), &pb.Command{Kind: &pb.Command_PutRoster{PutRoster: roster}}, makeCreate(2, 3, 0, 5),
+		makeStage(2, 0, []string{"a", "b"}, makeSteps(2, 0, 0, 0)...),
+		makeStage(2, 2, []string{"c"}, makeRecord(2, 0, 0)))
+	require.Equal(t, 1, strings.Count(dumpKeys(t, store), "\ng["), "keys of the name index")
 
+	entry, err := store.GetRun("town")
+	require.NoError(t, err)
 	runs, err := store.ListRuns()
 	require.NoError(t, err)
 	require.Len(t, runs, 1)
-	require.Equal(t, "new", runs[0].GetName())
+	requireEqualMessages(t, entry, runs[0])
 	savedRoster, err := store.GetRoster()
 	require.NoError(t, err)
 	requireEqualMessages(t, roster, savedRoster)

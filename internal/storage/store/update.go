@@ -17,8 +17,10 @@ type update struct {
 	index, term uint64
 	// runs holds the runs that the batch refers to.
 	runs map[world.RunUID]*runUpdate
-	// droppedUIDs lists the runs whose records the batch deletes.
-	droppedUIDs []world.RunUID
+	// names holds those of the catalog entries in the batch.
+	names map[world.RunUID]string
+	// hasGarbage is set if the batch deletes records.
+	hasGarbage bool
 	// summary is a reused buffer.
 	summary []byte
 }
@@ -63,6 +65,7 @@ func (update *update) modifyRun(uid uint64, precondition func(*run) bool, modify
 func (update *update) writeRun(modified *runUpdate) error {
 	run, stored := modified.run, modified.run.buildStoredRun()
 	modified.progress = stored.GetProgress()
+	update.store.recentlyModified.Add(run.uid, struct{}{})
 	err := writeMessage(update.batch, appendRunKey(nil, prefixRun, run.uid), stored)
 	if err != nil || run.pending.lineage == modified.storedLineage {
 		return err
@@ -106,8 +109,8 @@ func (update *update) publishBatch() {
 		}
 	}
 	store.appliedIndex.Store(update.index)
-	if len(update.droppedUIDs) > 0 {
-		go store.reclaimDisk(update.droppedUIDs)
+	if update.hasGarbage {
+		store.hasGarbage.Notify()
 	}
 }
 

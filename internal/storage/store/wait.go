@@ -63,7 +63,7 @@ func (store *Store) waitForSignal(ctx context.Context, run *run, signal <-chan s
 		return timeoutError
 	case <-run.lifetime.Done():
 		return context.Cause(run.lifetime)
-	case <-store.stopped:
-		return store.stopCause
+	case <-store.lifetime.Done():
+		return store.getStopCause()
 	}
 }

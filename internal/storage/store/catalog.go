@@ -1,0 +1,74 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+// writeCatalogEntry also indexes the entry by its name, which never changes.
+func writeCatalogEntry(batch *pebble.Batch, entry *pb.Run) error {
+	// Stores of format 1 and their logs may have credentials in a model URL.
+	settings.RedactModel(entry.GetSpec().GetModel())
+	uid := world.RunUID(entry.GetUid())
+	return errors.Join(
+		writeMessage(batch, appendRunKey(nil, prefixCatalog, uid), entry),
+		batch.Set(makeNameKey(entry.GetName(), uid), nil, nil))
+}
+
+func (update *update) putCatalogEntry(entry *pb.Run) error {
+	update.names[world.RunUID(entry.GetUid())] = entry.GetName()
+	return writeCatalogEntry(update.batch, entry)
+}
+
+func (update *update) deleteCatalogEntry(uid world.RunUID) error {
+	key, entry := appendRunKey(nil, prefixCatalog, uid), new(pb.Run)
+	if err := readMessage(update.store.database, key, entry); err != nil {
+		return err
+	}
+	name := cmp.Or(update.names[uid], entry.GetName())
+	return errors.Join(update.batch.Delete(key, nil), update.batch.Delete(makeNameKey(name, uid), nil))
+}
+
+// GetRun returns the visible run of this name. It reads no entry of another name.
+func (store *Store) GetRun(name string) (found *pb.Run, err error) {
+	err = store.useDatabase(func(database *pebble.DB) error {
+		return iterateRange(database, makeNameRange(name), func(iterator *pebble.Iterator) error {
+			entry := new(pb.Run)
+			err := readMessage(database, appendRunKey(nil, prefixCatalog, decodeTrailingUID(iterator.Key())), entry)
+			if entry.IsVisible() && entry.GetName() == name {
+				found = entry
+			}
+			return err
+		})
+	})
+	if err == nil && found == nil {
+		return nil, fmt.Errorf("%w: %.64q", ErrRunNotFound, name)
+	}
+	return found, err
+}
+
+// ListRuns returns the catalog in UID order, staging and deleting runs included.
+func (store *Store) ListRuns() (runs []*pb.Run, err error) {
+	err = store.useDatabase(func(database *pebble.DB) error {
+		return iterateRange(database, makePrefixRange(prefixCatalog), func(iterator *pebble.Iterator) error {
+			runs = append(runs, new(pb.Run))
+			return decodeMessage(iterator, runs[len(runs)-1])
+		})
+	})
+	return runs, err
+}
+
+// GetRoster returns the saved roster, which is initially empty.
+func (store *Store) GetRoster() (*pb.Roster, error) {
+	roster := new(pb.Roster)
+	return roster, store.useDatabase(func(database *pebble.DB) error {
+		return readMessage(database, []byte{prefixRoster}, roster)
+	})
+}
