@@ -12,10 +12,7 @@ import (
 
 	"outstep/internal/analysis/planner"
 	"outstep/internal/analysis/workload"
-	"outstep/internal/cli/scenario"
-	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
-	"outstep/internal/world"
 )
 
 func init() { registerCommand(newPlanCommand) }
@@ -38,7 +35,7 @@ func newPlanCommand() *cobra.Command {
 	flags.IntVar(&options.WorkerSlotCount, "worker-slots", 20, "divide the slots into workers of `N`")
 	runID := flags.String("run-id", "", "take positions, latencies and record sizes from the saved run `ID`")
 	redrawShare := flags.String("redraw-share", "", "share `F` of the log-latency variance that an extra call draws again")
-	flags.BoolVar(&options.TryLevers, "trials", true, "also try hedging and prediction at the highest slot count")
+	flags.BoolVar(&options.IncludeTrials, "trials", true, "also try hedging and prediction at the highest slot count")
 	flags.DurationVar(&options.CallOverhead, "call-overhead", time.Millisecond, "round trip from a response through the coordinator to the next request")
 	flags.DurationVar(&options.CommitDelay, "commit-delay", 3*time.Millisecond, "further time until the step is saved")
 
@@ -54,6 +51,9 @@ func newPlanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := checkPlanKeys(command, loaded, *runID != ""); err != nil {
+			return err
+		}
 		options.Model, options.TimeScale, options.RedrawShare = loaded.Spec.Model, loaded.TimeScale, loaded.RedrawShare
 		options.StepCount = int(loaded.Spec.Steps - loaded.Spec.FirstStep)
 		var trace *workload.Trace
@@ -62,12 +62,15 @@ func newPlanCommand() *cobra.Command {
 		} else {
 			options.IsRecorded, options.TimeScale = true, 1
 			err = connection.useRun(command.Context(), api.RunReference{ID: *runID}, func(ctx context.Context, run openRun) (err error) {
-				trace, err = readTrace(ctx, run, loaded.Spec)
+				trace, err = readTrace(ctx, run, loaded)
 				return err
 			})
 		}
 		if err != nil {
 			return err
+		}
+		if err := planner.CheckTimeout(trace, options.Config); err != nil {
+			return inputError{err}
 		}
 		if len(options.SlotCounts) == 0 {
 			options.SlotCounts = slices.Compact([]int{max(1, trace.AgentCount/20), max(1, trace.AgentCount/5), trace.AgentCount})
@@ -98,39 +101,6 @@ func checkPlanOptions(options planner.Options) error {
 		return newInputError("--call-overhead and --commit-delay must be between 0 and 1h")
 	}
 	return nil
-}
-
-func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload.Trace, error) {
-	spec := loaded.Spec
-	if loaded.From != nil || command.Flags().Changed("servers") || command.Flags().Changed("data-dir") {
-		return nil, newInputError("--run-id is required with --servers, --data-dir or a scenario that has from")
-	}
-	if count := int64(spec.AgentCount) * int64(spec.Steps); count > planner.MaxAgentStepCount {
-		return nil, newInputError("a plan covers at most %s agent steps, got %s; plan a part with --set steps=N",
-			formatCount(planner.MaxAgentStepCount), formatCount(count))
-	}
-	if spec.Model.Kind != pb.ModelKind_MODEL_KIND_STUB {
-		command.PrintErrln("Assuming the movement, latency and record size of the built-in town. Pass --run-id to use those of an earlier run.")
-	}
-	return workload.GenerateTrace(spec, loaded.Agents)
-}
-
-// readTrace returns as many of the run's complete steps as planned needs and a plan
-// can hold. It takes from planned the rules that the saved positions cannot violate.
-func readTrace(ctx context.Context, run openRun, planned *pb.RunSpec) (*workload.Trace, error) {
-	spec, err := run.GetSpec(ctx, run.RunReference)
-	if err != nil {
-		return nil, err
-	}
-	if planned.AgentCount != 0 && planned.AgentCount != spec.AgentCount {
-		return nil, newInputError("run %s has %d agents, but the scenario has %d", run.ID, spec.AgentCount, planned.AgentCount)
-	}
-	rules := spec.GetRules()
-	rules.Radius, rules.MaxSkew, rules.MaxNeighbors = planned.Radius, world.Step(planned.MaxSkew), int(planned.MaxNeighbors)
-	stepCount := world.Step(min(planned.Steps-planned.FirstStep, planner.MaxAgentStepCount/spec.AgentCount))
-	recorder := workload.NewRecorder(rules, run.FirstStep, int(spec.AgentCount))
-	err = run.ScanRecords(ctx, run.RunReference, run.FirstStep, min(run.MinStep, run.FirstStep+stepCount), recorder.AddRecord)
-	return recorder.GetTrace(), err
 }
 
 // buildPlanUntilCanceled does not wait for the baselines, which cannot be interrupted and end with the process.
@@ -176,15 +146,15 @@ func printPlan(writer io.Writer, plan *planner.Plan) error {
 	fmt.Fprintf(writer, "\nWith unlimited slots the run takes %s and uses %s on average. More than %s slots gain less than 5%%.\n",
 		formatSeconds(plan.UnlimitedSeconds), formatCount(plan.MeanParallelism), formatCount(plan.SufficientSlotCount))
 	for _, trial := range plan.Trials {
-		verdict, assumption := "does not pay off", ""
-		if trial.PaysOff {
-			verdict = "pays off"
+		recommendation, assumption := "is not recommended", ""
+		if trial.IsRecommended {
+			recommendation = "is recommended"
 		}
 		if trial.RedrawShare > 0 {
 			assumption = fmt.Sprintf(", if a new attempt redraws %.0f%% of the log-latency variance", 100*trial.RedrawShare)
 		}
 		fmt.Fprintf(writer, "At %s slots, model.%s with budget %g %s: %s for %+.1f%% calls%s.\n",
-			formatCount(largest.SlotCount), trial.Lever, trial.Budget, verdict, formatSeconds(trial.WallSeconds),
+			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation, formatSeconds(trial.WallSeconds),
 			100*(float64(trial.CallCount)/float64(largest.CallCount)-1), assumption)
 	}
 	return nil

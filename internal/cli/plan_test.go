@@ -35,16 +35,19 @@ func TestPlanPrintsOneForecastForEachSlotCount(t *testing.T) {
 
 	output, err = executePlan(t, "--slots", "5")
 	require.NoError(t, err)
-	require.Contains(t, string(output), "At 5 slots, model.hedging with budget 0.1 does not pay off")
+	require.Contains(t, string(output), "At 5 slots, model.hedging with budget 0.1 is not recommended")
 }
 
 func TestPlanRefusesBadInput(t *testing.T) {
 	for argument, expected := range map[string]string{
-		"--slots=0":             "--slots must be between",
-		"--commit-delay=-1s":    "--commit-delay must be between",
-		"--redraw-share=2":      "redraw_share",
-		"--data-dir=data":       "--run-id is required",
-		"--set=steps=100000000": "a plan covers at most",
+		"--slots=0":                  "--slots must be between",
+		"--commit-delay=-1s":         "--commit-delay must be between",
+		"--redraw-share=2":           "redraw_share",
+		"--set=model.budget.calls=5": "does not use model.budget",
+		"--set=model.version=v2":     "does not use model.version",
+		"--set=model.timeout=1ms":    "model.timeout is 1ms",
+		"--data-dir=data":            "--run-id is required",
+		"--set=steps=100000000":      "a plan covers at most",
 	} {
 		_, err := executePlan(t, argument)
 		require.ErrorAs(t, err, new(inputError))

@@ -103,7 +103,7 @@ func (meter *progressMeter) buildSummaryRows(model *pb.Model) [][]string {
 	}
 	slotUse := float64(meter.busySlotSum) / float64(meter.slotSum)
 	rows = append(rows, []string{"Slot use", fmt.Sprintf("%.0f%%", 100*slotUse)})
-	advice := planner.SuggestLevers(model, slotUse)
+	advice := planner.SuggestSpeculation(model, slotUse)
 	if slotUse >= saturatedSlotUse && meter.readyStepSum > meter.slotSum {
 		advice = "Ready steps waited for slots; raise --slots if the model service can take more concurrent calls."
 	}

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -30,4 +32,41 @@ func TestPlanUsesTheLatenciesOfASavedRun(t *testing.T) {
 		"--slots", "1", "--call-overhead", "0", "--commit-delay", "0", "--json")
 	require.NoError(t, json.Unmarshal([]byte(output), &plan))
 	require.InEpsilon(t, expectedSeconds, plan.Forecasts[0]["wall_seconds"], 0.001, "one slot makes the calls in sequence")
+}
+
+func TestPlanFromASavedRunUsesOrRefusesEverySetting(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, func(call *call) {
+		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"x":%d,"y":%d}`, call.Agent.X+2, call.Agent.Y+2))
+	})
+	directory := t.TempDir()
+	writeFile(t, directory, "agents.jsonl", `{"id":"a","x":0,"y":0}`+"\n"+`{"id":"b","x":500,"y":0}`)
+	writeFile(t, directory, "moved.jsonl", `{"id":"a","x":0,"y":0}`+"\n"+`{"id":"b","x":1,"y":0}`)
+	path := writeFile(t, directory, "pilot.yaml", `{seed: 1, steps: 60, world: {width: 1000, height: 1000}, radius: 5,
+  max_speed: 2, metric: chebyshev, agents: {file: agents.jsonl}, model: {kind: http, url: "`+model.url+`"}}`)
+	pilot := getSharedCluster(t, 1).submitRun(t, path)
+	pilot.runCommand("wait")
+	startPlan := func(setting string) *process {
+		return pilot.cluster.startCommand(t, "plan", path, "--run-id", pilot.id, "--slots", "2", "--json",
+			"--call-overhead", "0", "--commit-delay", "0", "--set", setting)
+	}
+	getForecast := func(setting string) map[string]float64 {
+		output := startPlan(setting).requireExit(0, "does not use model.url.")
+		return parseJSON[struct{ Forecasts []map[string]float64 }](t, output).Forecasts[0]
+	}
+	// At this speed either agent could reach the other in one step, which is lockstep.
+	require.Equal(t, getForecast("max_skew=1")["wall_seconds"], getForecast("max_speed=1000")["wall_seconds"])
+
+	for setting, expected := range map[string]string{
+		"max_speed=1":             "max_speed and metric",
+		"metric=euclidean":        "max_speed and metric",
+		"world.width=600":         "outside the world",
+		"seed=2":                  "differs in seed",
+		"model.version=v2":        "differs in model.version",
+		"agents.file=moved.jsonl": "initial position",
+		"model.timeout=1ns":       "model.timeout is 1ns",
+		"model.stub.time_scale=2": "does not use model.stub.time_scale",
+	} {
+		startPlan(setting).requireExit(2, expected)
+	}
 }

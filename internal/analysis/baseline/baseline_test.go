@@ -55,3 +55,20 @@ func TestClusterRuleLiesBetweenBoundAndLockstep(t *testing.T) {
 		require.Equal(t, times.SharedLockstep, SimulateClusterRule(trace, times.SlotCount))
 	}
 }
+
+func TestClusterRuleCouplesOnlyTheNearestNeighbors(t *testing.T) {
+	// Everyone is within the radius, but 0 and 1 see only each other, as do 2 and 3. Agent 4 sees 3.
+	trace := &workload.Trace{
+		Rules:      world.Rules{Width: 1000, Height: 1, Radius: 1000, MaxSpeed: 2, MaxSkew: 64, MaxNeighbors: 1},
+		AgentCount: 5, LastStep: 3,
+	}
+	for step, latencies := range [][]uint32{{0, 0, 0, 0, 0}, {9, 1, 1, 1, 1}, {1, 1, 1, 1, 9}, {1, 1, 9, 1, 1}} {
+		trace.Frames = append(trace.Frames, &workload.Frame{
+			Step: world.Step(step), LatencyMicroseconds: latencies,
+			Positions: []world.Position{{X: 0}, {X: 1}, {X: 500}, {X: 501}, {X: 600}},
+		})
+	}
+	require.Equal(t, 19*time.Microsecond, SimulateClusterRule(trace, 5))
+	trace.Rules.MaxNeighbors = 0
+	require.Equal(t, 27*time.Microsecond, SimulateClusterRule(trace, 5))
+}

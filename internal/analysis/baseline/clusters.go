@@ -15,6 +15,10 @@ import (
 // that are connected by distances of at most R + v form a cluster, which starts
 // and commits a step together, and an agent g steps behind blocks within
 // R + (g+1)v. The latter is the scoreboard's rule for a radius of R + v.
+//
+// The paper has no neighbor limit. Under one, an agent is connected only to its
+// nearest neighbors, and is blocked only within the scoreboard's cutoff, so the
+// baseline gains from the limit as outstep does.
 func SimulateClusterRule(trace *workload.Trace, slotCount int) time.Duration {
 	simulation := newClusterSimulation(trace)
 	var currentTime int64
@@ -52,7 +56,7 @@ type clusterSimulation struct {
 
 func newClusterSimulation(trace *workload.Trace) *clusterSimulation {
 	rules := trace.Rules
-	rules.Radius, rules.MaxNeighbors = min(rules.Radius+rules.MaxSpeed, world.MaxCoordinate), 0
+	rules.Radius = min(rules.Radius+rules.MaxSpeed, world.MaxCoordinate)
 	board := scoreboard.New(scoreboard.Config{Rules: rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep}, trace.BuildInitialStates())
 	return &clusterSimulation{trace: trace, rules: rules, board: board, clusters: map[world.Step][]*cluster{}}
 }
@@ -90,25 +94,34 @@ func (simulation *clusterSimulation) getCluster(agent world.AgentIndex) *cluster
 	return simulation.clusters[clock][agent]
 }
 
-// findClusters returns each agent's connected component of the neighbor graph.
+// findClusters returns each agent's weakly connected component of the neighbor
+// graph, which is directed under a neighbor limit.
 func findClusters(rules world.Rules, positions []world.Position) []*cluster {
 	grid := lockstep.NewGrid(rules, positions)
 	clusters := make([]*cluster, len(positions))
+	for agent := range world.AgentIndex(len(positions)) {
+		clusters[agent] = &cluster{members: []world.AgentIndex{agent}}
+	}
 	var neighbors []world.AgentIndex
-	for root := range positions {
-		if clusters[root] != nil {
-			continue
-		}
-		component := &cluster{members: []world.AgentIndex{world.AgentIndex(root)}}
-		clusters[root] = component
-		for index := 0; index < len(component.members); index++ {
-			neighbors = grid.FindNeighbors(neighbors, component.members[index])
-			for _, neighbor := range neighbors {
-				if clusters[neighbor] == nil {
-					clusters[neighbor], component.members = component, append(component.members, neighbor)
-				}
-			}
+	for agent := range world.AgentIndex(len(positions)) {
+		neighbors = grid.FindNeighbors(neighbors, agent)
+		for _, neighbor := range neighbors {
+			mergeClusters(clusters, clusters[agent], clusters[neighbor])
 		}
 	}
 	return clusters
+}
+
+// mergeClusters moves the members of the smaller cluster, so an agent moves O(log n) times.
+func mergeClusters(clusters []*cluster, target, source *cluster) {
+	if target == source {
+		return
+	}
+	if len(target.members) < len(source.members) {
+		target, source = source, target
+	}
+	for _, member := range source.members {
+		clusters[member] = target
+	}
+	target.members = append(target.members, source.members...)
 }

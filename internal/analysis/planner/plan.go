@@ -25,7 +25,7 @@ const (
 	sufficientSlowdown = 1.05
 	// assumedRedrawShare replaces a redraw share of 0 in the trial of hedging, which cannot help at 0.
 	assumedRedrawShare = 0.5
-	// trialBudget is the budget with which each lever is tried.
+	// trialBudget is the budget with which each speculation technique is tried.
 	trialBudget = 0.1
 )
 
@@ -38,8 +38,8 @@ type Options struct {
 	StepCount int
 	// IsRecorded is set if the trace comes from saved records.
 	IsRecorded bool
-	// TryLevers adds a trial of each lever that is off.
-	TryLevers bool
+	// IncludeTrials adds a trial of each speculation technique that is off.
+	IncludeTrials bool
 }
 
 // Plan is the forecast for one scenario.
@@ -70,14 +70,14 @@ type Forecast struct {
 	ClusterRuleSeconds    float64 `json:"cluster_rule_seconds"`
 }
 
-// Trial is the run at the highest slot count with one more lever on.
+// Trial is the run at the highest slot count with one more speculation technique on.
 type Trial struct {
-	// Lever is hedging or prediction.
-	Lever       string  `json:"lever"`
+	// Technique is hedging or prediction.
+	Technique   string  `json:"lever"`
 	Budget      float64 `json:"budget"`
 	RedrawShare float64 `json:"redraw_share"`
 	Outcome
-	PaysOff bool `json:"pays_off"`
+	IsRecommended bool `json:"pays_off"`
 }
 
 // BuildPlan runs its simulations in parallel.
@@ -118,7 +118,7 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 
 	for index, trial := range plan.Trials {
-		plan.Trials[index].PaysOff = trial.WallSeconds < (1-minWorthwhileGain)*plan.Forecasts[len(plan.Forecasts)-1].WallSeconds
+		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*plan.Forecasts[len(plan.Forecasts)-1].WallSeconds
 	}
 	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
 	return plan, nil
@@ -200,18 +200,18 @@ func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, o
 
 func (options Options) listTrials() []Trial {
 	trials := []Trial{}
-	if options.TryLevers && options.Model.GetPredictionBudget() == 0 {
-		trials = append(trials, Trial{Lever: "prediction", Budget: trialBudget, RedrawShare: options.RedrawShare})
+	if options.IncludeTrials && options.Model.GetPredictionBudget() == 0 {
+		trials = append(trials, Trial{Technique: "prediction", Budget: trialBudget, RedrawShare: options.RedrawShare})
 	}
-	if options.TryLevers && options.Model.GetHedgeBudget() == 0 {
-		trials = append(trials, Trial{Lever: "hedging", Budget: trialBudget, RedrawShare: cmp.Or(options.RedrawShare, assumedRedrawShare)})
+	if options.IncludeTrials && options.Model.GetHedgeBudget() == 0 {
+		trials = append(trials, Trial{Technique: "hedging", Budget: trialBudget, RedrawShare: cmp.Or(options.RedrawShare, assumedRedrawShare)})
 	}
 	return trials
 }
 
 func (trial Trial) applyTo(config Config) Config {
 	config.Model, config.RedrawShare = proto.CloneOf(config.Model), trial.RedrawShare
-	if trial.Lever == "hedging" {
+	if trial.Technique == "hedging" {
 		config.Model.HedgeBudget = trial.Budget
 	} else {
 		config.Model.PredictionBudget = trial.Budget

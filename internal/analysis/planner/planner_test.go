@@ -46,7 +46,7 @@ func simulateTown(t *testing.T, overrides ...string) Outcome {
 
 func planTown(t *testing.T, slotCounts []int, overrides ...string) *Plan {
 	trace, config := loadTown(t, overrides...)
-	plan, err := BuildPlan(t.Context(), trace, Options{Config: config, SlotCounts: slotCounts, TryLevers: true})
+	plan, err := BuildPlan(t.Context(), trace, Options{Config: config, SlotCounts: slotCounts, IncludeTrials: true})
 	require.NoError(t, err)
 	return plan
 }
@@ -60,7 +60,7 @@ func TestForecastLiesBetweenTheLowerBoundAndLockstep(t *testing.T) {
 	}
 	around := planTown(t, []int{plan.SufficientSlotCount * 3 / 4, plan.SufficientSlotCount}).Forecasts
 	require.IsDecreasing(t, []float64{around[0].WallSeconds, 1.05 * plan.Forecasts[3].WallSeconds, around[1].WallSeconds})
-	require.True(t, plan.Trials[0].PaysOff && plan.Trials[1].PaysOff)
+	require.True(t, plan.Trials[0].IsRecommended && plan.Trials[1].IsRecommended)
 }
 
 func TestSkewOfOneMatchesTheIndependentLockstepBaseline(t *testing.T) {
@@ -68,14 +68,14 @@ func TestSkewOfOneMatchesTheIndependentLockstepBaseline(t *testing.T) {
 	require.InEpsilon(t, forecast.SharedLockstepSeconds, forecast.WallSeconds, 1e-9)
 }
 
-func TestLeversDoNotSlowARunThatLacksCapacity(t *testing.T) {
+func TestSpeculationDoesNotSlowARunThatLacksCapacity(t *testing.T) {
 	for _, limit := range []string{"model.max_concurrent_calls=10", "model.max_calls_per_second=10"} {
 		plan := planTown(t, []int{100}, limit)
 		forecast := plan.Forecasts[0]
 		require.InEpsilon(t, forecast.LowerBoundSeconds, forecast.WallSeconds, 0.02)
 		for _, trial := range plan.Trials {
 			require.InEpsilon(t, forecast.WallSeconds, trial.WallSeconds, 0.01)
-			require.False(t, trial.PaysOff)
+			require.False(t, trial.IsRecommended)
 		}
 	}
 }
@@ -92,7 +92,7 @@ func TestHedgingDoesNotBackOffAfterTheEarlyLossesOfABurst(t *testing.T) {
 	require.Greater(t, hedged.HedgeCount, int64(0.2*20000*15))
 }
 
-func TestLeversCombineWithinTheirBudgetsAndDeterministically(t *testing.T) {
+func TestHedgingAndPredictionCombineWithinTheirBudgetsAndDeterministically(t *testing.T) {
 	hedging := []string{"model.stub.redraw_share=0.5", "model.hedging.budget=0.15"}
 	both := append(hedging, "model.prediction.budget=0.1", "model.prediction.no_side_effects=true")
 	combined := simulateTown(t, both...)
@@ -143,8 +143,8 @@ func TestSimulationStops(t *testing.T) {
 	require.ErrorContains(t, err, "100 years")
 }
 
-func TestSuggestLevers(t *testing.T) {
+func TestSuggestSpeculation(t *testing.T) {
 	_, config := loadTown(t, "model.hedging.budget=0.1")
-	require.Contains(t, SuggestLevers(config.Model, 0.2), "idle 80% of the time, so model.prediction may")
-	require.Empty(t, SuggestLevers(config.Model, 0.95))
+	require.Contains(t, SuggestSpeculation(config.Model, 0.2), "idle 80% of the time, so model.prediction may")
+	require.Empty(t, SuggestSpeculation(config.Model, 0.95))
 }

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,12 +9,15 @@ import (
 	"go.yaml.in/yaml/v4"
 )
 
+// overridePrefix begins the location of an override.
+const overridePrefix = "--set "
+
 // parseOverride returns the document that has only the key of text, which has the form KEY=VALUE.
 // The value of a string key is verbatim, since the shell has already removed its quotes. Any other is YAML.
 func parseOverride(text string) (*source, error) {
 	key, value, hasValue := strings.Cut(text, "=")
 	// The name omits the value, which may be a URL with credentials.
-	override := &source{name: fmt.Sprintf("--set %.*s", maxKeyBytes, key), isOverride: true}
+	override := &source{name: overridePrefix + joinKey("", key), isOverride: true}
 	names, isString := splitKey(key)
 	switch {
 	case !hasValue:

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/pb"
@@ -24,6 +25,8 @@ type Scenario struct {
 	From   *Origin
 	// TimeScale and RedrawShare configure a stub process that is started for the run.
 	TimeScale, RedrawShare float64
+	// IsOverriddenByKey has the dotted path of each given value, except for sections with keys.
+	IsOverriddenByKey map[string]bool
 }
 
 // Origin names the snapshot of another run that provides the initial states.
@@ -64,7 +67,19 @@ func Parse(path string, content []byte, overrides ...string) (*Scenario, error) 
 	if err != nil {
 		return nil, err
 	}
+	scenario.IsOverriddenByKey = keys.classifyLeafKeys()
 	return scenario, nil
+}
+
+func (keys keyLocations) classifyLeafKeys() (isOverriddenByKey map[string]bool) {
+	isOverriddenByKey = map[string]bool{}
+	for key, location := range keys {
+		isOverriddenByKey[key] = strings.HasPrefix(location, overridePrefix)
+	}
+	for key := range keys {
+		delete(isOverriddenByKey, key[:max(0, strings.LastIndexByte(key, '.'))])
+	}
+	return isOverriddenByKey
 }
 
 func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]world.Agent, error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/protobuf/testing/protocmp"
@@ -35,6 +36,8 @@ model:
 {"private":"é","y":0,"x":1e1,"id":"\u0041da/.."}
 `
 )
+
+var compareScenarios = cmp.Options{protocmp.Transform(), cmpopts.IgnoreFields(Scenario{}, "IsOverriddenByKey")}
 
 var minimalRules = world.Rules{Width: 200, Height: 100}
 
@@ -73,7 +76,7 @@ func TestLoadGivesSameResultForEveryEncoding(t *testing.T) {
 	} {
 		actual, err := loadFiles(t, encode(minimalScenario), encode(minimalAgents))
 		require.NoError(t, err, name)
-		require.Empty(t, cmp.Diff(expected, actual, protocmp.Transform()), name)
+		require.Empty(t, cmp.Diff(expected, actual, compareScenarios), name)
 		require.NoError(t, settings.ValidateSpec(actual.Spec))
 	}
 	actual, err := loadFiles(t, `{
@@ -81,7 +84,7 @@ func TestLoadGivesSameResultForEveryEncoding(t *testing.T) {
 	"agents": {"file": "agents.jsonl"}, "model": {"kind": "http", "urls": ["http:\/\/127.0.0.1:9000/step"]}
 }`, minimalAgents)
 	require.NoError(t, err)
-	require.Empty(t, cmp.Diff(expected, actual, protocmp.Transform()))
+	require.Empty(t, cmp.Diff(expected, actual, compareScenarios))
 }
 
 func TestParseAcceptsJSONSurrogatePairs(t *testing.T) {
@@ -116,7 +119,7 @@ max_neighbors: 8
 			Budget: map[string]float64{"calls": 1000, "dollars": 2.5, "tokens": 9},
 			Openai: &pb.OpenAI{Model: "small", Prompt: "Act.", Temperature: new(0.0), MaxTokens: 1024, StructuredOutput: true, MaxMemories: 20},
 		},
-	}}, actual, protocmp.Transform()))
+	}}, actual, compareScenarios))
 }
 
 func TestLoadLocatesScenarioErrors(t *testing.T) {

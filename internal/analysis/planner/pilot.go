@@ -1,0 +1,83 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/analysis/stub/town"
+	"outstep/internal/analysis/workload"
+	"outstep/internal/pb"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+// CheckPilotSpec returns an error if planned differs from the pilot run in a setting that
+// determines moves and latencies. A plan takes those from the pilot, so it cannot use that setting.
+func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
+	pilotModel, plannedModel := pilot.GetModel(), planned.GetModel()
+	pilotTown, err := town.ParseHeader(pilotModel.GetStub())
+	if err != nil {
+		return err
+	}
+	plannedTown, err := town.ParseHeader(plannedModel.GetStub())
+	if err != nil {
+		return err
+	}
+	var key string
+	switch {
+	case planned.AgentCount != 0 && planned.AgentCount != pilot.AgentCount:
+		return fmt.Errorf("it has %d agents, but the scenario has %d", pilot.AgentCount, planned.AgentCount)
+	case planned.Seed != pilot.Seed:
+		key = "seed"
+	case plannedModel.GetKind() != pilotModel.GetKind():
+		key = "model.kind"
+	case plannedModel.GetVersion() != pilotModel.GetVersion():
+		key = "model.version"
+	case !proto.Equal(plannedModel.GetOpenai(), pilotModel.GetOpenai()):
+		key = "model.openai"
+	case plannedTown.GetSettings() != pilotTown.GetSettings():
+		key = "model.stub"
+	default:
+		return nil
+	}
+	return fmt.Errorf("the scenario differs in %s, whose effect the saved steps cannot show", key)
+}
+
+// CheckPilotTrace returns an error unless a run with trace.Rules could produce the positions in
+// trace. initialAgents is empty, or has the planned states at trace.FirstStep.
+func CheckPilotTrace(trace *workload.Trace, initialAgents []world.Agent) error {
+	previous, rules := trace.Frames[0], trace.Rules
+	for index, agent := range initialAgents {
+		if agent.Position != previous.Positions[index] {
+			return fmt.Errorf("the scenario differs in the initial position of agent %q", agent.ID)
+		}
+	}
+	for _, frame := range trace.Frames {
+		for agent, position := range frame.Positions {
+			if err := settings.CheckPosition(rules, int64(position.X), int64(position.Y)); err != nil {
+				return fmt.Errorf("at step %d, %w", frame.Step, err)
+			}
+			if origin := previous.Positions[agent]; !rules.Metric.IsWithin(origin, position, rules.MaxSpeed) {
+				return fmt.Errorf("the scenario's max_speed and metric forbid the move from (%d, %d) to (%d, %d) "+
+					"at step %d", origin.X, origin.Y, position.X, position.Y, frame.Step)
+			}
+		}
+		previous = frame
+	}
+	return nil
+}
+
+// CheckTimeout returns an error if a call of trace would time out, which Simulate does not model.
+func CheckTimeout(trace *workload.Trace, config Config) error {
+	timeout := config.Model.GetTimeout().AsDuration()
+	for _, frame := range trace.Frames {
+		seconds := float64(slices.Max(frame.LatencyMicroseconds)) / 1e6 * config.TimeScale
+		if seconds > timeout.Seconds() {
+			return fmt.Errorf("model.timeout is %v, but a call at step %d takes %.3g s; "+
+				"a plan does not cover failed calls", timeout, frame.Step, seconds)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"outstep/internal/analysis/planner"
+	"outstep/internal/analysis/workload"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// isUsedByPlan reports whether a plan simulates the scenario key, or requires that it matches the pilot run.
+// A key that is not listed here is refused in --set, so a new setting cannot be ignored silently.
+func isUsedByPlan(key string, model *pb.Model, hasPilot bool) bool {
+	isWithin := func(sections ...string) bool {
+		return slices.ContainsFunc(sections, func(section string) bool {
+			return strings.HasPrefix(key+".", section+".")
+		})
+	}
+	switch {
+	case key == "model.stub.time_scale":
+		return !hasPilot
+	case isWithin("model.stub"):
+		return key == "model.stub.redraw_share" || model.GetStub() != ""
+	case isWithin("model.version", "model.openai"):
+		return hasPilot
+	default:
+		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
+			"agents", "from.step", "model.kind", "model.timeout", "model.max_calls_per_second",
+			"model.max_concurrent_calls", "model.hedging", "model.prediction")
+	}
+}
+
+// checkPlanKeys refuses an override that the plan does not use, and reports such keys of the scenario file.
+func checkPlanKeys(command *cobra.Command, loaded *scenario.Scenario, hasPilot bool) error {
+	var unusedKeys []string
+	for _, key := range slices.Sorted(maps.Keys(loaded.IsOverriddenByKey)) {
+		if isUsedByPlan(key, loaded.Spec.Model, hasPilot) {
+			continue
+		}
+		// A scenario is invalid without a URL, so --set may have to supply one.
+		if loaded.IsOverriddenByKey[key] && key != "model.url" && key != "model.urls" {
+			return newInputError("--set: this plan does not use %s", key)
+		}
+		unusedKeys = append(unusedKeys, key)
+	}
+	if len(unusedKeys) > 0 {
+		command.PrintErrf("This plan does not use %s.\n", strings.Join(unusedKeys, ", "))
+	}
+	return nil
+}
+
+func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload.Trace, error) {
+	spec := loaded.Spec
+	if loaded.From != nil || command.Flags().Changed("servers") || command.Flags().Changed("data-dir") {
+		return nil, newInputError("--run-id is required with --servers, --data-dir or a scenario that has from")
+	}
+	if count := int64(spec.AgentCount) * int64(spec.Steps); count > planner.MaxAgentStepCount {
+		return nil, newInputError("a plan covers at most %s agent steps, got %s; plan a part with --set steps=N",
+			formatCount(planner.MaxAgentStepCount), formatCount(count))
+	}
+	if spec.Model.Kind != pb.ModelKind_MODEL_KIND_STUB {
+		command.PrintErrln("Assuming the movement, latency and record size of the built-in town. Pass --run-id to use those of an earlier run.")
+	}
+	return workload.GenerateTrace(spec, loaded.Agents)
+}
+
+// readTrace returns as many of the pilot's complete steps as the scenario needs and a plan
+// can hold, under the scenario's rules.
+func readTrace(ctx context.Context, pilot openRun, loaded *scenario.Scenario) (*workload.Trace, error) {
+	newMismatchError := func(cause error) error {
+		return newInputError("cannot plan from run %q: %w; run a pilot with the scenario's settings", pilot.ID, cause)
+	}
+	spec, err := pilot.GetSpec(ctx, pilot.RunReference)
+	if err != nil {
+		return nil, err
+	}
+	planned := loaded.Spec
+	if err := planner.CheckPilotSpec(spec, planned); err != nil {
+		return nil, newMismatchError(err)
+	}
+	firstStep, initialAgents := world.Step(planned.FirstStep), loaded.Agents
+	if firstStep < pilot.FirstStep || firstStep >= pilot.MinStep {
+		// The pilot lacks the scenario's first step, so its steps are only a sample.
+		firstStep, initialAgents = pilot.FirstStep, nil
+	}
+	stepCount := world.Step(min(planned.Steps-planned.FirstStep, planner.MaxAgentStepCount/spec.AgentCount))
+	recorder := workload.NewRecorder(planned.GetRules(), firstStep, int(spec.AgentCount))
+	lastStep := min(pilot.MinStep, firstStep+stepCount)
+	if err := pilot.ScanRecords(ctx, pilot.RunReference, firstStep, lastStep, recorder.AddRecord); err != nil {
+		return nil, err
+	}
+	if err := planner.CheckPilotTrace(recorder.GetTrace(), initialAgents); err != nil {
+		return nil, newMismatchError(err)
+	}
+	return recorder.GetTrace(), nil
+}
