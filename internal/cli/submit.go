@@ -79,10 +79,17 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 		return err
 	}
 	submission.Spec.AgentCount = int32(len(ids))
-	return cluster.ScanRecords(ctx, origin.RunReference, from.Step, from.Step, func(record *world.Record) error {
+	err = cluster.ScanRecords(ctx, origin.RunReference, from.Step, from.Step, func(record *world.Record) error {
 		submission.Agents = append(submission.Agents, copyAgent(ids, record))
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	if err := scenario.ValidateAgents(submission.Spec, submission.Agents); err != nil {
+		return newInputError("from: step %d of run %q: %w", from.Step, origin.ID, err)
+	}
+	return nil
 }
 
 func copyAgent(ids []string, record *world.Record) world.Agent {

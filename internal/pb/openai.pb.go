@@ -38,7 +38,15 @@ type OpenAI struct {
 	// Whether the request constrains the reply with a JSON schema.
 	StructuredOutput bool `protobuf:"varint,6,opt,name=structured_output,json=structuredOutput,proto3" json:"structured_output,omitempty"`
 	// The number of most recent memories that an agent keeps.
-	MaxMemories   int32 `protobuf:"varint,7,opt,name=max_memories,json=maxMemories,proto3" json:"max_memories,omitempty"`
+	MaxMemories int32 `protobuf:"varint,7,opt,name=max_memories,json=maxMemories,proto3" json:"max_memories,omitempty"`
+	// The request field that carries max_tokens. Empty stands for max_completion_tokens.
+	MaxTokensField string `protobuf:"bytes,8,opt,name=max_tokens_field,json=maxTokensField,proto3" json:"max_tokens_field,omitempty"`
+	// The role of the system message. Empty stands for system, and with user it joins the user message.
+	SystemRole string `protobuf:"bytes,9,opt,name=system_role,json=systemRole,proto3" json:"system_role,omitempty"`
+	// Request fields that are not sent.
+	OmitFields []string `protobuf:"bytes,10,rep,name=omit_fields,json=omitFields,proto3" json:"omit_fields,omitempty"`
+	// A JSON object whose members are added to each request; may be empty.
+	ExtraBody     string `protobuf:"bytes,11,opt,name=extra_body,json=extraBody,proto3" json:"extra_body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,12 +130,40 @@ func (x *OpenAI) GetMaxMemories() int32 {
 	return 0
 }
 
+func (x *OpenAI) GetMaxTokensField() string {
+	if x != nil {
+		return x.MaxTokensField
+	}
+	return ""
+}
+
+func (x *OpenAI) GetSystemRole() string {
+	if x != nil {
+		return x.SystemRole
+	}
+	return ""
+}
+
+func (x *OpenAI) GetOmitFields() []string {
+	if x != nil {
+		return x.OmitFields
+	}
+	return nil
+}
+
+func (x *OpenAI) GetExtraBody() string {
+	if x != nil {
+		return x.ExtraBody
+	}
+	return ""
+}
+
 var File_outstep_v1_openai_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/openai.proto\x12\n" +
-	"outstep.v1\"\x81\x02\n" +
+	"outstep.v1\"\x8c\x03\n" +
 	"\x06OpenAI\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
 	"\x06prompt\x18\x02 \x01(\tR\x06prompt\x12#\n" +
@@ -136,7 +172,15 @@ const file_outstep_v1_openai_proto_rawDesc = "" +
 	"max_tokens\x18\x04 \x01(\x05R\tmaxTokens\x12%\n" +
 	"\vtemperature\x18\x05 \x01(\x01H\x00R\vtemperature\x88\x01\x01\x12+\n" +
 	"\x11structured_output\x18\x06 \x01(\bR\x10structuredOutput\x12!\n" +
-	"\fmax_memories\x18\a \x01(\x05R\vmaxMemoriesB\x0e\n" +
+	"\fmax_memories\x18\a \x01(\x05R\vmaxMemories\x12(\n" +
+	"\x10max_tokens_field\x18\b \x01(\tR\x0emaxTokensField\x12\x1f\n" +
+	"\vsystem_role\x18\t \x01(\tR\n" +
+	"systemRole\x12\x1f\n" +
+	"\vomit_fields\x18\n" +
+	" \x03(\tR\n" +
+	"omitFields\x12\x1d\n" +
+	"\n" +
+	"extra_body\x18\v \x01(\tR\textraBodyB\x0e\n" +
 	"\f_temperatureB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (

@@ -190,6 +190,7 @@ func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {
 	report := &pb.CallReport{CallId: task.CallID}
 	if failure, ok := errors.AsType[*model.Error](err); ok {
 		report.Outcome, report.Error, usage = failure.Outcome, failure.Message, failure.Usage
+		report.Unbilled = failure.Unbilled
 		if failure.RetryAfter > 0 {
 			report.RetryAfter = durationpb.New(failure.RetryAfter)
 		}

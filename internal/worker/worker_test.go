@@ -29,7 +29,7 @@ func TestTask_BecomesARequestAndARecord(t *testing.T) {
 	call := receive(t, cluster.modelCalls)
 	require.Equal(t, `{"run":"demo","seed":7,"step":5,"agent":{"id":"b","x":10,"y":20,"public":"public","private":"private"},`+
 		`"neighbors":[{"id":"a","x":10,"y":20,"public":"public"},{"id":"d","x":10,"y":20,"public":"public"}]}`, call.body)
-	require.Equal(t, "abc-1-5-f", call.header.Get("Idempotency-Key"))
+	require.Regexp(t, "-abc-1-5-f$", call.header.Get("Idempotency-Key"))
 	require.Equal(t, "1a", call.header.Get("Outstep-Attempt"))
 	require.Equal(t, "too fast", call.header.Get("Outstep-Previous-Error"))
 	call.response <- `{"x":12,"public":[1],"private":null,"output":"done","usage":{"tokens":3}}`

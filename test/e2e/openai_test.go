@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/worker/model/openai/openaitest"
+	"outstep/test/openaitest"
 )
 
 func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing.T) {
@@ -38,7 +38,8 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 		case completionCount.Add(1)%11 == 0 && request.Seed != nil:
 			openaitest.WriteCompletion(writer, action[:10], "length")
 		default:
-			openaitest.WriteCompletion(writer, "<think>My key is "+apiKey+".</think>\n```json\n"+action+"\n```\nAnything else?", "stop")
+			openaitest.WriteCompletion(writer,
+				"<think>My key is "+apiKey+".</think>\n```json\n"+action+"\n```\nAnything else?", "stop")
 		}
 	}))
 	defer mock.Close()
@@ -46,7 +47,8 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 	require.NoError(t, err)
 	directory, baseURL := t.TempDir(), mock.URL+"/v1"
 	startRun := func() *process {
-		command := newOutstepCommand(t, "run", scenarioPath, "--data-dir", directory, "--run-id", "village", "--set", "model.url="+baseURL)
+		command := newOutstepCommand(t, "run", scenarioPath, "--data-dir", directory, "--run-id", "village",
+			"--set", "model.url="+baseURL)
 		command.Env = append(command.Environ(), "OPENAI_API_KEY="+apiKey, "OPENAI_BASE_URL="+baseURL)
 		return startProcess(t, command)
 	}
@@ -58,7 +60,8 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 
 	address := startOutstep(t, "dashboard", "--data-dir", directory).waitForOutput(`http://([^/\s]+)`)
 	runOutstep(t, "verify", "village", "--servers", address)
-	usage := parseJSON[struct{ Usage map[string]int64 }](t, runOutstep(t, "status", "village", "--json", "--servers", address)).Usage
+	usage := parseJSON[struct{ Usage map[string]int64 }](t,
+		runOutstep(t, "status", "village", "--json", "--servers", address)).Usage
 	require.Greater(t, completionCount.Load(), int64(agentCount*stepCount))
 	require.Equal(t, completionCount.Load(), usage["calls"])
 	require.Equal(t, completionCount.Load()*(openaitest.PromptTokens+openaitest.CompletionTokens), usage["tokens"])

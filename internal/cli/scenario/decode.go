@@ -90,6 +90,10 @@ func (decoder nodeDecoder) decodeValue(key string, keyNode, node *yaml.Node, tar
 		target = target.Elem()
 	}
 	switch {
+	case jsonValueKeys[key]:
+		encoded, err := decoder.encodeJSONValue(key, node)
+		target.SetString(encoded)
+		return err
 	case node.Kind == yaml.MappingNode && (target.Kind() == reflect.Struct || target.Kind() == reflect.Map):
 		return decoder.decodeMapping(key, node, target)
 	case node.Kind == yaml.SequenceNode && target.Kind() == reflect.Slice:

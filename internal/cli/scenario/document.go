@@ -8,7 +8,6 @@ import (
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/pb"
-	"outstep/internal/worker/model"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
@@ -110,7 +109,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 	if err := settings.ValidatePartialSpec(spec); err != nil {
 		return nil, err
 	}
-	if err := validateAdapter(model); err != nil {
+	if _, err := newAgentValidator(spec); err != nil {
 		return nil, err
 	}
 	usesTown := keys.hasKey("agents.generate") || keys.hasKey("model.stub")
@@ -121,14 +120,6 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		Spec: spec, From: document.From,
 		TimeScale: document.Model.Stub.TimeScale, RedrawShare: document.Model.Stub.RedrawShare,
 	}, nil
-}
-
-// validateAdapter checks what only the model client can: the prompt templates, which servers treat as opaque.
-func validateAdapter(modelSpec *pb.Model) error {
-	if err := model.ValidateSettings(modelSpec); err != nil {
-		return &settings.KeyError{Key: "model.openai", Cause: err}
-	}
-	return nil
 }
 
 func validateKeys(keys keyLocations) error {

@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -30,7 +28,7 @@ type Options struct {
 // Attempt describes one model call.
 type Attempt struct {
 	Request *world.Request
-	// IdempotencyKey is the Idempotency-Key header; see FormatIdempotencyKey.
+	// IdempotencyKey is the result of FormatIdempotencyKey. The header adds a digest of the body.
 	IdempotencyKey string
 	// Token is the Outstep-Attempt header.
 	Token string
@@ -62,8 +60,12 @@ type Caller struct {
 	rules          world.Rules
 	timeout        time.Duration
 	stubParameters string
-	balancer       *balancer
-	adapter        *openai.Adapter // nil unless the model's kind is openai
+	budget         map[string]float64
+	// versionDigest covers the settings that can change answers without changing the body. Unlike
+	// pb.Model.ComputeAnswerDigest it is equal in all builds, as the keys of one step must be.
+	versionDigest uint64
+	balancer      *balancer
+	adapter       *openai.Adapter // nil unless the model's kind is openai
 }
 
 // NewCaller returns a Caller for spec, which must name at least one URL.
@@ -87,25 +89,19 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 		rules:          spec.GetRules(),
 		timeout:        settings.GetTimeout().AsDuration(),
 		stubParameters: settings.GetStub(),
+		budget:         settings.GetBudget(),
+		versionDigest:  world.ComputeDigest(fmt.Appendf(nil, "%x %x", settings.GetVersion(), settings.GetStub())),
 		balancer:       &balancer{endpoints: endpoints},
 	}
 	if settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
-		if caller.adapter, err = openai.NewAdapter(settings.GetOpenai(), caller.rules); err != nil {
+		if caller.adapter, err = openai.NewAdapter(spec); err != nil {
 			return nil, err
 		}
 		for _, target := range endpoints {
-			target.url = getCompletionURL(target.url)
+			target.url, target.servesCompletions = getCompletionURL(target.url), true
 		}
 	}
 	return caller, nil
-}
-
-// ValidateSettings checks the adapter settings of a model of kind openai.
-func ValidateSettings(settings *pb.Model) (err error) {
-	if settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
-		_, err = openai.NewAdapter(settings.GetOpenai(), world.Rules{})
-	}
-	return err
 }
 
 // FormatIdempotencyKey returns the key of one variant of an agent step. Variant 0 is the ordinary call.
@@ -128,7 +124,7 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 		}
 	})
 	if attempt.BeforeSend != nil && !attempt.BeforeSend(digest) {
-		return Result{}, &Error{Outcome: pb.Outcome_OUTCOME_CANCELED, Message: "call canceled"}
+		return Result{}, newCanceledError(false)
 	}
 	startTime := time.Now()
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(caller.timeout))
@@ -140,7 +136,7 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 	if caller.adapter != nil {
 		result, failure = caller.callCompletions(ctx, target, &attempt)
 	} else {
-		result, failure = caller.callService(ctx, target, &attempt, *body)
+		result, failure = caller.callService(ctx, target, &attempt, *body, digest)
 	}
 	endTime := time.Now()
 	caller.balancer.releaseEndpoint(target, failure, endTime)
@@ -165,24 +161,33 @@ func encodeRequest(buffer []byte, request *world.Request) []byte {
 }
 
 // callService speaks the model protocol.
-func (caller *Caller) callService(ctx context.Context, target *endpoint, attempt *Attempt, body []byte) (Result, *Error) {
-	header := make(http.Header, 8)
-	if caller.stubParameters != "" {
-		header.Set("Outstep-Stub", caller.stubParameters)
-	}
-	response, failure := caller.postRequest(ctx, target, attempt, header, body)
+func (caller *Caller) callService(
+	ctx context.Context, target *endpoint, attempt *Attempt, body []byte, digest uint64,
+) (Result, *Error) {
+	received, failure := caller.postRequest(ctx, target, attempt, body, digest)
 	if failure != nil {
+		if failure.mayBeBilled() {
+			reported, _ := caller.parseResponse(failure.Response, attempt) // only the usage matters
+			failure.Usage = reported.Usage
+		}
 		return Result{}, failure
 	}
-	result, err := ParseResponse(response.body, caller.rules, &attempt.Request.Agent)
-	if response.endsAtClose && errors.Is(err, io.ErrUnexpectedEOF) {
-		return Result{}, &Error{
-			Outcome: pb.Outcome_OUTCOME_FAILED,
-			Message: fmt.Sprintf("%s closed the connection before the response was complete", target.name),
-		}
-	}
+	result, err := caller.parseResponse(received.body, attempt)
 	if err != nil {
-		return Result{}, newInvalidError(err, response.body, result.Usage)
+		return Result{}, classifyBodyError(target, received, result.Usage, err)
 	}
 	return result, nil
+}
+
+// parseResponse is ParseResponse, but also refuses and drops any amount that would lower a total with a budget.
+func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (Result, error) {
+	result, err := ParseResponse(body, caller.rules, &attempt.Request.Agent)
+	result.Usage = slices.DeleteFunc(result.Usage, func(usage world.Usage) bool {
+		isRefused := usage.Amount < 0 && caller.budget[usage.Name] > 0
+		if isRefused && err == nil {
+			err = fmt.Errorf("usage: %q has a budget, so must not be negative, got %g", usage.Name, usage.Amount)
+		}
+		return isRefused
+	})
+	return result, err
 }

@@ -34,8 +34,8 @@ func newTestSpec(urls ...string) *pb.RunSpec {
 	}
 }
 
-func newTestCaller(t testing.TB, spec *pb.RunSpec, environment map[string]string) *Caller {
-	caller, err := NewCaller(spec, Options{GetEnvironment: func(name string) string { return environment[name] }})
+func newTestCaller(t testing.TB, spec *pb.RunSpec, variables environment) *Caller {
+	caller, err := NewCaller(spec, Options{GetEnvironment: variables.get})
 	require.NoError(t, err)
 	return caller
 }
@@ -43,13 +43,20 @@ func newTestCaller(t testing.TB, spec *pb.RunSpec, environment map[string]string
 func newTestAttempt() Attempt {
 	return Attempt{IdempotencyKey: "key", Token: "token", Request: &world.Request{
 		Run: "demo", Seed: 42, Step: 8, Agent: newTestAgent(),
-		Neighbors: []world.Agent{{ID: "bo", Position: world.Position{X: 199, Y: 1}, Public: []byte(`{"says":"hello"}`)}, {ID: "cy"}},
+		Neighbors: []world.Agent{
+			{ID: "bo", Position: world.Position{X: 199, Y: 1}, Public: []byte(`{"says":"hello"}`)}, {ID: "cy"},
+		},
 	}}
 }
 
 func requireFailure(t *testing.T, caller *Caller, expected pb.Outcome) *Error {
 	t.Helper()
 	_, err := caller.Call(t.Context(), newTestAttempt())
+	return requireOutcome(t, err, expected)
+}
+
+func requireOutcome(t *testing.T, err error, expected pb.Outcome) *Error {
+	t.Helper()
 	var failure *Error
 	require.ErrorAs(t, err, &failure)
 	require.Equal(t, expected, failure.Outcome, failure.Message)
@@ -83,42 +90,28 @@ func TestCall_SendsTheProtocolsRequest(t *testing.T) {
 	require.NoError(t, err)
 	request := <-requests
 	require.Equal(t, "POST /step?a=b", request.Method+" "+request.RequestURI)
-	require.Equal(t, `{"run":"demo","seed":42,"step":8,"agent":{"id":"ada","x":200,"y":2,"public":{"says":"old"},"private":{"goal":"market"}},`+
-		`"neighbors":[{"id":"bo","x":199,"y":1,"public":{"says":"hello"}},{"id":"cy","x":0,"y":0,"public":null}]}`, string(body))
+	require.Equal(t, `{"run":"demo","seed":42,"step":8,`+
+		`"agent":{"id":"ada","x":200,"y":2,"public":{"says":"old"},"private":{"goal":"market"}},`+
+		`"neighbors":[{"id":"bo","x":199,"y":1,"public":{"says":"hello"}},`+
+		`{"id":"cy","x":0,"y":0,"public":null}]}`, string(body))
+	require.Regexp(t, "^[0-9a-f]+-key$", request.Header.Get("Idempotency-Key"))
+	request.Header.Del("Idempotency-Key")
 	require.Equal(t, http.Header{
 		"Content-Length": {fmt.Sprint(len(body))}, "Content-Type": {"application/json"},
-		"Idempotency-Key": {"key"}, "Outstep-Attempt": {"token"}, "Outstep-Stub": {"town"}, "User-Agent": {"outstep"},
+		"Outstep-Agent": {"ada"}, "Outstep-Attempt": {"token"}, "Outstep-Stub": {"town"}, "User-Agent": {"outstep"},
 		"Outstep-Previous-Error": {`bad "\u00e9"\r\nInjected: 1`},
 	}, request.Header)
 	require.Equal(t, world.Position{X: 200, Y: 5}, result.Position)
 	require.Equal(t, world.ComputeDigest(body), result.InputDigest)
 	require.EqualValues(t, 1, sentCount.Load())
 
-	_, err = caller.Call(t.Context(), newTestAttempt())
+	attempt = newTestAttempt()
+	attempt.Request.Agent.ID = " é\r\n"
+	_, err = caller.Call(t.Context(), attempt)
 	require.NoError(t, err)
-	require.NotContains(t, (<-requests).Header, "Outstep-Previous-Error")
-}
-
-func TestCall_ClassifiesStatusCodes(t *testing.T) {
-	for expected, statuses := range map[pb.Outcome][]int{
-		pb.Outcome_OUTCOME_REJECTED: {408, 409, 429, 502, 503},
-		pb.Outcome_OUTCOME_FAILED:   {500, 501, 504, 529},
-		pb.Outcome_OUTCOME_INVALID:  {201, 301, 307, 400, 401, 404},
-	} {
-		for _, status := range statuses {
-			var requestCount atomic.Int32
-			service := startService(t, func(writer http.ResponseWriter, _ *http.Request) {
-				requestCount.Add(1)
-				writer.Header().Set("Location", "/other")
-				writer.Header().Set("Retry-After", "7")
-				http.Error(writer, "try\n\x1blater", status)
-			})
-			failure := requireFailure(t, newTestCaller(t, newTestSpec(service.URL), nil), expected)
-			require.Equal(t, fmt.Sprintf("HTTP %d from %s: try later", status, service.URL), failure.Message)
-			require.Equal(t, 7*time.Second, failure.RetryAfter)
-			require.EqualValues(t, 1, requestCount.Load())
-		}
-	}
+	request = <-requests
+	require.NotContains(t, request.Header, "Outstep-Previous-Error")
+	require.Equal(t, "%20%C3%A9%0D%0A", request.Header.Get("Outstep-Agent"))
 }
 
 func TestCall_LostConnectionIsPossiblyBilledAndNeverReplayed(t *testing.T) {
@@ -156,10 +149,13 @@ func TestCall_TimeoutAndCancellationCoverTheResponseBody(t *testing.T) {
 	attempt := newTestAttempt()
 	attempt.OnSent = cancel
 	_, err := newTestCaller(t, spec, nil).Call(ctx, attempt)
-	require.EqualError(t, err, "call canceled")
+	require.True(t, requireOutcome(t, err, pb.Outcome_OUTCOME_CANCELED).mayBeBilled())
+	_, err = newTestCaller(t, spec, nil).Call(ctx, newTestAttempt())
+	require.False(t, requireOutcome(t, err, pb.Outcome_OUTCOME_CANCELED).mayBeBilled())
 
 	spec.Model.Timeout = durationpb.New(500 * time.Millisecond)
-	require.Contains(t, requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FAILED).Message, "within model.timeout (500ms)")
+	failure := requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FAILED)
+	require.Contains(t, failure.Message, "within model.timeout (500ms)")
 }
 
 func TestCall_RefusesAnEndlessResponse(t *testing.T) {
@@ -171,26 +167,6 @@ func TestCall_RefusesAnEndlessResponse(t *testing.T) {
 	failure := requireFailure(t, newTestCaller(t, newTestSpec(service.URL), nil), pb.Outcome_OUTCOME_INVALID)
 	require.Contains(t, failure.Message, "response exceeds")
 	require.Len(t, failure.Response, maxResponseSampleBytes)
-}
-
-func TestCall_InvalidResponseKeepsItsUsageAndBody(t *testing.T) {
-	const body = `{"x":0.5,"usage":{"tokens":9}}`
-	service := startService(t, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) })
-	failure := requireFailure(t, newTestCaller(t, newTestSpec(service.URL), nil), pb.Outcome_OUTCOME_INVALID)
-	require.Equal(t, []world.Usage{{Name: "tokens", Amount: 9}}, failure.Usage)
-	require.Equal(t, body, string(failure.Response))
-}
-
-func TestParseRetryAfter(t *testing.T) {
-	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	for value, expected := range map[string]time.Duration{
-		"": 0, "soon": 0, "-3": 0, "NaN": 0, "120": 2 * time.Minute, "0.25": 250 * time.Millisecond, "99999999999999999999": maxRetryAfter,
-		"Tue, 01 Jan 2030 00:00:30 GMT": 30 * time.Second, "Mon, 31 Dec 2029 00:00:00 GMT": 0,
-	} {
-		require.Equal(t, expected, parseRetryAfter(http.Header{"Retry-After": {value}}, now), value)
-	}
-	offsetClock := http.Header{"Retry-After": {"Wed, 01 Jan 2020 00:00:05 GMT"}, "Date": {"Wed, 01 Jan 2020 00:00:00 GMT"}}
-	require.Equal(t, 5*time.Second, parseRetryAfter(offsetClock, now))
 }
 
 func TestBalancer_AvoidsAFailingEndpointAndProbesItOnce(t *testing.T) {

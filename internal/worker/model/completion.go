@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"outstep/internal/pb"
 	"outstep/internal/worker/model/openai"
+	"outstep/internal/world"
 )
 
 const completionsPath = "chat/completions"
@@ -22,70 +23,59 @@ func getCompletionURL(base *url.URL) *url.URL {
 	return rooted.JoinPath(completionsPath)
 }
 
-// completionClient is the OpenAI library's connection for one attempt. It gives
-// chat completions the same limits and outcome classes as the model protocol.
-type completionClient struct {
-	ctx     context.Context
-	caller  *Caller
-	target  *endpoint
-	attempt *Attempt
-
-	responseBody []byte
-	failure      *Error
-}
-
-func (client *completionClient) Do(request *http.Request) (*http.Response, error) {
-	body, err := io.ReadAll(request.Body)
-	if err != nil {
-		return nil, err
-	}
-	received, failure := client.caller.postRequest(client.ctx, client.target, client.attempt, http.Header{}, body)
-	if failure != nil {
-		client.failure = failure
-		return nil, failure
-	}
-	client.responseBody = received.body
-	for _, key := range client.target.keys {
-		client.responseBody = bytes.ReplaceAll(client.responseBody, []byte(key), []byte(redactionMarker))
-	}
-	return &http.Response{
-		StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/json"}},
-		Body: io.NopCloser(bytes.NewReader(client.responseBody)), Request: request,
-	}, nil
-}
-
 // callCompletions computes the step with a chat completion.
 func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, attempt *Attempt) (Result, *Error) {
-	client := &completionClient{ctx: ctx, caller: caller, target: target, attempt: attempt}
-	// The library would discard a complete, paid response if it saw that ctx had just ended.
-	body, usage, err := caller.adapter.ComputeStep(context.WithoutCancel(ctx), client, attempt.Request, attempt.PreviousError)
-	if client.failure != nil {
-		return Result{}, refineCompletionError(client.failure, target)
+	body, pending, err := caller.adapter.BuildRequest(attempt.Request, attempt.PreviousError)
+	if err != nil {
+		message := "cannot build the prompt: " + err.Error()
+		return Result{}, &Error{Outcome: pb.Outcome_OUTCOME_FATAL, Message: message, Unbilled: true}
 	}
-	if errors.Is(err, openai.ErrUnusableInput) {
-		return Result{}, &Error{Outcome: pb.Outcome_OUTCOME_FATAL, Message: err.Error()}
+	received, failure := caller.postRequest(ctx, target, attempt, body, world.ComputeDigest(body))
+	if failure != nil {
+		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
+			failure.Message = explainCompletionRefusal(target, failure) + failure.Message
+		}
+		if failure.mayBeBilled() {
+			failure.Usage = openai.ParseUsage(failure.Response)
+		}
+		return Result{}, failure
+	}
+	for _, key := range target.keys {
+		received.body = bytes.ReplaceAll(received.body, []byte(key), []byte(redactionMarker))
 	}
 	var result Result
+	response, usage, err := pending.BuildResponse(received.body)
 	if err == nil {
-		result, err = ParseResponse(body, caller.rules, &attempt.Request.Agent)
+		result, err = ParseResponse(response, caller.rules, &attempt.Request.Agent)
 	}
 	if err != nil {
-		return Result{}, newInvalidError(err, client.responseBody, usage)
+		return Result{}, classifyCompletionError(target, received, usage, err)
 	}
 	result.Usage = usage
 	return result, nil
 }
 
-func refineCompletionError(failure *Error, target *endpoint) *Error {
-	apiError := openai.ParseError(failure.Response)
-	if apiError.Message != "" {
-		failure.Message = describeStatus(target, failure.Status, apiError.Message)
-	}
-	if apiError.IsQuotaExhausted || failure.Status == http.StatusPaymentRequired {
+func classifyCompletionError(target *endpoint, received response, usage []world.Usage, err error) *Error {
+	failure := classifyBodyError(target, received, usage, err)
+	if errors.Is(err, openai.ErrServerSettings) {
 		failure.Outcome = pb.Outcome_OUTCOME_FATAL
 	}
-	if failure.Status == http.StatusUnauthorized && !target.hasSecret() {
-		failure.Message = "no API key was sent (the worker needs " + apiKeyVariable + ", and model.url in " + baseURLVariable + "): " + failure.Message
+	if apiError, ok := errors.AsType[*openai.APIError](err); ok {
+		received.status = max(received.status, apiError.Status)
+		failure = classifyErrorResponse(target, received, apiError)
+		if failure.Usage = usage; len(usage) > 0 {
+			failure.Unbilled = false
+			if failure.Outcome == pb.Outcome_OUTCOME_REJECTED {
+				failure.Outcome = pb.Outcome_OUTCOME_FAILED
+			}
+		}
 	}
 	return failure
+}
+
+func explainCompletionRefusal(target *endpoint, failure *Error) string {
+	if failure.Status == http.StatusNotFound && !strings.HasSuffix(target.url.Path, "/v1/"+completionsPath) {
+		return "model.url must be the base URL, which usually ends in /v1: "
+	}
+	return openai.ExplainRefusal(failure.Response)
 }

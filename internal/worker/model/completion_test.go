@@ -1,52 +1,70 @@
 package model
 
 import (
+	"compress/gzip"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/internal/worker/model/openai/openaitest"
 	"outstep/internal/world"
+	"outstep/test/openaitest"
 )
 
 const testAPIKey = "test-key-0123456789"
 
-// startCompletionService returns the spec of a run that uses the mock, and the requests that the mock accepts.
-func startCompletionService(t *testing.T, respond func(http.ResponseWriter)) (*pb.RunSpec, chan *openaitest.Request) {
-	requests := make(chan *openaitest.Request, 16)
-	spec := newTestSpec(startService(t, openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
-		requests <- request
-		respond(writer)
-	}).ServeHTTP).URL + "/v1")
+func newCompletionSpec(address string) *pb.RunSpec {
+	spec := newTestSpec(address)
 	spec.Model.Kind = pb.ModelKind_MODEL_KIND_OPENAI
 	spec.Model.Openai = &pb.OpenAI{
 		Model: "mock", MaxTokens: 64, MaxMemories: 2, StructuredOutput: true, SystemPrompt: "You are {{.Agent.ID}}.",
 		Prompt: "Step {{.Step}}, goal {{.Agent.Private.goal}}.{{range .Neighbors}} {{.ID}}: {{json .Says}}{{end}}",
 	}
-	return spec, requests
+	return spec
 }
 
+// startCompletionService returns the spec of a run that uses the mock, and the requests that the mock accepts.
+func startCompletionService(t *testing.T, content string) (*pb.RunSpec, chan *openaitest.Request) {
+	requests := make(chan *openaitest.Request, 16)
+	handler := openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
+		requests <- request
+		openaitest.WriteCompletion(writer, content, "stop")
+	})
+	return newCompletionSpec(startService(t, handler.ServeHTTP).URL + "/v1"), requests
+}
+
+// formatCompletion returns a finished completion with this content and these further members.
+func formatCompletion(content, members string) string {
+	return fmt.Sprintf(`{"choices":[{"finish_reason":"stop","message":{"content":%q}}],%s}`, content, members)
+}
+
+const greeting = `{"say":"hi"}`
+
 func TestCompletion_RequestAndRecord(t *testing.T) {
-	const content = "<think>hm</think>```json\n{\"say\":\"hi\",\"destination\":{\"x\":200,\"y\":900},\"remember\":\"met bo\"}\n```"
-	spec, requests := startCompletionService(t, func(writer http.ResponseWriter) { openaitest.WriteCompletion(writer, content, "stop") })
+	const content = "<think>hm</think>```json\n" +
+		`{"say":"hi","destination":{"x":200,"y":900},"remember":"met bo"}` + "\n```"
+	spec, requests := startCompletionService(t, content)
 	attempt := newTestAttempt()
 	result, err := newTestCaller(t, spec, nil).Call(t.Context(), attempt)
 	require.NoError(t, err)
 	require.Equal(t, world.Position{X: 200, Y: 7}, result.Position)
 	require.Equal(t, `{"says":"hi"}`, string(result.Public))
-	require.Equal(t, `{"destination":{"x":200,"y":900},"memories":[{"step":8,"text":"met bo"}],"goal":"market"}`, string(result.Private))
-	require.Equal(t, fmt.Sprintf(`{"content":%q,"finish_reason":"stop","usage":{"prompt_tokens":100,"completion_tokens":20,"total_tokens":120}}`, content), string(result.Output))
+	require.Equal(t, `{"destination":{"x":200,"y":900},"memories":[{"step":8,"text":"met bo"}],"goal":"market"}`,
+		string(result.Private))
+	require.Equal(t, fmt.Sprintf(`{"content":%q,"finish_reason":"stop",`, content)+
+		`"usage":{"prompt_tokens":100,"completion_tokens":20,"total_tokens":120}}`, string(result.Output))
 	require.Contains(t, result.Usage, world.Usage{Name: "tokens", Amount: 120})
 	require.Equal(t, world.ComputeDigest(world.AppendRequest(nil, attempt.Request)), result.InputDigest)
 
 	request := <-requests
 	require.Regexp(t, `^You are ada\.\n\nReply with one JSON object`, request.Messages[0].Content)
 	require.Equal(t, `Step 8, goal market. bo: "hello" cy: ""`, request.Messages[1].Content)
-	require.Equal(t, "key", request.Header.Get("Idempotency-Key"))
+	require.Equal(t, "ada", request.Header.Get("Outstep-Agent"))
 	require.Equal(t, 64, request.MaxCompletionTokens)
 	require.True(t, request.ResponseFormat.JSONSchema.Strict)
 	require.NotNil(t, request.Seed)
@@ -61,27 +79,102 @@ func TestCompletion_RequestAndRecord(t *testing.T) {
 	require.Nil(t, request.ResponseFormat)
 	require.Nil(t, request.Seed)
 	require.Equal(t, new(0.0), request.Temperature)
-}
 
-func TestCompletion_SavesSeparateReasoning(t *testing.T) {
-	spec, _ := startCompletionService(t, func(writer http.ResponseWriter) {
-		fmt.Fprint(writer, `{"choices":[{"message":{"content":"{\"say\":\"\"}","reasoning_content":"why not"}}]}`)
-	})
-	result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	attempt.PreviousError = "HTTP 400"
+	_, err = newTestCaller(t, spec, nil).Call(t.Context(), attempt)
 	require.NoError(t, err)
-	require.Contains(t, string(result.Output), `"reasoning":"why not"`)
+	request = <-requests
+	require.NotContains(t, request.Messages[1].Content, "HTTP 400")
+	require.Nil(t, request.Seed)
 }
 
-func TestCompletion_UnusableReplyIsInvalidAndCounted(t *testing.T) {
+// captureRequestBody returns the body that is sent with these settings.
+func captureRequestBody(t *testing.T, configure func(*pb.OpenAI)) string {
+	bodies := make(chan []byte, 1)
+	spec := newCompletionSpec(startService(t, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		bodies <- body
+		openaitest.WriteCompletion(writer, greeting, "stop")
+	}).URL)
+	configure(spec.Model.Openai)
+	_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	require.NoError(t, err)
+	return string(<-bodies)
+}
+
+func TestCompletion_SchemaListsTheKeysInThePromptsOrder(t *testing.T) {
+	body := captureRequestBody(t, func(*pb.OpenAI) {})
+	require.Regexp(t, `\\"say\\".*\\"destination\\".*\\"remember\\"`, body)
+	require.Regexp(t, `"say":{.*"destination":{.*"remember":{`, body)
+}
+
+func TestCompletion_SettingsAddRenameAndOmitRequestFields(t *testing.T) {
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal([]byte(captureRequestBody(t, func(options *pb.OpenAI) {
+		options.MaxTokensField, options.SystemRole, options.OmitFields = "max_tokens", "user", []string{"seed", "model"}
+		options.ExtraBody = `{"enable_thinking":false,"response_format":{"type":"json_object"}}`
+	})), &fields))
+	require.Regexp(t, `(?s)^\[map\[content:You are ada\..*Reply with.*\n\nStep 8, [^[]* role:user\]\]$`,
+		fields["messages"])
+	delete(fields, "messages")
+	require.Equal(t, map[string]any{
+		"max_tokens": 64.0, "enable_thinking": false, "response_format": map[string]any{"type": "json_object"},
+	}, fields)
+}
+
+func TestCompletion_ReadsEachServersFormOfAFinishedReply(t *testing.T) {
+	for _, choice := range []string{
+		`"message":{"content":" {\"say\":\"hi\"}\n","reasoning_content":"why not"}`,
+		`"finish_reason":"eos_token",
+			"message":{"content":"{\"say\":\"hi\"}","reasoning":"why not","reasoning_content":1}`,
+		`"finish_reason":"stop","message":{"content":[
+			{"type":"thinking","thinking":[{"type":"text","text":"why"}]}, {"type":"thinking","thinking":" not"},
+			{"type":"text","text":"{\"say\":"}, {"type":"text","text":"\"hi\"}"}]}`,
+	} {
+		spec := newCompletionSpec(startFixedService(t, 200, `{"choices":[{`+choice+`}]}`))
+		result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		require.NoError(t, err, choice)
+		require.Equal(t, `{"says":"hi"}`, string(result.Public))
+		require.Contains(t, string(result.Output), `"reasoning":"why not"`)
+	}
+}
+
+func TestCompletion_DecompressesWithinTheSizeLimit(t *testing.T) {
+	newCaller := func(status int, body string) *Caller {
+		return newTestCaller(t, newCompletionSpec(startService(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Encoding", "gzip")
+			writer.WriteHeader(status)
+			compressor, _ := gzip.NewWriterLevel(writer, gzip.BestSpeed)
+			fmt.Fprint(compressor, body)
+			compressor.Close()
+		}).URL), nil)
+	}
+	_, err := newCaller(200, formatCompletion(greeting, `"id":""`)).Call(t.Context(), newTestAttempt())
+	require.NoError(t, err)
+	requireFailure(t, newCaller(429, `{"error":{"code":"insufficient_quota"}}`), pb.Outcome_OUTCOME_FATAL)
+	oversized := requireFailure(t, newCaller(200, strings.Repeat(" ", maxResponseBytes+1)), pb.Outcome_OUTCOME_INVALID)
+	require.Contains(t, oversized.Message, "response exceeds")
+}
+
+func TestCompletion_UnfinishedOrAmbiguousReplyIsInvalidAndCounted(t *testing.T) {
 	for _, test := range []struct {
 		content                any
 		finishReason, expected string
 	}{
 		{nil, "content_filter", `reply: content is null or empty (finish_reason "content_filter")`},
-		{`draft {"say":"a"} but`, "length", "reply: cut off by length"},
+		{greeting, "length", "reply: cut off by length"},
+		{greeting, "abort", `reply: not finished (finish_reason "abort")`},
+		{greeting, "content_filter", "reply: not finished"},
+		{greeting, "tool_calls", "reply: not finished"},
+		{"Perhaps:\n" + greeting, "", "reply: not finished"},
+		{greeting + `{"remember":"a"}`, "stop", "reply: expected exactly one JSON object"},
+		{[]any{map[string]any{"type": "refusal", "refusal": "no"}}, "stop",
+			`reply: content has a part of type "refusal"`},
 		{"I would rather not.", "stop", "reply: no valid JSON object"},
 	} {
-		spec, _ := startCompletionService(t, func(writer http.ResponseWriter) { openaitest.WriteCompletion(writer, test.content, test.finishReason) })
+		spec := newCompletionSpec(startService(t, func(writer http.ResponseWriter, _ *http.Request) {
+			openaitest.WriteCompletion(writer, test.content, test.finishReason)
+		}).URL)
 		failure := requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_INVALID)
 		require.Contains(t, failure.Message, test.expected)
 		require.Contains(t, failure.Usage, world.Usage{Name: "tokens", Amount: 120})
@@ -89,56 +182,155 @@ func TestCompletion_UnusableReplyIsInvalidAndCounted(t *testing.T) {
 	}
 }
 
-func TestCompletion_ClassifiesErrorsWithoutRetrying(t *testing.T) {
-	for _, test := range []struct {
-		status, retryAfter int
-		body               string
-		outcome            pb.Outcome
-		message            string
-	}{
-		{200, 0, `{"choices":[]}`, pb.Outcome_OUTCOME_INVALID, "no choices$"},
-		{200, 0, `null`, pb.Outcome_OUTCOME_INVALID, "no choices$"},
-		{200, 0, `{"error":"model is loading"}`, pb.Outcome_OUTCOME_INVALID, "no choices: model is loading$"},
-		{200, 0, `{"choices":[{"message":{"content":null,"refusal":"no"}}]}`, pb.Outcome_OUTCOME_INVALID, "refused: no$"},
-		{200, 0, `<html>`, pb.Outcome_OUTCOME_INVALID, "error parsing response"},
-		{400, 0, `{"object":"error","message":"context too long","code":400}`, pb.Outcome_OUTCOME_INVALID, ": context too long$"},
-		{401, 0, ``, pb.Outcome_OUTCOME_INVALID, "^no API key was sent"},
-		{429, 0, `{"error":{"message":"slow down","code":"rate_limit_exceeded"}}`, pb.Outcome_OUTCOME_REJECTED, ": slow down$"},
-		{429, 3, `{"error":{"message":"slow down","code":"rate_limit_exceeded"}}`, pb.Outcome_OUTCOME_REJECTED, ": slow down$"},
-		{429, 0, `{"error":{"message":"no credit","code":"insufficient_quota"}}`, pb.Outcome_OUTCOME_FATAL, ": no credit$"},
-		{500, 0, `crashed`, pb.Outcome_OUTCOME_FAILED, ": crashed$"},
+func TestCompletion_ClassifiesErrors(t *testing.T) {
+	type test struct {
+		status        int
+		body, message string
+	}
+	for outcome, tests := range map[pb.Outcome][]test{
+		pb.Outcome_OUTCOME_INVALID: {
+			{200, `{"choices":[]}`, "1 choice, got 0$"},
+			{200, `{"choices":[{},{}]}`, "1 choice, got 2$"},
+			{200, `null`, "1 choice, got 0$"},
+			{200, `{"error":"unknown endpoint"}`, ": unknown endpoint$"},
+			{200, `{"choices":[{"message":{"content":null,"refusal":"no"}}]}`, "refused: no$"},
+			{200, `<html>`, "malformed completion"},
+			{400, `{"object":"error","message":"context too long","code":400}`, "^HTTP 400 .*: context too long$"},
+			{400, `[{"error":{"message":"Unknown name \"seed\""}}]`, `omit_fields=\[seed\]`},
+			{401, ``, "^no API key was sent"},
+			{404, `not found`, "usually ends in /v1"},
+			{500, `{"error":{"message":"System role not supported"}}`, "system_role=user"},
+			{500, `{"error":{"code":500,"message":"Failed to parse input at pos 8: "}}`, "^reply: "},
+		},
+		pb.Outcome_OUTCOME_REJECTED: {
+			{200, `{"error":{"code":429}}`, "HTTP 429"},
+			{200, `{"error":{"code":"503","message":"later"},"choices":null}`, ": later$"},
+			{200, `{"error":{"type":"rate_limit_error"}}`, "HTTP 429"},
+			{200, `{"error":"model is loading"}`, ": model is loading$"},
+			{429, `{"error":{"message":"slow down","code":"rate_limit_exceeded"}}`, ": slow down$"},
+		},
+		pb.Outcome_OUTCOME_FAILED: {
+			{200, `{"error":{"code":502,"message":"upstream"}}`, ": upstream$"},
+			{200, `{"error":{"code":429},"usage":{"total_tokens":5}}`, "HTTP 429"},
+			{200, `{"choices":[{"finish_reason":"error","error":{"code":429,"message":"lost"}}]}`, ": lost$"},
+			{500, `crashed`, ": crashed$"},
+		},
+		pb.Outcome_OUTCOME_FATAL: {
+			{200, `{"error":{"code":402,"message":"no credit"}}`, ": no credit$"},
+			{402, `no credit`, ": no credit$"},
+		},
 	} {
-		spec, requests := startCompletionService(t, func(writer http.ResponseWriter) {
-			if test.retryAfter > 0 {
-				writer.Header().Set("Retry-After", fmt.Sprint(test.retryAfter))
-			}
-			http.Error(writer, test.body, test.status)
-		})
-		failure := requireFailure(t, newTestCaller(t, spec, nil), test.outcome)
-		require.Regexp(t, test.message, failure.Message)
-		require.Equal(t, time.Duration(test.retryAfter)*time.Second, failure.RetryAfter)
-		require.Len(t, requests, 1)
+		for _, test := range tests {
+			t.Run(fmt.Sprint(test.status, test.body), func(t *testing.T) {
+				spec := newCompletionSpec(startFixedService(t, test.status, test.body))
+				require.Regexp(t, test.message, requireFailure(t, newTestCaller(t, spec, nil), outcome).Message)
+			})
+		}
 	}
 }
 
-func TestCompletion_MisspelledTemplateKeyCostsNoCall(t *testing.T) {
-	spec, requests := startCompletionService(t, nil)
-	spec.Model.Openai.Prompt = "{{.Agent.Private.gaol}}"
-	require.Contains(t, requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FATAL).Message, `no entry for key "gaol"`)
-	require.Empty(t, requests)
+func TestCompletion_ReportsOnlyKnownUsage(t *testing.T) {
+	const counts = `"prompt_tokens":7,"completion_tokens":2`
+	const totals = "{tokens 9} {prompt_tokens 7} {completion_tokens 2}"
+	for _, test := range [][2]string{
+		{`"id":""`, ""},
+		{`"usage":"none"`, ""},
+		{`"usage":{"prompt_tokens":0,"completion_tokens":0,"total_tokens":0}`, ""},
+		{`"usage":{"prompt_tokens":-7,"completion_tokens":"NaN","total_tokens":-1e999}`, ""},
+		{`"usage":{"total_tokens":1e999}`, "{tokens 1e+15}"},
+		{`"usage":{"completion_tokens":2}`, "{completion_tokens 2}"},
+		{`"usage":{` + counts + `,"total_tokens":-9,"prompt_tokens_details":null}`, totals},
+		{`"usage":{` + counts + `,"prompt_tokens_details":{"cached_tokens":5}}`, totals + " {cached_tokens 5}"},
+		{`"usage":{` + counts + `},"timings":{"cache_n":0}`, totals + " {cached_tokens 0}"},
+	} {
+		spec := newCompletionSpec(startFixedService(t, 200, formatCompletion(greeting, test[0])))
+		result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		require.NoError(t, err, test[0])
+		require.Equal(t, "["+test[1]+"]", fmt.Sprint(result.Usage), test[0])
+		require.NotContains(t, string(result.Output), "cached", "the output must not depend on the order of calls")
+	}
+}
+
+func TestCompletion_TruncatedPromptIsFatal(t *testing.T) {
+	english := strings.Repeat("The baker walks to the market. ", 2000) // 12,000 words
+	chinese := strings.Repeat("面包师今天早上去市场购买新鲜的面粉和鸡蛋。", 600)            // 12,000 ideographs
+	for _, test := range []struct {
+		prompt, usage string
+		isTruncated   bool
+	}{
+		{english, `"prompt_tokens":2048`, true},
+		{english, `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":2047}`, true},
+		{english, `"prompt_tokens":8191`, true},
+		{english[:len(english)/4], `"prompt_tokens":1026`, true},
+		{chinese, `"prompt_tokens":2048`, true},
+		{strings.Repeat("flour,eggs,salt,", 2000), `"prompt_tokens":4096`, true},
+
+		{english, `"prompt_tokens":12000`, false},
+		{english, `"prompt_tokens":0`, false},
+		{english, `"prompt_tokens":200,"prompt_tokens_details":{"cached_tokens":13800}`, false},
+		{english, `"prompt_tokens":200,"cache_creation_input_tokens":13800`, false},
+		{chinese, `"prompt_tokens":5400`, false},
+		{strings.Repeat("สวัสดีครับวันนี้อากาศดีมาก", 600), `"prompt_tokens":3000`, false},
+		{strings.Repeat("哈", 16000), `"prompt_tokens":2000`, false},
+		{"a" + strings.Repeat(" ", 30000) + strings.Repeat("=", 30000), `"prompt_tokens":700`, false},
+	} {
+		body := formatCompletion(greeting, `"usage":{"completion_tokens":5,`+test.usage+`}`)
+		spec := newCompletionSpec(startFixedService(t, 200, body))
+		spec.Model.Openai.Prompt = test.prompt
+		_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		if !test.isTruncated {
+			require.NoError(t, err, "%.40s: %s", test.prompt, test.usage)
+			continue
+		}
+		require.ErrorContains(t, err, "truncated the prompt", "%.40s: %s", test.prompt, test.usage)
+		failure := requireOutcome(t, err, pb.Outcome_OUTCOME_FATAL)
+		require.True(t, failure.mayBeBilled())
+		require.NotEmpty(t, failure.Usage)
+	}
+}
+
+func TestCompletion_IgnoredTokenLimitIsFatal(t *testing.T) {
+	for _, body := range []string{
+		formatCompletion(greeting, `"usage":{"completion_tokens":5000}`),
+		formatCompletion("no action", `"usage":{"completion_tokens":80}`),
+		formatCompletion(greeting, `"usage":{"prompt_tokens":10,"total_tokens":5000}`),
+		formatCompletion("<think>"+strings.Repeat("word ", 500)+"</think>"+greeting, `"usage":null`),
+	} {
+		spec := newCompletionSpec(startFixedService(t, 200, body))
+		failure := requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FATAL)
+		require.Regexp(t, "max_tokens is 64.*max_tokens_field", failure.Message)
+
+		spec.Model.Openai.MaxTokens = 5000
+		_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		require.NotContains(t, fmt.Sprint(err), "max_tokens")
+	}
+}
+
+func TestCompletion_UnusableStateOrTemplateCostsNoCall(t *testing.T) {
+	for private, expected := range map[string]string{
+		`{"gaol":"market"}`: `no entry for key "goal"`,
+		`{"goal":null}`:     "the value is null",
+		`{"goal":"","memories":[{"description":"bakes"}]}`: `"memories" must be`,
+		`{"goal":"","destination":{"lat":52.1,"lon":5.1}}`: `"destination" must be`,
+	} {
+		spec, requests := startCompletionService(t, greeting)
+		attempt := newTestAttempt()
+		attempt.Request.Agent.Private = []byte(private)
+		_, err := newTestCaller(t, spec, nil).Call(t.Context(), attempt)
+		require.ErrorContains(t, err, expected)
+		require.False(t, requireOutcome(t, err, pb.Outcome_OUTCOME_FATAL).mayBeBilled())
+		require.Empty(t, requests)
+	}
 }
 
 func TestCompletion_APIKeyGoesOnlyToTheOperatorsURL(t *testing.T) {
-	// The client library must not read these itself.
-	t.Setenv(apiKeyVariable, testAPIKey)
-	t.Setenv("OPENAI_CUSTOM_HEADERS", "X-Key: "+testAPIKey)
-	spec, requests := startCompletionService(t, func(writer http.ResponseWriter) { openaitest.WriteCompletion(writer, `{"say":""}`, "stop") })
+	spec, requests := startCompletionService(t, greeting)
 	url := spec.Model.Urls[0]
 	for trustedURLs, isSent := range map[string]bool{
 		url: true, url + "/": true, url + "/other, " + url: true,
 		"": false, url + "2": false, url[:len(url)-len("/v1")]: false, "https" + url[len("http"):]: false,
 	} {
-		caller := newTestCaller(t, spec, map[string]string{apiKeyVariable: testAPIKey, baseURLVariable: trustedURLs})
+		caller := newTestCaller(t, spec, environment{apiKeyVariable: testAPIKey, baseURLVariable: trustedURLs})
 		_, err := caller.Call(t.Context(), newTestAttempt())
 		require.NoError(t, err)
 		if header := (<-requests).Header; isSent {
@@ -149,21 +341,18 @@ func TestCompletion_APIKeyGoesOnlyToTheOperatorsURL(t *testing.T) {
 	}
 }
 
-func TestCompletion_EchoedAPIKeyIsRedacted(t *testing.T) {
-	newCaller := func(respond func(http.ResponseWriter)) *Caller {
-		spec, _ := startCompletionService(t, respond)
-		return newTestCaller(t, spec, map[string]string{apiKeyVariable: testAPIKey, baseURLVariable: spec.Model.Urls[0]})
-	}
-	failure := requireFailure(t, newCaller(func(writer http.ResponseWriter) {
-		openaitest.WriteError(writer, http.StatusUnauthorized, "invalid_api_key", "wrong key "+testAPIKey)
-	}), pb.Outcome_OUTCOME_INVALID)
+func TestCompletion_EchoedKeyIsRedacted(t *testing.T) {
+	spec := newCompletionSpec(startFixedService(t, 401, `{"error":{"message":"wrong key `+testAPIKey+`"}}`))
+	caller := newTestCaller(t, spec, environment{apiKeyVariable: testAPIKey, baseURLVariable: spec.Model.Urls[0]})
+	failure := requireFailure(t, caller, pb.Outcome_OUTCOME_INVALID)
 	require.Contains(t, failure.Message, "wrong key [redacted]")
 	require.NotContains(t, string(failure.Response), testAPIKey)
 
-	result, err := newCaller(func(writer http.ResponseWriter) {
-		openaitest.WriteCompletion(writer, `{"say":"`+testAPIKey+`"}`, "stop")
+	spec, _ = startCompletionService(t, `{"say":"our-village `+testAPIKey+`"}`)
+	result, err := newTestCaller(t, spec, environment{
+		urlVariable: spec.Model.Urls[0], headersVariable: "X-Title: our-village\napi-key: " + testAPIKey,
 	}).Call(t.Context(), newTestAttempt())
 	require.NoError(t, err)
-	require.Equal(t, `{"says":"[redacted]"}`, string(result.Public))
+	require.Equal(t, `{"says":"our-village [redacted]"}`, string(result.Public))
 	require.NotContains(t, string(result.Output), testAPIKey)
 }

@@ -129,7 +129,8 @@ func loadCredentials(getEnvironment func(string) string, kind pb.ModelKind) ([]c
 		if !httpguts.ValidHeaderFieldValue(apiKey) {
 			return nil, fmt.Errorf("%s contains a control character", apiKeyVariable)
 		}
-		if baseURLs, addressError = parseURLList(baseURLVariable, getEnvironment(baseURLVariable)); addressError != nil {
+		baseURLs, addressError = parseURLList(baseURLVariable, getEnvironment(baseURLVariable))
+		if addressError != nil {
 			return nil, addressError
 		}
 	}

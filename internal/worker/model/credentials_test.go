@@ -89,8 +89,7 @@ func TestNewCaller_NamesACredentialMistakeWithoutQuotingIt(t *testing.T) {
 
 func TestNewCaller_RefusesPlaintextCredentialsOffLoopback(t *testing.T) {
 	const address = "http://model.invalid/v1"
-	spec, _ := startCompletionService(t, nil)
-	spec.Model.Urls = []string{address}
+	spec := newCompletionSpec(address)
 	for _, variables := range []environment{
 		{baseURLVariable: address, apiKeyVariable: "secret"},
 		{urlVariable: address, headersVariable: "api-key: secret"},

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"outstep/internal/pb"
@@ -21,6 +22,10 @@ type endpoint struct {
 	credentials
 	// name is the scheme and host, the only parts of url that messages may contain.
 	name string
+	// servesCompletions is true for kind openai.
+	servesCompletions bool
+	// hasPermanentError is set while the latest attempt to connect failed for a reason that no retry removes.
+	hasPermanentError atomic.Bool
 
 	// Guarded by balancer.mutex.
 	runningCount int

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"fmt"
 	"strings"
 	"time"
 	"unicode"
@@ -28,12 +29,23 @@ type Error struct {
 	Response []byte
 	// Usage is what the response reported.
 	Usage []world.Usage
+	// Unbilled marks an OUTCOME_CANCELED or OUTCOME_FATAL attempt that the service certainly did not execute.
+	Unbilled bool
 }
 
 func (failure *Error) Error() string { return failure.Message }
 
-func newInvalidError(cause error, response []byte, usage []world.Usage) *Error {
-	return &Error{Outcome: pb.Outcome_OUTCOME_INVALID, Message: cause.Error(), Status: 200, Response: response, Usage: usage}
+func newError(outcome pb.Outcome, format string, arguments ...any) *Error {
+	return &Error{Outcome: outcome, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newCanceledError(mayBeBilled bool) *Error {
+	return &Error{Outcome: pb.Outcome_OUTCOME_CANCELED, Message: "call canceled", Unbilled: !mayBeBilled}
+}
+
+func (failure *Error) mayBeBilled() bool {
+	return !failure.Unbilled &&
+		failure.Outcome != pb.Outcome_OUTCOME_UNREACHABLE && failure.Outcome != pb.Outcome_OUTCOME_REJECTED
 }
 
 // sanitize establishes the invariants of Message and Response. Redaction precedes

@@ -2,106 +2,134 @@ package model
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"time"
 
-	"outstep/internal/pb"
+	"outstep/internal/worker/model/openai"
 )
 
 const (
-	// maxResponseBytes leaves room for the largest values with generous indentation.
+	// maxResponseBytes applies after decompression. It leaves room for the largest values with generous indentation.
 	maxResponseBytes      = 32 << 20
 	maxErrorResponseBytes = 64 << 10
-	maxRetryAfter         = 24 * time.Hour
-	connectTimeout        = 5 * time.Second
 )
 
-// httpTransport is shared by all callers, so that connections outlive sessions
-// and changes of settings. It speaks HTTP/1.1, where a canceled call closes its
-// connection and a lost connection costs one call.
-var httpTransport = &http.Transport{
-	Proxy:                  http.ProxyFromEnvironment,
-	DialContext:            (&net.Dialer{Timeout: connectTimeout}).DialContext,
-	TLSHandshakeTimeout:    connectTimeout,
-	MaxIdleConnsPerHost:    1 << 20, // the slot count is the effective limit
-	IdleConnTimeout:        time.Minute,
-	MaxResponseHeaderBytes: 256 << 10,
-	DisableCompression:     true,
-}
-
-// response is a response with status 200.
 type response struct {
-	body []byte
+	status int
+	header http.Header
+	body   []byte
 	// endsAtClose is true if the body has no framing, so that a lost connection looks like its end.
 	endsAtClose bool
 }
 
-// postRequest adds the attempt's headers to header, sends one request and
-// classifies every result other than a complete response with status 200.
-func (caller *Caller) postRequest(ctx context.Context, target *endpoint, attempt *Attempt, header http.Header, body []byte) (response, *Error) {
-	addHeaders(header, target, attempt)
-	var mayBeBilled atomic.Bool
+// postRequest sends one request, and classifies every result other than a
+// complete response with status 200. digest is world.ComputeDigest of body.
+func (caller *Caller) postRequest(
+	ctx context.Context, target *endpoint, attempt *Attempt, body []byte, digest uint64,
+) (response, *Error) {
+	reader := bytes.NewReader(body)
+	var hasStarted atomic.Bool
+	var reused net.Conn
 	trace := &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { // called by RoundTrip itself
+			if target.hasPermanentError.Store(false); info.Reused {
+				reused = info.Conn
+			}
+		},
 		WroteHeaders: func() {
-			mayBeBilled.Store(true)
+			hasStarted.Store(true)
 			if attempt.OnStarted != nil {
 				attempt.OnStarted()
 			}
 		},
-		WroteRequest: func(httptrace.WroteRequestInfo) { attempt.OnSent() }, // the transport has finished reading body
+		WroteRequest: func(httptrace.WroteRequestInfo) {
+			reader.Reset(nil) // the transport has finished reading, but keeps reader until the response ends
+			attempt.OnSent()
+		},
 	}
 	// GetBody stays nil: with it, the transport would resend a request that has
 	// an Idempotency-Key after a lost connection. RoundTrip follows no redirect.
 	request := http.Request{
-		Method: http.MethodPost, URL: target.url, Header: header,
-		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
+		Method: http.MethodPost, URL: target.url, Header: caller.buildHeader(target, attempt, digest),
+		Body: io.NopCloser(reader), ContentLength: reader.Size(),
 	}
-	received, err := httpTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	answer, err := httpTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if err != nil {
-		return response{}, caller.classifyTransportError(ctx, target, err, mayBeBilled.Load())
+		// Only a reused connection can have been closed for idleness. A service that
+		// drops new connections too must use up retry_timeout, or it would be retried forever.
+		wasClosedIdle := ctx.Err() == nil && isRequestUndelivered(reused)
+		return response{}, caller.classifyTransportError(ctx, target, err, hasStarted.Load() && !wasClosedIdle)
 	}
-	defer received.Body.Close()
+	defer answer.Body.Close()
 
-	if received.StatusCode != http.StatusOK {
-		// The status decides the outcome even if the body is incomplete.
-		text, _ := io.ReadAll(io.LimitReader(received.Body, maxErrorResponseBytes))
-		return response{}, &Error{
-			Outcome:    classifyStatus(received.StatusCode),
-			Message:    describeStatus(target, received.StatusCode, string(text)),
-			Status:     received.StatusCode,
-			RetryAfter: parseRetryAfter(received.Header, time.Now()),
-			Response:   text,
-		}
+	received := response{
+		status: answer.StatusCode, header: answer.Header,
+		endsAtClose: answer.ContentLength < 0 && len(answer.TransferEncoding) == 0,
 	}
-	text, err := io.ReadAll(io.LimitReader(received.Body, maxResponseBytes+1))
-	if err != nil {
+	if received.status != http.StatusOK {
+		received.body, _ = readBody(answer, maxErrorResponseBytes) // the status decides even if the body is incomplete
+		return response{}, classifyErrorResponse(target, received, openai.ParseError(received.body))
+	}
+	if received.body, err = readBody(answer, maxResponseBytes+1); err != nil {
 		return response{}, caller.classifyTransportError(ctx, target, err, true)
 	}
-	if len(text) > maxResponseBytes {
-		return response{}, newInvalidError(fmt.Errorf("response exceeds %d bytes", maxResponseBytes), text[:maxErrorResponseBytes], nil)
+	if len(received.body) > maxResponseBytes {
+		received.body = received.body[:maxErrorResponseBytes]
+		err = fmt.Errorf("response exceeds %d bytes", maxResponseBytes)
+		return response{}, classifyBodyError(target, received, nil, err)
 	}
-	return response{body: text, endsAtClose: received.ContentLength < 0 && len(received.TransferEncoding) == 0}, nil
+	return received, nil
 }
 
-func addHeaders(header http.Header, target *endpoint, attempt *Attempt) {
+// readBody returns at most maxBytes of the decompressed body.
+func readBody(answer *http.Response, maxBytes int64) (body []byte, err error) {
+	var reader io.Reader = answer.Body
+	if strings.EqualFold(answer.Header.Get("Content-Encoding"), "gzip") {
+		if reader, err = gzip.NewReader(reader); err != nil {
+			return nil, err
+		}
+	}
+	return io.ReadAll(io.LimitReader(reader, maxBytes))
+}
+
+func (caller *Caller) buildHeader(target *endpoint, attempt *Attempt, bodyDigest uint64) http.Header {
+	header := make(http.Header, 8)
 	header.Set("Content-Type", "application/json")
 	header.Set("User-Agent", "outstep")
-	header.Set("Idempotency-Key", attempt.IdempotencyKey)
+	header.Set("Idempotency-Key", caller.formatKeyHeader(attempt, bodyDigest))
+	header.Set("Outstep-Agent", url.PathEscape(attempt.Request.Agent.ID))
 	header.Set("Outstep-Attempt", attempt.Token)
 	if attempt.PreviousError != "" {
 		header.Set("Outstep-Previous-Error", escapeHeaderValue(attempt.PreviousError))
 	}
+	if caller.stubParameters != "" {
+		header.Set("Outstep-Stub", caller.stubParameters)
+	}
+	if caller.adapter != nil {
+		header.Set("Accept-Encoding", "gzip") // without the header, a gateway may choose any encoding
+	}
 	maps.Copy(header, target.header)
+	return header
+}
+
+// formatKeyHeader returns an Idempotency-Key that no other body or model version shares.
+//
+// Attempt.IdempotencyKey alone does not determine the body: a restored or copied run keeps its UID but may
+// take another course, and a changed prompt gives the same input another body. No counter can tell these
+// cases apart, since it would be restored or copied too, so the key includes a digest of what is sent.
+// Only the few bodies of one step and variant could collide, each pair with probability 2^-64.
+func (caller *Caller) formatKeyHeader(attempt *Attempt, bodyDigest uint64) string {
+	return strconv.FormatUint(bodyDigest^caller.versionDigest, 16) + "-" + attempt.IdempotencyKey
 }
 
 // escapeHeaderValue returns at most maxMessageBytes of printable ASCII, with
@@ -119,49 +147,4 @@ func escapeHeaderValue(text string) string {
 		escaped.WriteString(piece)
 	}
 	return escaped.String()
-}
-
-func (caller *Caller) classifyTransportError(ctx context.Context, target *endpoint, err error, mayBeBilled bool) *Error {
-	switch {
-	case errors.Is(ctx.Err(), context.Canceled):
-		return &Error{Outcome: pb.Outcome_OUTCOME_CANCELED, Message: "call canceled"}
-	case !mayBeBilled:
-		return &Error{Outcome: pb.Outcome_OUTCOME_UNREACHABLE, Message: fmt.Sprintf("cannot connect to %s: %v", target.name, err)}
-	case ctx.Err() != nil:
-		return &Error{Outcome: pb.Outcome_OUTCOME_FAILED, Message: fmt.Sprintf("no complete response from %s within model.timeout (%v)", target.name, caller.timeout)}
-	default:
-		return &Error{Outcome: pb.Outcome_OUTCOME_FAILED, Message: fmt.Sprintf("connection to %s lost during the call: %v", target.name, err)}
-	}
-}
-
-func classifyStatus(status int) pb.Outcome {
-	switch status {
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable:
-		return pb.Outcome_OUTCOME_REJECTED
-	}
-	if status/100 == 5 {
-		return pb.Outcome_OUTCOME_FAILED
-	}
-	return pb.Outcome_OUTCOME_INVALID
-}
-
-func describeStatus(target *endpoint, status int, serviceMessage string) string {
-	return strings.TrimSuffix(fmt.Sprintf("HTTP %d from %s: %s", status, target.name, serviceMessage), ": ")
-}
-
-// parseRetryAfter returns the delay of a Retry-After header in seconds or as a
-// date, or 0. A date is relative to the Date header, so clock offsets cancel.
-func parseRetryAfter(header http.Header, now time.Time) time.Duration {
-	value := header.Get("Retry-After")
-	if seconds, err := strconv.ParseFloat(value, 64); err == nil && seconds > 0 {
-		return time.Duration(min(seconds, maxRetryAfter.Seconds()) * float64(time.Second))
-	}
-	retryTime, err := http.ParseTime(value)
-	if err != nil {
-		return 0
-	}
-	if serviceTime, err := http.ParseTime(header.Get("Date")); err == nil {
-		now = serviceTime
-	}
-	return min(max(retryTime.Sub(now), 0), maxRetryAfter)
 }

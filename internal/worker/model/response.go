@@ -47,7 +47,8 @@ func ParseResponse(body []byte, rules world.Rules, previous *world.Agent) (Resul
 		return result, errors.New("malformed JSON: response is not valid UTF-8")
 	}
 	if !rules.Contains(parser.x, parser.y) {
-		return result, fmt.Errorf("position (%d, %d) is outside the world of width %d and height %d", parser.x, parser.y, rules.Width, rules.Height)
+		return result, fmt.Errorf("position (%d, %d) is outside the world of width %d and height %d",
+			parser.x, parser.y, rules.Width, rules.Height)
 	}
 	result.Position = world.Position{X: int32(parser.x), Y: int32(parser.y)}
 	if !rules.Metric.IsWithin(previous.Position, result.Position, rules.MaxSpeed) {

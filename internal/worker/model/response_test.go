@@ -17,7 +17,10 @@ import (
 var testRules = world.Rules{Width: 204, Height: 1000, MaxSpeed: 5}
 
 func newTestAgent() world.Agent {
-	return world.Agent{ID: "ada", Position: world.Position{X: 200, Y: 2}, Public: []byte(`{"says":"old"}`), Private: []byte(`{"goal":"market"}`)}
+	return world.Agent{
+		ID: "ada", Position: world.Position{X: 200, Y: 2},
+		Public: []byte(`{"says":"old"}`), Private: []byte(`{"goal":"market"}`),
+	}
 }
 
 func parseTestResponse(body string) (Result, error) {
@@ -26,7 +29,9 @@ func parseTestResponse(body string) (Result, error) {
 
 func TestParseResponse_OmittedFieldsKeepTheirValues(t *testing.T) {
 	agent := newTestAgent()
-	for _, body := range []string{`{}`, " {\r\n}\n", `{"output":null,"usage":null}`, `{"x":200.0,"\u0079":0.2e1,"usage":{}}`} {
+	for _, body := range []string{
+		`{}`, " {\r\n}\n", `{"output":null,"usage":null}`, `{"x":200.0,"\u0079":0.2e1,"usage":{}}`,
+	} {
 		result, err := parseTestResponse(body)
 		require.NoError(t, err, body)
 		require.Equal(t, Result{Position: agent.Position, Public: agent.Public, Private: agent.Private}, result, body)
@@ -36,10 +41,12 @@ func TestParseResponse_OmittedFieldsKeepTheirValues(t *testing.T) {
 func TestParseResponse_ValuesStayByteExact(t *testing.T) {
 	const spaced = "{ \"b\" : 1.50E+2,\n\"a\":[ -0, \"\\u00e9\\/\\ud800 <&>\u2028\" ], \"b\": null }"
 	const compact = "{\"b\":1.50E+2,\"a\":[-0,\"\\u00e9\\/\\ud800 <&>\u2028\"],\"b\":null}"
-	result, err := parseTestResponse(`{"x":203,"y":6,"public":` + spaced + `,"private":null,"output":` + spaced + `,"usage":{"tokens":812,"usd":0.5}}`)
+	result, err := parseTestResponse(`{"x":203,"y":6,"public":` + spaced + `,"private":null,"output":` + spaced +
+		`,"usage":{"tokens":812,"usd":0.5}}`)
 	require.NoError(t, err)
 	require.Equal(t, Result{
-		Position: world.Position{X: 203, Y: 6}, Public: []byte(compact), Private: []byte("null"), Output: []byte(compact),
+		Position: world.Position{X: 203, Y: 6}, Public: []byte(compact),
+		Private: []byte("null"), Output: []byte(compact),
 		Usage: []world.Usage{{Name: "tokens", Amount: 812}, {Name: "usd", Amount: 0.5}},
 	}, result)
 }
@@ -83,7 +90,9 @@ func TestParseResponse_NamesTheCauseOfAnInvalidResponse(t *testing.T) {
 }
 
 func TestParseResponse_SizeLimitsAreInclusiveAndIgnoreWhitespace(t *testing.T) {
-	for key, limit := range map[string]int{"public": world.MaxPublicBytes, "private": world.MaxPrivateBytes, "output": world.MaxOutputBytes} {
+	for key, limit := range map[string]int{
+		"public": world.MaxPublicBytes, "private": world.MaxPrivateBytes, "output": world.MaxOutputBytes,
+	} {
 		_, err := parseTestResponse(fmt.Sprintf(`{%q: [  "%s"  ]}`, key, strings.Repeat("a", limit-4)))
 		require.NoError(t, err)
 		_, err = parseTestResponse(fmt.Sprintf(`{%q:["%s"]}`, key, strings.Repeat("a", limit-3)))
@@ -93,7 +102,8 @@ func TestParseResponse_SizeLimitsAreInclusiveAndIgnoreWhitespace(t *testing.T) {
 
 func TestParseCoordinate_MatchesRationalArithmetic(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		text := rapid.StringMatching(`-?(0|[1-9][0-9]{0,20})(\.[0-2]{1,4}0{0,20})?([eE][+-]?[0-9]{1,2})?`).Draw(t, "number")
+		text := rapid.StringMatching(`-?(0|[1-9][0-9]{0,20})(\.[0-2]{1,4}0{0,20})?([eE][+-]?[0-9]{1,2})?`).
+			Draw(t, "number")
 		expected, _ := new(big.Rat).SetString(text)
 		actual, err := ParseCoordinate([]byte(text))
 		if !expected.IsInt() || !expected.Num().IsInt64() {
@@ -120,7 +130,9 @@ func FuzzParseResponse(f *testing.F) {
 		require.NoError(t, json.Unmarshal([]byte(body), &members))
 		require.True(t, testRules.Contains(int64(result.Position.X), int64(result.Position.Y)))
 		require.True(t, testRules.Metric.IsWithin(newTestAgent().Position, result.Position, testRules.MaxSpeed))
-		for key, actual := range map[string][]byte{"public": result.Public, "private": result.Private, "output": result.Output} {
+		for key, actual := range map[string][]byte{
+			"public": result.Public, "private": result.Private, "output": result.Output,
+		} {
 			if members[key] != nil && actual != nil {
 				var expected bytes.Buffer
 				require.NoError(t, json.Compact(&expected, members[key]))

@@ -1,23 +1,22 @@
-// Package openai computes an agent step with one chat completion. It turns a
-// request of the model protocol into a prompt, and the reply into a response of
-// that protocol. Package model supplies the connection and validates the response.
+// Package openai computes an agent step with one chat completion. It turns a request of the
+// model protocol into a completion request, and the completion into a response of that
+// protocol. It performs no I/O: package model sends the request and validates the response.
 package openai
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/template"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
-	sdk "github.com/openai/openai-go/v3"
-	"github.com/openai/openai-go/v3/option"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 // Inclusive limits of the settings.
@@ -27,152 +26,99 @@ const (
 	maxTemperature   = 2
 )
 
-// replyErrorPrefix marks the errors that a retry shows to the model.
-const replyErrorPrefix = "reply: "
-
-// ErrUnusableInput reports a request for which no prompt can be built. Nothing was sent.
-var ErrUnusableInput = errors.New("cannot build the prompt")
+var (
+	// jsonOptions accept and preserve everything that an opaque value may hold.
+	jsonOptions = json.JoinOptions(
+		jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true),
+	)
+	// strictOptions refuse the members that decoding would drop: unknown and duplicate ones.
+	strictOptions = json.JoinOptions(json.RejectUnknownMembers(true), jsontext.AllowInvalidUTF8(true))
+)
 
 // Adapter holds one run's settings. It is safe for concurrent use.
 type Adapter struct {
 	settings             *pb.OpenAI
 	rules                world.Rules
 	prompt, systemPrompt *template.Template
+	// fixedFields is the JSON object of the request fields that are equal in every step.
+	fixedFields jsontext.Value
 }
 
-// NewAdapter validates settings, whose defaults must have been filled in.
-func NewAdapter(settings *pb.OpenAI, rules world.Rules) (*Adapter, error) {
-	isTemperatureValid := settings.GetTemperature() >= 0 && settings.GetTemperature() <= maxTemperature // false for NaN
-	switch {
-	case settings.GetModel() == "":
-		return nil, errors.New("model.openai.model is required")
-	case strings.TrimSpace(settings.GetPrompt()) == "":
-		return nil, errors.New("model.openai.prompt is required")
-	case settings.GetMaxTokens() < 1:
-		return nil, fmt.Errorf("model.openai.max_tokens must be at least 1, got %d", settings.GetMaxTokens())
-	case settings.GetMaxMemories() < 0 || settings.GetMaxMemories() > maxMemoryCount:
-		return nil, fmt.Errorf("model.openai.max_memories must be between 0 and %d, got %d", maxMemoryCount, settings.GetMaxMemories())
-	case !isTemperatureValid:
-		return nil, fmt.Errorf("model.openai.temperature must be between 0 and %d, got %g", maxTemperature, settings.GetTemperature())
-	}
-	prompt, promptError := parseTemplate("prompt", settings.GetPrompt())
-	systemPrompt, systemPromptError := parseTemplate("system_prompt", settings.GetSystemPrompt())
-	if err := cmp.Or(promptError, systemPromptError); err != nil {
+// NewAdapter validates the model settings of spec, whose defaults must have been
+// filled in. Every error is a *settings.KeyError.
+func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
+	options := spec.GetModel().GetOpenai()
+	prompt, promptError := parseTemplate("prompt", options.GetPrompt())
+	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt())
+	fixedFields, fieldError := buildFixedFields(options, spec.GetRules())
+	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError); err != nil {
 		return nil, err
 	}
-	return &Adapter{settings: settings, rules: rules, prompt: prompt, systemPrompt: systemPrompt}, nil
+	return &Adapter{options, spec.GetRules(), prompt, systemPrompt, fixedFields}, nil
 }
 
-// ComputeStep sends at most one request through client, which chooses the URL and
-// credentials, and returns a response body of the model protocol. The usage is
-// meaningful after an error too.
-func (adapter *Adapter) ComputeStep(ctx context.Context, client option.HTTPClient, request *world.Request, previousError string) ([]byte, []world.Usage, error) {
-	state, err := parseAgentState(&request.Agent)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrUnusableInput, err)
-	}
-	parameters, err := adapter.buildParameters(request, state, previousError)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrUnusableInput, err)
-	}
-	// Unlike sdk.NewClient, a service reads no credentials from the environment.
-	service := sdk.NewChatCompletionService(option.WithBaseURL("http://model.invalid"), option.WithHTTPClient(client), option.WithMaxRetries(0))
-	completion, err := service.New(ctx, parameters)
-	if err != nil {
-		return nil, nil, err
-	}
-	completion = cmp.Or(completion, &sdk.ChatCompletion{}) // a body of null decodes as nil
-
-	tokens := tokenCounts{Prompt: completion.Usage.PromptTokens, Completion: completion.Usage.CompletionTokens}
-	tokens.Total = cmp.Or(completion.Usage.TotalTokens, tokens.Prompt+tokens.Completion)
-	response, err := adapter.buildResponse(request, state, completion, tokens)
-	return response, tokens.listUsage(), err
+func newSettingError(key, format string, arguments ...any) error {
+	return settings.NewKeyError("model.openai."+key, format, arguments...)
 }
 
-func (adapter *Adapter) buildParameters(request *world.Request, state *agentState, previousError string) (sdk.ChatCompletionNewParams, error) {
-	systemMessage, userMessage, err := adapter.renderMessages(request, state)
-	if err != nil {
-		return sdk.ChatCompletionNewParams{}, err
-	}
-	parameters := sdk.ChatCompletionNewParams{
-		Model:               adapter.settings.GetModel(),
-		MaxCompletionTokens: sdk.Int(int64(adapter.settings.GetMaxTokens())),
-	}
-	if cause, isRetry := strings.CutPrefix(previousError, replyErrorPrefix); isRetry {
-		// A retry has no seed, which would reproduce the rejected reply.
-		userMessage += "\n\nYour previous reply was rejected: " + cause
-	} else {
-		// 31 bits suit every server's seed type.
-		parameters.Seed = sdk.Int(int64(xxhash.Sum64(fmt.Appendf(nil, "%d %d %s", request.Seed, request.Step, request.Agent.ID)) >> 33))
-	}
-	parameters.Messages = []sdk.ChatCompletionMessageParamUnion{sdk.SystemMessage(systemMessage), sdk.UserMessage(userMessage)}
-	if adapter.settings.Temperature != nil {
-		parameters.Temperature = sdk.Float(adapter.settings.GetTemperature())
-	}
-	if adapter.settings.GetStructuredOutput() {
-		parameters.ResponseFormat.OfJSONSchema = &sdk.ResponseFormatJSONSchemaParam{JSONSchema: sdk.ResponseFormatJSONSchemaJSONSchemaParam{
-			Name: "action", Strict: sdk.Bool(true), Schema: buildActionSchema(adapter.rules),
-		}}
-	}
-	return parameters, nil
-}
-
-type tokenCounts struct {
-	Prompt     int64 `json:"prompt_tokens"`
-	Completion int64 `json:"completion_tokens"`
-	Total      int64 `json:"total_tokens"`
-}
-
-func (tokens tokenCounts) listUsage() []world.Usage {
-	return []world.Usage{
-		{Name: "tokens", Amount: float64(tokens.Total)},
-		{Name: "prompt_tokens", Amount: float64(tokens.Prompt)},
-		{Name: "completion_tokens", Amount: float64(tokens.Completion)},
-	}
-}
-
-// output is a record's output. It omits the completion's id and time, so a deterministic model gives identical records.
-type output struct {
-	Content      string      `json:"content"`
-	Reasoning    string      `json:"reasoning,omitempty"`
-	FinishReason string      `json:"finish_reason"`
-	Usage        tokenCounts `json:"usage"`
-}
-
-func (adapter *Adapter) buildResponse(request *world.Request, state *agentState, completion *sdk.ChatCompletion, tokens tokenCounts) ([]byte, error) {
-	if len(completion.Choices) == 0 {
-		if message := ParseError([]byte(completion.RawJSON())).Message; message != "" {
-			return nil, fmt.Errorf("completion has no choices: %s", message)
-		}
-		return nil, errors.New("completion has no choices")
-	}
-	choice := &completion.Choices[0]
-	action, err := adapter.parseChoice(choice)
-	if err != nil {
-		return nil, fmt.Errorf("%s%w", replyErrorPrefix, err)
-	}
-	saved := output{Content: choice.Message.Content, FinishReason: choice.FinishReason, Usage: tokens}
-	for _, name := range []string{"reasoning_content", "reasoning"} {
-		if saved.Reasoning == "" {
-			// These fields are extensions, so one that is absent or not a string is ignored.
-			_ = json.Unmarshal([]byte(choice.Message.JSON.ExtraFields[name].Raw()), &saved.Reasoning, jsonOptions)
-		}
-	}
-	state.applyAction(action, request.Step, adapter.rules, int(adapter.settings.GetMaxMemories()))
-	return state.encodeResponse(saved)
-}
-
-func (adapter *Adapter) parseChoice(choice *sdk.ChatCompletionChoice) (action, error) {
+func validateSettings(options *pb.OpenAI) error {
 	switch {
-	case choice.FinishReason == "length":
-		// Any complete object in such a reply may be a draft inside unfinished reasoning.
-		return action{}, fmt.Errorf("cut off by length before it was complete (max_tokens is %d)", adapter.settings.GetMaxTokens())
-	case choice.Message.Refusal != "":
-		return action{}, fmt.Errorf("the model refused: %s", choice.Message.Refusal)
-	case choice.Message.Content == "":
-		return action{}, fmt.Errorf("content is null or empty (finish_reason %q)", choice.FinishReason)
-	case len(choice.Message.Content) > world.MaxOutputBytes:
-		return action{}, fmt.Errorf("content has %d bytes; the limit is %d", len(choice.Message.Content), world.MaxOutputBytes)
+	case options.GetModel() == "":
+		return newSettingError("model", "required key is missing")
+	case strings.TrimSpace(options.GetPrompt()) == "":
+		return newSettingError("prompt", "required key is missing")
+	case options.GetMaxTokens() < 1:
+		return newSettingError("max_tokens", "must be at least 1, got %d", options.GetMaxTokens())
 	}
-	return parseReply(choice.Message.Content, adapter.rules)
+	return cmp.Or(
+		settings.CheckRange("model.openai.max_memories", options.GetMaxMemories(), 0, maxMemoryCount),
+		settings.CheckRange("model.openai.temperature", options.GetTemperature(), 0, maxTemperature),
+		checkChoice("max_tokens_field", getMaxTokensField(options), maxTokensFields...),
+		checkChoice("system_role", getSystemRole(options), "system", "developer", "user"),
+	)
 }
+
+func checkChoice(key, value string, choices ...string) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return newSettingError(key, "must be one of %s; got %.64q", strings.Join(choices, ", "), value)
+}
+
+// ValidateAgent checks that the adapter can keep an initial state, and that the templates can
+// print it: in the agent's first prompt, in a later one, and as the state of a neighbor.
+func (adapter *Adapter) ValidateAgent(agent *world.Agent, firstStep world.Step) error {
+	if err := adapter.renderSamples(&world.Request{Step: firstStep + 1, Agent: *agent}); err != nil {
+		return fmt.Errorf("agent %q: %w", agent.ID, err)
+	}
+	return nil
+}
+
+// renderSamples renders request, and then the step after it, in which the agent has every kind of state.
+func (adapter *Adapter) renderSamples(request *world.Request) error {
+	state, err := parseAgentState(&request.Agent, adapter.rules)
+	if err != nil {
+		return err
+	}
+	if err := adapter.renderSample(request, state); err != nil {
+		return err
+	}
+	state.applyAction(action{say: "text", remember: "text"}, request.Step, adapter.rules, adapter.getMaxMemories())
+	state.private.Destination = new(point(state.position))
+	var publicError, privateError error
+	request.Agent.Public, publicError = json.Marshal(state.public, jsonOptions)
+	request.Agent.Private, privateError = json.Marshal(state.private, jsonOptions)
+	request.Step, request.Neighbors = request.Step+1, []world.Agent{request.Agent}
+	return errors.Join(publicError, privateError, adapter.renderSample(request, state))
+}
+
+func (adapter *Adapter) renderSample(request *world.Request, state *agentState) error {
+	_, _, err := adapter.renderMessages(request, state)
+	// A real input may have more neighbors or memories than the sample. Package template has no error values.
+	if err != nil && strings.Contains(err.Error(), "out of range") {
+		return nil
+	}
+	return err
+}
+
+func (adapter *Adapter) getMaxMemories() int { return int(adapter.settings.GetMaxMemories()) }

@@ -1,28 +1,114 @@
 package openai
 
-import "github.com/go-json-experiment/json"
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+)
 
 // APIError is the content of an error response.
 type APIError struct {
-	// Message is empty if the body has none of the known forms.
 	Message string
+	// Status is the HTTP status that the content implies, or 0. Gateways report errors under status 200.
+	Status int
 	// IsQuotaExhausted distinguishes the 429 that only a payment ends from a rate limit.
 	IsQuotaExhausted bool
+	// IsRepeatable marks an error that the same request would cause again, although its status may be 500.
+	IsRepeatable bool
 }
 
-// ParseError reads {"error":{"message",...}}, {"error":"message"} or {"message",...}.
-func ParseError(body []byte) APIError {
+func (apiError *APIError) Error() string { return apiError.Message }
+
+var (
+	// quotaPattern matches codes and types only, because messages about rate limits mention quotas too.
+	quotaPattern = regexp.MustCompile(`insufficient_(quota|balance|credit|fund)|budget_exceeded|billing_|` +
+		`credit_balance_exhausted|spend_limit_exceeded|exceeded_current_quota|terminal_quota|payment_required`)
+	// llama.cpp answers 500 if it cannot parse what the model generated, or if the chat template refuses a role.
+	unparsedReplyPattern = regexp.MustCompile(`Failed to parse input|output that does not match the expected`)
+	systemRolePattern    = regexp.MustCompile(`(?i)\bsystem\b.{0,40}(not supported|not enabled|unsupported)|` +
+		`(not support|unsupported|invalid role).{0,40}\bsystem\b|roles must alternate`)
+)
+
+// impliedStatuses classify an error without a numeric code by its code, type and message.
+var impliedStatuses = []struct {
+	pattern *regexp.Regexp
+	status  int
+}{
+	{regexp.MustCompile(`(?i)rate.?limit|too.many.requests|resource.exhausted`), 429},
+	{regexp.MustCompile(`(?i)overloaded|unavailable|\bloading\b`), 503},
+	{regexp.MustCompile(`(?i)server.error|internal.error|api_error|time.?out|timed out|try again`), 500},
+}
+
+// ParseError reads {"error":{"message",...}}, {"error":"message"} or {"message",...}. It returns nil for other bodies.
+func ParseError(body []byte) *APIError {
 	var fields map[string]any
 	if json.Unmarshal(body, &fields, jsonOptions) != nil {
-		return APIError{}
+		return nil
 	}
 	switch nested := fields["error"].(type) {
 	case string:
-		return APIError{Message: nested}
+		fields["message"] = nested
 	case map[string]any:
 		fields = nested
 	}
-	const quotaCode = "insufficient_quota"
+	if apiError := parseErrorFields(fields); apiError.Message != "" {
+		return apiError
+	}
+	return nil
+}
+
+func parseErrorFields(fields map[string]any) *APIError {
+	apiError := &APIError{}
+	var codes []string
+	for _, name := range []string{"code", "status", "type"} {
+		if fields[name] != nil {
+			code := strings.ToLower(fmt.Sprint(fields[name]))
+			if status, _ := strconv.Atoi(code); status >= 400 && status <= 599 {
+				apiError.Status = cmp.Or(apiError.Status, status)
+			}
+			codes = append(codes, code)
+		}
+	}
 	message, _ := fields["message"].(string)
-	return APIError{Message: message, IsQuotaExhausted: fields["code"] == quotaCode || fields["type"] == quotaCode}
+	codeList := strings.Join(codes, " ")
+	for _, implied := range impliedStatuses {
+		if apiError.Status == 0 && implied.pattern.MatchString(codeList+" "+message) {
+			apiError.Status = implied.status
+		}
+	}
+	apiError.Message, apiError.IsQuotaExhausted = cmp.Or(message, codeList), quotaPattern.MatchString(codeList)
+	apiError.IsRepeatable = systemRolePattern.MatchString(message) || unparsedReplyPattern.MatchString(message)
+	return apiError
+}
+
+// ExplainRefusal returns the text to put before the description of a refused request, or "". For a
+// request field that body names, it names the setting that removes the field.
+func ExplainRefusal(body []byte) string {
+	if unparsedReplyPattern.Match(body) {
+		return replyErrorPrefix + "the server could not parse it: "
+	}
+	for _, hint := range settingHints {
+		if hint.pattern.Match(body) {
+			return "the server may need model.openai." + hint.setting + ": "
+		}
+	}
+	return ""
+}
+
+var settingHints = []struct {
+	pattern *regexp.Regexp
+	setting string
+}{
+	{systemRolePattern, "system_role=user"},
+	{regexp.MustCompile(`\bseed\b`), "omit_fields=[seed]"},
+	{regexp.MustCompile(`response_format|json_schema`), "structured_output=false"},
+	// A message about the context length can name this field too.
+	{
+		regexp.MustCompile(`(?i)(unsupported|unknown|unrecognized|extra).*max_completion_tokens`),
+		"max_tokens_field=max_tokens",
+	},
 }

@@ -1,20 +1,27 @@
 package openai
 
 import (
-	"bytes"
-	jsonv1 "encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"text/template"
+	"text/template/parse"
 
 	"outstep/internal/world"
 )
 
-const maxMessageBytes = 4 << 20
+const (
+	maxMessageBytes = 4 << 20
+	// maxWriteCount bounds the work of rendering a message. It allows hundreds of writes for each of 3,000 neighbors.
+	maxWriteCount = 2_000_000
+)
+
+var errLongMessage = fmt.Errorf("message exceeds %d bytes", maxMessageBytes)
 
 const replyInstructions = `Reply with one JSON object that has exactly these keys:
 "say": what you say aloud now, or "" to be silent.
-"destination": {"x": 0 to %d, "y": 0 to %d}, the integer position to walk toward, or null to keep your current destination. You walk at most %d units per step.
+"destination": {"x": 0 to %d, "y": 0 to %d}, the integer position to walk toward, ` +
+	`or null to keep your current destination. You walk at most %d units per step.
 "remember": a short note to add to your memories, or "" for none.`
 
 // promptData is the dot of both templates. docs/openai.md lists its fields.
@@ -33,55 +40,75 @@ type promptNeighbor struct {
 	ID     string
 	X, Y   int32
 	Says   string
-	Public any
+	Public map[string]any
 }
 
 type promptAgent struct {
 	promptNeighbor
-	Private any
+	Private map[string]any
 }
 
 func parseTemplate(name, text string) (*template.Template, error) {
 	if len(text) > maxTemplateBytes {
-		return nil, fmt.Errorf("model.openai.%s has %d bytes; the limit is %d", name, len(text), maxTemplateBytes)
+		return nil, newSettingError(name, "has %d bytes; the limit is %d", len(text), maxTemplateBytes)
 	}
 	// A misspelled key must fail, instead of putting "<no value>" into a paid call.
-	parsed, err := template.New(name).Option("missingkey=error").Funcs(template.FuncMap{"json": formatJSON}).Parse(text)
+	parsed, err := template.New(name).Option("missingkey=error").Funcs(templateFunctions).Parse(text)
 	if err != nil {
-		return nil, fmt.Errorf("model.openai.%s: %w", name, err)
+		return nil, newSettingError(name, "%w", err)
+	}
+	for _, definition := range parsed.Templates() {
+		instrumentList(definition.Root)
 	}
 	return parsed, nil
 }
 
-func formatJSON(value any) (string, error) {
-	var text strings.Builder
-	encoder := jsonv1.NewEncoder(&text)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(value)
-	return strings.TrimSuffix(text.String(), "\n"), err
-}
-
-// decodeValue decodes a saved value. Numbers keep their spelling.
-func decodeValue(encoded []byte) (value any) {
-	decoder := jsonv1.NewDecoder(bytes.NewReader(encoded))
-	decoder.UseNumber()
-	_ = decoder.Decode(&value) // a saved value is valid JSON, or empty for null
-	return value
+// instrumentList rewrites each {{X}} under list as {{X | printValue "X"}}, and begins each block with an
+// empty write. Package template has no other hook for the values that it prints, or for ending a long loop.
+func instrumentList(list *parse.ListNode) {
+	if list == nil {
+		return
+	}
+	list.Nodes = slices.Insert(list.Nodes, 0, parse.Node(&parse.TextNode{NodeType: parse.NodeText, Pos: list.Pos}))
+	for _, node := range list.Nodes {
+		branch := &parse.BranchNode{}
+		switch node := node.(type) {
+		case *parse.ActionNode:
+			if len(node.Pipe.Decl) == 0 {
+				source := node.String()
+				arguments := []parse.Node{
+					parse.NewIdentifier("printValue").SetPos(node.Pos),
+					&parse.StringNode{NodeType: parse.NodeString, Pos: node.Pos, Quoted: source, Text: source},
+				}
+				call := &parse.CommandNode{NodeType: parse.NodeCommand, Pos: node.Pos, Args: arguments}
+				node.Pipe.Cmds = append(node.Pipe.Cmds, call)
+			}
+		case *parse.IfNode:
+			branch = &node.BranchNode
+		case *parse.RangeNode:
+			branch = &node.BranchNode
+		case *parse.WithNode:
+			branch = &node.BranchNode
+		}
+		instrumentList(branch.List)
+		instrumentList(branch.ElseList)
+	}
 }
 
 func newPromptNeighbor(agent *world.Agent) promptNeighbor {
-	public := decodeValue(agent.Public)
-	fields, _ := public.(map[string]any)
-	says, _ := fields["says"].(string)
+	public := decodeObject(agent.Public)
+	says, _ := public["says"].(string)
 	return promptNeighbor{ID: agent.ID, X: agent.Position.X, Y: agent.Position.Y, Says: says, Public: public}
 }
 
-func (adapter *Adapter) renderMessages(request *world.Request, state *agentState) (systemMessage, userMessage string, err error) {
+func (adapter *Adapter) renderMessages(
+	request *world.Request, state *agentState,
+) (systemMessage, userMessage string, err error) {
 	rules := adapter.rules
 	data := &promptData{
 		Step:     request.Step,
-		World:    promptWorld{Width: rules.Width, Height: rules.Height, Radius: rules.Radius, MaxSpeed: rules.MaxSpeed},
-		Agent:    promptAgent{newPromptNeighbor(&request.Agent), decodeValue(request.Agent.Private)},
+		World:    promptWorld{rules.Width, rules.Height, rules.Radius, rules.MaxSpeed},
+		Agent:    promptAgent{newPromptNeighbor(&request.Agent), decodeObject(request.Agent.Private)},
 		Memories: append([]memory{}, state.private.Memories...), Destination: state.private.Destination,
 		Neighbors: make([]promptNeighbor, len(request.Neighbors)),
 	}
@@ -96,16 +123,22 @@ func (adapter *Adapter) renderMessages(request *world.Request, state *agentState
 		return "", "", err
 	}
 	instructions := fmt.Sprintf(replyInstructions, rules.Width-1, rules.Height-1, rules.MaxSpeed)
-	return strings.TrimSpace(strings.TrimSpace(string(system)) + "\n\n" + instructions), strings.TrimSpace(string(user)), nil
+	systemMessage = strings.TrimSpace(strings.TrimSpace(system.text.String()) + "\n\n" + instructions)
+	return systemMessage, strings.TrimSpace(user.text.String()), nil
 }
 
-// messageBuffer is an io.Writer that holds at most maxMessageBytes.
-type messageBuffer []byte
+// messageBuffer is an io.Writer that accepts at most maxMessageBytes in at most maxWriteCount writes.
+type messageBuffer struct {
+	text       strings.Builder
+	writeCount int
+}
 
 func (buffer *messageBuffer) Write(text []byte) (int, error) {
-	if len(*buffer)+len(text) > maxMessageBytes {
-		return 0, fmt.Errorf("message exceeds %d bytes", maxMessageBytes)
+	if buffer.writeCount++; buffer.writeCount > maxWriteCount {
+		return 0, fmt.Errorf("template executes more than %d actions and blocks", maxWriteCount)
 	}
-	*buffer = append(*buffer, text...)
-	return len(text), nil
+	if buffer.text.Len()+len(text) > maxMessageBytes {
+		return 0, errLongMessage
+	}
+	return buffer.text.Write(text)
 }

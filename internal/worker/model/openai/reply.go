@@ -2,138 +2,199 @@ package openai
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"maps"
+	"regexp"
 	"slices"
+	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"outstep/internal/world"
 )
 
-// Inclusive limits of a reply's texts, as encoded JSON strings. With
-// maxMemoryCount they keep public and private well within their limits.
-const (
-	maxSayBytes      = 4 << 10
-	maxRememberBytes = 1 << 10
+// A reply is accepted only in the form
+//
+//	reasoning* prose? object prose?
+//
+// Reasoning is delimited by markers and may contain anything. The prose contains no brace, so
+// the reply has exactly one candidate for the action, and nothing is ever chosen among several.
+// checkProse then refuses the signs that this object is a draft, or only a part of the action.
+
+const reasoningNames = `(?:\w+:)?(?:think|thinking|thoughts?|reasoning|reflection|analysis|scratch_?pad)`
+
+var (
+	// markerPattern matches a closing marker of reasoning in group 1, or an opening one.
+	markerPattern = regexp.MustCompile(`(?i)^(?:(` +
+		`[<\[◁]/` + reasoningNames + `[>\]▷]|<\|end_(?:of_thought|thinking)\|>|<\|channel\|>final|<channel\|>)|` +
+		`<` + reasoningNames + `>|(?-i:\[THINK\])|◁think▷|<\|(?:begin_of_thought|start_thinking)\|>|` +
+		`<\|channel\|>analysis|<\|channel>thought)`)
+
+	tagPattern = regexp.MustCompile(`<(/?)([A-Za-z][\w:.-]*)(?:\s[^<>]*)?>|\[(/)([\w -]+)\]`)
+	// answerTags may enclose the action. The s is that of the end-of-sequence token </s>.
+	answerTags = []string{"action", "answer", "final", "final_answer", "json", "output", "reply", "response", "s"}
+
+	fencePattern = regexp.MustCompile("(?i)```json|`+")
+	// keyPattern matches a key of the action in quotes, or as the label of a line.
+	keyPattern = regexp.MustCompile(`(?im)(["']|^\W*)(say|destination|remember)["'*]*\s*[:=]`)
+	// The object is inside a sentence if its line continues with continuationPattern, or if a word
+	// directly precedes it and more words follow.
+	continuationPattern = regexp.MustCompile(`^[ \t]*(\p{Ll}|[,;?…，？]|\.\.)`)
+	lastWordPattern     = regexp.MustCompile(`\pL[ \t]*$`)
+	wordPattern         = regexp.MustCompile(`\pL`)
+
+	errNoObject    = errors.New("no valid JSON object with the keys " + actionKeyList)
+	errManyObjects = errors.New("expected exactly one JSON object, and no other braces")
 )
-
-var jsonOptions = json.JoinOptions(
-	jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true),
-)
-
-// action is what the model decided for one step.
-type action struct {
-	say, remember string
-	destination   *point // nil keeps the current one
-}
-
-func buildActionSchema(rules world.Rules) map[string]any {
-	type schema = map[string]any
-	describeObject := func(properties schema) schema {
-		// Strict mode demands that every property is required and no other is allowed.
-		return schema{"type": "object", "properties": properties, "required": slices.Sorted(maps.Keys(properties)), "additionalProperties": false}
-	}
-	position := describeObject(schema{
-		"x": schema{"type": "integer", "minimum": 0, "maximum": rules.Width - 1},
-		"y": schema{"type": "integer", "minimum": 0, "maximum": rules.Height - 1},
-	})
-	return describeObject(schema{
-		"say":         schema{"type": "string"},
-		"destination": schema{"anyOf": []schema{position, {"type": "null"}}},
-		"remember":    schema{"type": "string"},
-	})
-}
-
-// actionFields holds the members of a candidate object; each is nil if absent.
-type actionFields struct {
-	Say         jsontext.Value `json:"say"`
-	Destination jsontext.Value `json:"destination"`
-	Remember    jsontext.Value `json:"remember"`
-}
 
 // parseReply extracts and validates the action in a completion's content.
 func parseReply(content string, rules world.Rules) (action, error) {
-	fields, err := findAction([]byte(content))
-	if err != nil {
+	scanner := replyScanner{text: []byte(content), readBudget: maxReadsPerByte * len(content)}
+	if err := scanner.scanText(); err != nil {
 		return action{}, err
 	}
-	say, sayError := parseText("say", fields.Say, maxSayBytes)
-	remember, rememberError := parseText("remember", fields.Remember, maxRememberBytes)
-	destination, destinationError := parseDestination(fields.Destination, rules)
-	return action{say: say, remember: remember, destination: destination}, cmp.Or(sayError, rememberError, destinationError)
+	if err := checkProse(string(scanner.before), string(scanner.after)); err != nil {
+		return action{}, err
+	}
+	return parseAction(scanner.object, rules)
 }
 
-// findAction returns the first object with a key of the action that follows all
-// reasoning. Prose and code fences are skipped. Reasoning ends at a </think>
-// outside any object; its <think> may be absent, since some chat templates put it
-// into the prompt.
-func findAction(text []byte) (*actionFields, error) {
-	var found *actionFields
-	isReasoning := false
-	for len(text) > 0 {
-		size := 1
-		switch {
-		case bytes.HasPrefix(text, []byte("<think>")):
-			isReasoning = true
-		case bytes.HasPrefix(text, []byte("</think>")):
-			isReasoning, found = false, nil
-		case text[0] == '{':
-			var candidate *actionFields
-			if candidate, size = readCandidate(text); found == nil && !isReasoning {
-				found = candidate
+// maxReadsPerByte keeps scanning linear although each brace of a malformed object starts another read.
+const maxReadsPerByte = 16
+
+// replyScanner separates reasoning, prose and JSON objects. A marker inside a valid object is text.
+type replyScanner struct {
+	text       []byte // not yet scanned
+	readBudget int    // bytes that reads of malformed objects may still cover
+
+	reasoningDepth int
+	hasMarker      bool
+
+	// These describe the text outside reasoning. object is the last one, and before and after surround it.
+	object, before, after []byte
+	objectCount           int
+	hasStrayBrace         bool
+}
+
+func (scanner *replyScanner) scanText() error {
+	for len(scanner.text) > 0 {
+		if scanner.readBudget < 0 {
+			return errNoObject
+		}
+		var marker [][]byte
+		if first := scanner.text[0]; first == '<' || first == '[' || first == "◁"[0] {
+			marker = markerPattern.FindSubmatch(scanner.text[:min(len(scanner.text), maxMarkerBytes)])
+		}
+		if marker != nil {
+			if err := scanner.scanMarker(marker[0], marker[1] != nil); err != nil {
+				return err
+			}
+		} else if !scanner.scanObject() {
+			scanner.scanByte()
+		}
+	}
+	switch {
+	case scanner.reasoningDepth > 0:
+		return errors.New("the reasoning does not end, so there is no final action")
+	case scanner.objectCount == 0:
+		return errNoObject
+	case scanner.objectCount > 1 || scanner.hasStrayBrace:
+		return errManyObjects
+	}
+	return nil
+}
+
+const maxMarkerBytes = 64
+
+func (scanner *replyScanner) scanMarker(marker []byte, isClosing bool) error {
+	switch {
+	case !isClosing && scanner.objectCount > 0:
+		return errors.New("reasoning follows the JSON object, which must come last")
+	case !isClosing:
+		scanner.reasoningDepth++
+	case scanner.reasoningDepth > 0:
+		scanner.reasoningDepth--
+	case !scanner.hasMarker:
+		// Some chat templates put the opening marker into the prompt, so all text so far was reasoning.
+		*scanner = replyScanner{text: scanner.text, readBudget: scanner.readBudget}
+	default:
+		return fmt.Errorf("%s closes no reasoning", marker)
+	}
+	scanner.text, scanner.hasMarker = scanner.text[len(marker):], true
+	return nil
+}
+
+// scanObject reports whether the text begins with a valid JSON object, and if so consumes it.
+func (scanner *replyScanner) scanObject() bool {
+	if scanner.text[0] != '{' {
+		return false
+	}
+	object, err := jsontext.NewDecoder(bytes.NewBuffer(scanner.text), jsonOptions).ReadValue()
+	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		scanner.readBudget -= int(syntaxError.ByteOffset)
+	}
+	if err != nil {
+		return false
+	}
+	if scanner.reasoningDepth == 0 {
+		scanner.object = scanner.text[:len(object)]
+		scanner.objectCount++
+	}
+	scanner.text = scanner.text[len(object):]
+	return true
+}
+
+func (scanner *replyScanner) scanByte() {
+	character := scanner.text[0]
+	scanner.text = scanner.text[1:]
+	switch {
+	case scanner.reasoningDepth > 0:
+	case character == '{' || character == '}':
+		scanner.hasStrayBrace = true
+	case scanner.objectCount == 0:
+		scanner.before = append(scanner.before, character)
+	default:
+		scanner.after = append(scanner.after, character)
+	}
+}
+
+// checkProse checks the text before and after a reply's only object. A refusal costs one retry,
+// whereas a wrong action is saved forever, so each rule errs toward refusing.
+func checkProse(before, after string) error {
+	if name := findEnclosingTag(before, after); name != "" {
+		return fmt.Errorf("the JSON object is inside the element %.64q", name)
+	}
+	removeMarkup := func(text string) string {
+		return fencePattern.ReplaceAllString(tagPattern.ReplaceAllString(text, "\n"), "")
+	}
+	before, after = removeMarkup(before), removeMarkup(after)
+	if key := keyPattern.FindStringSubmatch(before + "\n" + after); key != nil {
+		return fmt.Errorf("the key %q is outside the JSON object", key[2])
+	}
+	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {
+		return errors.New("the JSON object is inside a sentence, so it may not be the final action")
+	}
+	return nil
+}
+
+// findEnclosingTag returns the name of an element around the object that may be reasoning in an unknown format, or "".
+func findEnclosingTag(before, after string) string {
+	for side, text := range []string{before, after} {
+		var names []string
+		depths := map[string]int{}
+		for _, tag := range tagPattern.FindAllStringSubmatch(text, -1) {
+			name := strings.ToLower(tag[2] + tag[4])
+			names = append(names, name)
+			if depths[name]++; tag[1]+tag[3] == "/" {
+				depths[name] -= 2
 			}
 		}
-		text = text[size:]
+		for _, name := range names {
+			isEnclosing := side == 0 && depths[name] > 0 || side == 1 && depths[name] < 0
+			if isEnclosing && !slices.Contains(answerTags, name) {
+				return name
+			}
+		}
 	}
-	if found == nil {
-		return nil, errors.New(`no valid JSON object with the keys "say", "destination" and "remember"`)
-	}
-	return found, nil
-}
-
-// readCandidate returns the object at the beginning of text if it has a key of the action, and the number of bytes to skip.
-func readCandidate(text []byte) (*actionFields, int) {
-	object, err := jsontext.NewDecoder(bytes.NewBuffer(text), jsonOptions).ReadValue()
-	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		// Reasoning may end inside what looked like a string of the malformed object.
-		skipped, _, _ := bytes.Cut(text[:syntaxError.ByteOffset], []byte("</think>"))
-		return nil, max(len(skipped), 1)
-	}
-	var fields actionFields
-	if json.Unmarshal(object, &fields, jsonOptions) != nil || len(fields.Say)+len(fields.Destination)+len(fields.Remember) == 0 {
-		return nil, max(len(object), 1)
-	}
-	return &fields, len(object)
-}
-
-func parseText(name string, value jsontext.Value, maxBytes int) (text string, err error) {
-	if value != nil && json.Unmarshal(value, &text, jsonOptions) != nil {
-		return "", fmt.Errorf("%q must be a string", name)
-	}
-	// Unmarshal has replaced invalid UTF-8, so AppendQuote cannot fail.
-	if encoded, _ := jsontext.AppendQuote(nil, text); len(encoded) > maxBytes {
-		return "", fmt.Errorf("%q has %d bytes; the limit is %d", name, len(encoded), maxBytes)
-	}
-	return text, nil
-}
-
-func parseDestination(value jsontext.Value, rules world.Rules) (*point, error) {
-	if value == nil || value.Kind() == 'n' {
-		return nil, nil
-	}
-	var fields struct {
-		X *float64 `json:"x"`
-		Y *float64 `json:"y"`
-	}
-	isValid := func(coordinate *float64, size int64) bool {
-		return coordinate != nil && *coordinate >= 0 && *coordinate < float64(size) && *coordinate == float64(int64(*coordinate))
-	}
-	if json.Unmarshal(value, &fields, jsonOptions) != nil || !isValid(fields.X, rules.Width) || !isValid(fields.Y, rules.Height) {
-		return nil, fmt.Errorf(`"destination" must be null or have an integer "x" from 0 to %d and "y" from 0 to %d`, rules.Width-1, rules.Height-1)
-	}
-	return &point{X: int32(*fields.X), Y: int32(*fields.Y)}, nil
+	return ""
 }

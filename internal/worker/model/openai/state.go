@@ -1,8 +1,10 @@
 package openai
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"math"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -39,15 +41,35 @@ type agentState struct {
 	private  privateState
 }
 
-func parseAgentState(agent *world.Agent) (*agentState, error) {
+// parseAgentState refuses any value under one of the adapter's keys that encodeResponse would not write back whole.
+func parseAgentState(agent *world.Agent, rules world.Rules) (*agentState, error) {
 	state := &agentState{position: agent.Position}
 	if agent.Public != nil && json.Unmarshal(agent.Public, &state.public, jsonOptions) != nil {
-		return nil, fmt.Errorf(`public of agent %q must be null or an object in which "says" is a string`, agent.ID)
+		return nil, errors.New(`public must be null or an object in which "says" is a string`)
 	}
-	if agent.Private != nil && json.Unmarshal(agent.Private, &state.private, jsonOptions) != nil {
-		return nil, fmt.Errorf(`private of agent %q must be null or an object in which "destination" is {"x","y"} and "memories" is a list of {"step","text"}`, agent.ID)
+	var private struct {
+		Destination jsontext.Value `json:"destination"`
+		Memories    jsontext.Value `json:"memories"`
+		UserFields  jsontext.Value `json:",embed"`
 	}
+	if agent.Private != nil && json.Unmarshal(agent.Private, &private, jsonOptions) != nil {
+		return nil, errors.New("private must be null or an object")
+	}
+	destination, destinationError := parseDestination(private.Destination, rules)
+	memories, memoryError := parseMemories(private.Memories)
+	if err := cmp.Or(destinationError, memoryError); err != nil {
+		return nil, fmt.Errorf("in private, %w; kind openai rewrites this key, so keep other data under another", err)
+	}
+	state.private = privateState{Destination: destination, Memories: memories, UserFields: private.UserFields}
 	return state, nil
+}
+
+func parseMemories(value jsontext.Value) (memories []memory, err error) {
+	if value != nil && json.Unmarshal(value, &memories, strictOptions) != nil ||
+		slices.ContainsFunc(memories, func(entry memory) bool { return entry.Text == "" }) {
+		return nil, errors.New(`"memories" must be a list of objects with only a "text" and an optional integer "step"`)
+	}
+	return memories, nil
 }
 
 func (state *agentState) applyAction(action action, step world.Step, rules world.Rules, maxMemories int) {
@@ -72,28 +94,4 @@ func (state *agentState) encodeResponse(saved output) ([]byte, error) {
 	return json.Marshal(map[string]any{
 		"x": state.position.X, "y": state.position.Y, "public": state.public, "private": state.private, "output": saved,
 	}, jsonOptions)
-}
-
-// moveToward returns a position within rules.MaxSpeed of from, near the straight
-// line to destination. Unless MaxSpeed is 0, repeated moves arrive.
-func moveToward(from, destination world.Position, rules world.Rules) world.Position {
-	if rules.Metric.IsWithin(from, destination, rules.MaxSpeed) {
-		return destination
-	}
-	// Rounding the distance up and the components toward zero keeps the move within MaxSpeed.
-	squaredDistance := rules.Metric.GetSquaredDistance(from, destination)
-	distance := int64(math.Sqrt(float64(squaredDistance)))
-	for distance*distance < squaredDistance {
-		distance++
-	}
-	dx, dy := int64(destination.X)-int64(from.X), int64(destination.Y)-int64(from.Y)
-	moveX, moveY := dx*rules.MaxSpeed/distance, dy*rules.MaxSpeed/distance
-	if moveX == 0 && moveY == 0 && rules.MaxSpeed > 0 {
-		if dx*dx >= dy*dy {
-			moveX = min(max(dx, -1), 1)
-		} else {
-			moveY = min(max(dy, -1), 1)
-		}
-	}
-	return world.Position{X: from.X + int32(moveX), Y: from.Y + int32(moveY)}
 }

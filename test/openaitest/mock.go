@@ -76,7 +76,8 @@ func (request *Request) validate() error {
 	if format == nil {
 		return nil
 	}
-	if format.Type != "json_schema" || !schemaNamePattern.MatchString(format.JSONSchema.Name) || format.JSONSchema.Schema.Type != "object" {
+	if format.Type != "json_schema" || !schemaNamePattern.MatchString(format.JSONSchema.Name) ||
+		format.JSONSchema.Schema.Type != "object" {
 		return errors.New("response_format must be a named json_schema whose root is an object")
 	}
 	return format.JSONSchema.Schema.validate()
@@ -111,13 +112,18 @@ func WriteCompletion(writer http.ResponseWriter, content any, finishReason strin
 			"index": 0, "finish_reason": finishReason, "logprobs": nil,
 			"message": map[string]any{"role": "assistant", "content": content, "refusal": nil},
 		}},
-		"usage": map[string]int{"prompt_tokens": PromptTokens, "completion_tokens": CompletionTokens, "total_tokens": PromptTokens + CompletionTokens},
+		"usage": map[string]int{
+			"prompt_tokens": PromptTokens, "completion_tokens": CompletionTokens,
+			"total_tokens": PromptTokens + CompletionTokens,
+		},
 	})
 }
 
 // WriteError writes an error whose type and code are both code.
 func WriteError(writer http.ResponseWriter, status int, code, message string) {
-	writeJSON(writer, status, map[string]any{"error": map[string]any{"message": message, "type": code, "param": nil, "code": code}})
+	writeJSON(writer, status, map[string]any{
+		"error": map[string]any{"message": message, "type": code, "param": nil, "code": code},
+	})
 }
 
 func writeJSON(writer http.ResponseWriter, status int, body any) {

@@ -1,0 +1,31 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var openAIScenario = strings.Replace(minimalScenario, "kind: http", "kind: openai", 1) + `  openai:
+    model: small
+    prompt: You are {{.Agent.Private.persona}}.
+`
+
+const openAIAgent = `{"id":"ada","x":0,"y":0,"private":{"persona":"a baker"}}` + "\n"
+
+func TestLoad_ConvertsExtraBodyToJSON(t *testing.T) {
+	const line = "    extra_body: {z: {enable_thinking: False}, logit_bias: {'50256': -1.50}, stop: ['1', no, ~]}"
+	loaded, err := loadFiles(t, openAIScenario+line, openAIAgent, "model.openai.extra_body.top_k=20")
+	require.NoError(t, err)
+	require.Equal(t, `{"z":{"enable_thinking":false},"logit_bias":{"50256":-1.50},"stop":["1","no",null],"top_k":20}`,
+		loaded.Spec.GetModel().GetOpenai().GetExtraBody())
+	for value, expected := range map[string]string{
+		"{a: .inf}": `".inf" is not valid in JSON`, "[1]": "must be a mapping",
+		"{a: " + strings.Repeat("a", maxJSONValueBytes) + "}": "has 65544 bytes",
+	} {
+		_, err := loadFiles(t, openAIScenario+"    extra_body: "+value, openAIAgent)
+		assert.ErrorContains(t, err, "scenario.yaml:14: model.openai.extra_body: "+expected)
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package model
+
+import "net"
+
+func hasUnacknowledgedBytes(net.Conn) bool { return false }

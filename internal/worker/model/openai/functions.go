@@ -1,0 +1,190 @@
+package openai
+
+import (
+	"bytes"
+	"cmp"
+	jsonv1 "encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+	"text/template"
+)
+
+// templateFunctions give templates JSON's view of agents' values. The predefined functions of these names
+// would print null as <nil> and an object as map[age:30], and would compare numbers as strings.
+var templateFunctions = template.FuncMap{
+	"json":       formatJSON,
+	"printValue": printValue,
+	"print":      bindPrinter(fmt.Sprint),
+	"println":    bindPrinter(fmt.Sprintln),
+	"html":       bindPrinter(template.HTMLEscaper),
+	"js":         bindPrinter(template.JSEscaper),
+	"urlquery":   bindPrinter(template.URLQueryEscaper),
+	"printf":     printFormatted,
+	"eq":         isEqualToAny,
+	"ne":         isDifferent,
+	"lt":         bindOrder(func(order int) bool { return order < 0 }),
+	"le":         bindOrder(func(order int) bool { return order <= 0 }),
+	"gt":         bindOrder(func(order int) bool { return order > 0 }),
+	"ge":         bindOrder(func(order int) bool { return order >= 0 }),
+}
+
+var errNullValue = errors.New("the value is null; put {{with}} around it, or print it with json")
+
+// decodeObject decodes a saved object, or returns nil. Numbers keep their spelling.
+func decodeObject(encoded []byte) (object map[string]any) {
+	decoder := jsonv1.NewDecoder(bytes.NewReader(encoded))
+	decoder.UseNumber()
+	_ = decoder.Decode(&object) // a saved value is valid JSON, or empty for null
+	replaceZeros(object)
+	return object
+}
+
+// replaceZeros makes the number 0 false for {{if}}, which takes a jsonv1.Number for a string that is not empty.
+func replaceZeros(value any) any {
+	switch value := value.(type) {
+	case jsonv1.Number:
+		if strings.Trim(string(value), "-0.") == "" {
+			return 0
+		}
+	case map[string]any:
+		for key, member := range value {
+			value[key] = replaceZeros(member)
+		}
+	case []any:
+		for index, element := range value {
+			value[index] = replaceZeros(element)
+		}
+	}
+	return value
+}
+
+func formatJSON(value any) (string, error) {
+	var text strings.Builder
+	encoder := jsonv1.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return strings.TrimSuffix(text.String(), "\n"), err
+}
+
+func isNull(value any) bool {
+	reflected := reflect.ValueOf(value)
+	kind := reflected.Kind()
+	return value == nil || (kind == reflect.Pointer || kind == reflect.Map) && reflected.IsNil()
+}
+
+// convertValue returns a string or a bool unchanged, a number as a number, and any other value as JSON text.
+func convertValue(value any) (any, error) {
+	if spelling, ok := value.(jsonv1.Number); ok {
+		return number{string(spelling)}, nil
+	}
+	switch reflected := reflect.ValueOf(value); {
+	case isNull(value):
+		return nil, errNullValue
+	case reflected.Kind() == reflect.String || reflected.Kind() == reflect.Bool:
+		return value, nil
+	case reflected.CanInt() || reflected.CanUint() || reflected.CanFloat():
+		return number{fmt.Sprint(value)}, nil
+	default:
+		return formatJSON(value)
+	}
+}
+
+// printValue ends each printing action. Its first argument is the action's source, which errors quote.
+func printValue(_ string, value any) (any, error) { return convertValue(value) }
+
+func bindPrinter(printer func(...any) string) func(...any) (string, error) {
+	return func(values ...any) (text string, err error) {
+		for index, value := range values {
+			if values[index], err = convertValue(value); err != nil {
+				return "", err
+			}
+		}
+		if text = printer(values...); len(text) > maxMessageBytes { // a variable could grow without being written
+			return "", errLongMessage
+		}
+		return text, nil
+	}
+}
+
+func printFormatted(format string, values ...any) (string, error) {
+	const errorMarker = "%!" // begins what package fmt prints for a verb that does not suit its operand
+	text, err := bindPrinter(func(values ...any) string { return fmt.Sprintf(format, values...) })(values...)
+	if strings.Contains(text, errorMarker) && !strings.Contains(format, "%%") &&
+		!strings.Contains(fmt.Sprint(values...), "%") {
+		return "", fmt.Errorf("the format does not suit its arguments: %.200s", text)
+	}
+	return text, err
+}
+
+// number is a number that suits the integer, floating-point and string verbs of package fmt.
+type number struct{ spelling string }
+
+func (number number) getFloat() float64 {
+	value, _ := strconv.ParseFloat(number.spelling, 64) // infinite on overflow
+	return value
+}
+
+func (number number) Format(state fmt.State, verb rune) {
+	var operand any = number.spelling
+	integer, err := strconv.ParseInt(number.spelling, 10, 64)
+	if strings.ContainsRune("eEfFgG", verb) {
+		operand = number.getFloat()
+	} else if err == nil && strings.ContainsRune("bcdoxX", verb) {
+		operand = integer
+	}
+	fmt.Fprintf(state, fmt.FormatString(state, verb), operand)
+}
+
+// compareValues orders two numbers or two strings.
+func compareValues(first, second any) (int, error) {
+	first, firstError := convertValue(first)
+	second, secondError := convertValue(second)
+	if firstError != nil || secondError != nil {
+		return 0, errors.New("cannot compare null")
+	}
+	firstNumber, isFirstNumber := first.(number)
+	secondNumber, isSecondNumber := second.(number)
+	if isFirstNumber && isSecondNumber {
+		// Integers above 2^53 can have equal float64 values.
+		firstInteger, firstError := strconv.ParseInt(firstNumber.spelling, 10, 64)
+		secondInteger, secondError := strconv.ParseInt(secondNumber.spelling, 10, 64)
+		if firstError == nil && secondError == nil {
+			return cmp.Compare(firstInteger, secondInteger), nil
+		}
+		return cmp.Compare(firstNumber.getFloat(), secondNumber.getFloat()), nil
+	}
+	if isFirstNumber || isSecondNumber {
+		return 0, errors.New("cannot compare a number with a value of another type")
+	}
+	return strings.Compare(fmt.Sprint(first), fmt.Sprint(second)), nil
+}
+
+func bindOrder(isAccepted func(order int) bool) func(first, second any) (bool, error) {
+	return func(first, second any) (bool, error) {
+		order, err := compareValues(first, second)
+		return isAccepted(order), err
+	}
+}
+
+// isDifferent treats null as equal only to null, and a number as equal to the string of its spelling.
+func isDifferent(first, second any) bool {
+	if isNull(first) || isNull(second) {
+		return isNull(first) != isNull(second)
+	}
+	if order, err := compareValues(first, second); err == nil {
+		return order != 0
+	}
+	return fmt.Sprint(first) != fmt.Sprint(second)
+}
+
+func isEqualToAny(value, first any, others ...any) bool {
+	for _, other := range append(others, first) {
+		if !isDifferent(value, other) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,133 @@
+package openai
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+var (
+	// maxTokensFields are the names under which servers read the token limit. Several refuse a request with both.
+	maxTokensFields = []string{"max_completion_tokens", "max_tokens"}
+	omittableFields = slices.Concat([]string{"model", "seed", "temperature", "response_format"}, maxTokensFields)
+	// reservedFields have their own settings, or would change the form of the completion.
+	reservedFields = slices.Concat([]string{"model", "messages", "seed", "temperature", "stream", "n"}, maxTokensFields)
+
+	credentialFieldPattern = regexp.MustCompile(`(?i)api.?key|secret|password|authorization|^(access_|auth_)?token$`)
+)
+
+// actionSchemaFormat takes the highest x and y. Constrained decoding follows the order of the properties,
+// so it is that of replyInstructions. Strict mode demands that all are required and no other is allowed.
+const actionSchemaFormat = `{"type": "json_schema", "json_schema": {"name": "action", "strict": true, "schema": {
+	"type": "object",
+	"properties": {
+		"say": {"type": "string"},
+		"destination": {"anyOf": [{
+			"type": "object",
+			"properties": {
+				"x": {"type": "integer", "minimum": 0, "maximum": %d},
+				"y": {"type": "integer", "minimum": 0, "maximum": %d}
+			},
+			"required": ["x", "y"], "additionalProperties": false
+		}, {"type": "null"}]},
+		"remember": {"type": "string"}
+	},
+	"required": ["say", "destination", "remember"], "additionalProperties": false
+}}}`
+
+func getMaxTokensField(options *pb.OpenAI) string {
+	return cmp.Or(options.GetMaxTokensField(), maxTokensFields[0])
+}
+
+func getSystemRole(options *pb.OpenAI) string { return cmp.Or(options.GetSystemRole(), "system") }
+
+func buildFixedFields(options *pb.OpenAI, rules world.Rules) (jsontext.Value, error) {
+	fields := map[string]any{"model": options.GetModel(), getMaxTokensField(options): options.GetMaxTokens()}
+	if options != nil && options.Temperature != nil {
+		fields["temperature"] = options.GetTemperature()
+	}
+	if options.GetStructuredOutput() {
+		fields["response_format"] = jsontext.Value(fmt.Sprintf(actionSchemaFormat, rules.Width-1, rules.Height-1))
+	}
+	for _, name := range options.GetOmitFields() {
+		if err := checkChoice("omit_fields", name, omittableFields...); err != nil {
+			return nil, err
+		}
+		delete(fields, name)
+	}
+	var extraFields map[string]jsontext.Value
+	if json.Unmarshal([]byte(cmp.Or(options.GetExtraBody(), "{}")), &extraFields) != nil {
+		return nil, newSettingError("extra_body", "must be a mapping")
+	}
+	for _, name := range slices.Sorted(maps.Keys(extraFields)) {
+		if slices.Contains(reservedFields, name) {
+			return nil, newSettingError("extra_body", "cannot set %q, which the adapter controls", name)
+		}
+		if credentialFieldPattern.MatchString(name) {
+			return nil, newSettingError("extra_body",
+				"is saved with the run, so cannot hold %.64q; use OUTSTEP_MODEL_HEADERS on the workers", name)
+		}
+		fields[name] = extraFields[name]
+	}
+	// Every worker must send the same bytes.
+	return json.Marshal(fields, json.Deterministic(true))
+}
+
+type message struct {
+	Role    string `json:"role"`
+	Content string `json:"content"`
+}
+
+type completionRequest struct {
+	Messages    []message      `json:"messages"`
+	Seed        *uint64        `json:"seed,omitzero"`
+	FixedFields jsontext.Value `json:",embed"`
+}
+
+// PendingStep holds what is needed to interpret a completion. It refers to no neighbor and no prompt.
+type PendingStep struct {
+	adapter             *Adapter
+	step                world.Step
+	state               *agentState
+	minPromptTokenCount int64
+}
+
+// BuildRequest returns the body of the completion request, which depends only on
+// the arguments and the settings. previousError is empty except after an invalid response.
+func (adapter *Adapter) BuildRequest(request *world.Request, previousError string) ([]byte, *PendingStep, error) {
+	state, err := parseAgentState(&request.Agent, adapter.rules)
+	if err != nil {
+		return nil, nil, err
+	}
+	systemText, userText, err := adapter.renderMessages(request, state)
+	if err != nil {
+		return nil, nil, err
+	}
+	if cause, isShown := strings.CutPrefix(previousError, replyErrorPrefix); isShown {
+		userText += "\n\nYour previous reply was rejected: " + cause
+	}
+	fields := completionRequest{FixedFields: adapter.fixedFields}
+	if role := getSystemRole(adapter.settings); role == "user" {
+		// Chat templates without a system role also demand that the roles alternate.
+		fields.Messages = []message{{role, systemText + "\n\n" + userText}}
+	} else {
+		fields.Messages = []message{{role, systemText}, {"user", userText}}
+	}
+	// A retry has no seed, which would reproduce the rejected reply.
+	if previousError == "" && !slices.Contains(adapter.settings.GetOmitFields(), "seed") {
+		hash := xxhash.Sum64(fmt.Appendf(nil, "%d %d %s", request.Seed, request.Step, request.Agent.ID))
+		fields.Seed = new(hash >> 33) // 31 bits suit every server's seed type
+	}
+	body, err := json.Marshal(fields, jsonOptions)
+	return body, &PendingStep{adapter, request.Step, state, countMinTokens(systemText, userText)}, err
+}

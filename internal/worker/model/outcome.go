@@ -1,0 +1,141 @@
+package model
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/worker/model/openai"
+	"outstep/internal/world"
+)
+
+const maxRetryAfter = 24 * time.Hour
+
+// classifyTransportError classifies an attempt that got no complete response.
+func (caller *Caller) classifyTransportError(
+	ctx context.Context, target *endpoint, err error, mayBeBilled bool,
+) *Error {
+	switch {
+	case errors.Is(ctx.Err(), context.Canceled):
+		return newCanceledError(mayBeBilled)
+	case !mayBeBilled:
+		return caller.classifyConnectionError(target, err)
+	case ctx.Err() != nil:
+		return newError(pb.Outcome_OUTCOME_FAILED,
+			"no complete response from %s within model.timeout (%v)", target.name, caller.timeout)
+	default:
+		return newError(pb.Outcome_OUTCOME_FAILED, "connection to %s lost during the call: %v", target.name, err)
+	}
+}
+
+// classifyConnectionError classifies an attempt whose request did not reach the service.
+// A permanent error pauses the run only if no other endpoint may still work.
+func (caller *Caller) classifyConnectionError(target *endpoint, err error) *Error {
+	failure := newError(pb.Outcome_OUTCOME_UNREACHABLE, "cannot connect to %s: %v", target.name, err)
+	_, isPlaintextPort := errors.AsType[tls.RecordHeaderError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if isPlaintextPort {
+		failure.Message += "; the URL may need http:// in place of https://"
+	}
+	target.hasPermanentError.Store(isPlaintextPort || isUntrusted)
+	mayWork := func(candidate *endpoint) bool { return !candidate.hasPermanentError.Load() }
+	if !slices.ContainsFunc(caller.balancer.endpoints, mayWork) {
+		failure.Outcome, failure.Unbilled = pb.Outcome_OUTCOME_FATAL, true
+	}
+	return failure
+}
+
+// classifyErrorResponse classifies a response by its status, unless its body names a permanent cause.
+// apiError is nil unless the body holds one.
+func classifyErrorResponse(target *endpoint, received response, apiError *openai.APIError) *Error {
+	failure := &Error{
+		Outcome: classifyStatus(received.status), Status: received.status,
+		RetryAfter: parseRetryAfter(received.header, time.Now()), Response: received.body,
+	}
+	serviceMessage := string(received.body)
+	isQuotaExhausted := target.servesCompletions && received.status == http.StatusPaymentRequired
+	// A service of kind http may pass on its provider's error.
+	if apiError != nil {
+		isQuotaExhausted = isQuotaExhausted || apiError.IsQuotaExhausted
+		if target.servesCompletions {
+			serviceMessage = apiError.Message
+			if apiError.IsRepeatable {
+				failure.Outcome = pb.Outcome_OUTCOME_INVALID
+			}
+		}
+	}
+	if isQuotaExhausted {
+		failure.Outcome, failure.Unbilled = pb.Outcome_OUTCOME_FATAL, failure.Outcome != pb.Outcome_OUTCOME_FAILED
+	}
+	failure.Message = fmt.Sprintf("HTTP %d from %s: %s", received.status, target.name, serviceMessage)
+	failure.Message = strings.TrimSuffix(failure.Message, ": ")
+	if received.status == http.StatusUnauthorized && !target.hasSecret() {
+		failure.Message = explainMissingCredentials(target) + failure.Message
+	}
+	return failure
+}
+
+func classifyStatus(status int) pb.Outcome {
+	switch status {
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return pb.Outcome_OUTCOME_REJECTED
+	}
+	if status/100 == 5 { // a proxy answers 502 and 504 also after its upstream has done the work
+		return pb.Outcome_OUTCOME_FAILED
+	}
+	return pb.Outcome_OUTCOME_INVALID
+}
+
+func explainMissingCredentials(target *endpoint) string {
+	if target.servesCompletions {
+		return "no API key was sent (the worker needs " + apiKeyVariable +
+			", and model.url in " + baseURLVariable + "): "
+	}
+	return "no credentials were sent (the worker needs them in " + urlVariable + " or " + headersVariable + "): "
+}
+
+// classifyBodyError classifies a response with status 200 whose body was refused with err.
+func classifyBodyError(target *endpoint, received response, usage []world.Usage, err error) *Error {
+	failure := &Error{
+		Outcome: pb.Outcome_OUTCOME_INVALID, Message: err.Error(), Status: received.status, Response: received.body,
+	}
+	if received.endsAtClose && errors.Is(err, io.ErrUnexpectedEOF) {
+		failure = newError(pb.Outcome_OUTCOME_FAILED,
+			"%s closed the connection before the response was complete", target.name)
+	}
+	failure.Usage = usage
+	return failure
+}
+
+// parseRetryAfter returns the delay of a Retry-After-Ms header, or of a Retry-After header in
+// seconds or as a date, or 0. A date is relative to the Date header, so clock offsets cancel.
+func parseRetryAfter(header http.Header, now time.Time) time.Duration {
+	if delay := parseDelay(header.Get("Retry-After-Ms"), time.Millisecond); delay > 0 {
+		return delay
+	}
+	value := header.Get("Retry-After")
+	retryTime, err := http.ParseTime(value)
+	if err != nil {
+		return parseDelay(value, time.Second)
+	}
+	if serviceTime, err := http.ParseTime(header.Get("Date")); err == nil {
+		now = serviceTime
+	}
+	return min(max(retryTime.Sub(now), 0), maxRetryAfter)
+}
+
+// parseDelay returns a positive number of units, at most maxRetryAfter, or 0.
+func parseDelay(text string, unit time.Duration) time.Duration {
+	if count, err := strconv.ParseFloat(text, 64); err == nil && count > 0 {
+		return time.Duration(min(count*float64(unit), float64(maxRetryAfter)))
+	}
+	return 0
+}

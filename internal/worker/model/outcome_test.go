@@ -1,0 +1,130 @@
+package model
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// startFixedService returns the URL of a service that always sends this response.
+func startFixedService(t *testing.T, status int, body string) string {
+	return startService(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(status)
+		fmt.Fprint(writer, body)
+	}).URL
+}
+
+func TestCall_ReportsTheUsageOfEveryResponseThatMayBeBilled(t *testing.T) {
+	const body = `{"x":0.5,"usage":{"tokens":9,"total_tokens":9}}`
+	for status, outcome := range map[int]pb.Outcome{
+		200: pb.Outcome_OUTCOME_INVALID, 422: pb.Outcome_OUTCOME_INVALID, 500: pb.Outcome_OUTCOME_FAILED,
+	} {
+		address := startFixedService(t, status, body)
+		for _, spec := range []*pb.RunSpec{newTestSpec(address), newCompletionSpec(address)} {
+			failure := requireFailure(t, newTestCaller(t, spec, nil), outcome)
+			require.Contains(t, failure.Usage, world.Usage{Name: "tokens", Amount: 9}, status)
+			require.Equal(t, body, string(failure.Response))
+		}
+	}
+}
+
+func TestCall_NegativeUsageCannotLowerATotalWithABudget(t *testing.T) {
+	spec := newTestSpec(startFixedService(t, 200, `{"usage":{"tokens":-900,"usd":2,"reward":-1}}`))
+	spec.Model.Budget = map[string]float64{"usd": 10}
+	result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	require.NoError(t, err)
+	require.Len(t, result.Usage, 3)
+
+	spec.Model.Budget["tokens"] = 500
+	failure := requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_INVALID)
+	require.Contains(t, failure.Message, `"tokens" has a budget, so must not be negative`)
+	require.Equal(t, result.Usage[1:], failure.Usage)
+}
+
+func TestCall_ExhaustedQuotaIsFatalForBothKinds(t *testing.T) {
+	for body, outcome := range map[string]pb.Outcome{
+		`{"message":"spent","type":"budget_exceeded","code":"429"}`:            pb.Outcome_OUTCOME_FATAL,
+		`{"message":"spent","code":"insufficient_quota"}`:                      pb.Outcome_OUTCOME_FATAL,
+		`{"code":"billing_hard_limit_reached"}`:                                pb.Outcome_OUTCOME_FATAL,
+		`{"message":"quota and budget exceeded","code":"rate_limit_exceeded"}`: pb.Outcome_OUTCOME_REJECTED,
+	} {
+		address := startFixedService(t, http.StatusTooManyRequests, `{"error":`+body+`}`)
+		for _, spec := range []*pb.RunSpec{newTestSpec(address), newCompletionSpec(address)} {
+			require.False(t, requireFailure(t, newTestCaller(t, spec, nil), outcome).mayBeBilled())
+		}
+	}
+}
+
+func TestCall_PermanentTLSErrorIsFatalUnlessAnotherURLMayWork(t *testing.T) {
+	plaintext := startFixedService(t, 200, "{}")
+	untrusted := httptest.NewUnstartedServer(nil)
+	untrusted.Config.ErrorLog = log.New(io.Discard, "", 0)
+	untrusted.StartTLS()
+	defer untrusted.Close()
+	for address, expected := range map[string]string{
+		strings.Replace(plaintext, "http", "https", 1): "may need http://", untrusted.URL: "certificate",
+	} {
+		failure := requireFailure(t, newTestCaller(t, newTestSpec(address), nil), pb.Outcome_OUTCOME_FATAL)
+		require.Contains(t, failure.Message, expected)
+		require.False(t, failure.mayBeBilled())
+
+		caller := newTestCaller(t, newTestSpec(address, plaintext), nil)
+		var err error
+		for err == nil {
+			_, err = caller.Call(t.Context(), newTestAttempt())
+		}
+		requireOutcome(t, err, pb.Outcome_OUTCOME_UNREACHABLE)
+	}
+}
+
+func TestCall_ClassifiesStatusCodes(t *testing.T) {
+	for expected, statuses := range map[pb.Outcome][]int{
+		pb.Outcome_OUTCOME_REJECTED: {408, 409, 429, 503},
+		pb.Outcome_OUTCOME_FAILED:   {500, 501, 502, 504, 529},
+		pb.Outcome_OUTCOME_INVALID:  {201, 301, 307, 400, 403, 404},
+	} {
+		for _, status := range statuses {
+			var requestCount atomic.Int32
+			service := startService(t, func(writer http.ResponseWriter, _ *http.Request) {
+				requestCount.Add(1)
+				writer.Header().Set("Location", "/other")
+				writer.Header().Set("Retry-After", "7")
+				http.Error(writer, "try\n\x1blater", status)
+			})
+			failure := requireFailure(t, newTestCaller(t, newTestSpec(service.URL), nil), expected)
+			require.Equal(t, fmt.Sprintf("HTTP %d from %s: try later", status, service.URL), failure.Message)
+			require.Equal(t, 7*time.Second, failure.RetryAfter)
+			require.EqualValues(t, 1, requestCount.Load())
+		}
+	}
+}
+
+func TestParseRetryAfter(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for value, expected := range map[string]time.Duration{
+		"": 0, "soon": 0, "-3": 0, "NaN": 0, "120": 2 * time.Minute, "0.25": 250 * time.Millisecond,
+		"99999999999999999999":          maxRetryAfter,
+		"Tue, 01 Jan 2030 00:00:30 GMT": 30 * time.Second, "Mon, 31 Dec 2029 00:00:00 GMT": 0,
+	} {
+		require.Equal(t, expected, parseRetryAfter(http.Header{"Retry-After": {value}}, now), value)
+	}
+	offsetClock := http.Header{
+		"Retry-After": {"Wed, 01 Jan 2020 00:00:05 GMT"}, "Date": {"Wed, 01 Jan 2020 00:00:00 GMT"},
+	}
+	require.Equal(t, 5*time.Second, parseRetryAfter(offsetClock, now))
+	for value, expected := range map[string]time.Duration{"1500": 1500 * time.Millisecond, "soon": 2 * time.Second} {
+		require.Equal(t, expected, parseRetryAfter(http.Header{"Retry-After": {"2"}, "Retry-After-Ms": {value}}, now))
+	}
+}
