@@ -65,7 +65,8 @@ var (
 	// to a pseudorandom offset of up to 13 days in either direction.
 	clockJumpBinary = &binary{name: "outstep-clock-jumps", mainPackage: productPackage, substitutions: []substitution{{
 		"time", "time.go", "sec, nsec, mono := runtimeNow()\n",
-		"sec, nsec, mono := runtimeNow()\nsec += (int64(uint64(mono>>29+startNano)*0x9e3779b97f4a7c15>>59) - 16) * 70001\n",
+		"sec, nsec, mono := runtimeNow()\n" +
+			"sec += (int64(uint64(mono>>29+startNano)*0x9e3779b97f4a7c15>>59) - 16) * 70001\n",
 	}}}
 )
 
@@ -107,7 +108,9 @@ func (binary *binary) buildExecutable(path, overlayDirectory string) error {
 	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return err
 	}
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s", "-overlay", overlayPath, "-o", path, binary.mainPackage).CombinedOutput(); err != nil {
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s",
+		"-overlay", overlayPath, "-o", path, binary.mainPackage)
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w: %s", binary.name, err, output)
 	}
 	return nil

@@ -28,8 +28,10 @@ var clientFaults = []fault{
 	{"rate_limit_burst", func(h *harness) { limitRateDuring(h, sleepThroughTimeouts) }, options{}},
 	{"slow_readers", func(h *harness) { stallReadersDuring(h, 12, h.requireProgress) }, options{}},
 	{"workers_reconnect", func(h *harness) { killServer(h, h.findLeader()) }, options{workerCount: 24, slotCount: 3}},
-	{"submit_client_crash", func(h *harness) { crashDuringSubmit(h, func(killClient func()) { killClient() }) }, options{}},
-	{"submit_leader_crash", func(h *harness) { crashDuringSubmit(h, func(func()) { restartProcess(h, h.findLeader()) }) }, options{}},
+	{"submit_client_crash", func(h *harness) { crashDuringSubmit(h, func(killClient func()) { killClient() }) },
+		options{}},
+	{"submit_leader_crash",
+		func(h *harness) { crashDuringSubmit(h, func(func()) { restartProcess(h, h.findLeader()) }) }, options{}},
 	{"submit_power_loss", func(h *harness) {
 		crashDuringSubmit(h, func(killClient func()) {
 			crashAllServers(h, cluster.CutPower)
@@ -88,14 +90,20 @@ func stallReadersDuring(h *harness, readerCount int, action func()) {
 	action()
 }
 
+// writeSecondScenario returns the path of a scenario for town, and the separate recorder of its calls.
+func writeSecondScenario(h *harness, town *modelservice.Town) (string, *history.Recorder) {
+	scenario, recorder := observer.NewTownScenario(town), history.NewRecorder()
+	scenario.ModelURL = "http://" + h.StartHTTPServer(modelservice.New(recorder, town).NewHandler(""))
+	path, err := scenario.WriteFiles(h.t.TempDir())
+	require.NoError(h.t, err)
+	return path, recorder
+}
+
 // crashDuringSubmit submits further runs and calls crash partway through each
 // submission. The run must then be absent or complete, and a second submission must succeed.
 func crashDuringSubmit(h *harness, crash func(killClient func())) {
 	town := &modelservice.Town{Workload: modelservice.Plaza, AgentCount: 4000, StepCount: 1, OutputBytes: 1024}
-	scenario := observer.NewTownScenario(town)
-	scenario.ModelURL = "http://" + h.StartHTTPServer(modelservice.New(history.NewRecorder(), town).NewHandler(""))
-	path, err := scenario.WriteFiles(h.t.TempDir())
-	require.NoError(h.t, err)
+	path, _ := writeSecondScenario(h, town)
 	var expected []byte
 	for _, agent := range town.BuildAgents() {
 		expected = fmt.Appendf(expected, `{"id":%q,"step":0,"x":%d,"y":%d,"public":%s,"private":%s,"output":null}`+"\n",
@@ -109,7 +117,8 @@ func crashDuringSubmit(h *harness, crash func(killClient func())) {
 			return statusCode != 0 && statusCode != http.StatusServiceUnavailable
 		})
 		require.True(h.t, statusCode == http.StatusNotFound || bytes.Equal(expected, snapshot),
-			"snapshot 0 of run %s has status %d and %d bytes, expected %d bytes", id, statusCode, len(snapshot), len(expected))
+			"snapshot 0 of run %s has status %d and %d bytes, expected %d bytes",
+			id, statusCode, len(snapshot), len(expected))
 		return statusCode == http.StatusOK
 	}
 	submitRun := func(ctx context.Context, id string) error {
@@ -139,13 +148,13 @@ func crashDuringSubmit(h *harness, crash func(killClient func())) {
 
 func pauseRunAcrossFailover(h *harness) {
 	h.recorder.RecordOutage(func() {
-		require.NoError(h.t, h.observer.RunCommand(h.t.Context(), "pause", runID))
+		h.controlRun("pause")
 		// Requests that were sent before the pause may still be in a proxy.
 		time.Sleep(time.Second)
 		callCount := h.recorder.GetFrontier().CallCount
 		restartProcess(h, h.findLeader())
 		sleepThroughTimeouts()
 		require.Equal(h.t, callCount, h.recorder.GetFrontier().CallCount, "calls started while the run was paused")
-		require.NoError(h.t, h.observer.RunCommand(h.t.Context(), "resume", runID))
+		h.controlRun("resume")
 	})
 }

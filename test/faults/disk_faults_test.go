@@ -25,8 +25,10 @@ var diskFaults = slices.Concat(
 	buildServerFaults("slow_disk", buildDiskDelay(faultyfs.Slow), withFaultyDisks),
 	buildServerFaults("stalled_disk", buildDiskDelay(faultyfs.Stalled), withFaultyDisks),
 	[]fault{
-		{"empty_disk_without_leader", func(h *harness) { replaceDiskWithoutLeader(h, (*cluster.Process).EraseDisk) }, options{}},
-		{"restored_disk_without_leader", func(h *harness) { replaceDiskWithoutLeader(h, (*cluster.Process).RestoreDisk) }, options{}},
+		{"empty_disk_without_leader", func(h *harness) { replaceDiskWithoutLeader(h, (*cluster.Process).EraseDisk) },
+			options{}},
+		{"restored_disk_without_leader",
+			func(h *harness) { replaceDiskWithoutLeader(h, (*cluster.Process).RestoreDisk) }, options{}},
 		{"empty_disks_in_turn", eraseDisksInTurn, options{}},
 		{"interrupted_rebuild", interruptRebuild, options{outputBytes: 2048}},
 		{"copied_cluster", copyCluster, options{}},
@@ -39,6 +41,29 @@ var diskFaults = slices.Concat(
 		{"power_loss_quorum", cutPowerOfQuorum, withFaultyDisks},
 	},
 )
+
+var diskCases = []targetedFault{
+	{fault{"copied_cluster_with_held_calls", func(h *harness) { holdCallsDuring(h, func() { copyCluster(h) }) },
+		withFreeSlots}, listPlazas(varyingModel, threeOnThree)},
+	{buildMetadataFault("chown", `chown -R "$(id -u):$(id -g)" "$0"`), listPlazas(varyingModel, oneOnThree)},
+	{buildMetadataFault("chmod", `chmod -R g+rX "$0"`), listPlazas(varyingModel, fiveOnFive)},
+	{buildMetadataFault("hard_links", `cp -al "$0" "$0.links"`), listPlazas(varyingModel, threeOnThree)},
+}
+
+// buildMetadataFault needs a server in the quorum after script has changed the metadata of its files.
+func buildMetadataFault(name, script string) fault {
+	return fault{name + "_with_one_server_down", func(h *harness) {
+		leader, followers := h.FindReplicas(0)
+		cluster.Kill(followers[0])
+		h.recorder.RecordOutage(func() {
+			leader.Terminate()
+			leader.RunScriptOnDisk(script)
+			leader.Start()
+		})
+		h.requireProgress()
+		followers[0].Start()
+	}, options{}}
+}
 
 // backUpServer leaves a backup that lacks steps which the server has since acknowledged.
 func backUpServer(h *harness, server *cluster.Process) {
@@ -99,11 +124,8 @@ func interruptRebuild(h *harness) {
 	server.Start()
 }
 
-// copyCluster replaces every data directory with a copy that lacks nothing. Workers
-// cannot tell that from a restored backup, so they may repeat the calls that they hold.
+// copyCluster replaces every data directory with a copy that lacks nothing.
 func copyCluster(h *harness) {
-	h.fillSlots(nil)
-	h.maxDuplicateCount = h.workerCount * h.slotCount
 	crashAllServers(h, func(servers ...*cluster.Process) {
 		cluster.Kill(servers...)
 		for _, server := range servers {
@@ -111,7 +133,6 @@ func copyCluster(h *harness) {
 			server.RestoreDisk()
 		}
 	})
-	h.service.ClearFault()
 }
 
 func buildDiskFailure(injected faultyfs.Fault, expectedMessage string) func(*harness, *cluster.Process) {
@@ -165,13 +186,12 @@ func fillAllDisks(h *harness) {
 		for _, server := range h.Servers {
 			server.SetDiskFault(faultyfs.NearlyFull)
 		}
-		h.WaitUntil("the run is paused", func() bool { return h.getStatus().State == "paused" })
-		require.Contains(h.t, h.getStatus().Reason, "disk")
+		h.requirePause("disk")
 		for _, server := range h.Servers {
 			server.SetDiskFault(faultyfs.NoFault)
 		}
 		sleepThroughTimeouts()
-		require.NoError(h.t, h.observer.RunCommand(h.t.Context(), "resume", runID))
+		h.controlRun("resume")
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
@@ -37,6 +38,8 @@ const (
 	deterministicModel modelKind = "deterministic"
 	varyingModel       modelKind = "varying"
 	stubModel          modelKind = "stub"
+	// cachingModel is varyingModel behind a cache by Idempotency-Key.
+	cachingModel modelKind = "caching"
 )
 
 type topology struct{ shardCount, serverCount int }
@@ -46,7 +49,13 @@ func (layout topology) String() string {
 }
 
 var (
-	topologies = []topology{{1, 3}, {3, 3}, {6, 6}}
+	oneOnThree   = topology{1, 3}
+	threeOnThree = topology{3, 3}
+	// In fiveOnFive, no two shards have the same replicas. In sixOnSix, the shards have two disjoint sets of replicas.
+	fiveOnFive = topology{5, 5}
+	sixOnSix   = topology{6, 6}
+
+	topologies = []topology{oneOnThree, threeOnThree, sixOnSix}
 	workloads  = []modelservice.Workload{modelservice.Plaza, modelservice.Straggler}
 )
 
@@ -71,6 +80,7 @@ type options struct {
 	binary, serverBinary                                       *binary
 	agentCount, stepCount, workerCount, slotCount, outputBytes int
 	latency, modelTimeout                                      time.Duration
+	hasLargeValues                                             bool
 }
 
 // harness is a cluster with one observed run.
@@ -89,40 +99,66 @@ type harness struct {
 
 // startHarness returns once the workload has reached its steady state.
 func startHarness(t testing.TB, selected setting, overrides options) *harness {
-	h := &harness{t: t, setting: selected, options: overrides, recorder: history.NewRecorder(), directory: createDirectory(t)}
+	h := &harness{t: t, setting: selected, options: overrides, recorder: history.NewRecorder()}
+	h.binary = cmp.Or(h.binary, productBinary)
 	h.agentCount, h.stepCount = cmp.Or(h.agentCount, 160), cmp.Or(h.stepCount, 1_000_000)
 	h.workerCount, h.slotCount = cmp.Or(h.workerCount, 4), cmp.Or(h.slotCount, 20)
+	h.startCluster()
+	h.startRun("")
+	h.requireProgress()
+	return h
+}
+
+func (h *harness) isBenchmark() bool {
+	_, isBenchmark := h.t.(*testing.B)
+	return isBenchmark
+}
+
+func (h *harness) getSlotsPerWorker() int {
+	if h.speculative {
+		// Hedges and predictions use only spare slots.
+		return h.agentCount * 3 / 2 / h.workerCount
+	}
+	return h.slotCount
+}
+
+// startCluster starts the servers of h.topology in a new directory.
+func (h *harness) startCluster() {
+	h.directory = createDirectory(h.t)
 	events, err := os.Create(filepath.Join(h.directory, "events.log"))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = events.Close() })
+	require.NoError(h.t, err)
+	h.t.Cleanup(func() { _ = events.Close() })
 	config := cluster.Config{
-		Binary: cmp.Or(h.binary, productBinary).getPath(t), Directory: h.directory,
-		ServerCount: h.serverCount, ShardCount: h.shardCount, SlotCount: h.slotCount,
+		Binary: h.binary.getPath(h.t), Directory: h.directory,
+		ServerCount: h.serverCount, ShardCount: h.shardCount, SlotCount: h.getSlotsPerWorker(),
 		NewModelHandler: func(worker string) http.Handler { return h.service.NewHandler(worker) },
 		LogEvent: func(format string, arguments ...any) {
-			fmt.Fprintf(events, "%s %.3fs %s\n", time.Now().Format(time.StampMilli), h.recorder.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
+			fmt.Fprintf(events, "%s %.3fs %s\n",
+				time.Now().Format(time.StampMilli), h.recorder.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
 		},
 	}
-	if _, isTest := t.(*testing.T); isTest {
+	if !h.isBenchmark() {
 		// Many clusters share the machine, and idle threads that spin cost a third of its CPU time.
 		config.Environment = []string{"GOMAXPROCS=2"}
 	}
-	if h.speculative {
-		// Hedges and predictions use only spare slots.
-		config.SlotCount = h.agentCount * 3 / 2 / h.workerCount
-	}
 	if h.serverBinary != nil {
-		config.FaultyServerBinary = h.serverBinary.getPath(t)
+		config.FaultyServerBinary = h.serverBinary.getPath(h.t)
 	}
-	h.Cluster = cluster.Start(t, config)
+	h.Cluster = cluster.Start(h.t, config)
+}
+
+// startRun starts the model and the workers. It restores the run from backupPath, or submits it if that is empty.
+func (h *harness) startRun(backupPath string) {
 	scenario := h.startModel()
 	h.StartWorkers(h.workerCount)
 	h.WaitUntilReady()
-	h.observer, err = observer.Start(t.Context(), h.recorder, observer.Config{
-		Binary: config.Binary, GetServers: h.GetAddresses, Directory: h.directory, RunID: runID, Scenario: scenario, MaxStall: maxStall})
-	require.NoError(t, err)
-	h.requireProgress()
-	return h
+	var err error
+	h.observer, err = observer.Start(h.t.Context(), h.recorder, observer.Config{
+		Binary: h.binary.getPath(h.t), GetServers: h.GetAddresses, Directory: h.directory,
+		RunID: runID, Scenario: scenario, BackupPath: backupPath,
+		MaxStall: maxStall, HasVariableSize: h.isBenchmark(), SlotCount: h.workerCount * h.getSlotsPerWorker(),
+	})
+	require.NoError(h.t, err)
 }
 
 // createDirectory returns a directory that is kept only if the test fails.
@@ -140,8 +176,11 @@ func createDirectory(t testing.TB) string {
 }
 
 func (h *harness) startModel() observer.Scenario {
-	town := &modelservice.Town{Workload: h.workload, AgentCount: h.agentCount, StepCount: h.stepCount,
-		Varying: h.model == varyingModel, Latency: cmp.Or(h.latency, 40*time.Millisecond), OutputBytes: h.outputBytes}
+	town := &modelservice.Town{
+		Workload: h.workload, AgentCount: h.agentCount, StepCount: h.stepCount,
+		Varying: h.model == varyingModel || h.model == cachingModel, Latency: cmp.Or(h.latency, 40*time.Millisecond),
+		OutputBytes: h.outputBytes, HasLargeValues: h.hasLargeValues,
+	}
 	scenario, model := observer.NewTownScenario(town), modelservice.Model(town)
 	if h.model == stubModel {
 		var err error
@@ -150,6 +189,7 @@ func (h *harness) startModel() observer.Scenario {
 		scenario.StepCount, model = h.stepCount, modelservice.Upstream(h.StartStub(stubTimeScale))
 	}
 	h.service = modelservice.New(h.recorder, model)
+	h.service.CachesByKey = h.model == cachingModel
 	scenario.ModelURL, scenario.Speculative = cluster.ModelURL, h.speculative
 	scenario.ModelTimeout = cmp.Or(h.modelTimeout, scenario.ModelTimeout)
 	return scenario
@@ -157,12 +197,38 @@ func (h *harness) startModel() observer.Scenario {
 
 func (h *harness) getStatus() history.Status { return h.recorder.GetFrontier().Status }
 
-// requireProgress waits for more steps than the calls made so far can account for.
-func (h *harness) requireProgress() {
+// waitForStatus returns a status that was requested after this call began.
+func (h *harness) waitForStatus() history.Status {
 	h.t.Helper()
 	start := h.recorder.GetTime()
 	h.WaitUntil("a server reports the run's status", func() bool { return h.getStatus().Start > start })
-	before := h.getStatus()
+	return h.getStatus()
+}
+
+// requirePause waits until the run is paused, and requires expectedText in the reason.
+func (h *harness) requirePause(expectedText string) {
+	h.t.Helper()
+	h.WaitUntil("the run is paused", func() bool { return h.waitForStatus().State == "paused" })
+	require.Contains(h.t, h.getStatus().Reason, expectedText)
+}
+
+// controlRun runs a command on the observed run and requires exit status 0.
+func (h *harness) controlRun(command string, flags ...string) {
+	h.t.Helper()
+	require.NoError(h.t, h.observer.RunCommand(h.t.Context(), append([]string{command, runID}, flags...)...))
+}
+
+// assertRefusedResume expects exit status 1 and expectedText. The test continues, so that its history is checked.
+func (h *harness) assertRefusedResume(expectedText string) {
+	h.t.Helper()
+	err := h.observer.RunCommand(h.t.Context(), "resume", runID)
+	assert.Regexp(h.t, "(?s)exit status 1:.*"+expectedText, fmt.Sprint(err), "error of resume")
+}
+
+// requireProgress waits for more steps than the calls made so far can account for.
+func (h *harness) requireProgress() {
+	h.t.Helper()
+	before := h.waitForStatus()
 	require.NoError(h.t, h.observer.WaitForStep(before.MinStep+3))
 	h.WaitUntil("saved_steps grows by two steps per agent", func() bool {
 		return h.getStatus().SavedSteps >= min(before.SavedSteps+2*h.agentCount, h.agentCount*h.stepCount)
@@ -183,11 +249,15 @@ func (h *harness) findFollower() *cluster.Process {
 	return followers[0]
 }
 
-func (h *harness) checkHistory() (*history.Report, error) {
+func (h *harness) getMaxDuplicateCount() int {
 	if h.speculative {
-		h.allowDuplicates()
+		return history.Unlimited
 	}
-	return h.observer.Check(h.t.Context(), h.maxDuplicateCount)
+	return h.maxDuplicateCount
+}
+
+func (h *harness) checkHistory() (*history.Report, error) {
+	return h.observer.Check(h.t.Context(), h.getMaxDuplicateCount())
 }
 
 // requirePromises requires that the whole cluster has recovered and that the history has no violation.
@@ -199,7 +269,9 @@ func (h *harness) requirePromises() *history.Report {
 	h.t.Log(report)
 	require.NoError(h.t, err)
 	require.Empty(h.t, report.ViolationCounts)
-	require.Positive(h.t, min(report.RecordCount, report.ServedRecordCount, report.SnapshotCount), "a checker had no input")
+	require.Positive(h.t,
+		min(report.RecordCount, report.ServedRecordCount, report.SnapshotCount, report.IdleStatusCount),
+		"a checker had no input")
 	if h.workload == modelservice.Straggler {
 		require.Equal(h.t, modelservice.TownRules.MaxSkew, report.MaxSkew)
 	}

@@ -103,7 +103,8 @@ func BenchmarkSlowDisk(b *testing.B) {
 		// The rate is higher until the agents outside the plaza have reached the skew limit.
 		require.NoError(b, h.observer.WaitForStep(100))
 		b.ReportMetric(h.measureRate(sleepForMeasurement), "healthy-steps/s")
-		for role, findServer := range map[string]func() *cluster.Process{"leader": h.findLeader, "follower": h.findFollower} {
+		roles := map[string]func() *cluster.Process{"leader": h.findLeader, "follower": h.findFollower}
+		for role, findServer := range roles {
 			server := findServer()
 			server.SetDiskFault(faultyfs.Slow)
 			b.ReportMetric(h.measureRate(sleepForMeasurement), role+"-first-10s-steps/s")
@@ -135,7 +136,8 @@ func BenchmarkRebuild(b *testing.B) {
 // BenchmarkStragglerMemory samples server memory every 500 steps of a run whose skew stays at 64.
 func BenchmarkStragglerMemory(b *testing.B) {
 	h := startHarness(b, setting{topologies[0], modelservice.Straggler, varyingModel, false},
-		options{agentCount: *benchmarkAgentCount / 2, stepCount: 5000, slotCount: 100, latency: time.Millisecond, outputBytes: 256})
+		options{agentCount: *benchmarkAgentCount / 2, stepCount: 5000, slotCount: 100, latency: time.Millisecond,
+			outputBytes: 256})
 	var residentMiB, heapMiB []float64
 	for step := 450; step < h.stepCount; step += 500 {
 		require.NoError(b, h.observer.WaitForStep(step))
@@ -159,9 +161,12 @@ func BenchmarkBackpressure(b *testing.B) {
 		impose func(h *harness, sample func())
 	}{
 		{"none", getBenchmarkOptions(), func(_ *harness, sample func()) { repeatThrice(sample)() }},
-		{"slow_readers", getBenchmarkOptions(), func(h *harness, sample func()) { stallReadersDuring(h, 600, repeatThrice(sample)) }},
-		{"stuck_worker", getBenchmarkOptions(), func(h *harness, sample func()) { pauseDuring(repeatThrice(sample), h.Workers[0]) }},
-		{"rate_limit", getBenchmarkOptions(), func(h *harness, sample func()) { limitRateDuring(h, repeatThrice(sample)) }},
+		{"slow_readers", getBenchmarkOptions(),
+			func(h *harness, sample func()) { stallReadersDuring(h, 600, repeatThrice(sample)) }},
+		{"stuck_worker", getBenchmarkOptions(),
+			func(h *harness, sample func()) { pauseDuring(repeatThrice(sample), h.Workers[0]) }},
+		{"rate_limit", getBenchmarkOptions(),
+			func(h *harness, sample func()) { limitRateDuring(h, repeatThrice(sample)) }},
 		{"1000_workers_reconnect", manyWorkers, func(h *harness, sample func()) {
 			repeatThrice(func() {
 				killServer(h, h.findLeader())

@@ -26,14 +26,41 @@ func buildServerFaults(name string, inject func(*harness, *cluster.Process), ove
 	}
 }
 
-var allFaults = slices.Concat(processFaults, networkFaults, diskFaults, clientFaults, mixedFaults)
+// generalFaults work in every setting. A fault's index selects its settings, so add new ones last.
+var generalFaults = slices.Concat(processFaults, networkFaults, diskFaults, clientFaults, mixedFaults)
 
-func findFault(name string) fault {
-	return allFaults[slices.IndexFunc(allFaults, func(candidate fault) bool { return candidate.name == name })]
+// targetedFault is a fault that needs particular settings.
+type targetedFault struct {
+	fault
+	settings []setting
 }
 
-// listSettings returns 30 settings in the exhaustive check. The full check takes
-// four that cover every topology and mode, both workloads and both kinds of response.
+// The longest cases come first, so that they do not delay the end of the check.
+var targetedFaults = slices.Concat(
+	largeTownCases, mixedCases, backupCases, rollbackCases, budgetCases, networkCases, diskCases)
+
+// listPlazas returns a setting without speculation for each layout.
+func listPlazas(model modelKind, layouts ...topology) (settings []setting) {
+	for _, layout := range layouts {
+		settings = append(settings, setting{layout, modelservice.Plaza, model, false})
+	}
+	return settings
+}
+
+func getSpeculativePlaza(layout topology) setting {
+	return setting{layout, modelservice.Plaza, varyingModel, true}
+}
+
+func findFault(name string) fault {
+	candidates := slices.Clone(generalFaults)
+	for _, targeted := range targetedFaults {
+		candidates = append(candidates, targeted.fault)
+	}
+	return candidates[slices.IndexFunc(candidates, func(candidate fault) bool { return candidate.name == name })]
+}
+
+// listSettings returns 40 settings in the exhaustive check. The full check takes
+// five that cover every topology and mode, both workloads and both kinds of response.
 func listSettings(faultIndex int) []setting {
 	// Any three cyclically consecutive entries have that coverage.
 	candidates := []setting{
@@ -45,7 +72,7 @@ func listSettings(faultIndex int) []setting {
 	}
 	isExhaustive := os.Getenv(fullCheckVariable) == "exhaustive"
 	var settings []setting
-	for layoutIndex, layout := range topologies {
+	for layoutIndex, layout := range slices.Concat(topologies, []topology{fiveOnFive}) {
 		for index, candidate := range candidates {
 			isSelected := index == (faultIndex+layoutIndex)%len(candidates)
 			if isExhaustive || isSelected {
@@ -67,11 +94,11 @@ func runFault(t *testing.T, injected fault, selected setting) {
 
 func TestSelectedFaults(t *testing.T) {
 	for name, selected := range map[string]setting{
-		"kill_leader":               {topologies[0], modelservice.Plaza, stubModel, false},
-		"pause_worker":              {topologies[0], modelservice.Straggler, varyingModel, false},
-		"isolate_leader":            {topologies[1], modelservice.Plaza, varyingModel, true},
-		"power_loss_all":            {topologies[1], modelservice.Straggler, varyingModel, false},
-		"empty_disk_without_leader": {topologies[0], modelservice.Plaza, varyingModel, false},
+		"kill_leader":               {oneOnThree, modelservice.Plaza, stubModel, false},
+		"pause_worker":              {oneOnThree, modelservice.Straggler, varyingModel, false},
+		"isolate_leader":            {threeOnThree, modelservice.Plaza, varyingModel, true},
+		"power_loss_all":            {threeOnThree, modelservice.Straggler, varyingModel, false},
+		"empty_disk_without_leader": {oneOnThree, modelservice.Plaza, varyingModel, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -84,11 +111,15 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	for faultIndex, injected := range allFaults {
-		for _, selected := range listSettings(faultIndex) {
-			t.Run(selected.String()+"-"+injected.name, func(t *testing.T) {
+	matrix := slices.Clone(targetedFaults)
+	for faultIndex, injected := range generalFaults {
+		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
+	}
+	for _, row := range matrix {
+		for _, selected := range row.settings {
+			t.Run(selected.String()+"-"+row.name, func(t *testing.T) {
 				t.Parallel()
-				runFault(t, injected, selected)
+				runFault(t, row.fault, selected)
 			})
 		}
 	}

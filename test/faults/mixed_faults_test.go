@@ -12,11 +12,69 @@ import (
 
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/faultyfs"
+	"outstep/test/faults/modelservice"
 )
 
 var mixedSeed = flag.Uint64("seed", 1, "seed of the fault sequence of the case random_overlapping")
 
 var mixedFaults = []fault{{"random_overlapping", injectRandomFaults, withFaultyDisks}}
+
+var mixedCases = []targetedFault{
+	{mixedFaults[0], listPlazas(cachingModel, fiveOnFive)},
+	{fault{"overlapping_minority_faults", overlapMinorityFaults, withFaultyDisks},
+		append(listPlazas(cachingModel, oneOnThree, fiveOnFive), getSpeculativePlaza(threeOnThree))},
+	{fault{"crashes_during_recovery", crashDuringRecovery, withFaultyDisks},
+		listPlazas(varyingModel, threeOnThree, fiveOnFive)},
+}
+
+// In a large town, workers fetch nearly every value of an input from its shard.
+var withLargeTown = options{serverBinary: faultyServerBinary, agentCount: 2000, slotCount: 50, hasLargeValues: true}
+
+var largeTownCases = []targetedFault{
+	{fault{"large_town_failovers", failOverAndCutPower, withLargeTown}, listPlazas(varyingModel, fiveOnFive)},
+	{fault{"large_town_overlapping", overlapMinorityFaults, withLargeTown}, listPlazas(varyingModel, threeOnThree)},
+	{fault{"large_town_rollback", rollBackCluster, withLargeTown}, listPlazas(cachingModel, oneOnThree)},
+}
+
+func failOverAndCutPower(h *harness) {
+	killServer(h, h.findLeader())
+	h.WaitUntilReady()
+	crashAllServers(h, cluster.CutPower)
+}
+
+// overlapMinorityFaults requires progress while the coordinator, three of the four workers and the model all fail.
+func overlapMinorityFaults(h *harness) {
+	h.allowDuplicates()
+	leader, followers := h.FindReplicas(0)
+	h.service.SetFault(modelservice.CloseMidBody, 200)
+	h.Isolate(h.Workers[0])
+	h.Partition(h.Workers[3], followers[0])
+	pauseDuring(func() {
+		cluster.CutPower(leader)
+		cluster.Kill(h.Workers[2])
+		resetConnections(followers...)
+		sleepThroughTimeouts()
+		h.requireProgress()
+	}, h.Workers[1])
+	// The late records of two workers arrive while the server rebuilds its disk.
+	leader.EraseDisk()
+	startProcesses(leader, h.Workers[2])
+	h.HealNetwork()
+	h.service.ClearFault()
+}
+
+// crashDuringRecovery interrupts the recovery from a power loss at later and later points. The workers live.
+func crashDuringRecovery(h *harness) {
+	h.recorder.RecordOutage(func() {
+		cluster.CutPower(h.Servers...)
+		for delay := 100 * time.Millisecond; delay < 2500*time.Millisecond; delay += delay / 2 {
+			startProcesses(h.Servers...)
+			time.Sleep(delay)
+			cluster.Kill(h.Servers...)
+		}
+		startProcesses(h.Servers...)
+	})
+}
 
 // injectRandomFaults overlaps faults without regard to the majority, so progress
 // is required only after each round. One server per round may lose its disk.

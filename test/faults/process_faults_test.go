@@ -27,9 +27,11 @@ var processFaults = slices.Concat(
 		{"kill_majority", killMajority, options{}},
 		{"kill_everything", func(h *harness) { crashEverything(h, cluster.Kill) }, options{}},
 		{"kill_worker", func(h *harness) { killWorkers(h, h.Workers[:1]) }, options{workerCount: 2}},
-		{"kill_half_of_workers", func(h *harness) { killWorkers(h, h.Workers[:4]) }, options{workerCount: 8, slotCount: 5}},
+		{"kill_half_of_workers", func(h *harness) { killWorkers(h, h.Workers[:4]) },
+			options{workerCount: 8, slotCount: 5}},
 		{"pause_worker", func(h *harness) { pauseWorkers(h, h.Workers[:1]) }, options{workerCount: 2}},
-		{"pause_half_of_workers", func(h *harness) { pauseWorkers(h, h.Workers[:4]) }, options{workerCount: 8, slotCount: 5}},
+		{"pause_half_of_workers", func(h *harness) { pauseWorkers(h, h.Workers[:4]) },
+			options{workerCount: 8, slotCount: 5}},
 		{"rolling_restart", func(h *harness) { restartGracefully(h, h.GetOthers()) }, options{}},
 		{"new_address", moveServer, options{}},
 		{"clock_jumps", failOverDuringClockJumps, options{binary: clockJumpBinary}},
@@ -120,6 +122,42 @@ func (h *harness) fillSlots(workers []*cluster.Process) {
 	h.WaitUntil("every response is saved", func() bool {
 		frontier := h.recorder.GetFrontier()
 		return h.speculative || frontier.Status.SavedSteps == frontier.AnsweredCount
+	})
+}
+
+// withFreeSlots has two slots for each agent, so a repeated call never waits for a slot.
+var withFreeSlots = options{slotCount: 80}
+
+// holdCalls makes the model hold its responses, and returns once no further call arrives.
+func (h *harness) holdCalls() (highestStep int) {
+	h.service.SetFault(modelservice.Hold, 1)
+	h.waitForHeldCalls()
+	return h.recorder.GetFrontier().HighestCalledStep
+}
+
+func (h *harness) waitForHeldCalls() {
+	h.WaitUntil("the model holds calls and receives no further one", func() bool {
+		callCount := h.recorder.GetFrontier().CallCount
+		time.Sleep(300 * time.Millisecond)
+		frontier := h.recorder.GetFrontier()
+		return frontier.RunningCount > 0 && frontier.CallCount == callCount
+	})
+}
+
+// holdCallsDuring keeps the same calls running until the cluster has recovered from action.
+func holdCallsDuring(h *harness, action func()) {
+	h.recorder.RecordOutage(func() {
+		h.holdCalls()
+		action()
+		h.WaitUntilReady()
+		sleepThroughTimeouts()
+		h.service.ClearFault()
+	})
+}
+
+func (h *harness) findBusiestWorker() *cluster.Process {
+	return slices.MaxFunc(h.Workers, func(a, b *cluster.Process) int {
+		return len(h.getRunningCalls(0, a)) - len(h.getRunningCalls(0, b))
 	})
 }
 

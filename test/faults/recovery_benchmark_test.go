@@ -24,12 +24,14 @@ import (
 var (
 	faultCount          = flag.Int("fault-count", 21, "faults in each case of BenchmarkRecovery")
 	benchmarkAgentCount = flag.Int("agent-count", 2000, "agents in the benchmarks")
-	benchmarkLatency    = flag.Duration("latency", 100*time.Millisecond, "mean latency of a model call in the benchmarks")
+	benchmarkLatency    = flag.Duration("latency", 100*time.Millisecond,
+		"mean latency of a model call in the benchmarks")
 )
 
 // getBenchmarkOptions leaves enough spare slots for the steps of a lost worker.
 func getBenchmarkOptions() options {
-	return options{agentCount: *benchmarkAgentCount, workerCount: 22, slotCount: *benchmarkAgentCount / 20, latency: *benchmarkLatency}
+	return options{agentCount: *benchmarkAgentCount, workerCount: 22, slotCount: *benchmarkAgentCount / 20,
+		latency: *benchmarkLatency}
 }
 
 // BenchmarkRecovery times the recovery from each of -fault-count faults in one run. Use -benchtime=1x.
@@ -41,11 +43,14 @@ func BenchmarkRecovery(b *testing.B) {
 				signal  syscall.Signal
 				measure func(*harness, syscall.Signal, samples)
 			}{
-				{"leader_crash", syscall.SIGKILL, measureLeaderFault}, {"leader_silence", syscall.SIGSTOP, measureLeaderFault},
-				{"worker_crash", syscall.SIGKILL, measureWorkerFault}, {"worker_silence", syscall.SIGSTOP, measureWorkerFault},
+				{"leader_crash", syscall.SIGKILL, measureLeaderFault},
+				{"leader_silence", syscall.SIGSTOP, measureLeaderFault},
+				{"worker_crash", syscall.SIGKILL, measureWorkerFault},
+				{"worker_silence", syscall.SIGSTOP, measureWorkerFault},
 			} {
 				b.Run(fmt.Sprintf("%v-%s-%s", layout, workload, measured.name), func(b *testing.B) {
-					h, results := startHarness(b, setting{layout, workload, varyingModel, false}, getBenchmarkOptions()), samples{}
+					h := startHarness(b, setting{layout, workload, varyingModel, false}, getBenchmarkOptions())
+					results := samples{}
 					h.allowDuplicates()
 					for max(len(results["commit-ms"]), len(results["requeue-ms"])) < *faultCount {
 						// The random delay varies the phase of the fault relative to the heartbeats.

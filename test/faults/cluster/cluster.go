@@ -127,10 +127,12 @@ func (cluster *Cluster) buildServerCommand(index int) *exec.Cmd {
 		}
 		peers = append(peers, fmt.Sprintf("%d=%s", peerIndex+1, address))
 	}
-	arguments := []string{"--id", strconv.Itoa(index + 1), "--data-dir", server.getPath(""), "--listen", server.GetAddress(),
+	arguments := []string{"--id", strconv.Itoa(index + 1), "--data-dir", server.getPath(""), "--listen",
+		server.GetAddress(),
 		"--peers", strings.Join(peers, ","), "--shards", strconv.Itoa(cluster.config.ShardCount)}
 	if cluster.config.FaultyServerBinary != "" {
-		return exec.Command(cluster.config.FaultyServerBinary, append(arguments, "--fault-file", server.getPath(".fault"))...)
+		return exec.Command(cluster.config.FaultyServerBinary,
+			append(arguments, "--fault-file", server.getPath(".fault"))...)
 	}
 	return exec.Command(cluster.config.Binary, append([]string{"server"}, arguments...)...)
 }
@@ -147,7 +149,8 @@ func (cluster *Cluster) StartWorkers(count int) {
 		for _, server := range cluster.Servers {
 			worker.serverLinks[server] = cluster.addLink()
 		}
-		worker.modelLink, worker.modelAddress = cluster.addLink(), cluster.StartHTTPServer(cluster.config.NewModelHandler(worker.Name))
+		worker.modelLink = cluster.addLink()
+		worker.modelAddress = cluster.StartHTTPServer(cluster.config.NewModelHandler(worker.Name))
 		worker.buildCommand = func() *exec.Cmd { return cluster.buildWorkerCommand(worker) }
 		cluster.openLinks(worker)
 		worker.Start()
@@ -159,7 +162,8 @@ func (cluster *Cluster) buildWorkerCommand(worker *Process) *exec.Cmd {
 	for _, server := range cluster.Servers {
 		servers = append(servers, worker.serverLinks[server].address)
 	}
-	command := exec.Command(cluster.config.Binary, "worker", "--servers", strings.Join(servers, ","), "--slots", strconv.Itoa(cluster.config.SlotCount))
+	command := exec.Command(cluster.config.Binary, "worker", "--servers", strings.Join(servers, ","), "--slots",
+		strconv.Itoa(cluster.config.SlotCount))
 	command.Env = []string{"HTTP_PROXY=http://" + worker.modelLink.address, "GOMAXPROCS=2"}
 	return command
 }

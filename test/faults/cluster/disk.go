@@ -5,9 +5,11 @@ package cluster
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"outstep/test/faults/faultyfs"
 )
@@ -37,6 +39,20 @@ func (process *Process) RestoreDisk() {
 	process.EraseDisk()
 	process.cluster.config.LogEvent("restore the disk of %s", process.Name)
 	require.NoError(process.cluster.t, os.Rename(process.getPath(".backup"), process.getPath("")))
+}
+
+// SwapDisk exchanges the data directory of a stopped server with its backup. No file changes.
+func (process *Process) SwapDisk() {
+	process.cluster.config.LogEvent("swap the disk of %s with its backup", process.Name)
+	require.NoError(process.cluster.t, unix.Renameat2(
+		unix.AT_FDCWD, process.getPath(""), unix.AT_FDCWD, process.getPath(".backup"), unix.RENAME_EXCHANGE))
+}
+
+// RunScriptOnDisk runs a shell script whose $0 is the data directory of a stopped server.
+func (process *Process) RunScriptOnDisk(script string) {
+	process.cluster.config.LogEvent("run %s on the disk of %s", script, process.Name)
+	output, err := exec.Command("sh", "-c", script, process.getPath("")).CombinedOutput()
+	require.NoError(process.cluster.t, err, "%s", output)
 }
 
 // RollBackDisk restores the backup's contents in place. Files that still exist
@@ -84,11 +100,12 @@ func (process *Process) CorruptFiles(isSelected func(name string) bool) {
 // listFiles returns the paths of all files under root, relative to it.
 func (process *Process) listFiles(root string) []string {
 	var names []string
-	require.NoError(process.cluster.t, fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			names = append(names, name)
 		}
 		return err
-	}))
+	})
+	require.NoError(process.cluster.t, err)
 	return names
 }

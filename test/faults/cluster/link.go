@@ -65,7 +65,9 @@ func (link *link) refuseConnections() {
 		if link.listener != nil {
 			// A child process between fork and exec shares the socket, so Close alone may leave it listening.
 			if socket, err := link.listener.(*net.TCPListener).SyscallConn(); err == nil {
-				_ = socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+				_ = socket.Control(func(descriptor uintptr) {
+					_ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR)
+				})
 			}
 			_ = link.listener.Close()
 			link.listener = nil

@@ -46,7 +46,8 @@ func (process *Process) Start() {
 	log, err := os.OpenFile(process.getPath(".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(t, err)
 	defer log.Close()
-	command, exited, inboundLinks := process.buildCommand(), make(chan struct{}), process.cluster.getInboundLinks(process)
+	command, exited := process.buildCommand(), make(chan struct{})
+	inboundLinks := process.cluster.getInboundLinks(process)
 	command.Env = append(command.Env, process.cluster.config.Environment...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

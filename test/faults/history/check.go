@@ -13,8 +13,11 @@ const never = Time(math.MaxInt64)
 
 // Limits holds the inclusive bounds that depend on the injected faults.
 type Limits struct {
-	MaxStall          time.Duration
+	MaxStall time.Duration
+	// MaxDuplicateCount is 0 only if no worker was lost, and then the reported usage must be exact.
 	MaxDuplicateCount int
+	// SlotCount is the number of calls that may be in flight when a token budget is reached.
+	SlotCount int
 }
 
 type checker struct {
@@ -34,6 +37,7 @@ func Check(history History, limits Limits) *Report {
 	if history.Export == nil {
 		history.Export, history.Initial = &Export{}, nil
 	}
+	history.dropRolledBackObservations()
 	checker := checker{History: &history, Report: &Report{
 		ViolationCounts: map[Property]int{}, examples: map[Property][]string{},
 		RecordCount: len(history.Export.records) * len(history.Export.ids),
@@ -52,6 +56,9 @@ func Check(history History, limits Limits) *Report {
 	checker.checkProgress(limits.MaxStall)
 	checker.checkHeaders()
 	checker.checkDuplicates(limits.MaxDuplicateCount)
+	checker.checkUsage(limits.MaxDuplicateCount == 0)
+	checker.checkBudgets(limits.SlotCount)
+	checker.checkSpeculationBudgets()
 	return checker.Report
 }
 
@@ -69,7 +76,8 @@ func (checker *checker) replayLockstep() {
 	for step, records := range checker.Export.records {
 		inputHashes, answerTimes := make([]uint64, len(records)), make([]Time, len(records))
 		if step > 0 {
-			inputHashes, answerTimes = checker.Export.computeInputHashes(checker.Rules, step), slices.Repeat([]Time{never}, len(records))
+			inputHashes = checker.Export.computeInputHashes(checker.Rules, step)
+			answerTimes = slices.Repeat([]Time{never}, len(records))
 		}
 		checker.inputHashes = append(checker.inputHashes, inputHashes)
 		checker.answerTimes = append(checker.answerTimes, answerTimes)
@@ -81,7 +89,8 @@ func (checker *checker) replayLockstep() {
 		if call.ResultHash == checker.Export.records[call.Step][agent].resultHash {
 			checker.answerTimes[call.Step][agent] = min(checker.answerTimes[call.Step][agent], call.End)
 		} else if checker.Deterministic {
-			checker.addViolation(Lockstep, "record %v differs from the deterministic response to its lockstep input", call.AgentStep)
+			checker.addViolation(Lockstep, "record %v differs from the deterministic response to its lockstep input",
+				call.AgentStep)
 		}
 	}
 	for _, answerTimes := range checker.answerTimes {
@@ -99,7 +108,8 @@ func (checker *checker) checkLockstep() {
 	for step, answerTimes := range checker.answerTimes {
 		for agent, answerTime := range answerTimes {
 			if answerTime == never {
-				checker.addViolation(Lockstep, "record %v is not a response to its lockstep input", AgentStep{checker.Export.ids[agent], step})
+				checker.addViolation(Lockstep, "record %v is not a response to its lockstep input",
+					AgentStep{checker.Export.ids[agent], step})
 			}
 		}
 	}
@@ -109,12 +119,14 @@ func (checker *checker) checkLockstep() {
 // export does not reproduce was either wrong or held a state that was lost.
 func (checker *checker) checkInputs() {
 	for call, agent := range checker.iterateExportedCalls {
-		if call.InputHash == checker.inputHashes[call.Step][agent] {
+		// A call's input holds the states of the step before.
+		if call.InputHash == checker.inputHashes[call.Step][agent] || checker.Rollback.covers(call.Step-1, call.Start) {
 			continue
 		}
 		checker.MispredictedCount++
 		if !checker.Speculative {
-			checker.addViolation(Durability, "call %v from %s at %v held states that differ from the export", call.AgentStep, call.Worker, call.Start)
+			checker.addViolation(Durability, "call %v from %s at %v held states that differ from the export",
+				call.AgentStep, call.Worker, call.Start)
 		}
 	}
 }
@@ -123,12 +135,17 @@ func (checker *checker) checkSkew() {
 	for _, status := range checker.Statuses {
 		checker.MaxSkew = max(checker.MaxSkew, status.MaxStep-status.MinStep)
 		if status.MaxStep-status.MinStep > checker.Rules.MaxSkew {
-			checker.addViolation(SkewLimit, "%s reported clocks %d to %d at %v", status.Server, status.MinStep, status.MaxStep, status.End)
+			checker.addViolation(SkewLimit, "%s reported clocks %d to %d at %v",
+				status.Server, status.MinStep, status.MaxStep, status.End)
 		}
 	}
 	for _, call := range checker.Calls {
 		requiredStep := call.Step - checker.Rules.MaxSkew
-		if requiredStep > 0 && requiredStep < len(checker.stepAnswerTimes) && isPremature(call.Start, checker.stepAnswerTimes[requiredStep]) {
+		if requiredStep <= 0 || requiredStep >= len(checker.stepAnswerTimes) ||
+			checker.Rollback.covers(requiredStep, call.Start) {
+			continue
+		}
+		if isPremature(call.Start, checker.stepAnswerTimes[requiredStep]) {
 			checker.addViolation(SkewLimit, "call %v started at %v, but step %d was incomplete until %v",
 				call.AgentStep, call.Start, requiredStep, checker.stepAnswerTimes[requiredStep])
 		}
@@ -149,7 +166,8 @@ func (checker *checker) checkProgress(maxStall time.Duration) {
 		}
 		checker.LongestStall = max(checker.LongestStall, stall)
 		if stall > maxStall {
-			checker.addViolation(Progress, "min_step stayed at %d from %v to %v; the limit is %v", minStep, lastAdvance, end, maxStall)
+			checker.addViolation(Progress, "min_step stayed at %d from %v to %v; the limit is %v",
+				minStep, lastAdvance, end, maxStall)
 		}
 	}
 	for _, status := range checker.Statuses {
@@ -174,16 +192,22 @@ func (checker *checker) checkHeaders() {
 				other.AgentStep, other.Start, call.AgentStep, call.Start)
 		}
 		if key, found := keyByStep[call.AgentStep]; found && key != call.KeyHash && !checker.Speculative {
-			checker.addViolation(Headers, "call %v at %v changed the Idempotency-Key of its step", call.AgentStep, call.Start)
+			checker.addViolation(Headers, "call %v at %v changed the Idempotency-Key of its step",
+				call.AgentStep, call.Start)
 		}
 		attempt := [2]uint64{call.KeyHash, call.AttemptHash}
 		if attempts[attempt] {
-			checker.addViolation(Headers, "call %v from %s at %v repeated an Outstep-Attempt token", call.AgentStep, call.Worker, call.Start)
+			checker.addViolation(Headers, "call %v from %s at %v repeated an Outstep-Attempt token",
+				call.AgentStep, call.Worker, call.Start)
 		}
-		byKey[call.KeyHash], keyByStep[call.AgentStep], attempts[attempt] = call, call.KeyHash, true
+		byKey[call.KeyHash], attempts[attempt] = call, true
+		if !checker.Rollback.covers(call.Step, call.Start) {
+			keyByStep[call.AgentStep] = call.KeyHash
+		}
 	}
 }
 
+// checkDuplicates lets a rollback discard a finished call, but not a running one whose input is still true.
 func (checker *checker) checkDuplicates(maxDuplicateCount int) {
 	previousCalls := map[AgentStep]*Call{}
 	for call, agent := range checker.iterateExportedCalls {
@@ -193,10 +217,15 @@ func (checker *checker) checkDuplicates(maxDuplicateCount int) {
 		if previous := previousCalls[call.AgentStep]; previous != nil {
 			checker.DuplicateCount++
 			if maxDuplicateCount != Unlimited && checker.DuplicateCount > maxDuplicateCount {
-				checker.addViolation(Duplicates, "call %v from %s at %v repeats the call from %s at %v to %v; the limit is %d duplicates",
-					call.AgentStep, call.Worker, call.Start, previous.Worker, previous.Start, previous.End, maxDuplicateCount)
+				checker.addViolation(Duplicates,
+					"call %v from %s at %v repeats the call from %s at %v to %v; the limit is %d duplicates",
+					call.AgentStep, call.Worker, call.Start, previous.Worker, previous.Start, previous.End,
+					maxDuplicateCount)
 			}
 		}
-		previousCalls[call.AgentStep] = call
+		isRolledBack := call.Outcome != Running && checker.Rollback.covers(call.Step, call.End)
+		if call.Outcome != Failed && !isRolledBack {
+			previousCalls[call.AgentStep] = call
+		}
 	}
 }

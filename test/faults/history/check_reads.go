@@ -16,7 +16,8 @@ func (read Read) String() string {
 	if read.isSnapshot() {
 		subject = fmt.Sprintf("snapshot %d", read.Step)
 	}
-	return fmt.Sprintf("status %d for %s from %s at %v to %v", read.StatusCode, subject, read.Server, read.Start, read.End)
+	return fmt.Sprintf("status %d for %s from %s at %v to %v",
+		read.StatusCode, subject, read.Server, read.Start, read.End)
 }
 
 func (checker *checker) checkServedReads() {
@@ -34,7 +35,8 @@ func (checker *checker) checkServedReads() {
 		var answerTime Time
 		if agent, found := checker.Export.locate(read.AgentStep); found {
 			checker.ServedRecordCount++
-			expectedHash, answerTime = checker.Export.records[read.Step][agent].lineHash, checker.answerTimes[read.Step][agent]
+			expectedHash = checker.Export.records[read.Step][agent].lineHash
+			answerTime = checker.answerTimes[read.Step][agent]
 		} else if read.isSnapshot() && read.Step < len(checker.Export.records) {
 			checker.SnapshotCount++
 			expectedHash, answerTime = checker.Export.snapshotHashes[read.Step], checker.stepAnswerTimes[read.Step]
@@ -71,7 +73,8 @@ func (checker *checker) checkRefusedReads() {
 			continue
 		case http.StatusServiceUnavailable:
 		case http.StatusConflict:
-			if clock := max(clocks[""].getValueBefore(read.Start), clocks[read.Agent].getValueBefore(read.Start)); read.Step <= clock {
+			clock := max(clocks[""].getValueBefore(read.Start), clocks[read.Agent].getValueBefore(read.Start))
+			if read.Step <= clock {
 				checker.addViolation(ExactReads, "%v: step %d had been reported as saved", read, clock)
 			}
 		default:
@@ -89,7 +92,8 @@ func (checker *checker) checkStatusOrder() {
 	savedSteps.accumulateMaximum()
 	for _, status := range checker.Statuses {
 		if earlier := savedSteps.getValueBefore(status.Start); status.SavedSteps < earlier {
-			checker.addViolation(Durability, "saved_steps fell from %d to %d on %s at %v", earlier, status.SavedSteps, status.Server, status.End)
+			checker.addViolation(Durability, "saved_steps fell from %d to %d on %s at %v",
+				earlier, status.SavedSteps, status.Server, status.End)
 		}
 	}
 }

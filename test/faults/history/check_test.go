@@ -29,7 +29,8 @@ func formatRecord(agent, step int) string {
 	if step > 0 {
 		public = string(state.Public)
 	}
-	return fmt.Sprintf(`{"id":%q,"step":%d,"x":%d,"y":%d,"public":%s,"private":null,"output":null}`, state.ID, step, state.X, state.Y, public)
+	return fmt.Sprintf(`{"id":%q,"step":%d,"x":%d,"y":%d,"public":%s,"private":null,"output":null}`, state.ID, step,
+		state.X, state.Y, public)
 }
 
 func formatSteps(first, last int) string {
@@ -46,7 +47,8 @@ func formatSteps(first, last int) string {
 func buildValidHistory(t *testing.T) History {
 	export, err := ReadExport(strings.NewReader(formatSteps(0, lastStep)), lastStep)
 	require.NoError(t, err)
-	history := History{Rules: Rules{Seed: 7, Radius: 5, MaxSkew: 1}, Initial: slices.Clone(initialStates), Export: export, Observed: Interval{0, 40}}
+	history := History{Rules: Rules{Seed: 7, Radius: 5, MaxSkew: 1}, Initial: slices.Clone(initialStates),
+		Export: export, Observed: Interval{0, 40}}
 	for step := 1; step <= lastStep; step++ {
 		start := Time(10 * step)
 		for agent, state := range initialStates {
@@ -57,14 +59,18 @@ func buildValidHistory(t *testing.T) History {
 			inputHash := HashInput(7, step, buildState(agent, step-1).HashOwn(), neighborHashes)
 			history.Calls = append(history.Calls, Call{
 				AgentStep: AgentStep{state.ID, step}, Start: start, End: start + 1 + Time(agent), Outcome: Answered,
-				KeyHash: inputHash, BodyHash: inputHash, InputHash: inputHash, ResultHash: buildState(agent, step).HashResult(),
+				KeyHash: inputHash, BodyHash: inputHash, InputHash: inputHash,
+				ResultHash: buildState(agent, step).HashResult(),
 			})
 		}
-		history.Statuses = append(history.Statuses, Status{Start: start + 7, End: start + 8, MinStep: step, MaxStep: step, SavedSteps: 3 * step})
+		history.Statuses = append(history.Statuses,
+			Status{Start: start + 7, End: start + 8, MinStep: step, MaxStep: step, SavedSteps: 3 * step})
 	}
 	history.Reads = []Read{
-		{AgentStep: AgentStep{"a", 2}, Start: 21, End: 22, StatusCode: 200, BodyHash: xxhash.Sum64String(formatRecord(0, 2))},
-		{AgentStep: AgentStep{"", 2}, Start: 21, End: 25, StatusCode: 200, BodyHash: xxhash.Sum64String(formatSteps(2, 2))},
+		{AgentStep: AgentStep{"a", 2}, Start: 21, End: 22, StatusCode: 200,
+			BodyHash: xxhash.Sum64String(formatRecord(0, 2))},
+		{AgentStep: AgentStep{"", 2}, Start: 21, End: 25, StatusCode: 200,
+			BodyHash: xxhash.Sum64String(formatSteps(2, 2))},
 		{AgentStep: AgentStep{"a", 2}, Start: 21, End: 39, StatusCode: 409},
 		{AgentStep: AgentStep{"b", 2}, Start: 24, End: 39, StatusCode: 409},
 		{AgentStep: AgentStep{"c", 1}, Start: 19, End: 20, StatusCode: 503},
@@ -80,53 +86,102 @@ func repeatCall(history *History, outcome Outcome) *Call {
 	return &history.Calls[len(history.Calls)-1]
 }
 
-func TestCheckReportsExactlyTheViolatedProperties(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		mutate   func(*History)
-		expected []Property
-	}{
-		"valid":                    {func(*History) {}, nil},
-		"changed initial state":    {func(h *History) { h.Initial[2].X++ }, []Property{Lockstep}},
-		"record without answer":    {func(h *History) { h.Calls[4].ResultHash++ }, []Property{Lockstep}},
-		"record from aborted call": {func(h *History) { h.Calls[4].Outcome = Aborted }, []Property{Lockstep}},
-		"missing neighbor":         {func(h *History) { h.Rules.Radius++ }, []Property{Lockstep, Durability}},
-		"extra neighbor":           {func(h *History) { h.Rules.Radius-- }, []Property{Lockstep, Durability}},
-		"saved misprediction":      {func(h *History) { h.Speculative = true; h.Calls[4].InputHash++ }, []Property{Lockstep}},
-		"discarded misprediction":  {func(h *History) { h.Speculative = true; repeatCall(h, Answered).InputHash++ }, nil},
-		"discarded second answer":  {func(h *History) { repeatCall(h, Answered).ResultHash++ }, nil},
-		"nondeterministic answer":  {func(h *History) { h.Deterministic = true; repeatCall(h, Answered).ResultHash++ }, []Property{Lockstep}},
-		"input with lost state":    {func(h *History) { repeatCall(h, Answered).InputHash++ }, []Property{Durability}},
-		"unreadable steps":         {func(h *History) { h.Export, h.IsUnreadable = nil, true }, []Property{Durability}},
-		"saved_steps decreases":    {func(h *History) { h.Statuses[2].SavedSteps = 5 }, []Property{Durability}},
-		"record changes without export": {func(h *History) {
-			h.Export, h.Reads[2].StatusCode = nil, 200
-		}, []Property{Durability}},
-		"wrong record":           {func(h *History) { h.Reads[0].BodyHash++ }, []Property{ExactReads}},
-		"wrong snapshot":         {func(h *History) { h.Reads[1].BodyHash++ }, []Property{ExactReads}},
-		"early snapshot":         {func(h *History) { h.Reads[1].End = 22 }, []Property{ExactReads}},
-		"409 after record":       {func(h *History) { h.Reads[2].Start = 23 }, []Property{ExactReads}},
-		"409 after snapshot":     {func(h *History) { h.Reads[3].Start = 26 }, []Property{ExactReads}},
-		"409 after status":       {func(h *History) { h.Reads[4].StatusCode = 409 }, []Property{ExactReads}},
-		"404":                    {func(h *History) { h.Reads[2].StatusCode = 404 }, []Property{ExactReads}},
-		"call beyond skew":       {func(h *History) { h.Calls[3].Start = 12 }, []Property{SkewLimit}},
-		"status beyond skew":     {func(h *History) { h.Statuses[0].MaxStep = 3 }, []Property{SkewLimit}},
-		"stall in mid-run":       {func(h *History) { h.Statuses = h.Statuses[1:] }, []Property{Progress}},
-		"stall at the end":       {func(h *History) { h.Observed.End = 70 }, []Property{Progress}},
-		"stall within outage":    {func(h *History) { h.Observed.End, h.Outages = 70, []Interval{{40, 60}} }, nil},
-		"idle after completion":  {func(h *History) { h.Observed.End, h.Statuses[2].State = 70, "completed" }, nil},
-		"shared key":             {func(h *History) { h.Calls[1].KeyHash, h.Calls[1].AttemptHash = h.Calls[0].KeyHash, 1 }, []Property{Headers}},
-		"changed key":            {func(h *History) { repeatCall(h, Rejected).KeyHash++ }, []Property{Headers}},
-		"repeated attempt token": {func(h *History) { repeatCall(h, Rejected).AttemptHash = 0 }, []Property{Headers}},
-		"too many duplicates":    {func(h *History) { repeatCall(h, Aborted); repeatCall(h, Answered) }, []Property{Duplicates}},
-		"unbilled retries":       {func(h *History) { repeatCall(h, Rejected); repeatCall(h, Rejected) }, nil},
-	} {
+// mutations maps the name of a subtest to its change of the valid history.
+type mutations map[string]func(*History)
+
+var defaultLimits = Limits{MaxStall: 20, MaxDuplicateCount: 1, SlotCount: 2}
+
+// requireViolations requires that each mutation violates exactly the expected properties.
+func requireViolations(t *testing.T, limits Limits, changes mutations, expected ...Property) {
+	for name, mutate := range changes {
 		t.Run(name, func(t *testing.T) {
 			history := buildValidHistory(t)
-			testCase.mutate(&history)
-			report := Check(history, Limits{MaxStall: 20, MaxDuplicateCount: 1})
-			require.ElementsMatch(t, testCase.expected, slices.Collect(maps.Keys(report.ViolationCounts)), report.String())
+			mutate(&history)
+			report := Check(history, limits)
+			require.ElementsMatch(t, expected, slices.Collect(maps.Keys(report.ViolationCounts)), report.String())
 		})
 	}
+}
+
+func TestCheckAcceptsValidHistories(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"unchanged":               func(*History) {},
+		"discarded misprediction": func(h *History) { h.Speculative = true; repeatCall(h, Answered).InputHash++ },
+		"discarded second answer": func(h *History) { repeatCall(h, Answered).ResultHash++ },
+		"stall within outage":     func(h *History) { h.Observed.End, h.Outages = 70, []Interval{{40, 60}} },
+		"idle after completion":   func(h *History) { h.Observed.End, h.Statuses[2].State = 70, "completed" },
+		"unbilled retries":        func(h *History) { repeatCall(h, Rejected); repeatCall(h, Rejected) },
+		"retries after 5xx": func(h *History) {
+			repeatCall(h, Failed)
+			repeatCall(h, Answered)
+			h.Calls[0].Outcome = Failed
+		},
+	})
+}
+
+func TestCheckFindsWrongRecords(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"changed initial state":    func(h *History) { h.Initial[2].X++ },
+		"record without answer":    func(h *History) { h.Calls[4].ResultHash++ },
+		"record from aborted call": func(h *History) { h.Calls[4].Outcome = Aborted },
+		"cached for another input": func(h *History) { h.Calls[4].Outcome = Cached },
+		"saved misprediction":      func(h *History) { h.Speculative = true; h.Calls[4].InputHash++ },
+		"nondeterministic answer":  func(h *History) { h.Deterministic = true; repeatCall(h, Answered).ResultHash++ },
+	}, Lockstep)
+	requireViolations(t, defaultLimits, mutations{
+		"missing neighbor": func(h *History) { h.Rules.Radius++ },
+		"extra neighbor":   func(h *History) { h.Rules.Radius-- },
+	}, Lockstep, Durability)
+}
+
+func TestCheckFindsLostSteps(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"input with lost state":         func(h *History) { repeatCall(h, Answered).InputHash++ },
+		"unreadable steps":              func(h *History) { h.Export, h.IsUnreadable = nil, true },
+		"saved_steps decreases":         func(h *History) { h.Statuses[2].SavedSteps = 5 },
+		"record changes without export": func(h *History) { h.Export, h.Reads[2].StatusCode = nil, 200 },
+	}, Durability)
+}
+
+func TestCheckFindsWrongReads(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"wrong record":       func(h *History) { h.Reads[0].BodyHash++ },
+		"wrong snapshot":     func(h *History) { h.Reads[1].BodyHash++ },
+		"early snapshot":     func(h *History) { h.Reads[1].End = 22 },
+		"409 after record":   func(h *History) { h.Reads[2].Start = 23 },
+		"409 after snapshot": func(h *History) { h.Reads[3].Start = 26 },
+		"409 after status":   func(h *History) { h.Reads[4].StatusCode = 409 },
+		"404":                func(h *History) { h.Reads[2].StatusCode = 404 },
+	}, ExactReads)
+}
+
+func TestCheckFindsExcessiveSkew(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"call":   func(h *History) { h.Calls[3].Start = 12 },
+		"status": func(h *History) { h.Statuses[0].MaxStep = 3 },
+	}, SkewLimit)
+}
+
+func TestCheckFindsStalls(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"in mid-run": func(h *History) { h.Statuses = h.Statuses[1:] },
+		"at the end": func(h *History) { h.Observed.End = 70 },
+	}, Progress)
+}
+
+func TestCheckFindsWrongHeaders(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"shared key":     func(h *History) { h.Calls[1].KeyHash, h.Calls[1].AttemptHash = h.Calls[0].KeyHash, 1 },
+		"changed key":    func(h *History) { repeatCall(h, Rejected).KeyHash++ },
+		"repeated token": func(h *History) { repeatCall(h, Rejected).AttemptHash = 0 },
+	}, Headers)
+}
+
+func TestCheckFindsDuplicateCalls(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"aborted and answered": func(h *History) { repeatCall(h, Aborted); repeatCall(h, Answered) },
+		"failed and cached":    func(h *History) { repeatCall(h, Failed); repeatCall(h, Cached) },
+	}, Duplicates)
 }
 
 func TestReadExportRefusesIncompleteOrUnorderedInput(t *testing.T) {
@@ -144,7 +199,8 @@ func TestReadExportRefusesIncompleteOrUnorderedInput(t *testing.T) {
 }
 
 func TestFindDifferenceReturnsTheFirstChangedStep(t *testing.T) {
-	changed, err := ReadExport(strings.NewReader(strings.Replace(formatSteps(0, lastStep), `"public":2`, `"public":2.0`, 1)), lastStep)
+	changed, err := ReadExport(
+		strings.NewReader(strings.Replace(formatSteps(0, lastStep), `"public":2`, `"public":2.0`, 1)), lastStep)
 	require.NoError(t, err)
 	step, found := buildValidHistory(t).Export.FindDifference(changed)
 	require.True(t, found)

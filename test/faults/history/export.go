@@ -28,7 +28,8 @@ type record struct {
 // ReadExport parses steps 0 to lastStep of a JSONL export, and fails unless
 // they are complete and ordered by step, then id.
 func ReadExport(reader io.Reader, lastStep int) (*Export, error) {
-	export := &Export{indexByID: map[string]int{}, records: make([][]record, lastStep+1), snapshotHashes: make([]uint64, lastStep+1)}
+	export := &Export{indexByID: map[string]int{}, records: make([][]record, lastStep+1),
+		snapshotHashes: make([]uint64, lastStep+1)}
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(make([]byte, maxRecordBytes), maxRecordBytes)
 	snapshot := xxhash.New()
@@ -58,7 +59,8 @@ func ReadExport(reader io.Reader, lastStep int) (*Export, error) {
 		_, _ = fmt.Fprintf(snapshot, "%s\n", scanner.Bytes())
 		export.snapshotHashes[step] = snapshot.Sum64()
 		export.records[step] = append(export.records[step],
-			record{line.X, line.Y, line.HashVisible(), line.HashOwn(), line.HashResult(), xxhash.Sum64(scanner.Bytes())})
+			record{line.X, line.Y, line.HashVisible(), line.HashOwn(), line.HashResult(),
+				xxhash.Sum64(scanner.Bytes())})
 	}
 	if err := scanner.Err(); err != nil {
 		return nil, fmt.Errorf("read export: %w", err)

@@ -30,7 +30,14 @@ const (
 	Answered
 	Rejected
 	Aborted
+	// Failed is a response with status 5xx after the work was done.
+	Failed
+	// Cached is the response of an earlier call with the same Idempotency-Key.
+	Cached
 )
+
+// TokensPerCall is the cost of every billed call. Each valid response reports it as usage.
+const TokensPerCall = 7
 
 // Call is one request to the model service.
 type Call struct {
@@ -46,6 +53,8 @@ type Call struct {
 	// ResultHash is State.HashResult of the record that saving the response must produce.
 	ResultHash uint64
 }
+
+func (call *Call) hasValidResponse() bool { return call.Outcome == Answered || call.Outcome == Cached }
 
 // Read is one complete response to a request for a record or, if Agent is empty, a snapshot.
 type Read struct {
@@ -66,6 +75,26 @@ type Status struct {
 	MinStep    int    `json:"min_step"`
 	MaxStep    int    `json:"max_step"`
 	SavedSteps int    `json:"saved_steps"`
+	Usage      Usage  `json:"usage"`
+}
+
+// Usage holds the totals of a run, or the limits on them.
+type Usage struct {
+	Calls  float64 `json:"calls" yaml:"calls,omitempty"`
+	Tokens float64 `json:"tokens" yaml:"tokens,omitempty"`
+}
+
+// Budget is the model.budget from Start until the next budget. A limit of 0 is no limit.
+type Budget struct {
+	Start Time
+	Limit Usage
+}
+
+// Rollback declares that the steps above KeptStep that were saved before Time may be lost.
+// The zero value declares no loss.
+type Rollback struct {
+	Time     Time
+	KeptStep int
 }
 
 // Interval is a period of the recording.
@@ -83,7 +112,7 @@ type History struct {
 	Rules Rules
 	// Deterministic declares that the model's response is a function of its input.
 	Deterministic bool
-	// Speculative declares that hedging and prediction are on.
+	// Speculative declares that hedging and prediction are on, each with SpeculationBudget.
 	Speculative bool
 	// Initial holds the submitted agents in id order; nil if the product generated them.
 	Initial []State
@@ -95,6 +124,10 @@ type History struct {
 	Outages []Interval
 	// Observed is the period in which the readers ran.
 	Observed Interval
+	// IdleStatuses were read while the run started no call and the model held none.
+	IdleStatuses []Status
+	Budgets      []Budget // ordered by Start
+	Rollback     Rollback
 
 	// Export is the saved history. Events at later steps are not compared with it.
 	Export *Export

@@ -17,11 +17,12 @@ type Recorder struct {
 
 // Frontier summarizes the most recent events.
 type Frontier struct {
-	// Status is the latest status among those with the most saved steps.
+	// Status is the latest status among those with the most saved steps since the last rollback.
 	Status                   Status
 	LastAnswered, LastServed AgentStep
 	HighestCalledStep        int
 	CallCount, AnsweredCount int
+	RunningCount             int
 }
 
 // NewRecorder starts a recording.
@@ -38,6 +39,7 @@ func (recorder *Recorder) StartCall(call Call) int {
 	recorder.history.Calls = append(recorder.history.Calls, call)
 	recorder.frontier.HighestCalledStep = max(recorder.frontier.HighestCalledStep, call.Step)
 	recorder.frontier.CallCount++
+	recorder.frontier.RunningCount++
 	return len(recorder.history.Calls) - 1
 }
 
@@ -47,7 +49,8 @@ func (recorder *Recorder) EndCall(index int, outcome Outcome, resultHash uint64)
 	defer recorder.mutex.Unlock()
 	call := &recorder.history.Calls[index]
 	call.End, call.Outcome, call.ResultHash = recorder.GetTime(), outcome, resultHash
-	if outcome == Answered {
+	recorder.frontier.RunningCount--
+	if call.hasValidResponse() {
 		recorder.frontier.LastAnswered = call.AgentStep
 		recorder.frontier.AnsweredCount++
 	}
@@ -70,9 +73,31 @@ func (recorder *Recorder) AddStatus(status Status) {
 	defer recorder.mutex.Unlock()
 	status.End = recorder.GetTime()
 	recorder.history.Statuses = append(recorder.history.Statuses, status)
-	if status.SavedSteps >= recorder.frontier.Status.SavedSteps {
+	if status.SavedSteps >= recorder.frontier.Status.SavedSteps && status.Start >= recorder.history.Rollback.Time {
 		recorder.frontier.Status = status
 	}
+}
+
+// AddIdleStatus records a status whose usage must account for every call so far.
+func (recorder *Recorder) AddIdleStatus(status Status) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.history.IdleStatuses = append(recorder.history.IdleStatuses, status)
+}
+
+// RecordBudget records that limit applies from now on.
+func (recorder *Recorder) RecordBudget(limit Usage) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.history.Budgets = append(recorder.history.Budgets, Budget{recorder.GetTime(), limit})
+}
+
+// RecordRollback records that the steps saved so far above keptStep may be lost.
+// It replaces an earlier rollback, whose keptStep must not be lower.
+func (recorder *Recorder) RecordRollback(keptStep int) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.history.Rollback, recorder.frontier.Status = Rollback{recorder.GetTime(), keptStep}, Status{}
 }
 
 // RecordOutage runs action and exempts its duration from the promise of progress.

@@ -18,9 +18,13 @@ const (
 	Progress   Property = "promise 5 (progress)"
 	Headers    Property = "idempotency keys and attempt tokens"
 	Duplicates Property = "duplicate calls"
+	Accounting Property = "reported calls and usage"
+	Spending   Property = "budgets"
 )
 
-var properties = []Property{Lockstep, Durability, ExactReads, SkewLimit, Progress, Headers, Duplicates}
+var properties = []Property{
+	Lockstep, Durability, ExactReads, SkewLimit, Progress, Headers, Duplicates, Accounting, Spending,
+}
 
 const maxExampleCount = 3
 
@@ -36,6 +40,9 @@ type Report struct {
 	// MispredictedCount is the number of calls with any other input.
 	MispredictedCount                                           int
 	ServedRecordCount, SnapshotCount, RefusalCount, StatusCount int
+	// OvercountedCallCount is the reported number of calls minus the billed ones, in the last idle status.
+	OvercountedCallCount int
+	IdleStatusCount      int
 	// MaxSkew is the greatest max_step - min_step of any status.
 	MaxSkew int
 	// LongestStall is the longest period outside outages in which min_step did not advance.
@@ -52,12 +59,15 @@ func (report *Report) addViolation(property Property, format string, arguments .
 // String returns one line of totals, followed by examples of each violation.
 func (report *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "records=%d calls=%d duplicates=%d mispredicted=%d record_reads=%d snapshots=%d refusals=%d statuses=%d max_skew=%d longest_stall=%v",
-		report.RecordCount, report.CallCount, report.DuplicateCount, report.MispredictedCount, report.ServedRecordCount,
-		report.SnapshotCount, report.RefusalCount, report.StatusCount, report.MaxSkew, report.LongestStall.Round(time.Millisecond))
+	fmt.Fprintf(&text, "records=%d calls=%d duplicates=%d mispredicted=%d overcounted=%d ", report.RecordCount,
+		report.CallCount, report.DuplicateCount, report.MispredictedCount, report.OvercountedCallCount)
+	fmt.Fprintf(&text, "record_reads=%d snapshots=%d refusals=%d statuses=%d max_skew=%d longest_stall=%v",
+		report.ServedRecordCount, report.SnapshotCount, report.RefusalCount, report.StatusCount, report.MaxSkew,
+		report.LongestStall.Round(time.Millisecond))
 	for _, property := range properties {
 		if count := report.ViolationCounts[property]; count > 0 {
-			fmt.Fprintf(&text, "\nVIOLATED %d times: %s\n  %s", count, property, strings.Join(report.examples[property], "\n  "))
+			fmt.Fprintf(&text, "\nVIOLATED %d times: %s\n  %s",
+				count, property, strings.Join(report.examples[property], "\n  "))
 		}
 	}
 	return text.String()

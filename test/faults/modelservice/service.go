@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unique"
@@ -17,7 +18,13 @@ import (
 	"outstep/test/faults/history"
 )
 
-const pollInterval = 2 * time.Millisecond
+const (
+	pollInterval = 2 * time.Millisecond
+	keyHeader    = "Idempotency-Key"
+	// The cache evicts one response in every evictionPeriod. A complete cache would
+	// reproduce an abandoned history exactly, and no key would ever meet a second body.
+	evictionPeriod = 4
+)
 
 // RateLimitMessage is the body of a 429 response.
 const RateLimitMessage = "injected rate limit"
@@ -59,18 +66,32 @@ const (
 	CloseBeforeHeader
 	// RateLimit responds with 429, and with Retry-After in every second response.
 	RateLimit
+	// BadGateway responds with 502 after the work is done, as a proxy does that loses its upstream connection.
+	BadGateway
+	// InternalError responds with 500 after the work is done.
+	InternalError
 )
 
+var failureStatusCodes = map[Fault]int{BadGateway: http.StatusBadGateway, InternalError: http.StatusInternalServerError}
+
+// CallFilter selects calls. callIndex is the order of arrival.
+type CallFilter func(callIndex int, key history.AgentStep) bool
+
 type injection struct {
-	fault  Fault
-	period int
+	fault      Fault
+	isSelected CallFilter
 }
 
 // Service records the calls to a Model.
 type Service struct {
+	// CachesByKey makes the service answer a known Idempotency-Key from a cache. Set it before the first call.
+	CachesByKey bool
+
 	recorder  *history.Recorder
 	model     Model
 	injection atomic.Pointer[injection]
+	// responsesByKey maps an Idempotency-Key to the body of its response.
+	responsesByKey sync.Map
 }
 
 // New returns a service without a fault.
@@ -82,7 +103,12 @@ func New(recorder *history.Recorder, model Model) *Service {
 
 // SetFault applies fault to one call in every period calls.
 func (service *Service) SetFault(fault Fault, period int) {
-	service.injection.Store(&injection{fault, period})
+	service.SetFaultIf(fault, func(callIndex int, _ history.AgentStep) bool { return callIndex%period == 0 })
+}
+
+// SetFaultIf applies fault to the calls for which isSelected is true.
+func (service *Service) SetFaultIf(fault Fault, isSelected CallFilter) {
+	service.injection.Store(&injection{fault, isSelected})
 }
 
 // ClearFault ends the current fault. Calls that hang already keep hanging.
@@ -114,7 +140,7 @@ func (service *Service) recordRequest(request *Request, worker string) {
 	request.callIndex = service.recorder.StartCall(history.Call{
 		AgentStep:   history.AgentStep{Agent: unique.Make(request.Agent.ID).Value(), Step: request.Step},
 		Worker:      worker,
-		KeyHash:     xxhash.Sum64String(request.header.Get("Idempotency-Key")),
+		KeyHash:     xxhash.Sum64String(request.header.Get(keyHeader)),
 		AttemptHash: xxhash.Sum64String(request.header.Get("Outstep-Attempt")),
 		BodyHash:    xxhash.Sum64(request.body),
 		InputHash:   request.inputHash,
@@ -122,10 +148,10 @@ func (service *Service) recordRequest(request *Request, worker string) {
 }
 
 // waitForFault returns the fault that applies to a call, once it is not Hold.
-func (service *Service) waitForFault(ctx context.Context, callIndex int) Fault {
+func (service *Service) waitForFault(ctx context.Context, request *Request) Fault {
 	for {
 		current := service.injection.Load()
-		if callIndex%current.period != 0 {
+		if !current.isSelected(request.callIndex, history.AgentStep{Agent: request.Agent.ID, Step: request.Step}) {
 			return NoFault
 		} else if current.fault != Hold {
 			return current.fault
@@ -135,19 +161,39 @@ func (service *Service) waitForFault(ctx context.Context, callIndex int) Fault {
 	}
 }
 
-func (service *Service) sendResponse(ctx context.Context, writer http.ResponseWriter, request *Request) {
+// getResponse returns a cached response, or a new one with its usage.
+func (service *Service) getResponse(ctx context.Context, request *Request) ([]byte, history.Outcome, error) {
+	if cached, found := service.responsesByKey.Load(request.header.Get(keyHeader)); found {
+		return cached.([]byte), history.Cached, nil
+	}
 	response, err := service.model.ComputeResponse(ctx, request)
+	response = bytes.TrimSuffix(bytes.TrimSpace(response), []byte("}"))
+	if len(response) > len("{") {
+		response = append(response, ',')
+	}
+	return fmt.Appendf(response, `"usage":{"tokens":%d}}`, history.TokensPerCall), history.Answered, err
+}
+
+func (service *Service) sendResponse(ctx context.Context, writer http.ResponseWriter, request *Request) {
+	response, outcome, err := service.getResponse(ctx, request)
 	// Decoding over the previous state keeps the value of each omitted field.
 	result, fault := request.Agent, CloseBeforeHeader
 	if err == nil && history.DecodeJSON(response, &result) == nil {
-		fault = service.waitForFault(ctx, request.callIndex)
+		fault = service.waitForFault(ctx, request)
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
 	switch fault {
 	case NoFault:
-		service.recorder.EndCall(request.callIndex, history.Answered, result.HashResult())
+		service.recorder.EndCall(request.callIndex, outcome, result.HashResult())
+		if service.CachesByKey && request.callIndex%evictionPeriod != 0 {
+			service.responsesByKey.LoadOrStore(request.header.Get(keyHeader), response)
+		}
 		_, _ = writer.Write(response)
+		return
+	case BadGateway, InternalError:
+		service.recorder.EndCall(request.callIndex, history.Failed, 0)
+		http.Error(writer, "injected failure", failureStatusCodes[fault])
 		return
 	case RateLimit:
 		service.recorder.EndCall(request.callIndex, history.Rejected, 0)
@@ -170,7 +216,9 @@ func (service *Service) sendResponse(ctx context.Context, writer http.ResponseWr
 // Upstream is a Model that forwards each call to the service at this URL.
 type Upstream string
 
-var upstreamClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 15, IdleConnTimeout: 10 * time.Second}}
+var upstreamClient = &http.Client{
+	Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 15, IdleConnTimeout: 10 * time.Second},
+}
 
 // ComputeResponse implements Model.
 func (url Upstream) ComputeResponse(ctx context.Context, request *Request) ([]byte, error) {

@@ -51,6 +51,8 @@ type Town struct {
 	Latency time.Duration
 	// OutputBytes is the size of the padding in each output.
 	OutputBytes int
+	// HasLargeValues puts every public and private value above 1 KiB, except those that are null.
+	HasLargeValues bool
 
 	stragglerReleased atomic.Bool
 }
@@ -70,13 +72,21 @@ func (town *Town) BuildAgents() []history.State {
 		id := fmt.Sprintf("%s%07d", prefix, index)
 		size := town.getAreaSize(id)
 		agents[index] = history.State{ID: id, X: random.Int64N(size), Y: random.Int64N(size),
-			Public: generateValue(random, 0), Private: generateValue(random, town.OutputBytes)}
+			Public:  generateValue(random, town.getValueBytes()),
+			Private: generateValue(random, max(town.getValueBytes(), town.OutputBytes))}
 	}
 	if town.Workload == Straggler {
 		straggler := &agents[len(agents)-1]
 		straggler.ID, straggler.X, straggler.Y = stragglerID, WorldSize-1, WorldSize-1
 	}
 	return agents
+}
+
+func (town *Town) getValueBytes() int {
+	if town.HasLargeValues {
+		return largeValueBytes
+	}
+	return 0
 }
 
 // getAreaSize returns the side of the square at the origin within which the agent stays.
@@ -113,7 +123,7 @@ func (town *Town) ComputeResponse(ctx context.Context, request *Request) ([]byte
 		case draw < 3:
 			fields = append(fields, fmt.Sprintf(`%q: null`, name))
 		case draw < 30:
-			fields = append(fields, fmt.Sprintf(`%q: %s`, name, generateValue(random, 0)))
+			fields = append(fields, fmt.Sprintf(`%q: %s`, name, generateValue(random, town.getValueBytes())))
 		}
 	}
 	if town.Varying || random.IntN(10) > 0 {

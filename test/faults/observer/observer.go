@@ -18,8 +18,8 @@ import (
 	"outstep/test/faults/modelservice"
 )
 
-// finalCommandsTimeout bounds the commands that end, export and verify the run, together.
-const finalCommandsTimeout = 2 * time.Minute
+// checkTimeout bounds Check: the wait for the last steps, and the commands that end, export and verify the run.
+const checkTimeout = 2 * time.Minute
 
 // Config describes the cluster and the run.
 type Config struct {
@@ -34,6 +34,14 @@ type Config struct {
 	Scenario  Scenario
 	// MaxStall is the longest permitted period without progress.
 	MaxStall time.Duration
+	// HasVariableSize exempts two periods whose length grows with the agent count: the wait for
+	// a straggler's skew limit from MaxStall, and the wait for the last steps from checkTimeout.
+	// Each single step of either period must still take at most MaxStall.
+	HasVariableSize bool
+	// SlotCount is the total over all workers. Only the check of a token budget needs it.
+	SlotCount int
+	// BackupPath, unless empty, is a backup of the scenario's run, which Start restores instead of submitting.
+	BackupPath string
 }
 
 // Observer observes one run.
@@ -45,30 +53,47 @@ type Observer struct {
 	stopReaders context.CancelFunc
 }
 
-// Start submits the run and starts the readers, which stop when ctx ends or in
-// Check. With a straggler, it returns once the skew has reached its limit.
+// Start submits or restores the run and starts the readers, which stop when ctx ends
+// or in Check. With a straggler, it returns once the skew has reached its limit.
 func Start(ctx context.Context, recorder *history.Recorder, config Config) (*Observer, error) {
 	observer := &Observer{config: config, recorder: recorder}
-	path, err := config.Scenario.WriteFiles(config.Directory)
+	err := observer.createRun(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := observer.RunCommand(ctx, "submit", path, "--run-id", config.RunID); err != nil {
-		return nil, err
-	}
+	observer.start = recorder.GetTime()
 	ctx, observer.stopReaders = context.WithCancel(ctx)
 	observer.startReaders(ctx)
 	if town := config.Scenario.Town; town != nil && town.Workload == modelservice.Straggler {
 		// The model withholds the straggler's first response until then, so min_step cannot advance.
-		err = observer.waitForClock("max_step", func(status history.Status) int { return status.MaxStep }, modelservice.TownRules.MaxSkew)
+		getMaxStep := func(status history.Status) int { return status.MaxStep }
+		err = observer.waitForClock("max_step", getMaxStep, modelservice.TownRules.MaxSkew)
 	}
-	observer.start = recorder.GetTime()
+	if config.HasVariableSize {
+		observer.start = recorder.GetTime()
+	}
 	return observer, err
+}
+
+func (observer *Observer) createRun(ctx context.Context) error {
+	if observer.config.BackupPath == "" {
+		return observer.submitScenario(ctx)
+	}
+	return observer.RunCommand(ctx, "restore", observer.config.BackupPath)
+}
+
+func (observer *Observer) submitScenario(ctx context.Context) error {
+	path, err := observer.config.Scenario.WriteFiles(observer.config.Directory)
+	if err != nil {
+		return err
+	}
+	return observer.RunCommand(ctx, "submit", path, "--run-id", observer.config.RunID)
 }
 
 // RunCommand runs an outstep client command against all servers.
 func (observer *Observer) RunCommand(ctx context.Context, arguments ...string) error {
-	output, err := observer.buildCommand(ctx, strings.Join(observer.config.GetServers(), ","), arguments...).CombinedOutput()
+	servers := strings.Join(observer.config.GetServers(), ",")
+	output, err := observer.buildCommand(ctx, servers, arguments...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("outstep %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
@@ -76,7 +101,8 @@ func (observer *Observer) RunCommand(ctx context.Context, arguments ...string) e
 }
 
 func (observer *Observer) buildCommand(ctx context.Context, servers string, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(ctx, observer.config.Binary, slices.Concat(arguments, []string{"--servers", servers}, observer.config.ClientFlags)...)
+	return exec.CommandContext(ctx, observer.config.Binary,
+		slices.Concat(arguments, []string{"--servers", servers}, observer.config.ClientFlags)...)
 }
 
 // WaitForStep waits until min_step >= step. It fails if min_step does not advance for MaxStall.
@@ -100,33 +126,41 @@ func (observer *Observer) waitForClock(name string, getClock func(history.Status
 // it is complete, and checks the history. The report is valid even if the error,
 // which describes a failure to obtain one consistent export, is not nil.
 func (observer *Observer) Check(ctx context.Context, maxDuplicateCount int) (*history.Report, error) {
-	scenario := observer.config.Scenario
+	config, start := observer.config, time.Now()
 	lastStep := observer.recorder.GetFrontier().HighestCalledStep
-	if scenario.Town != nil {
-		scenario.Town.ReleaseStraggler()
+	if config.Scenario.Town != nil {
+		config.Scenario.Town.ReleaseStraggler()
 	}
 	err := observer.WaitForStep(lastStep)
 	end := observer.recorder.GetTime()
 	observer.stopReaders()
 	observer.readers.Wait()
 
-	ctx, cancel := context.WithTimeout(ctx, finalCommandsTimeout)
+	if config.HasVariableSize {
+		start = time.Now()
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(checkTimeout))
 	defer cancel()
+	isUsageExact := maxDuplicateCount == 0
+	if err == nil && lastStep == config.Scenario.StepCount {
+		err = observer.RunCommand(ctx, "wait", config.RunID)
+	} else if err == nil {
+		err = errors.Join(observer.samplePausedUsage(ctx, isUsageExact),
+			observer.RunCommand(ctx, "cancel", config.RunID))
+	}
+	export, exportError := observer.compareExports(ctx, min(lastStep, observer.recorder.GetFrontier().Status.MinStep))
+	isUnreadable := err == nil && export == nil
+	if err = errors.Join(err, exportError); err == nil {
+		err = errors.Join(observer.RunCommand(ctx, "verify", config.RunID), observer.SampleUsage(ctx, isUsageExact))
+	}
+
 	recorded := observer.recorder.GetHistory()
 	recorded.Observed = history.Interval{Start: observer.start, End: end}
-	scenario.describe(recorded)
-	if err == nil && lastStep == scenario.StepCount {
-		err = observer.RunCommand(ctx, "wait", observer.config.RunID)
-	} else if err == nil {
-		err = observer.RunCommand(ctx, "cancel", observer.config.RunID)
-	}
-	var exportError error
-	recorded.Export, exportError = observer.compareExports(ctx, min(lastStep, observer.recorder.GetFrontier().Status.MinStep))
-	recorded.IsUnreadable = err == nil && recorded.Export == nil
-	if err = errors.Join(err, exportError); err == nil {
-		err = observer.RunCommand(ctx, "verify", observer.config.RunID)
-	}
-	return history.Check(*recorded, history.Limits{MaxStall: observer.config.MaxStall, MaxDuplicateCount: maxDuplicateCount}), err
+	recorded.Export, recorded.IsUnreadable = export, isUnreadable
+	config.Scenario.describe(recorded)
+	limits := history.Limits{MaxStall: config.MaxStall, MaxDuplicateCount: maxDuplicateCount,
+		SlotCount: config.SlotCount}
+	return history.Check(*recorded, limits), err
 }
 
 // compareExports exports the run through each server, and returns one of the exports if any succeeded.
@@ -147,7 +181,8 @@ func (observer *Observer) compareExports(ctx context.Context, lastStep int) (*hi
 			continue
 		}
 		if step, found := exports[first].FindDifference(export); found {
-			failures[index] = fmt.Errorf("the exports from %s and %s differ at step %d", servers[first], servers[index], step)
+			failures[index] = fmt.Errorf("the exports from %s and %s differ at step %d",
+				servers[first], servers[index], step)
 		}
 	}
 	return exports[first], errors.Join(failures...)

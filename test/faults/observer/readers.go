@@ -23,7 +23,8 @@ const (
 	snapshotInterval = 100 * time.Millisecond
 )
 
-var httpClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 5 * time.Second}}
+var httpClient = &http.Client{Timeout: 5 * time.Second,
+	Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 5 * time.Second}}
 
 // FetchPath returns the complete response to a GET request. It sends OUTSTEP_TOKEN, if that is set.
 func FetchPath(ctx context.Context, server, path string) (statusCode int, body []byte, err error) {
@@ -60,10 +61,15 @@ func (observer *Observer) startReaders(ctx context.Context) {
 	}
 }
 
-func (observer *Observer) readStatus(ctx context.Context, server string, _ *rand.Rand) {
-	status := history.Status{Server: server, Start: observer.recorder.GetTime()}
+func (observer *Observer) fetchStatus(ctx context.Context, server string) (status history.Status, isServed bool) {
+	status = history.Status{Server: server, Start: observer.recorder.GetTime()}
 	statusCode, body, err := FetchPath(ctx, server, "/v1/runs/"+observer.config.RunID)
-	if err == nil && statusCode == http.StatusOK && history.DecodeJSON(body, &status) == nil {
+	isServed = err == nil && statusCode == http.StatusOK && history.DecodeJSON(body, &status) == nil
+	return status, isServed
+}
+
+func (observer *Observer) readStatus(ctx context.Context, server string, _ *rand.Rand) {
+	if status, isServed := observer.fetchStatus(ctx, server); isServed {
 		observer.recorder.AddStatus(status)
 	}
 }
@@ -80,7 +86,8 @@ func (observer *Observer) readRecord(ctx context.Context, server string, random 
 		key.Step = random.IntN(key.Step + 1)
 	}
 	if key.Agent != "" {
-		observer.recordRead(ctx, server, key, fmt.Sprintf("agents/%s/steps/%d", url.PathEscape(key.Agent), key.Step), random)
+		path := fmt.Sprintf("agents/%s/steps/%d", url.PathEscape(key.Agent), key.Step)
+		observer.recordRead(ctx, server, key, path, random)
 	}
 }
 
@@ -94,7 +101,9 @@ func (observer *Observer) readSnapshot(ctx context.Context, server string, rando
 }
 
 // recordRead omits failed connections and aborted streams, which make no claim about the run.
-func (observer *Observer) recordRead(ctx context.Context, server string, key history.AgentStep, path string, random *rand.Rand) {
+func (observer *Observer) recordRead(
+	ctx context.Context, server string, key history.AgentStep, path string, random *rand.Rand,
+) {
 	if random.IntN(3) == 0 {
 		path += "?wait=50ms"
 	}
@@ -106,5 +115,6 @@ func (observer *Observer) recordRead(ctx context.Context, server string, key his
 	if key.Agent != "" {
 		body = bytes.TrimSuffix(body, []byte("\n"))
 	}
-	observer.recorder.AddRead(history.Read{AgentStep: key, Server: server, Start: start, StatusCode: statusCode, BodyHash: xxhash.Sum64(body)})
+	observer.recorder.AddRead(history.Read{AgentStep: key, Server: server, Start: start, StatusCode: statusCode,
+		BodyHash: xxhash.Sum64(body)})
 }

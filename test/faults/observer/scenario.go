@@ -24,6 +24,7 @@ type Scenario struct {
 	// Speculative turns on hedging and prediction.
 	Speculative bool
 
+	budget   history.Usage
 	rules    history.Rules
 	document map[string]any
 }
@@ -31,12 +32,13 @@ type Scenario struct {
 // NewTownScenario returns the scenario of town.
 func NewTownScenario(town *modelservice.Town) Scenario {
 	rules := modelservice.TownRules
-	return Scenario{StepCount: town.StepCount, Town: town, ModelTimeout: time.Minute, rules: rules, document: map[string]any{
+	document := map[string]any{
 		"seed": rules.Seed, "radius": rules.Radius, "max_speed": modelservice.MaxSpeed,
 		"world":  map[string]any{"width": modelservice.WorldSize, "height": modelservice.WorldSize},
 		"agents": map[string]any{"file": "agents.jsonl"},
 		"model":  map[string]any{"kind": "http"},
-	}}
+	}
+	return Scenario{StepCount: town.StepCount, Town: town, ModelTimeout: time.Minute, rules: rules, document: document}
 }
 
 // ParseStubScenario parses a scenario with generated agents, the stub model,
@@ -54,15 +56,20 @@ func (scenario Scenario) WriteFiles(directory string) (string, error) {
 	if !found {
 		return "", errors.New("the scenario has no model section")
 	}
-	scenario.document["steps"], model["url"], model["timeout"] = scenario.StepCount, scenario.ModelURL, scenario.ModelTimeout.String()
+	scenario.document["steps"] = scenario.StepCount
+	model["url"], model["timeout"] = scenario.ModelURL, scenario.ModelTimeout.String()
+	if scenario.budget != (history.Usage{}) {
+		model["budget"] = scenario.budget
+	}
 	if scenario.Speculative {
-		model["hedging"] = map[string]any{"budget": 0.5}
-		model["prediction"] = map[string]any{"budget": 0.5, "no_side_effects": true}
+		model["hedging"] = map[string]any{"budget": history.SpeculationBudget}
+		model["prediction"] = map[string]any{"budget": history.SpeculationBudget, "no_side_effects": true}
 	}
 	if scenario.Town != nil {
 		var lines []byte
 		for _, agent := range scenario.Town.BuildAgents() {
-			lines = fmt.Appendf(lines, `{"id":%q,"x":%d,"y":%d,"public":%s,"private":%s}`+"\n", agent.ID, agent.X, agent.Y, agent.Public, agent.Private)
+			lines = fmt.Appendf(lines, `{"id":%q,"x":%d,"y":%d,"public":%s,"private":%s}`+"\n",
+				agent.ID, agent.X, agent.Y, agent.Public, agent.Private)
 		}
 		if err := os.WriteFile(filepath.Join(directory, "agents.jsonl"), lines, 0o600); err != nil {
 			return "", err

@@ -28,24 +28,26 @@ import (
 const minReportedStall = 500 * time.Millisecond
 
 var (
-	binary        = flag.String("binary", "outstep", "path of the outstep executable")
-	clientFlags   = flag.String("client-flags", "", "flags for each outstep command, such as --allow-plaintext")
-	servers       = flag.String("servers", "", "HOST:PORT,... of every server")
-	listen        = flag.String("listen", "127.0.0.1:0", "address of the model service, which has no authentication")
-	modelURL      = flag.String("model-url", "", "URL at which workers reach the model service (default: from --listen)")
-	runID         = flag.String("run-id", fmt.Sprintf("observed-%d", time.Now().Unix()), "id of the new run")
-	duration      = flag.Duration("duration", time.Minute, "duration of the observation")
-	workload      = flag.String("workload", "plaza", "plaza or straggler")
-	varying       = flag.Bool("varying", true, "answer differently on every attempt")
-	agentCount    = flag.Int("agents", 1000, "agent count")
-	stepCount     = flag.Int("steps", 1_000_000, "step count")
-	latency       = flag.Duration("latency", 50*time.Millisecond, "mean latency of a call")
-	outputBytes   = flag.Int("output-bytes", 0, "padding in each output")
-	stubScenario  = flag.String("stub-scenario", "", "scenario file for the product's stub, instead of --workload")
-	stubURL       = flag.String("stub-url", "", "URL of the stub service, with --stub-scenario")
-	speculative   = flag.Bool("speculative", false, "turn on hedging and prediction")
-	modelTimeout  = flag.Duration("model-timeout", time.Minute, "model.timeout of the scenario")
-	maxStall      = flag.Duration("max-stall", 15*time.Second, "longest permitted pause of min_step, outages of a majority included")
+	binary      = flag.String("binary", "outstep", "path of the outstep executable")
+	clientFlags = flag.String("client-flags", "", "flags for each outstep command, such as --allow-plaintext")
+	servers     = flag.String("servers", "", "HOST:PORT,... of every server")
+	listen      = flag.String("listen", "127.0.0.1:0", "address of the model service, which has no authentication")
+	modelURL    = flag.String("model-url", "",
+		"URL at which workers reach the model service (default: from --listen)")
+	runID        = flag.String("run-id", fmt.Sprintf("observed-%d", time.Now().Unix()), "id of the new run")
+	duration     = flag.Duration("duration", time.Minute, "duration of the observation")
+	workload     = flag.String("workload", "plaza", "plaza or straggler")
+	varying      = flag.Bool("varying", true, "answer differently on every attempt")
+	agentCount   = flag.Int("agents", 1000, "agent count")
+	stepCount    = flag.Int("steps", 1_000_000, "step count")
+	latency      = flag.Duration("latency", 50*time.Millisecond, "mean latency of a call")
+	outputBytes  = flag.Int("output-bytes", 0, "padding in each output")
+	stubScenario = flag.String("stub-scenario", "", "scenario file for the product's stub, instead of --workload")
+	stubURL      = flag.String("stub-url", "", "URL of the stub service, with --stub-scenario")
+	speculative  = flag.Bool("speculative", false, "turn on hedging and prediction")
+	modelTimeout = flag.Duration("model-timeout", time.Minute, "model.timeout of the scenario")
+	maxStall     = flag.Duration("max-stall", 15*time.Second,
+		"longest permitted pause of min_step, outages of a majority included")
 	maxDuplicates = flag.Int("max-duplicates", history.Unlimited, "permitted duplicate calls; -1 is unlimited")
 )
 
@@ -63,8 +65,9 @@ func buildScenario() (observer.Scenario, modelservice.Model, error) {
 		scenario, err := observer.ParseStubScenario(text)
 		return scenario, modelservice.Upstream(*stubURL), errors.Join(readError, err)
 	}
-	town := &modelservice.Town{Workload: modelservice.Workload(*workload), AgentCount: *agentCount, StepCount: *stepCount,
-		Varying: *varying, Latency: *latency, OutputBytes: *outputBytes}
+	town := &modelservice.Town{Workload: modelservice.Workload(*workload), AgentCount: *agentCount,
+		StepCount: *stepCount,
+		Varying:   *varying, Latency: *latency, OutputBytes: *outputBytes}
 	if town.Workload != modelservice.Plaza && town.Workload != modelservice.Straggler {
 		return observer.Scenario{}, nil, fmt.Errorf("--workload is %q, expected plaza or straggler", *workload)
 	}
@@ -95,8 +98,10 @@ func observeRun() error {
 	fmt.Printf("recording began at Unix time %.3f\n", float64(time.Now().UnixMilli())/1000)
 	go func() { log.Fatal(http.Serve(listener, modelservice.New(recorder, model).NewHandler("a worker"))) }()
 	run, err := observer.Start(context.Background(), recorder, observer.Config{
-		Binary: *binary, ClientFlags: strings.Fields(*clientFlags), Directory: directory, RunID: *runID, Scenario: scenario,
-		MaxStall: *maxStall, GetServers: func() []string { return strings.Split(*servers, ",") },
+		Binary: *binary, ClientFlags: strings.Fields(*clientFlags), Directory: directory, RunID: *runID,
+		Scenario: scenario,
+		MaxStall: *maxStall, HasVariableSize: true,
+		GetServers: func() []string { return strings.Split(*servers, ",") },
 	})
 	if err != nil {
 		return err
@@ -123,7 +128,8 @@ func printProgress(recorder *history.Recorder) {
 			return
 		case <-time.After(5 * time.Second):
 			status = recorder.GetFrontier().Status
-			log.Printf("state=%s min_step=%d max_step=%d saved_steps=%d", status.State, status.MinStep, status.MaxStep, status.SavedSteps)
+			log.Printf("state=%s min_step=%d max_step=%d saved_steps=%d",
+				status.State, status.MinStep, status.MaxStep, status.SavedSteps)
 		}
 	}
 }

@@ -1,0 +1,89 @@
+package history
+
+import "fmt"
+
+// countCalls counts the calls that arrived before limit. It omits those of which a rollback may have erased all trace.
+func (history *History) countCalls(limit Time) (billedCount, validCount int) {
+	for index := range history.Calls {
+		call := &history.Calls[index]
+		if call.Start >= limit || call.Outcome == Rejected || history.Rollback.covers(call.Step, call.Start) {
+			continue
+		}
+		billedCount++
+		if call.hasValidResponse() {
+			validCount++
+		}
+	}
+	return billedCount, validCount
+}
+
+// ValidateUsage compares the usage in an idle status with the calls that the model had received.
+// The usage may be higher after a cancellation or a rollback, or if isExact is false.
+func (history *History) ValidateUsage(status Status, isExact bool) error {
+	isExact = isExact && status.State != "canceled" && history.Rollback == Rollback{}
+	billedCount, validCount := history.countCalls(status.Start)
+	calls, tokens := status.Usage.Calls, status.Usage.Tokens
+	if calls < float64(billedCount) || isExact && calls != float64(billedCount) {
+		return fmt.Errorf("usage.calls is %v, but the model had billed %d calls", calls, billedCount)
+	}
+	if !isExact {
+		// The usage of an unsaved response is unknown if its worker was lost or aborted the call.
+		validCount = status.SavedSteps
+	}
+	if minTokens := float64(validCount * TokensPerCall); tokens < minTokens || tokens > calls*TokensPerCall {
+		return fmt.Errorf("usage.tokens is %v, expected %v to %v", tokens, minTokens, calls*TokensPerCall)
+	}
+	return nil
+}
+
+func (checker *checker) checkUsage(isExact bool) {
+	checker.IdleStatusCount = len(checker.IdleStatuses)
+	for _, status := range checker.IdleStatuses {
+		if err := checker.ValidateUsage(status, isExact); err != nil {
+			checker.addViolation(Accounting, "%s run on %s at %v: %v", status.State, status.Server, status.Start, err)
+		}
+		billedCount, _ := checker.countCalls(status.Start)
+		checker.OvercountedCallCount = int(status.Usage.Calls) - billedCount
+	}
+}
+
+// checkBudgets relies on the model's own count, in which a call without a valid response costs as much as any other.
+func (checker *checker) checkBudgets(slotCount int) {
+	for index, budget := range checker.Budgets {
+		end := never
+		if index+1 < len(checker.Budgets) {
+			end = checker.Budgets[index+1].Start
+		}
+		billedCount, _ := checker.countCalls(end)
+		if limit := budget.Limit.Calls; limit > 0 && float64(billedCount) > limit {
+			checker.addViolation(Spending, "the model billed %d calls under a budget of %v", billedCount, limit)
+		}
+		if limit := budget.Limit.Tokens; limit > 0 && float64((billedCount-slotCount)*TokensPerCall) > limit {
+			checker.addViolation(Spending, "the model billed %d tokens under a budget of %v, with %d slots",
+				billedCount*TokensPerCall, limit, slotCount)
+		}
+	}
+}
+
+// SpeculationBudget is the number of hedges, and that of discarded predictions, that each saved step permits.
+const SpeculationBudget = 0.5
+
+// checkSpeculationBudgets identifies an extra call by its key. A hedge looks like a correct
+// prediction that was discarded, so hedges are checked only in the sum of both kinds.
+func (checker *checker) checkSpeculationBudgets() {
+	if len(checker.IdleStatuses) == 0 {
+		return
+	}
+	keys, steps := map[uint64]bool{}, map[AgentStep]bool{}
+	for _, call := range checker.Calls {
+		if call.Outcome != Rejected && !checker.Rollback.covers(call.Step, call.Start) {
+			keys[call.KeyHash], steps[call.AgentStep] = true, true
+		}
+	}
+	savedSteps := checker.IdleStatuses[len(checker.IdleStatuses)-1].SavedSteps
+	limit, extraCount := int(SpeculationBudget*float64(savedSteps)), len(keys)-len(steps)
+	if checker.Speculative && (checker.MispredictedCount > limit || extraCount > 2*limit) {
+		checker.addViolation(Spending, "%d saved steps had %d extra calls, of which %d were mispredicted",
+			savedSteps, extraCount, checker.MispredictedCount)
+	}
+}

@@ -1,0 +1,83 @@
+package history
+
+import "testing"
+
+const validCallCount = 9
+
+// reportUsage returns a mutation that repeats a call with each outcome. The run then reports
+// extraCallCount calls and the tokens of extraResponseCount responses more than those of its saved steps.
+func reportUsage(state string, extraCallCount, extraResponseCount float64, outcomes ...Outcome) func(*History) {
+	return func(h *History) {
+		for _, outcome := range outcomes {
+			call := repeatCall(h, outcome)
+			call.Step, call.Start = lastStep+1, 40
+		}
+		usage := Usage{validCallCount + extraCallCount, (validCallCount + extraResponseCount) * TokensPerCall}
+		h.IdleStatuses = []Status{{Start: 50, State: state, SavedSteps: validCallCount, Usage: usage}}
+	}
+}
+
+func TestCheckRequiresExactUsageWithoutALostWorker(t *testing.T) {
+	limits := Limits{MaxStall: defaultLimits.MaxStall}
+	requireViolations(t, limits, mutations{
+		"saved steps only":        reportUsage("paused", 0, 0),
+		"429 is free":             reportUsage("paused", 0, 0, Rejected),
+		"5xx is counted":          reportUsage("paused", 1, 0, Failed),
+		"canceled before arrival": reportUsage("canceled", 1, 0),
+	})
+	requireViolations(t, limits, mutations{
+		"429 is counted":        reportUsage("paused", 1, 0, Rejected),
+		"5xx is omitted":        reportUsage("paused", 0, 0, Failed),
+		"response lacks tokens": reportUsage("paused", 1, 0, Answered),
+		"cancel omits a call":   reportUsage("canceled", 0, 0, Aborted),
+	}, Accounting)
+}
+
+func TestCheckNeverAcceptsAnUndercount(t *testing.T) {
+	requireViolations(t, defaultLimits, mutations{
+		"overcount":     reportUsage("paused", 5, 0, Aborted),
+		"lost response": reportUsage("paused", 1, 0, Answered),
+	})
+	requireViolations(t, defaultLimits, mutations{
+		"lost call is omitted":    reportUsage("paused", 1, 0, Aborted, Answered),
+		"saved step lacks tokens": reportUsage("paused", 0, -1),
+		"tokens without a call":   reportUsage("paused", 0, 1),
+	}, Accounting)
+}
+
+func TestCheckEnforcesEachBudgetUntilTheNext(t *testing.T) {
+	setBudget := func(limit Usage, end Time) func(*History) {
+		return func(h *History) { h.Budgets = []Budget{{0, limit}, {end, Usage{}}} }
+	}
+	minTokens := float64((validCallCount - defaultLimits.SlotCount) * TokensPerCall)
+	requireViolations(t, defaultLimits, mutations{
+		"calls":          setBudget(Usage{Calls: validCallCount}, 50),
+		"tokens":         setBudget(Usage{Tokens: minTokens}, 50),
+		"raised in time": setBudget(Usage{Calls: 6}, 30),
+	})
+	requireViolations(t, defaultLimits, mutations{
+		"calls exceeded":  setBudget(Usage{Calls: validCallCount - 1}, 50),
+		"tokens exceeded": setBudget(Usage{Tokens: minTokens - 1}, 50),
+		"raised too late": setBudget(Usage{Calls: 6}, 31),
+		"timeout is billed": func(h *History) {
+			repeatCall(h, Aborted)
+			h.Budgets = []Budget{{0, Usage{Tokens: minTokens}}}
+		},
+	}, Spending)
+}
+
+func TestCheckEnforcesTheSpeculationBudgets(t *testing.T) {
+	addExtraCalls := func(count int, inputOffset uint64) func(*History) {
+		return func(h *History) {
+			for index := range count {
+				call := repeatCall(h, Aborted)
+				call.KeyHash, call.InputHash = uint64(index), call.InputHash+inputOffset
+			}
+			h.Speculative = true
+			reportUsage("paused", float64(count), 0)(h)
+		}
+	}
+	limits := Limits{MaxStall: defaultLimits.MaxStall, MaxDuplicateCount: Unlimited}
+	requireViolations(t, limits, mutations{"8 extra": addExtraCalls(8, 0), "4 wrong": addExtraCalls(4, 1)})
+	requireViolations(t, limits, mutations{"9 extra": addExtraCalls(9, 0), "5 wrong": addExtraCalls(5, 1)}, Spending)
+}

@@ -1,0 +1,224 @@
+//go:build linux
+
+package faults
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/faults/cluster"
+	"outstep/test/faults/history"
+	"outstep/test/faults/modelservice"
+)
+
+const rewindAdvice = "outstep rewind"
+
+// rollbackCases lose saved steps, which is beyond promise 2. Whatever is saved afterwards must still be right.
+var rollbackCases = []targetedFault{
+	{fault{"restored_cluster", restoreCluster, options{}}, listPlazas(cachingModel, oneOnThree, fiveOnFive)},
+	{fault{"rolled_back_cluster", rollBackCluster, withFreeSlots}, slices.Concat(
+		listPlazas(varyingModel, fiveOnFive), listPlazas(deterministicModel, oneOnThree),
+		[]setting{getSpeculativePlaza(threeOnThree)})},
+	{fault{"rolled_back_neighbors", rollBackNeighbors, withFreeSlots},
+		append(listPlazas(varyingModel, oneOnThree, fiveOnFive), listPlazas(deterministicModel, threeOnThree)...)},
+	// The first server has a replica of shard 0, and the last has none.
+	{fault{"restored_all_but_first_server", func(h *harness) { restoreServers(h, h.Servers[1:], rewindRun) },
+		options{}},
+		append(listPlazas(varyingModel, fiveOnFive), getSpeculativePlaza(sixOnSix))},
+	{fault{"restored_all_but_last_server",
+		func(h *harness) { restoreServers(h, h.Servers[:h.serverCount-1], rewindRun) },
+		options{}}, listPlazas(cachingModel, fiveOnFive, sixOnSix)},
+	{fault{"interrupted_rewind", func(h *harness) { restoreServers(h, h.Servers[1:], interruptRewind) }, options{}},
+		listPlazas(varyingModel, fiveOnFive)},
+	{fault{"two_empty_disks", func(h *harness) { eraseTwoDisks(h, 3) }, options{}},
+		listPlazas(varyingModel, threeOnThree, fiveOnFive, sixOnSix)},
+	{fault{"two_empty_disks_beyond_skew", func(h *harness) { eraseTwoDisks(h, modelservice.TownRules.MaxSkew+3) },
+		options{latency: 10 * time.Millisecond}}, listPlazas(varyingModel, fiveOnFive)},
+	{fault{"rolled_back_shards", rollBackShards, options{}}, listPlazas(varyingModel, sixOnSix)},
+	{fault{"mixed_histories", mixHistories, withFreeSlots}, listPlazas(varyingModel, sixOnSix)},
+}
+
+// takeSnapshots backs up servers at one instant, and returns a step that every backup has.
+func takeSnapshots(h *harness, servers []*cluster.Process) (keptStep int) {
+	keptStep = h.getStatus().MinStep
+	pauseDuring(func() {
+		for _, server := range servers {
+			server.BackUpDisk()
+		}
+	}, servers...)
+	return keptStep
+}
+
+// backUpStoppedCluster lets the run advance after the backup, and returns a step that the backup has.
+func backUpStoppedCluster(h *harness) (keptStep int) {
+	keptStep = h.getStatus().MinStep
+	crashAllServers(h, func(servers ...*cluster.Process) {
+		cluster.Kill(servers...)
+		for _, server := range servers {
+			server.BackUpDisk()
+		}
+	})
+	h.WaitUntilReady()
+	h.requireProgress()
+	return keptStep
+}
+
+// rollBackDisks kills the stopped servers, applies replace to the changed ones, and starts them all again.
+// The workers keep running. It returns the number of calls that the model had received before the start.
+func rollBackDisks(
+	h *harness, keptStep int, stopped, changed []*cluster.Process, replace func(*cluster.Process),
+) (callCount int) {
+	cluster.Kill(stopped...)
+	h.HealNetwork()
+	for _, server := range changed {
+		replace(server)
+	}
+	// Requests that were sent before the crash may still be in a proxy.
+	time.Sleep(time.Second)
+	h.recorder.RecordRollback(keptStep)
+	callCount = h.recorder.GetFrontier().CallCount
+	startProcesses(stopped...)
+	h.WaitUntilReady()
+	return callCount
+}
+
+func restoreCluster(h *harness) {
+	rollBackDisks(h, backUpStoppedCluster(h), h.Servers, h.Servers, (*cluster.Process).RestoreDisk)
+	h.requireProgress()
+	isCached := func(call history.Call) bool { return call.Outcome == history.Cached }
+	require.True(h.t, slices.ContainsFunc(h.recorder.GetCalls(0), isCached), "no repeated step kept its key")
+}
+
+// rollBackCluster leaves no sign of the rollback on any disk. The model answers calls of
+// the abandoned history at the time when the new history can accept their records.
+func rollBackCluster(h *harness) {
+	const heldCallCount = 20
+	keptStep := takeSnapshots(h, h.Servers)
+	h.requireProgress()
+	firstIndex := h.recorder.GetFrontier().CallCount
+	h.service.SetFaultIf(modelservice.Hold, func(callIndex int, _ history.AgentStep) bool {
+		return callIndex >= firstIndex && callIndex < firstIndex+heldCallCount
+	})
+	h.WaitUntil("the calls are held", func() bool { return len(h.recorder.GetCalls(firstIndex)) >= heldCallCount })
+	lowestCall := slices.MinFunc(h.recorder.GetCalls(firstIndex)[:heldCallCount],
+		func(a, b history.Call) int { return cmp.Compare(a.Step, b.Step) })
+	rollBackDisks(h, keptStep, h.Servers, h.Servers, (*cluster.Process).RollBackDisk)
+	require.NoError(h.t, h.observer.WaitForStep(lowestCall.Step-1))
+	h.service.ClearFault()
+}
+
+// rollBackNeighbors loses the latest steps of a few agents in the plaza. Every other agent keeps
+// its clock, so its running call is for exactly its next step, from an input that may be lost.
+func rollBackNeighbors(h *harness) {
+	isLost := func(id string) bool { return strings.HasPrefix(id, "plaza") && strings.HasSuffix(id, "0") }
+	step := h.holdCalls() + 1
+	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool {
+		return key.Step > step || key.Step == step && isLost(key.Agent)
+	})
+	require.NoError(h.t, h.observer.WaitForStep(step-1))
+	h.waitForHeldCalls()
+	keptStep := takeSnapshots(h, h.Servers)
+	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool {
+		return key.Step > step && !isLost(key.Agent)
+	})
+	h.waitForAcknowledgedStep(step)
+	rollBackDisks(h, keptStep, h.Servers, h.Servers, (*cluster.Process).RollBackDisk)
+	h.service.ClearFault()
+}
+
+// waitForAcknowledgedStep outlasts the delayed acknowledgments, before which a worker could send a record again.
+func (h *harness) waitForAcknowledgedStep(step int) {
+	require.NoError(h.t, h.observer.WaitForStep(step))
+	time.Sleep(time.Second)
+}
+
+// restoreServers stops all servers and restores some, so that only the shards without another replica lose steps.
+func restoreServers(h *harness, restored []*cluster.Process, rewind func(*harness)) {
+	keptStep := backUpStoppedCluster(h)
+	callCount := rollBackDisks(h, keptStep, h.Servers, restored, (*cluster.Process).RestoreDisk)
+	repairCut(h, keptStep, func(h *harness) {
+		require.Equal(h.t, callCount, h.recorder.GetFrontier().CallCount, "calls started from an inconsistent cut")
+		rewind(h)
+	})
+}
+
+// eraseTwoDisks leaves the last shard with one replica, which lacks lostStepCount steps.
+// The other servers keep running.
+func eraseTwoDisks(h *harness, lostStepCount int) {
+	replicas, keptStep := h.Servers[h.serverCount-3:], h.getStatus().MinStep
+	h.requireProgress()
+	h.Isolate(replicas[0])
+	h.requireProgress()
+	require.NoError(h.t, h.observer.WaitForStep(h.getStatus().MinStep+lostStepCount))
+	rollBackDisks(h, keptStep, replicas, replicas[1:], (*cluster.Process).EraseDisk)
+	repairCut(h, keptStep, rewindRun)
+}
+
+// rollBackShards rolls back every replica of half of the shards while the coordinator keeps running.
+func rollBackShards(h *harness) {
+	replicas := h.Servers[3:]
+	keptStep := takeSnapshots(h, replicas)
+	h.requireProgress()
+	rollBackDisks(h, keptStep, replicas, replicas, (*cluster.Process).RollBackDisk)
+	repairCut(h, keptStep, rewindRun)
+}
+
+// mixHistories takes half of the shards from each of two histories in which all clocks are equal.
+func mixHistories(h *harness) {
+	keptStep := backUpStoppedCluster(h)
+	lastStep := h.holdCalls()
+	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool { return key.Step > lastStep })
+	for _, changed := range [][]*cluster.Process{h.Servers, h.Servers[3:]} {
+		h.waitForAcknowledgedStep(lastStep)
+		rollBackDisks(h, keptStep, h.Servers, changed, (*cluster.Process).SwapDisk)
+	}
+	h.service.ClearFault()
+	repairCut(h, keptStep, rewindRun)
+}
+
+// repairCut accepts a run that continues by itself. The check of its records shows whether that was right.
+func repairCut(h *harness, keptStep int, rewind func(*harness)) {
+	h.allowDuplicates()
+	minStep := h.waitForStatus().MinStep
+	h.WaitUntil("the run pauses or advances", func() bool {
+		return h.getStatus().State == "paused" || h.getStatus().MinStep >= minStep+3
+	})
+	if h.getStatus().State != "paused" {
+		h.t.Log("the run continued without a rewind")
+		return
+	}
+	h.requirePause(rewindAdvice)
+	h.assertRefusedResume(rewindAdvice)
+	restartProcess(h, h.findLeader())
+	h.assertRefusedResume(rewindAdvice)
+	h.requirePause(rewindAdvice)
+	rewind(h)
+	h.recorder.RecordRollback(keptStep)
+	h.controlRun("resume")
+}
+
+func rewindRun(h *harness) { h.controlRun("rewind", "--yes") }
+
+// interruptRewind crashes all servers at later and later points of the command, until it succeeds.
+func interruptRewind(h *harness) {
+	for delay := 10 * time.Millisecond; ; delay += delay / 2 {
+		require.Less(h.t, delay, cluster.WaitTimeout, "rewind never succeeded")
+		h.WaitUntilReady()
+		ctx, killClient := context.WithCancel(h.t.Context())
+		result := make(chan error, 1)
+		go func() { result <- h.observer.RunCommand(ctx, "rewind", runID, "--yes") }()
+		time.Sleep(delay)
+		cluster.Kill(h.Servers...)
+		killClient()
+		err := <-result
+		startProcesses(h.Servers...)
+		if err == nil {
+			return
+		}
+	}
+}
