@@ -124,15 +124,13 @@ func (run *Run) enforceBudgets() {
 }
 
 // hasBudgetSurplus reports whether the budgets cover one call besides one for each remaining step.
+// A step in flight is charged twice, since several of the calls in flight may belong to one step.
 func (run *Run) hasBudgetSurplus() bool {
 	// usageMargin covers the error in projecting a usage total to the end of the run.
 	const usageMargin = 1.1
-	// These calls are already counted, and each is expected to complete a step.
-	counts := &run.callCounts
-	startedCount := int64(counts.running - counts.canceled - counts.speculative + counts.saving)
 	for _, name := range run.budgetNames {
 		spending := run.entry.ComputeSpending(name, run.progress)
-		spending.UnmeasuredCallCount += run.getRemainingStepCount() - startedCount + 1
+		spending.UnmeasuredCallCount += run.getRemainingStepCount() + 1
 		total := spending.EstimateTotal()
 		if name != pb.CallsUsage {
 			total *= usageMargin

@@ -43,8 +43,10 @@ func TestSkewLimitThrottlesAndNamesTheStraggler(t *testing.T) {
 		fixture.saveSteps(fixture.takeOneStart(0))
 	}
 	require.Empty(t, fixture.takeStarts(time.Minute))
-	require.Equal(t, StepStatus{AgentStep: world.AgentStep{Agent: 1, Step: 65}, Phase: PhaseThrottled}, run.GetStepStatus(fixture.now, 1))
-	require.Equal(t, []StepStatus{{AgentStep: starts[0].AgentStep, Phase: PhaseRunning, WorkerName: "worker", Age: time.Minute}},
+	require.Equal(t, StepStatus{AgentStep: world.AgentStep{Agent: 1, Step: 65}, Phase: PhaseThrottled},
+		run.GetStepStatus(fixture.now, 1))
+	require.Equal(t,
+		[]StepStatus{{AgentStep: starts[0].AgentStep, Phase: PhaseRunning, WorkerName: "worker", Age: time.Minute}},
 		run.ListBlockingSteps(fixture.now, 5))
 	fixture.saveSteps(starts[0])
 	require.Len(t, fixture.takeStarts(0), 2)
@@ -58,7 +60,8 @@ func TestRunsShareSlotsMaxMinFairly(t *testing.T) {
 	second, small := fixture.addIsolatedAgents(1000, nil), fixture.addIsolatedAgents(100, nil)
 	fixture.saveSteps(starts...)
 	fixture.takeStarts(0)
-	require.Equal(t, []int{450, 450, 100}, []int{first.callCounts.running, second.callCounts.running, small.callCounts.running})
+	require.Equal(t, []int{450, 450, 100},
+		[]int{first.callCounts.running, second.callCounts.running, small.callCounts.running})
 }
 
 func TestConcurrencyLimit(t *testing.T) {
@@ -103,7 +106,8 @@ func TestBlockingStepsAreOrderedByStepAndAge(t *testing.T) {
 		fixture.takeOneStart(time.Second)
 	}
 	steps := run.ListBlockingSteps(fixture.now, 3)
-	require.Equal(t, []world.AgentIndex{3, 2, 0}, []world.AgentIndex{steps[0].Agent, steps[1].Agent, steps[len(steps)-1].Agent})
+	require.Equal(t, []world.AgentIndex{3, 2, 0},
+		[]world.AgentIndex{steps[0].Agent, steps[1].Agent, steps[len(steps)-1].Agent})
 }
 
 func TestBlockingStepsIncludeBackoffsAndQueuedSteps(t *testing.T) {
@@ -125,7 +129,8 @@ func TestLargeRunStartsEveryStepRegionByRegion(t *testing.T) {
 		states[agent].Position = world.Position{X: agent % 2 * (world.MaxCoordinate - 1), Y: world.MaxCoordinate - 1}
 	}
 	spec := &pb.RunSpec{
-		Steps: 1, AgentCount: minRegionalAgentCount, Width: world.MaxCoordinate, Height: world.MaxCoordinate, MaxSkew: 1,
+		Steps: 1, AgentCount: minRegionalAgentCount,
+		Width: world.MaxCoordinate, Height: world.MaxCoordinate, MaxSkew: 1,
 	}
 	startRun(fixture.Dispatcher, spec, buildBoard(spec, states))
 	starts := fixture.takeStarts(0)

@@ -80,13 +80,16 @@ func (fixture *fixture) failOver() *Run {
 
 func announceCall(start Start, finished bool) *pb.AnnouncedCall {
 	return &pb.AnnouncedCall{
-		CallId: uint64(start.Call), RunUid: uint64(start.Run), Agent: int32(start.Agent), Step: int32(start.Step), Finished: finished,
+		CallId: uint64(start.Call), RunUid: uint64(start.Run), Agent: int32(start.Agent), Step: int32(start.Step),
+		Finished: finished,
 	}
 }
 
 // buildRow returns a run of 1,000 steps whose agents stand in a row, spacing apart, with radius 100.
 func buildRow(agentCount, spacing int32, model *pb.Model) (*pb.RunSpec, *scoreboard.Scoreboard) {
-	spec := &pb.RunSpec{Steps: 1000, AgentCount: agentCount, Width: 1 << 20, Height: 1, Radius: 100, MaxSkew: 64, Model: model}
+	spec := &pb.RunSpec{
+		Steps: 1000, AgentCount: agentCount, Width: 1 << 20, Height: 1, Radius: 100, MaxSkew: 64, Model: model,
+	}
 	states := make([]world.State, agentCount)
 	for agent := range agentCount {
 		states[agent] = world.State{Position: world.Position{X: agent * spacing}, Public: &world.Value{}}
@@ -143,7 +146,8 @@ func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 			fixture.now = endTime
 			return starts
 		}
-		require.True(fixture.t, deadline > fixture.now || len(decisions.Starts) > 0, "an expired deadline without progress is a busy loop")
+		require.True(fixture.t, deadline > fixture.now || len(decisions.Starts) > 0,
+			"an expired deadline without progress is a busy loop")
 		fixture.now = max(fixture.now, deadline)
 	}
 }

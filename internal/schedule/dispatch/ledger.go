@@ -67,7 +67,8 @@ const accountRetention = 10 * time.Minute
 func newLedger(stored *pb.Ledger) ledger {
 	ledger := ledger{
 		totals: copyTotals(stored), accountsByWorker: map[WorkerID]*account{},
-		inheritedCount: len(stored.GetWorkerIds()), saved: reservation{version: stored.GetVersion()},
+		inheritedCount: len(stored.GetWorkerIds()),
+		saved:          reservation{version: stored.GetVersion(), size: stored.GetReservedCalls()},
 	}
 	ids, sessionNumbers, callCounts := stored.GetWorkerIds(), stored.GetWorkerSessionNumbers(), stored.GetWorkerCalls()
 	for index := range min(len(ids), len(sessionNumbers), len(callCounts)) {
@@ -191,7 +192,7 @@ func (run *Run) PrepareLedger() *pb.Ledger {
 		}
 	}
 	startLimit := run.statistics.StartedCallCount + reservedCount
-	ledger.prepared = append(ledger.prepared, reservation{next.Version, startLimit})
+	ledger.prepared = append(ledger.prepared, reservation{next.Version, startLimit, next.ReservedCalls})
 	return next
 }
 
@@ -224,11 +225,11 @@ func (dispatcher *Dispatcher) requireLedgerSaves(session *worker) {
 	}
 }
 
-// requireLedgerSave returns false if the saved version is exact and permits no start, so that its accounts
+// requireLedgerSave returns false if the saved version is current and reserves nothing, so that its accounts
 // are irrelevant. Otherwise it demands a new version.
 func (run *Run) requireLedgerSave() bool {
 	ledger := &run.ledger
-	if !ledger.hasChanges && len(ledger.prepared) == 0 && ledger.totals.ReservedCalls+run.countReservedCalls() == 0 {
+	if !ledger.hasChanges && len(ledger.prepared) == 0 && ledger.saved.size == 0 {
 		return false
 	}
 	ledger.requiredVersion = ledger.totals.Version + 1

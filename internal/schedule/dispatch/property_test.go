@@ -59,9 +59,11 @@ func drawCluster(t *rapid.T) *faultyCluster {
 		// Without movement, distant agents reach the skew limit.
 		cluster.spec.Steps, cluster.spec.MaxSpeed = 100, 0
 	}
-	random, states, velocities := cluster.random, make([]world.State, cluster.spec.AgentCount), make([]world.Position, cluster.spec.AgentCount)
+	random, states := cluster.random, make([]world.State, cluster.spec.AgentCount)
+	velocities := make([]world.Position, len(states))
 	for agent := range states {
-		states[agent] = world.State{Position: world.Position{X: random.Int32N(30), Y: random.Int32N(30)}, Public: &world.Value{}}
+		position := world.Position{X: random.Int32N(30), Y: random.Int32N(30)}
+		states[agent] = world.State{Position: position, Public: &world.Value{}}
 	}
 	for step := range world.Step(cluster.spec.Steps + 1) {
 		cluster.history = append(cluster.history, slices.Clone(states))
@@ -73,7 +75,8 @@ func drawCluster(t *rapid.T) *faultyCluster {
 				states[agent].Public = &world.Value{Step: step + 1}
 			}
 			position := &states[agent].Position
-			position.X, position.Y = min(max(position.X+velocities[agent].X, 0), 29), min(max(position.Y+velocities[agent].Y, 0), 29)
+			position.X = min(max(position.X+velocities[agent].X, 0), 29)
+			position.Y = min(max(position.Y+velocities[agent].Y, 0), 29)
 		}
 	}
 	return cluster
@@ -132,8 +135,10 @@ func (cluster *faultyCluster) executeDecisions() {
 		if !start.Predicted {
 			neighbors = board.AppendNeighbors(nil, start.Agent)
 		}
-		require.True(cluster.t, start.Step == board.GetClock(start.Agent)+1 && int32(start.Step-board.GetLowestClock()) <= cluster.spec.MaxSkew)
-		cluster.calls = append(cluster.calls, &heldCall{Start: start, hasLockstepInput: cluster.isLockstepInput(start.AgentStep, neighbors)})
+		require.True(cluster.t, start.Step == board.GetClock(start.Agent)+1 &&
+			int32(start.Step-board.GetLowestClock()) <= cluster.spec.MaxSkew)
+		cluster.calls = append(cluster.calls,
+			&heldCall{Start: start, hasLockstepInput: cluster.isLockstepInput(start.AgentStep, neighbors)})
 	}
 	freeCounts, runningCount := slices.Clone(cluster.slotCounts), 0
 	cluster.calls = slices.DeleteFunc(cluster.calls, func(call *heldCall) bool {
@@ -154,10 +159,13 @@ func (cluster *faultyCluster) executeDecisions() {
 		waitingCount += int(max(0, -freeCount))
 		freeCounts[worker] += 1 + cluster.slotCounts[worker]/slotsPerWaitingTask
 	}
-	if slices.Min(freeCounts) < 0 || runningCount > limit || runningCount-waitingCount != cluster.dispatcher.GetStatistics().BusySlotCount {
-		cluster.t.Fatalf("%d running calls, free slots %v, %+v", runningCount, freeCounts, cluster.dispatcher.GetStatistics())
+	if slices.Min(freeCounts) < 0 || runningCount > limit ||
+		runningCount-waitingCount != cluster.dispatcher.GetStatistics().BusySlotCount {
+		cluster.t.Fatalf("%d running calls, free slots %v, %+v",
+			runningCount, freeCounts, cluster.dispatcher.GetStatistics())
 	}
-	if run := cluster.run; !run.paused && run.countReservedCalls() > 0 && run.callCounts.speculative > 0 && run.ready.count > run.callCounts.canceled {
+	if run := cluster.run; !run.paused && run.countReservedCalls() > 0 && run.callCounts.speculative > 0 &&
+		run.ready.count > run.callCounts.canceled {
 		cluster.t.Fatalf("%d ready steps wait behind %d speculative calls", run.ready.count, run.callCounts.speculative)
 	}
 	for range decisions.LedgerSaves {
@@ -170,7 +178,8 @@ func (cluster *faultyCluster) executeDecisions() {
 func (cluster *faultyCluster) advanceCall(failureShare float64) {
 	index := max(cluster.random.IntN(len(cluster.calls)), cluster.random.IntN(len(cluster.calls)))
 	call, outcome := cluster.calls[index], pb.Outcome_OUTCOME_SUCCEEDED
-	if cluster.hasStraggler && call.AgentStep == (world.AgentStep{Step: 1}) && cluster.run.board.GetHighestClock() < world.MaxSkew && cluster.now < time.Minute {
+	if cluster.hasStraggler && call.AgentStep == (world.AgentStep{Step: 1}) &&
+		cluster.run.board.GetHighestClock() < world.MaxSkew && cluster.now < time.Minute {
 		return
 	}
 	if call.canceled && cluster.random.IntN(4) > 0 {
@@ -187,14 +196,15 @@ func (cluster *faultyCluster) advanceCall(failureShare float64) {
 	}
 	if !call.finished {
 		call.finished = true
-		cluster.dispatcher.FinishCall(cluster.now, call.Worker, &pb.CallReport{CallId: uint64(call.Call), Outcome: outcome})
+		cluster.dispatcher.FinishCall(cluster.now, call.Worker,
+			&pb.CallReport{CallId: uint64(call.Call), Outcome: outcome})
 	}
 	if hasEnded {
 		cluster.calls = slices.Delete(cluster.calls, index, index+1)
 	}
 }
 
-func TestEveryLeverAndFaultPreservesLockstepInputs(t *testing.T) {
+func TestSpeculationAndFaultsPreserveLockstepInputs(t *testing.T) {
 	var total RunStatistics
 	rapid.Check(t, func(t *rapid.T) {
 		cluster, failureShare := drawCluster(t), rapid.SampledFrom([]float64{0, 0.1}).Draw(t, "failure_share")
@@ -202,7 +212,8 @@ func TestEveryLeverAndFaultPreservesLockstepInputs(t *testing.T) {
 		cluster.failOver()
 		for ; len(cluster.saved) < stepCount || len(cluster.calls) > 0; cluster.now += 10 * time.Millisecond {
 			if cluster.now > time.Hour {
-				t.Fatalf("stalled with %d of %d steps saved and %d calls held", len(cluster.saved), stepCount, len(cluster.calls))
+				t.Fatalf("stalled with %d of %d steps saved and %d calls held",
+					len(cluster.saved), stepCount, len(cluster.calls))
 			}
 			switch draw := random.Float64(); {
 			case draw < failureShare/100:
@@ -216,7 +227,8 @@ func TestEveryLeverAndFaultPreservesLockstepInputs(t *testing.T) {
 			}
 		}
 		run := cluster.run
-		require.Zero(t, [...]int{run.callCounts.running, run.callCounts.saving, run.callCounts.canceled, run.callCounts.speculative, run.ready.count})
+		require.Zero(t, run.callCounts)
+		require.Zero(t, run.ready.count)
 		statistics := run.GetStatistics()
 		missCount := statistics.PredictionCount - statistics.PredictionHitCount
 		require.LessOrEqual(t, float64(max(statistics.HedgeCount, missCount)), 0.3*float64(stepCount))
@@ -228,5 +240,6 @@ func TestEveryLeverAndFaultPreservesLockstepInputs(t *testing.T) {
 		total.PredictionCount += statistics.PredictionCount
 		total.PredictionHitCount += statistics.PredictionHitCount
 	})
-	require.Positive(t, min(total.HedgeWinCount, total.PredictionHitCount, total.PredictionCount-total.PredictionHitCount))
+	require.Positive(t,
+		min(total.HedgeWinCount, total.PredictionHitCount, total.PredictionCount-total.PredictionHitCount))
 }

@@ -27,6 +27,8 @@ type reservation struct {
 	version uint64
 	// startLimit is the inclusive limit of RunStatistics.StartedCallCount.
 	startLimit int64
+	// size is the version's ReservedCalls.
+	size int64
 }
 
 // renewal decides when a run's ledger is saved, and how many calls it reserves.

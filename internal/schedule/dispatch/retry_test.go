@@ -29,8 +29,8 @@ func TestUnbilledFailuresAreRetriedWithoutLimit(t *testing.T) {
 func TestRetryAfterIsHonored(t *testing.T) {
 	fixture := newFixture(t, 1)
 	run := fixture.addIsolatedAgents(1, nil)
-	fixture.FinishCall(fixture.now, 1, &pb.CallReport{
-		CallId: uint64(fixture.takeOneStart(0).Call), Outcome: pb.Outcome_OUTCOME_REJECTED, RetryAfter: durationpb.New(time.Minute),
+	fixture.sendReport(fixture.takeOneStart(0), &pb.CallReport{
+		Outcome: pb.Outcome_OUTCOME_REJECTED, RetryAfter: durationpb.New(time.Minute),
 	})
 	require.Empty(t, fixture.takeStarts(time.Minute))
 	require.Equal(t, PhaseBackoff, run.GetStepStatus(fixture.now, 0).Phase)
@@ -74,7 +74,8 @@ func TestFiveInvalidResponsesPauseUntilResume(t *testing.T) {
 			fixture.reportOutcome(start, pb.Outcome_OUTCOME_INVALID)
 		}
 		require.Empty(t, fixture.takeStarts(time.Hour))
-		require.Equal(t, []Pause{{1, &start.AgentStep, "5 invalid responses, the last with: OUTCOME_INVALID", []byte("response")}},
+		require.Equal(t,
+			[]Pause{{1, &start.AgentStep, "5 invalid responses, the last with: OUTCOME_INVALID", []byte("response")}},
 			fixture.Pauses[pauseIndex:])
 		run.Resume()
 	}

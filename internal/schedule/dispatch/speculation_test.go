@@ -113,10 +113,10 @@ func TestSpeculativeCallsAreCanceled(t *testing.T) {
 		for _, model := range []*pb.Model{oneHedge, onePrediction} {
 			fixture := newFixture(t, 5)
 			run, _ := fixture.addStraggler(model)
-			extra := fixture.takeOneStart(time.Minute)
+			speculative := fixture.takeOneStart(time.Minute)
 			trigger(fixture, run)
 			fixture.takeStarts(0)
-			require.Equal(t, []Assignment{extra.Assignment}, fixture.Cancels, cause)
+			require.Equal(t, []Assignment{speculative.Assignment}, fixture.Cancels, cause)
 		}
 	}
 }

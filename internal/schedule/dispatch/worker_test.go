@@ -21,8 +21,10 @@ func TestLostWorkerRepeatsOnlyUnsavedSteps(t *testing.T) {
 
 	repeated := fixture.takeStarts(ReconnectTimeout)
 	require.Len(t, repeated, 2)
-	require.ElementsMatch(t, []world.AgentStep{starts[1].AgentStep, starts[2].AgentStep}, []world.AgentStep{repeated[0].AgentStep, repeated[1].AgentStep})
-	require.Equal(t, Statistics{WorkerCount: 1, SlotCount: 3, BusySlotCount: 2, LostCallCount: 2}, fixture.GetStatistics())
+	require.ElementsMatch(t, []world.AgentStep{starts[1].AgentStep, starts[2].AgentStep},
+		[]world.AgentStep{repeated[0].AgentStep, repeated[1].AgentStep})
+	require.Equal(t, Statistics{WorkerCount: 1, SlotCount: 3, BusySlotCount: 2, LostCallCount: 2},
+		fixture.GetStatistics())
 	require.EqualValues(t, 5, run.countCalls())
 }
 
@@ -133,4 +135,27 @@ func TestEveryEventIsAcceptedBeforeTheRunIsLoaded(t *testing.T) {
 		require.Empty(t, fixture.takeStarts(time.Minute))
 		fixture.RemoveRun(run)
 	}
+}
+
+func TestWorkerThatReconnectsInTimeRepeatsNoCall(t *testing.T) {
+	fixture := newFixture(t, 20)
+	run := fixture.addIsolatedAgents(20, nil)
+	starts := fixture.takeStarts(0)
+	fixture.addWorker(2, 20)
+	for range 3 {
+		fixture.RemoveWorker(fixture.now, 1)
+		require.Empty(t, fixture.takeStarts(400*time.Millisecond))
+		fixture.addWorker(1, 20, starts...)
+	}
+	require.Empty(t, fixture.takeStarts(time.Minute))
+	require.EqualValues(t, 20, run.countCalls())
+}
+
+func TestExpiredSessionIsNotAwaitedAgain(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.addIsolatedAgents(1, nil)
+	fixture.takeOneStart(0)
+	fixture.addWorker(2, 1)
+	fixture.ExpireWorker(fixture.now, 1)
+	fixture.takeOneStart(commitTimeout)
 }

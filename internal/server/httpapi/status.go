@@ -76,8 +76,9 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		RejectedResponse: string(run.GetRejectedResponse()), AgentCount: int(spec.GetAgentCount()),
 		FirstStep: world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
 		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: world.Step(spec.GetMaxSkew()),
-		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()), SavedSteps: progress.GetSavedSteps(),
-		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
+		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
+		SavedSteps: progress.GetSavedSteps(),
+		LastError:  activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress),
 	}
 	// A later coordinator saves a ledger before its first call, so this one has seen every call.
@@ -86,14 +87,16 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 	}
 	for _, change := range run.GetModelChanges() {
 		result.ModelChanges = append(result.ModelChanges, api.ModelChange{
-			MinStep: world.Step(change.GetMinStep()), MaxStep: world.Step(change.GetMaxStep()), Description: change.GetDescription(),
+			MinStep: world.Step(change.GetMinStep()), MaxStep: world.Step(change.GetMaxStep()),
+			Description: change.GetDescription(),
 		})
 	}
 	if activity != nil {
 		result.Activity = &api.Activity{
 			Capacity: convertCapacity(activity), BlockingSteps: convertSteps(activity.GetBlockingSteps()),
 			RunningCallCount: int(activity.GetRunningCallCount()), ReadyStepCount: int(activity.GetReadyStepCount()),
-			StartedCallCount: activity.GetStartedCallCount(), HedgeCount: activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
+			StartedCallCount: activity.GetStartedCallCount(),
+			HedgeCount:       activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
 			PredictionCount: activity.GetPredictionCount(), PredictionHitCount: activity.GetPredictionHitCount(),
 		}
 	}
@@ -101,14 +104,18 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 }
 
 func convertCapacity(activity *pb.Activity) api.Capacity {
-	return api.Capacity{WorkerCount: int(activity.GetWorkerCount()), SlotCount: int(activity.GetSlotCount()), BusySlotCount: int(activity.GetBusySlotCount())}
+	return api.Capacity{
+		WorkerCount: int(activity.GetWorkerCount()), SlotCount: int(activity.GetSlotCount()),
+		BusySlotCount: int(activity.GetBusySlotCount()),
+	}
 }
 
 func convertSteps(steps []*pb.StepStatus) (converted []api.StepStatus) {
 	for _, step := range steps {
 		converted = append(converted, api.StepStatus{
 			AgentID: step.GetAgentId(), Step: world.Step(step.GetStep()), Phase: step.GetPhase(),
-			Worker: step.GetWorker(), AgeSeconds: step.GetAge().AsDuration().Seconds(), FailureCount: int(step.GetFailureCount()),
+			Worker: step.GetWorker(), AgeSeconds: step.GetAge().AsDuration().Seconds(),
+			FailureCount: int(step.GetFailureCount()),
 		})
 	}
 	return converted
@@ -142,7 +149,8 @@ func (handler *handler) serveRunList(writer http.ResponseWriter, request *http.R
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return writeJSON(writer, api.RunList{Runs: slices.DeleteFunc(statuses, func(run *api.RunStatus) bool { return run == nil })})
+	statuses = slices.DeleteFunc(statuses, func(run *api.RunStatus) bool { return run == nil })
+	return writeJSON(writer, api.RunList{Runs: statuses})
 }
 
 func (handler *handler) serveBlockers(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
@@ -151,7 +159,9 @@ func (handler *handler) serveBlockers(writer http.ResponseWriter, request *http.
 		return err
 	}
 	if run.GetState() == pb.RunState_RUN_STATE_COMPLETED {
-		return writeJSON(writer, api.Explanation{Chain: []api.StepStatus{{AgentID: id, Step: world.Step(run.GetSpec().GetSteps()), Phase: api.StateCompleted}}})
+		return writeJSON(writer, api.Explanation{Chain: []api.StepStatus{
+			{AgentID: id, Step: world.Step(run.GetSpec().GetSteps()), Phase: api.StateCompleted},
+		}})
 	}
 	explanation, err := callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.ExplainAgent,
 		&pb.ExplainAgentRequest{RunUid: run.GetUid(), Agent: int32(agent)}, inspectTimeout)
@@ -179,7 +189,9 @@ func (handler *handler) serveCluster(writer http.ResponseWriter, request *http.R
 	cluster.Capacity = convertCapacity(handler.getActivity(ctx, 0))
 	group.Wait()
 	for id, route := range handler.Cluster.GetRouting().GetShards() {
-		cluster.Shards = append(cluster.Shards, api.Shard{ID: id, Leader: route.GetLeader(), Voters: route.GetVoters(), Replicas: route.GetReplicas()})
+		cluster.Shards = append(cluster.Shards, api.Shard{
+			ID: id, Leader: route.GetLeader(), Voters: route.GetVoters(), Replicas: route.GetReplicas(),
+		})
 	}
 	return writeJSON(writer, cluster)
 }

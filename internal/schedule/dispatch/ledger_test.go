@@ -1,0 +1,138 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func TestCallsStartOnlyWithinASavedReservation(t *testing.T) {
+	fixture := newFixture(t, 4)
+	fixture.isCatalogStalled = true
+	fixture.addIsolatedAgents(4, nil)
+	require.Empty(t, fixture.takeStarts(time.Minute))
+	require.Len(t, fixture.LedgerSaves, 1, "a request is not repeated")
+
+	fixture.isCatalogStalled = false
+	starts := fixture.takeStarts(0)
+	fixture.isCatalogStalled = true
+	startCount := len(starts)
+	for ; len(starts) > 0; startCount += len(starts) {
+		fixture.saveSteps(starts...)
+		starts = fixture.takeStarts(time.Second)
+	}
+	require.Greater(t, startCount, 4, "the next calls are reserved in advance")
+	require.EqualValues(t, startCount, fixture.getStoredCallCount())
+}
+
+func TestFailoverReleasesTheReservationOnceEveryWorkerHasAnnounced(t *testing.T) {
+	fixture := newFixture(t, 4, 4)
+	fixture.addIsolatedAgents(8, nil)
+	fixture.saveSteps(fixture.takeStarts(0)...)
+	storedCount := fixture.getStoredCallCount()
+	require.Greater(t, storedCount, int64(8))
+
+	run := fixture.failOver()
+	run.Pause()
+	fixture.addWorker(1, 4)
+	fixture.takeStarts(time.Minute)
+	require.Equal(t, storedCount, fixture.getStoredCallCount(), "worker 2 may have used the reservation")
+	fixture.addWorker(2, 4)
+	fixture.takeStarts(0)
+	require.EqualValues(t, 8, fixture.getStoredCallCount())
+}
+
+func TestOvercountOfASteadyRunIsAQuarterOfItsSlots(t *testing.T) {
+	fixture := newFixture(t, 1000)
+	run := fixture.addIsolatedAgents(1000, nil)
+	running := fixture.takeStarts(0)
+	for index := range 5000 {
+		fixture.saveSteps(running[0])
+		running = append(running[1:], fixture.takeOneStart(time.Millisecond))
+		if index > 2000 {
+			require.LessOrEqual(t, fixture.getStoredCallCount()-run.countCalls(), int64(250))
+		}
+	}
+	require.Less(t, fixture.savedLedger.Version, uint64(50), "saves in 5 s")
+}
+
+func TestDrainEndsOnlyOnceTheCountIsSettled(t *testing.T) {
+	fixture := newFixture(t, 4)
+	fixture.addIsolatedAgents(4, nil)
+	starts := fixture.takeStarts(0)
+	fixture.isCatalogStalled = true
+	fixture.DrainWorker(1)
+	fixture.reportOutcome(starts[0], pb.Outcome_OUTCOME_REJECTED)
+	fixture.saveSteps(starts[1:]...)
+	fixture.takeStarts(time.Minute)
+	require.False(t, fixture.IsWorkerIdle(1))
+
+	fixture.isCatalogStalled = false
+	fixture.takeStarts(0)
+	require.True(t, fixture.IsWorkerIdle(1))
+	require.EqualValues(t, 3, fixture.failOver().countCalls())
+}
+
+func TestPausedLedgerCountsRunningCallsAndReservesNothing(t *testing.T) {
+	fixture := newFixture(t, 4)
+	run := fixture.addIsolatedAgents(4, nil)
+	starts := fixture.takeStarts(0)
+	run.Pause()
+	fixture.savedLedger = run.PrepareLedger()
+	require.EqualValues(t, 4, fixture.getStoredCallCount())
+
+	run.Resume()
+	fixture.saveSteps(starts...)
+	require.Empty(t, fixture.takeStarts(time.Minute), "the prepared version has withdrawn the reservation")
+	run.HandleLedgerSaved(fixture.savedLedger)
+	require.Len(t, fixture.takeStarts(0), 4)
+}
+
+func TestWorkerThatReturnsLateRefundsTheTasksThatItNeverReceived(t *testing.T) {
+	fixture := newFixture(t, 4)
+	run := fixture.addIsolatedAgents(4, nil)
+	fixture.takeStarts(0)
+	fixture.ExpireWorker(fixture.now, 1)
+	fixture.takeStarts(time.Minute)
+	require.EqualValues(t, 4, run.countCalls())
+	fixture.getCallCounts(1)[1] = 1
+	fixture.addWorker(1, 4)
+	require.EqualValues(t, 1, run.countCalls())
+}
+
+func TestFailoverAfterALostWorkerAddsNoCalls(t *testing.T) {
+	fixture := newFixture(t, 4, 4)
+	fixture.addIsolatedAgents(8, nil)
+	fixture.takeStarts(0)
+	fixture.RemoveWorker(fixture.now, 1)
+	fixture.takeStarts(ReconnectTimeout)
+	run := fixture.failOver()
+	fixture.addWorker(2, 4)
+	require.EqualValues(t, 8, run.countCalls())
+}
+
+func TestRunThatIsAddedAgainKeepsItsCount(t *testing.T) {
+	fixture := newFixture(t, 4)
+	run := fixture.addIsolatedAgents(4, nil)
+	fixture.saveSteps(fixture.takeStarts(0)...)
+	fixture.RemoveRun(run)
+	spec, _ := buildRow(4, 1000, nil)
+	run = fixture.AddRun(&pb.Run{Uid: 1, Spec: spec, Ledger: fixture.savedLedger})
+	require.EqualValues(t, 4, run.countCalls())
+	fixture.addWorker(1, 4)
+	require.EqualValues(t, 4, run.countCalls())
+}
+
+func TestRunWithoutALedgerBeginsWithItsRecordsAndUnsavedUsage(t *testing.T) {
+	fixture := newFixture(t, 10)
+	spec, board := buildRow(10, 1000, &pb.Model{Budget: usageMap{pb.CallsUsage: 10}})
+	run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec, UnsavedUsage: usageMap{pb.CallsUsage: 4}})
+	board.Advance(0, board.GetState(0))
+	run.Load(board)
+	run.SetProgress(&pb.Progress{SavedSteps: 1, RewoundSteps: 2})
+	run.Start()
+	require.Len(t, fixture.takeStarts(time.Minute), 3)
+}
