@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/bench"
 	"outstep/internal/cli/client"
@@ -67,6 +69,7 @@ func newBenchCommand() *cobra.Command {
 		if err := options.validateFlags(); err != nil {
 			return inputError{err}
 		}
+		defer debug.SetGCPercent(debug.SetGCPercent(lockstep.GCPercent))
 		loaded, err := options.scenario.loadScenario(arguments[0])
 		if err != nil {
 			return err

@@ -98,7 +98,7 @@ func buildInput(ctx context.Context, run openRun, agentID string, stateStep worl
 	index := slices.IndexFunc(agents, func(agent world.Agent) bool { return agent.ID == agentID })
 	var input lockstep.Input
 	lockstep.NewSnapshot(buildLockstepConfig(run.ID, spec), stateStep, agents).BuildInput(&input, world.AgentIndex(index))
-	return input.Body, nil
+	return world.AppendRequest(nil, &input.Request), nil
 }
 
 // listPossibleNeighbors returns, in id order, the agent itself and all that can be within its radius at stateStep.

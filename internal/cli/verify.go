@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"runtime/debug"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -64,6 +65,7 @@ func verifyRecords(ctx context.Context, command *cobra.Command, run openRun, con
 	if err != nil {
 		return 0, err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(lockstep.GCPercent))
 	verifier, reportTime := lockstep.NewVerifier(config, ids), time.Now()
 	err = run.ScanRecords(ctx, run.RunReference, run.FirstStep, run.MinStep, func(record *world.Record) error {
 		if recordCount++; record.Agent == 0 && time.Since(reportTime) >= plainLineInterval {
@@ -103,7 +105,7 @@ type rerunCaller struct {
 	limiter *rate.Limiter
 }
 
-func (rerun rerunCaller) callModel(ctx context.Context, agent world.AgentIndex, request *world.Request, _ []byte) (lockstep.Result, error) {
+func (rerun rerunCaller) callModel(ctx context.Context, agent world.AgentIndex, request *world.Request) (lockstep.Result, error) {
 	attempt, keyVariant := model.Attempt{Request: request}, uint64(0)
 	result, err := backoff.Retry(ctx, func() (model.Result, error) {
 		if err := rerun.limiter.Wait(ctx); err != nil {

@@ -62,14 +62,24 @@ func appendNeighbor(buffer []byte, request *Request, index int) []byte {
 func ComputeDigest(body []byte) uint64 { return xxhash.Sum64(body) }
 
 // ComputeRequestDigest returns ComputeDigest of the request's body without holding that body in memory.
-func ComputeRequestDigest(request *Request) uint64 {
-	digest := xxhash.New()
-	buffer := appendRequestPrefix(nil, request)
+func ComputeRequestDigest(request *Request) uint64 { return new(RequestHasher).ComputeDigest(request) }
+
+// RequestHasher is ComputeRequestDigest with a reused buffer.
+type RequestHasher struct{ buffer []byte }
+
+// ComputeDigest returns the digest of the request's body.
+func (hasher *RequestHasher) ComputeDigest(request *Request) uint64 {
+	const minChunkBytes = 1 << 10
+	digest, buffer := xxhash.New(), appendRequestPrefix(hasher.buffer[:0], request)
 	for index := range request.Neighbors {
-		_, _ = digest.Write(buffer) // it never fails
-		buffer = appendNeighbor(buffer[:0], request, index)
+		if len(buffer) >= minChunkBytes {
+			_, _ = digest.Write(buffer) // it never fails
+			buffer = buffer[:0]
+		}
+		buffer = appendNeighbor(buffer, request, index)
 	}
-	_, _ = digest.Write(append(buffer, requestSuffix...))
+	hasher.buffer = append(buffer, requestSuffix...)
+	_, _ = digest.Write(hasher.buffer)
 	return digest.Sum64()
 }
 

@@ -128,7 +128,7 @@ func TestBuildInputMatchesProtocol(t *testing.T) {
 		{ID: "c", Position: world.Position{X: 4, Y: 4}},
 	}).BuildInput(&input, 1)
 	require.Equal(t, `{"run":"demo","seed":42,"step":8,"agent":{"id":"b","x":0,"y":0,"public":null,"private":3},`+
-		`"neighbors":[{"id":"a","x":3,"y":4,"public":1}]}`, string(input.Body))
+		`"neighbors":[{"id":"a","x":3,"y":4,"public":1}]}`, string(world.AppendRequest(nil, &input.Request)))
 }
 
 func BenchmarkVerifier(b *testing.B) {

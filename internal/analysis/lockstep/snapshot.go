@@ -18,12 +18,18 @@ type Config struct {
 	FirstStep world.Step
 	// Model computes steps. A Verifier without one checks inputs and moves only.
 	Model Model
+	// IsSelected, unless nil, limits the steps for which a Verifier calls Model.
+	IsSelected func(world.AgentStep) bool
 	// Concurrency is the number of concurrent Model calls; 0 is one per core.
 	Concurrency int
 }
 
-// Model computes one step. body is the encoding of request; it may retain neither.
-type Model func(ctx context.Context, agent world.AgentIndex, request *world.Request, body []byte) (Result, error)
+func (config *Config) callsModel(step world.AgentStep) bool {
+	return config.Model != nil && (config.IsSelected == nil || config.IsSelected(step))
+}
+
+// Model computes one step. It must not retain request.
+type Model func(ctx context.Context, agent world.AgentIndex, request *world.Request) (Result, error)
 
 // Result is a model's response, with compact values. A nil Public or Private
 // keeps the previous value, and a nil Output is null.
@@ -64,10 +70,12 @@ func NewSnapshot(config Config, step world.Step, agents []world.Agent) *Snapshot
 // Input is a model request whose buffers BuildInput reuses.
 type Input struct {
 	Request world.Request
-	Body    []byte
 
 	neighbors []world.AgentIndex
+	hasher    world.RequestHasher
 }
+
+func (input *Input) computeDigest() uint64 { return input.hasher.ComputeDigest(&input.Request) }
 
 // BuildInput overwrites input with the request for the agent's next step.
 func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
@@ -80,7 +88,6 @@ func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
 		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1,
 		Agent: snapshot.Agents[agent], Neighbors: neighbors,
 	}
-	input.Body = world.AppendRequest(input.Body[:0], &input.Request)
 }
 
 // ComputeNext calls the model for every agent. It returns the next snapshot and
@@ -89,10 +96,10 @@ func (snapshot *Snapshot) ComputeNext(ctx context.Context) (*Snapshot, []world.R
 	agents, records := make([]world.Agent, len(snapshot.Agents)), make([]world.Record, len(snapshot.Agents))
 	err := ForEachAgent(len(agents), snapshot.config.Concurrency, func(input *Input, agent world.AgentIndex) error {
 		snapshot.BuildInput(input, agent)
-		result, err := snapshot.config.Model(ctx, agent, &input.Request, input.Body)
+		result, err := snapshot.config.Model(ctx, agent, &input.Request)
 		agents[agent] = result.applyTo(snapshot.Agents[agent])
 		records[agent] = newRecord(world.AgentStep{Agent: agent, Step: snapshot.Step + 1}, agents[agent])
-		records[agent].Output, records[agent].InputDigest = result.Output, world.ComputeDigest(input.Body)
+		records[agent].Output, records[agent].InputDigest = result.Output, input.computeDigest()
 		return err
 	})
 	if err != nil {

@@ -1,53 +1,78 @@
 package lockstep
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
+	"sync"
 
 	"outstep/internal/world"
 )
 
-// Difference is the first record, by step and then id order, that lockstep would not have produced.
-type Difference struct {
-	AgentID string
-	Step    world.Step
-	Cause   string
-}
+// A batch is checked once it has this many records or bytes.
+const (
+	maxBatchRecords = 256
+	maxBatchBytes   = 64 << 10
+)
 
-func (difference *Difference) Error() string {
-	return fmt.Sprintf("agent %q step %d: %s", difference.AgentID, difference.Step, difference.Cause)
-}
+// GCPercent is the garbage collection target of a process that verifies. The default would double the memory of the
+// snapshots, although they hold few pointers and so are cheap to scan.
+const GCPercent = 25
 
 // Verifier checks a saved history: it is complete, every step was computed from
 // the lockstep input, and every move is legal. With a Model, it also compares
-// every byte with the model's response.
+// every byte with the model's response. It must not be used after it returns an error.
 //
-// It holds three steps: the caller fills one while the two before it are
-// compared in the background. It must not be used after it returns an error.
+// Records are checked concurrently as they arrive, and then dropped. Step s needs every agent's position and public
+// value of step s-1, so those are held for two steps. A private value is needed only by its own agent's next step, whose
+// check overwrites it. So the verifier holds at most two snapshots, and one if private values dominate.
 type Verifier struct {
 	config   Config
-	ids      []string
 	expected world.AgentStep
-	// The records of step s are in buffers[s % 3].
-	buffers [3]stepBuffer
-	// pending delivers the result of the background check, if one was started.
-	pending chan error
+	// The checks of step s read states[(s-1) % 2] through getPrevious, and write states[s % 2].
+	states      [2][]world.Agent
+	getPrevious func() *Snapshot
+	// privateValues holds each agent's latest checked value, which states omits.
+	privateValues [][]byte
+
+	// Each batch is being filled as current, being checked, or idle.
+	current          *batch
+	idleBatches      chan *batch
+	batchRecordCount int
+	checks           sync.WaitGroup
+
+	// mutex guards the failure of the lowest agent. Batches start in order and always finish,
+	// so once checks has ended, every lower agent has passed.
+	mutex       sync.Mutex
+	failure     error
+	failedAgent world.AgentIndex
 }
 
-type stepBuffer struct {
-	records []world.Record
-	agents  []world.Agent
-	// values backs the byte slices of records.
-	values []byte
+// batch holds consecutive records of one step. Their values are reused beyond len(records).
+type batch struct {
+	// ctx is that of the latest record.
+	ctx       context.Context
+	records   []world.Record
+	byteCount int
+	input     Input
 }
 
 // NewVerifier returns a verifier for the agents with ids, which are in id order.
 func NewVerifier(config Config, ids []string) *Verifier {
-	verifier := &Verifier{config: config, ids: ids, expected: world.AgentStep{Step: config.FirstStep}}
-	for index := range verifier.buffers {
-		verifier.buffers[index] = stepBuffer{records: make([]world.Record, len(ids)), agents: make([]world.Agent, len(ids))}
+	batchCount := min(cmp.Or(config.Concurrency, runtime.GOMAXPROCS(0)+1), len(ids))
+	verifier := &Verifier{
+		config: config, expected: world.AgentStep{Step: config.FirstStep}, privateValues: make([][]byte, len(ids)),
+		idleBatches: make(chan *batch, batchCount), batchRecordCount: min(len(ids)/(4*batchCount), maxBatchRecords),
+	}
+	for range batchCount {
+		verifier.idleBatches <- &batch{records: make([]world.Record, 0, max(verifier.batchRecordCount, 1))}
+	}
+	for index := range verifier.states {
+		verifier.states[index] = make([]world.Agent, len(ids))
+		for agent, id := range ids {
+			verifier.states[index][agent].ID = id
+		}
 	}
 	return verifier
 }
@@ -57,136 +82,117 @@ func NewVerifier(config Config, ids []string) *Verifier {
 // record that was added earlier.
 func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) error {
 	if record.AgentStep != verifier.expected {
-		return verifier.reportMissingRecord(fmt.Sprintf("found step %d of agent index %d instead", record.Step, record.Agent))
+		detail := fmt.Sprintf("found step %d of agent index %d instead", record.Step, record.Agent)
+		return verifier.reportMissingRecord(detail)
 	}
-	buffer := verifier.getBuffer(record.Step)
-	if record.Agent == 0 {
-		buffer.values = buffer.values[:0]
+	step, states := record.Step, verifier.states[record.Step%2]
+	verifier.expected.Agent++
+	endsStep := int(verifier.expected.Agent) == len(states)
+	if step == verifier.config.FirstStep {
+		verifier.storeState(record)
+	} else if isFull := verifier.appendToBatch(ctx, record); isFull || endsStep {
+		if verifier.getFailure() != nil || ctx.Err() != nil {
+			return cmp.Or(verifier.WaitForChecks(), ctx.Err())
+		}
+		verifier.startCheck()
 	}
-	stored := &buffer.records[record.Agent]
-	*stored = *record
-	stored.Public.Bytes, stored.Private.Bytes = buffer.copyValue(record.Public.Bytes), buffer.copyValue(record.Private.Bytes)
-	stored.Output, stored.Usage = buffer.copyValue(record.Output), nil
-	buffer.agents[record.Agent] = world.Agent{
-		ID: verifier.ids[record.Agent], Position: record.Position, Public: stored.Public.Bytes, Private: stored.Private.Bytes,
-	}
-	if verifier.expected.Agent++; int(verifier.expected.Agent) < len(verifier.ids) {
+	if !endsStep {
 		return nil
 	}
-	step := record.Step
+	err := verifier.WaitForChecks()
 	verifier.expected = world.AgentStep{Step: step + 1}
-	if err := verifier.waitForCheck(); err != nil || step == verifier.config.FirstStep {
-		return err
-	}
-	pending := make(chan error, 1)
-	verifier.pending = pending
-	go func() { pending <- verifier.checkStep(ctx, step) }()
-	return ctx.Err()
+	verifier.getPrevious = sync.OnceValue(func() *Snapshot { return NewSnapshot(verifier.config, step, states) })
+	return err
 }
 
-// Finish completes all checks, and requires every step up to lastStep and no partial step.
+// Finish requires every step up to lastStep and no partial step.
 func (verifier *Verifier) Finish(lastStep world.Step) error {
 	if verifier.expected.Step <= lastStep || verifier.expected.Agent != 0 {
 		return verifier.reportMissingRecord("the history ends before it")
 	}
-	return verifier.waitForCheck()
+	return nil
+}
+
+// WaitForChecks returns the first failure of the checks that have started. No Model call is in progress afterwards.
+func (verifier *Verifier) WaitForChecks() error {
+	verifier.checks.Wait()
+	return verifier.getFailure()
 }
 
 func (verifier *Verifier) reportMissingRecord(detail string) error {
-	if err := verifier.waitForCheck(); err != nil {
+	if verifier.current != nil {
+		verifier.startCheck()
+	}
+	if err := verifier.WaitForChecks(); err != nil {
 		return err
 	}
-	return &Difference{verifier.ids[verifier.expected.Agent], verifier.expected.Step, "record is missing: " + detail}
+	missing := verifier.expected
+	return &Difference{verifier.states[0][missing.Agent].ID, missing.Step, "record is missing: " + detail}
 }
 
-func (verifier *Verifier) waitForCheck() error {
-	pending := verifier.pending
-	if pending == nil {
-		return nil
+// appendToBatch reports whether the batch is full. A model call that mostly waits gets its own batch.
+func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Record) (isFull bool) {
+	if verifier.current == nil {
+		verifier.current = <-verifier.idleBatches
 	}
-	verifier.pending = nil
-	return <-pending
+	batch := verifier.current
+	batch.ctx, batch.records = ctx, batch.records[:len(batch.records)+1]
+	stored := &batch.records[len(batch.records)-1]
+	stored.AgentStep, stored.Position, stored.InputDigest = record.AgentStep, record.Position, record.InputDigest
+	stored.Public.Bytes = overwriteValue(stored.Public.Bytes, record.Public.Bytes)
+	stored.Private.Bytes = overwriteValue(stored.Private.Bytes, record.Private.Bytes)
+	stored.Output = overwriteValue(stored.Output, record.Output)
+	batch.byteCount += len(record.Public.Bytes) + len(record.Private.Bytes) + len(record.Output)
+	return len(batch.records) >= verifier.batchRecordCount || batch.byteCount >= maxBatchBytes ||
+		verifier.config.Concurrency > 0 && verifier.config.callsModel(record.AgentStep)
 }
 
-func (verifier *Verifier) getBuffer(step world.Step) *stepBuffer {
-	return &verifier.buffers[int(step)%len(verifier.buffers)]
-}
-
-// copyValue spells out an absent value as null. If values is reallocated,
-// earlier copies keep the old array alive.
-func (buffer *stepBuffer) copyValue(value []byte) []byte {
-	start := len(buffer.values)
-	buffer.values = append(buffer.values, getValueOrNull(value)...)
-	return buffer.values[start:len(buffer.values):len(buffer.values)]
-}
-
-func (verifier *Verifier) checkStep(ctx context.Context, step world.Step) error {
-	config, records := verifier.config, verifier.getBuffer(step).records
-	previous := NewSnapshot(config, step-1, verifier.getBuffer(step-1).agents)
-	return ForEachAgent(len(records), config.Concurrency, func(input *Input, agent world.AgentIndex) error {
-		previous.BuildInput(input, agent)
-		cause := checkTransition(config.Rules, input, &records[agent])
-		if cause == "" && config.Model != nil {
-			result, err := config.Model(ctx, agent, &input.Request, input.Body)
-			if err != nil {
-				return fmt.Errorf("agent %q step %d: model call failed: %w", verifier.ids[agent], step, err)
+func (verifier *Verifier) startCheck() {
+	batch := verifier.current
+	verifier.current = nil
+	verifier.checks.Go(func() {
+		previous := verifier.getPrevious()
+		for index := range batch.records {
+			record := &batch.records[index]
+			previous.BuildInput(&batch.input, record.Agent)
+			batch.input.Request.Agent.Private = verifier.privateValues[record.Agent]
+			if err := checkRecord(batch.ctx, &verifier.config, &batch.input, record); err != nil {
+				verifier.recordFailure(record.Agent, err)
+				break
 			}
-			cause = compareResult(previous.Agents[agent], result, &records[agent])
+			verifier.storeState(record)
 		}
-		if cause != "" {
-			return &Difference{verifier.ids[agent], step, cause}
-		}
-		return nil
+		batch.records, batch.byteCount = batch.records[:0], 0
+		verifier.idleBatches <- batch
 	})
 }
 
-// checkTransition returns the cause of a Difference, or "".
-func checkTransition(rules world.Rules, input *Input, record *world.Record) string {
-	from, to := input.Request.Agent.Position, record.Position
-	switch digest := world.ComputeDigest(input.Body); {
-	case record.InputDigest != digest:
-		return fmt.Sprintf("computed from an input with digest %016x, but the lockstep input (%d neighbors) has digest %016x",
-			record.InputDigest, len(input.Request.Neighbors), digest)
-	case !rules.Contains(int64(to.X), int64(to.Y)):
-		return fmt.Sprintf("position (%d, %d) is outside the %d x %d world", to.X, to.Y, rules.Width, rules.Height)
-	case !rules.Metric.IsWithin(from, to, rules.MaxSpeed):
-		return fmt.Sprintf("move from (%d, %d) to (%d, %d) exceeds max_speed %d", from.X, from.Y, to.X, to.Y, rules.MaxSpeed)
-	default:
-		return ""
+func (verifier *Verifier) storeState(record *world.Record) {
+	state, private := &verifier.states[record.Step%2][record.Agent], &verifier.privateValues[record.Agent]
+	state.Position, state.Public = record.Position, overwriteValue(state.Public, record.Public.Bytes)
+	*private = overwriteValue(*private, record.Private.Bytes)
+}
+
+func (verifier *Verifier) recordFailure(agent world.AgentIndex, err error) {
+	verifier.mutex.Lock()
+	defer verifier.mutex.Unlock()
+	if verifier.failure == nil || agent < verifier.failedAgent {
+		verifier.failure, verifier.failedAgent = err, agent
 	}
 }
 
-// compareResult returns the cause of a Difference, or "".
-func compareResult(previous world.Agent, result Result, record *world.Record) string {
-	expected := result.applyTo(previous)
-	if record.Position != expected.Position {
-		return fmt.Sprintf("saved position is (%d, %d), but the model returns (%d, %d)",
-			record.Position.X, record.Position.Y, expected.Position.X, expected.Position.Y)
-	}
-	return cmp.Or(
-		compareValue("public", record.Public.Bytes, expected.Public),
-		compareValue("private", record.Private.Bytes, expected.Private),
-		compareValue("output", record.Output, getValueOrNull(result.Output)),
-	)
+func (verifier *Verifier) getFailure() error {
+	verifier.mutex.Lock()
+	defer verifier.mutex.Unlock()
+	return verifier.failure
 }
 
-func compareValue(name string, saved, expected []byte) string {
-	if bytes.Equal(saved, expected) {
-		return ""
+// overwriteValue returns a copy of value, or null for an absent one. It reuses buffer unless that would waste memory.
+func overwriteValue(buffer, value []byte) []byte {
+	const allowedWasteBytes = 256
+	value = getValueOrNull(value)
+	if cap(buffer) < len(value) || cap(buffer) > len(value)*5/4+allowedWasteBytes {
+		buffer = nil
 	}
-	offset := 0
-	for offset < min(len(saved), len(expected)) && saved[offset] == expected[offset] {
-		offset++
-	}
-	start := max(0, offset-20)
-	return fmt.Sprintf("%s differs at byte %d: saved %.60q, but the model returns %.60q", name, offset, saved[start:], expected[start:])
-}
-
-var nullValue = []byte("null")
-
-func getValueOrNull(value []byte) []byte {
-	if len(value) == 0 {
-		return nullValue
-	}
-	return value
+	return append(buffer[:0], value...)
 }

@@ -2,6 +2,7 @@ package stub
 
 import (
 	"context"
+	"sync"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub/town"
@@ -13,10 +14,14 @@ import (
 // service. Its Model computes the service's responses in process, without delay.
 func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
 	simulatedTown, err := town.ParseHeader(spec.GetModel().GetStub())
+	bodies := sync.Pool{New: func() any { return new([]byte) }}
 	return lockstep.Config{
 		Run: run, Seed: spec.Seed, Rules: spec.GetRules(), FirstStep: world.Step(spec.FirstStep),
-		Model: func(_ context.Context, _ world.AgentIndex, _ *world.Request, body []byte) (lockstep.Result, error) {
-			input, err := town.ParseInput(body)
+		Model: func(_ context.Context, _ world.AgentIndex, request *world.Request) (lockstep.Result, error) {
+			body := bodies.Get().(*[]byte)
+			defer bodies.Put(body)
+			*body = world.AppendRequest((*body)[:0], request)
+			input, err := town.ParseInput(*body)
 			return lockstep.Result(simulatedTown.ComputeResponse(input)), err
 		},
 	}, err

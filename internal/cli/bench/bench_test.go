@@ -32,11 +32,12 @@ type memoryTarget struct {
 func (target *memoryTarget) SubmitRun(ctx context.Context) error {
 	reference, err := stub.NewReference("bench", target.loaded.Spec)
 	config := reference
-	config.Model = func(ctx context.Context, agent world.AgentIndex, request *world.Request, body []byte) (lockstep.Result, error) {
+	config.Model = func(ctx context.Context, agent world.AgentIndex, request *world.Request) (lockstep.Result, error) {
 		for range max(1, 2-agent) {
-			target.service.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)))
+			body := bytes.NewReader(world.AppendRequest(nil, request))
+			target.service.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", body))
 		}
-		return reference.Model(ctx, agent, request, body)
+		return reference.Model(ctx, agent, request)
 	}
 	snapshot := lockstep.NewSnapshot(config, 0, target.loaded.Agents)
 	target.records = snapshot.BuildInitialRecords()

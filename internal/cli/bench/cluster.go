@@ -63,8 +63,7 @@ func (target *clusterTarget) ReadRecord(ctx context.Context, agentID string, ste
 }
 
 func (target *clusterTarget) ReadSnapshot(ctx context.Context, step world.Step) error {
-	_, err := target.client.GetSnapshot(ctx, target.run, step)
-	return err
+	return target.client.DiscardSnapshot(ctx, target.run, step)
 }
 
 func (target *clusterTarget) ScanRecords(ctx context.Context, lastStep world.Step, visit func(*world.Record) error) error {

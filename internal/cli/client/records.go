@@ -21,9 +21,13 @@ func (client *Client) GetRecord(ctx context.Context, run api.RunReference, agent
 	return client.GetBody(ctx, buildRunPath(run, fmt.Sprintf("/agents/%s/steps/%d", url.PathEscape(agentID), step)))
 }
 
-// GetSnapshot returns every agent's JSON record at step, one a line.
-func (client *Client) GetSnapshot(ctx context.Context, run api.RunReference, step world.Step) ([]byte, error) {
-	return client.GetBody(ctx, buildRunPath(run, fmt.Sprintf("/snapshots/%d", step)))
+// DiscardSnapshot reads every agent's JSON record at step without keeping any, to time the read.
+func (client *Client) DiscardSnapshot(ctx context.Context, run api.RunReference, step world.Step) error {
+	path := buildRunPath(run, fmt.Sprintf("/snapshots/%d", step))
+	return client.sendRequest(ctx, &request{path: path, readBody: func(body io.Reader) error {
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}})
 }
 
 // ScanRecords calls visit exactly once with every resolved record from firstStep
