@@ -14,16 +14,18 @@ model:
   openai:
     model: my-model # the name that your server lists under /v1/models
     max_memories: 10
+    # Servers cache prompt prefixes, so the text that changes least comes first.
     system_prompt: |
-      You are {{.Agent.ID}}, {{.Agent.Private.persona}}.
       You live in a village with a bakery at (10, 10), a well at (30, 20) and a pier at (55, 35).
       Only people within {{.World.Radius}} meters hear you. Speak in one short sentence.
+      You are {{.Agent.ID}}, {{.Agent.Private.persona}}.
     prompt: |
-      It is step {{.Step}}. You are at ({{.Agent.X}}, {{.Agent.Y}}){{with .Destination}}, walking to ({{.X}}, {{.Y}}){{end}}.
-      {{range .Memories}}
+      {{range .Memories -}}
       You remember from step {{.Step}}: {{.Text}}
-      {{- end}}
-      {{range .Neighbors}}
+      {{end}}
+      It is step {{.Step}}. You are at ({{.Agent.X}}, {{.Agent.Y}})
+      {{- with .Destination}}, walking to ({{.X}}, {{.Y}}){{end}}.
+      {{- range .Neighbors}}
       {{.ID}} the {{.Public.job}} is at ({{.X}}, {{.Y}}){{with .Says}} and says {{json .}}{{end}}.
       {{- else}}
       Nobody is nearby.

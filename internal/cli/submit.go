@@ -86,7 +86,7 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err != nil {
 		return err
 	}
-	if err := scenario.ValidateAgents(submission.Spec, submission.Agents); err != nil {
+	if _, err := scenario.FindUnusableAgent(submission.Spec, submission.Agents); err != nil {
 		return newInputError("from: step %d of run %q: %w", from.Step, origin.ID, err)
 	}
 	return nil

@@ -15,6 +15,15 @@ var openAIScenario = strings.Replace(minimalScenario, "kind: http", "kind: opena
 
 const openAIAgent = `{"id":"ada","x":0,"y":0,"private":{"persona":"a baker"}}` + "\n"
 
+func TestLoad_RefusesABudgetThatCompletionsNeverReport(t *testing.T) {
+	_, err := loadFiles(t, openAIScenario+"  budget: {calls: 5, tokens: 500, completion_tokens: 50}", openAIAgent)
+	require.NoError(t, err)
+	for _, name := range []string{"total_tokens", "usd", "Tokens"} {
+		_, err = loadFiles(t, openAIScenario+"  budget: {"+name+": 500}", openAIAgent)
+		assert.ErrorContains(t, err, `scenario.yaml:14: model.budget: kind openai never reports "`+name)
+	}
+}
+
 func TestLoad_ConvertsExtraBodyToJSON(t *testing.T) {
 	const line = "    extra_body: {z: {enable_thinking: False}, logit_bias: {'50256': -1.50}, stop: ['1', no, ~]}"
 	loaded, err := loadFiles(t, openAIScenario+line, openAIAgent, "model.openai.extra_body.top_k=20")
@@ -27,5 +36,20 @@ func TestLoad_ConvertsExtraBodyToJSON(t *testing.T) {
 	} {
 		_, err := loadFiles(t, openAIScenario+"    extra_body: "+value, openAIAgent)
 		assert.ErrorContains(t, err, "scenario.yaml:14: model.openai.extra_body: "+expected)
+	}
+}
+
+func TestLoad_LocatesAnAgentThatTheAdapterWouldMisread(t *testing.T) {
+	for private, expected := range map[string]string{
+		`{"persona":null}`: "the value is null",
+		`{"persona":"","memories":[{"description":"bakes"}]}`: `"memories" must be`,
+		`{"persona":"","destination":{"lat":52.1,"lon":5.1}}`: `"destination" must be`,
+	} {
+		agents := openAIAgent + `{"id":"bo","x":0,"y":0,"private":` + private + "}\n" + `{"id":"ab","x":0,"y":0}`
+		_, err := loadFiles(t, openAIScenario, agents)
+		assert.ErrorContains(t, err, `agents.jsonl:2: agent "bo"`)
+		assert.ErrorContains(t, err, expected)
+		_, err = loadFiles(t, minimalScenario, agents)
+		assert.NoError(t, err, "other kinds treat the state as opaque")
 	}
 }

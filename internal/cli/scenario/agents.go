@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"outstep/internal/pb"
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
@@ -23,7 +24,8 @@ import (
 const maxLineBytes = 16 << 20
 
 // readAgents returns the agents of a JSON Lines file in id order.
-func readAgents(path string, reader io.Reader, rules world.Rules) ([]world.Agent, error) {
+func readAgents(path string, reader io.Reader, spec *pb.RunSpec) ([]world.Agent, error) {
+	rules := spec.GetRules()
 	scanner := bufio.NewScanner(transform.NewReader(reader, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxLineBytes)
 	var agents []world.Agent
@@ -54,6 +56,9 @@ func readAgents(path string, reader io.Reader, rules world.Rules) ([]world.Agent
 		return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
 	case len(agents) == 0:
 		return nil, fmt.Errorf("%s:1: file has no agents", path)
+	}
+	if index, err := FindUnusableAgent(spec, agents); err != nil {
+		return nil, fmt.Errorf("%s:%d: %w", path, linesByID[agents[index].ID], err)
 	}
 	slices.SortFunc(agents, func(a, b world.Agent) int { return strings.Compare(a.ID, b.ID) })
 	return agents, nil

@@ -109,7 +109,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 	if err := settings.ValidatePartialSpec(spec); err != nil {
 		return nil, err
 	}
-	if _, err := newAgentValidator(spec); err != nil {
+	if _, err := newAdapter(spec); err != nil {
 		return nil, err
 	}
 	usesTown := keys.hasKey("agents.generate") || keys.hasKey("model.stub")

@@ -13,7 +13,7 @@ func TestOverrideOfStringKeyIsVerbatim(t *testing.T) {
 		"You are villager #7.", "Name: {{.Agent.ID}}", `{"say": "hi"}`, `"Hi"`, "'Hi'", "null", "~", "1.10", "a=b",
 		" padded ", "two\nlines\n", "!important", "&a b", "*bold*", "- item", "| a", "--- a", `C:\new`,
 	} {
-		loaded, err := loadFiles(t, promptScenario, minimalAgents, "model.openai.prompt="+text, "model.version="+text)
+		loaded, err := loadFiles(t, promptScenario, openAIAgent, "model.openai.prompt="+text, "model.version="+text)
 		if assert.NoError(t, err, text) {
 			assert.Equal(t, text, loaded.Spec.Model.Openai.Prompt)
 			assert.Equal(t, text, loaded.Spec.Model.Version)

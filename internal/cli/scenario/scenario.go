@@ -85,7 +85,12 @@ func (keys keyLocations) classifyLeafKeys() (isOverriddenByKey map[string]bool) 
 func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]world.Agent, error) {
 	path := document.Agents.File
 	if path == "" {
-		return town.New(spec.GetRules(), document.Model.Stub.Settings).GenerateAgents(spec.Seed, document.Agents.Generate.Count), nil
+		residents := town.New(spec.GetRules(), document.Model.Stub.Settings)
+		agents := residents.GenerateAgents(spec.Seed, document.Agents.Generate.Count)
+		if _, err := FindUnusableAgent(spec, agents); err != nil {
+			return nil, &settings.KeyError{Key: "agents.generate", Cause: err}
+		}
+		return agents, nil
 	}
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(directory, path)
@@ -95,5 +100,5 @@ func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]worl
 		return nil, &settings.KeyError{Key: "agents.file", Cause: err}
 	}
 	defer file.Close()
-	return readAgents(path, file, spec.GetRules())
+	return readAgents(path, file, spec)
 }

@@ -39,7 +39,7 @@ model:
 
 var compareScenarios = cmp.Options{protocmp.Transform(), cmpopts.IgnoreFields(Scenario{}, "IsOverriddenByKey")}
 
-var minimalRules = world.Rules{Width: 200, Height: 100}
+var minimalSpec = &pb.RunSpec{Width: 200, Height: 100}
 
 func loadFiles(t *testing.T, scenarioText, agentsText string, overrides ...string) (*Scenario, error) {
 	directory := t.TempDir()
@@ -101,7 +101,7 @@ func TestLoadReadsOptionalKeys(t *testing.T) {
   version: 1.10
   max_calls_per_second: 0.5
   max_concurrent_calls: 7
-  budget: {calls: 1_000, dollars: 2.5, images: 3}
+  budget: {calls: 1_000, prompt_tokens: 2.5, images: 3}
   hedging: {budget: 0.1}
   prediction: {budget: 0.2, no_side_effects: true}
   openai: {model: small, prompt: Act., temperature: 0}
@@ -116,7 +116,7 @@ max_neighbors: 8
 			Kind: pb.ModelKind_MODEL_KIND_OPENAI, Urls: []string{"http://127.0.0.1:9000/step"}, Version: "1.10",
 			Timeout: durationpb.New(1500 * time.Millisecond), RetryTimeout: durationpb.New(0),
 			MaxCallsPerSecond: 0.5, MaxConcurrentCalls: 7, HedgeBudget: 0.1, PredictionBudget: 0.2,
-			Budget: map[string]float64{"calls": 1000, "dollars": 2.5, "tokens": 9},
+			Budget: map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
 			Openai: &pb.OpenAI{Model: "small", Prompt: "Act.", Temperature: new(0.0), MaxTokens: 1024, StructuredOutput: true, MaxMemories: 20},
 		},
 	}}, actual, compareScenarios))
@@ -185,7 +185,7 @@ func TestReadAgentsLocatesErrors(t *testing.T) {
 		`[{"id":"c","x":1,"y":0}]`:                             "one JSON object per line",
 		strings.Repeat(" ", maxLineBytes):                      "line exceeds",
 	} {
-		_, err := readAgents("agents.jsonl", strings.NewReader(minimalAgents+"\n"+line+"\n"), minimalRules)
+		_, err := readAgents("agents.jsonl", strings.NewReader(minimalAgents+"\n"+line+"\n"), minimalSpec)
 		require.ErrorContains(t, err, "agents.jsonl:4: ", expected)
 		require.ErrorContains(t, err, expected)
 	}
@@ -195,7 +195,7 @@ func TestValueLimitsAreInclusiveAndIgnoreWhitespace(t *testing.T) {
 	for name, limit := range map[string]int{"public": world.MaxPublicBytes, "private": world.MaxPrivateBytes} {
 		readValue := func(size int) error {
 			line := fmt.Sprintf(`{"id":"a","x":0,"y":0,%q:[ %q ]}`, name, strings.Repeat("a", size-len(`[""]`)))
-			_, err := readAgents("agents.jsonl", strings.NewReader(line), minimalRules)
+			_, err := readAgents("agents.jsonl", strings.NewReader(line), minimalSpec)
 			return err
 		}
 		require.NoError(t, readValue(limit))
@@ -224,11 +224,11 @@ func requireValidAgents(t *testing.T, rules world.Rules, agents []world.Agent) {
 func FuzzReadAgents(f *testing.F) {
 	f.Add(minimalAgents)
 	f.Fuzz(func(t *testing.T, text string) {
-		agents, err := readAgents("agents.jsonl", strings.NewReader(text), minimalRules)
+		agents, err := readAgents("agents.jsonl", strings.NewReader(text), minimalSpec)
 		if err != nil {
 			require.Regexp(t, `^agents\.jsonl:[1-9]`, err.Error())
 		}
-		requireValidAgents(t, minimalRules, agents)
+		requireValidAgents(t, minimalSpec.GetRules(), agents)
 	})
 }
 

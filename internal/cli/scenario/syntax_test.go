@@ -51,12 +51,15 @@ func TestLoadAcceptsUnambiguousCommentsAndAliases(t *testing.T) {
     # The same text.
     system_prompt: *text # again
   version: !!str "build #7" #label
-  budget: {"gpt-4.1 tokens": 500_000,calls: 7, images: null} # limits
   timeout:
-`, minimalAgents)
+`, openAIAgent)
 	require.NoError(t, err)
 	require.Equal(t, "You are villager#7.", loaded.Spec.Model.Openai.SystemPrompt)
 	require.Equal(t, "build #7", loaded.Spec.Model.Version)
+
+	const budget = `  budget: {"gpt-4.1 tokens": 500_000,calls: 7, images: null} # limits`
+	loaded, err = loadFiles(t, minimalScenario+budget, minimalAgents)
+	require.NoError(t, err)
 	require.Equal(t, map[string]float64{"gpt-4.1 tokens": 500_000, "calls": 7}, loaded.Spec.Model.Budget)
 }
 

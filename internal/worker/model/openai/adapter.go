@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/template"
@@ -51,7 +52,8 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	prompt, promptError := parseTemplate("prompt", options.GetPrompt())
 	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt())
 	fixedFields, fieldError := buildFixedFields(options, spec.GetRules())
-	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError); err != nil {
+	budgetError := validateBudget(spec.GetModel().GetBudget())
+	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError, budgetError); err != nil {
 		return nil, err
 	}
 	return &Adapter{options, spec.GetRules(), prompt, systemPrompt, fixedFields}, nil
@@ -83,6 +85,18 @@ func checkChoice(key, value string, choices ...string) error {
 		return nil
 	}
 	return newSettingError(key, "must be one of %s; got %.64q", strings.Join(choices, ", "), value)
+}
+
+// validateBudget refuses a limit on a total that no completion adds to.
+func validateBudget(budget map[string]float64) error {
+	names := []string{"calls", totalUsage, promptUsage, completionUsage, cachedUsage}
+	for _, name := range slices.Sorted(maps.Keys(budget)) {
+		if !slices.Contains(names, name) {
+			return settings.NewKeyError("model.budget", "kind openai never reports %.64q; expected names among %s",
+				name, strings.Join(names, ", "))
+		}
+	}
+	return nil
 }
 
 // ValidateAgent checks that the adapter can keep an initial state, and that the templates can
