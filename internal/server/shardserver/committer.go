@@ -54,7 +54,9 @@ func newCommitter(group raftGroup, budgetBytes int64) *committer {
 
 // submitCommand blocks while the budget is exhausted. Unless it fails, done is
 // called with the outcome of the command's entry, and must not block.
-func (committer *committer) submitCommand(ctx context.Context, term uint64, command *pb.Command, done func(error)) error {
+func (committer *committer) submitCommand(
+	ctx context.Context, term uint64, command *pb.Command, done func(error),
+) error {
 	cost := min(int64(proto.Size(command)+proposalOverheadBytes), committer.budgetBytes)
 	if err := committer.budget.Acquire(ctx, cost); err != nil {
 		return err

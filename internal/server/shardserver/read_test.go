@@ -97,14 +97,16 @@ func TestWaitingReads(t *testing.T) {
 		return getError(client.GetRecord(t.Context(), &pb.GetRecordRequest{Run: testRun, Step: 1, Wait: hour}))
 	})
 	readers.Go(func() (err error) {
-		progress, err = client.GetProgress(t.Context(), &pb.GetProgressRequest{Run: testRun, WaitForStep: 1, Wait: hour})
+		request := &pb.GetProgressRequest{Run: testRun, WaitForStep: 1, Wait: hour}
+		progress, err = client.GetProgress(t.Context(), request)
 		return err
 	})
 
 	start := time.Now()
 	_, err := client.GetRecord(t.Context(), &pb.GetRecordRequest{Run: testRun, Step: 1, Wait: brief})
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
-	require.NoError(t, getError(client.GetProgress(t.Context(), &pb.GetProgressRequest{Run: testRun, WaitForStep: 1, Wait: brief})))
+	_, err = client.GetProgress(t.Context(), &pb.GetProgressRequest{Run: testRun, WaitForStep: 1, Wait: brief})
+	require.NoError(t, err)
 	require.GreaterOrEqual(t, time.Since(start), 2*brief.AsDuration())
 
 	group.commitElsewhere(t, makeSaveCommand(makeBatches(1)))

@@ -81,7 +81,8 @@ func (server *server) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeSt
 	}
 	routing, _ := server.host.GetRouting()
 	return &pb.NodeStatus{
-		Routing: routing, Ready: server.host.IsReady(), FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
+		Routing: routing, Ready: server.host.IsReady(),
+		FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
 	}, nil
 }
 

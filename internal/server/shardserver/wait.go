@@ -18,7 +18,9 @@ const quorumCheckInterval = time.Second
 
 // waitForStep delays a read for at most timeout, until step is saved. It fails
 // only if this replica cannot answer; the read that follows decides any refusal.
-func (server *server) waitForStep(ctx context.Context, run *pb.ShardRun, step world.AgentStep, timeout time.Duration) error {
+func (server *server) waitForStep(
+	ctx context.Context, run *pb.ShardRun, step world.AgentStep, timeout time.Duration,
+) error {
 	for start := time.Now(); time.Since(start) < timeout; {
 		interval, cancel := context.WithTimeout(ctx, min(timeout-time.Since(start), quorumCheckInterval))
 		err := server.readImmutable(ctx, run, func(local *store.Store) error {

@@ -3,7 +3,7 @@
 //	FORMAT                  the version of this layout and of the Raft log
 //	LOCK                    held while a server runs
 //	NODE                    a pb.NodeRecord, then its XXH64
-//	marker-ID/marker        empty; its metadata reveals a copy
+//	marker-ID, identity-ID/ empty; their metadata reveals a copy
 //	shard-K/log/            the Raft log
 //	shard-K/state-G/        the state machine; G + 1 receives a checkpoint
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
@@ -151,7 +151,9 @@ func (d *Directory) ChooseOutgoingPath(shard int) string {
 func (d *Directory) CleanShard(shard int, generation uint64) error {
 	path := d.getShardPath(shard)
 	kept := []string{d.GetLogPath(shard), d.GetStatePath(shard, generation), d.GetStatePath(shard, generation+1)}
-	return RemoveMatching(d.fs, path, func(name string) bool { return !slices.Contains(kept, d.fs.PathJoin(path, name)) })
+	return RemoveMatching(d.fs, path, func(name string) bool {
+		return !slices.Contains(kept, d.fs.PathJoin(path, name))
+	})
 }
 
 func isShardName(name string) bool {

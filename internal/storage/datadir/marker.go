@@ -15,7 +15,8 @@ import (
 // link, all of which alter the change time. A copy can come about in four ways:
 //
 //   - The marker is created anew (cp, tar, rsync). No program can set its inode and birth time.
-//   - It is a hard link (cp -al). Its parent directory cannot be one, and is part of the identity.
+//   - It is a hard link (cp -al). A directory cannot be one, so each marker has an empty
+//     companion directory, whose inode and birth time are part of the identity.
 //   - It is skipped as unchanged (rsync). Each start has its own marker, so that of an
 //     earlier start is missing and has to be created.
 //   - It is overwritten in place (cp -a). That truncates it, which frees the blocks that
@@ -26,24 +27,28 @@ import (
 // snapshot, or a restore that leaves the current marker alone: the peers detect those.
 
 const (
-	markerPrefix = "marker-"
+	markerPrefix    = "marker-"
+	companionPrefix = "identity-"
 	// markerReserveBytes exceeds what any file system allocates for an empty file by itself.
 	markerReserveBytes = 256 << 10
 )
 
+func getCompanionName(markerName string) string {
+	return companionPrefix + strings.TrimPrefix(markerName, markerPrefix)
+}
+
 // CreateMarker creates a durable marker.
 func (d *Directory) CreateMarker() (name, identity string, err error) {
-	name = d.fs.PathJoin(markerPrefix+rand.Text(), "marker")
-	path := d.fs.PathJoin(d.path, name)
-	if err := CreateDirectory(d.fs, d.fs.PathDir(path)); err != nil {
+	name = markerPrefix + rand.Text()
+	if err := d.fs.MkdirAll(d.fs.PathJoin(d.path, getCompanionName(name)), 0o700); err != nil {
 		return "", "", err
 	}
-	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := d.fs.Create(d.fs.PathJoin(d.path, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return "", "", err
 	}
 	_ = file.Preallocate(0, markerReserveBytes) // Without the blocks, the identity has its conservative form.
-	if err := errors.Join(file.Sync(), file.Close(), SyncDirectory(d.fs, d.fs.PathDir(path))); err != nil {
+	if err := errors.Join(file.Sync(), file.Close(), SyncDirectory(d.fs, d.path)); err != nil {
 		return "", "", err
 	}
 	identity, err = d.ReadMarkerIdentity(name)
@@ -65,9 +70,9 @@ func (d *Directory) ReadMarkerIdentity(name string) (string, error) {
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
 		return "", err
 	}
-	fileBirth, parentBirth := describeBirth(path), describeBirth(d.fs.PathDir(path))
-	if fileBirth != "" && parentBirth != "" && status.Blocks*512 >= markerReserveBytes {
-		return fileBirth + " in " + parentBirth, nil
+	fileBirth, directoryBirth := describeBirth(path), describeBirth(d.fs.PathJoin(d.path, getCompanionName(name)))
+	if fileBirth != "" && directoryBirth != "" && status.Blocks*512 >= markerReserveBytes {
+		return fileBirth + ", " + directoryBirth, nil
 	}
 	return fmt.Sprintf("%d/%d", status.Ino, status.Ctim.Nano()), nil
 }
@@ -75,6 +80,7 @@ func (d *Directory) ReadMarkerIdentity(name string) (string, error) {
 // RemoveOtherMarkers deletes every marker but the named one.
 func (d *Directory) RemoveOtherMarkers(keptName string) error {
 	return RemoveMatching(d.fs, d.path, func(name string) bool {
-		return strings.HasPrefix(name, markerPrefix) && name != d.fs.PathDir(keptName)
+		return strings.HasPrefix(name, markerPrefix) && name != keptName ||
+			strings.HasPrefix(name, companionPrefix) && name != getCompanionName(keptName)
 	})
 }

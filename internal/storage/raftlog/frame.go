@@ -52,7 +52,8 @@ func locateEntry(segment *segment, offset int64, entry []byte) location {
 // encodeFrame fills the empty buffer with a frame for the end of segment.
 func encodeFrame(buffer []byte, segment *segment, serial uint64, write Write) ([]byte, frame, error) {
 	buffer = append(buffer, make([]byte, headerSize+4)...)
-	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, &pb.LogMetadata{State: write.State, History: write.History})
+	metadata := &pb.LogMetadata{State: write.State, History: write.History}
+	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, metadata)
 	if err != nil {
 		return nil, frame{}, err
 	}

@@ -80,7 +80,10 @@ type segment struct {
 // Open loads or creates the log in directory, and verifies every checksum.
 // A segment is full once it has segmentBytes.
 func Open(fs vfs.FS, directory string, segmentBytes int64) (*Log, error) {
-	l := &Log{fs: fs, directory: directory, segmentBytes: segmentBytes, state: &pb.ReplicaState{}, history: &pb.TermHistory{}}
+	l := &Log{
+		fs: fs, directory: directory, segmentBytes: segmentBytes,
+		state: &pb.ReplicaState{}, history: &pb.TermHistory{},
+	}
 	if err := l.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open Raft log: %w", err), l.Close())
 	}

@@ -26,7 +26,8 @@ func listDataFiles(t testingT, config Config) (sizes map[string]int64, totalByte
 	sizes = map[string]int64{}
 	for _, name := range names {
 		path := config.FS.PathJoin(config.Directory, name)
-		if info, err := config.FS.Stat(path); err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
+		isData := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
+		if info, err := config.FS.Stat(path); err == nil && isData {
 			sizes[path] = info.Size()
 			totalBytes += info.Size()
 		}
@@ -160,7 +161,8 @@ func TestDurableIndexSurvivesFailureOfAnyDiskOperation(t *testing.T) {
 		var isArmed atomic.Bool
 		var operationCount atomic.Int64
 		config := makeConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isArmed.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operationCount.Add(1) > failureIndex {
+			if isArmed.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
+				operationCount.Add(1) > failureIndex {
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -171,7 +173,8 @@ func TestDurableIndexSurvivesFailureOfAnyDiskOperation(t *testing.T) {
 		isArmed.Store(true)
 		err := tryCommands(store, makeCreate(testUID, 4, 0, 9))
 		for step := range world.Step(2) {
-			err = errors.Join(err, tryCommands(store, makeSave(testUID, makeSteps(4, step, step, 3000)...)), store.Flush())
+			save := makeSave(testUID, makeSteps(4, step, step, 3000)...)
+			err = errors.Join(err, tryCommands(store, save), store.Flush())
 		}
 		if hasFailed = err != nil; hasFailed {
 			require.ErrorContains(t, <-fatal, errorfs.ErrInjected.Error())

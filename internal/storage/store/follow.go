@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -23,8 +24,7 @@ var ErrBacklogExceeded = errors.New("consumer is too far behind the applied reco
 type subscription struct {
 	backlog    []byte
 	overflowed bool
-	// changed has capacity 1.
-	changed chan struct{}
+	changed    contexts.Signal
 	// fenceChanged is the run's channel as of the last response. Only the consumer uses it.
 	fenceChanged <-chan struct{}
 }
@@ -39,10 +39,7 @@ func (subscription *subscription) enqueueSummaries(summaries []byte) {
 	default:
 		subscription.backlog = append(subscription.backlog, summaries...)
 	}
-	select {
-	case subscription.changed <- struct{}{}:
-	default:
-	}
+	subscription.changed.Notify()
 }
 
 // appendSummary appends the part of a record that scheduling needs, as
@@ -66,7 +63,7 @@ func (store *Store) FollowRun(
 	ctx context.Context, uid world.RunUID, firstStep world.Step, send func(*pb.FollowResponse) error,
 ) error {
 	return store.useRunWithClocks(uid, func(run *run) error {
-		subscription := &subscription{changed: make(chan struct{}, 1)}
+		subscription := &subscription{changed: contexts.NewSignal()}
 		scan := &scan{
 			store: store, run: run, isSummary: true,
 			firstStep: firstStep, lastResolvedStep: firstStep, lastStep: run.lastStep,

@@ -57,6 +57,9 @@ func TestSmallRunsShareFilesAndStillFreeDiskWhenDropped(t *testing.T) {
 		applyCommands(t, store, makeDrop(getScatteredUID(index)))
 	}
 	waitForDiskUsage(t, store.config, bytesBefore*6/10)
+	_, err := store.Checkpoint("/copy") // It must follow the rewritten blob files.
+	require.NoError(t, err)
+	store = openFullSizeStore(t, store.config.FS, "/copy")
 	for index := 1; index < runCount; index += 2 {
 		scanned, err := scanRecords(store, getScatteredUID(index), 0, 3)
 		require.NoError(t, err)

@@ -11,6 +11,7 @@ var (
 		Buckets: prometheus.ExponentialBuckets(1e-4, 4, 9),
 	})
 	writeStalls = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "outstep_store_write_stalls_total", Help: "Writes to a record store that had to wait for a flush or compaction.",
+		Name: "outstep_store_write_stalls_total",
+		Help: "Writes to a record store that had to wait for a flush or compaction.",
 	})
 )

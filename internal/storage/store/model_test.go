@@ -96,7 +96,9 @@ type modelTest struct {
 var (
 	// Adjacent and extreme UIDs would expose a wrong key bound.
 	uidGenerator  = rapid.SampledFrom([]world.RunUID{1, 2, math.MaxUint64})
-	sizeGenerator = rapid.SampledFrom([]int{1, 200, world.MaxInlineBytes, world.MaxInlineBytes + 1, world.MaxPublicBytes})
+	sizeGenerator = rapid.SampledFrom([]int{
+		1, 200, world.MaxInlineBytes, world.MaxInlineBytes + 1, world.MaxPublicBytes,
+	})
 )
 
 func (test *modelTest) createRun(t *rapid.T) {

@@ -60,7 +60,8 @@ func (cache *privateCache) putValue(history historyID, source world.AgentStep, v
 		cache.table.Store(table)
 	}
 	growth := len(value) + cacheEntryOverheadBytes
-	if evicted := table.slots[source.Agent%privateCacheSlots].Swap(&cachedValue{history, source, value}); evicted != nil {
+	slot := &table.slots[source.Agent%privateCacheSlots]
+	if evicted := slot.Swap(&cachedValue{history, source, value}); evicted != nil {
 		growth = len(value) - len(evicted.bytes)
 	}
 	table.usedBytes.Add(int64(growth))
