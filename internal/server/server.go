@@ -17,7 +17,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/transport"
-	"outstep/internal/server/coordinator"
+	"outstep/internal/server/coordinatorserver"
 	"outstep/internal/server/dashboard"
 	"outstep/internal/server/httpapi"
 	"outstep/internal/server/query"
@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	shardService := shardserver.New(host, config.FS, config.DataDirectory)
 	cluster.SetLocalService(shardService)
-	coordinatorService := coordinator.NewService(coordinator.Config{Host: host, Cluster: cluster, Peers: peers})
+	coordinatorService := coordinatorserver.New(host.GetGroup(0), cluster)
 
 	grpcServer := transport.NewGRPCServer(config.Security, config.NodeID, peers)
 	defer grpcServer.Stop()

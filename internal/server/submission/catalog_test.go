@@ -31,15 +31,11 @@ type memoryCatalog struct {
 	proposalCount int
 }
 
-func (catalog *memoryCatalog) CreateRun(ctx context.Context, entry *pb.Run) (*pb.Run, error) {
+func (catalog *memoryCatalog) PutRun(_ context.Context, entry *pb.Run) (*pb.Run, error) {
 	if catalog.entry == nil {
 		catalog.clocks = slices.Repeat([]int32{-1}, int(entry.GetSpec().GetAgentCount()))
 		catalog.progress = &pb.Progress{Usage: map[string]float64{}}
 	}
-	return catalog.ActivateRun(ctx, entry)
-}
-
-func (catalog *memoryCatalog) ActivateRun(_ context.Context, entry *pb.Run) (*pb.Run, error) {
 	if !catalog.entry.IsVisible() {
 		catalog.entry = entry
 	}

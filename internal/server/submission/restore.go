@@ -60,7 +60,7 @@ func restoreRun(
 			"the backup of run %q cannot be restored as %.80q, because the id is part of every model request",
 			original.GetName(), request.GetName())
 	}
-	staging, err := catalog.CreateRun(ctx, &pb.Run{Uid: uid, Name: original.GetName(), Spec: original.GetSpec()})
+	staging, err := catalog.PutRun(ctx, &pb.Run{Uid: uid, Name: original.GetName(), Spec: original.GetSpec()})
 	if err != nil || staging.IsVisible() {
 		return staging, err
 	}
@@ -75,7 +75,7 @@ func restoreRun(
 	}
 	entry := buildRestoredEntry(trailer, progress)
 	entry.Uid, entry.RestoreId = uid, request.GetRestoreId()
-	return catalog.ActivateRun(ctx, entry)
+	return catalog.PutRun(ctx, entry)
 }
 
 // buildRestoredEntry never returns a running entry, so a restore spends nothing.

@@ -23,10 +23,9 @@ var errInterrupted = status.Error(codes.Unavailable, "staging of the run was int
 // Catalog is the part of the coordinator that a submission uses. Its operations are linearizable, and its errors are
 // gRPC statuses: UNAVAILABLE once the server no longer coordinates. Entries are never modified after they are passed.
 type Catalog interface {
-	// CreateRun returns the visible run with the name of entry, or else saves and returns the staging entry.
-	CreateRun(ctx context.Context, entry *pb.Run) (*pb.Run, error)
-	// ActivateRun saves entry, in any visible state, unless another visible run has its name. It returns the visible one.
-	ActivateRun(ctx context.Context, entry *pb.Run) (*pb.Run, error)
+	// PutRun saves a new entry or replaces a staging one, unless a visible run has its name. It returns that run,
+	// or else entry.
+	PutRun(ctx context.Context, entry *pb.Run) (*pb.Run, error)
 	// UpdateRun saves and returns a visible run's entry as changed by edit, which is pure and quick, and gets a copy.
 	UpdateRun(ctx context.Context, uid world.RunUID, edit func(entry *pb.Run) error) (*pb.Run, error)
 	// AbandonRun drops the run in the background if it is still staging.
@@ -66,7 +65,7 @@ func generateUID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 func (submission *submission) execute(ctx context.Context) (*pb.SubmitResponse, error) {
 	catalog, header := submission.catalog, submission.header
-	entry, err := catalog.CreateRun(ctx, &pb.Run{Uid: generateUID(), Name: header.GetName(), Spec: header.GetSpec()})
+	entry, err := catalog.PutRun(ctx, &pb.Run{Uid: generateUID(), Name: header.GetName(), Spec: header.GetSpec()})
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +84,7 @@ func (submission *submission) execute(ctx context.Context) (*pb.SubmitResponse, 
 	}
 	entry = proto.CloneOf(entry)
 	entry.State, entry.AgentsDigest = pb.RunState_RUN_STATE_RUNNING, digest
-	visible, err := catalog.ActivateRun(ctx, entry)
+	visible, err := catalog.PutRun(ctx, entry)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,10 @@
 package coordinator
 
-import "outstep/internal/world"
+import (
+	"slices"
+
+	"outstep/internal/world"
+)
 
 // The bytes of values that the coordinator holds for all runs. A value past its
 // budget is held by reference and fetched by workers, so no agent ever waits for memory.
@@ -22,7 +26,7 @@ func (budget *byteBudget) admit(value *world.Value) {
 
 type valueBudgets struct{ public, private byteBudget }
 
-// valueTable holds each agent's latest private value and accounts for the public
+// valueTable holds each agent's clock and private value, and accounts for the public
 // values in the scoreboard.
 type valueTable struct {
 	budgets *valueBudgets
@@ -30,37 +34,46 @@ type valueTable struct {
 	// replacedBytes[s] is the size of the public values that were replaced at step
 	// s. The scoreboard frees them when the lowest clock reaches s.
 	replacedBytes map[world.Step]byteBudget
+	// releasedStep is below every key of replacedBytes.
+	releasedStep world.Step
 }
 
 type agentValues struct {
+	clock   world.Step
 	public  *world.Value
 	private world.Value
 }
 
-func newValueTable(budgets *valueBudgets, agentCount int) *valueTable {
-	return &valueTable{budgets, make([]agentValues, agentCount), map[world.Step]byteBudget{}}
+func newValueTable(budgets *valueBudgets, agentCount int, firstStep world.Step) *valueTable {
+	agents := slices.Repeat([]agentValues{{clock: firstStep - 1}}, agentCount)
+	return &valueTable{budgets, agents, map[world.Step]byteBudget{}, firstStep}
 }
 
 // addStep takes over the values that changed in saved, and returns the visible state.
-func (table *valueTable) addStep(saved *savedStep) world.State {
+func (table *valueTable) addStep(saved *SavedStep) world.State {
 	values := &table.agents[saved.Agent]
+	values.clock = saved.Step
 	isFirst := values.public == nil
-	if isFirst || values.private.Step != saved.private.Step {
+	if isFirst || values.private.Step != saved.Private.Step {
 		table.budgets.private += byteBudget(len(values.private.Bytes))
-		values.private = saved.private
+		values.private = saved.Private
 		table.budgets.private.admit(&values.private)
 	}
-	if isFirst || saved.public.Step == saved.Step {
+	if isFirst || saved.Public.Step == saved.Step {
 		if !isFirst {
 			table.replacedBytes[saved.Step] += byteBudget(len(values.public.Bytes))
 		}
-		values.public = new(saved.public)
+		values.public = new(saved.Public)
 		table.budgets.public.admit(values.public)
 	}
-	return world.State{Position: saved.position, Public: values.public}
+	return world.State{Position: saved.Position, Public: values.public}
 }
 
 func (table *valueTable) releaseReplaced(lowestClock world.Step) {
+	if lowestClock <= table.releasedStep {
+		return
+	}
+	table.releasedStep = lowestClock
 	for step, size := range table.replacedBytes {
 		if step <= lowestClock {
 			table.budgets.public += size
@@ -72,7 +85,9 @@ func (table *valueTable) releaseReplaced(lowestClock world.Step) {
 func (table *valueTable) releaseAll() {
 	table.releaseReplaced(world.MaxStep)
 	for _, values := range table.agents {
-		table.budgets.public += byteBudget(len(values.public.Bytes))
-		table.budgets.private += byteBudget(len(values.private.Bytes))
+		if values.public != nil {
+			table.budgets.public += byteBudget(len(values.public.Bytes))
+			table.budgets.private += byteBudget(len(values.private.Bytes))
+		}
 	}
 }

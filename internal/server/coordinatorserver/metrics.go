@@ -1,4 +1,4 @@
-package coordinator
+package coordinatorserver
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,10 +26,10 @@ func newCounter(name, help string) prometheus.Counter {
 	return promauto.NewCounter(prometheus.CounterOpts{Name: "outstep_coordinator_" + name, Help: help})
 }
 
-func (coordinator *coordinator) publishMetrics(statistics dispatch.Statistics) {
+func (driver *driver) publishMetrics(statistics dispatch.Statistics) {
 	workerCount.Set(float64(statistics.WorkerCount))
 	slotCount.Set(float64(statistics.SlotCount))
 	busySlotCount.Set(float64(statistics.BusySlotCount))
-	lostCalls.Add(float64(max(0, statistics.LostCallCount-coordinator.publishedMetrics.LostCallCount)))
-	coordinator.publishedMetrics = statistics
+	lostCalls.Add(float64(max(0, statistics.LostCallCount-driver.publishedMetrics.LostCallCount)))
+	driver.publishedMetrics = statistics
 }

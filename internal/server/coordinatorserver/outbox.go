@@ -1,47 +1,37 @@
-package coordinator
+package coordinatorserver
 
 import (
 	"context"
 	"sync"
 	"sync/atomic"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/schedule/dispatch"
 	"outstep/internal/world"
 )
 
-// maxMessageEntries ends a message once its tasks and their neighbors reach this
-// count. An entry carries about world.MaxInlineBytes at most.
-const maxMessageEntries = 16 << 10
-
-// task is a call with its input. It refers only to immutable data, so the
-// session's goroutine encodes it while the loop goes on.
-type task struct {
-	dispatch.Start
-	run   *pb.Run
-	ids   []string
-	input inputcodec.Input
-}
-
-// taskPool recycles the neighbor slices, which dominate allocation in a crowd.
-var taskPool = sync.Pool{New: func() any { return new(task) }}
+// A message takes no further task once its inputs have messageTargetBytes. Only a whole
+// message renews a worker's lease, so a large one on a slow link would end the session.
+const messageTargetBytes = 256 << 10
 
 // outbox queues a session's messages, so that a slow worker never blocks the
 // loop. Its size is bounded by the worker's slot count.
 type outbox struct {
-	wake    chan struct{}
+	wake    contexts.Signal
 	hasSent atomic.Bool // since the last addHeartbeat
 
 	mutex sync.Mutex
-	tasks []*task
+	tasks []coordinator.Task
 	// controls holds the fields that the worker processes after the tasks.
 	controls *pb.CoordinatorMessage
 }
 
 func newOutbox() *outbox {
-	outbox := &outbox{wake: make(chan struct{}, 1), controls: &pb.CoordinatorMessage{}}
-	notify(outbox.wake) // The first message tells the worker that it reached the coordinator.
+	outbox := &outbox{wake: contexts.NewSignal(), controls: &pb.CoordinatorMessage{}}
+	outbox.wake.Notify() // The first message tells the worker that it reached the coordinator.
 	return outbox
 }
 
@@ -49,11 +39,11 @@ func (outbox *outbox) update(change func()) {
 	outbox.mutex.Lock()
 	change()
 	outbox.mutex.Unlock()
-	notify(outbox.wake)
+	outbox.wake.Notify()
 }
 
-func (outbox *outbox) addTask(task *task) {
-	outbox.update(func() { outbox.tasks = append(outbox.tasks, task) })
+func (outbox *outbox) addTask(task *coordinator.Task) {
+	outbox.update(func() { outbox.tasks = append(outbox.tasks, *task) })
 }
 
 func (outbox *outbox) addConfirm(id dispatch.CallID) {
@@ -64,28 +54,26 @@ func (outbox *outbox) addCancel(id dispatch.CallID) {
 	outbox.update(func() { outbox.controls.CanceledCallIds = append(outbox.controls.CanceledCallIds, uint64(id)) })
 }
 
-func (outbox *outbox) addEndedRun(uid world.RunUID) {
-	outbox.update(func() { outbox.controls.EndedRunUids = append(outbox.controls.EndedRunUids, uint64(uid)) })
-}
-
-func (outbox *outbox) addBarrier(number uint64) {
-	outbox.update(func() { outbox.controls.Barrier = number })
+func (outbox *outbox) addBroadcast(endedRuns []world.RunUID, barrier uint64) {
+	outbox.update(func() {
+		for _, uid := range endedRuns {
+			outbox.controls.EndedRunUids = append(outbox.controls.EndedRunUids, uint64(uid))
+		}
+		outbox.controls.Barrier = max(outbox.controls.Barrier, barrier)
+	})
 }
 
 func (outbox *outbox) addHeartbeat() {
 	if !outbox.hasSent.Swap(false) {
-		notify(outbox.wake)
+		outbox.wake.Notify()
 	}
 }
 
 // sendMessages sends what is queued until send fails or ctx is canceled.
 func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.CoordinatorMessage) error) error {
 	encoder := taskEncoder{inputs: inputcodec.NewEncoder(), sentRuns: map[world.RunUID]*pb.RunSpec{}}
-	var tasks []*task
-	for {
-		if err := waitForSignal(ctx, outbox.wake); err != nil {
-			return err
-		}
+	var tasks []coordinator.Task
+	for contexts.Receive(ctx, outbox.wake) {
 		outbox.mutex.Lock()
 		last := outbox.controls
 		tasks, outbox.tasks, outbox.controls = outbox.tasks, tasks[:0], &pb.CoordinatorMessage{}
@@ -95,17 +83,17 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 		}
 		outbox.mutex.Unlock()
 
-		entryCount := 0
-		for _, task := range tasks {
-			if entryCount >= maxMessageEntries {
+		inputBytes := 0
+		for index := range tasks {
+			task := &tasks[index]
+			if inputBytes >= messageTargetBytes {
 				if err := send(&pb.CoordinatorMessage{Runs: last.Runs, Tasks: last.Tasks}); err != nil {
 					return err
 				}
-				last.Runs, last.Tasks, entryCount = nil, nil, 0
+				last.Runs, last.Tasks, inputBytes = nil, nil, 0
 			}
-			entryCount += 1 + len(task.input.Neighbors)
 			encoder.appendTask(last, task)
-			taskPool.Put(task)
+			inputBytes += len(last.Tasks[len(last.Tasks)-1].GetInput().GetStates())
 		}
 		clear(tasks)
 		for _, uid := range last.EndedRunUids {
@@ -116,6 +104,7 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 		}
 		outbox.hasSent.Store(true)
 	}
+	return context.Cause(ctx)
 }
 
 // taskEncoder remembers what a session has already received.
@@ -124,14 +113,16 @@ type taskEncoder struct {
 	sentRuns map[world.RunUID]*pb.RunSpec
 }
 
-func (encoder *taskEncoder) appendTask(message *pb.CoordinatorMessage, task *task) {
-	if encoder.sentRuns[task.Run] != task.run.GetSpec() {
-		encoder.sentRuns[task.Run] = task.run.GetSpec()
-		message.Runs = append(message.Runs, task.run)
+func (encoder *taskEncoder) appendTask(message *pb.CoordinatorMessage, task *coordinator.Task) {
+	if encoder.sentRuns[task.Run] != task.Description.GetSpec() {
+		encoder.sentRuns[task.Run] = task.Description.GetSpec()
+		message.Runs = append(message.Runs, task.Description)
 	}
+	input := inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors}
 	message.Tasks = append(message.Tasks, &pb.Task{
 		CallId: uint64(task.Call), RunUid: uint64(task.Run), Agent: int32(task.Agent), Step: int32(task.Step),
-		KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted, Recheck: task.Recheck,
-		Input: encoder.inputs.Encode(task.Run, task.ids, task.AgentStep, task.input),
+		KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted,
+		Recheck: task.Recheck, Generation: task.Generation,
+		Input: encoder.inputs.Encode(task.Run, task.IDs, task.AgentStep, input),
 	})
 }

@@ -1,0 +1,99 @@
+package coordinator
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
+)
+
+const maxBlockingSteps = 100
+
+// GetStatistics returns the current figures of the cluster.
+func (core *Core) GetStatistics() dispatch.Statistics { return core.dispatcher.GetStatistics() }
+
+// GetActivity reports the soft state of the cluster and of one run.
+func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest) *pb.Activity {
+	cluster := core.dispatcher.GetStatistics()
+	activity := &pb.Activity{
+		WorkerCount: int32(cluster.WorkerCount), SlotCount: int32(cluster.SlotCount),
+		BusySlotCount: int32(cluster.BusySlotCount),
+	}
+	run := core.runs[world.RunUID(request.GetRunUid())]
+	if run == nil {
+		return activity
+	}
+	statistics := run.schedule.GetStatistics()
+	activity.RunningCallCount = int32(statistics.RunningCallCount)
+	activity.ReadyStepCount = int32(statistics.ReadyStepCount)
+	activity.LastError, activity.StartedCallCount = statistics.LastError, statistics.StartedCallCount
+	activity.HedgeCount, activity.HedgeWinCount = statistics.HedgeCount, statistics.HedgeWinCount
+	activity.PredictionCount, activity.PredictionHitCount = statistics.PredictionCount, statistics.PredictionHitCount
+	activity.CallCount, activity.LedgerVersion = statistics.CallCount, statistics.LedgerVersion
+	if !run.isPaused {
+		activity.Stalled = durationpb.New(now - run.lastSaveTime)
+	}
+	for _, step := range run.schedule.ListBlockingSteps(now, min(maxBlockingSteps, int(request.GetMaxBlockingSteps()))) {
+		activity.BlockingSteps = append(activity.BlockingSteps, run.convertStepStatus(step))
+	}
+	return activity
+}
+
+// ExplainAgent follows the agent's blockers. Clocks fall along the chain, so it ends.
+func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.AgentIndex) (*pb.Explanation, error) {
+	run, err := core.getLoadedRun(uid)
+	if err != nil {
+		return nil, err
+	}
+	if agent < 0 || int(agent) >= len(run.load.ids) {
+		return nil, catalog.NewRefusal(catalog.NotFound, "the run has no agent with index %d", agent)
+	}
+	for explanation := new(pb.Explanation); ; {
+		step := run.schedule.GetStepStatus(now, agent)
+		explanation.Chain = append(explanation.Chain, run.convertStepStatus(step))
+		if step.Phase != dispatch.PhaseBlocked && step.Phase != dispatch.PhaseThrottled {
+			return explanation, nil
+		}
+		agent = step.Blocker
+	}
+}
+
+// GetLiveMap returns each agent's latest position and clock.
+func (core *Core) GetLiveMap(uid world.RunUID) (*pb.LiveMap, error) {
+	run, err := core.getLoadedRun(uid)
+	if err != nil {
+		return nil, err
+	}
+	count := len(run.load.ids)
+	liveMap := &pb.LiveMap{X: make([]int32, count), Y: make([]int32, count), Clocks: make([]int32, count)}
+	for agent := range world.AgentIndex(count) {
+		position := run.schedule.GetState(agent).Position
+		liveMap.X[agent], liveMap.Y[agent] = position.X, position.Y
+		liveMap.Clocks[agent] = int32(run.schedule.GetClock(agent))
+	}
+	return liveMap, nil
+}
+
+func (core *Core) getLoadedRun(uid world.RunUID) (*activeRun, error) {
+	switch run := core.runs[uid]; {
+	case run == nil:
+		return nil, catalog.NewRefusal(catalog.WrongState, "the run has ended")
+	case run.load.phase == phaseInconsistent:
+		return nil, catalog.NewRefusal(catalog.WrongState, "%s", run.load.inconsistency.formatReason(run.description))
+	case run.load.phase != phaseLoaded:
+		return nil, catalog.NewRefusal(catalog.Unavailable, "the coordinator is loading the run")
+	default:
+		return run, nil
+	}
+}
+
+func (run *activeRun) convertStepStatus(step dispatch.StepStatus) *pb.StepStatus {
+	return &pb.StepStatus{
+		AgentId: run.load.ids[step.Agent], Step: int32(step.Step), Phase: string(step.Phase),
+		Worker: step.WorkerName, Age: durationpb.New(step.Age), FailureCount: int32(step.FailureCount),
+	}
+}

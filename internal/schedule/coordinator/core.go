@@ -1,0 +1,145 @@
+// Package coordinator makes every decision of the leader of shard 0: which workers it
+// waits for, when a run's history may be continued, and how runs change state.
+//
+// A Core has no goroutine, clock or socket. Its driver passes in events, calls Decide,
+// performs the I/O that the output lists, and reports the results as further events.
+// Equal configurations and events give equal outputs. The server and the simulation
+// are its two drivers.
+//
+// Only the catalog and the roster are replicated. The rest is rebuilt by each Core, and
+// a deposed one is harmless: load.go shows why it cannot cause a wrong record, and
+// roster.go why its successor repeats no call.
+package coordinator
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
+)
+
+// Config is the state of shard 0 after every entry of earlier coordinators.
+type Config struct {
+	// Seed is random. A term would not do, because a rollback reuses terms.
+	Seed       uint64
+	ShardCount int
+	Runs       []*pb.Run
+	Roster     *pb.Roster
+	Logger     *slog.Logger
+}
+
+// Core coordinates for at most one term. Its time begins at 0. It is not safe for concurrent use.
+type Core struct {
+	shardCount int
+	logger     *slog.Logger
+	random     *rand.Rand
+	now        time.Duration
+	output     Output
+
+	catalog    *catalog.Catalog
+	dispatcher *dispatch.Dispatcher
+	// runs has every running or paused run.
+	runs         map[world.RunUID]*activeRun
+	valueBudgets valueBudgets
+
+	requestState
+	rosterState
+	sessionState
+	barrierState
+}
+
+// New returns a Core that continues what earlier coordinators left half done.
+func New(config Config) *Core {
+	core := &Core{
+		shardCount: config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
+		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
+		runs:         map[world.RunUID]*activeRun{},
+		valueBudgets: valueBudgets{public: publicByteBudget, private: privateByteBudget},
+		requestState: requestState{operations: map[OperationID]*operation{}},
+		rosterState:  newRosterState(config.Roster),
+		sessionState: newSessionState(),
+	}
+	var completedUIDs []world.RunUID
+	for _, uid := range core.catalog.ListUIDs() {
+		switch entry := core.catalog.Get(uid); {
+		case entry.IsActive():
+			core.activateRun(entry)
+		case !entry.IsVisible():
+			core.dropRun(uid, func() {})
+		case entry.GetState() == pb.RunState_RUN_STATE_COMPLETED:
+			completedUIDs = append(completedUIDs, uid)
+		}
+	}
+	core.auditCompletedRuns(completedUIDs)
+	return core
+}
+
+// Handle processes one event. Its consequences are in the next Output.
+func (core *Core) Handle(now time.Duration, event Event) {
+	if core.output.Err == nil {
+		core.now = now
+		event.applyTo(core)
+	}
+}
+
+// Decide returns the consequences of the events since its last call. Calling it once
+// for many events batches their messages. Output.Tasks is valid until the next call.
+func (core *Core) Decide(now time.Duration) Output {
+	if core.output.Err != nil {
+		return Output{Err: core.output.Err}
+	}
+	core.now = now
+	core.expireAbsentWorkers()
+	core.executeDecisions(core.dispatcher.Decide(now))
+	core.endDrainedSessions()
+	core.sendBarrier()
+	core.saveRoster()
+	output := core.output
+	core.output = Output{Tasks: output.Tasks[:0]}
+	return output
+}
+
+// GetDeadline returns the time at which Decide must be called even if no event arrives.
+// It is meaningful directly after Decide, and may lie in the past.
+func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
+	deadline, ok = core.dispatcher.GetDeadline()
+	if len(core.absentWorkers) > 0 && (!ok || core.nextExpiry < deadline) {
+		return core.nextExpiry, true
+	}
+	return deadline, ok
+}
+
+func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
+	core.output.Tasks = slices.Grow(core.output.Tasks, len(decisions.Starts))
+	for _, start := range decisions.Starts {
+		task := core.runs[start.Run].buildTask(core.workerSessions[start.Worker].id, start)
+		core.output.Tasks = append(core.output.Tasks, task)
+	}
+	core.output.Confirms = core.addressCalls(decisions.Confirms)
+	core.output.Cancels = core.addressCalls(decisions.Cancels)
+	for _, pause := range decisions.Pauses {
+		if run := core.runs[pause.Run]; run != nil {
+			core.pauseRun(pause.Run, run.formatPauseReason(pause), pause.Response, ignoreResult)
+		}
+	}
+	for _, uid := range decisions.LedgerSaves {
+		if core.runs[uid] != nil {
+			core.editEntry(uid, func(*pb.Run) {})
+		}
+	}
+}
+
+// addressCalls omits the calls whose session has ended since they were decided.
+func (core *Core) addressCalls(assignments []dispatch.Assignment) (calls []SessionCall) {
+	for _, assignment := range assignments {
+		if session := core.workerSessions[assignment.Worker]; session != nil {
+			calls = append(calls, SessionCall{session.id, assignment.Call})
+		}
+	}
+	return calls
+}

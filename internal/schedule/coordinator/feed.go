@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// SavedStep is the part of a record that scheduling needs. It owns its bytes.
+type SavedStep struct {
+	world.AgentStep
+	Position        world.Position
+	Public, Private world.Value
+}
+
+// DecodeSteps decodes the records of a pb.FollowResponse. It needs no Core, so feeds can call it concurrently.
+func DecodeSteps(batch []byte) (steps []SavedStep, err error) {
+	for record := new(world.Record); len(batch) > 0; {
+		if batch, err = world.DecodeRecord(batch, record); err != nil {
+			return nil, err
+		}
+		// The copies keep one small value from pinning the whole batch.
+		public, private := record.Public, record.Private
+		public.Bytes, private.Bytes = bytes.Clone(public.Bytes), bytes.Clone(private.Bytes)
+		steps = append(steps, SavedStep{record.AgentStep, record.Position, public, private})
+	}
+	return steps, nil
+}
+
+// feed is what a load has seen of one shard. A lagging feed only makes agents look slower,
+// which blocks more steps and never fewer.
+type feed struct {
+	progress *pb.Progress
+	// savedStepCount is what progress.SavedSteps must be for the steps seen so far.
+	savedStepCount int64
+	// isCaughtUp is set by the first progress in the load's generation.
+	isCaughtUp bool
+	reopening  OperationID
+}
+
+func (run *activeRun) getLowestKnownClock() world.Step {
+	if run.load.phase == phaseLoaded {
+		return run.schedule.GetLowestClock()
+	}
+	return run.load.firstStep
+}
+
+func (core *Core) followShard(run *activeRun, shard int) {
+	following := &operation{
+		Operation: Operation{Kind: Follow, Shard: shard, Run: run.uid, FirstStep: run.load.firstStep}, load: run.load,
+	}
+	following.onSteps = func(event StepsReceived) {
+		if event.Progress != nil {
+			following.FailureCount = 0
+		}
+		if finding := core.applySteps(run, shard, event); finding != "" {
+			core.distrustHistory(run, shard, finding)
+		} else if event.Progress != nil {
+			core.applyProgress(run, shard, event.Progress)
+		}
+	}
+	following.onEnd = func(result OperationEnded) {
+		if errors.Is(result.Err, ErrAbsent) {
+			core.distrustHistory(run, shard, fmt.Sprintf("has lost step %d", following.FirstStep))
+			return
+		}
+		following.FirstStep = run.getLowestKnownClock()
+		core.retryOperation(following)
+		// The likely cause is a new leader, which should not wait for the feed to find it sealed.
+		core.reopenShard(run, shard, 0)
+	}
+	core.startOperation(following)
+}
+
+// applySteps ignores the steps that a new stream repeats. It describes any contradiction with earlier messages.
+func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (finding string) {
+	load, feed := run.load, &run.load.feeds[shard]
+	if event.Progress != nil && event.Progress.GetGeneration() != load.generation.GetId() {
+		return "is in another generation"
+	}
+	for index := range event.Steps {
+		saved := &event.Steps[index]
+		clock := load.values.agents[saved.Agent].clock
+		if saved.Step <= clock {
+			continue
+		} else if saved.Step > clock+1 {
+			return fmt.Sprintf("skipped from step %d to step %d of agent %d", clock, saved.Step, saved.Agent)
+		}
+		feed.savedStepCount++
+		switch state := load.values.addStep(saved); {
+		case load.phase == phaseLoaded:
+			run.schedule.Advance(saved.Agent, state)
+			run.lastSaveTime = core.now
+		case saved.Step == load.firstStep:
+			load.initialStates[saved.Agent] = state
+			feed.savedStepCount += int64(saved.Step) - int64(run.description.GetSpec().GetFirstStep()) - 1
+		default:
+			load.laterStates = append(load.laterStates, world.Neighbor{Agent: saved.Agent, State: state})
+		}
+	}
+	if event.Progress != nil && event.Progress.GetSavedSteps() != feed.savedStepCount {
+		return fmt.Sprintf("has %d saved steps, but had %d", event.Progress.GetSavedSteps(), feed.savedStepCount)
+	}
+	return ""
+}
+
+func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress) {
+	feed := &run.load.feeds[shard]
+	feed.progress, feed.isCaughtUp = progress, true
+	if progress.GetSealed() {
+		core.reopenShard(run, shard, 0)
+	}
+	if run.load.phase == phaseLoaded {
+		core.observeProgress(run)
+	} else {
+		core.finishLoadIfCaughtUp(run)
+	}
+}
+
+// reopenShard has no effect on a shard that lacks a step that the feed has delivered. The steps
+// of one generation form a sequence, and a rollback leaves a prefix of it, so a count decides that.
+func (core *Core) reopenShard(run *activeRun, shard, failureCount int) {
+	feed := &run.load.feeds[shard]
+	core.cancelOperation(feed.reopening)
+	reopening := &operation{load: run.load, Operation: Operation{
+		Kind: Propose, Shard: shard, FailureCount: failureCount,
+		Command: run.buildOpenCommand(run.load.generation.GetId(), feed.savedStepCount),
+	}}
+	reopening.onEnd = func(result OperationEnded) {
+		if result.Err != nil {
+			core.reopenShard(run, shard, failureCount+1)
+		}
+	}
+	core.startOperation(reopening)
+	feed.reopening = reopening.ID
+}
+
+func (core *Core) observeProgress(run *activeRun) {
+	lowestClock := run.schedule.GetLowestClock()
+	run.load.values.releaseReplaced(lowestClock)
+	run.schedule.SetProgress(run.load.sumProgress())
+	if lowestClock == world.Step(run.description.GetSpec().GetSteps()) {
+		core.endRun(run.uid, pb.RunState_RUN_STATE_COMPLETED, ignoreResult)
+	}
+}

@@ -1,0 +1,166 @@
+package coordinator
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+const (
+	runUID   = 7
+	lastStep = 10
+)
+
+// fakeShard stores one agent, whose index is the shard's. All agents see each other.
+type fakeShard struct {
+	clock      world.Step
+	generation uint64
+	isSealed   bool
+	// While isSilent, the feed delivers nothing.
+	isSilent  bool
+	following Operation
+}
+
+// fixture drives a Core whose I/O completes at once.
+type fixture struct {
+	*testing.T
+	core   *Core
+	now    time.Duration
+	shards [2]fakeShard
+	entry  *pb.Run
+	roster *pb.Roster
+	// While holdsCommands, commands for shard 0 collect in heldCommands.
+	holdsCommands bool
+	heldCommands  []*pb.Command
+	// sent accumulates the outputs.
+	sent Output
+}
+
+func newFixture(t *testing.T) *fixture {
+	return &fixture{T: t, entry: &pb.Run{Uid: runUID, Name: "demo", State: pb.RunState_RUN_STATE_RUNNING, Spec: &pb.RunSpec{
+		Steps: lastStep, AgentCount: 2, Width: 4, Height: 4, Radius: 4, MaxSkew: world.MaxSkew, Model: &pb.Model{},
+	}}}
+}
+
+// startCore replaces the coordinator.
+func (f *fixture) startCore() {
+	f.now, f.sent = 0, Output{}
+	f.core = New(Config{
+		Seed: f.shards[0].generation, ShardCount: len(f.shards), Runs: []*pb.Run{f.entry}, Roster: f.roster,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	f.handleEvents()
+}
+
+func (f *fixture) handleEvents(events ...Event) {
+	for isFirst := true; isFirst || len(events) > 0; isFirst = false {
+		for _, event := range events {
+			f.core.Handle(f.now, event)
+		}
+		output := f.core.Decide(f.now)
+		f.sent = Output{
+			Tasks: append(f.sent.Tasks, output.Tasks...), Cancels: append(f.sent.Cancels, output.Cancels...),
+			Replies: append(f.sent.Replies, output.Replies...), Barrier: max(f.sent.Barrier, output.Barrier),
+			EndedSessions: append(f.sent.EndedSessions, output.EndedSessions...), Err: output.Err,
+		}
+		events = nil
+		for f.heldCommands = append(f.heldCommands, output.Commands...); !f.holdsCommands && len(f.heldCommands) > 0; {
+			f.applyCommand(&f.shards[0], f.heldCommands[0])
+			events, f.heldCommands = append(events, CommandApplied{}), f.heldCommands[1:]
+		}
+		for _, operation := range output.Operations {
+			events = append(events, f.performOperation(operation))
+		}
+	}
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.now += duration
+	f.handleEvents()
+}
+
+func (f *fixture) applyCommand(shard *fakeShard, command *pb.Command) {
+	switch kind := command.GetKind().(type) {
+	case *pb.Command_PutRun:
+		f.entry = kind.PutRun
+	case *pb.Command_PutRoster:
+		f.roster = kind.PutRoster
+	case *pb.Command_OpenRun:
+		if kind.OpenRun.PreviousGeneration == shard.generation && kind.OpenRun.MinSavedSteps <= int64(shard.clock) {
+			shard.generation, shard.isSealed = kind.OpenRun.Generation.Id, false
+		}
+	case *pb.Command_RewindRun:
+		shard.generation, shard.clock = kind.RewindRun.Generation.Id, world.Step(kind.RewindRun.Generation.MinStep)
+	case *pb.Command_DropRun:
+		shard.clock = -1
+	}
+}
+
+func (shard *fakeShard) getProgress() *pb.Progress {
+	return &pb.Progress{
+		MinStep: int32(shard.clock), MaxStep: int32(shard.clock), SavedSteps: int64(shard.clock),
+		Generation: shard.generation, Sealed: shard.isSealed,
+	}
+}
+
+func (f *fixture) performOperation(operation Operation) Event {
+	shard := &f.shards[operation.Shard]
+	if f.applyCommand(shard, operation.Command); operation.Kind != Follow {
+		return OperationEnded{Operation: operation.ID, IDs: []string{"ada", "bo"}, Progress: shard.getProgress()}
+	}
+	shard.following = operation
+	return f.readFeed(operation.Shard)
+}
+
+// readFeed repeats the known steps, as a new stream does.
+func (f *fixture) readFeed(index int) Event {
+	shard := &f.shards[index]
+	event := StepsReceived{Operation: shard.following.ID}
+	if shard.isSilent {
+		return event
+	}
+	for step := shard.following.FirstStep; step <= shard.clock; step++ {
+		saved := SavedStep{AgentStep: world.AgentStep{Agent: world.AgentIndex(index), Step: step}}
+		event.Steps = append(event.Steps, saved)
+	}
+	event.Progress = shard.getProgress()
+	return event
+}
+
+// openSession uses the worker's id as the session's.
+func (f *fixture) openSession(worker uint64, calls ...*pb.AnnouncedCall) {
+	announcement := &pb.Announcement{WorkerId: worker, SlotCount: 4, Calls: calls}
+	f.handleEvents(SessionOpened{SessionID(worker), &pb.WorkerMessage{Announcement: announcement}})
+}
+
+func (f *fixture) echoBarrier(session SessionID) {
+	f.handleEvents(MessageReceived{session, &pb.WorkerMessage{Barrier: f.sent.Barrier}})
+}
+
+func (f *fixture) requestState(state pb.RunState) {
+	f.handleEvents(StateRequested{Run: runUID, State: state})
+}
+
+func (f *fixture) takeReply() Reply {
+	f.Helper()
+	require.Len(f, f.sent.Replies, 1)
+	reply := f.sent.Replies[0]
+	f.sent.Replies = nil
+	return reply
+}
+
+func (f *fixture) listCalledSteps() (steps []world.AgentStep) {
+	for _, task := range f.sent.Tasks {
+		if !task.Recheck {
+			steps = append(steps, task.AgentStep)
+		}
+	}
+	slices.SortFunc(steps, func(a, b world.AgentStep) int { return int(a.Agent - b.Agent) })
+	return steps
+}

@@ -1,0 +1,125 @@
+package coordinator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// restartShard seals a shard at the given clock and breaks its feed.
+func (f *fixture) restartShard(index int, clock world.Step) {
+	shard := &f.shards[index]
+	shard.clock, shard.isSealed = clock, true
+	f.handleEvents(OperationEnded{Operation: shard.following.ID, Err: errors.New("connection reset")})
+}
+
+func TestShardIsReopenedOnlyIfItKeptEveryKnownStep(t *testing.T) {
+	f := newFixture(t)
+	f.shards[0].clock, f.shards[1].clock = 3, 4
+	f.startCore()
+	f.restartShard(1, 4)
+	require.False(t, f.shards[1].isSealed)
+	require.NoError(t, f.sent.Err)
+
+	f.restartShard(1, 3)
+	require.True(t, f.shards[1].isSealed)
+	require.ErrorContains(t, f.sent.Err, "shard 1 has 3 saved steps, but had 4")
+}
+
+func TestInconsistentCutIsRefusedUntilItIsRewound(t *testing.T) {
+	f := newFixture(t)
+	f.shards[0].clock, f.shards[1].clock = 5, 3
+	f.startCore()
+	f.openSession(1, &pb.AnnouncedCall{CallId: 5, RunUid: runUID, Agent: 0, Step: 6})
+	require.Equal(t, paused, f.entry.State)
+	require.Contains(t, f.entry.Reason, `step 5 of agent "ada" was computed after step 4 of agent "bo"`)
+	f.requestState(running)
+	require.ErrorContains(t, f.takeReply().Err, "`outstep rewind demo` returns every agent to step 3")
+
+	f.handleEvents(RewindRequested{Run: runUID, DryRun: true})
+	require.EqualValues(t, 2, f.takeReply().Rewind.DiscardedSteps)
+	require.EqualValues(t, 5, f.shards[0].clock)
+	f.handleEvents(RewindRequested{Run: runUID})
+	require.NoError(t, f.takeReply().Err)
+	require.Empty(t, f.sent.Tasks)
+
+	f.requestState(running)
+	require.NoError(t, f.takeReply().Err)
+	require.Equal(t, []world.AgentStep{{Agent: 0, Step: 4}, {Agent: 1, Step: 4}}, f.listCalledSteps())
+	f.handleEvents(RewindRequested{Run: runUID})
+	require.Empty(t, f.takeReply().Rewind.Inconsistency)
+}
+
+func TestResumeAcceptsAShardWhoseStepsWerePutBack(t *testing.T) {
+	f := newFixture(t)
+	f.shards[0].clock, f.shards[1].clock = 5, 3
+	f.startCore()
+	f.shards[1].clock = 5
+	f.requestState(running)
+	require.NoError(t, f.takeReply().Err)
+	require.Equal(t, running, f.entry.State)
+}
+
+func TestRunThatAShardLacksCannotBeRewound(t *testing.T) {
+	f := newFixture(t)
+	f.shards[1].clock = -1
+	f.startCore()
+	f.handleEvents(RewindRequested{Run: runUID})
+	require.ErrorContains(t, f.takeReply().Err, "shard 1 lacks the initial states")
+}
+
+func TestCompletedRunThatLostStepsIsPaused(t *testing.T) {
+	for clock, expectedReason := range map[world.Step]string{lastStep: "", 9: "resume it", 8: "outstep rewind"} {
+		f := newFixture(t)
+		f.entry.State, f.shards[0].clock, f.shards[1].clock = completed, lastStep, clock
+		f.startCore()
+		require.Equal(t, clock == lastStep, f.entry.State == completed)
+		require.Contains(t, f.entry.Reason, expectedReason)
+	}
+}
+
+// parseLineage reads a digit as a generation that began at that step, * as its records, and ~ as truncation.
+func parseLineage(text string) *pb.Lineage {
+	lineage := &pb.Lineage{}
+	for _, symbol := range text {
+		switch symbol {
+		case '~':
+			lineage.Truncated = true
+		case '*':
+			lineage.Generations[len(lineage.Generations)-1].HasRecords = true
+		default:
+			lineage.Generations = append(lineage.Generations, &pb.Generation{Id: uint64(symbol), MinStep: symbol - '0'})
+		}
+	}
+	return lineage
+}
+
+func TestCheckLineages(t *testing.T) {
+	const consistent = -1
+	for lineages, expectedStep := range map[string]world.Step{
+		" ":           consistent,
+		"1*2* 12":     consistent,
+		"1*23 1*":     consistent, // Interrupted loads.
+		"1*2*4 1*3*4": consistent, // A rewind has joined two branches.
+		"~3*4* 1*3*4": consistent,
+		"1*4* 1*":     4,
+		"1*5* 1*3":    3,
+		"2* ":         2,
+		"~5* 1*":      0,
+	} {
+		var shards []*pb.Progress
+		for text := range strings.SplitSeq(lineages, " ") {
+			shards = append(shards, &pb.Progress{MinStep: 9, Lineage: parseLineage(text)})
+		}
+		if found := CheckLineages(&pb.RunSpec{}, shards); expectedStep == consistent {
+			require.Nil(t, found, lineages)
+		} else {
+			require.Equal(t, expectedStep, found.commonStep, lineages)
+		}
+	}
+}

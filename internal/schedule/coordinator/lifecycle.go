@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
+	"outstep/internal/world"
+)
+
+// No state change holds a lock, so a run that waits delays no other. Instead, each change
+// checks its transition again after every wait, and takes effect when it is proposed.
+
+func ignoreResult(error) {}
+
+// putEntry saves entry, which it takes over, with the current ledger of an active run.
+func (core *Core) putEntry(entry *pb.Run) {
+	run := core.runs[world.RunUID(entry.GetUid())]
+	if run != nil {
+		entry.Ledger = run.schedule.PrepareLedger()
+	}
+	core.catalog.Put(entry)
+	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutRun{PutRun: entry}})
+	if run != nil {
+		core.afterCommands(func() { run.schedule.HandleLedgerSaved(entry.GetLedger()) })
+	}
+}
+
+func (core *Core) editEntry(uid world.RunUID, edit func(entry *pb.Run)) {
+	entry := proto.CloneOf(core.catalog.Get(uid))
+	edit(entry)
+	core.putEntry(entry)
+}
+
+func (core *Core) saveState(uid world.RunUID, state pb.RunState, reason string, rejectedResponse []byte) {
+	core.editEntry(uid, func(entry *pb.Run) {
+		entry.State, entry.Reason, entry.RejectedResponse = state, reason, rejectedResponse
+	})
+}
+
+func (core *Core) savePause(uid world.RunUID, reason string, rejectedResponse []byte) {
+	core.logger.Warn("pausing run", "run", core.catalog.Get(uid).GetName(), "reason", reason)
+	core.saveState(uid, pb.RunState_RUN_STATE_PAUSED, reason, rejectedResponse)
+}
+
+// needsTransition reports whether the run must change to state. If not, it calls onDone.
+func (core *Core) needsTransition(uid world.RunUID, state pb.RunState, onDone func(error)) bool {
+	isChange, err := catalog.CheckTransition(core.catalog.Get(uid), state)
+	if !isChange {
+		onDone(err)
+	}
+	return isChange
+}
+
+func (event StateRequested) applyTo(core *Core) {
+	sendReply := func(err error) { core.sendReply(Reply{Request: event.Request, Err: err}) }
+	switch event.State {
+	case pb.RunState_RUN_STATE_PAUSED:
+		core.pauseRun(event.Run, "paused on request", nil, sendReply)
+	case pb.RunState_RUN_STATE_RUNNING:
+		core.resumeRun(event.Run, sendReply)
+	default:
+		core.endRun(event.Run, event.State, sendReply)
+	}
+}
+
+// afterCallsStop calls saveChange once no further call of the run can start, so none starts after
+// a reader has seen the new state. If the transition is void or refused, it calls onDone instead.
+func (core *Core) afterCallsStop(uid world.RunUID, state pb.RunState, onDone func(error), saveChange func()) {
+	if !core.needsTransition(uid, state, onDone) {
+		return
+	}
+	run := core.runs[uid]
+	if run == nil {
+		saveChange()
+		return
+	}
+	core.addHold(run, 1)
+	core.afterBarrier(func() {
+		if core.needsTransition(uid, state, onDone) {
+			saveChange()
+		}
+		core.addHold(run, -1)
+	})
+}
+
+// pauseRun leaves a paused run its first reason.
+func (core *Core) pauseRun(uid world.RunUID, reason string, rejectedResponse []byte, onDone func(error)) {
+	core.afterCallsStop(uid, pb.RunState_RUN_STATE_PAUSED, onDone, func() {
+		core.savePause(uid, reason, rejectedResponse)
+		onDone(nil)
+	})
+}
+
+func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
+	core.afterHistoryCheck(uid, func(found *Inconsistency) {
+		if !core.needsTransition(uid, pb.RunState_RUN_STATE_RUNNING, onDone) {
+			return
+		}
+		run := core.runs[uid]
+		obstacle := core.catalog.Get(uid).CheckBudgets(run.load.sumProgress())
+		if found != nil {
+			obstacle = errors.New(found.formatReason(run.description))
+		}
+		if obstacle != nil {
+			name := run.description.GetName()
+			onDone(catalog.NewRefusal(catalog.WrongState, "run %q cannot resume: %s", name, obstacle))
+			return
+		}
+		// Calls wait for the commit, since readers see the run paused until then.
+		core.addHold(run, 1)
+		core.saveState(uid, pb.RunState_RUN_STATE_RUNNING, "", nil)
+		core.afterCommands(func() { core.addHold(run, -1) })
+		onDone(nil)
+	})
+}
+
+// endRun moves a run to the completed, canceled or deleting state, and aborts its calls.
+func (core *Core) endRun(uid world.RunUID, state pb.RunState, onDone func(error)) {
+	core.afterCallsStop(uid, state, onDone, func() {
+		core.logger.Info("run ended", "run", core.catalog.Get(uid).GetName(), "state", state)
+		core.saveState(uid, state, "", nil)
+		if run := core.runs[uid]; run != nil {
+			core.deactivateRun(run)
+		}
+		if state == pb.RunState_RUN_STATE_DELETING {
+			core.dropRun(uid, func() { onDone(nil) })
+		} else {
+			onDone(nil)
+		}
+	})
+}
+
+// dropRun removes an invisible run. Shard 0 is last, so the catalog entry remains for the
+// next coordinator until all records are gone.
+func (core *Core) dropRun(uid world.RunUID, onDropped func()) {
+	command := &pb.Command{Kind: &pb.Command_DropRun{DropRun: uint64(uid)}}
+	core.afterCommands(func() {
+		core.proposeToOtherShards(nil, func(int) *pb.Command { return command }, func() {
+			core.catalog.Remove(uid)
+			core.proposeCommand(command)
+			onDropped()
+		})
+	})
+}

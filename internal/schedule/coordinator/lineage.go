@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// Inconsistency describes shards that do not hold one cut of one history.
+type Inconsistency struct {
+	Cause string
+	// commonStep is a step up to which every shard has every record, all of one history.
+	// It is below the run's first step if there is none.
+	commonStep world.Step
+}
+
+// CheckLineages returns nil if the shards' records all belong to one history. A nil shard lacks the run.
+//
+// A generation is applied only to shards that passed this check together, or that it rewinds to
+// their common step. So the shards agree up to the latest generation that all of them list. A later
+// generation saved records only after every shard had applied it. If it has records, a shard that
+// does not list it is therefore older than that generation, or on another branch. Every branch
+// began with a generation, and shares with the others the steps that were complete at that time.
+func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
+	firstStep := world.Step(spec.GetFirstStep())
+	shardCounts := map[uint64]int{}
+	for shard, progress := range shards {
+		if progress == nil || world.Step(progress.GetMinStep()) < firstStep {
+			return &Inconsistency{fmt.Sprintf("shard %d lacks the initial states", shard), firstStep - 1}
+		}
+		for _, generation := range progress.GetLineage().GetGenerations() {
+			shardCounts[generation.GetId()]++
+		}
+	}
+	found := Inconsistency{commonStep: world.Step(pb.SumProgress(shards).GetMinStep())}
+	for shard, progress := range shards {
+		generations := progress.GetLineage().GetGenerations()
+		if progress.GetLineage().GetTruncated() {
+			dropped := &pb.Generation{MinStep: int32(firstStep), HasRecords: true}
+			generations = slices.Concat([]*pb.Generation{dropped}, generations)
+		}
+		for _, generation := range slices.Backward(generations) {
+			if shardCounts[generation.GetId()] == len(shards) {
+				break
+			}
+			found.commonStep = min(found.commonStep, world.Step(generation.GetMinStep()))
+			if generation.GetHasRecords() && found.Cause == "" {
+				found.Cause = fmt.Sprintf("shard %d has steps from a period that another shard has no record of", shard)
+			}
+		}
+	}
+	if found.Cause == "" {
+		return nil
+	}
+	return &found
+}
+
+func checkSkew(lowest, highest, maxSkew world.Step) *Inconsistency {
+	if highest-lowest <= maxSkew {
+		return nil
+	}
+	return &Inconsistency{fmt.Sprintf("clocks range from %d to %d, beyond max_skew", lowest, highest), lowest}
+}

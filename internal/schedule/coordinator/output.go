@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
+)
+
+// Output lists what the driver must do. Each session receives its part in the order of the fields.
+type Output struct {
+	Tasks             []Task
+	Confirms, Cancels []SessionCall
+	// EndedRuns and Barrier, unless 0, go to every session.
+	EndedRuns     []world.RunUID
+	Barrier       uint64
+	EndedSessions []EndedSession
+
+	// Commands are applied to shard 0 in order, within the coordinator's term. If one
+	// fails its outcome is unknown, and the driver discards the Core.
+	Commands   []*pb.Command
+	Operations []Operation
+	// CanceledOperations may include some of Operations. Their further events are ignored.
+	CanceledOperations []OperationID
+	Replies            []Reply
+
+	// Err, unless nil, tells the driver to end all sessions and start a new Core.
+	Err error
+}
+
+// Task is a call or a recheck, with its input. It refers only to immutable data.
+type Task struct {
+	dispatch.Start
+	Session SessionID
+	// Description is the part of the catalog entry that workers need.
+	Description *pb.Run
+	Generation  uint64
+	// IDs is indexed by agent.
+	IDs       []string
+	State     world.State
+	Private   world.Value
+	Neighbors []world.Neighbor
+}
+
+// SessionCall names a call and the session of its worker.
+type SessionCall struct {
+	Session SessionID
+	Call    dispatch.CallID
+}
+
+// EndedSession is a session whose worker is drained, or else has opened a newer one.
+type EndedSession struct {
+	Session   SessionID
+	IsDrained bool
+}
+
+// OperationID identifies one attempt at an Operation.
+type OperationID uint64
+
+// OperationKind selects what an Operation does.
+type OperationKind int
+
+const (
+	// ReadIDs reads the run's agent ids.
+	ReadIDs OperationKind = iota
+	// ReadLineage reads the shard's progress, with its lineage. It is linearizable.
+	ReadLineage
+	// Follow streams the shard's steps from FirstStep on. Its beginning is linearizable.
+	Follow
+	// Propose applies Command through the shard's leader.
+	Propose
+)
+
+// Operation is one attempt at a request to a shard.
+type Operation struct {
+	ID        OperationID
+	Kind      OperationKind
+	Shard     int
+	Run       world.RunUID
+	FirstStep world.Step
+	Command   *pb.Command
+	// FailureCount is the number of consecutive failed attempts, for which the driver backs off first.
+	FailureCount int
+}
+
+// Reply answers a request.
+type Reply struct {
+	Request RequestID
+	Run     *pb.Run
+	Rewind  *pb.RewindResponse
+	// Err is a *catalog.Refusal, or the error of UpdateRequested.Edit.
+	Err error
+}

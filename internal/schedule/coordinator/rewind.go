@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
+	"outstep/internal/world"
+)
+
+func (found *Inconsistency) isRepairable(entry *pb.Run) bool {
+	return found.commonStep >= world.Step(entry.GetSpec().GetFirstStep())
+}
+
+func (found *Inconsistency) formatReason(entry *pb.Run) string {
+	remedy := fmt.Sprintf("`outstep rewind %s` returns every agent to step %d", entry.GetName(), found.commonStep)
+	if !found.isRepairable(entry) {
+		remedy = "put back its newer data directories, or use `outstep restore` in a cluster without this run"
+	}
+	return fmt.Sprintf("saved steps were lost or rolled back: %s; %s", found.Cause, remedy)
+}
+
+// refuseHistory pauses a run without loading it. No call or recheck of it starts.
+func (core *Core) refuseHistory(run *activeRun, found *Inconsistency) {
+	core.endLoad(run.load)
+	run.load.phase, run.load.inconsistency = phaseInconsistent, found
+	core.savePause(run.uid, found.formatReason(run.description), nil)
+	core.addHold(run, 0)
+	core.runLoadCallbacks(run)
+}
+
+// afterHistoryCheck passes the current inconsistency of a run, or nil, to callback.
+func (core *Core) afterHistoryCheck(uid world.RunUID, callback func(*Inconsistency)) {
+	core.auditCompletedRun(uid, func() {
+		core.afterLoad(uid, func() {
+			if run := core.runs[uid]; run != nil && run.load.phase == phaseInconsistent {
+				callback(run.load.inconsistency)
+			} else {
+				callback(nil)
+			}
+		})
+	})
+}
+
+// auditCompletedRuns takes one run at a time, so that their number does not delay a failover.
+func (core *Core) auditCompletedRuns(uids []world.RunUID) {
+	if len(uids) > 0 {
+		core.auditCompletedRun(uids[0], func() { core.auditCompletedRuns(uids[1:]) })
+	}
+}
+
+// auditCompletedRun pauses a run that the catalog lists as completed, but the shards do not.
+func (core *Core) auditCompletedRun(uid world.RunUID, onDone func()) {
+	entry := core.catalog.Get(uid)
+	if entry.GetState() != pb.RunState_RUN_STATE_COMPLETED {
+		onDone()
+		return
+	}
+	core.readLineages(nil, uid, func(shards []*pb.Progress) {
+		spec := entry.GetSpec()
+		isIntact := CheckLineages(spec, shards) == nil && pb.SumProgress(shards).GetMinStep() == spec.GetSteps()
+		if !isIntact && core.catalog.Get(uid).GetState() == pb.RunState_RUN_STATE_COMPLETED {
+			core.savePause(uid, "the run had completed, but a shard has lost steps; resume it to compute them again", nil)
+			core.activateRun(core.catalog.Get(uid))
+		}
+		onDone()
+	})
+}
+
+func (event RewindRequested) applyTo(core *Core) {
+	core.afterHistoryCheck(event.Run, func(found *Inconsistency) {
+		reply, entry := Reply{Request: event.Request, Rewind: &pb.RewindResponse{}}, core.catalog.Get(event.Run)
+		_, reply.Err = catalog.CheckTransition(entry, pb.RunState_RUN_STATE_PAUSED)
+		switch {
+		case reply.Err != nil || found == nil:
+		case !found.isRepairable(entry):
+			reply.Err = catalog.NewRefusal(catalog.WrongState, "%s", found.formatReason(entry))
+		default:
+			run, spec := core.runs[event.Run], entry.GetSpec()
+			keptCount := (int64(found.commonStep) - int64(spec.GetFirstStep())) * int64(spec.GetAgentCount())
+			reply.Rewind = &pb.RewindResponse{
+				Inconsistency: found.Cause, Step: int32(found.commonStep),
+				DiscardedSteps: run.load.sumProgress().GetSavedSteps() - keptCount,
+			}
+			if !event.DryRun {
+				core.rewindRun(run, reply)
+				return
+			}
+		}
+		core.sendReply(reply)
+	})
+}
+
+// rewindRun needs no transaction: if it is interrupted, the next load judges the shards afresh.
+func (core *Core) rewindRun(run *activeRun, reply Reply) {
+	load, step := run.load, world.Step(reply.Rewind.GetStep())
+	core.logger.Warn("rewinding run", "run", run.description.GetName(), "step", step,
+		"discarded_steps", reply.Rewind.GetDiscardedSteps())
+	load.phase, load.generation = phaseOpening, core.drawGeneration(step)
+	core.editEntry(run.uid, func(entry *pb.Run) {
+		entry.RewindGeneration, entry.Reason = load.generation.GetId(), fmt.Sprintf("rewound to step %d", step)
+	})
+	buildCommand := func(shard int) *pb.Command {
+		return &pb.Command{Kind: &pb.Command_RewindRun{RewindRun: &pb.RewindRun{
+			RunUid: uint64(run.uid), Generation: load.generation,
+			PreviousGeneration: load.feeds[shard].progress.GetGeneration(),
+		}}}
+	}
+	core.proposeToAllShards(load, buildCommand, func() { core.startLoad(run) })
+	core.afterLoad(run.uid, func() {
+		if run.load.phase == phaseInconsistent {
+			reply.Err = catalog.NewRefusal(catalog.WrongState, "a shard changed during the rewind: %s",
+				run.load.inconsistency.formatReason(run.description))
+		}
+		core.sendReply(reply)
+	})
+}

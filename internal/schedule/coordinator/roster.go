@@ -1,0 +1,118 @@
+package coordinator
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
+)
+
+// A call is paid for, so a new coordinator must not start a step that a live worker is
+// still computing. It learns of such calls only from the workers' announcements, so it
+// has to know which workers to expect:
+//
+//  1. A session is admitted only once the saved roster lists its worker, and the worker
+//     stays listed until it is drained or counts as crashed.
+//  2. So the roster that a new coordinator reads lists every worker that had a session.
+//  3. The new coordinator starts no call until each of them has announced its calls, or
+//     has been absent for SessionTimeout, by which time it counts as crashed.
+//
+// A result that is in no announcement was acknowledged, and so is saved. load.go covers those.
+
+// SessionTimeout is the silence after which either side ends a session.
+const SessionTimeout = 2 * time.Second
+
+type rosterState struct {
+	// listedWorkers maps each worker to whether the saved roster is known to list it.
+	listedWorkers map[dispatch.WorkerID]bool
+	// absentWorkers has the time at which each listed worker without a session is removed.
+	absentWorkers map[dispatch.WorkerID]time.Duration
+	// nextExpiry is at most every time in absentWorkers.
+	nextExpiry time.Duration
+	// awaitedWorkers are the absent workers of the previous coordinator.
+	awaitedWorkers map[dispatch.WorkerID]struct{}
+	// One list is saved at a time, so that many changes share an entry.
+	isRosterChanged, isSavingRoster bool
+}
+
+func newRosterState(previous *pb.Roster) rosterState {
+	state := rosterState{
+		listedWorkers: map[dispatch.WorkerID]bool{}, absentWorkers: map[dispatch.WorkerID]time.Duration{},
+		awaitedWorkers: map[dispatch.WorkerID]struct{}{}, nextExpiry: SessionTimeout,
+	}
+	for _, number := range previous.GetWorkerIds() {
+		id := dispatch.WorkerID(number)
+		state.listedWorkers[id], state.absentWorkers[id], state.awaitedWorkers[id] = true, SessionTimeout, struct{}{}
+	}
+	return state
+}
+
+func (state *rosterState) haveWorkersAnnounced() bool { return len(state.awaitedWorkers) == 0 }
+
+// listWorker reports whether the saved roster already lists the worker.
+func (state *rosterState) listWorker(id dispatch.WorkerID) (isSaved bool) {
+	delete(state.absentWorkers, id)
+	isSaved, isListed := state.listedWorkers[id]
+	if !isListed {
+		state.listedWorkers[id], state.isRosterChanged = false, true
+	}
+	return isSaved
+}
+
+func (state *rosterState) markAbsent(id dispatch.WorkerID, expiry time.Duration) {
+	state.absentWorkers[id], state.nextExpiry = expiry, min(state.nextExpiry, expiry)
+}
+
+func (core *Core) expireAbsentWorkers() {
+	if core.now < core.nextExpiry {
+		return
+	}
+	core.nextExpiry = math.MaxInt64
+	for id, expiry := range core.absentWorkers {
+		if expiry > core.now {
+			core.nextExpiry = min(core.nextExpiry, expiry)
+			continue
+		}
+		delete(core.absentWorkers, id)
+		delete(core.listedWorkers, id)
+		core.isRosterChanged = true
+		core.stopAwaitingWorker(id)
+	}
+}
+
+func (core *Core) stopAwaitingWorker(id dispatch.WorkerID) {
+	if _, isAwaited := core.awaitedWorkers[id]; !isAwaited {
+		return
+	}
+	if delete(core.awaitedWorkers, id); core.haveWorkersAnnounced() {
+		for _, uid := range core.listActiveUIDs() {
+			core.startRunIfReady(core.runs[uid])
+		}
+	}
+}
+
+func (core *Core) saveRoster() {
+	if !core.isRosterChanged || core.isSavingRoster {
+		return
+	}
+	core.isRosterChanged, core.isSavingRoster = false, true
+	ids, list := slices.Sorted(maps.Keys(core.listedWorkers)), &pb.Roster{}
+	for _, id := range ids {
+		list.WorkerIds = append(list.WorkerIds, uint64(id))
+	}
+	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: list}})
+	core.afterCommands(func() {
+		core.isSavingRoster = false
+		for _, id := range ids {
+			if wasSaved, isListed := core.listedWorkers[id]; isListed && !wasSaved {
+				core.listedWorkers[id] = true
+				if session := core.workerSessions[id]; session != nil {
+					core.admitSession(session)
+				}
+			}
+		}
+	})
+}

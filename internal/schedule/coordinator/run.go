@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
+)
+
+// activeRun is a running or paused run.
+type activeRun struct {
+	uid world.RunUID
+	// description is the part of the entry that workers need. It is replaced, never modified.
+	description *pb.Run
+	schedule    *dispatch.Run
+	load        *load
+	// loadCallbacks wait until the load has a result or the run ends.
+	loadCallbacks []func()
+
+	// holdCount is the number of unfinished state changes. No call starts during one.
+	holdCount      int
+	isPaused       bool
+	lastSaveTime   time.Duration
+	neighborBuffer []world.Neighbor
+}
+
+func describeRun(entry *pb.Run) *pb.Run {
+	return &pb.Run{
+		Uid: entry.GetUid(), Name: entry.GetName(), Spec: entry.GetSpec(), ModelChanges: entry.GetModelChanges(),
+	}
+}
+
+func (core *Core) listActiveUIDs() []world.RunUID { return slices.Sorted(maps.Keys(core.runs)) }
+
+func (core *Core) activateRun(entry *pb.Run) {
+	run := &activeRun{
+		uid: world.RunUID(entry.GetUid()), description: describeRun(entry), schedule: core.dispatcher.AddRun(entry),
+	}
+	core.runs[run.uid] = run
+	core.addHold(run, 0)
+	core.startLoad(run)
+}
+
+func (core *Core) deactivateRun(run *activeRun) {
+	delete(core.runs, run.uid)
+	core.endLoad(run.load)
+	core.dispatcher.RemoveRun(run.schedule)
+	core.output.EndedRuns = append(core.output.EndedRuns, run.uid)
+	core.runLoadCallbacks(run)
+}
+
+// addHold changes holdCount, and pauses or resumes the dispatcher to match it and the catalog.
+func (core *Core) addHold(run *activeRun, count int) {
+	run.holdCount += count
+	run.isPaused = run.holdCount > 0 || core.catalog.Get(run.uid).GetState() != pb.RunState_RUN_STATE_RUNNING
+	if run.lastSaveTime = core.now; run.isPaused {
+		run.schedule.Pause()
+	} else {
+		run.schedule.Resume()
+	}
+}
+
+// startRunIfReady allows calls once every step that has been paid for is known, as saved or as announced.
+func (core *Core) startRunIfReady(run *activeRun) {
+	if run.load.phase == phaseLoaded && core.haveWorkersAnnounced() {
+		run.schedule.Start()
+	}
+}
+
+func (run *activeRun) buildTask(session SessionID, start dispatch.Start) Task {
+	neighbors := start.PredictedNeighbors
+	if !start.Predicted {
+		run.neighborBuffer = run.schedule.AppendNeighbors(run.neighborBuffer[:0], start.Agent)
+		neighbors = slices.Clone(run.neighborBuffer)
+	}
+	return Task{
+		Start: start, Session: session, Description: run.description, Generation: run.load.generation.GetId(),
+		IDs: run.load.ids, State: run.schedule.GetState(start.Agent),
+		Private: run.load.values.agents[start.Agent].private, Neighbors: neighbors,
+	}
+}
+
+func (run *activeRun) formatPauseReason(pause dispatch.Pause) string {
+	if pause.Step == nil {
+		return pause.Cause
+	}
+	return fmt.Sprintf("agent %q, step %d: %s", run.load.ids[pause.Step.Agent], pause.Step.Step, pause.Cause)
+}

@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
+)
+
+type session struct {
+	id       SessionID
+	workerID dispatch.WorkerID
+	// number increases with each session of a worker, whose streams may arrive out of order.
+	number uint64
+	// heldMessages wait for the roster, and begin with the announcement. It is nil once the session is admitted.
+	heldMessages []*pb.WorkerMessage
+}
+
+type sessionState struct {
+	// Both maps hold the same sessions, one for each worker.
+	sessions         map[SessionID]*session
+	workerSessions   map[dispatch.WorkerID]*session
+	drainingSessions []*session
+}
+
+func newSessionState() sessionState {
+	return sessionState{sessions: map[SessionID]*session{}, workerSessions: map[dispatch.WorkerID]*session{}}
+}
+
+func (event SessionOpened) applyTo(core *Core) {
+	announcement := event.Message.GetAnnouncement()
+	opened := &session{
+		id: event.Session, workerID: dispatch.WorkerID(announcement.GetWorkerId()),
+		number: announcement.GetSessionNumber(), heldMessages: []*pb.WorkerMessage{event.Message},
+	}
+	if previous := core.workerSessions[opened.workerID]; previous != nil && previous.number > opened.number {
+		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: opened.id})
+		return
+	} else if previous != nil {
+		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: previous.id})
+		core.removeSession(previous, dispatch.ReconnectTimeout)
+	}
+	core.sessions[opened.id], core.workerSessions[opened.workerID] = opened, opened
+	if core.listWorker(opened.workerID) {
+		core.admitSession(opened)
+	}
+}
+
+func (event MessageReceived) applyTo(core *Core) {
+	switch receiver := core.sessions[event.Session]; {
+	case receiver == nil:
+	case receiver.heldMessages != nil:
+		receiver.heldMessages = append(receiver.heldMessages, event.Message)
+	default:
+		core.handleMessage(receiver, event.Message)
+	}
+}
+
+func (event SessionClosed) applyTo(core *Core) {
+	if closed := core.sessions[event.Session]; closed != nil {
+		if event.WasSilent {
+			core.dispatcher.ExpireWorker(core.now, closed.workerID)
+		}
+		core.removeSession(closed, dispatch.ReconnectTimeout)
+	}
+}
+
+func (core *Core) admitSession(admitted *session) {
+	messages := admitted.heldMessages
+	admitted.heldMessages = nil
+	core.dispatcher.AddWorker(core.now, messages[0].GetAnnouncement())
+	for _, message := range messages {
+		core.handleMessage(admitted, message)
+	}
+	core.stopAwaitingWorker(admitted.workerID)
+}
+
+func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
+	if message.GetDraining() && !slices.Contains(core.drainingSessions, sender) {
+		core.dispatcher.DrainWorker(sender.workerID)
+		core.drainingSessions = append(core.drainingSessions, sender)
+	}
+	for _, id := range message.GetDiscardedCallIds() {
+		core.dispatcher.DiscardCall(core.now, sender.workerID, dispatch.CallID(id))
+	}
+	for _, report := range message.GetReports() {
+		core.dispatcher.FinishCall(core.now, sender.workerID, report)
+	}
+	if number := message.GetBarrier(); number != 0 {
+		core.acknowledgeBarriers(sender.id, number)
+	}
+}
+
+// removeSession keeps the worker in the roster for listedFor.
+func (core *Core) removeSession(removed *session, listedFor time.Duration) {
+	delete(core.sessions, removed.id)
+	delete(core.workerSessions, removed.workerID)
+	core.drainingSessions = slices.DeleteFunc(core.drainingSessions, func(other *session) bool {
+		return other == removed
+	})
+	core.dispatcher.RemoveWorker(core.now, removed.workerID)
+	core.markAbsent(removed.workerID, core.now+listedFor)
+	core.acknowledgeBarriers(removed.id, core.lastBarrierNumber)
+}
+
+func (core *Core) endDrainedSessions() {
+	for _, draining := range slices.Clone(core.drainingSessions) {
+		if core.dispatcher.IsWorkerIdle(draining.workerID) {
+			core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{draining.id, true})
+			core.removeSession(draining, 0)
+		}
+	}
+}

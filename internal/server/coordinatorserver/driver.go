@@ -1,0 +1,147 @@
+package coordinatorserver
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"outstep/internal/contexts"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/server/query"
+	"outstep/internal/storage/replica"
+	"outstep/internal/storage/store"
+)
+
+// actionQueueLength bounds both memory and the events handled between two decisions.
+const actionQueueLength = 256
+
+// driver runs one Core, for at most one term of shard 0.
+type driver struct {
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	group      *replica.Group
+	cluster    *query.Cluster
+	term       uint64
+	shardCount int
+	lastID     atomic.Uint64
+
+	// The replica's goroutine must not wait for the loop, so it only counts the applied commands.
+	appliedCommandCount atomic.Int64
+	commandApplied      contexts.Signal
+
+	// actions run on the loop's goroutine, which alone uses the fields below.
+	actions          chan func()
+	core             *coordinator.Core
+	now              time.Duration
+	sessions         map[coordinator.SessionID]*session
+	operations       map[coordinator.OperationID]context.CancelFunc
+	replies          map[coordinator.RequestID]chan<- coordinator.Reply
+	publishedMetrics dispatch.Statistics
+}
+
+// newDriver reads the catalog and roster. The local store is current, because leadership is
+// reported only after an entry of the term has been applied.
+func newDriver(
+	ctx context.Context, stop context.CancelCauseFunc, group *replica.Group, cluster *query.Cluster, term uint64,
+) (*driver, error) {
+	driver := &driver{
+		ctx: ctx, stop: stop, group: group, cluster: cluster, term: term,
+		shardCount:     len(cluster.GetRouting().GetShards()),
+		commandApplied: contexts.NewSignal(), actions: make(chan func(), actionQueueLength),
+		sessions:   map[coordinator.SessionID]*session{},
+		operations: map[coordinator.OperationID]context.CancelFunc{},
+		replies:    map[coordinator.RequestID]chan<- coordinator.Reply{},
+	}
+	// An earlier driver of the same term may have left unapplied commands, which precede this empty one.
+	if err := driver.applyCommand(ctx, nil); err != nil {
+		return nil, err
+	}
+	stateMachine, ok := group.GetStateMachine()
+	if !ok {
+		return nil, errNotCoordinator
+	}
+	localStore := stateMachine.(*store.Store)
+	runs, err := localStore.ListRuns()
+	if err != nil {
+		return nil, err
+	}
+	roster, err := localStore.GetRoster()
+	if err != nil {
+		return nil, err
+	}
+	driver.core = coordinator.New(coordinator.Config{
+		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
+	})
+	return driver, nil
+}
+
+func (driver *driver) runLoop() error {
+	defer driver.publishMetrics(dispatch.Statistics{})
+	startTime, timer := time.Now(), time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		action := func() {}
+		select {
+		case action = <-driver.actions:
+		case <-driver.commandApplied:
+		case <-timer.C:
+		case <-driver.ctx.Done():
+		}
+		if driver.ctx.Err() != nil {
+			return context.Cause(driver.ctx)
+		}
+		driver.now = time.Since(startTime)
+		for range driver.appliedCommandCount.Swap(0) {
+			driver.core.Handle(driver.now, coordinator.CommandApplied{})
+		}
+		action()
+		for range len(driver.actions) {
+			(<-driver.actions)()
+		}
+		output := driver.core.Decide(driver.now)
+		if output.Err != nil {
+			return output.Err
+		}
+		driver.executeOutput(&output)
+		driver.publishMetrics(driver.core.GetStatistics())
+		if deadline, ok := driver.core.GetDeadline(); ok {
+			timer.Reset(deadline - time.Since(startTime))
+		}
+		loopBusySeconds.Add((time.Since(startTime) - driver.now).Seconds())
+	}
+}
+
+func (driver *driver) executeOutput(output *coordinator.Output) {
+	driver.sendToSessions(output)
+	for _, command := range output.Commands {
+		driver.proposeCommand(command, func() {
+			driver.appliedCommandCount.Add(1)
+			driver.commandApplied.Notify()
+		})
+	}
+	for _, operation := range output.Operations {
+		driver.startOperation(operation)
+	}
+	for _, id := range output.CanceledOperations {
+		driver.endOperation(id)
+	}
+	for _, reply := range output.Replies {
+		driver.replies[reply.Request] <- reply
+		delete(driver.replies, reply.Request)
+	}
+}
+
+// postAction queues action for the loop. It is dropped if the driver stops.
+func (driver *driver) postAction(action func()) {
+	select {
+	case driver.actions <- action:
+	case <-driver.ctx.Done():
+	}
+}
+
+func (driver *driver) postEvent(event coordinator.Event) {
+	driver.postAction(func() { driver.core.Handle(driver.now, event) })
+}

@@ -1,0 +1,100 @@
+// Package coordinatorserver drives a coordinator.Core on the leader of shard 0, and serves
+// its gRPC interface. It performs I/O and makes no scheduling decision.
+package coordinatorserver
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/contexts"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
+	"outstep/internal/server/query"
+	"outstep/internal/storage/replica"
+)
+
+// electionTimeout is how long a request waits for this server to become the
+// coordinator. Clients learn of a new leader slightly before it can serve.
+const electionTimeout = 200 * time.Millisecond
+
+var errNotCoordinator = status.Error(codes.Unavailable, "this server is not the coordinator")
+
+// Service implements rpc.CoordinatorServiceServer on every server.
+type Service struct {
+	rpc.UnimplementedCoordinatorServiceServer
+	group   *replica.Group
+	cluster *query.Cluster
+
+	mutex   sync.Mutex
+	current *driver       // nil unless this server coordinates
+	changed chan struct{} // closed when current changes
+}
+
+// New returns a service that refuses requests until Run gains leadership. group is
+// this server's replica of shard 0, or nil.
+func New(group *replica.Group, cluster *query.Cluster) *Service {
+	return &Service{group: group, cluster: cluster, changed: make(chan struct{})}
+}
+
+// Run coordinates whenever this server leads shard 0, until ctx is canceled.
+func (service *Service) Run(ctx context.Context) {
+	for backoff := routing.NewRequestBackoff(); service.group != nil && ctx.Err() == nil; {
+		if term, isLeader, changed := service.group.GetLeadership(); isLeader {
+			slog.Info("coordinator stopped", "term", term, "cause", service.coordinateTerm(ctx, term))
+			backoff.Wait(ctx)
+		} else {
+			contexts.Receive(ctx, changed)
+		}
+	}
+}
+
+func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for {
+			currentTerm, isLeader, changed := service.group.GetLeadership()
+			if !isLeader || currentTerm != term || !contexts.Receive(ctx, changed) {
+				stop(errNotCoordinator)
+				return
+			}
+		}
+	}()
+	driver, err := newDriver(ctx, stop, service.group, service.cluster, term)
+	if err != nil {
+		return err
+	}
+	slog.Info("coordinator started", "term", term)
+	service.setDriver(driver)
+	defer service.setDriver(nil)
+	go driver.monitorDisks()
+	return driver.runLoop()
+}
+
+func (service *Service) setDriver(driver *driver) {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	close(service.changed)
+	service.current, service.changed = driver, make(chan struct{})
+}
+
+func (service *Service) getDriver(ctx context.Context) (*driver, error) {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	for {
+		service.mutex.Lock()
+		current, changed := service.current, service.changed
+		service.mutex.Unlock()
+		if current != nil {
+			return current, nil
+		}
+		if !contexts.Receive(ctx, changed) {
+			return nil, errNotCoordinator
+		}
+	}
+}

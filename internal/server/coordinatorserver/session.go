@@ -1,0 +1,128 @@
+package coordinatorserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/silence"
+	"outstep/internal/schedule/coordinator"
+)
+
+// heartbeatInterval without a message to a worker is followed by an empty one.
+const heartbeatInterval = 250 * time.Millisecond
+
+var (
+	errDrained  = errors.New("the worker is drained")
+	errSilent   = fmt.Errorf("no message from the worker for %s", coordinator.SessionTimeout)
+	errReplaced = errors.New("the worker opened a newer session")
+)
+
+// session is one Schedule stream.
+type session struct {
+	id     coordinator.SessionID
+	outbox *outbox
+	end    context.CancelCauseFunc
+}
+
+// Schedule serves one session of a worker.
+func (service *Service) Schedule(stream rpc.CoordinatorService_ScheduleServer) error {
+	driver, err := service.getDriver(stream.Context())
+	if err != nil {
+		return err
+	}
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	announcement := first.GetAnnouncement()
+	if announcement == nil || announcement.GetSlotCount() < 0 {
+		return status.Error(codes.InvalidArgument, "the first message needs an announcement with slot_count >= 0")
+	}
+
+	ctx, end := context.WithCancelCause(driver.ctx)
+	defer end(nil)
+	session := &session{id: coordinator.SessionID(driver.lastID.Add(1)), outbox: newOutbox(), end: end}
+	driver.postAction(func() {
+		driver.sessions[session.id] = session
+		driver.core.Handle(driver.now, coordinator.SessionOpened{Session: session.id, Message: first})
+	})
+	// Returning from the handler unblocks both goroutines.
+	go func() { end(session.outbox.sendMessages(ctx, stream.Send)) }()
+	go func() { end(driver.receiveMessages(session, stream.Recv)) }()
+	for contexts.Sleep(ctx, heartbeatInterval) {
+		session.outbox.addHeartbeat()
+	}
+	cause := context.Cause(ctx)
+	closed := coordinator.SessionClosed{Session: session.id, WasSilent: errors.Is(cause, errSilent)}
+	driver.postAction(func() {
+		delete(driver.sessions, session.id)
+		driver.core.Handle(driver.now, closed)
+	})
+
+	switch {
+	case errors.Is(cause, errDrained):
+		return nil
+	case driver.ctx.Err() != nil:
+		return errNotCoordinator
+	default:
+		slog.Warn("worker session ended", "worker", announcement.GetName(), "cause", cause)
+		return status.Errorf(codes.Unavailable, "session ended: %v", cause)
+	}
+}
+
+func (driver *driver) receiveMessages(session *session, receive func() (*pb.WorkerMessage, error)) error {
+	timer := silence.NewTimer(coordinator.SessionTimeout, func() {
+		silentSessions.Inc()
+		session.end(errSilent)
+	})
+	for {
+		timer.Reset()
+		message, err := receive()
+		timer.Stop() // Waiting for the loop is not the worker's silence.
+		if err != nil {
+			return err
+		}
+		if isHeartbeat := len(message.GetReports()) == 0 && proto.Size(message) == 0; !isHeartbeat {
+			driver.postEvent(coordinator.MessageReceived{Session: session.id, Message: message})
+		}
+	}
+}
+
+func (driver *driver) sendToSessions(output *coordinator.Output) {
+	callCount := 0
+	for index := range output.Tasks {
+		task := &output.Tasks[index]
+		if driver.sessions[task.Session].outbox.addTask(task); !task.Recheck {
+			callCount++
+		}
+	}
+	startedCalls.Add(float64(callCount))
+	for _, confirm := range output.Confirms {
+		driver.sessions[confirm.Session].outbox.addConfirm(confirm.Call)
+	}
+	for _, cancel := range output.Cancels {
+		driver.sessions[cancel.Session].outbox.addCancel(cancel.Call)
+	}
+	if len(output.EndedRuns) > 0 || output.Barrier != 0 {
+		for _, session := range driver.sessions {
+			session.outbox.addBroadcast(output.EndedRuns, output.Barrier)
+		}
+	}
+	for _, ended := range output.EndedSessions {
+		if session := driver.sessions[ended.Session]; ended.IsDrained {
+			session.end(errDrained)
+		} else {
+			session.end(errReplaced)
+		}
+	}
+}

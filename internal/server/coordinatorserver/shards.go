@@ -1,0 +1,118 @@
+package coordinatorserver
+
+import (
+	"context"
+	"log/slog"
+	"math/bits"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc/routing"
+	"outstep/internal/schedule/coordinator"
+)
+
+// minLoggedFailureCount exceeds the failures that an ordinary failover causes.
+const minLoggedFailureCount = 64
+
+// proposeCommand proposes to shard 0 within the driver's term. A failure leaves the outcome
+// unknown, so it stops the driver. onApplied must not block.
+func (driver *driver) proposeCommand(command *pb.Command, onApplied func()) {
+	data, err := proto.Marshal(command)
+	if err != nil {
+		driver.stop(err)
+	}
+	if driver.ctx.Err() != nil {
+		return
+	}
+	driver.group.Propose(driver.term, data, func(err error) {
+		if err != nil {
+			driver.stop(err)
+		} else {
+			onApplied()
+		}
+	})
+}
+
+// applyCommand is proposeCommand for goroutines other than the loop's. ctx must end with the driver.
+func (driver *driver) applyCommand(ctx context.Context, command *pb.Command) error {
+	applied := make(chan struct{})
+	driver.proposeCommand(command, func() { close(applied) })
+	if !contexts.Receive(ctx, applied) {
+		return errNotCoordinator
+	}
+	return nil
+}
+
+func (driver *driver) startOperation(operation coordinator.Operation) {
+	ctx, cancel := context.WithCancel(driver.ctx)
+	driver.operations[operation.ID] = cancel
+	go func() {
+		if !contexts.Sleep(ctx, drawRetryDelay(operation.FailureCount)) {
+			return
+		}
+		result := driver.performOperation(ctx, operation)
+		switch code, count := status.Code(result.Err), uint(operation.FailureCount); {
+		case code == codes.NotFound || code == codes.FailedPrecondition:
+			result.Err = coordinator.ErrAbsent
+		case code != codes.OK && count >= minLoggedFailureCount && bits.OnesCount(count) == 1:
+			slog.Warn("requests to a shard keep failing; retrying", "shard", operation.Shard, "error", result.Err)
+		}
+		driver.postAction(func() {
+			driver.endOperation(operation.ID)
+			driver.core.Handle(driver.now, result)
+		})
+	}()
+}
+
+// drawRetryDelay returns 0 for the first attempt and the first retry.
+func drawRetryDelay(failureCount int) (delay time.Duration) {
+	backoff := routing.NewRequestBackoff()
+	for range min(failureCount, minLoggedFailureCount) - 1 {
+		delay = backoff.TakeDelay()
+	}
+	return delay
+}
+
+func (driver *driver) endOperation(id coordinator.OperationID) {
+	if cancel := driver.operations[id]; cancel != nil {
+		cancel()
+		delete(driver.operations, id)
+	}
+}
+
+func (driver *driver) performOperation(ctx context.Context, request coordinator.Operation) coordinator.OperationEnded {
+	result := coordinator.OperationEnded{Operation: request.ID}
+	switch request.Kind {
+	case coordinator.ReadIDs:
+		result.IDs, result.Err = driver.cluster.GetAgentIDs(ctx, request.Run)
+	case coordinator.ReadLineage:
+		result.Progress, result.Err = driver.cluster.GetShardLineage(ctx, request.Shard, request.Run)
+	case coordinator.Propose:
+		result.Err = driver.cluster.Propose(ctx, request.Shard, request.Command)
+	case coordinator.Follow:
+		result.Err = driver.followShard(ctx, request)
+	}
+	return result
+}
+
+func (driver *driver) followShard(ctx context.Context, operation coordinator.Operation) error {
+	request := &pb.FollowRequest{
+		Run:       &pb.ShardRun{Shard: int32(operation.Shard), RunUid: uint64(operation.Run)},
+		FirstStep: int32(operation.FirstStep),
+	}
+	return driver.cluster.FollowShard(ctx, request, func(response *pb.FollowResponse) error {
+		steps, err := coordinator.DecodeSteps(response.GetRecords())
+		if err == nil {
+			followedSteps.Add(float64(len(steps)))
+			driver.postEvent(coordinator.StepsReceived{
+				Operation: operation.ID, Steps: steps, Progress: response.GetProgress(),
+			})
+		}
+		return err
+	})
+}

@@ -1,0 +1,88 @@
+package coordinatorserver
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server/submission"
+	"outstep/internal/world"
+)
+
+// Submit creates a run, or updates the settings of an existing one.
+func (service *Service) Submit(stream rpc.CoordinatorService_SubmitServer) error {
+	return service.useCatalog(stream.Context(), func(ctx context.Context, catalog submission.Catalog) error {
+		response, err := submission.Submit(ctx, catalog, stream.Recv)
+		if err != nil {
+			return err
+		}
+		return stream.SendAndClose(response)
+	})
+}
+
+// Restore creates a run from a backup.
+func (service *Service) Restore(stream rpc.CoordinatorService_RestoreServer) error {
+	return service.useCatalog(stream.Context(), func(ctx context.Context, catalog submission.Catalog) error {
+		response, err := submission.Restore(ctx, catalog, stream.Recv)
+		if err != nil {
+			return err
+		}
+		return stream.SendAndClose(response)
+	})
+}
+
+// useCatalog calls use with a context that also ends with the driver.
+func (service *Service) useCatalog(ctx context.Context, use func(context.Context, submission.Catalog) error) error {
+	driver, err := service.getDriver(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(driver.ctx, cancel)()
+	return use(ctx, submissionCatalog{driver})
+}
+
+// submissionCatalog implements submission.Catalog.
+type submissionCatalog struct{ *driver }
+
+func (catalog submissionCatalog) PutRun(ctx context.Context, entry *pb.Run) (*pb.Run, error) {
+	reply, err := catalog.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
+		return coordinator.PutRequested{Request: id, Entry: entry}
+	})
+	return reply.Run, err
+}
+
+func (catalog submissionCatalog) UpdateRun(
+	ctx context.Context, uid world.RunUID, edit func(entry *pb.Run) error,
+) (*pb.Run, error) {
+	reply, err := catalog.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
+		return coordinator.UpdateRequested{Request: id, Run: uid, Edit: edit}
+	})
+	return reply.Run, err
+}
+
+func (catalog submissionCatalog) AbandonRun(uid world.RunUID) {
+	catalog.postEvent(coordinator.SubmissionEnded{Run: uid})
+}
+
+func (catalog submissionCatalog) Propose(ctx context.Context, shard int, command *pb.Command) error {
+	if shard == 0 {
+		return catalog.applyCommand(ctx, command)
+	}
+	if routing.Retry(ctx, "propose", func() error { return catalog.cluster.Propose(ctx, shard, command) }) != nil {
+		return status.Errorf(codes.Unavailable, "shard %d did not apply the command", shard)
+	}
+	return nil
+}
+
+func (catalog submissionCatalog) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error) {
+	return catalog.cluster.GetProgress(ctx, run)
+}
+
+func (catalog submissionCatalog) GetShardCount() int { return catalog.shardCount }
