@@ -9,17 +9,50 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The archive is a released data directory with its scenario. It must never be regenerated.
-func TestReleasedDataDirectoryOpens(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/format-2.zip")
+// extractArchive returns a copy of a data directory that a released version wrote. An archive is never regenerated.
+func extractArchive(t *testing.T, name string) (directory string) {
+	archive, err := zip.OpenReader(filepath.Join("testdata", name))
 	require.NoError(t, err)
 	defer archive.Close()
-	directory := t.TempDir()
+	directory = t.TempDir()
 	require.NoError(t, os.CopyFS(directory, archive))
+	return directory
+}
+
+func TestReleasedDataDirectoryOpens(t *testing.T) {
+	directory := extractArchive(t, "format-2.zip")
 	expected, err := os.ReadFile("testdata/format-2.jsonl")
 	require.NoError(t, err)
 
 	require.Equal(t, string(expected), runOutstep(t, "export", "released", "--data-dir", directory))
 	runOutstep(t, "verify", "released", "--data-dir", directory)
-	startOutstep(t, "run", filepath.Join(directory, "released.yaml"), "--data-dir", directory).requireExit(0, "already complete")
+	scenarioPath := filepath.Join(directory, "released.yaml")
+	startOutstep(t, "run", scenarioPath, "--data-dir", directory).requireExit(0, "already complete")
+}
+
+// Each archive has two shards, unequal clocks and one billed failure. The
+// expected export is that of an uninterrupted run of the released version.
+func TestReleasedUnfinishedRunResumes(t *testing.T) {
+	const agentCount, stepCount = 5, 12
+	t.Parallel()
+	expected, err := os.ReadFile("testdata/format-2-resumed.jsonl")
+	require.NoError(t, err)
+	for name, savedStepCount := range map[string]int{
+		"format-2-interrupted.zip": 23, // stopped with Ctrl-C
+		"format-2-killed.zip":      38, // every process was killed, and 15 steps are only in the Raft logs
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory, model := extractArchive(t, name), startModel(t, respondWithChecksum)
+			agentLines := append(buildAgentLines(agentCount-1), `{"id":"far","x":90,"y":90}`)
+			scenarioPath := model.writeScenario(t, stepCount, agentLines...)
+			startOutstep(t, "run", scenarioPath, "--data-dir", directory).requireExit(0, "resuming")
+
+			require.Len(t, model.getCalls(), agentCount*stepCount-savedStepCount, "no saved step is called again")
+			require.Equal(t, string(expected), runOutstep(t, "export", "town", "--data-dir", directory))
+			runOutstep(t, "verify", "town", "--data-dir", directory)
+			status := parseJSON[runStatus](t, runOutstep(t, "status", "town", "--json", "--data-dir", directory))
+			require.Equal(t, map[string]float64{"calls": agentCount*stepCount + 1}, status.Usage)
+		})
+	}
 }

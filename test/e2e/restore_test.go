@@ -13,9 +13,9 @@ import (
 	"outstep/internal/cli/localcluster"
 )
 
-// A worker holds calls for step 2 while the cluster is restored to step 0 and
-// computes a different step 1. Their responses must not be saved.
-func TestRestoreVoidsTheCallsOfLiveWorkers(t *testing.T) {
+// A worker holds the calls of step 2 while the cluster is restored to step 0. Step 1
+// then differs for a00, which only a01 sees, so the input of a02 is still true.
+func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 1, SlotCount: 8})
 	directory, backup := filepath.Dir(cluster.GetLogDirectory()), t.TempDir()
@@ -33,7 +33,11 @@ func TestRestoreVoidsTheCallsOfLiveWorkers(t *testing.T) {
 		if call.attemptIndex == 0 {
 			call.waitForRelease(releases[call.Step])
 		}
-		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"public":%d}`, call.attemptIndex))
+		if call.Agent.ID == "a00" {
+			call.sendResponse(http.StatusOK, fmt.Sprintf(`{"public":%d}`, call.attemptIndex))
+		} else {
+			respondIdle(call)
+		}
 	})
 	run := cluster.submitRun(t, model.writeScenario(t, 2, buildAgentLines(3)...))
 	model.waitForCalls(t, 3)
@@ -48,8 +52,19 @@ func TestRestoreVoidsTheCallsOfLiveWorkers(t *testing.T) {
 		require.NoError(t, os.Rename(backupPath, path))
 	})
 	model.waitForCalls(t, 9)
-	require.NotContains(t, run.fetchBody("/snapshots/1?wait=60s"), `"public":0`)
+	require.Contains(t, run.fetchBody("/snapshots/1?wait=60s"), `"public":1`)
 	close(releases[2])
 	run.waitAndExport()
+	keys := map[string][]string{}
+	for _, call := range model.getCalls() {
+		if call.Step == 2 {
+			keys[call.Agent.ID] = append(keys[call.Agent.ID], call.getIdempotencyKey())
+		}
+	}
+	require.Len(t, keys["a02"], 1)
+	for _, id := range []string{"a00", "a01"} {
+		require.Len(t, keys[id], 2, id)
+		require.NotEqual(t, keys[id][0], keys[id][1], "the keys of two different bodies")
+	}
 	require.Zero(t, cluster.Workers[0].GetCrashCount())
 }
