@@ -1,8 +1,89 @@
 version: "2"
 linters:
   default: standard
-  enable: [errorlint, misspell, unconvert, copyloopvar, nolintlint]
+  enable: [copyloopvar, depguard, errorlint, forbidigo, lll, misspell, nolintlint, unconvert]
+  settings:
+    lll: {line-length: 120, tab-width: 4}
+    forbidigo:
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
+          msg: a pure package takes the time as an argument
+    # The layers of docs/architecture.md. Each rule lists the only internal packages that a layer may import.
+    depguard:
+      rules:
+        pure:
+          files:
+            - "**/internal/world/**"
+            - "**/internal/pb/**"
+            - "**/internal/schedule/**"
+            - "**/internal/storage/consensus/**"
+            - "**/internal/worker/calltable/**"
+            - "!$test"
+          deny:
+            - {pkg: context, desc: &pure "a pure package has no goroutine, clock or I/O"}
+            - {pkg: google.golang.org/grpc, desc: *pure}
+            - {pkg: net$, desc: *pure}
+            - {pkg: net/http, desc: *pure}
+            - {pkg: os, desc: *pure}
+            - {pkg: sync, desc: *pure}
+            - {pkg: outstep/internal/rpc, desc: *pure}
+        world:
+          list-mode: lax
+          files: ["**/internal/world/**", "**/internal/pb/**", "!$test"]
+          allow: [outstep/internal/world, outstep/internal/pb]
+          deny: &other-layers [{pkg: outstep/, desc: "not in a lower layer; see docs/architecture.md"}]
+        schedule:
+          list-mode: lax
+          files: ["**/internal/schedule/**", "!$test"]
+          allow: [outstep/internal/world, outstep/internal/pb, outstep/internal/schedule]
+          deny: *other-layers
+        rpc:
+          files: ["**/internal/rpc/**", "**/internal/contexts/**", "**/internal/filelimit/**", "!$test"]
+          deny: [{pkg: outstep/internal/storage, desc: &layer "not in a lower layer; see docs/architecture.md"}]
+        below-server:
+          files:
+            - "**/internal/rpc/**"
+            - "**/internal/storage/**"
+            - "**/internal/contexts/**"
+            - "**/internal/filelimit/**"
+            - "!$test"
+          deny:
+            - {pkg: outstep/internal/schedule, desc: *layer}
+            - {pkg: outstep/internal/server, desc: *layer}
+            - {pkg: outstep/internal/worker, desc: *layer}
+            - {pkg: outstep/internal/analysis, desc: *layer}
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          deny: [{pkg: outstep/internal/worker, desc: *layer}, {pkg: outstep/internal/analysis, desc: *layer}]
+        worker:
+          files: ["**/internal/worker/**", "!$test"]
+          deny:
+            - {pkg: outstep/internal/schedule, desc: *layer}
+            - {pkg: outstep/internal/storage, desc: *layer}
+            - {pkg: outstep/internal/server, desc: *layer}
+            - {pkg: outstep/internal/analysis, desc: *layer}
+        analysis:
+          files: ["**/internal/analysis/**", "!$test"]
+          deny:
+            - {pkg: outstep/internal/storage, desc: *layer}
+            - {pkg: outstep/internal/server, desc: *layer}
+            - {pkg: outstep/internal/worker, desc: *layer}
+        reference:
+          files: ["**/internal/analysis/lockstep/**", "!$test"]
+          deny: [{pkg: outstep/internal/schedule, desc: the reference shares no code with what it checks}]
+        below-cli:
+          files: ["**/internal/**", "!**/internal/cli/**", "!$test"]
+          deny: [{pkg: outstep/internal/cli, desc: *layer}]
+        product:
+          files: ["**/internal/**", "!$test"]
+          deny:
+            - {pkg: outstep/test, desc: &test-only test-only code belongs under test/}
+            - {pkg: testing, desc: *test-only}
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - {linters: [forbidigo], path-except: "^internal/(world|pb|schedule|storage/consensus|worker/calltable)/"}
+      - {linters: [forbidigo], path: _test\.go$}
+issues: {max-issues-per-linter: 0, max-same-issues: 0}
 formatters:
   enable: [gofmt]

@@ -1,0 +1,36 @@
+# CONTRIBUTING.md describes these tasks.
+.PHONY: build test race lint lint-python generate check-generated faults simulate
+
+SEED_COUNT ?= 100000
+
+build:
+	go build -o bin/outstep ./cmd/outstep
+
+test:
+	go test ./...
+
+# -short only lowers the number of simulation seeds.
+race:
+	go test -race -short ./...
+
+lint:
+	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners ./...
+
+lint-python:
+	ruff check .
+	ruff format --check .
+	mypy .
+
+generate:
+	go generate ./...
+
+check-generated:
+	before=$$(find internal -name '*.pb.go' | sort | xargs sha256sum) && go generate ./... && \
+	test "$$before" = "$$(find internal -name '*.pb.go' | sort | xargs sha256sum)" || \
+	{ echo "the generated code differs from proto/; run make generate and commit the result" >&2; exit 1; }
+
+faults:
+	OUTSTEP_FAULTS=full go test ./test/faults -timeout 2h
+
+simulate:
+	go test ./test/simulation -run TestSeeds -timeout 0 -seed-count $(SEED_COUNT) -keep-going
