@@ -17,22 +17,49 @@ import (
 const statusPollInterval = 200 * time.Millisecond
 
 func init() {
-	for action, description := range map[string]string{
-		"pause":  "Start no more calls; calls in flight are still saved",
-		"resume": "Continue a paused run",
-		"cancel": "End a run permanently and keep its saved steps",
-		"delete": "Remove a run and all its saved steps",
-	} {
-		registerCommand(func() *cobra.Command { return newControlCommand(action, description) })
-	}
+	registerCommand(func() *cobra.Command {
+		return newControlCommand("pause", "Start no more calls; calls in flight are still saved", nil)
+	})
+	registerCommand(func() *cobra.Command { return newControlCommand("resume", "Continue a paused run", nil) })
+	registerCommand(func() *cobra.Command {
+		return newControlCommand("cancel", "End a run permanently and keep its saved steps", formatCancelQuestion)
+	})
+	registerCommand(func() *cobra.Command {
+		return newControlCommand("delete", "Remove a run and all its saved steps", formatDeleteQuestion)
+	})
 	registerCommand(newWaitCommand)
 }
 
-func newControlCommand(action, description string) *cobra.Command {
+// newControlCommand takes a nil formatQuestion for a reversible action, which needs no confirmation.
+func newControlCommand(action, description string, formatQuestion func(*api.RunStatus) string) *cobra.Command {
 	command := &cobra.Command{Use: action + " ID", Short: description, GroupID: groupControl, Args: cobra.ExactArgs(1)}
+	var confirm confirmFunc
+	if formatQuestion != nil {
+		confirm = addConfirmation(command)
+	}
 	return bindRun(command, func(ctx context.Context, run openRun) error {
+		if confirm != nil {
+			if err := confirm(ctx, formatQuestion(run.RunStatus)); err != nil {
+				return err
+			}
+		}
 		return run.ControlRun(ctx, run.RunReference, action)
 	})
+}
+
+func formatCancelQuestion(status *api.RunStatus) string {
+	return fmt.Sprintf("Run %q is %s and %s saved. Unlike a paused run, a canceled one can never resume.\nCancel it?",
+		status.ID, status.State, formatCompletion(status))
+}
+
+func formatDeleteQuestion(status *api.RunStatus) string {
+	return fmt.Sprintf("%s\nPermanently delete run %q and its %s saved steps?",
+		formatForkAdvice(status), status.ID, formatCount(status.SavedSteps))
+}
+
+func formatForkAdvice(status *api.RunStatus) string {
+	return fmt.Sprintf("A new run can continue from the saved steps with `from: {run: %q, step: %d}` instead of agents.",
+		status.ID, status.MinStep)
 }
 
 func newWaitCommand() *cobra.Command {
