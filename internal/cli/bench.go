@@ -107,7 +107,7 @@ func (options *benchOptions) validateFlags() error {
 
 func (options *benchOptions) measureLocalCluster(ctx context.Context, loaded *scenario.Scenario, security transport.Security) (report *bench.Report, err error) {
 	local := options.local
-	local.SecurityFlags = options.security.formatArguments()
+	local.SecurityFlags, local.GenerateToken = options.security.formatArguments(), security.Token == ""
 	local.Stub = stub.Options{TimeScale: loaded.TimeScale, RedrawShare: loaded.RedrawShare}
 	local.StubCount = cmp.Or(local.StubCount, localcluster.CountStubs(local.WorkerCount*local.SlotCount))
 	if local.Directory, err = os.MkdirTemp(local.Directory, "outstep-bench-"); err != nil {
@@ -125,6 +125,7 @@ func (options *benchOptions) measureLocalCluster(ctx context.Context, loaded *sc
 		return nil, err
 	}
 	defer cluster.Kill()
+	security.Token = cmp.Or(security.Token, cluster.GeneratedToken)
 	clusterContext := cluster.WatchFailure(ctx)
 	loaded.Spec.Model.Urls = cluster.GetStubURLs()
 	config, err := options.buildConfig(clusterContext, loaded, cluster.GetServerAddresses(), security)

@@ -61,6 +61,8 @@ type connection struct {
 	*client.Client
 	// isTemporary is true if the servers were started for this command, without workers.
 	isTemporary bool
+	// generatedToken is empty if the user supplied the token, or the cluster has none.
+	generatedToken string
 }
 
 // useConnection calls use with a client. The servers of a data directory run at least until use returns.
@@ -76,11 +78,13 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 			return err
 		}
 	} else {
-		attachment, err := flags.attachDirectory(ctx)
+		attachment, err := flags.attachDirectory(ctx, security.Token == "")
 		if err != nil {
 			return err
 		}
 		defer attachment.Close(getAbortContext(ctx))
+		opened.generatedToken = attachment.GeneratedToken
+		security.Token = cmp.Or(opened.generatedToken, security.Token)
 		if addresses = attachment.ServerAddresses; attachment.Cluster != nil {
 			ctx, opened.isTemporary = attachment.Cluster.WatchFailure(ctx), true
 		}
@@ -92,14 +96,16 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 	return use(ctx, opened)
 }
 
-func (flags *connectionFlags) attachDirectory(ctx context.Context) (*localcluster.Attachment, error) {
+func (flags *connectionFlags) attachDirectory(
+	ctx context.Context, generateToken bool,
+) (*localcluster.Attachment, error) {
 	attach := localcluster.Attach
 	if flags.createsDirectory {
 		attach = localcluster.CreateOrAttach
 	}
 	attachment, err := attach(ctx, localcluster.Config{
-		ShardCount: flags.shardCount,
-		Directory:  cmp.Or(flags.dataDirectory, defaultDataDirectory), Listen: flags.listen, SecurityFlags: flags.security.formatArguments(),
+		Directory: cmp.Or(flags.dataDirectory, defaultDataDirectory), Listen: flags.listen, ShardCount: flags.shardCount,
+		SecurityFlags: flags.security.formatArguments(), GenerateToken: generateToken,
 	})
 	if errors.Is(err, localcluster.ErrNoCluster) {
 		err = newInputError("%w; pass --data-dir or --servers", err)

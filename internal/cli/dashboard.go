@@ -40,7 +40,8 @@ For a data directory whose servers are not running, also run them until Ctrl-C. 
 				_, err = opened.GetRun(ctx, api.RunReference{ID: runID})
 			}
 			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), formatDashboardURL(opened.Client, runID))
+				address := formatDashboardURL(opened.Client, runID, opened.generatedToken)
+				_, err = fmt.Fprintln(command.OutOrStdout(), address)
 			}
 			if err != nil || !opened.isTemporary {
 				return err
@@ -59,9 +60,14 @@ func addListenFlag(command *cobra.Command, address *string) {
 	command.Flags().StringVar(address, "listen", "127.0.0.1:0", "serve the dashboard and API on `HOST:PORT`; port 0 picks a free one")
 }
 
-func formatDashboardURL(cluster *client.Client, runID string) string {
-	if runID == "" {
-		return cluster.GetURL() + "/"
+// formatDashboardURL puts the token in the fragment, which a browser sends in no request and no Referer header.
+func formatDashboardURL(cluster *client.Client, runID, generatedToken string) string {
+	address := cluster.GetURL() + "/"
+	if runID != "" {
+		address += "?run=" + url.QueryEscape(runID)
 	}
-	return cluster.GetURL() + "/?run=" + url.QueryEscape(runID)
+	if generatedToken != "" {
+		address += "#token=" + generatedToken
+	}
+	return address
 }

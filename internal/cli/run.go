@@ -100,12 +100,13 @@ func (run *localRun) execute(ctx context.Context) error {
 	); err != nil {
 		return err
 	}
-	run.config.SecurityFlags = run.security.formatArguments()
+	run.config.SecurityFlags, run.config.GenerateToken = run.security.formatArguments(), security.Token == ""
 	if run.cluster, err = localcluster.Start(ctx, run.config); err != nil {
 		return err
 	}
 	defer run.cluster.Stop(getAbortContext(ctx))
 	ctx = run.cluster.WatchFailure(ctx)
+	security.Token = cmp.Or(security.Token, run.cluster.GeneratedToken)
 	if run.client, err = client.New(run.cluster.GetServerAddresses(), security); err != nil {
 		return inputError{err}
 	}
@@ -180,13 +181,14 @@ func (run *localRun) printIntroduction(status *api.RunStatus, isNew bool) {
 	case status.State != api.StateCanceled:
 		fmt.Fprintf(run.stderr, "Run %q is %s saved; resuming.\n", status.ID, formatCompletion(status))
 	}
-	fmt.Fprintf(run.stderr, "To start afresh, pass another --run-id, or first run: %s\n", run.formatCommand("delete"))
+	fmt.Fprintf(run.stderr, "To start afresh, pass another --run-id. %s\n", formatForkAdvice(status))
 }
 
 // followRun starts the workers and shows progress until the run stops or ctx ends.
 func (run *localRun) followRun(ctx context.Context, status *api.RunStatus) error {
 	fmt.Fprintf(run.stderr, "Workers:   %s, with %s slots each\nLogs:      %s\nDashboard: %s\n",
-		formatCount(run.workerCount), formatCount(run.slotCount), escapeText(run.cluster.GetLogDirectory()), formatDashboardURL(run.client, run.runID))
+		formatCount(run.workerCount), formatCount(run.slotCount), escapeText(run.cluster.GetLogDirectory()),
+		formatDashboardURL(run.client, run.runID, run.cluster.GeneratedToken))
 	reference, display := status.RunReference, newProgressDisplay(run.stderr, status)
 	// The workers start last, so that no call is made with an earlier command's settings.
 	if err := run.cluster.StartWorkers(ctx, run.workerCount, run.slotCount); err != nil {

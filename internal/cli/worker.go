@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,10 @@ SIGTERM finishes and saves the calls in flight, then stops. A second signal aban
 		security, securityErr := flags.loadSecurity()
 		if err := cmp.Or(addressErr, securityErr, checkRange("slots", *slotCount, 1, worker.MaxSlotCount)); err != nil {
 			return err
+		}
+		if model.HasCredentials(os.Getenv) && security.Token == "" {
+			return newInputError("this worker has model credentials, which any local user could spend through a "+
+				"cluster without a token; give the servers and the worker %s or --token-file", tokenVariable)
 		}
 		worker.ConfigureRuntime(*slotCount)
 		return worker.Run(command.Context(), worker.Config{

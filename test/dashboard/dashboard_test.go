@@ -157,8 +157,10 @@ func TestDashboardFollowsRunFromSignInToPlayback(t *testing.T) {
 	page.waitForValue(`performance.getEntriesByType("resource").every(({name}) => name.startsWith(location.origin))`, "true")
 
 	submitRun("invalid")
-	page.runActions(chromedp.Navigate(connection.GetURL() + "/?run=invalid"))
+	page.waitForValue("sessionStorage.clear()", "undefined")
+	page.runActions(chromedp.Navigate(connection.GetURL() + "/?run=invalid#token=" + token))
 	page.waitForText("#run-error", "Rejected response: "+markupID)
+	page.waitForValue(`location.href.endsWith("/?run=invalid")`, "true")
 
 	cluster.Servers[2].Kill()
 	page.waitForText("#replicas", "unreachable")

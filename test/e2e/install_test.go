@@ -31,7 +31,9 @@ func TestBinaryFromAGitCloneRunsTheQuickstartElsewhere(t *testing.T) {
 	require.Contains(t, startCommand("verify", "quickstart", "--rerun", "--data-dir", "outstep-data").requireExit(0), "50,500 records")
 
 	dashboard := startCommand("dashboard")
-	status, body := fetchURL(t, http.DefaultTransport, dashboard.waitForOutput(`http://[^/\s]+`)+"/v1/runs/quickstart/snapshots/100", nil)
+	address, token := dashboard.waitForDashboard()
+	status, body := fetchURL(t, http.DefaultTransport, "http://"+address+"/v1/runs/quickstart/snapshots/100",
+		http.Header{"Authorization": {"Bearer " + token}})
 	require.Equal(t, http.StatusOK, status)
 	require.Equal(t, 500, strings.Count(body, "\n"))
 	require.Equal(t, body, startCommand("export", "quickstart", "--steps", "last").requireExit(0))

@@ -58,15 +58,15 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 	quota.Store(1000)
 	startRun().requireExit(0)
 
-	address := startOutstep(t, "dashboard", "--data-dir", directory).waitForOutput(`http://([^/\s]+)`)
-	runOutstep(t, "verify", "village", "--servers", address)
+	startOutstep(t, "dashboard", "--data-dir", directory).waitForDashboard()
+	runOutstep(t, "verify", "village", "--data-dir", directory)
 	usage := parseJSON[struct{ Usage map[string]int64 }](t,
-		runOutstep(t, "status", "village", "--json", "--servers", address)).Usage
+		runOutstep(t, "status", "village", "--json", "--data-dir", directory)).Usage
 	require.Greater(t, completionCount.Load(), int64(agentCount*stepCount))
 	require.Equal(t, completionCount.Load(), usage["calls"])
 	require.Equal(t, completionCount.Load()*(openaitest.PromptTokens+openaitest.CompletionTokens), usage["tokens"])
 
-	export := runOutstep(t, "export", "village", "--servers", address)
+	export := runOutstep(t, "export", "village", "--data-dir", directory)
 	require.NotContains(t, export, apiKey)
 	records := strings.Split(strings.TrimSpace(export), "\n")
 	require.Len(t, records, agentCount*(stepCount+1))

@@ -5,8 +5,6 @@ import (
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,14 +44,7 @@ func TestRunWithTLSAndAToken(t *testing.T) {
 
 	close(release)
 	output := local.requireExit(0) + local.stderr.String()
-	logPaths, err := filepath.Glob(filepath.Join(directory, "logs", "*"))
-	require.NoError(t, err)
-	for _, path := range logPaths {
-		log, err := os.ReadFile(path)
-		require.NoError(t, err)
-		output += string(log)
-	}
-	require.NotContains(t, output, testToken)
+	require.NotContains(t, output+readLogs(t, directory), testToken)
 	require.Empty(t, model.getCalls()[0].request.Header.Get("Authorization"))
 }
 

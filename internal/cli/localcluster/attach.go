@@ -19,6 +19,8 @@ var ErrNoCluster = errors.New("not the data directory of an outstep run")
 // Attachment keeps the servers of a data directory running until Close.
 type Attachment struct {
 	ServerAddresses []string
+	// GeneratedToken is empty unless the servers require a generated token.
+	GeneratedToken string
 	// Cluster is the servers that Attach started, or nil if another process runs them.
 	Cluster *Cluster
 
@@ -59,7 +61,9 @@ func attachAsOwner(ctx context.Context, config Config) (*Attachment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Attachment{ServerAddresses: cluster.GetServerAddresses(), Cluster: cluster}, nil
+	return &Attachment{
+		ServerAddresses: cluster.GetServerAddresses(), GeneratedToken: cluster.GeneratedToken, Cluster: cluster,
+	}, nil
 }
 
 // attachAsReader takes the readers lock before it reads the addresses, so the
@@ -69,25 +73,29 @@ func attachAsReader(path string) (*Attachment, error) {
 	if err != nil {
 		return nil, err
 	}
-	addresses, ok := readPublishedServers(path)
+	addresses, ok := readLockedFile(filepath.Join(path, serversName))
 	if !ok {
 		lock.Close()
 		return nil, errLocked
 	}
-	return &Attachment{ServerAddresses: addresses, readersLock: lock}, nil
+	token, _ := readLockedFile(filepath.Join(path, tokenName))
+	return &Attachment{
+		ServerAddresses: strings.Split(addresses, ","), GeneratedToken: parseToken(token), readersLock: lock,
+	}, nil
 }
 
-func readPublishedServers(path string) (addresses []string, ok bool) {
-	file, err := os.Open(filepath.Join(path, serversName))
+// readLockedFile returns the content of a file that the directory's owner has locked.
+func readLockedFile(path string) (string, bool) {
+	file, err := os.Open(path)
 	if err != nil {
-		return nil, false
+		return "", false
 	}
 	defer file.Close()
 	if syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil {
-		return nil, false // left by an owner that was killed
+		return "", false // left by an earlier owner
 	}
 	content, err := io.ReadAll(file)
-	return strings.Split(string(content), ","), err == nil
+	return string(content), err == nil
 }
 
 // Close releases the servers, and stops them if Attach started them. See Cluster.Stop for ctx.

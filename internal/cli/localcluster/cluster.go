@@ -39,12 +39,16 @@ type Config struct {
 	Listen string
 	// SecurityFlags are appended to the command line of each server and worker.
 	SecurityFlags []string
+	// GenerateToken makes the servers require a token that is kept in Directory.
+	GenerateToken bool
 }
 
 // Cluster is a set of child processes. One that exits unexpectedly is restarted.
 type Cluster struct {
 	// Servers[i] has node id i + 1.
 	Servers, Workers, Stubs []*Process
+	// GeneratedToken is empty without Config.GenerateToken.
+	GeneratedToken string
 
 	config    Config
 	directory *directory
@@ -83,6 +87,13 @@ func (cluster *Cluster) startProcesses(ctx context.Context) (err error) {
 	}
 	if cluster.pipe, err = newParentPipe(); err != nil {
 		return err
+	}
+	if config.GenerateToken {
+		if cluster.GeneratedToken, err = cluster.directory.lockToken(); err != nil {
+			return err
+		}
+		tokenFlag := "--token-file=" + filepath.Join(cluster.directory.path, tokenName)
+		config.SecurityFlags = append([]string{tokenFlag}, config.SecurityFlags...)
 	}
 	if err := cluster.startServers(); err != nil {
 		return err
@@ -216,9 +227,10 @@ func (cluster *Cluster) GetLogDirectory() string {
 	return filepath.Join(cluster.directory.path, logDirectoryName)
 }
 
-// StopWorkers returns once the workers have saved their calls and exited. When ctx ends, it kills them.
+// StopWorkers returns once the workers have saved their calls and exited.
+// It kills them when ctx ends, or when the cluster has failed, since they could then wait forever.
 func (cluster *Cluster) StopWorkers(ctx context.Context) {
-	stopProcesses(ctx, cluster.Workers)
+	stopProcesses(cluster.WatchFailure(ctx), cluster.Workers)
 }
 
 // Stop drains the workers, waits for attached commands, stops the servers and
@@ -234,6 +246,7 @@ func (cluster *Cluster) Stop(ctx context.Context) {
 	if cluster.pipe != nil {
 		cluster.pipe.close()
 	}
+	cluster.directory.tokenLock.Close() // does nothing if nil
 	cluster.directory.ownerLock.Close()
 }
 

@@ -29,6 +29,8 @@ const (
 	// Each attached command holds a shared lock, and the owner waits for them before it stops the servers.
 	readersLockName  = "readers.lock"
 	logDirectoryName = "logs"
+	// The servers require this token only while the owner holds an exclusive lock on it.
+	tokenName = "generated-token"
 )
 
 const (
@@ -52,6 +54,7 @@ type directory struct {
 	path        string
 	ownerLock   *os.File
 	serversFile *os.File // nil unless published
+	tokenLock   *os.File // nil unless the generated token is in use
 }
 
 // lockFile creates path if necessary and locks it, or returns errLocked. Closing the file unlocks it.

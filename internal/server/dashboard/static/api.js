@@ -7,6 +7,15 @@ export function storeToken(token) {
   sessionStorage.setItem("token", token.trim());
 }
 
+/** Stores the token of a URL that ends in #token=TOKEN, and removes it from the address bar. */
+export function moveTokenFromURL() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token && /^[!-~]+$/.test(token)) {
+    storeToken(token);
+    history.replaceState(null, "", location.pathname + location.search);
+  }
+}
+
 /** Returns a response body. A refusal is thrown as an Error that has the API's error code. */
 export async function fetchText(path) {
   const token = sessionStorage.getItem("token");

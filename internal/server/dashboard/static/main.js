@@ -1,6 +1,6 @@
 // Connects the panels and polls the server. One page load shows one submission of one run.
 
-import { coalesceCalls, fetchJSON, formatRunPath, sleep, storeToken } from "./api.js";
+import { coalesceCalls, fetchJSON, formatRunPath, moveTokenFromURL, sleep, storeToken } from "./api.js";
 import { createNote, getElement, updateChildren } from "./dom.js";
 import { Inspector } from "./inspector.js";
 import { WorldMap } from "./map.js";
@@ -85,7 +85,9 @@ document.addEventListener("click", ({ target }) => {
     inspector.selectAgent({ id: target.value });
   }
 });
+addEventListener("hashchange", moveTokenFromURL);
 
+moveTokenFromURL();
 startPolling(statusIntervalMilliseconds, refreshStatus);
 startPolling(clusterIntervalMilliseconds, refreshCluster);
 startPolling(runListIntervalMilliseconds, refreshRunList);
