@@ -244,11 +244,13 @@ func (x *DeliverRequest) GetReport() *NodeReport {
 }
 
 type StreamHeader struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	From            uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To              uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Layout          *ClusterLayout         `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always 2. The first release checks only this field, and later ones check the
+	// version in the call's metadata.
+	ProtocolVersion uint32         `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	From            uint64         `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To              uint64         `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	Layout          *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	// -1 on a stream of reports.
 	Shard         int32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -323,10 +325,13 @@ func (x *StreamHeader) GetShard() int32 {
 // NodeReport tells every server about the shards that it does not store.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By shard, for the sender's own replicas.
+	// By shard.
 	Routes map[int32]*ShardRoute `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As in NodeRecord.
 	FoundedShards []int32 `protobuf:"varint,2,rep,packed,name=founded_shards,json=foundedShards,proto3" json:"founded_shards,omitempty"`
+	// By shard, the number of reports that the route has passed through. It is
+	// 0 for a route that comes from the sender's own replica.
+	HopCounts     map[int32]int32 `protobuf:"bytes,3,rep,name=hop_counts,json=hopCounts,proto3" json:"hop_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +376,13 @@ func (x *NodeReport) GetRoutes() map[int32]*ShardRoute {
 func (x *NodeReport) GetFoundedShards() []int32 {
 	if x != nil {
 		return x.FoundedShards
+	}
+	return nil
+}
+
+func (x *NodeReport) GetHopCounts() map[int32]int32 {
+	if x != nil {
+		return x.HopCounts
 	}
 	return nil
 }
@@ -1413,14 +1425,19 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x121\n" +
 	"\x06layout\x18\x04 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\x05R\x05shard\"\xc2\x01\n" +
+	"\x05shard\x18\x05 \x01(\x05R\x05shard\"\xc6\x02\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12%\n" +
-	"\x0efounded_shards\x18\x02 \x03(\x05R\rfoundedShards\x1aQ\n" +
+	"\x0efounded_shards\x18\x02 \x03(\x05R\rfoundedShards\x12D\n" +
+	"\n" +
+	"hop_counts\x18\x03 \x03(\v2%.outstep.v1.NodeReport.HopCountsEntryR\thopCounts\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\"\xe6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +
+	"\x0eHopCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xe6\x01\n" +
 	"\x0eReplicaMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1b\n" +
@@ -1543,7 +1560,7 @@ func file_outstep_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_outstep_v1_replication_proto_goTypes = []any{
 	(ReplicaRole)(0),           // 0: outstep.v1.ReplicaRole
 	(PeerVerdict)(0),           // 1: outstep.v1.PeerVerdict
@@ -1564,7 +1581,8 @@ var file_outstep_v1_replication_proto_goTypes = []any{
 	(*CheckpointManifest)(nil), // 16: outstep.v1.CheckpointManifest
 	(*CheckpointFile)(nil),     // 17: outstep.v1.CheckpointFile
 	nil,                        // 18: outstep.v1.NodeReport.RoutesEntry
-	(*ShardRoute)(nil),         // 19: outstep.v1.ShardRoute
+	nil,                        // 19: outstep.v1.NodeReport.HopCountsEntry
+	(*ShardRoute)(nil),         // 20: outstep.v1.ShardRoute
 }
 var file_outstep_v1_replication_proto_depIdxs = []int32{
 	4,  // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
@@ -1572,23 +1590,24 @@ var file_outstep_v1_replication_proto_depIdxs = []int32{
 	5,  // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
 	2,  // 3: outstep.v1.StreamHeader.layout:type_name -> outstep.v1.ClusterLayout
 	18, // 4: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
-	7,  // 5: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
-	8,  // 6: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
-	0,  // 7: outstep.v1.ReplicaStatus.role:type_name -> outstep.v1.ReplicaRole
-	1,  // 8: outstep.v1.ReplicaStatus.verdict:type_name -> outstep.v1.PeerVerdict
-	10, // 9: outstep.v1.ReplicaState.peers:type_name -> outstep.v1.PeerMemory
-	9,  // 10: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
-	11, // 11: outstep.v1.LogMetadata.history:type_name -> outstep.v1.TermHistory
-	2,  // 12: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
-	16, // 13: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
-	17, // 14: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
-	11, // 15: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.TermHistory
-	19, // 16: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 5: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
+	7,  // 6: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
+	8,  // 7: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
+	0,  // 8: outstep.v1.ReplicaStatus.role:type_name -> outstep.v1.ReplicaRole
+	1,  // 9: outstep.v1.ReplicaStatus.verdict:type_name -> outstep.v1.PeerVerdict
+	10, // 10: outstep.v1.ReplicaState.peers:type_name -> outstep.v1.PeerMemory
+	9,  // 11: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
+	11, // 12: outstep.v1.LogMetadata.history:type_name -> outstep.v1.TermHistory
+	2,  // 13: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
+	16, // 14: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
+	17, // 15: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
+	11, // 16: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.TermHistory
+	20, // 17: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_replication_proto_init() }
@@ -1603,7 +1622,7 @@ func file_outstep_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_replication_proto_rawDesc), len(file_outstep_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

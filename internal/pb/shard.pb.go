@@ -963,10 +963,7 @@ type Routing struct {
 	// The sender.
 	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Indexed by shard. The leader of shard 0 is the coordinator.
-	Shards []*ShardRoute `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	// The epoch of the latest coordinator that the sender has known, or 0. It changes
-	// when saved steps may have been discarded, which voids every call and result.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Shards        []*ShardRoute `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1013,13 +1010,6 @@ func (x *Routing) GetShards() []*ShardRoute {
 		return x.Shards
 	}
 	return nil
-}
-
-func (x *Routing) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 type ShardRoute struct {
@@ -1236,11 +1226,10 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"first_step\x18\x02 \x01(\x05R\tfirstStep\"\\\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"h\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"_\n" +
 	"\aRouting\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12.\n" +
-	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shards\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"l\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shardsJ\x04\b\x03\x10\x04R\x05epoch\"l\n" +
 	"\n" +
 	"ShardRoute\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x12\n" +

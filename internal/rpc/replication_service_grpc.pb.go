@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ReplicationService_Deliver_FullMethodName         = "/outstep.v1.ReplicationService/Deliver"
+	ReplicationService_DeliverEntries_FullMethodName  = "/outstep.v1.ReplicationService/DeliverEntries"
 	ReplicationService_FetchCheckpoint_FullMethodName = "/outstep.v1.ReplicationService/FetchCheckpoint"
 )
 
@@ -34,6 +35,9 @@ type ReplicationServiceClient interface {
 	// Carries one shard's messages, or the sender's reports, in one direction.
 	// FAILED_PRECONDITION means that the two servers are configured differently.
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.DeliverRequest, emptypb.Empty], error)
+	// Like Deliver, for the messages that may hold log entries. It has a TCP
+	// connection of its own, so that heartbeats do not wait behind them.
+	DeliverEntries(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.DeliverRequest, emptypb.Empty], error)
 	// Creates a checkpoint that lasts as long as the stream. The first request
 	// is answered with the manifest, and each later one with the chunks of a file.
 	FetchCheckpoint(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.CheckpointRequest, pb.CheckpointResponse], error)
@@ -60,9 +64,22 @@ func (c *replicationServiceClient) Deliver(ctx context.Context, opts ...grpc.Cal
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicationService_DeliverClient = grpc.ClientStreamingClient[pb.DeliverRequest, emptypb.Empty]
 
+func (c *replicationServiceClient) DeliverEntries(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.DeliverRequest, emptypb.Empty], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ReplicationService_ServiceDesc.Streams[1], ReplicationService_DeliverEntries_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[pb.DeliverRequest, emptypb.Empty]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ReplicationService_DeliverEntriesClient = grpc.ClientStreamingClient[pb.DeliverRequest, emptypb.Empty]
+
 func (c *replicationServiceClient) FetchCheckpoint(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.CheckpointRequest, pb.CheckpointResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &ReplicationService_ServiceDesc.Streams[1], ReplicationService_FetchCheckpoint_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &ReplicationService_ServiceDesc.Streams[2], ReplicationService_FetchCheckpoint_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +99,9 @@ type ReplicationServiceServer interface {
 	// Carries one shard's messages, or the sender's reports, in one direction.
 	// FAILED_PRECONDITION means that the two servers are configured differently.
 	Deliver(grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]) error
+	// Like Deliver, for the messages that may hold log entries. It has a TCP
+	// connection of its own, so that heartbeats do not wait behind them.
+	DeliverEntries(grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]) error
 	// Creates a checkpoint that lasts as long as the stream. The first request
 	// is answered with the manifest, and each later one with the chunks of a file.
 	FetchCheckpoint(grpc.BidiStreamingServer[pb.CheckpointRequest, pb.CheckpointResponse]) error
@@ -97,6 +117,9 @@ type UnimplementedReplicationServiceServer struct{}
 
 func (UnimplementedReplicationServiceServer) Deliver(grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]) error {
 	return status.Error(codes.Unimplemented, "method Deliver not implemented")
+}
+func (UnimplementedReplicationServiceServer) DeliverEntries(grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]) error {
+	return status.Error(codes.Unimplemented, "method DeliverEntries not implemented")
 }
 func (UnimplementedReplicationServiceServer) FetchCheckpoint(grpc.BidiStreamingServer[pb.CheckpointRequest, pb.CheckpointResponse]) error {
 	return status.Error(codes.Unimplemented, "method FetchCheckpoint not implemented")
@@ -129,6 +152,13 @@ func _ReplicationService_Deliver_Handler(srv interface{}, stream grpc.ServerStre
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicationService_DeliverServer = grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]
 
+func _ReplicationService_DeliverEntries_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ReplicationServiceServer).DeliverEntries(&grpc.GenericServerStream[pb.DeliverRequest, emptypb.Empty]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ReplicationService_DeliverEntriesServer = grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]
+
 func _ReplicationService_FetchCheckpoint_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(ReplicationServiceServer).FetchCheckpoint(&grpc.GenericServerStream[pb.CheckpointRequest, pb.CheckpointResponse]{ServerStream: stream})
 }
@@ -147,6 +177,11 @@ var ReplicationService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Deliver",
 			Handler:       _ReplicationService_Deliver_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "DeliverEntries",
+			Handler:       _ReplicationService_DeliverEntries_Handler,
 			ClientStreams: true,
 		},
 		{

@@ -13,9 +13,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 
+	"outstep/internal/filelimit"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/coordinatorserver"
 	"outstep/internal/server/dashboard"
@@ -39,18 +42,26 @@ type Config struct {
 	FS vfs.FS
 }
 
+func (config Config) listNodeIDs() []uint64 { return slices.Sorted(maps.Keys(config.Peers)) }
+
 // Run serves until ctx is canceled, and then hands over its leaderships. It
 // returns an error if a disk or the listener fails.
 func Run(ctx context.Context, config Config) error {
 	syscall.Umask(0o077) // Pebble creates its files with mode 0666.
 	getHeapBallast()
 
+	localShardCount := len(replica.ListLocalShards(config.NodeID, config.listNodeIDs(), config.ShardCount))
+	files, err := divideFiles(filelimit.Get(), len(config.Peers), localShardCount)
+	if err != nil {
+		return err
+	}
 	listener, err := transport.Listen(config.Listen, config.Security)
 	if err != nil {
 		return err
 	}
 	defer listener.HTTP.Close()
 	defer listener.GRPC.Close()
+	go listener.AcceptConnections(files.sockets)
 	peers, err := transport.NewPeers(config.Peers, config.Security)
 	if err != nil {
 		return err
@@ -61,20 +72,25 @@ func Run(ctx context.Context, config Config) error {
 	nodeCtx, stopNode := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopNode(nil)
 	storeCtx, failStore := context.WithCancelCause(context.Background()) // A store can fail before host exists.
-	host, err := openHost(config, peers, failStore)
+	host, err := openHost(config, peers, store.NewResources(localShardCount, files.cachedFileCount), failStore)
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(storeCtx, func() { host.Fail(context.Cause(storeCtx)) })()
-	cluster := query.New(config.NodeID, peers, func() *pb.Routing {
-		routing, _ := host.GetRouting()
-		return routing
+	router := routing.NewServerRouter(config.NodeID, peers, host.GetRouting)
+	defer router.Close()
+	cluster := query.New(query.Config{
+		NodeID: config.NodeID, Addresses: config.Peers, Router: router,
+		GetRouting: func() *pb.Routing {
+			table, _ := host.GetRouting()
+			return table
+		},
 	})
 	shardService := shardserver.New(host, config.FS, config.DataDirectory)
 	cluster.SetLocalService(shardService)
 	coordinatorService := coordinatorserver.New(host.GetGroup(0), cluster)
 
-	grpcServer := transport.NewGRPCServer(config.Security, config.NodeID, peers)
+	grpcServer := transport.NewServer(config.Security, router.GetRelayOptions()...)
 	defer grpcServer.Stop()
 	host.Register(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
@@ -82,9 +98,10 @@ func Run(ctx context.Context, config Config) error {
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 
 	httpServer := &http.Server{
-		Handler: httpapi.NewHandler(httpapi.Config{
+		Handler: limitConnections(httpapi.NewHandler(httpapi.Config{
 			Cluster: cluster, Security: config.Security, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
-		}),
+		})),
+		ConnContext:       transport.WithSocket,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	defer httpServer.Close()
@@ -109,12 +126,13 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
-func openHost(config Config, peers *transport.Peers, onFatal func(error)) (*replica.Host, error) {
-	nodeIDs := slices.Sorted(maps.Keys(config.Peers))
-	resources := store.NewResources(len(replica.ListLocalShards(config.NodeID, nodeIDs, config.ShardCount)), 1000)
+func openHost(
+	config Config, peers *transport.Peers, resources *store.Resources, onFatal func(error),
+) (*replica.Host, error) {
 	return replica.Open(replica.Config{
-		NodeID: config.NodeID, NodeIDs: nodeIDs, ShardCount: config.ShardCount,
-		Directory: config.DataDirectory, FS: config.FS, GetConnection: peers.GetConnection,
+		NodeID: config.NodeID, NodeIDs: config.listNodeIDs(), ShardCount: config.ShardCount,
+		Directory: config.DataDirectory, FS: config.FS,
+		GetConnection: func(nodeID uint64) grpc.ClientConnInterface { return peers.GetConnection(nodeID) },
 		OpenStateMachine: func(shard int, directory string) (replica.StateMachine, error) {
 			return store.Open(store.Config{
 				Directory: directory, FS: config.FS, Shard: shard, ShardCount: config.ShardCount,

@@ -22,6 +22,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
@@ -104,7 +105,11 @@ func startFakeCluster(t testing.TB) *fakeCluster {
 	for nodeID := uint64(1); nodeID <= 3; nodeID++ {
 		node := &fakeNode{fakeCluster: cluster, id: nodeID, Listener: listen()}
 		cluster.addresses = append(cluster.addresses, node.Addr().String())
-		server := transport.NewGRPCServer(transport.Security{}, nodeID, peers)
+		router := routing.NewServerRouter(nodeID, peers, func() (*pb.Routing, <-chan struct{}) {
+			return &pb.Routing{Shards: make([]*pb.ShardRoute, 2)}, nil
+		})
+		t.Cleanup(router.Close)
+		server := transport.NewServer(transport.Security{}, router.GetRelayOptions()...)
 		rpc.RegisterShardServiceServer(server, node)
 		rpc.RegisterCoordinatorServiceServer(server, node)
 		for _, listener := range []net.Listener{node, peerListeners[nodeID]} {

@@ -1,13 +1,6 @@
 package worker
 
-import (
-	"math/rand/v2"
-	"sync"
-	"time"
-)
-
-// addJitter returns a uniformly random duration in [duration/2, duration).
-func addJitter(duration time.Duration) time.Duration { return duration/2 + rand.N(duration/2) }
+import "sync"
 
 // shardMap holds one value for each shard, created on first use.
 type shardMap[Value any] struct {

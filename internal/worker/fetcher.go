@@ -15,6 +15,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/world"
 )
 
@@ -170,25 +171,24 @@ func (queue *fetchQueue) describeTimeout() error {
 	return fmt.Errorf("%w: %w", errFetchTimeout, queue.lastError)
 }
 
-func (queue *fetchQueue) serveLink(link *link) error {
-	watchdog := newWatchdog(link)
-	for link.ctx.Err() == nil {
+func (queue *fetchQueue) serveLink(link *routing.Link) error {
+	for link.Context().Err() == nil {
 		batch := queue.takeBatch()
 		if len(batch) == 0 {
 			select {
 			case <-queue.enqueued:
-			case <-link.ctx.Done():
+			case <-link.Context().Done():
 			}
 			continue
 		}
-		watchdog.reset(true)
+		link.SetResponsePending(true)
 		remaining, err := queue.fetchBatch(link, batch)
-		watchdog.reset(false)
+		link.SetResponsePending(false)
 		if queue.finishBatch(remaining, err) {
 			return err
 		}
 	}
-	return link.ctx.Err()
+	return link.Context().Err()
 }
 
 // takeBatch removes the oldest awaited value and further ones of the same history.
@@ -210,7 +210,7 @@ func (queue *fetchQueue) takeBatch() (batch []*pendingValue) {
 }
 
 // fetchBatch completes a prefix of batch and returns the remainder, which is empty unless it fails.
-func (queue *fetchQueue) fetchBatch(link *link, batch []*pendingValue) ([]*pendingValue, error) {
+func (queue *fetchQueue) fetchBatch(link *routing.Link, batch []*pendingValue) ([]*pendingValue, error) {
 	request := &pb.FetchValuesRequest{
 		Run:        &pb.ShardRun{Shard: int32(queue.shard), RunUid: uint64(batch[0].key.uid)},
 		Generation: batch[0].key.generation,
@@ -219,13 +219,13 @@ func (queue *fetchQueue) fetchBatch(link *link, batch []*pendingValue) ([]*pendi
 		key := &pb.ValueKey{Agent: int32(value.key.agent), Step: int32(value.key.step), Private: value.key.private}
 		request.Keys = append(request.Keys, key)
 	}
-	stream, err := rpc.NewShardServiceClient(link.server.connection).FetchValues(link.addTarget(link.ctx), request)
+	stream, err := rpc.NewShardServiceClient(link).FetchValues(link.Context(), request)
 	for err == nil {
 		var response *pb.FetchValuesResponse
 		response, err = stream.Recv()
 		if len(response.GetValues()) > len(batch) {
 			err = fmt.Errorf("received more than the %d requested values", len(request.Keys))
-			link.fail(err)
+			link.Fail(err)
 			break
 		}
 		for _, bytes := range response.GetValues() {
@@ -245,7 +245,8 @@ func (queue *fetchQueue) fetchBatch(link *link, batch []*pendingValue) ([]*pendi
 // finishBatch reports whether the link has failed, and then queues the remaining values
 // again, behind those of other runs. Any other error is the shard's answer, and fails them.
 func (queue *fetchQueue) finishBatch(remaining []*pendingValue, err error) (linkFailed bool) {
-	linkFailed = status.Code(err) == codes.Unavailable || status.Code(err) == codes.Canceled
+	code := status.Code(err)
+	linkFailed = code == codes.Unavailable || code == codes.Canceled || code == codes.ResourceExhausted
 	for ; !linkFailed && len(remaining) > 0; remaining = remaining[1:] {
 		queue.completeValue(remaining[0], nil, err)
 	}

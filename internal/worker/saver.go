@@ -8,6 +8,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/worker/calltable"
 )
 
@@ -24,9 +25,8 @@ type saver struct {
 // saveStream is one Save stream.
 type saveStream struct {
 	*saver
-	link     *link
-	client   rpc.ShardService_SaveClient
-	watchdog *watchdog
+	link   *routing.Link
+	client rpc.ShardService_SaveClient
 
 	mutex sync.Mutex
 	// requests holds the records of each unacknowledged request, oldest first.
@@ -35,17 +35,16 @@ type saveStream struct {
 }
 
 // serveLink sends records until the link fails, and then returns the unacknowledged ones to the table.
-func (saver *saver) serveLink(link *link) error {
-	client, err := rpc.NewShardServiceClient(link.server.connection).Save(link.addTarget(link.ctx))
+func (saver *saver) serveLink(link *routing.Link) error {
+	client, err := rpc.NewShardServiceClient(link).Save(link.Context())
 	if err != nil {
 		return err
 	}
-	stream := &saveStream{saver: saver, link: link, client: client, watchdog: newWatchdog(link)}
-	defer stream.watchdog.reset(false)
+	stream := &saveStream{saver: saver, link: link, client: client}
 	var sender sync.WaitGroup
 	sender.Go(stream.sendRequests)
 	err = stream.receiveResponses()
-	link.fail(err)
+	link.Fail(err)
 	sender.Wait()
 	unacknowledged := slices.Concat(stream.requests...)
 	saver.session.worker.updateTable(func(table *calltable.Table) { table.ResendRecords(unacknowledged) })
@@ -54,7 +53,7 @@ func (saver *saver) serveLink(link *link) error {
 
 // sendRequests leaves the reporting of a failed stream to receiveResponses, which gets its status.
 func (stream *saveStream) sendRequests() {
-	for stream.link.ctx.Err() == nil {
+	for stream.link.Context().Err() == nil {
 		var records []calltable.Record
 		stream.session.worker.updateTable(func(table *calltable.Table) {
 			records = table.TakeRecords(stream.shard, saveRequestTargetBytes)
@@ -62,7 +61,7 @@ func (stream *saveStream) sendRequests() {
 		if len(records) == 0 {
 			select {
 			case <-stream.recordsReady:
-			case <-stream.link.ctx.Done():
+			case <-stream.link.Context().Done():
 			}
 			continue
 		}
@@ -92,7 +91,7 @@ func (stream *saveStream) addRequest(records []calltable.Record) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if len(stream.requests) == 0 {
-		stream.watchdog.reset(true)
+		stream.link.SetResponsePending(true)
 	}
 	stream.requests = append(stream.requests, records)
 }
@@ -108,6 +107,6 @@ func (stream *saveStream) removeAppliedRequests(appliedRequestCount uint64) ([]c
 	}
 	saved := slices.Concat(stream.requests[:newCount]...)
 	stream.requests, stream.appliedRequestCount = slices.Delete(stream.requests, 0, int(newCount)), appliedRequestCount
-	stream.watchdog.reset(len(stream.requests) > 0)
+	stream.link.SetResponsePending(len(stream.requests) > 0)
 	return saved, nil
 }

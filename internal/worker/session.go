@@ -13,6 +13,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
@@ -41,7 +42,7 @@ type runSettings struct {
 // session is one Schedule stream, with the shard streams and the value cache that serve it.
 type session struct {
 	worker  *worker
-	link    *link
+	link    *routing.Link
 	stream  rpc.CoordinatorService_ScheduleClient
 	lease   lease
 	savers  shardMap[*saver]
@@ -53,7 +54,7 @@ type session struct {
 	generations map[world.RunUID]uint64 // of ended runs too
 }
 
-func (worker *worker) newSession(link *link, stream rpc.CoordinatorService_ScheduleClient) *session {
+func (worker *worker) newSession(link *routing.Link, stream rpc.CoordinatorService_ScheduleClient) *session {
 	now := time.Now()
 	session := &session{
 		worker: worker, link: link, stream: stream, lease: lease{sendTime: now, receiveTime: now},
@@ -61,19 +62,20 @@ func (worker *worker) newSession(link *link, stream rpc.CoordinatorService_Sched
 	}
 	session.savers.create = func(shard int) *saver {
 		saver := &saver{session: session, shard: shard, recordsReady: contexts.NewSignal()}
-		worker.startLeaderLoop(link.ctx, shard, "save", saver.serveLink)
+		worker.startLeaderLoop(link.Context(), shard, "save", saver.serveLink)
 		return saver
 	}
-	session.fetcher = newFetcher(link.shardCount, getMinCacheBytes(worker.config.SlotCount), func(queue *fetchQueue) {
-		worker.startLeaderLoop(link.ctx, queue.shard, "fetch", queue.serveLink)
+	minCacheBytes := getMinCacheBytes(worker.config.SlotCount)
+	session.fetcher = newFetcher(link.ShardCount, minCacheBytes, func(queue *fetchQueue) {
+		worker.startLeaderLoop(link.Context(), queue.shard, "fetch", queue.serveLink)
 	})
 	return session
 }
 
 // serveSession returns only when the session can no longer change the call
 // table, so that the next session's announcement is exact.
-func (worker *worker) serveSession(link *link) error {
-	stream, err := rpc.NewCoordinatorServiceClient(link.server.connection).Schedule(link.addTarget(link.ctx))
+func (worker *worker) serveSession(link *routing.Link) error {
+	stream, err := rpc.NewCoordinatorServiceClient(link).Schedule(link.Context())
 	if err != nil {
 		return err
 	}
@@ -88,11 +90,11 @@ func (worker *worker) serveSession(link *link) error {
 	goroutines.Go(func() { session.sendMessages(announcement) })
 	goroutines.Go(func() {
 		for session.isAlive() {
-			contexts.Sleep(link.ctx, session.lease.getRemaining(time.Now()))
+			contexts.Sleep(link.Context(), session.lease.getRemaining(time.Now()))
 		}
 	})
 	err = session.receiveMessages()
-	link.fail(err)
+	link.Fail(err)
 	goroutines.Wait()
 	worker.updateTable(func(table *calltable.Table) {
 		table.EndSession()
@@ -106,7 +108,8 @@ func (worker *worker) serveSession(link *link) error {
 		worker.stop()
 	}
 	if worker.inSession.Swap(false) && worker.ctx.Err() == nil {
-		slog.Warn("session ended; running calls continue", "coordinator", link.nodeID, "error", context.Cause(link.ctx))
+		slog.Warn("session ended; running calls continue",
+			"coordinator", link.NodeID, "error", context.Cause(link.Context()))
 	}
 	return err
 }
@@ -123,9 +126,9 @@ func (session *session) mayStartCall() bool {
 
 func (session *session) checkLease(remaining time.Duration) bool {
 	if remaining <= 0 {
-		session.link.fail(errSessionExpired)
+		session.link.Fail(errSessionExpired)
 	}
-	return session.link.ctx.Err() == nil
+	return session.link.Context().Err() == nil
 }
 
 // sendMessages leaves the reporting of a failed stream to receiveMessages, which gets its status.
@@ -141,7 +144,7 @@ func (session *session) sendMessages(announcement *pb.Announcement) {
 		select {
 		case <-worker.messageReady:
 		case <-heartbeat.C:
-		case <-session.link.ctx.Done():
+		case <-session.link.Context().Done():
 		}
 		if !session.checkLease(session.lease.renew(&session.lease.sendTime, time.Now())) {
 			return
@@ -158,11 +161,10 @@ func (session *session) receiveMessages() error {
 			return err
 		}
 		if !session.checkLease(session.lease.renew(&session.lease.receiveTime, time.Now())) {
-			return context.Cause(link.ctx)
+			return context.Cause(link.Context())
 		}
 		if !session.worker.inSession.Swap(true) {
-			slog.Info("session started", "coordinator", link.nodeID,
-				"address", link.server.address, "relayed", link.relayed)
+			slog.Info("session started", "coordinator", link.String())
 		}
 		if err := session.handleMessage(message); err != nil {
 			return err

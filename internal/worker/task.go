@@ -66,7 +66,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
 	}
 	task.Task = &calltable.Task{
-		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.shardCount),
+		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.ShardCount),
 		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
 		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step,
 		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(),

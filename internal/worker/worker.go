@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
+	"outstep/internal/filelimit"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/worker/model"
@@ -56,7 +58,7 @@ type Config struct {
 type worker struct {
 	config Config
 	id     uint64
-	router *router
+	router *routing.Router
 	// ctx ends after the drain.
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -83,6 +85,11 @@ func Run(ctx context.Context, config Config) error {
 	if config.SlotCount < 1 || config.SlotCount > MaxSlotCount {
 		return fmt.Errorf("slot count must be between 1 and %d, got %d", MaxSlotCount, config.SlotCount)
 	}
+	spareFileCount, err := countSpareFiles(filelimit.Get(), config)
+	if err != nil {
+		return err
+	}
+	model.LimitIdleConnections(spareFileCount)
 	if config.Name == "" {
 		host, _ := os.Hostname() // the pid alone is still a usable name
 		config.Name = fmt.Sprintf("%s:%d", host, os.Getpid())
@@ -95,11 +102,11 @@ func Run(ctx context.Context, config Config) error {
 
 // runWorker drains once drainRequested is closed, and abandons its calls if ctx ends.
 func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Config, limits calltable.Limits) error {
-	router, err := newRouter(config.Servers, config.Security)
+	router, err := routing.NewWorkerRouter(config.Servers, config.Security)
 	if err != nil {
 		return err
 	}
-	defer router.close()
+	defer router.Close()
 
 	worker := &worker{
 		config: config, id: rand.Uint64() | 1, router: router,
@@ -108,9 +115,6 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	worker.ctx, worker.stop = context.WithCancel(ctx)
 	defer worker.goroutines.Wait()
 	defer worker.stop()
-	for _, server := range router.servers {
-		worker.goroutines.Go(func() { router.watchServer(worker.ctx, server) })
-	}
 	worker.startLeaderLoop(worker.ctx, 0, "schedule", worker.serveSession)
 
 	select {
@@ -121,8 +125,8 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	return nil
 }
 
-func (worker *worker) startLeaderLoop(ctx context.Context, shard int, purpose string, serve func(*link) error) {
-	worker.goroutines.Go(func() { worker.router.followLeader(ctx, shard, purpose, serve) })
+func (worker *worker) startLeaderLoop(ctx context.Context, shard int, purpose string, serve func(*routing.Link) error) {
+	worker.goroutines.Go(func() { worker.router.FollowLeader(ctx, shard, purpose, serve) })
 }
 
 // updateTable applies events to the table and performs the resulting actions.

@@ -131,7 +131,7 @@ func TestSession_SurvivesAnUnknownLeaderAndASlowShard(t *testing.T) {
 	session.completeCall(&pb.Task{CallId: 1})
 	receive(t, cluster.saves)
 	cluster.electLeader(0)
-	time.Sleep(responseDelayBeforeProbe + probeTimeout + heartbeatInterval)
+	time.Sleep(3 * time.Second) // longer than a silent link lasts
 	cluster.electLeader(1)
 	requireNoEvent(t, session.ended)
 	require.Empty(t, cluster.saves)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -36,12 +37,14 @@ func TestEveryPeerAndWorkerMethodRequiresTheToken(t *testing.T) {
 	})
 	require.Subset(t, methods, []string{"/outstep.v1.ReplicationService/Deliver", "/outstep.v1.CoordinatorService/Schedule"})
 
+	relayed := metadata.AppendToOutgoingContext(t.Context(), "outstep-target-node", "2")
 	for _, token := range []string{"", testToken[1:]} {
-		connection, err := transport.Dial(servers.GetServerAddresses()[0], transport.Security{Token: token})
+		security := transport.Security{Token: token}
+		connection, err := transport.Dial(servers.GetServerAddresses()[0], security, transport.PeerProtocol)
 		require.NoError(t, err)
 		defer connection.Close()
 		for _, method := range methods {
-			for _, ctx := range []context.Context{t.Context(), transport.WithTarget(t.Context(), 2)} {
+			for _, ctx := range []context.Context{t.Context(), relayed} {
 				err := connection.Invoke(ctx, method, &emptypb.Empty{}, &emptypb.Empty{})
 				require.Equal(t, codes.Unauthenticated, status.Code(err), "%s: %v", method, err)
 			}

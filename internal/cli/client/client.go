@@ -20,6 +20,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/routing"
+	"outstep/internal/rpc/silence"
 	"outstep/internal/rpc/transport"
 )
 
@@ -29,7 +31,6 @@ const (
 
 	// defaultSilenceTimeout exceeds the time in which a server without a quorum says so.
 	defaultSilenceTimeout = 5 * time.Second
-	retryInterval         = 50 * time.Millisecond
 	maxErrorBytes         = 64 << 10
 )
 
@@ -87,6 +88,7 @@ type permanentError struct{ error }
 func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	deadline, silenceTimeout := time.Now().Add(client.Timeout), client.silenceTimeout
 	firstIndex, failures := int(client.preferredIndex.Load()), make([]error, len(client.servers))
+	backoff := routing.NewRequestBackoff()
 	for attemptCount, restartCount := 1, 0; ; attemptCount++ {
 		index := (firstIndex + attemptCount - 1) % len(client.servers)
 		err := client.sendAttempt(ctx, client.servers[index], request, silenceTimeout)
@@ -104,7 +106,7 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 		if err := checkTLSFailures(failures); err != nil {
 			return err
 		}
-		if errors.Is(err, errSilent) {
+		if errors.Is(err, silence.ErrTimeout) {
 			silenceTimeout += client.silenceTimeout // the request may just be slow
 		}
 		if request.hasAdvanced && restartCount < cmp.Or(request.maxRestartCount, math.MaxInt) {
@@ -115,20 +117,18 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 			return fmt.Errorf("%w within %v:\n%w", ErrUnavailable, client.Timeout, errors.Join(failures...))
 		}
 		if attemptCount%len(client.servers) == 0 {
-			time.Sleep(retryInterval)
+			backoff.Wait(ctx)
 		}
 	}
 }
 
 func (client *Client) sendAttempt(ctx context.Context, server string, request *request, silenceTimeout time.Duration) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := startWatchdog(silenceTimeout, cancel)
-	defer watchdog.timer.Stop()
+	ctx, timer, cancel := silence.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
 	var hasInterimResponse atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
 		hasInterimResponse.Store(true)
-		watchdog.timer.Reset(silenceTimeout)
+		timer.Reset()
 		return nil
 	}})
 
@@ -142,7 +142,7 @@ func (client *Client) sendAttempt(ctx context.Context, server string, request *r
 	if request.writeBody != nil {
 		reader, writer := io.Pipe()
 		defer reader.Close()
-		go func() { writer.CloseWithError(request.writeBody(watchedWriter{writer, watchdog})) }()
+		go func() { writer.CloseWithError(request.writeBody(timedWriter{writer, timer})) }()
 		httpRequest.Body = reader
 	}
 	response, err := client.transport.RoundTrip(httpRequest)
@@ -155,7 +155,7 @@ func (client *Client) sendAttempt(ctx context.Context, server string, request *r
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		return request.readBody(watchedReader{response.Body, watchdog})
+		return request.readBody(timedReader{response.Body, timer})
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // a partial body fails to parse
 	var failure api.ErrorResponse

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"net"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -26,66 +28,87 @@ const (
 	authorizationKey = "authorization"
 )
 
-// Dial returns a connection that is established on first use and reestablished after any failure.
-func Dial(address string, security Security) (*grpc.ClientConn, error) {
+var connectParameters = grpc.ConnectParams{
+	Backoff: backoff.Config{
+		BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.25, MaxDelay: 400 * time.Millisecond,
+	},
+	MinConnectTimeout: 3 * time.Second,
+}
+
+// Dial validates address and security. It opens no socket.
+func Dial(address string, security Security, protocol Protocol) (*Connection, error) {
 	tlsConfig, err := security.GetClientTLS(address)
 	if err != nil {
 		return nil, err
 	}
-	transportCredentials := insecure.NewCredentials()
+	encryption := insecure.NewCredentials()
 	if tlsConfig != nil {
-		transportCredentials = credentials.NewTLS(tlsConfig)
+		encryption = credentials.NewTLS(tlsConfig)
 	}
-	var connection *grpc.ClientConn
+	socketCount := SocketsPerWorker
+	if protocol == PeerProtocol {
+		socketCount = SocketsPerPeer
+	}
+	connection, clientID := &Connection{}, rand.Text()
+	for class := range socketCount {
+		headers := requestHeaders{protocolKey: string(protocol), clientKey: clientID, classKey: strconv.Itoa(class)}
+		if security.Token != "" {
+			headers[authorizationKey] = security.GetAuthorization()
+		}
+		channel, err := newChannel(address, encryption, headers)
+		if err != nil {
+			connection.Close()
+			return nil, err
+		}
+		connection.channels = append(connection.channels, channel)
+	}
+	return connection, nil
+}
+
+func newChannel(
+	address string, encryption credentials.TransportCredentials, headers requestHeaders,
+) (channel *grpc.ClientConn, err error) {
+	ping := func() { _ = channel.Invoke(context.Background(), pingMethod, &emptypb.Empty{}, &emptypb.Empty{}) }
 	dialSocket := func(ctx context.Context, _ string) (net.Conn, error) {
 		socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}
-		monitored := &monitoredConnection{Conn: socket}
-		go monitored.monitorSilence(func() { _ = connection.Invoke(context.Background(), pingMethod, &emptypb.Empty{}, &emptypb.Empty{}) })
-		return monitored, nil
+		return monitorSocket(socket, ping), nil
 	}
-	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(transportCredentials),
+	// With passthrough, each connection attempt resolves the name again, so a server can move.
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(encryption),
+		grpc.WithPerRPCCredentials(headers),
 		grpc.WithContextDialer(dialSocket), // also bypasses proxies, which are meant for model calls
 		grpc.WithIdleTimeout(0),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.25, MaxDelay: 400 * time.Millisecond},
-			MinConnectTimeout: 3 * time.Second,
-		}),
+		grpc.WithConnectParams(connectParameters),
 		grpc.WithStaticStreamWindowSize(clientStreamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
-	}
-	if security.Token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(tokenCredentials{authorizationKey: security.GetAuthorization()}))
-	}
-	// With passthrough, each connection attempt resolves the name again, so a server can move.
-	connection, err = grpc.NewClient("passthrough:///"+address, options...)
-	return connection, err
+	)
 }
 
-type tokenCredentials map[string]string
+type requestHeaders map[string]string
 
-func (headers tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+func (headers requestHeaders) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
 	return headers, nil
 }
 
 // RequireTransportSecurity is false because GetClientTLS has made that decision.
-func (tokenCredentials) RequireTransportSecurity() bool { return false }
+func (requestHeaders) RequireTransportSecurity() bool { return false }
 
 // Peers holds one connection to each server of a cluster. It is immutable.
 type Peers struct {
 	addresses   map[uint64]string
-	connections map[uint64]*grpc.ClientConn
+	connections map[uint64]*Connection
 }
 
 // NewPeers dials each address; the keys are node ids.
 func NewPeers(addresses map[uint64]string, security Security) (*Peers, error) {
-	peers := &Peers{addresses: maps.Clone(addresses), connections: map[uint64]*grpc.ClientConn{}}
+	peers := &Peers{addresses: maps.Clone(addresses), connections: map[uint64]*Connection{}}
 	for nodeID, address := range addresses {
-		connection, err := Dial(address, security)
+		connection, err := Dial(address, security, PeerProtocol)
 		if err != nil {
 			peers.Close()
 			return nil, fmt.Errorf("peer %d: %w", nodeID, err)
@@ -96,7 +119,7 @@ func NewPeers(addresses map[uint64]string, security Security) (*Peers, error) {
 }
 
 // GetConnection returns nil for an unknown nodeID.
-func (peers *Peers) GetConnection(nodeID uint64) *grpc.ClientConn { return peers.connections[nodeID] }
+func (peers *Peers) GetConnection(nodeID uint64) *Connection { return peers.connections[nodeID] }
 
 // GetAddresses returns a copy of the addresses by node id.
 func (peers *Peers) GetAddresses() map[uint64]string { return maps.Clone(peers.addresses) }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMonitoredConnection_ClosesAtTheFirstUnansweredPing(t *testing.T) {
+func TestMonitoredSocket_ClosesAtTheFirstUnansweredPing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local, peer := net.Pipe()
 		answers := make(chan []byte, 3)
@@ -17,8 +17,7 @@ func TestMonitoredConnection_ClosesAtTheFirstUnansweredPing(t *testing.T) {
 			answers <- []byte("a")
 		}
 		close(answers)
-		connection := &monitoredConnection{Conn: local}
-		go connection.monitorSilence(func() {
+		connection := monitorSocket(local, func() {
 			if answer, ok := <-answers; ok {
 				_, _ = peer.Write(answer)
 			}

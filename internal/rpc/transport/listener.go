@@ -24,8 +24,11 @@ type Listener struct {
 	GRPC, HTTP net.Listener
 
 	socket net.Listener
-	ctx    context.Context
-	cancel context.CancelFunc
+	// tlsConfig is nil for plaintext.
+	tlsConfig                        *tls.Config
+	grpcConnections, httpConnections chan net.Conn
+	ctx                              context.Context
+	cancel                           context.CancelFunc
 }
 
 // Listen refuses an address off loopback unless security has a token, and TLS or AllowPlaintext.
@@ -38,14 +41,11 @@ func Listen(address string, security Security) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if tlsConfig != nil {
-		socket = tls.NewListener(socket, tlsConfig)
-	}
-	listener := &Listener{socket: socket}
+	listener := &Listener{socket: socket, tlsConfig: tlsConfig}
 	listener.ctx, listener.cancel = context.WithCancel(context.Background())
-	grpcConnections, httpConnections := make(chan net.Conn), make(chan net.Conn)
-	listener.GRPC, listener.HTTP = &protocolListener{listener, grpcConnections}, &protocolListener{listener, httpConnections}
-	go listener.acceptConnections(grpcConnections, httpConnections)
+	listener.grpcConnections, listener.httpConnections = make(chan net.Conn), make(chan net.Conn)
+	listener.GRPC = &protocolListener{listener, listener.grpcConnections}
+	listener.HTTP = &protocolListener{listener, listener.httpConnections}
 	return listener, nil
 }
 
@@ -61,22 +61,28 @@ func (listener *Listener) Close() error {
 	return nil
 }
 
-func (listener *Listener) acceptConnections(grpcConnections, httpConnections chan<- net.Conn) {
+// AcceptConnections feeds GRPC and HTTP until the listener is closed.
+func (listener *Listener) AcceptConnections(limits SocketLimits) {
+	sockets := newSocketTable(limits)
 	for {
 		connection, err := listener.socket.Accept()
 		switch {
 		case err == nil:
-			go listener.routeConnection(connection, grpcConnections, httpConnections)
+			go listener.routeConnection(sockets.addSocket(connection))
+			sockets.waitForCapacity(listener.ctx)
 		case listener.ctx.Err() != nil:
 			return
-		default: // for example, too many open files
+		default:
 			slog.Warn("cannot accept a connection; retrying", "error", err)
 			time.Sleep(acceptRetryDelay)
 		}
 	}
 }
 
-func (listener *Listener) routeConnection(connection net.Conn, grpcConnections, httpConnections chan<- net.Conn) {
+func (listener *Listener) routeConnection(connection net.Conn) {
+	if listener.tlsConfig != nil {
+		connection = tls.Server(connection, listener.tlsConfig)
+	}
 	ctx, cancel := context.WithTimeout(listener.ctx, prefixTimeout)
 	defer cancel()
 	stopClose := context.AfterFunc(ctx, func() { connection.Close() })
@@ -84,9 +90,9 @@ func (listener *Listener) routeConnection(connection net.Conn, grpcConnections, 
 	if _, err := io.ReadFull(connection, prefix); err != nil || !stopClose() {
 		return
 	}
-	destination := httpConnections
+	destination := listener.httpConnections
 	if string(prefix) == grpcPrefix {
-		destination = grpcConnections
+		destination = listener.grpcConnections
 	}
 	select {
 	case destination <- &prefixedConnection{connection, prefix}:

@@ -1,5 +1,5 @@
 // Package transport connects servers, workers and clients: one port for gRPC and
-// HTTP, authentication, encryption, and the relay of streams between servers.
+// HTTP, authentication, encryption, protocol versions and limits on connections.
 package transport
 
 import (
@@ -63,7 +63,8 @@ func (security Security) IsAuthorized(authorization string) bool {
 }
 
 func (security Security) validate(address string) error {
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.Trim(port, "0123456789") != "" {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil || port == "" || strings.Trim(port, "0123456789") != "" {
 		return newConfigError("address %q must have the form HOST:PORT", address)
 	}
 	if strings.ContainsFunc(security.Token, func(character rune) bool { return character <= ' ' || character > '~' }) {
@@ -83,7 +84,8 @@ func (security Security) GetClientTLS(address string) (*tls.Config, error) {
 	}
 	if security.CAFile == "" && security.CertFile == "" {
 		if security.Token != "" && !security.AllowPlaintext && !IsLoopback(address) {
-			return nil, newConfigError("refusing to send the token to %s unencrypted: pass --tls-ca, or --allow-plaintext on a trusted network", address)
+			return nil, newConfigError("refusing to send the token to %s unencrypted: "+
+				"pass --tls-ca, or --allow-plaintext on a trusted network", address)
 		}
 		return nil, nil
 	}
@@ -107,10 +109,12 @@ func (security Security) getServerTLS(address string) (*tls.Config, error) {
 	}
 	if !IsLoopback(address) {
 		if security.Token == "" {
-			return nil, newConfigError("listening on %s, which is not a loopback address, requires a token: set OUTSTEP_TOKEN or pass --token-file", address)
+			return nil, newConfigError("listening on %s, which is not a loopback address, "+
+				"requires a token: set OUTSTEP_TOKEN or pass --token-file", address)
 		}
 		if security.CertFile == "" && !security.AllowPlaintext {
-			return nil, newConfigError("listening on %s, which is not a loopback address, requires --tls-cert and --tls-key, or --allow-plaintext on a trusted network", address)
+			return nil, newConfigError("listening on %s, which is not a loopback address, "+
+				"requires --tls-cert and --tls-key, or --allow-plaintext on a trusted network", address)
 		}
 	}
 	if security.CertFile == "" {

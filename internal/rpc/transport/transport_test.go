@@ -1,11 +1,9 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"testing"
@@ -17,12 +15,12 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
-	"outstep/internal/rpc/transport/transporttest"
+	"outstep/test/fixtures/certificates"
 )
 
 // The policy tests open no socket.
 func TestPolicy_OffLoopbackNeedsATokenAndEncryptionOrConsent(t *testing.T) {
-	certFile, keyFile := transporttest.WriteCertificate(t)
+	certFile, keyFile := certificates.WriteCertificate(t)
 	for _, test := range []struct {
 		security                 Security
 		serverError, clientError string
@@ -34,7 +32,7 @@ func TestPolicy_OffLoopbackNeedsATokenAndEncryptionOrConsent(t *testing.T) {
 		{Security{Token: "secret", AllowPlaintext: true}, "", ""},
 		{Security{Token: "secret", CertFile: certFile, KeyFile: keyFile}, "", ""},
 		{Security{Token: "secret", CAFile: certFile, AllowPlaintext: true}, "also needs --tls-cert", ""},
-		{Security{Token: "secret", CAFile: keyFile, CertFile: keyFile, KeyFile: keyFile}, "--tls-cert", "no PEM certificate"},
+		{Security{Token: "secret", CAFile: keyFile, CertFile: keyFile, KeyFile: keyFile}, "--tls-cert", "no PEM"},
 		{Security{Token: "secret", CertFile: certFile}, "given together", "given together"},
 		{Security{Token: "secret\n", AllowPlaintext: true}, "printable ASCII", "printable ASCII"},
 	} {
@@ -67,89 +65,72 @@ func TestPolicy_LoopbackNeedsNothing(t *testing.T) {
 
 func TestDial_RefusesAMalformedAddress(t *testing.T) {
 	for _, address := range []string{"", "127.0.0.1", "127.0.0.1:", "http://127.0.0.1", "http://127.0.0.1:1"} {
-		_, err := Dial(address, Security{})
+		_, err := Dial(address, Security{}, WorkerProtocol)
 		require.ErrorContains(t, err, "HOST:PORT", address)
 	}
 }
 
+var ampleLimits = SocketLimits{MaxOpenCount: 200, MaxClientCount: 100}
+
 type testNode struct {
 	rpc.UnimplementedShardServiceServer
-	id          uint64
-	streamEnded chan error
 }
 
-func (node *testNode) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeStatus, error) {
+func (testNode) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeStatus, error) {
 	return &pb.NodeStatus{}, nil
 }
 
-// Save answers each request with the node's id plus the size of the request's records.
-func (node *testNode) Save(stream rpc.ShardService_SaveServer) error {
-	for {
-		request, err := stream.Recv()
-		if err != nil {
-			node.streamEnded <- err
-			return nil
-		}
-		if len(request.Batches) == 0 {
-			return status.Error(codes.InvalidArgument, "no batch")
-		}
-		_ = stream.Send(&pb.SaveResponse{AppliedRequestCount: node.id + uint64(len(request.Batches[0].Records))})
-	}
+func (testNode) Save(stream rpc.ShardService_SaveServer) error {
+	return stream.Send(&pb.SaveResponse{})
 }
 
-// startNodes starts nodes 1 and 2, and returns node 1's address.
-func startNodes(t *testing.T, security Security) (address string, streamEnded chan error) {
-	listeners, addresses := map[uint64]*Listener{}, map[uint64]string{}
-	for _, nodeID := range []uint64{1, 2} {
-		listener, err := Listen("127.0.0.1:0", security)
-		require.NoError(t, err)
-		listeners[nodeID], addresses[nodeID] = listener, listener.Addr().String()
-	}
-	peers, err := NewPeers(addresses, security)
+func (testNode) Propose(context.Context, *pb.ProposeRequest) (*emptypb.Empty, error) { return nil, nil }
+
+// startNode returns the node's address.
+func startNode(t *testing.T, security Security, limits SocketLimits) string {
+	listener, err := Listen("127.0.0.1:0", security)
 	require.NoError(t, err)
-	t.Cleanup(peers.Close)
-	streamEnded = make(chan error, 10)
-	for nodeID, listener := range listeners {
-		server := NewGRPCServer(security, nodeID, peers)
-		rpc.RegisterShardServiceServer(server, &testNode{id: nodeID, streamEnded: streamEnded})
-		go func() { _ = server.Serve(listener.GRPC) }()
-		go func() { _ = http.Serve(listener.HTTP, http.NotFoundHandler()) }()
-		t.Cleanup(server.Stop)
-	}
-	return addresses[1], streamEnded
+	server := NewServer(security)
+	rpc.RegisterShardServiceServer(server, testNode{})
+	go listener.AcceptConnections(limits)
+	go func() { _ = server.Serve(listener.GRPC) }()
+	go func() { _ = http.Serve(listener.HTTP, http.NotFoundHandler()) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
 }
 
-func dialNode(t *testing.T, address string, security Security) rpc.ShardServiceClient {
-	connection, err := Dial(address, security)
+func dialNode(t *testing.T, address string, security Security, protocol Protocol) *Connection {
+	connection, err := Dial(address, security, protocol)
 	require.NoError(t, err)
-	t.Cleanup(func() { connection.Close() })
-	return rpc.NewShardServiceClient(connection)
+	t.Cleanup(connection.Close)
+	return connection
 }
 
-// openStream makes one exchange on a new stream, and returns the id of the node that answered.
-func openStream(ctx context.Context, client rpc.ShardServiceClient, size int) (rpc.ShardService_SaveClient, uint64, error) {
-	stream, err := client.Save(ctx)
-	if err != nil {
-		return nil, 0, err
+// callNode returns the outcomes of a unary call in controlClass and of a stream in bulkClass.
+func callNode(t *testing.T, connection *Connection) []error {
+	client := rpc.NewShardServiceClient(connection)
+	_, unaryError := client.GetNodeStatus(t.Context(), &emptypb.Empty{})
+	stream, streamError := client.Save(t.Context())
+	if streamError == nil {
+		_, streamError = stream.Recv()
 	}
-	_ = stream.Send(&pb.SaveRequest{Batches: []*pb.RecordBatch{{Records: bytes.Repeat([]byte{0xff}, size)}}})
-	response, err := stream.Recv()
-	return stream, response.GetAppliedRequestCount() - uint64(size), err
+	return []error{unaryError, streamError}
 }
 
 func TestListen_ServesBothProtocolsOnOnePort(t *testing.T) {
-	certFile, keyFile := transporttest.WriteCertificate(t)
+	certFile, keyFile := certificates.WriteCertificate(t)
 	for scheme, security := range map[string]Security{"http": {}, "https": {CertFile: certFile, KeyFile: keyFile, CAFile: certFile}} {
-		address, _ := startNodes(t, security)
+		address := startNode(t, security, ampleLimits)
 		idle, err := net.Dial("tcp", address) // must not delay later connections
 		require.NoError(t, err)
 		defer idle.Close()
 
-		_, err = dialNode(t, address, security).GetNodeStatus(t.Context(), &emptypb.Empty{})
-		require.NoError(t, err)
+		require.NoError(t, errors.Join(callNode(t, dialNode(t, address, security, WorkerProtocol))...))
 		tlsConfig, err := security.GetClientTLS(address)
 		require.NoError(t, err)
-		client := http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, ForceAttemptHTTP2: true, DisableKeepAlives: true}}
+		client := http.Client{Transport: &http.Transport{
+			TLSClientConfig: tlsConfig, ForceAttemptHTTP2: true, DisableKeepAlives: true,
+		}}
 		response, err := client.Get(scheme + "://" + address)
 		require.NoError(t, err)
 		response.Body.Close()
@@ -157,10 +138,10 @@ func TestListen_ServesBothProtocolsOnOnePort(t *testing.T) {
 	}
 }
 
-func TestServer_AuthenticatesUnaryStreamingAndRelayedCalls(t *testing.T) {
-	certFile, keyFile := transporttest.WriteCertificate(t)
-	otherCAFile, _ := transporttest.WriteCertificate(t)
-	address, _ := startNodes(t, Security{Token: "secret", CertFile: certFile, KeyFile: keyFile, CAFile: certFile})
+func TestServer_AuthenticatesUnaryAndStreamingCalls(t *testing.T) {
+	certFile, keyFile := certificates.WriteCertificate(t)
+	otherCAFile, _ := certificates.WriteCertificate(t)
+	address := startNode(t, Security{Token: "secret", CertFile: certFile, KeyFile: keyFile}, ampleLimits)
 	for security, expected := range map[Security]codes.Code{
 		{Token: "secret", CAFile: certFile}:    codes.OK,
 		{Token: "secret2", CAFile: certFile}:   codes.Unauthenticated,
@@ -168,42 +149,21 @@ func TestServer_AuthenticatesUnaryStreamingAndRelayedCalls(t *testing.T) {
 		{Token: "secret", CAFile: otherCAFile}: codes.Unavailable,
 		{Token: "secret"}:                      codes.Unavailable,
 	} {
-		client := dialNode(t, address, security)
-		_, unaryError := client.GetNodeStatus(t.Context(), &emptypb.Empty{})
-		_, _, streamError := openStream(t.Context(), client, 0)
-		_, _, relayError := openStream(WithTarget(t.Context(), 2), client, 0)
-		for _, err := range []error{unaryError, streamError, relayError} {
+		for _, err := range callNode(t, dialNode(t, address, security, WorkerProtocol)) {
 			require.Equal(t, expected, status.Code(err), "%+v: %v", security, err)
 		}
 	}
 }
 
-func TestRelay_ForwardsMessagesAndEveryKindOfEnd(t *testing.T) {
-	address, streamEnded := startNodes(t, Security{})
-	client := dialNode(t, address, Security{})
-	openTarget := func(ctx context.Context, target uint64) rpc.ShardService_SaveClient {
-		stream, nodeID, err := openStream(WithTarget(ctx, target), client, 2*clientStreamWindowBytes)
-		require.NoError(t, err)
-		require.Equal(t, target, nodeID)
-		return stream
+func TestServer_RefusesOtherProtocolVersions(t *testing.T) {
+	address := startNode(t, Security{}, ampleLimits)
+	for protocol, expected := range map[Protocol]string{
+		"": "announces no version", "worker/3": `speaks "worker/3"`, "peer/1": `speaks "peer/1"`,
+	} {
+		for _, err := range callNode(t, dialNode(t, address, Security{}, protocol)) {
+			require.Equal(t, codes.Unimplemented, status.Code(err))
+			require.ErrorContains(t, err, expected)
+			require.ErrorContains(t, err, string(WorkerProtocol))
+		}
 	}
-	for _, target := range []uint64{1, 2} {
-		stream := openTarget(t.Context(), target)
-		require.NoError(t, stream.CloseSend())
-		_, err := stream.Recv()
-		require.ErrorIs(t, err, io.EOF)
-		require.ErrorIs(t, <-streamEnded, io.EOF)
-
-		stream = openTarget(t.Context(), target)
-		require.NoError(t, stream.Send(&pb.SaveRequest{}))
-		_, err = stream.Recv()
-		require.Equal(t, codes.InvalidArgument, status.Code(err))
-
-		ctx, cancel := context.WithCancel(t.Context())
-		openTarget(ctx, target)
-		cancel()
-		require.False(t, errors.Is(<-streamEnded, io.EOF))
-	}
-	_, _, err := openStream(WithTarget(t.Context(), 3), client, 0)
-	require.Equal(t, codes.Unavailable, status.Code(err))
 }

@@ -29,11 +29,9 @@ import (
 
 // newTestHandler returns a handler that serves only routes which read no shard. Package e2e tests the others.
 func newTestHandler(t *testing.T, token string) *handler {
-	peers, err := transport.NewPeers(map[uint64]string{}, transport.Security{})
-	require.NoError(t, err)
-	t.Cleanup(peers.Close)
+	t.Helper()
 	return NewHandler(Config{
-		Cluster: query.New(1, peers, nil), Security: transport.Security{Token: token}, IsReady: func() bool { return false },
+		Cluster: query.New(query.Config{}), Security: transport.Security{Token: token}, IsReady: func() bool { return false },
 	}).(*handler)
 }
 

@@ -19,19 +19,18 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
-	"outstep/internal/rpc/transport"
 	"outstep/internal/server/query"
-	"outstep/internal/server/query/querytest"
+	"outstep/test/fixtures/fakeshards"
 )
 
-const runPath = "/v1/runs/" + querytest.RunName
+const runPath = "/v1/runs/" + fakeshards.RunName
 
 // newReadingHandler serves a run with UID 7 whose clocks are all 5.
-func newReadingHandler(agentCount int32) (http.Handler, *querytest.Node) {
-	node := &querytest.Node{State: &querytest.State{}}
+func newReadingHandler(agentCount int32) (http.Handler, *fakeshards.Node) {
+	node := &fakeshards.Node{State: &fakeshards.State{}}
 	node.State.SubmitRun(7, agentCount)
 	node.State.SetClocks(5)
-	cluster := query.New(1, &transport.Peers{}, querytest.NewRouting(0, 1))
+	cluster := query.New(query.Config{NodeID: 1, GetRouting: fakeshards.NewRouting(0, 1)})
 	cluster.SetLocalService(node)
 	return NewHandler(Config{Cluster: cluster}), node
 }
@@ -197,10 +196,10 @@ func FuzzForwardFrames(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body string) {
 		request, frameCount := httptest.NewRequest("PUT", "/", strings.NewReader(body)), 0
-		request.SetPathValue("run", querytest.RunName)
+		request.SetPathValue("run", fakeshards.RunName)
 		err := forwardFrames(http.NewResponseController(httptest.NewRecorder()), request, func(frame *pb.SubmitRequest) error {
 			frameCount++
-			require.Equal(t, querytest.RunName, frame.GetName())
+			require.Equal(t, fakeshards.RunName, frame.GetName())
 			return nil
 		})
 		if err != nil {

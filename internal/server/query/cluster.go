@@ -7,6 +7,7 @@ package query
 
 import (
 	"context"
+	"maps"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -17,17 +18,24 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
-	"outstep/internal/rpc/transport"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/world"
 )
 
 const maxCachedIDTables = 8
 
+// Config describes the node from which a Cluster reads.
+type Config struct {
+	NodeID uint64
+	// Addresses has an entry for each node.
+	Addresses  map[uint64]string
+	Router     *routing.Router
+	GetRouting func() *pb.Routing
+}
+
 // Cluster is safe for concurrent use.
 type Cluster struct {
-	selfID     uint64
-	peers      *transport.Peers
-	getRouting func() *pb.Routing
+	config Config
 	// readers has an entry for each node.
 	readers map[uint64]shardReader
 	// fallbacks maps a shard to its latest fallbackReplica.
@@ -38,14 +46,11 @@ type Cluster struct {
 	idLoads  singleflight.Group
 }
 
-// New returns the view of the cluster from node selfID.
-func New(selfID uint64, peers *transport.Peers, getRouting func() *pb.Routing) *Cluster {
+// New returns the view of the cluster from one node.
+func New(config Config) *Cluster {
 	idTables, _ := lru.New[world.RunUID, []string](maxCachedIDTables) // Fails only for a size below 1.
-	cluster := &Cluster{
-		selfID: selfID, peers: peers, getRouting: getRouting, readers: map[uint64]shardReader{},
-		idTables: idTables,
-	}
-	for nodeID := range peers.GetAddresses() {
+	cluster := &Cluster{config: config, readers: map[uint64]shardReader{}, idTables: idTables}
+	for nodeID := range config.Addresses {
 		cluster.readers[nodeID] = remoteReader{cluster.getClient(nodeID)}
 	}
 	return cluster
@@ -53,33 +58,28 @@ func New(selfID uint64, peers *transport.Peers, getRouting func() *pb.Routing) *
 
 // SetLocalService makes reads of this node's replicas function calls instead of RPCs. It must precede the first read.
 func (cluster *Cluster) SetLocalService(service rpc.ShardServiceServer) {
-	cluster.readers[cluster.selfID] = service
+	cluster.readers[cluster.config.NodeID] = service
 }
 
 // GetRouting returns this server's routing table.
-func (cluster *Cluster) GetRouting() *pb.Routing { return cluster.getRouting() }
+func (cluster *Cluster) GetRouting() *pb.Routing { return cluster.config.GetRouting() }
 
 // GetAddresses returns the address of each node.
-func (cluster *Cluster) GetAddresses() map[uint64]string { return cluster.peers.GetAddresses() }
+func (cluster *Cluster) GetAddresses() map[uint64]string { return maps.Clone(cluster.config.Addresses) }
 
-// GetCoordinator returns a client for the presumed leader of shard 0.
+// GetCoordinator returns a client for the leader of shard 0. It fails at once if none is known.
 func (cluster *Cluster) GetCoordinator() (rpc.CoordinatorServiceClient, error) {
-	leader, err := cluster.getLeader(0)
-	if err != nil {
-		return nil, err
+	if cluster.GetRouting().GetShards()[0].GetLeader() == 0 {
+		return nil, status.Error(codes.Unavailable, "shard 0 has no known leader")
 	}
-	return rpc.NewCoordinatorServiceClient(cluster.peers.GetConnection(leader)), nil
+	return rpc.NewCoordinatorServiceClient(cluster.config.Router.GetLeaderConnection(0)), nil
 }
 
-// Propose makes one attempt to apply a command through the shard's leader.
+// Propose makes one attempt to apply a command through the shard's leader, for which it waits if need be.
 func (cluster *Cluster) Propose(ctx context.Context, shard int, command *pb.Command) error {
-	leader, err := cluster.getLeader(shard)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, 2*unavailableTimeout)
 	defer cancel()
-	_, err = cluster.getClient(leader).Propose(ctx, &pb.ProposeRequest{Shard: int32(shard), Command: command})
+	_, err := cluster.getLeaderClient(shard).Propose(ctx, &pb.ProposeRequest{Shard: int32(shard), Command: command})
 	return err
 }
 
@@ -88,17 +88,14 @@ func (cluster *Cluster) GetNodeStatus(ctx context.Context, nodeID uint64) (*pb.N
 	return cluster.getClient(nodeID).GetNodeStatus(ctx, &emptypb.Empty{})
 }
 
-func (cluster *Cluster) getLeader(shard int) (uint64, error) {
-	if leader := cluster.getRouting().GetShards()[shard].GetLeader(); leader != 0 {
-		return leader, nil
-	}
-	return 0, status.Errorf(codes.Unavailable, "shard %d has no known leader", shard)
+func (cluster *Cluster) getLeaderClient(shard int) rpc.ShardServiceClient {
+	return rpc.NewShardServiceClient(cluster.config.Router.GetLeaderConnection(shard))
 }
 
-func (cluster *Cluster) getShardCount() int { return len(cluster.getRouting().GetShards()) }
+func (cluster *Cluster) getShardCount() int { return len(cluster.GetRouting().GetShards()) }
 
 func (cluster *Cluster) getClient(nodeID uint64) rpc.ShardServiceClient {
-	return rpc.NewShardServiceClient(cluster.peers.GetConnection(nodeID))
+	return rpc.NewShardServiceClient(cluster.config.Router.GetNodeConnection(nodeID))
 }
 
 func newShardRun(shard int, uid world.RunUID) *pb.ShardRun {

@@ -21,11 +21,7 @@ func (cluster *Cluster) FollowShard(
 ) error {
 	ctx, timer, cancel := silence.WithTimeout(ctx, followSilenceTimeout)
 	defer cancel()
-	leader, err := cluster.getLeader(int(request.GetRun().GetShard()))
-	if err != nil {
-		return err
-	}
-	stream, err := cluster.getClient(leader).Follow(ctx, request)
+	stream, err := cluster.getLeaderClient(int(request.GetRun().GetShard())).Follow(ctx, request)
 	for err == nil {
 		var response *pb.FollowResponse
 		if response, err = stream.Recv(); err == nil {

@@ -16,9 +16,10 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
-	"outstep/internal/server/query/querytest"
 	"outstep/internal/world"
+	"outstep/test/fixtures/fakeshards"
 )
 
 const testUID, testAgentCount, testClock = 7, 8, 5
@@ -28,18 +29,18 @@ var errNoQuorum = status.Error(codes.Unavailable, "no quorum")
 // fixture is the view from node 1 of three nodes, of which node 3 leads every shard.
 type fixture struct {
 	*Cluster
-	state                   querytest.State
+	state                   fakeshards.State
 	run                     *pb.Run
-	local, follower, leader querytest.Node
+	local, follower, leader fakeshards.Node
 }
 
 // runInVirtualTime makes every duration exact, so tests assert on timeouts and not on speed.
 func runInVirtualTime(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: New(1, &transport.Peers{}, querytest.NewRouting(3, 1, 2, 3))}
+		f := &fixture{Cluster: New(Config{NodeID: 1, GetRouting: fakeshards.NewRouting(3, 1, 2, 3)})}
 		f.run = f.state.SubmitRun(testUID, testAgentCount)
 		f.state.SetClocks(testClock)
-		for index, node := range []*querytest.Node{&f.local, &f.follower, &f.leader} {
+		for index, node := range []*fakeshards.Node{&f.local, &f.follower, &f.leader} {
 			node.State, f.readers[uint64(index+1)] = &f.state, node
 		}
 		test(t, f)
@@ -56,7 +57,7 @@ func refuseMessage(context.Context, int32) error { return errNoQuorum }
 
 // failEvery calls fail at every interval-th message.
 func failEvery(interval int64, fail func(context.Context, int32) error) func(context.Context, int32) error {
-	var counts [querytest.ShardCount]atomic.Int64
+	var counts [fakeshards.ShardCount]atomic.Int64
 	return func(ctx context.Context, shard int32) error {
 		if counts[shard].Add(1)%interval == 0 {
 			return fail(ctx, shard)
@@ -70,7 +71,7 @@ func (f *fixture) requireRead(t *testing.T, step world.Step, wait time.Duration,
 	startTime := time.Now()
 	record, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: 4, Step: step}, wait)
 	require.Equal(t, expectedCode, status.Code(err), err)
-	require.WithinDuration(t, startTime.Add(expectedDuration), time.Now(), querytest.PollInterval)
+	require.WithinDuration(t, startTime.Add(expectedDuration), time.Now(), fakeshards.PollInterval)
 	if err == nil {
 		require.Equal(t, world.Position{X: 4, Y: int32(step)}, record.Position)
 	}
@@ -141,7 +142,9 @@ func TestReadsOutlastAnElection(t *testing.T) {
 			}
 			return nil
 		}
-		f.requireRead(t, 1, 0, codes.OK, 2*time.Second)
+		_, err := f.GetRun(t.Context(), fakeshards.RunName)
+		require.NoError(t, err)
+		require.WithinRange(t, time.Now(), electionEnd, electionEnd.Add(50*time.Millisecond))
 	})
 }
 
@@ -242,7 +245,7 @@ func TestAStalledConsumerHoldsThreeBatchesOfEachShard(t *testing.T) {
 			time.Sleep(time.Hour)
 			return errStalled
 		}))
-		require.EqualValues(t, 3*querytest.ShardCount, f.local.MessageCount.Load())
+		require.EqualValues(t, 3*fakeshards.ShardCount, f.local.MessageCount.Load())
 	})
 }
 
@@ -259,11 +262,11 @@ func TestAgentIDsAreLoadedOnceAndNeverInPart(t *testing.T) {
 }
 
 func TestRemoteStreamsReportTheirEndAndTheirFailure(t *testing.T) {
-	var state querytest.State
+	var state fakeshards.State
 	run := state.SubmitRun(testUID, testAgentCount)
 	state.SetClocks(testClock)
 	addresses := map[uint64]string{}
-	for nodeID, node := range map[uint64]*querytest.Node{2: {State: &state}, 3: {State: &state, Intercept: failEvery(5, refuseMessage)}} {
+	for nodeID, node := range map[uint64]*fakeshards.Node{2: {State: &state}, 3: {State: &state, Intercept: failEvery(5, refuseMessage)}} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := grpc.NewServer()
@@ -274,9 +277,11 @@ func TestRemoteStreamsReportTheirEndAndTheirFailure(t *testing.T) {
 	}
 	peers, err := transport.NewPeers(addresses, transport.Security{})
 	require.NoError(t, err)
-	t.Cleanup(peers.Close)
+	getRouting := fakeshards.NewRouting(3, 2, 3)
+	router := routing.NewServerRouter(1, peers, func() (*pb.Routing, <-chan struct{}) { return getRouting(), nil })
+	t.Cleanup(router.Close)
 
-	cluster := New(1, peers, querytest.NewRouting(3, 2, 3))
+	cluster := New(Config{NodeID: 1, Addresses: addresses, Router: router, GetRouting: getRouting})
 	ids, err := cluster.GetAgentIDs(t.Context(), testUID)
 	require.NoError(t, err)
 	require.Len(t, ids, testAgentCount)

@@ -8,6 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/contexts"
+	"outstep/internal/rpc/routing"
 )
 
 const (
@@ -17,7 +20,6 @@ const (
 	fallbackDelay = 150 * time.Millisecond
 	// fallbackDuration is how long a replica that answered in place of another is asked first.
 	fallbackDuration = 2 * time.Second
-	retryInterval    = 50 * time.Millisecond
 	// maxReplicaWait bounds one request of a waiting read, because a replica
 	// that waits cannot be told from one that is unreachable.
 	maxReplicaWait = 2 * time.Second
@@ -34,9 +36,9 @@ func (cluster *Cluster) listReplicas(shard int) []uint64 {
 	if value, ok := cluster.fallbacks.Load(shard); ok && time.Since(value.(fallbackReplica).answerTime) < fallbackDuration {
 		fallbackID = value.(fallbackReplica).nodeID
 	}
-	route := cluster.getRouting().GetShards()[shard]
+	route := cluster.GetRouting().GetShards()[shard]
 	nodes := slices.Clone(route.GetReplicas())
-	for _, preferred := range []uint64{route.GetLeader(), cluster.selfID, fallbackID} {
+	for _, preferred := range []uint64{route.GetLeader(), cluster.config.NodeID, fallbackID} {
 		if index := slices.Index(nodes, preferred); index > 0 {
 			nodes = slices.Insert(slices.Delete(nodes, index, index+1), 0, preferred)
 		}
@@ -46,7 +48,7 @@ func (cluster *Cluster) listReplicas(shard int) []uint64 {
 
 // avoidReplica makes the replica after reader, in placement order, the first to be asked.
 func (cluster *Cluster) avoidReplica(shard int, reader shardReader) {
-	nodes := cluster.getRouting().GetShards()[shard].GetReplicas()
+	nodes := cluster.GetRouting().GetShards()[shard].GetReplicas()
 	index := slices.IndexFunc(nodes, func(nodeID uint64) bool { return cluster.readers[nodeID] == reader })
 	cluster.fallbacks.Store(shard, fallbackReplica{nodes[(index+1)%len(nodes)], time.Now()})
 }
@@ -75,7 +77,8 @@ func readShard[Result any](
 	}
 	answers := make(chan answer)
 	askReplica := func(nodeID uint64) {
-		for ; ctx.Err() == nil; time.Sleep(retryInterval) {
+		// Even the first retry is delayed, because the failure has already added another replica.
+		for backoff := routing.NewRequestBackoff(); ctx.Err() == nil; contexts.Sleep(ctx, backoff.TakeDelay()) {
 			result, err := read(ctx, cluster.readers[nodeID])
 			if ctx.Err() != nil {
 				return // An earlier failure names the cause better.

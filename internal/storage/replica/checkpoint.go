@@ -10,6 +10,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/silence"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/transfer"
 )
@@ -18,7 +19,10 @@ const (
 	// A checkpoint that took at most finalRoundDuration to copy is recent enough
 	// for the leader's log to continue it.
 	finalRoundDuration = time.Second
-	fetchRetryDelay    = 500 * time.Millisecond
+	minFetchDelay      = 100 * time.Millisecond
+	maxFetchDelay      = time.Second
+	// fetchSilenceTimeout covers the creation of a checkpoint on a slow disk.
+	fetchSilenceTimeout = time.Minute
 )
 
 // fetchCheckpoint returns only the errors of the local disk. After any other the
@@ -32,16 +36,19 @@ func (g *Group) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) erro
 	}
 	if err != nil {
 		g.logger.Warn("checkpoint transfer interrupted", "source", fetch.Source, "error", err)
-		contexts.Sleep(ctx, fetchRetryDelay)
+		contexts.Sleep(ctx, g.fetchBackoff.TakeDelay())
 		g.events.push(func(core *consensus.Core) { core.HandleFetched(nil) })
 		return nil
 	}
+	g.fetchBackoff.Reset()
 	fetched, err := g.machines.open(fetch.Generation)
 	if err != nil {
 		return fmt.Errorf("open the checkpoint fetched from node %d: %w", fetch.Source, err)
 	}
 	g.machines.fetched.Store(fetched)
-	checkpoint := &consensus.Checkpoint{AppliedIndex: fetched.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History}
+	checkpoint := &consensus.Checkpoint{
+		AppliedIndex: fetched.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History,
+	}
 	g.logger.Info("fetched a checkpoint", "index", checkpoint.AppliedIndex, "duration", time.Since(startTime))
 	checkpointCount.Inc()
 	g.events.push(func(core *consensus.Core) { core.HandleFetched(checkpoint) })
@@ -65,8 +72,10 @@ func (g *Group) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb
 	}
 }
 
-func (g *Group) copyCheckpoint(ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver) (*pb.CheckpointManifest, error) {
-	ctx, cancel := context.WithCancel(ctx)
+func (g *Group) copyCheckpoint(
+	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver,
+) (*pb.CheckpointManifest, error) {
+	ctx, timer, cancel := silence.WithTimeout(ctx, fetchSilenceTimeout)
 	defer cancel()
 	stream, err := client.FetchCheckpoint(ctx)
 	if err != nil {
@@ -75,7 +84,23 @@ func (g *Group) copyCheckpoint(ctx context.Context, client rpc.ReplicationServic
 	if err := stream.Send(&pb.CheckpointRequest{Shard: int32(g.shard)}); err != nil {
 		return nil, err
 	}
-	return receiver.Receive(stream)
+	manifest, err := receiver.Receive(timedStream{stream, timer})
+	if err != nil {
+		return nil, errors.Join(context.Cause(ctx), err)
+	}
+	return manifest, nil
+}
+
+// timedStream runs its timer only while it waits for the source.
+type timedStream struct {
+	transfer.ReceiverStream
+	timer *silence.Timer
+}
+
+func (stream timedStream) Recv() (*pb.CheckpointResponse, error) {
+	stream.timer.Reset()
+	defer stream.timer.Stop()
+	return stream.ReceiverStream.Recv()
 }
 
 func (g *Group) sendCheckpoint(ctx context.Context, stream transfer.SenderStream) (err error) {

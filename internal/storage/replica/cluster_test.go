@@ -183,7 +183,7 @@ func (c *testCluster) dial(id uint64) *grpc.ClientConn {
 func (c *testCluster) tryStart(id uint64) error {
 	node := c.nodes[id]
 	config, connections := node.config, map[uint64]*grpc.ClientConn{}
-	config.GetConnection = func(id uint64) *grpc.ClientConn { return connections[id] }
+	config.GetConnection = func(id uint64) grpc.ClientConnInterface { return connections[id] }
 	config.OpenStateMachine = func(_ int, directory string) (StateMachine, error) { return openDigestMachine(config.FS, directory) }
 	host, err := Open(config)
 	if err != nil {

@@ -32,8 +32,13 @@ func (g *Group) start(startOnHost startFunc) {
 	start(func(ctx context.Context) error { return g.runCore(ctx, start) })
 	start(func(ctx context.Context) error { return g.writes.consume(ctx, g.saveWrites) })
 	start(func(ctx context.Context) error { return g.tasks.consume(ctx, g.runTasks) })
-	for id, link := range g.links {
-		start(func(ctx context.Context) error { return g.host.maintainStream(ctx, id, g.shard, link) })
+	for id, outbox := range g.outboxes {
+		start(func(ctx context.Context) error {
+			return g.host.links.maintainStream(ctx, id, g.shard, deliver, outbox.control.sendMessages)
+		})
+		start(func(ctx context.Context) error {
+			return g.host.links.maintainStream(ctx, id, g.shard, deliverEntries, outbox.appends.sendMessages)
+		})
 	}
 }
 
@@ -90,7 +95,7 @@ func (g *Group) stopCore() {
 
 func (g *Group) dispatchOutput(output consensus.Output, start startFunc) {
 	for _, message := range output.Messages {
-		g.links[message.To].enqueue(message)
+		g.outboxes[message.To].enqueueMessage(message)
 	}
 	g.writes.push(output.Writes...)
 	g.tasks.push(output.Tasks...)
@@ -114,7 +119,7 @@ func (g *Group) publishStatus(status consensus.Status) {
 			close(previous.leadershipChanged)
 		}
 		recordStatus(g.shard, previous.Status, status)
-		signal(g.host.router.isStale)
+		g.host.reporter.isStale.Notify()
 	}
 	for _, callback := range g.callbacks {
 		callback.done(callback.err)

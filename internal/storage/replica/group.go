@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"outstep/internal/rpc/routing"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/raftlog"
 )
@@ -27,11 +28,15 @@ type Group struct {
 	events *queue[func(*consensus.Core)]
 	writes *queue[raftlog.Write]
 	tasks  *queue[consensus.Task]
-	links  map[uint64]*messageLink
+	// outboxes has an entry for each other replica.
+	outboxes map[uint64]*outbox
 
 	// core and callbacks belong to the goroutine of runCore.
 	core      *consensus.Core
 	callbacks []callback
+
+	// fetchBackoff belongs to fetchCheckpoint, of which the core requests one at a time.
+	fetchBackoff *routing.Backoff
 
 	barrierMutex sync.Mutex
 	// nextBarrier, unless nil, has not reached the core, so more readers may join it.
@@ -52,15 +57,17 @@ type readBarrier struct {
 func newGroup(host *Host, shard int) *Group {
 	g := &Group{
 		host: host, shard: shard,
-		logger: slog.With("node", host.config.NodeID, "shard", shard),
-		events: newQueue[func(*consensus.Core)](),
-		writes: newQueue[raftlog.Write](),
-		tasks:  newQueue[consensus.Task](),
-		links:  map[uint64]*messageLink{},
+		logger:   slog.With("node", host.config.NodeID, "shard", shard),
+		events:   newQueue[func(*consensus.Core)](),
+		writes:   newQueue[raftlog.Write](),
+		tasks:    newQueue[consensus.Task](),
+		outboxes: map[uint64]*outbox{},
+
+		fetchBackoff: routing.NewBackoff(minFetchDelay, maxFetchDelay),
 	}
 	for _, id := range host.placement[shard] {
 		if id != host.config.NodeID {
-			g.links[id] = newMessageLink()
+			g.outboxes[id] = newOutbox()
 		}
 	}
 	g.view.Store(&groupView{replaced: make(chan struct{}), leadershipChanged: make(chan struct{})})

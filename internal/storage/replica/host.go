@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"outstep/internal/filelimit"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/storage/consensus"
@@ -45,7 +46,7 @@ type Config struct {
 	Directory  string
 	// FS defaults to the operating system's.
 	FS               vfs.FS
-	GetConnection    func(nodeID uint64) *grpc.ClientConn
+	GetConnection    func(nodeID uint64) grpc.ClientConnInterface
 	OpenStateMachine func(shard int, directory string) (StateMachine, error)
 	// Limits applies to each local replica. By default they share a fixed budget.
 	Limits consensus.Limits
@@ -87,15 +88,12 @@ type Host struct {
 	// groups is indexed by shard, with nil for the shards placed elsewhere.
 	groups      []*Group
 	localGroups []*Group
-	router      *router
+	links       *peerLinks
+	reporter    *reporter
 
 	// failure ends with the first fatal error as its cause.
 	failure context.Context
 	fail    context.CancelCauseFunc
-
-	mutex sync.Mutex
-	// refusals has the time at which each peer last refused this node's configuration.
-	refusals map[uint64]time.Time
 }
 
 // Open locks and loads the data directory. Run must follow, and releases it.
@@ -116,7 +114,9 @@ func Open(config Config) (*Host, error) {
 		layout:    &pb.ClusterLayout{NodeIds: config.NodeIDs, ShardCount: int32(config.ShardCount)},
 		placement: placeShards(config.NodeIDs, config.ShardCount),
 		groups:    make([]*Group, config.ShardCount),
-		refusals:  map[uint64]time.Time{},
+	}
+	h.links = &peerLinks{
+		nodeID: config.NodeID, layout: h.layout, getConnection: config.GetConnection, refusals: map[uint64]time.Time{},
 	}
 	h.failure, h.fail = context.WithCancelCause(context.Background())
 	loaded := make(chan error, 1)
@@ -150,7 +150,7 @@ func (h *Host) awaitResult(result <-chan error) error {
 		err = fmt.Errorf("%w; %s", err, consensus.RebuildAdvice)
 	}
 	if err != nil {
-		return fmt.Errorf("data directory %s: %w", h.config.Directory, err)
+		return fmt.Errorf("data directory %s: %w", h.config.Directory, filelimit.AnnotateError(err))
 	}
 	return nil
 }
@@ -174,7 +174,7 @@ func (h *Host) load(shards []int) (err error) {
 	if err != nil {
 		return err
 	}
-	h.router = newRouter(h, record)
+	h.reporter = newReporter(h, record)
 	for _, shard := range shards {
 		group := newGroup(h, shard)
 		h.groups[shard], h.localGroups = group, append(h.localGroups, group)
@@ -216,7 +216,7 @@ func (h *Host) Run(ctx context.Context) error {
 			}
 		})
 	}
-	h.router.start(start)
+	h.reporter.start(start)
 	for _, group := range h.localGroups {
 		group.start(start)
 	}
@@ -266,7 +266,7 @@ func (h *Host) IsReady() bool {
 // GetRouting returns the immutable routes of all shards, and a channel that is
 // closed when they change.
 func (h *Host) GetRouting() (*pb.Routing, <-chan struct{}) {
-	table := h.router.table.Load()
+	table := h.reporter.table.Load()
 	return table.routing, table.replaced
 }
 

@@ -3,12 +3,14 @@ package replica
 import (
 	"context"
 	"sync"
+
+	"outstep/internal/contexts"
 )
 
 // queue passes items to one consumer in batches. Producers never block.
 type queue[T any] struct {
 	// nonEmpty has a value whenever items may have been pushed since the last take.
-	nonEmpty chan struct{}
+	nonEmpty contexts.Signal
 
 	mutex    sync.Mutex
 	items    []T
@@ -16,7 +18,7 @@ type queue[T any] struct {
 }
 
 func newQueue[T any]() *queue[T] {
-	return &queue[T]{nonEmpty: make(chan struct{}, 1)}
+	return &queue[T]{nonEmpty: contexts.NewSignal()}
 }
 
 // push reports false if the queue is closed.
@@ -30,7 +32,7 @@ func (q *queue[T]) push(items ...T) bool {
 		q.items = append(q.items, items...)
 	}
 	q.mutex.Unlock()
-	signal(q.nonEmpty)
+	q.nonEmpty.Notify()
 	return isOpen
 }
 
@@ -72,12 +74,4 @@ func (q *queue[T]) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isClosed = true
-}
-
-// signal fills a channel of capacity 1.
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -90,7 +90,8 @@ func (r *Receiver) Receive(stream ReceiverStream) (*pb.CheckpointManifest, error
 	var syncs errgroup.Group
 	syncs.SetLimit(pipelineDepth)
 	err = r.downloadFiles(stream, files, &syncs)
-	return response.Manifest, errors.Join(err, wrapDiskError(syncs.Wait()), wrapDiskError(datadir.SyncDirectory(r.fs, r.directory)))
+	err = errors.Join(err, wrapDiskError(syncs.Wait()))
+	return response.Manifest, errors.Join(err, wrapDiskError(datadir.SyncDirectory(r.fs, r.directory)))
 }
 
 func (r *Receiver) downloadFiles(stream ReceiverStream, files []*pb.CheckpointFile, syncs *errgroup.Group) error {
@@ -110,7 +111,10 @@ func (r *Receiver) downloadFiles(stream ReceiverStream, files []*pb.CheckpointFi
 			if err != nil {
 				return wrapDiskError(err)
 			}
-			if err := stream.Send(&pb.CheckpointRequest{FileIndex: int32(index), PrefixSize: prefix.offset, PrefixChecksum: prefix.digest.Sum64()}); err != nil {
+			request := &pb.CheckpointRequest{
+				FileIndex: int32(index), PrefixSize: prefix.offset, PrefixChecksum: prefix.digest.Sum64(),
+			}
+			if err := stream.Send(request); err != nil {
 				return err
 			}
 			requested = append(requested, prefix)

@@ -36,7 +36,8 @@ func ListFiles(fs vfs.FS, directory, sourceID string) ([]*pb.CheckpointFile, err
 		if err != nil {
 			return nil, err
 		}
-		files[i] = &pb.CheckpointFile{Name: name, Size: info.Size(), Version: fmt.Sprintf("%s/%d", sourceID, info.ModTime().UnixNano())}
+		version := fmt.Sprintf("%s/%d", sourceID, info.ModTime().UnixNano())
+		files[i] = &pb.CheckpointFile{Name: name, Size: info.Size(), Version: version}
 	}
 	return files, nil
 }

@@ -30,6 +30,10 @@ var httpTransport = &http.Transport{
 	DisableCompression:     true,
 }
 
+// LimitIdleConnections bounds the connections that no call uses, of which each URL could otherwise
+// keep one for every slot. It must precede the first call.
+func LimitIdleConnections(count int) { httpTransport.MaxIdleConns = max(count, 1) }
+
 // connection detects a request that the service cannot have received whole, and so cannot have executed.
 //
 // A FIN acknowledges every byte that had arrived when its sender closed. So if a read reaches

@@ -10,7 +10,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/silence"
 	"outstep/internal/storage/consensus"
 )
 
@@ -20,18 +23,18 @@ const (
 	reportTimeout  = 1500 * time.Millisecond
 )
 
-// router exchanges reports with every other server. From them it derives the
+// reporter exchanges reports with every other server. From them it derives the
 // routes of all shards, and whether an empty shard may be founded.
-type router struct {
-	host    *Host
-	table   atomic.Pointer[routingTable]
-	outbox  atomic.Pointer[outgoingReport]
-	isStale chan struct{}
+type reporter struct {
+	host     *Host
+	table    atomic.Pointer[routingTable]
+	outgoing atomic.Pointer[outgoingReport]
+	isStale  contexts.Signal
 	// record belongs to the goroutine of run.
 	record *pb.NodeRecord
 
 	mutex   sync.Mutex
-	reports map[uint64]receivedReport
+	reports map[uint64]*pb.NodeReport
 }
 
 type routingTable struct {
@@ -44,31 +47,28 @@ type outgoingReport struct {
 	replaced chan struct{}
 }
 
-type receivedReport struct {
-	report     *pb.NodeReport
-	receivedAt time.Time
-}
-
-func newRouter(host *Host, record *pb.NodeRecord) *router {
-	r := &router{host: host, record: record, isStale: make(chan struct{}, 1), reports: map[uint64]receivedReport{}}
-	r.table.Store(&routingTable{routing: r.mergeRoutes(nil), replaced: make(chan struct{})})
-	r.outbox.Store(&outgoingReport{replaced: make(chan struct{})})
+func newReporter(host *Host, record *pb.NodeRecord) *reporter {
+	r := &reporter{host: host, record: record, isStale: contexts.NewSignal(), reports: map[uint64]*pb.NodeReport{}}
+	r.table.Store(&routingTable{routing: r.buildTable(nil), replaced: make(chan struct{})})
+	r.outgoing.Store(&outgoingReport{replaced: make(chan struct{})})
 	return r
 }
 
-func (r *router) start(start startFunc) {
+func (r *reporter) start(start startFunc) {
 	start(r.run)
 	for _, id := range r.host.config.NodeIDs {
 		if id != r.host.config.NodeID {
-			start(func(ctx context.Context) error { return r.host.maintainStream(ctx, id, reportShard, r) })
+			start(func(ctx context.Context) error {
+				return r.host.links.maintainStream(ctx, id, reportShard, deliver, r.sendReports)
+			})
 		}
 	}
 }
 
-func (r *router) pump(ctx context.Context, stream deliverStream) error {
+func (r *reporter) sendReports(ctx context.Context, send sendFunc) error {
 	for ctx.Err() == nil {
-		outgoing := r.outbox.Load()
-		if err := stream.Send(&pb.DeliverRequest{Report: outgoing.report}); err != nil {
+		outgoing := r.outgoing.Load()
+		if err := send(&pb.DeliverRequest{Report: outgoing.report}); err != nil {
 			return err
 		}
 		awaitReportInterval(ctx, outgoing.replaced)
@@ -84,29 +84,44 @@ func awaitReportInterval(ctx context.Context, changed <-chan struct{}) {
 	}
 }
 
-// setReport records a peer's report, or with nil that the peer has none.
-func (r *router) setReport(nodeID uint64, report *pb.NodeReport) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !proto.Equal(r.reports[nodeID].report, report) {
-		signal(r.isStale)
+// receiveReports keeps a peer's latest report until its stream ends or falls silent.
+func (r *reporter) receiveReports(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
+	defer r.setReport(peerID, nil)
+	expiry := silence.NewTimer(reportTimeout, func() { r.setReport(peerID, nil) })
+	defer expiry.Stop()
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		expiry.Reset()
+		r.setReport(peerID, request.Report)
 	}
-	r.reports[nodeID] = receivedReport{report: report, receivedAt: time.Now()}
 }
 
-func (r *router) listPeerReports() []*pb.NodeReport {
+// setReport records a peer's report, or with nil that the peer has none.
+func (r *reporter) setReport(peerID uint64, report *pb.NodeReport) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !proto.Equal(r.reports[peerID], report) {
+		r.isStale.Notify()
+	}
+	r.reports[peerID] = report
+}
+
+func (r *reporter) listPeerReports() []*pb.NodeReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var reports []*pb.NodeReport
 	for _, id := range slices.Sorted(maps.Keys(r.reports)) {
-		if received := r.reports[id]; received.report != nil && time.Since(received.receivedAt) < reportTimeout {
-			reports = append(reports, received.report)
+		if report := r.reports[id]; report != nil {
+			reports = append(reports, report)
 		}
 	}
 	return reports
 }
 
-func (r *router) run(ctx context.Context) error {
+func (r *reporter) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := r.refresh(); err != nil {
 			return err
@@ -116,24 +131,21 @@ func (r *router) run(ctx context.Context) error {
 	return nil
 }
 
-func (r *router) refresh() error {
+func (r *reporter) refresh() error {
 	peerReports := r.listPeerReports()
 	own := r.makeReport(peerReports)
-	if previous := r.outbox.Load(); !proto.Equal(previous.report, own) {
-		r.outbox.Store(&outgoingReport{report: own, replaced: make(chan struct{})})
+	if previous := r.outgoing.Load(); !proto.Equal(previous.report, own) {
+		r.outgoing.Store(&outgoingReport{report: own, replaced: make(chan struct{})})
 		close(previous.replaced)
 	}
-	routing := r.mergeRoutes(append([]*pb.NodeReport{own}, peerReports...))
-	// A restored replica reports its old term until there is a leader.
-	if routing.Epoch = r.table.Load().routing.Epoch; routing.Shards[0].Leader != 0 {
-		routing.Epoch = consensus.GetEpoch(routing.Shards[0].Term)
-	}
+	routing := r.buildTable(own)
 	if previous := r.table.Load(); !proto.Equal(previous.routing, routing) {
 		r.table.Store(&routingTable{routing: routing, replaced: make(chan struct{})})
 		close(previous.replaced)
 	}
+	hearsEveryPeer := len(peerReports) == len(r.host.config.NodeIDs)-1
 	for _, group := range r.host.localGroups {
-		mayFound := len(peerReports) == len(r.host.config.NodeIDs)-1 && !slices.Contains(own.FoundedShards, int32(group.shard))
+		mayFound := hearsEveryPeer && !slices.Contains(own.FoundedShards, int32(group.shard))
 		group.events.push(func(core *consensus.Core) { core.SetMayFound(mayFound) })
 	}
 	if slices.Equal(r.record.FoundedShards, own.FoundedShards) {
@@ -143,9 +155,8 @@ func (r *router) refresh() error {
 	return r.host.directory.SaveNodeRecord(r.record)
 }
 
-// makeReport passes on which shards exist, but only first-hand routes: a relayed
-// route could outlive its leader.
-func (r *router) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
+// makeReport combines what the local replicas know with peerReports.
+func (r *reporter) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 	routes := map[int32]*pb.ShardRoute{}
 	founded := slices.Clone(r.record.FoundedShards)
 	for _, report := range peerReports {
@@ -166,30 +177,21 @@ func (r *router) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 		}
 	}
 	slices.Sort(founded)
-	return &pb.NodeReport{Routes: routes, FoundedShards: slices.Compact(founded)}
+	own := &pb.NodeReport{Routes: routes, HopCounts: map[int32]int32{}, FoundedShards: slices.Compact(founded)}
+	for _, report := range peerReports {
+		mergeRoutes(own, report)
+	}
+	return own
 }
 
-// mergeRoutes takes each shard's route from the first of the best informed reports.
-func (r *router) mergeRoutes(reports []*pb.NodeReport) *pb.Routing {
+func (r *reporter) buildTable(own *pb.NodeReport) *pb.Routing {
 	routing := &pb.Routing{NodeId: r.host.config.NodeID}
 	for shard, replicas := range r.host.placement {
-		var best *pb.ShardRoute
-		for _, report := range reports {
-			if route := report.Routes[int32(shard)]; best == nil || isBetterRoute(route, best) {
-				best = route
-			}
-		}
+		route := own.GetRoutes()[int32(shard)]
 		routing.Shards = append(routing.Shards, &pb.ShardRoute{
-			Leader: best.GetLeader(), Term: best.GetTerm(), Voters: best.GetVoters(),
+			Leader: route.GetLeader(), Term: route.GetTerm(), Voters: route.GetVoters(),
 			Replicas: slices.Sorted(slices.Values(replicas[:])),
 		})
 	}
 	return routing
-}
-
-func isBetterRoute(route, other *pb.ShardRoute) bool {
-	if hasLeader := route.GetLeader() != 0; hasLeader != (other.Leader != 0) {
-		return hasLeader
-	}
-	return route.GetTerm() > other.Term
 }

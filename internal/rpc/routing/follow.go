@@ -1,0 +1,62 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// maxReconnectDelay exceeds maxRetryDelay, because a thousand workers reconnect to one leader.
+	maxReconnectDelay = 250 * time.Millisecond
+	// revalidationFailureCount exceeds the failures that an ordinary failover causes.
+	revalidationFailureCount = 8
+)
+
+// FollowLeader calls serve with one link to the shard's leader after another, until ctx ends.
+// A link fails when the shard gets another leader.
+func (router *Router) FollowLeader(ctx context.Context, shard int, description string, serve func(*Link) error) {
+	for leader := router.waitForLeader(ctx, shard, 0); leader != 0; leader = router.waitForLeader(ctx, shard, 0) {
+		leaderCtx, cancel := context.WithCancelCause(ctx)
+		go router.cancelOnNewLeader(leaderCtx, shard, leader, cancel)
+		router.followNode(leaderCtx, leader, fmt.Sprintf("%s (shard %d, node %d)", description, shard, leader), serve)
+		cancel(nil)
+	}
+}
+
+// followNode sends nothing into a path that has not answered, since noticing its silence would take seconds.
+//
+// The exception is the first retry after a link was closed from the other end. The usual cause is a connection
+// reset, after which a coordinator soon gives the worker's steps to others. So that retry reuses the path at once,
+// and verifies it meanwhile.
+func (router *Router) followNode(ctx context.Context, nodeID uint64, description string, serve func(*Link) error) {
+	backoff, log := NewBackoff(minRetryDelay, maxReconnectDelay), failureLog{description: description}
+	var current path
+	for failureCount, mayReuse := 1, false; ; failureCount++ {
+		var err error
+		if !mayReuse {
+			current, err = router.findPath(ctx, nodeID)
+		}
+		if err == nil {
+			link, startTime := router.openLink(ctx, current), time.Now()
+			if mayReuse {
+				go link.verifyPath()
+			}
+			link.Fail(serve(link))
+			err = context.Cause(link.ctx)
+			hasWorked := !mayReuse || time.Since(startTime) >= longAttempt
+			mayReuse = hasWorked && status.Code(err) == codes.Unavailable && !errors.Is(err, errSilent)
+		}
+		if !backoff.Wait(ctx) {
+			return
+		}
+		log.recordFailure(err)
+		if failureCount%revalidationFailureCount == 0 || current.server == nil {
+			router.routes.revalidate()
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package routing
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func TestFollowLeader_MovesToANewLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	links := cluster.startWorker(1, 2, 3)
+	first := receiveLink(t, links, 1, false)
+	cluster.nodes[3].setRoutes(&pb.ShardRoute{Leader: 2, Term: 11})
+	receiveLink(t, links, 2, false)
+	require.ErrorIs(t, context.Cause(first.Context()), errLeaderChanged)
+}
+
+func TestFollowLeader_KeepsASlowLeaderThatNobodyKnows(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	link := receiveLink(t, cluster.startWorker(1, 2, 3), 1, false)
+	cluster.setRoutes(&pb.ShardRoute{Term: 11})
+	time.Sleep(2*responseDelayBeforeProbe + relayDelay + probeTimeout)
+	require.NoError(t, link.Context().Err())
+}
+
+func TestFollowLeader_NeedsNeitherATableNorAProbeAfterAReset(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	links := cluster.startWorker(1)
+	receiveLink(t, links, 1, false)
+	cluster.nodes[1].tableGate.Lock()
+	defer cluster.nodes[1].tableGate.Unlock()
+	cluster.getProxy(workerID, 1).ResetConnections()
+	receiveLink(t, links, 1, false)
+}
+
+func TestFollowLeader_RelaysAroundASilentPathAndStaysThere(t *testing.T) {
+	t.Parallel()
+	for _, isReset := range []bool{false, true} {
+		cluster := startCluster(t, 3)
+		links, direct := cluster.startWorker(1, 2, 3), cluster.getProxy(workerID, 1)
+		receiveLink(t, links, 1, false)
+		if direct.IsBlocked.Store(true); isReset {
+			direct.ResetConnections()
+		}
+		relayed := receiveLink(t, links, 1, true)
+		direct.IsBlocked.Store(false)
+		time.Sleep(2 * responseDelayBeforeProbe)
+		require.NoError(t, relayed.Context().Err())
+
+		relayed.Fail(nil)
+		receiveLink(t, links, 1, false)
+	}
+}
+
+func TestFollowLeader_ReachesALeaderThatIsNotListed(t *testing.T) {
+	t.Parallel()
+	receiveLink(t, startCluster(t, 3).startWorker(3), 1, true)
+}
+
+// Node 1 falls silent with the highest term in its last table.
+func TestFollowLeader_JoinsAClusterWithLowerTermsAndOtherShards(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	links := cluster.startWorker(1, 2, 3)
+	require.Equal(t, 1, receiveLink(t, links, 1, false).ShardCount)
+	for dialer := range uint64(4) {
+		cluster.getProxy(dialer, 1).IsBlocked.Store(true)
+	}
+	cluster.setRoutes(&pb.ShardRoute{Leader: 2, Term: 1}, &pb.ShardRoute{})
+	require.Equal(t, 2, receiveLink(t, links, 2, false).ShardCount)
+}
+
+func BenchmarkFollowLeader_ReconnectAfterReset(b *testing.B) {
+	cluster := startCluster(b, 3)
+	links := cluster.startWorker(1, 2, 3)
+	receiveLink(b, links, 1, false)
+	for b.Loop() {
+		b.StopTimer()
+		time.Sleep(longAttempt)
+		b.StartTimer()
+		for id := range cluster.nodes {
+			cluster.getProxy(workerID, id).ResetConnections()
+		}
+		receiveLink(b, links, 1, false)
+	}
+}

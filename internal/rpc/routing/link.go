@@ -1,0 +1,107 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/rpc/silence"
+)
+
+// responseDelayBeforeProbe exceeds the delay of a SaveResponse and the interval of every heartbeat.
+const responseDelayBeforeProbe = 750 * time.Millisecond
+
+var (
+	errLeaderChanged = status.Error(codes.Unavailable, "the shard has a new leader")
+	errSilent        = status.Error(codes.Unavailable, "the server does not answer")
+)
+
+// Link is a grpc.ClientConnInterface for one node. Calls on it must use Context or a descendant.
+type Link struct {
+	NodeID uint64
+	// ShardCount is as the node stated it. A cluster that replaces another may have a different one.
+	ShardCount int
+
+	router *Router
+	path   path
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	probeTimer        *silence.Timer
+	isResponsePending atomic.Bool
+}
+
+// openLink must be followed by Fail.
+func (router *Router) openLink(ctx context.Context, path path) *Link {
+	link := &Link{NodeID: path.nodeID, ShardCount: path.shardCount, router: router, path: path}
+	link.ctx, link.cancel = context.WithCancelCause(router.addTarget(ctx, path.nodeID))
+	link.probeTimer = silence.NewTimer(responseDelayBeforeProbe, link.handleDelay)
+	return link
+}
+
+// Context ends when the link fails.
+func (link *Link) Context() context.Context { return link.ctx }
+
+// Fail ends every call on the link. The first cause becomes that of Context.
+func (link *Link) Fail(cause error) {
+	link.cancel(cause)
+	link.probeTimer.Stop()
+}
+
+func (link *Link) String() string {
+	if link.path.isRelayed() {
+		return fmt.Sprintf("node %d through %s", link.NodeID, link.path.server.address)
+	}
+	return fmt.Sprintf("node %d at %s", link.NodeID, link.path.server.address)
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (link *Link) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	return link.path.server.connection.Invoke(ctx, method, request, response, options...)
+}
+
+// NewStream implements grpc.ClientConnInterface.
+func (link *Link) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	return link.path.server.connection.NewStream(ctx, description, method, options...)
+}
+
+// SetResponsePending restarts or ends the wait for a response. While one is overdue the path is probed. So a link to
+// a silent node fails, and one to a slow node stays: resending to an overloaded leader would add to its load.
+func (link *Link) SetResponsePending(isPending bool) {
+	if link.isResponsePending.Store(isPending); isPending {
+		link.probeTimer.Reset()
+	} else {
+		link.probeTimer.Stop()
+	}
+}
+
+func (link *Link) handleDelay() {
+	known, _ := link.router.getPath(link.NodeID)
+	if known.path != link.path || time.Since(known.answerTime) >= pathValidity {
+		link.verifyPath()
+	}
+	if link.ctx.Err() == nil && link.isResponsePending.Load() {
+		link.probeTimer.Reset()
+	}
+}
+
+// verifyPath fails the link unless its path answers.
+func (link *Link) verifyPath() {
+	found, err := link.router.findPath(link.ctx, link.NodeID)
+	if err == nil && found != link.path && link.path.isRelayed() {
+		// That another path answered first is no reason to leave a relay.
+		ctx, cancel := context.WithTimeout(link.ctx, probeTimeout)
+		defer cancel()
+		found, _ = link.router.probeNode(ctx, link.NodeID, link.path.server)
+	}
+	if found != link.path {
+		link.Fail(errSilent)
+	}
+}

@@ -1,0 +1,142 @@
+// Package routing is the client through which workers and servers reach the nodes of a cluster. It follows the
+// leaders of shards, relays around broken network links, and spaces retries.
+//
+// A route names the leader of a shard. A path reaches a node through one server, which is either that node or a
+// relay. A relay forwards along its own path to the node, so a path may have several hops. A Link is one use of a
+// path, and ends when the path falls silent or the route changes.
+package routing
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc/transport"
+)
+
+// Router is safe for concurrent use.
+type Router struct {
+	// selfID is 0 in a worker.
+	selfID  uint64
+	servers []*server
+	routes  routeSource
+
+	// ctx ends with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	searches singleflight.Group
+	// paths maps a node id to its latest knownPath.
+	paths sync.Map
+}
+
+// server is one address that a router dials.
+type server struct {
+	address    string
+	connection *transport.Connection
+	// nodeID is the node at address, or 0 until a worker has heard from it.
+	nodeID atomic.Uint64
+}
+
+// routeSource knows the leaders of the shards.
+type routeSource interface {
+	// getLeader returns 0 if the leader is unknown, and a channel that is closed when it may have changed.
+	getLeader(shard int) (uint64, <-chan struct{})
+	// revalidate is called when a route keeps failing.
+	revalidate()
+}
+
+// TableFunc returns a server's routing table, and a channel that is closed when it is replaced.
+type TableFunc func() (*pb.Routing, <-chan struct{})
+
+func (getTable TableFunc) getLeader(shard int) (uint64, <-chan struct{}) {
+	table, changed := getTable()
+	return getRoute(table, shard).GetLeader(), changed
+}
+
+// revalidate does nothing, because the routes of a server expire by themselves.
+func (TableFunc) revalidate() {}
+
+func getRoute(table *pb.Routing, shard int) *pb.ShardRoute {
+	if routes := table.GetShards(); shard < len(routes) {
+		return routes[shard]
+	}
+	return nil
+}
+
+// NewServerRouter returns the router of node selfID. Close also closes the connections of peers.
+func NewServerRouter(selfID uint64, peers *transport.Peers, getTable TableFunc) *Router {
+	router := &Router{selfID: selfID, routes: getTable}
+	router.ctx, router.cancel = context.WithCancel(context.Background())
+	addresses := peers.GetAddresses()
+	for _, nodeID := range slices.Sorted(maps.Keys(addresses)) {
+		peer := &server{address: addresses[nodeID], connection: peers.GetConnection(nodeID)}
+		peer.nodeID.Store(nodeID)
+		router.servers = append(router.servers, peer)
+		table, _ := getTable()
+		router.paths.Store(nodeID, knownPath{path: path{nodeID, peer, len(table.GetShards())}})
+	}
+	return router
+}
+
+// NewWorkerRouter returns a router that dials only addresses, and learns the routes from them.
+func NewWorkerRouter(addresses []string, security transport.Security) (*Router, error) {
+	router := &Router{}
+	router.ctx, router.cancel = context.WithCancel(context.Background())
+	for _, address := range addresses {
+		connection, err := transport.Dial(address, security, transport.WorkerProtocol)
+		if err != nil {
+			router.Close()
+			return nil, fmt.Errorf("server %q: %w", address, err)
+		}
+		router.servers = append(router.servers, &server{address: address, connection: connection})
+	}
+	router.routes = watchTables(router.ctx, router.servers)
+	return router, nil
+}
+
+// Close fails every call and ends the router's goroutines.
+func (router *Router) Close() {
+	router.cancel()
+	for _, server := range router.servers {
+		server.connection.Close()
+	}
+}
+
+// waitForLeader returns the shard's leader once it is known and differs from excluded, or 0 if ctx ends first.
+func (router *Router) waitForLeader(ctx context.Context, shard int, excluded uint64) uint64 {
+	for ctx.Err() == nil {
+		leader, changed := router.routes.getLeader(shard)
+		if leader != 0 && leader != excluded {
+			return leader
+		}
+		contexts.Receive(ctx, changed)
+	}
+	return 0
+}
+
+// waitForNodeID returns the id of server, which arrives with its first table, or 0 if ctx ends first.
+func (router *Router) waitForNodeID(ctx context.Context, server *server) uint64 {
+	for {
+		_, changed := router.routes.getLeader(0)
+		if nodeID := server.nodeID.Load(); nodeID != 0 || ctx.Err() != nil {
+			return nodeID
+		}
+		contexts.Receive(ctx, changed)
+	}
+}
+
+// cancelOnNewLeader blocks until ctx ends or the shard gets another leader. An unknown leader does not count: one
+// partitioned follower reports that while the leader is healthy, and leaving a live coordinator repeats model calls.
+func (router *Router) cancelOnNewLeader(ctx context.Context, shard int, leader uint64, cancel func(error)) {
+	if router.waitForLeader(ctx, shard, leader) != 0 {
+		cancel(errLeaderChanged)
+	}
+}

@@ -1,0 +1,156 @@
+package routing
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/transport"
+)
+
+// These delays follow a refusal. A server that is down is awaited by the transport.
+const (
+	minWatchDelay = 20 * time.Millisecond
+	maxWatchDelay = time.Second
+)
+
+// watchedTables is the routeSource of a worker. It merges the tables that the servers are streaming now and
+// remembers nothing else, so it follows a cluster that was restored to lower terms or replaced.
+type watchedTables struct {
+	revalidations rate.Sometimes
+
+	mutex   sync.Mutex
+	watches []*tableWatch
+	// changed is closed and replaced when a table changes.
+	changed chan struct{}
+}
+
+type tableWatch struct {
+	server *server
+
+	// Guarded by watchedTables.mutex.
+	table *pb.Routing
+	// endStream is set whenever table is not nil.
+	endStream context.CancelFunc
+}
+
+func watchTables(ctx context.Context, servers []*server) *watchedTables {
+	tables := &watchedTables{revalidations: rate.Sometimes{Interval: probeTimeout}, changed: make(chan struct{})}
+	for _, server := range servers {
+		tables.watches = append(tables.watches, &tableWatch{server: server})
+	}
+	for _, watch := range tables.watches {
+		go tables.maintainWatch(ctx, watch)
+	}
+	return tables
+}
+
+func (tables *watchedTables) getLeader(shard int) (uint64, <-chan struct{}) {
+	tables.mutex.Lock()
+	defer tables.mutex.Unlock()
+	var newest *pb.ShardRoute
+	for _, watch := range tables.watches {
+		if route := getRoute(watch.table, shard); route.GetLeader() != 0 && route.GetTerm() >= newest.GetTerm() {
+			newest = route
+		}
+	}
+	return newest.GetLeader(), tables.changed
+}
+
+// revalidate requests every table again. The stream of a silent server looks like an idle one, and after a
+// restore its table could hide the lower terms of the others.
+func (tables *watchedTables) revalidate() {
+	tables.revalidations.Do(func() {
+		tables.mutex.Lock()
+		defer tables.mutex.Unlock()
+		for _, watch := range tables.watches {
+			if watch.table != nil {
+				watch.endStream()
+			}
+		}
+	})
+}
+
+// maintainWatch logs each kind of failure once in an outage.
+func (tables *watchedTables) maintainWatch(ctx context.Context, watch *tableWatch) {
+	backoff, loggedCode := NewBackoff(minWatchDelay, maxWatchDelay), codes.OK
+	for ctx.Err() == nil {
+		// The first attempt fails fast to learn the cause. Later ones wait for the connection.
+		hasAnswered, err := tables.receiveTables(ctx, watch, grpc.WaitForReady(loggedCode != codes.OK))
+		if hasAnswered {
+			// The connection may merely have been reset, so the table stays until the next attempt fails.
+			backoff.Reset()
+			loggedCode = codes.OK
+			continue
+		}
+		tables.setTable(watch, nil, nil)
+		if failure := status.Convert(err); failure.Code() != loggedCode && ctx.Err() == nil {
+			loggedCode = failure.Code()
+			slog.Warn("server is unavailable; retrying", "address", watch.server.address, "error", failure.Message())
+		}
+		contexts.Sleep(ctx, backoff.TakeDelay())
+	}
+}
+
+func (tables *watchedTables) receiveTables(
+	ctx context.Context, watch *tableWatch, option grpc.CallOption,
+) (hasAnswered bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Only the previous table has a deadline. Without one, the stream may wait for as long as the server is away.
+	expiry := silence.NewTimer(probeTimeout, cancel)
+	if tables.hasTable(watch) {
+		expiry.Reset()
+	}
+	stream, table, err := openTableStream(ctx, watch.server, option)
+	expiry.Stop()
+	for ; err == nil; table, err = stream.Recv() {
+		hasAnswered = true
+		watch.server.nodeID.Store(table.GetNodeId())
+		tables.setTable(watch, table, cancel)
+	}
+	if ctx.Err() != nil {
+		err = errSilent
+	}
+	return hasAnswered, err
+}
+
+func (tables *watchedTables) hasTable(watch *tableWatch) bool {
+	tables.mutex.Lock()
+	defer tables.mutex.Unlock()
+	return watch.table != nil
+}
+
+func (tables *watchedTables) setTable(watch *tableWatch, table *pb.Routing, endStream context.CancelFunc) {
+	tables.mutex.Lock()
+	defer tables.mutex.Unlock()
+	watch.table, watch.endStream = table, endStream
+	close(tables.changed)
+	tables.changed = make(chan struct{})
+}
+
+// openTableStream returns the stream with its first table, which a server sends without a disk or a quorum.
+func openTableStream(
+	ctx context.Context, server *server, option grpc.CallOption,
+) (rpc.ShardService_WatchRoutingClient, *pb.Routing, error) {
+	stream, err := rpc.NewShardServiceClient(server.connection).WatchRouting(ctx, &emptypb.Empty{}, option)
+	if err != nil {
+		return nil, nil, err
+	}
+	table, err := stream.Recv()
+	if err != nil {
+		return nil, nil, err
+	}
+	return stream, table, transport.CheckServerProtocol(stream)
+}

@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"outstep/internal/rpc"
+)
+
+// trafficClass selects one of the TCP connections to a server. HTTP/2 interleaves the streams of a connection, but
+// a heartbeat would still wait for the megabytes that other streams have already put into the socket's buffers.
+type trafficClass int
+
+const (
+	// bulkClass carries records, values, checkpoints, and every method that trafficClasses omits.
+	bulkClass trafficClass = iota
+	// controlClass carries only small messages, whose delay is taken for a failure.
+	controlClass
+	// schedulingClass carries the streams that have heartbeats among their data. Sessions lead to the coordinator
+	// and feeds are opened by it, so the two never share a connection.
+	schedulingClass
+	// logClass carries Raft entries, so that commits do not wait for bulk traffic either.
+	logClass
+
+	// SocketsPerPeer is the number of TCP connections that a server opens to another.
+	SocketsPerPeer = int(logClass) + 1
+	// SocketsPerWorker is the most that a worker opens to a server. Its session uses controlClass.
+	SocketsPerWorker = int(controlClass) + 1
+)
+
+var trafficClasses = map[string]trafficClass{
+	rpc.ReplicationService_Deliver_FullMethodName:        controlClass,
+	rpc.ShardService_WatchRouting_FullMethodName:         controlClass,
+	rpc.ShardService_GetNodeStatus_FullMethodName:        controlClass,
+	rpc.CoordinatorService_Schedule_FullMethodName:       schedulingClass,
+	rpc.ShardService_Follow_FullMethodName:               schedulingClass,
+	rpc.ReplicationService_DeliverEntries_FullMethodName: logClass,
+}
+
+// Connection reaches one server, over one TCP connection for each traffic class. Each is established on first use
+// and reestablished after any failure.
+type Connection struct {
+	// channels is indexed by trafficClass.
+	channels []*grpc.ClientConn
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (connection *Connection) Invoke(
+	ctx context.Context, method string, request, response any, options ...grpc.CallOption,
+) error {
+	return connection.selectChannel(method).Invoke(ctx, method, request, response, options...)
+}
+
+// NewStream implements grpc.ClientConnInterface.
+func (connection *Connection) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	return connection.selectChannel(method).NewStream(ctx, description, method, options...)
+}
+
+func (connection *Connection) selectChannel(method string) *grpc.ClientConn {
+	class, control := trafficClasses[method], connection.channels[controlClass]
+	if int(class) >= len(connection.channels) {
+		return control
+	}
+	channel := connection.channels[class]
+	if control.GetState() == connectivity.Ready {
+		endBackoff(channel)
+	}
+	return channel
+}
+
+// Reconnect ends the backoff of failed TCP connections, for a caller that knows the server to be up.
+func (connection *Connection) Reconnect() {
+	for _, channel := range connection.channels {
+		endBackoff(channel)
+	}
+}
+
+func endBackoff(channel *grpc.ClientConn) {
+	// ResetConnectBackoff reads a map without a lock. A channel writes that map only before its first attempt.
+	if channel.GetState() == connectivity.TransientFailure {
+		channel.ResetConnectBackoff()
+	}
+}
+
+// Close fails every call.
+func (connection *Connection) Close() {
+	for _, channel := range connection.channels {
+		channel.Close()
+	}
+}

@@ -1,0 +1,203 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/tcpproxy"
+)
+
+// startWithFileLimit starts outstep with a hard limit on open files.
+func startWithFileLimit(t *testing.T, fileLimit int, arguments ...string) *process {
+	script := fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, fileLimit)
+	command := newOutstepCommand(t, arguments...)
+	return startProcess(t, exec.Command("sh", append([]string{"-c", script}, command.Args...)...))
+}
+
+func findFreeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// proxiedCluster has a proxy between each two servers, one worker, and a run that does not end.
+type proxiedCluster struct {
+	t        *testing.T
+	modelURL string
+	// These are indexed by node id - 1, and proxies by the dialer first.
+	addresses []string
+	servers   []*process
+	proxies   [][]*tcpproxy.Proxy
+}
+
+const (
+	testFileLimit  = 1024
+	endlessRunPath = "/v1/runs/endless"
+)
+
+func startProxiedCluster(t *testing.T, serverCount, shardCount int) *proxiedCluster {
+	cluster := &proxiedCluster{t: t, proxies: make([][]*tcpproxy.Proxy, serverCount)}
+	var reservations []net.Listener
+	for range serverCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		reservations = append(reservations, listener)
+		cluster.addresses = append(cluster.addresses, listener.Addr().String())
+	}
+	for index, address := range cluster.addresses {
+		var peers []string
+		for peerIndex, peerAddress := range cluster.addresses {
+			proxy := tcpproxy.Start(t, peerAddress)
+			cluster.proxies[index] = append(cluster.proxies[index], proxy)
+			peers = append(peers, fmt.Sprintf("%d=%s", peerIndex+1, proxy.Address))
+		}
+		reservations[index].Close()
+		cluster.servers = append(cluster.servers, startWithFileLimit(t, testFileLimit, "server",
+			"--id", fmt.Sprint(index+1), "--data-dir", t.TempDir(), "--listen", address,
+			"--peers", strings.Join(peers, ","), "--shards", fmt.Sprint(shardCount)))
+		cluster.servers[index].waitForOutput("server started")
+	}
+	model := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(50 * time.Millisecond)
+		fmt.Fprint(writer, "{}")
+	}))
+	t.Cleanup(model.Close)
+	cluster.modelURL = model.URL
+	var agents strings.Builder
+	for index := range 10 {
+		fmt.Fprintf(&agents, `{"id":"a%d","x":%d,"y":0}`+"\n", index, index)
+	}
+	cluster.submitRun("endless", agents.String())
+	return cluster
+}
+
+func (cluster *proxiedCluster) submitRun(runID, agents string) {
+	t, directory := cluster.t, cluster.t.TempDir()
+	writeFile(t, directory, "agents.jsonl", agents)
+	scenario := writeFile(t, directory, "scenario.yaml", "{seed: 1, steps: 100000, world: {width: 50, height: 50}, "+
+		"radius: 100, max_speed: 1, agents: {file: agents.jsonl}, model: {kind: http, url: '"+cluster.modelURL+"'}}")
+	runOutstep(t, "submit", scenario, "--run-id", runID, "--servers", strings.Join(cluster.addresses, ","))
+}
+
+func (cluster *proxiedCluster) startWorker() {
+	startOutstep(cluster.t, "worker", "--servers", strings.Join(cluster.addresses, ","))
+}
+
+func (cluster *proxiedCluster) fetchPath(index int, path string) (status int, body string) {
+	transport := &http.Transport{DisableKeepAlives: true, ResponseHeaderTimeout: hangTimeout}
+	return fetchURL(cluster.t, transport, "http://"+cluster.addresses[index]+path, nil)
+}
+
+// requireProgress waits for more steps than could have been dispatched before the call.
+func (cluster *proxiedCluster) requireProgress(index int) {
+	var steps []int
+	waitUntil(cluster.t, "every agent advances", func() bool {
+		require.False(cluster.t, slices.ContainsFunc(cluster.servers, (*process).hasExited), "a server exited")
+		if status, body := cluster.fetchPath(index, endlessRunPath); status == http.StatusOK {
+			steps = append(steps, parseJSON[runStatus](cluster.t, body).MinStep)
+		}
+		return len(steps) > 0 && steps[len(steps)-1] >= steps[0]+5
+	})
+}
+
+// Shard 0 is on servers 1 to 3, and servers 4 and 5 each lead another shard.
+func TestRunAdvancesWhileTheCoordinatorIsCutOffFromShardLeaders(t *testing.T) {
+	t.Parallel()
+	cluster := startProxiedCluster(t, 5, 5)
+	cluster.startWorker()
+	cluster.requireProgress(0)
+	type description struct {
+		Nodes  []struct{ Reachable bool }
+		Shards []struct{ Leader int }
+	}
+	describeCluster := func(index int) description {
+		_, body := cluster.fetchPath(index, "/v1/cluster")
+		return parseJSON[description](t, body)
+	}
+	waitUntil(t, "server 4 leads shard 1", func() bool { return describeCluster(0).Shards[1].Leader == 4 })
+	coordinator := describeCluster(0).Shards[0].Leader - 1
+	for _, other := range []int{3, 4} {
+		cluster.proxies[coordinator][other].IsBlocked.Store(true)
+		cluster.proxies[other][coordinator].IsBlocked.Store(true)
+	}
+	time.Sleep(2 * time.Second) // The coordinator's first-hand routes expire.
+	cluster.requireProgress(coordinator)
+	waitUntil(t, "the coordinator has the status of every node", func() bool {
+		return !slices.Contains(describeCluster(coordinator).Nodes, struct{ Reachable bool }{})
+	})
+	// Server 4 forwards these to the coordinator, whose proposals must reach every shard.
+	runOutstep(t, "pause", "endless", "--servers", cluster.addresses[3])
+	runOutstep(t, "verify", "endless", "--servers", cluster.addresses[coordinator])
+	runOutstep(t, "delete", "endless", "--servers", cluster.addresses[3])
+}
+
+func TestServersRefuseReadersBeyondTheFileLimitAndKeepWorking(t *testing.T) {
+	t.Parallel()
+	cluster := startProxiedCluster(t, 3, 1)
+	for index, address := range cluster.addresses {
+		var reader net.Conn
+		for range 1100 {
+			var err error
+			reader, err = net.Dial("tcp", address)
+			require.NoError(t, err)
+			defer reader.Close()
+			fmt.Fprintf(reader, "GET %s/agents/a0/steps/100000?wait=5m HTTP/1.1\r\nHost: %s\r\n\r\n",
+				endlessRunPath, address)
+		}
+		require.NoError(t, reader.SetReadDeadline(time.Now().Add(hangTimeout)))
+		response, err := http.ReadResponse(bufio.NewReader(reader), nil)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "%s", body)
+		require.Contains(t, string(body), "the limit on open files is 1024")
+		status, _ := cluster.fetchPath(index, "/healthz")
+		require.Equal(t, http.StatusOK, status)
+	}
+	cluster.startWorker()
+	for _, proxy := range slices.Concat(cluster.proxies...) {
+		proxy.ResetConnections()
+	}
+	cluster.requireProgress(0)
+	runOutstep(t, "pause", "endless", "--servers", cluster.addresses[0])
+}
+
+func TestAFileLimitThatCannotSufficeIsRefusedAtStartup(t *testing.T) {
+	t.Parallel()
+	address := findFreeAddress(t)
+	startWithFileLimit(t, 256, "worker", "--servers", address, "--slots", "250").
+		requireExit(1, "250 slots", "the limit on open files is 256")
+	peers := fmt.Sprintf("1=%s,2=%s,3=%s", address, findFreeAddress(t), findFreeAddress(t))
+	startWithFileLimit(t, 256, "server", "--id", "1", "--data-dir", t.TempDir(), "--listen", address,
+		"--peers", peers, "--shards", "64").requireExit(1, "64 replicas", "the limit on open files is 256")
+}
+
+// One Raft entry of the submission takes twice the election timeout to cross a link.
+func TestALargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
+	cluster := startProxiedCluster(t, 3, 1)
+	countLeaders := func() (count int) {
+		for _, server := range cluster.servers {
+			server.waitForOutput("leader is known")
+			count += strings.Count(server.stderr.String(), "leader is known")
+		}
+		return count
+	}
+	expectedCount := countLeaders()
+	for _, proxy := range slices.Concat(cluster.proxies...) {
+		proxy.BulkDelay.Store(int64(70 * time.Millisecond))
+	}
+	cluster.submitRun("large", `{"id":"a","x":0,"y":0,"private":"`+strings.Repeat("x", 1_000_000)+`"}`)
+	require.Equal(t, expectedCount, countLeaders())
+}
