@@ -22,13 +22,24 @@ sessions: 1,000 sessions stand for 1-slot workers, and 150 for 3,000 slots in 20
 | Variant | festival, 1,000 | festival, 150 | crowd, 1,000 | crowd, 150 |
 | --- | --- | --- | --- | --- |
 | Whole | 2,317; 3.5-3.9 | 2,317; 3.2-3.7 | 213,383; 110-119 | 213,383; 104-144 |
-| Table | 1,350; 4.3-5.5 | 674; 2.8-3.4 | 22,674; 32-38 | 8,596; 25-28 |
-| **Table, prefetched** | 1,350; 3.1-3.5 | 674; 2.3-2.6 | 22,674; 44-46 | 8,596; 32-38 |
+| **Table** | 1,350; 4.3-5.5 | 674; 2.8-3.4 | 22,674; 32-38 | 8,596; 25-28 |
+| Table, prefetched | 1,350; 3.1-3.5 | 674; 2.3-2.6 | 22,674; 44-46 | 8,596; 32-38 |
 | The same, also below 64 neighbors | 1,345; 3.4-3.8 | 654; 2.4-2.8 | 22,674; 39-46 | 8,596; 26-39 |
 
 Wrong guess: that fewer bytes mean less CPU. With 1,000 sessions the plain table was slower than whole inputs in `festival`, because the
 tables total 128 MiB and each lookup missed the CPU cache. A branch-free pass that loads the entries first lets the misses overlap. It costs
 a fifth more in `crowd` and saves a third in `festival`, which is the main job. Inputs below 64 neighbors gain nothing, so they bypass the table.
+
+The prefetching pass was later removed (commit de8214a has it), because "a third" was a third of very little. Three runs of the codec
+benchmark with and without it, side by side on a loaded machine, in microseconds per task:
+
+| | festival, 1,000 | festival, 150 | crowd, 1,000 | crowd, 150 |
+| --- | --- | --- | --- | --- |
+| With | 5.2-6.0 | 3.9-4.4 | 67-81 | 49-56 |
+| Without | 6.6-7.5 | 4.9-5.4 | 66-71 | 41-43 |
+
+On that machine the coordinator's process used 158 µs a step in the first 10 steps of `festival` with 150 x 20 slots (one run). So the pass
+saves under 1% of one server's CPU, off the scheduling loop, and costs more than that in a crowd.
 
 ## Real cluster
 

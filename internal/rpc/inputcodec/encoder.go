@@ -83,7 +83,6 @@ func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []st
 		encoder.table = newTableIndex()
 	}
 	runTag := encoder.table.getRunTag(uid)
-	encoder.table.prefetchSets(neighbors)
 	for index := range neighbors {
 		neighbor := &neighbors[index]
 		key := runTag | uint32(neighbor.Agent)

@@ -28,7 +28,6 @@ type tableIndex struct {
 	sets          *[setCount][entriesPerSet]entry
 	runs          []world.RunUID
 	evictionCount uint
-	prefetchSum   uint32 // keeps the compiler from removing the loads of prefetchSets
 }
 
 func newTableIndex() *tableIndex { return &tableIndex{sets: new([setCount][entriesPerSet]entry)} }
@@ -43,16 +42,6 @@ func (table *tableIndex) getRunTag(uid world.RunUID) uint32 {
 		index, table.runs = len(table.runs), append(table.runs, uid)
 	}
 	return uint32(index+1) << agentBitCount
-}
-
-// prefetchSets loads the neighbors' sets. With many sessions these are CPU cache
-// misses, which overlap here because no branch depends on them.
-func (table *tableIndex) prefetchSets(neighbors []world.Neighbor) {
-	var sum uint32
-	for index := range neighbors {
-		sum += table.sets[uint32(neighbors[index].Agent)%setCount][0].key
-	}
-	table.prefetchSum = sum
 }
 
 // swapEntry stores current, and returns its index and the entry that it overwrote.
