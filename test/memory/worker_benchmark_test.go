@@ -5,6 +5,7 @@ package memory
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,7 +37,8 @@ const (
 type workload struct {
 	name                                             string
 	workerCount, agentCount, stepCount, maxNeighbors int
-	publicBytes                                      int
+	// public is JSON. model holds the model's YAML keys other than url; the default is kind http.
+	public, model string
 	// buildResponse returns the parts of the response to the model's callCount-th call.
 	buildResponse func(callCount int64) []string
 }
@@ -44,17 +46,36 @@ type workload struct {
 func listWorkloads() []workload {
 	value, whitespace := strings.Repeat("v", world.MaxPrivateBytes-16), strings.Repeat(" ", 16<<20)
 	respondIdle := func(int64) []string { return []string{"{}"} }
-	return []workload{
-		{"crowd_3000x16KiB", 4, 3000, 1, 0, world.MaxPublicBytes, respondIdle},
-		{"crowd_1000x16KiB", 4, 1000, 2, 0, world.MaxPublicBytes, func(callCount int64) []string {
+	formatString := func(size int) string { return `"` + value[:size-2] + `"` }
+	return []workload{{
+		name: "crowd_3000x16KiB", workerCount: 4, agentCount: 3000, stepCount: 1,
+		public: formatString(world.MaxPublicBytes), buildResponse: respondIdle,
+	}, {
+		name: "crowd_1000x16KiB", workerCount: 4, agentCount: 1000, stepCount: 2,
+		public: formatString(world.MaxPublicBytes),
+		buildResponse: func(callCount int64) []string {
 			return []string{fmt.Sprintf(`{"public":"%08d`, callCount), value[:world.MaxPublicBytes-10], `"}`}
-		}},
-		{"crowd_9000x1KiB", 4, 9000, 1, 0, world.MaxInlineBytes, respondIdle},
-		{"records_2MiB", 1, 250, 3, 1, 2, func(callCount int64) []string {
+		},
+	}, {
+		name: "crowd_9000x1KiB", workerCount: 4, agentCount: 9000, stepCount: 1,
+		public: formatString(world.MaxInlineBytes), buildResponse: respondIdle,
+	}, {
+		name: "prompts_500x1KiB", workerCount: 2, agentCount: 500, stepCount: 2,
+		public: `{"items":[` + strings.Repeat(`{"a":1},`, 120) + "0]}",
+		model:  `kind: openai, openai: {model: m, prompt: "{{range .Neighbors}}{{len .Public}}{{end}}"}`,
+		buildResponse: func(int64) []string {
+			const reply = `{"say":"hi","destination":null,"remember":""}`
+			return []string{fmt.Sprintf(`{"choices":[{"finish_reason":"stop","message":{"content":%q}}]}`, reply)}
+		},
+	}, {
+		name: "records_2MiB", workerCount: 1, agentCount: 250, stepCount: 3, maxNeighbors: 1, public: "0",
+		buildResponse: func(callCount int64) []string {
 			return []string{fmt.Sprintf(`{"private":"%d`, callCount), value, `","output":"`, value, `"}`}
-		}},
-		{"responses_16MiB", 1, 250, 2, 1, 2, func(int64) []string { return []string{"{", whitespace, "}"} }},
-	}
+		},
+	}, {
+		name: "responses_16MiB", workerCount: 1, agentCount: 250, stepCount: 2, maxNeighbors: 1, public: "0",
+		buildResponse: func(int64) []string { return []string{"{", whitespace, "}"} },
+	}}
 }
 
 // BenchmarkWorkerMemory reports the largest worker's peak resident memory and the repeated model calls.
@@ -112,13 +133,12 @@ func (workload *workload) measureRun(b *testing.B, binary string) {
 func (workload *workload) writeScenario(b *testing.B, modelURL string) string {
 	directory := b.TempDir()
 	scenario := fmt.Appendf(nil, `{seed: 1, steps: %d, world: {width: 9, height: 9}, radius: 1, max_speed: 1,
-  max_neighbors: %d, agents: {file: agents.jsonl}, model: {kind: http, url: %q}}`,
-		workload.stepCount, workload.maxNeighbors, modelURL)
+  max_neighbors: %d, agents: {file: agents.jsonl}, model: {%s, url: %q}}`,
+		workload.stepCount, workload.maxNeighbors, cmp.Or(workload.model, "kind: http"), modelURL)
 	require.NoError(b, os.WriteFile(filepath.Join(directory, "scenario.yaml"), scenario, 0o600))
 	var agents []byte
-	public := strings.Repeat("p", workload.publicBytes-2)
 	for index := range workload.agentCount {
-		agents = fmt.Appendf(agents, `{"id":"a%d","x":0,"y":0,"public":"%s"}`+"\n", index, public)
+		agents = fmt.Appendf(agents, `{"id":"a%d","x":0,"y":0,"public":%s}`+"\n", index, workload.public)
 	}
 	require.NoError(b, os.WriteFile(filepath.Join(directory, "agents.jsonl"), agents, 0o600))
 	return directory

@@ -42,6 +42,12 @@ type Attempt struct {
 	// OnSent, unless nil, is called at most once, from any goroutine, when the request
 	// has been written. Request.Neighbors is not used after that.
 	OnSent func()
+	// ResultContext, unless nil, ends when the result no longer counts against the
+	// process's limit on response memory. By default that is when the call returns.
+	ResultContext context.Context
+
+	// localTime is the time spent on this process's limits, which is no part of Result.Latency.
+	localTime time.Duration
 }
 
 // Result is a valid response, with omitted fields filled in from the request.
@@ -129,6 +135,9 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 	startTime := time.Now()
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(caller.timeout))
 	defer cancel()
+	if attempt.ResultContext == nil {
+		attempt.ResultContext = ctx
+	}
 
 	target := caller.balancer.acquireEndpoint(startTime)
 	var result Result
@@ -144,7 +153,7 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 		failure.sanitize(target.secrets)
 		return Result{}, failure
 	}
-	result.InputDigest, result.Latency = digest, endTime.Sub(startTime)
+	result.InputDigest, result.Latency = digest, endTime.Sub(startTime)-attempt.localTime
 	return result, nil
 }
 

@@ -25,7 +25,19 @@ func getCompletionURL(base *url.URL) *url.URL {
 
 // callCompletions computes the step with a chat completion.
 func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, attempt *Attempt) (Result, *Error) {
-	body, pending, err := caller.adapter.BuildRequest(attempt.Request, attempt.PreviousError)
+	var (
+		body    []byte
+		pending *openai.PendingStep
+		err     error
+	)
+	attempt.runOnProcessor(func() {
+		if ctx.Err() == nil {
+			body, pending, err = caller.adapter.BuildRequest(attempt.Request, attempt.PreviousError)
+		}
+	})
+	if ctx.Err() != nil {
+		return Result{}, caller.classifyTransportError(ctx, target, ctx.Err(), false)
+	}
 	if err != nil {
 		message := "cannot build the prompt: " + err.Error()
 		return Result{}, &Error{Outcome: pb.Outcome_OUTCOME_FATAL, Message: message, Unbilled: true}
@@ -44,10 +56,13 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		received.body = bytes.ReplaceAll(received.body, []byte(key), []byte(redactionMarker))
 	}
 	var result Result
-	response, usage, err := pending.BuildResponse(received.body)
-	if err == nil {
-		result, err = ParseResponse(response, caller.rules, &attempt.Request.Agent)
-	}
+	var usage []world.Usage
+	attempt.runOnProcessor(func() {
+		var response []byte
+		if response, usage, err = pending.BuildResponse(received.body); err == nil {
+			result, err = ParseResponse(response, caller.rules, &attempt.Request.Agent)
+		}
+	})
 	if err != nil {
 		return Result{}, classifyCompletionError(target, received, usage, err)
 	}

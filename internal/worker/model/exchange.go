@@ -77,10 +77,11 @@ func (caller *Caller) postRequest(
 		endsAtClose: answer.ContentLength < 0 && len(answer.TransferEncoding) == 0,
 	}
 	if received.status != http.StatusOK {
-		received.body, _ = readBody(answer, maxErrorResponseBytes) // the status decides even if the body is incomplete
+		// The status decides even if the body is incomplete.
+		received.body, _ = readBody(ctx, attempt, answer, maxErrorResponseBytes)
 		return response{}, classifyErrorResponse(target, received, openai.ParseError(received.body))
 	}
-	if received.body, err = readBody(answer, maxResponseBytes+1); err != nil {
+	if received.body, err = readBody(ctx, attempt, answer, maxResponseBytes+1); err != nil {
 		return response{}, caller.classifyTransportError(ctx, target, err, true)
 	}
 	if len(received.body) > maxResponseBytes {
@@ -92,12 +93,16 @@ func (caller *Caller) postRequest(
 }
 
 // readBody returns at most maxBytes of the decompressed body.
-func readBody(answer *http.Response, maxBytes int64) (body []byte, err error) {
-	var reader io.Reader = answer.Body
+func readBody(ctx context.Context, attempt *Attempt, answer *http.Response, maxBytes int64) (body []byte, err error) {
+	reader := &reservingReader{
+		Reader: answer.Body, ctx: ctx, attempt: attempt, maxBytes: maxBytes, tiers: responseTiers,
+	}
 	if strings.EqualFold(answer.Header.Get("Content-Encoding"), "gzip") {
-		if reader, err = gzip.NewReader(reader); err != nil {
+		if reader.Reader, err = gzip.NewReader(answer.Body); err != nil {
 			return nil, err
 		}
+	} else if answer.ContentLength >= 0 {
+		reader.maxBytes = answer.ContentLength
 	}
 	return io.ReadAll(io.LimitReader(reader, maxBytes))
 }
