@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -55,13 +56,18 @@ func (store *Store) reclaimDisk(database *pebble.DB) error {
 		queue = append(queue, slices.Clone(iterator.Key()))
 		return nil
 	})
-	for ; err == nil && len(queue) > 0; queue = queue[1:] {
+	for ; err == nil && len(queue) > 0 && store.getStopCause() == nil; queue = queue[1:] {
 		for _, keys := range listKeyRanges(decodeTrailingUID(queue[0])) {
-			if err := database.Compact(store.lifetime, keys.Start, keys.End, false); err != nil {
+			if err := compactRange(database, keys); err != nil {
 				return err
 			}
 		}
 		err = database.Delete(queue[0], pebble.NoSync)
 	}
 	return err
+}
+
+// compactRange cannot be canceled: Pebble v2.1.7 panics if that happens while the compaction waits for its turn.
+func compactRange(database *pebble.DB, keys pebble.KeyRange) error {
+	return database.Compact(context.Background(), keys.Start, keys.End, false)
 }

@@ -99,6 +99,21 @@ func TestFenceChangesReachWaitersAndFollowersWithoutDelay(t *testing.T) {
 	})
 }
 
+func TestRewindDiscardsCachedPrivateValues(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	applyCommands(t, store, makeCreate(testUID, 1, 0, 9), makeSave(testUID, makeRecord(0, 0, 1)))
+	for id := uint64(1); id <= 2; id++ {
+		generation, records := &pb.Generation{Id: id}, makeSteps(1, 1, 2, 1)
+		records[0].Private.Bytes, records[1].Private = []byte{'0' + byte(id)}, world.Value{Step: 1}
+		applyCommands(t, store, makeRewind(testUID, id-1, generation), makeOpen(testUID, id, generation, 0),
+			makeFencedSave(testUID, id, records...))
+		encoded, err := store.GetRecord(testUID, records[1].AgentStep)
+		require.NoError(t, err)
+		records[1].Private = records[0].Private
+		require.Equal(t, encodeRecords(records[1]), encoded)
+	}
+}
+
 func TestRecordWithUnresolvableValueIsRefused(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
 	applyCommands(t, store, makeCreate(testUID, 1, 5, 9), makeSave(testUID, makeRecord(0, 5, 1)))

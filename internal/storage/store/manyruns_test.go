@@ -67,6 +67,19 @@ func TestSmallRunsShareFilesAndStillFreeDiskWhenDropped(t *testing.T) {
 	}
 }
 
+func TestCloseDuringReclamationSucceeds(t *testing.T) {
+	const runCount = 200
+	config := makeConfig(vfs.NewMem())
+	store := openStore(t, config)
+	finishSmallRuns(t, store, runCount)
+	for index := range runCount {
+		if applyCommands(t, store, makeDrop(getScatteredUID(index))); index%2 == 1 {
+			require.NoError(t, store.Close())
+			store = openStore(t, config)
+		}
+	}
+}
+
 func TestOnlyRunsInUseStayInMemory(t *testing.T) {
 	store := openRun(t, makeConfig(vfs.NewMem()))
 	finishSmallRuns(t, store, 20)

@@ -69,6 +69,5 @@ func (store *Store) migrateFormat1() error {
 		return err
 	}
 	// This flushes the batch, and removes the replaced catalog entries with their credentials.
-	catalog := makePrefixRange(prefixCatalog)
-	return database.Compact(store.lifetime, []byte{prefixHeader}, catalog.End, false)
+	return compactRange(database, pebble.KeyRange{Start: []byte{prefixHeader}, End: []byte{prefixCatalog + 1}})
 }
