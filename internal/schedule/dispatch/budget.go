@@ -71,8 +71,12 @@ func (run *Run) getBudgetState(spending pb.Spending) budgetState {
 	baseline, assumedCost := &run.budgetBaseline, min(maxAssumedCost, spending.Limit/minTrialCalls)
 	if spending.IsReported {
 		margin := assumedCost / float64(spending.MeasuredCallCount+1)
-		recentCount := float64(spending.UnmeasuredCallCount - baseline.unmeasuredCallCount)
-		if spending.EstimateTotal()+margin*recentCount >= spending.Limit {
+		marginCount := spending.UnmeasuredCallCount - baseline.unmeasuredCallCount
+		if spending.Total > 0 && spending.MeasuredCallCount >= minTrialCalls {
+			// The mean alone now decides a pause, so that pb.Run.CheckBudgets agrees with it.
+			marginCount = int64(run.callCounts.running + run.callCounts.saving)
+		}
+		if spending.EstimateTotal()+margin*float64(marginCount) >= spending.Limit {
 			return budgetUncertain
 		}
 		return budgetAvailable

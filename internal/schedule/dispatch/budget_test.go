@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"outstep/internal/pb"
 )
@@ -104,19 +105,18 @@ func TestCallsOfUnknownCostAreBoundedBeforeAnyMeasurement(t *testing.T) {
 
 func TestCallsOfUnknownCostAreChargedTheMeanThroughAFailover(t *testing.T) {
 	fixture := newFixture(t, 5)
-	fixture.addIsolatedAgents(20, &pb.Model{Budget: usageMap{"tokens": 300}})
-	fixture.saveStepsWithUsage(usageMap{"tokens": 10}, fixture.takeStarts(0)...)
-	callCount, _ := fixture.failUntilPaused()
-	for range 5 {
-		fixture.failOver()
-		fixture.addWorker(1, 5)
-		laterCount, _ := fixture.failUntilPaused()
-		callCount += laterCount
+	fixture.addIsolatedAgents(20, &pb.Model{Budget: usageMap{"tokens": 3000}, RetryTimeout: durationpb.New(time.Hour)})
+	for range 2 {
+		fixture.saveStepsWithUsage(usageMap{"tokens": 10}, fixture.takeStarts(0)...)
 	}
-	require.Equal(t, 25, callCount)
-	require.Equal(t,
-		"the budget for tokens is reached: 50 of 300, plus 25 calls of unknown cost, each counted at the mean",
-		fixture.Pauses[0].Cause)
+	callCount, pause := fixture.failUntilPaused()
+	require.Equal(t, 290, callCount)
+	require.Contains(t, pause.Cause, "reached: 100 of 3000, plus 290 calls of unknown cost")
+
+	run := fixture.failOver()
+	fixture.addWorker(1, 5)
+	require.Empty(t, fixture.takeStarts(time.Minute))
+	require.EqualError(t, run.entry.CheckBudgets(run.progress), pause.Cause)
 }
 
 func TestCompletionsThatStopReportingUsageAreChargedTheMean(t *testing.T) {
