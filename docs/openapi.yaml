@@ -84,6 +84,22 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Submission"}
         default: *error
+  /v1/runs/{run}/reruns/reserve:
+    post:
+      summary: Withhold a part of the run's budgets for verify --rerun
+      parameters: [*run, *uid]
+      requestBody: {required: true, description: ReserveRerunRequest of proto/outstep/v1/coordinator.proto, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: Reservation of proto/outstep/v1/run.proto, content: {application/octet-stream: {}}}
+        default: *error
+  /v1/runs/{run}/reruns/settle:
+    post:
+      summary: Replace a reservation with what was spent
+      parameters: [*run, *uid]
+      requestBody: {required: true, description: SettleRerunRequest of proto/outstep/v1/coordinator.proto, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: An empty body}
+        default: *error
   /v1/runs/{run}/spec:
     get:
       summary: Get the settings of a run
@@ -272,6 +288,7 @@ components:
         height: {type: integer}
         max_skew: {type: integer}
         rejected_response: {type: string}
+        rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
         model_changes: {type: array, items: {$ref: "#/components/schemas/ModelChange"}}
         activity: {oneOf: [{$ref: "#/components/schemas/Activity"}, {type: "null"}]}
     ModelChange:
@@ -310,6 +327,7 @@ components:
         uid: {type: string}
         state: *state
         created: {type: boolean}
+        relaxed_limits: {type: array, items: {type: string}, description: Each limit that the submission raised or removed}
     AgentList:
       type: object
       properties:

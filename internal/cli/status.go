@@ -66,6 +66,9 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		{"Saved steps", fmt.Sprintf("%s of %s (%s)", formatCount(status.SavedSteps), formatCount(status.CountTotalSteps()), formatCompletion(status))},
 		{"Usage", formatUsage(status.Usage)},
 	}
+	if len(status.RerunUsage) > 0 {
+		rows = append(rows, []string{"Rerun usage", formatUsage(status.RerunUsage)})
+	}
 	for _, change := range status.ModelChanges {
 		rows = append(rows, []string{"Model change", fmt.Sprintf("at clocks %d-%d: %s", change.MinStep, change.MaxStep, change.Description)})
 	}

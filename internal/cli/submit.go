@@ -21,12 +21,14 @@ func init() { registerCommand(newSubmitCommand) }
 // submission holds the flags and the scenario that run and submit share.
 type submission struct {
 	*scenario.Scenario
+	command          *cobra.Command
 	flags            scenarioFlags
 	runID            string
 	allowModelChange bool
 }
 
 func (submission *submission) register(command *cobra.Command) {
+	submission.command = command
 	submission.flags.register(command)
 	command.Flags().StringVar(&submission.runID, "run-id", "", "name the run `ID` (default: the scenario's file name without its extension)")
 	command.Flags().BoolVar(&submission.allowModelChange, "allow-model-change", false, "continue an existing run with model settings that can change answers")
@@ -50,12 +52,28 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 			return nil, err
 		}
 	}
-	submitted, err := cluster.SubmitRun(ctx, submission.runID, submission.Spec, submission.Agents, submission.allowModelChange)
+	submitted, err := cluster.SubmitRun(ctx, submission.runID, submission.Spec, submission.Agents,
+		submission.allowModelChange, listExplicitKeys(submission.flags.overrides)...)
+	if err == nil {
+		for _, change := range submitted.RelaxedLimits {
+			submission.command.PrintErrf("The limit %s.\n", escapeText(change))
+		}
+	}
 	if client.HasCode(err, api.CodeInvalidArgument) {
 		err = inputError{err}
 	}
 	submission.Agents = nil // may be large, and `outstep run` lasts for hours
 	return submitted, err
+}
+
+// listExplicitKeys returns the keys whose whole value an override sets. A mapping with entries is merged instead.
+func listExplicitKeys(overrides []string) (keys []string) {
+	for _, override := range overrides {
+		if key, value, _ := strings.Cut(override, "="); !strings.Contains(value, ":") {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 func (submission *submission) copyOriginAgents(ctx context.Context, cluster *client.Client) error {

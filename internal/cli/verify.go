@@ -3,129 +3,156 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math"
 	"runtime/debug"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
+	"outstep/internal/cli/rerun"
 	"outstep/internal/pb"
 	"outstep/internal/worker"
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
 
-// maxRerunAttemptCount bounds the attempts at one step of verify --rerun.
-const maxRerunAttemptCount = 6
-
 func init() { registerCommand(newVerifyCommand) }
+
+// verification is one execution of `outstep verify`.
+type verification struct {
+	command               *cobra.Command
+	steps                 stepRange
+	isRerun               bool
+	slotCount, sampleSize int
+
+	run openRun
+	// The records of config.FirstStep are trusted, and the later ones up to lastStep are checked.
+	config   lockstep.Config
+	lastStep world.Step
+}
 
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify ID",
 		Short: "Check a run's saved history against lockstep",
-		Long: `Replay the saved history in lockstep, and check that each step was computed from exactly the lockstep input.
+		Long: `Replay the saved history in lockstep, and check that each step was computed from the lockstep input.
 
 This calls no model, so it is free and works for nondeterministic models. Exit status 1 names the first difference.`,
+		Example: `  outstep verify town
+  outstep verify town --rerun --sample 100`,
 		GroupID: groupInspect,
 		Args:    cobra.ExactArgs(1),
 	}
-	isRerun := command.Flags().Bool("rerun", false, "also call the model for every step and compare every byte")
-	slotCount := command.Flags().Int("slots", defaultWorkerSlotCount, "make `N` concurrent calls with --rerun")
-	command.PreRunE = func(*cobra.Command, []string) error { return checkRange("slots", *slotCount, 1, worker.MaxSlotCount) }
-	return bindRun(command, func(ctx context.Context, run openRun) error {
-		spec, err := run.GetSpec(ctx, run.RunReference)
+	check, flags := &verification{command: command}, command.Flags()
+	steps := flags.String("steps", ":", "check the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
+	flags.BoolVar(&check.isRerun, "rerun", false,
+		"also call the model, within the run's budgets and call limits, and compare every byte")
+	flags.IntVar(&check.sampleSize, "sample", 0, "with --rerun, call the model for only `N` random agent steps")
+	flags.IntVar(&check.slotCount, "slots", defaultWorkerSlotCount, "make `N` concurrent calls with --rerun")
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if !flags.Changed("sample") {
+			check.sampleSize = math.MaxInt
+		} else if !check.isRerun || check.sampleSize < 1 {
+			return newInputError("--sample needs --rerun and a positive number")
+		}
+		check.steps, err = parseStepRange(*steps)
+		return cmp.Or(err, checkRange("slots", check.slotCount, 1, worker.MaxSlotCount))
+	}
+	return bindRun(command, check.execute)
+}
+
+func (check *verification) execute(ctx context.Context, run openRun) error {
+	firstStep, lastStep, err := check.steps.resolveBounds(run.RunStatus)
+	if err != nil {
+		return err
+	}
+	spec, err := run.GetSpec(ctx, run.RunReference)
+	if err != nil {
+		return err
+	}
+	check.run, check.config, check.lastStep = run, buildLockstepConfig(run.ID, spec), lastStep
+	check.config.FirstStep = max(firstStep-1, run.FirstStep)
+	claim := "every step had the lockstep input"
+	if check.isRerun {
+		callCount, results := int64(lastStep-check.config.FirstStep)*int64(run.AgentCount), "every result"
+		if sampleSize := int64(check.sampleSize); sampleSize < callCount {
+			check.config.IsSelected = rerun.DrawSample(sampleSize, callCount, check.config.FirstStep+1, run.AgentCount)
+			callCount, results = sampleSize, "a sample of "+formatCount(sampleSize)+" results"
+		}
+		claim += ", and the model repeated " + results
+		err = check.rerunModel(ctx, spec, callCount)
+	} else {
+		err = check.verifyRecords(ctx)
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(check.command.OutOrStdout(), "Verified %s records of steps %d to %d: %s.\n",
+			formatCount(int64(lastStep-firstStep+1)*int64(run.AgentCount)), firstStep, lastStep, claim)
+	}
+	return err
+}
+
+// rerunModel is verifyRecords with callCount model calls, whose cost it reserves before the first one.
+func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, callCount int64) error {
+	run, settings := check.run, spec.GetModel()
+	if callCount == 0 {
+		return check.verifyRecords(ctx)
+	}
+	if settings.GetKind() == pb.ModelKind_MODEL_KIND_STUB {
+		// The stub town is computed in this process, at no cost, because its service may have ended with the run.
+		reference, err := stub.NewReference(run.ID, spec)
 		if err != nil {
 			return err
 		}
-		config, claim := buildLockstepConfig(run.ID, spec), "every step had the lockstep input"
-		if *isRerun {
-			if config, err = buildRerunConfig(run.ID, spec, *slotCount); err != nil {
-				return err
-			}
-			claim += ", and the model repeated every result"
-		}
-		recordCount, err := verifyRecords(ctx, command, run, config)
-		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Verified %s records of steps %d to %d: %s.\n", formatCount(recordCount), run.FirstStep, run.MinStep, claim)
-		}
+		check.config.Model = reference.Model
+		return check.verifyRecords(ctx)
+	}
+	allowPlaintext, _ := check.command.Flags().GetBool("allow-plaintext")
+	modelCaller, err := model.NewCaller(spec, model.Options{AllowPlaintext: allowPlaintext})
+	if err != nil {
 		return err
-	})
+	}
+	rerunID, reservation, err := run.ReserveRerun(ctx, run.RunReference, callCount, callCount*rerun.MaxAttemptCount)
+	if err != nil {
+		return err
+	}
+	caller := rerun.NewCaller(modelCaller, settings, reservation)
+	check.config.Model = caller.CallModel
+	check.config.Concurrency = min(check.slotCount, cmp.Or(int(settings.GetMaxConcurrentCalls()), check.slotCount))
+	err = check.verifyRecords(ctx)
+	settleErr := run.SettleRerun(getAbortContext(ctx), run.RunReference, rerunID, caller.GetSpending())
+	if settleErr != nil {
+		settleErr = fmt.Errorf("the rerun's unused reservation still counts against the budget: %w", settleErr)
+	}
+	return errors.Join(err, settleErr)
 }
 
-func verifyRecords(ctx context.Context, command *cobra.Command, run openRun, config lockstep.Config) (recordCount int64, err error) {
+func (check *verification) verifyRecords(ctx context.Context) error {
+	run := check.run
 	ids, err := run.GetAgentIDs(ctx, run.RunReference)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(lockstep.GCPercent))
-	verifier, reportTime := lockstep.NewVerifier(config, ids), time.Now()
-	err = run.ScanRecords(ctx, run.RunReference, run.FirstStep, run.MinStep, func(record *world.Record) error {
-		if recordCount++; record.Agent == 0 && time.Since(reportTime) >= plainLineInterval {
-			command.PrintErrf("Verifying step %d of %d.\n", record.Step, run.MinStep)
+	verifier, reportTime := lockstep.NewVerifier(check.config, ids), time.Now()
+	addRecord := func(record *world.Record) error {
+		if record.Agent == 0 && time.Since(reportTime) >= plainLineInterval {
+			check.command.PrintErrf("Verifying step %d of %d.\n", record.Step, check.lastStep)
 			reportTime = time.Now()
 		}
 		return verifier.AddRecord(ctx, record)
-	})
-	if err != nil {
-		return 0, err
 	}
-	return recordCount, verifier.Finish(run.MinStep)
+	if err := run.ScanRecords(ctx, run.RunReference, check.config.FirstStep, check.lastStep, addRecord); err != nil {
+		return cmp.Or(verifier.WaitForChecks(), err)
+	}
+	return verifier.Finish(check.lastStep)
 }
 
 func buildLockstepConfig(runID string, spec *pb.RunSpec) lockstep.Config {
-	return lockstep.Config{Run: runID, Seed: spec.GetSeed(), Rules: spec.GetRules(), FirstStep: world.Step(spec.GetFirstStep())}
-}
-
-// buildRerunConfig respects the run's call limits. The stub town is computed in
-// this process, because its service may have ended with the run.
-func buildRerunConfig(runID string, spec *pb.RunSpec, slotCount int) (lockstep.Config, error) {
-	settings := spec.GetModel()
-	if settings.GetKind() == pb.ModelKind_MODEL_KIND_STUB {
-		return stub.NewReference(runID, spec)
+	return lockstep.Config{
+		Run: runID, Seed: spec.GetSeed(), Rules: spec.GetRules(), FirstStep: world.Step(spec.GetFirstStep()),
 	}
-	caller, err := model.NewCaller(spec, model.Options{})
-	rerun := rerunCaller{caller, world.RunUID(mathrand.Uint64()), rate.NewLimiter(cmp.Or(rate.Limit(settings.GetMaxCallsPerSecond()), rate.Inf), 1)}
-	config := buildLockstepConfig(runID, spec)
-	config.Model, config.Concurrency = rerun.callModel, min(slotCount, cmp.Or(int(settings.GetMaxConcurrentCalls()), slotCount))
-	return config, err
-}
-
-type rerunCaller struct {
-	caller *model.Caller
-	// uid is not the run's, so that no cache answers with the saved response.
-	uid     world.RunUID
-	limiter *rate.Limiter
-}
-
-func (rerun rerunCaller) callModel(ctx context.Context, agent world.AgentIndex, request *world.Request) (lockstep.Result, error) {
-	attempt, keyVariant := model.Attempt{Request: request}, uint64(0)
-	result, err := backoff.Retry(ctx, func() (model.Result, error) {
-		if err := rerun.limiter.Wait(ctx); err != nil {
-			return model.Result{}, err
-		}
-		attempt.Token = rand.Text()
-		attempt.IdempotencyKey = model.FormatIdempotencyKey(rerun.uid, world.AgentStep{Agent: agent, Step: request.Step}, keyVariant)
-		result, err := rerun.caller.Call(ctx, attempt)
-		if failure, ok := errors.AsType[*model.Error](err); ok && failure.Outcome == pb.Outcome_OUTCOME_INVALID {
-			attempt.PreviousError, keyVariant = failure.Message, keyVariant+1
-		} else if ok && failure.RetryAfter > 0 {
-			err = fmt.Errorf("%w (%w)", err, &backoff.RetryAfterError{Duration: failure.RetryAfter})
-		}
-		return result, err
-	}, backoff.WithMaxTries(maxRerunAttemptCount))
-	// A nil value is null in a model.Result, but unchanged in a lockstep.Result.
-	for _, value := range []*[]byte{&result.Public, &result.Private} {
-		if *value == nil {
-			*value = []byte("null")
-		}
-	}
-	return lockstep.Result{Position: result.Position, Public: result.Public, Private: result.Private, Output: result.Output}, err
 }

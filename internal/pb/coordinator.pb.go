@@ -296,6 +296,136 @@ func (x *SubmitResponse) GetRelaxedLimits() []string {
 	return nil
 }
 
+type ReserveRerunRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunUid uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	// Random, so that the request can be repeated.
+	RerunId uint64 `protobuf:"fixed64,2,opt,name=rerun_id,json=rerunId,proto3" json:"rerun_id,omitempty"`
+	// The budgets must cover call_count calls. At most max_call_count are reserved.
+	CallCount     int64 `protobuf:"varint,3,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	MaxCallCount  int64 `protobuf:"varint,4,opt,name=max_call_count,json=maxCallCount,proto3" json:"max_call_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRerunRequest) Reset() {
+	*x = ReserveRerunRequest{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRerunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRerunRequest) ProtoMessage() {}
+
+func (x *ReserveRerunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRerunRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRerunRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReserveRerunRequest) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *ReserveRerunRequest) GetRerunId() uint64 {
+	if x != nil {
+		return x.RerunId
+	}
+	return 0
+}
+
+func (x *ReserveRerunRequest) GetCallCount() int64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+func (x *ReserveRerunRequest) GetMaxCallCount() int64 {
+	if x != nil {
+		return x.MaxCallCount
+	}
+	return 0
+}
+
+type SettleRerunRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	RerunId       uint64                 `protobuf:"fixed64,2,opt,name=rerun_id,json=rerunId,proto3" json:"rerun_id,omitempty"`
+	Usage         map[string]float64     `protobuf:"bytes,3,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleRerunRequest) Reset() {
+	*x = SettleRerunRequest{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleRerunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleRerunRequest) ProtoMessage() {}
+
+func (x *SettleRerunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleRerunRequest.ProtoReflect.Descriptor instead.
+func (*SettleRerunRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SettleRerunRequest) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *SettleRerunRequest) GetRerunId() uint64 {
+	if x != nil {
+		return x.RerunId
+	}
+	return 0
+}
+
+func (x *SettleRerunRequest) GetUsage() map[string]float64 {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type ControlRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UID, so that a repeated request cannot affect a later run of the same name.
@@ -307,7 +437,7 @@ type ControlRunRequest struct {
 
 func (x *ControlRunRequest) Reset() {
 	*x = ControlRunRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[3]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +449,7 @@ func (x *ControlRunRequest) String() string {
 func (*ControlRunRequest) ProtoMessage() {}
 
 func (x *ControlRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[3]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +462,7 @@ func (x *ControlRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRunRequest.ProtoReflect.Descriptor instead.
 func (*ControlRunRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControlRunRequest) GetRunUid() uint64 {
@@ -360,7 +490,7 @@ type RewindRequest struct {
 
 func (x *RewindRequest) Reset() {
 	*x = RewindRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +502,7 @@ func (x *RewindRequest) String() string {
 func (*RewindRequest) ProtoMessage() {}
 
 func (x *RewindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[4]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +515,7 @@ func (x *RewindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRequest.ProtoReflect.Descriptor instead.
 func (*RewindRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RewindRequest) GetRunUid() uint64 {
@@ -415,7 +545,7 @@ type RewindResponse struct {
 
 func (x *RewindResponse) Reset() {
 	*x = RewindResponse{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +557,7 @@ func (x *RewindResponse) String() string {
 func (*RewindResponse) ProtoMessage() {}
 
 func (x *RewindResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[5]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +570,7 @@ func (x *RewindResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindResponse.ProtoReflect.Descriptor instead.
 func (*RewindResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RewindResponse) GetInconsistency() string {
@@ -475,7 +605,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +617,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[6]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +630,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetActivityRequest) GetRunUid() uint64 {
@@ -547,7 +677,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +689,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[7]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +702,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Activity) GetWorkerCount() int32 {
@@ -697,7 +827,7 @@ type StepStatus struct {
 
 func (x *StepStatus) Reset() {
 	*x = StepStatus{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +839,7 @@ func (x *StepStatus) String() string {
 func (*StepStatus) ProtoMessage() {}
 
 func (x *StepStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[8]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +852,7 @@ func (x *StepStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStatus.ProtoReflect.Descriptor instead.
 func (*StepStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepStatus) GetAgentId() string {
@@ -777,7 +907,7 @@ type ExplainAgentRequest struct {
 
 func (x *ExplainAgentRequest) Reset() {
 	*x = ExplainAgentRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +919,7 @@ func (x *ExplainAgentRequest) String() string {
 func (*ExplainAgentRequest) ProtoMessage() {}
 
 func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[9]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +932,7 @@ func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainAgentRequest.ProtoReflect.Descriptor instead.
 func (*ExplainAgentRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExplainAgentRequest) GetRunUid() uint64 {
@@ -829,7 +959,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +971,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +984,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Explanation) GetChain() []*StepStatus {
@@ -873,7 +1003,7 @@ type GetLiveMapRequest struct {
 
 func (x *GetLiveMapRequest) Reset() {
 	*x = GetLiveMapRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1015,7 @@ func (x *GetLiveMapRequest) String() string {
 func (*GetLiveMapRequest) ProtoMessage() {}
 
 func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1028,7 @@ func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLiveMapRequest.ProtoReflect.Descriptor instead.
 func (*GetLiveMapRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetLiveMapRequest) GetRunUid() uint64 {
@@ -921,7 +1051,7 @@ type LiveMap struct {
 
 func (x *LiveMap) Reset() {
 	*x = LiveMap{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1063,7 @@ func (x *LiveMap) String() string {
 func (*LiveMap) ProtoMessage() {}
 
 func (x *LiveMap) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1076,7 @@ func (x *LiveMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveMap.ProtoReflect.Descriptor instead.
 func (*LiveMap) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LiveMap) GetX() []int32 {
@@ -991,7 +1121,21 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12%\n" +
-	"\x0erelaxed_limits\x18\x03 \x03(\tR\rrelaxedLimits\"[\n" +
+	"\x0erelaxed_limits\x18\x03 \x03(\tR\rrelaxedLimits\"\x8e\x01\n" +
+	"\x13ReserveRerunRequest\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x19\n" +
+	"\brerun_id\x18\x02 \x01(\x06R\arerunId\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x03 \x01(\x03R\tcallCount\x12$\n" +
+	"\x0emax_call_count\x18\x04 \x01(\x03R\fmaxCallCount\"\xc3\x01\n" +
+	"\x12SettleRerunRequest\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x19\n" +
+	"\brerun_id\x18\x02 \x01(\x06R\arerunId\x12?\n" +
+	"\x05usage\x18\x03 \x03(\v2).outstep.v1.SettleRerunRequest.UsageEntryR\x05usage\x1a8\n" +
+	"\n" +
+	"UsageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"[\n" +
 	"\x11ControlRunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12-\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\"A\n" +
@@ -1065,40 +1209,44 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(RunAction)(0),              // 0: outstep.v1.RunAction
 	(*SubmitRequest)(nil),       // 1: outstep.v1.SubmitRequest
 	(*InitialAgent)(nil),        // 2: outstep.v1.InitialAgent
 	(*SubmitResponse)(nil),      // 3: outstep.v1.SubmitResponse
-	(*ControlRunRequest)(nil),   // 4: outstep.v1.ControlRunRequest
-	(*RewindRequest)(nil),       // 5: outstep.v1.RewindRequest
-	(*RewindResponse)(nil),      // 6: outstep.v1.RewindResponse
-	(*GetActivityRequest)(nil),  // 7: outstep.v1.GetActivityRequest
-	(*Activity)(nil),            // 8: outstep.v1.Activity
-	(*StepStatus)(nil),          // 9: outstep.v1.StepStatus
-	(*ExplainAgentRequest)(nil), // 10: outstep.v1.ExplainAgentRequest
-	(*Explanation)(nil),         // 11: outstep.v1.Explanation
-	(*GetLiveMapRequest)(nil),   // 12: outstep.v1.GetLiveMapRequest
-	(*LiveMap)(nil),             // 13: outstep.v1.LiveMap
-	(*RunSpec)(nil),             // 14: outstep.v1.RunSpec
-	(*Run)(nil),                 // 15: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
+	(*ReserveRerunRequest)(nil), // 4: outstep.v1.ReserveRerunRequest
+	(*SettleRerunRequest)(nil),  // 5: outstep.v1.SettleRerunRequest
+	(*ControlRunRequest)(nil),   // 6: outstep.v1.ControlRunRequest
+	(*RewindRequest)(nil),       // 7: outstep.v1.RewindRequest
+	(*RewindResponse)(nil),      // 8: outstep.v1.RewindResponse
+	(*GetActivityRequest)(nil),  // 9: outstep.v1.GetActivityRequest
+	(*Activity)(nil),            // 10: outstep.v1.Activity
+	(*StepStatus)(nil),          // 11: outstep.v1.StepStatus
+	(*ExplainAgentRequest)(nil), // 12: outstep.v1.ExplainAgentRequest
+	(*Explanation)(nil),         // 13: outstep.v1.Explanation
+	(*GetLiveMapRequest)(nil),   // 14: outstep.v1.GetLiveMapRequest
+	(*LiveMap)(nil),             // 15: outstep.v1.LiveMap
+	nil,                         // 16: outstep.v1.SettleRerunRequest.UsageEntry
+	(*RunSpec)(nil),             // 17: outstep.v1.RunSpec
+	(*Run)(nil),                 // 18: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	14, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	17, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	15, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	0,  // 3: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	16, // 4: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	9,  // 5: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	16, // 6: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	9,  // 7: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	18, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	16, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	0,  // 4: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
+	19, // 5: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	11, // 6: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	19, // 7: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	11, // 8: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1113,7 +1261,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -198,7 +198,8 @@ type Run struct {
 	RewindGeneration uint64  `protobuf:"fixed64,10,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
 	Ledger           *Ledger `protobuf:"bytes,11,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// RestoreRequest.restore_id, if the run was restored from a backup.
-	RestoreId     uint64 `protobuf:"fixed64,14,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId     uint64  `protobuf:"fixed64,14,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	Reruns        *Reruns `protobuf:"bytes,15,opt,name=reruns,proto3" json:"reruns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +318,123 @@ func (x *Run) GetRestoreId() uint64 {
 	return 0
 }
 
+func (x *Run) GetReruns() *Reruns {
+	if x != nil {
+		return x.Reruns
+	}
+	return nil
+}
+
+// Reruns is what the model calls of verification count against the run's budgets.
+type Reruns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The totals of the settled reruns, for the names that had a budget.
+	Usage map[string]float64 `protobuf:"bytes,1,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// By rerun id, those that are in progress or whose client crashed.
+	Reservations  map[uint64]*Reservation `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reruns) Reset() {
+	*x = Reruns{}
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reruns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reruns) ProtoMessage() {}
+
+func (x *Reruns) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reruns.ProtoReflect.Descriptor instead.
+func (*Reruns) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reruns) GetUsage() map[string]float64 {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Reruns) GetReservations() map[uint64]*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+// Reservation has an entry for each budget.
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most that the rerun may spend.
+	Allowances map[string]float64 `protobuf:"bytes,1,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The mean cost of the run's own calls.
+	MeanCosts     map[string]float64 `protobuf:"bytes,2,rep,name=mean_costs,json=meanCosts,proto3" json:"mean_costs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reservation) GetAllowances() map[string]float64 {
+	if x != nil {
+		return x.Allowances
+	}
+	return nil
+}
+
+func (x *Reservation) GetMeanCosts() map[string]float64 {
+	if x != nil {
+		return x.MeanCosts
+	}
+	return nil
+}
+
 // Ledger bounds a run's spending from above: until the next version is saved, at
 // most calls + reserved_calls calls can have been billed.
 type Ledger struct {
@@ -342,7 +460,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +472,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[1]
+	mi := &file_outstep_v1_run_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +485,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ledger) GetVersion() uint64 {
@@ -449,7 +567,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +579,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[2]
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +592,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -528,7 +646,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +658,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[3]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +671,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -664,7 +782,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +794,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +807,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -781,7 +899,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xa9\x04\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xd5\x04\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -796,8 +914,31 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	" \x01(\x06R\x10rewindGeneration\x12*\n" +
 	"\x06ledger\x18\v \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x0e \x01(\x06R\trestoreId\x1a?\n" +
+	"restore_id\x18\x0e \x01(\x06R\trestoreId\x12*\n" +
+	"\x06reruns\x18\x0f \x01(\v2\x12.outstep.v1.RerunsR\x06reruns\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9b\x02\n" +
+	"\x06Reruns\x123\n" +
+	"\x05usage\x18\x01 \x03(\v2\x1d.outstep.v1.Reruns.UsageEntryR\x05usage\x12H\n" +
+	"\freservations\x18\x02 \x03(\v2$.outstep.v1.Reruns.ReservationsEntryR\freservations\x1a8\n" +
+	"\n" +
+	"UsageEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aX\n" +
+	"\x11ReservationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.outstep.v1.ReservationR\x05value:\x028\x01\"\x9a\x02\n" +
+	"\vReservation\x12G\n" +
+	"\n" +
+	"allowances\x18\x01 \x03(\v2'.outstep.v1.Reservation.AllowancesEntryR\n" +
+	"allowances\x12E\n" +
+	"\n" +
+	"mean_costs\x18\x02 \x03(\v2&.outstep.v1.Reservation.MeanCostsEntryR\tmeanCosts\x1a=\n" +
+	"\x0fAllowancesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
+	"\x0eMeanCostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcf\x03\n" +
 	"\x06Ledger\x12\x18\n" +
@@ -880,41 +1021,53 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
 	(ModelKind)(0),              // 2: outstep.v1.ModelKind
 	(*Run)(nil),                 // 3: outstep.v1.Run
-	(*Ledger)(nil),              // 4: outstep.v1.Ledger
-	(*ModelChange)(nil),         // 5: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 6: outstep.v1.RunSpec
-	(*Model)(nil),               // 7: outstep.v1.Model
-	nil,                         // 8: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 9: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 10: outstep.v1.Model.BudgetEntry
-	(*OpenAI)(nil),              // 11: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*Reruns)(nil),              // 4: outstep.v1.Reruns
+	(*Reservation)(nil),         // 5: outstep.v1.Reservation
+	(*Ledger)(nil),              // 6: outstep.v1.Ledger
+	(*ModelChange)(nil),         // 7: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 8: outstep.v1.RunSpec
+	(*Model)(nil),               // 9: outstep.v1.Model
+	nil,                         // 10: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 11: outstep.v1.Reruns.UsageEntry
+	nil,                         // 12: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 13: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 14: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 15: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 16: outstep.v1.Model.BudgetEntry
+	(*OpenAI)(nil),              // 17: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	6,  // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	8,  // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	5,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	8,  // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
-	4,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
-	9,  // 5: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	1,  // 6: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	7,  // 7: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	2,  // 8: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	11, // 9: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	12, // 10: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	12, // 11: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	10, // 12: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	10, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	6,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
+	4,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
+	11, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	12, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	13, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	14, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	15, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	1,  // 11: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	9,  // 12: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	2,  // 13: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	17, // 14: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	18, // 15: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	18, // 16: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	16, // 17: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	5,  // 18: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -929,7 +1082,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

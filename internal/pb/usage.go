@@ -72,6 +72,8 @@ type Spending struct {
 	Limit float64
 	// Total is what the measured calls reported.
 	Total float64
+	// RerunTotal is what verification has spent or reserved besides.
+	RerunTotal float64
 	// IsReported is false until a response has contained Name.
 	IsReported bool
 	// A call is measured if its cost is known.
@@ -81,6 +83,7 @@ type Spending struct {
 // ComputeSpending returns the state of the budget for one usage name.
 func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
 	spending := Spending{Name: name, Limit: run.GetSpec().GetModel().GetBudget()[name]}
+	spending.RerunTotal = run.GetReruns().ComputeTotal(name)
 	callCount := run.CountCalls(progress)
 	if name == CallsUsage {
 		spending.Total, spending.IsReported, spending.MeasuredCallCount = float64(callCount), true, callCount
@@ -96,16 +99,32 @@ func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
 	return spending
 }
 
-// EstimateTotal charges each unmeasured call the mean cost of the measured ones.
+// ComputeTotal returns what the reruns have spent or reserved of one budget.
+func (reruns *Reruns) ComputeTotal(name string) float64 {
+	total := reruns.GetUsage()[name]
+	for _, reservation := range reruns.GetReservations() {
+		total += reservation.GetAllowances()[name]
+	}
+	return total
+}
+
+// GetMeanCost returns the mean cost of the measured calls.
+func (spending Spending) GetMeanCost() float64 {
+	if spending.Name == CallsUsage {
+		return 1
+	}
+	return max(spending.Total, 0) / float64(max(spending.MeasuredCallCount, 1))
+}
+
+// EstimateTotal returns all that counts against Limit. It charges each unmeasured call the mean cost.
 func (spending Spending) EstimateTotal() float64 {
-	meanCost := max(spending.Total, 0) / float64(max(spending.MeasuredCallCount, 1))
-	return spending.Total + meanCost*float64(spending.UnmeasuredCallCount)
+	return spending.Total + spending.RerunTotal + spending.GetMeanCost()*float64(spending.UnmeasuredCallCount)
 }
 
 // IsExhausted reports whether the budget allows no further call.
 func (spending Spending) IsExhausted() bool {
 	if spending.Name == CallsUsage {
-		return spending.Limit > 0 && spending.Total+1 > spending.Limit
+		return spending.Limit > 0 && spending.EstimateTotal()+1 > spending.Limit
 	}
 	return spending.Limit > 0 && spending.EstimateTotal() >= spending.Limit
 }
@@ -116,6 +135,9 @@ func (spending Spending) FormatExhaustion() string {
 		strconv.FormatFloat(spending.Total, 'f', -1, 64), strconv.FormatFloat(spending.Limit, 'f', -1, 64))
 	if spending.Total < spending.Limit && spending.UnmeasuredCallCount > 0 {
 		text += fmt.Sprintf(", plus %d calls of unknown cost, each counted at the mean", spending.UnmeasuredCallCount)
+	}
+	if spending.RerunTotal > 0 {
+		text += ", plus " + strconv.FormatFloat(spending.RerunTotal, 'f', -1, 64) + " for verify --rerun"
 	}
 	return text
 }

@@ -27,14 +27,16 @@ var File_outstep_v1_coordinator_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_service_proto_rawDesc = "" +
 	"\n" +
 	"$outstep/v1/coordinator_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17outstep/v1/backup.proto\x1a\x1coutstep/v1/coordinator.proto\x1a\x15outstep/v1/work.proto2\xbe\x04\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17outstep/v1/backup.proto\x1a\x1coutstep/v1/coordinator.proto\x1a\x14outstep/v1/run.proto\x1a\x15outstep/v1/work.proto2\xcf\x05\n" +
 	"\x12CoordinatorService\x12I\n" +
 	"\bSchedule\x12\x19.outstep.v1.WorkerMessage\x1a\x1e.outstep.v1.CoordinatorMessage(\x010\x01\x12A\n" +
 	"\x06Submit\x12\x19.outstep.v1.SubmitRequest\x1a\x1a.outstep.v1.SubmitResponse(\x01\x12C\n" +
 	"\aRestore\x12\x1a.outstep.v1.RestoreRequest\x1a\x1a.outstep.v1.SubmitResponse(\x01\x12C\n" +
 	"\n" +
 	"ControlRun\x12\x1d.outstep.v1.ControlRunRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
-	"\x06Rewind\x12\x19.outstep.v1.RewindRequest\x1a\x1a.outstep.v1.RewindResponse\x12C\n" +
+	"\x06Rewind\x12\x19.outstep.v1.RewindRequest\x1a\x1a.outstep.v1.RewindResponse\x12H\n" +
+	"\fReserveRerun\x12\x1f.outstep.v1.ReserveRerunRequest\x1a\x17.outstep.v1.Reservation\x12E\n" +
+	"\vSettleRerun\x12\x1e.outstep.v1.SettleRerunRequest\x1a\x16.google.protobuf.Empty\x12C\n" +
 	"\vGetActivity\x12\x1e.outstep.v1.GetActivityRequest\x1a\x14.outstep.v1.Activity\x12H\n" +
 	"\fExplainAgent\x12\x1f.outstep.v1.ExplainAgentRequest\x1a\x17.outstep.v1.Explanation\x12@\n" +
 	"\n" +
@@ -46,16 +48,19 @@ var file_outstep_v1_coordinator_service_proto_goTypes = []any{
 	(*pb.RestoreRequest)(nil),      // 2: outstep.v1.RestoreRequest
 	(*pb.ControlRunRequest)(nil),   // 3: outstep.v1.ControlRunRequest
 	(*pb.RewindRequest)(nil),       // 4: outstep.v1.RewindRequest
-	(*pb.GetActivityRequest)(nil),  // 5: outstep.v1.GetActivityRequest
-	(*pb.ExplainAgentRequest)(nil), // 6: outstep.v1.ExplainAgentRequest
-	(*pb.GetLiveMapRequest)(nil),   // 7: outstep.v1.GetLiveMapRequest
-	(*pb.CoordinatorMessage)(nil),  // 8: outstep.v1.CoordinatorMessage
-	(*pb.SubmitResponse)(nil),      // 9: outstep.v1.SubmitResponse
-	(*emptypb.Empty)(nil),          // 10: google.protobuf.Empty
-	(*pb.RewindResponse)(nil),      // 11: outstep.v1.RewindResponse
-	(*pb.Activity)(nil),            // 12: outstep.v1.Activity
-	(*pb.Explanation)(nil),         // 13: outstep.v1.Explanation
-	(*pb.LiveMap)(nil),             // 14: outstep.v1.LiveMap
+	(*pb.ReserveRerunRequest)(nil), // 5: outstep.v1.ReserveRerunRequest
+	(*pb.SettleRerunRequest)(nil),  // 6: outstep.v1.SettleRerunRequest
+	(*pb.GetActivityRequest)(nil),  // 7: outstep.v1.GetActivityRequest
+	(*pb.ExplainAgentRequest)(nil), // 8: outstep.v1.ExplainAgentRequest
+	(*pb.GetLiveMapRequest)(nil),   // 9: outstep.v1.GetLiveMapRequest
+	(*pb.CoordinatorMessage)(nil),  // 10: outstep.v1.CoordinatorMessage
+	(*pb.SubmitResponse)(nil),      // 11: outstep.v1.SubmitResponse
+	(*emptypb.Empty)(nil),          // 12: google.protobuf.Empty
+	(*pb.RewindResponse)(nil),      // 13: outstep.v1.RewindResponse
+	(*pb.Reservation)(nil),         // 14: outstep.v1.Reservation
+	(*pb.Activity)(nil),            // 15: outstep.v1.Activity
+	(*pb.Explanation)(nil),         // 16: outstep.v1.Explanation
+	(*pb.LiveMap)(nil),             // 17: outstep.v1.LiveMap
 }
 var file_outstep_v1_coordinator_service_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.CoordinatorService.Schedule:input_type -> outstep.v1.WorkerMessage
@@ -63,19 +68,23 @@ var file_outstep_v1_coordinator_service_proto_depIdxs = []int32{
 	2,  // 2: outstep.v1.CoordinatorService.Restore:input_type -> outstep.v1.RestoreRequest
 	3,  // 3: outstep.v1.CoordinatorService.ControlRun:input_type -> outstep.v1.ControlRunRequest
 	4,  // 4: outstep.v1.CoordinatorService.Rewind:input_type -> outstep.v1.RewindRequest
-	5,  // 5: outstep.v1.CoordinatorService.GetActivity:input_type -> outstep.v1.GetActivityRequest
-	6,  // 6: outstep.v1.CoordinatorService.ExplainAgent:input_type -> outstep.v1.ExplainAgentRequest
-	7,  // 7: outstep.v1.CoordinatorService.GetLiveMap:input_type -> outstep.v1.GetLiveMapRequest
-	8,  // 8: outstep.v1.CoordinatorService.Schedule:output_type -> outstep.v1.CoordinatorMessage
-	9,  // 9: outstep.v1.CoordinatorService.Submit:output_type -> outstep.v1.SubmitResponse
-	9,  // 10: outstep.v1.CoordinatorService.Restore:output_type -> outstep.v1.SubmitResponse
-	10, // 11: outstep.v1.CoordinatorService.ControlRun:output_type -> google.protobuf.Empty
-	11, // 12: outstep.v1.CoordinatorService.Rewind:output_type -> outstep.v1.RewindResponse
-	12, // 13: outstep.v1.CoordinatorService.GetActivity:output_type -> outstep.v1.Activity
-	13, // 14: outstep.v1.CoordinatorService.ExplainAgent:output_type -> outstep.v1.Explanation
-	14, // 15: outstep.v1.CoordinatorService.GetLiveMap:output_type -> outstep.v1.LiveMap
-	8,  // [8:16] is the sub-list for method output_type
-	0,  // [0:8] is the sub-list for method input_type
+	5,  // 5: outstep.v1.CoordinatorService.ReserveRerun:input_type -> outstep.v1.ReserveRerunRequest
+	6,  // 6: outstep.v1.CoordinatorService.SettleRerun:input_type -> outstep.v1.SettleRerunRequest
+	7,  // 7: outstep.v1.CoordinatorService.GetActivity:input_type -> outstep.v1.GetActivityRequest
+	8,  // 8: outstep.v1.CoordinatorService.ExplainAgent:input_type -> outstep.v1.ExplainAgentRequest
+	9,  // 9: outstep.v1.CoordinatorService.GetLiveMap:input_type -> outstep.v1.GetLiveMapRequest
+	10, // 10: outstep.v1.CoordinatorService.Schedule:output_type -> outstep.v1.CoordinatorMessage
+	11, // 11: outstep.v1.CoordinatorService.Submit:output_type -> outstep.v1.SubmitResponse
+	11, // 12: outstep.v1.CoordinatorService.Restore:output_type -> outstep.v1.SubmitResponse
+	12, // 13: outstep.v1.CoordinatorService.ControlRun:output_type -> google.protobuf.Empty
+	13, // 14: outstep.v1.CoordinatorService.Rewind:output_type -> outstep.v1.RewindResponse
+	14, // 15: outstep.v1.CoordinatorService.ReserveRerun:output_type -> outstep.v1.Reservation
+	12, // 16: outstep.v1.CoordinatorService.SettleRerun:output_type -> google.protobuf.Empty
+	15, // 17: outstep.v1.CoordinatorService.GetActivity:output_type -> outstep.v1.Activity
+	16, // 18: outstep.v1.CoordinatorService.ExplainAgent:output_type -> outstep.v1.Explanation
+	17, // 19: outstep.v1.CoordinatorService.GetLiveMap:output_type -> outstep.v1.LiveMap
+	10, // [10:20] is the sub-list for method output_type
+	0,  // [0:10] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

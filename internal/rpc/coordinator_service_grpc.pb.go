@@ -26,6 +26,8 @@ const (
 	CoordinatorService_Restore_FullMethodName      = "/outstep.v1.CoordinatorService/Restore"
 	CoordinatorService_ControlRun_FullMethodName   = "/outstep.v1.CoordinatorService/ControlRun"
 	CoordinatorService_Rewind_FullMethodName       = "/outstep.v1.CoordinatorService/Rewind"
+	CoordinatorService_ReserveRerun_FullMethodName = "/outstep.v1.CoordinatorService/ReserveRerun"
+	CoordinatorService_SettleRerun_FullMethodName  = "/outstep.v1.CoordinatorService/SettleRerun"
 	CoordinatorService_GetActivity_FullMethodName  = "/outstep.v1.CoordinatorService/GetActivity"
 	CoordinatorService_ExplainAgent_FullMethodName = "/outstep.v1.CoordinatorService/ExplainAgent"
 	CoordinatorService_GetLiveMap_FullMethodName   = "/outstep.v1.CoordinatorService/GetLiveMap"
@@ -47,6 +49,9 @@ type CoordinatorServiceClient interface {
 	ControlRun(ctx context.Context, in *pb.ControlRunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(ctx context.Context, in *pb.RewindRequest, opts ...grpc.CallOption) (*pb.RewindResponse, error)
+	// A client that calls the model itself reserves the cost first, and settles it afterwards.
+	ReserveRerun(ctx context.Context, in *pb.ReserveRerunRequest, opts ...grpc.CallOption) (*pb.Reservation, error)
+	SettleRerun(ctx context.Context, in *pb.SettleRerunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error)
 	ExplainAgent(ctx context.Context, in *pb.ExplainAgentRequest, opts ...grpc.CallOption) (*pb.Explanation, error)
 	GetLiveMap(ctx context.Context, in *pb.GetLiveMapRequest, opts ...grpc.CallOption) (*pb.LiveMap, error)
@@ -119,6 +124,26 @@ func (c *coordinatorServiceClient) Rewind(ctx context.Context, in *pb.RewindRequ
 	return out, nil
 }
 
+func (c *coordinatorServiceClient) ReserveRerun(ctx context.Context, in *pb.ReserveRerunRequest, opts ...grpc.CallOption) (*pb.Reservation, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.Reservation)
+	err := c.cc.Invoke(ctx, CoordinatorService_ReserveRerun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorServiceClient) SettleRerun(ctx context.Context, in *pb.SettleRerunRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, CoordinatorService_SettleRerun_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorServiceClient) GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(pb.Activity)
@@ -165,6 +190,9 @@ type CoordinatorServiceServer interface {
 	ControlRun(context.Context, *pb.ControlRunRequest) (*emptypb.Empty, error)
 	// Returns the shards of an inconsistent run to a step on which they agree, and leaves it paused.
 	Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error)
+	// A client that calls the model itself reserves the cost first, and settles it afterwards.
+	ReserveRerun(context.Context, *pb.ReserveRerunRequest) (*pb.Reservation, error)
+	SettleRerun(context.Context, *pb.SettleRerunRequest) (*emptypb.Empty, error)
 	GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error)
 	ExplainAgent(context.Context, *pb.ExplainAgentRequest) (*pb.Explanation, error)
 	GetLiveMap(context.Context, *pb.GetLiveMapRequest) (*pb.LiveMap, error)
@@ -192,6 +220,12 @@ func (UnimplementedCoordinatorServiceServer) ControlRun(context.Context, *pb.Con
 }
 func (UnimplementedCoordinatorServiceServer) Rewind(context.Context, *pb.RewindRequest) (*pb.RewindResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rewind not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) ReserveRerun(context.Context, *pb.ReserveRerunRequest) (*pb.Reservation, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReserveRerun not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) SettleRerun(context.Context, *pb.SettleRerunRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SettleRerun not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
@@ -280,6 +314,42 @@ func _CoordinatorService_Rewind_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CoordinatorService_ReserveRerun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.ReserveRerunRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).ReserveRerun(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_ReserveRerun_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).ReserveRerun(ctx, req.(*pb.ReserveRerunRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CoordinatorService_SettleRerun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.SettleRerunRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).SettleRerun(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_SettleRerun_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).SettleRerun(ctx, req.(*pb.SettleRerunRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _CoordinatorService_GetActivity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(pb.GetActivityRequest)
 	if err := dec(in); err != nil {
@@ -348,6 +418,14 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Rewind",
 			Handler:    _CoordinatorService_Rewind_Handler,
+		},
+		{
+			MethodName: "ReserveRerun",
+			Handler:    _CoordinatorService_ReserveRerun_Handler,
+		},
+		{
+			MethodName: "SettleRerun",
+			Handler:    _CoordinatorService_SettleRerun_Handler,
 		},
 		{
 			MethodName: "GetActivity",

@@ -58,11 +58,16 @@ func (client *Client) ExplainAgent(ctx context.Context, run api.RunReference, ag
 }
 
 // SubmitRun creates a run or updates the settings of an existing one. agents is in id order.
-func (client *Client) SubmitRun(ctx context.Context, id string, spec *pb.RunSpec, agents []world.Agent, allowModelChange bool) (*api.Submission, error) {
+// It may remove only the limits that explicitKeys names.
+func (client *Client) SubmitRun(
+	ctx context.Context, id string, spec *pb.RunSpec, agents []world.Agent,
+	allowModelChange bool, explicitKeys ...string,
+) (*api.Submission, error) {
 	return requestJSON[api.Submission](ctx, client, request{
 		method: http.MethodPut, path: buildRunPath(api.RunReference{ID: id}, ""),
 		writeBody: func(body io.Writer) error {
-			frame, frameBytes := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange}, proto.Size(spec)
+			frame := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange, ExplicitKeys: explicitKeys}
+			frameBytes := proto.Size(frame)
 			for _, agent := range agents {
 				if frameBytes >= submitFrameBytes {
 					if _, err := protodelim.MarshalTo(body, frame); err != nil {

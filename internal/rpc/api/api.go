@@ -67,6 +67,8 @@ type RunStatus struct {
 	MaxSkew          world.Step    `json:"max_skew"`
 	RejectedResponse string        `json:"rejected_response"`
 	ModelChanges     []ModelChange `json:"model_changes"`
+	// RerunUsage is what verify --rerun has spent or reserved of each budget. Usage excludes it.
+	RerunUsage map[string]float64 `json:"rerun_usage"`
 	// Activity is nil if the coordinator did not answer. LastError and StalledSeconds are then unknown.
 	Activity *Activity `json:"activity"`
 }
@@ -129,6 +131,8 @@ type Submission struct {
 	State string `json:"state"`
 	// Created is false if the run already existed.
 	Created bool `json:"created"`
+	// RelaxedLimits describes each limit that the submission raised or removed.
+	RelaxedLimits []string `json:"relaxed_limits"`
 }
 
 // AgentList is the response to GET /v1/runs/{run}/agents, in id order.

@@ -41,6 +41,7 @@ func (event UpdateRequested) applyTo(core *Core) {
 		if run := core.runs[event.Run]; run != nil {
 			run.description = describeRun(entry)
 			run.schedule.SetModel(entry.GetSpec().GetModel())
+			run.schedule.SetReruns(entry.GetReruns())
 		}
 	})
 	core.sendReply(Reply{Request: event.Request, Run: entry})

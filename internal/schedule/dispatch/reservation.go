@@ -61,8 +61,8 @@ func (run *Run) getReservationSize() int64 {
 	}
 	size := max(int64(run.renewal.size), slotCount/slotsPerReservedCall, min(slotCount, minBurstSize))
 	size = min(size, run.getRemainingStepCount())
-	if budget := run.model.GetBudget()[pb.CallsUsage]; budget > 0 {
-		return int64(min(float64(size), max(0, budget-float64(run.countCalls()))))
+	if spending := run.entry.ComputeSpending(pb.CallsUsage, run.progress); spending.Limit > 0 {
+		return int64(min(float64(size), max(0, spending.Limit-spending.EstimateTotal())))
 	}
 	return size
 }

@@ -71,6 +71,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	run.entry = &pb.Run{Spec: &pb.RunSpec{}, UnsavedUsage: entry.GetUnsavedUsage(), Ledger: run.ledger.totals}
 	run.speculation = newSpeculation(run)
 	run.SetModel(spec.GetModel())
+	run.SetReruns(entry.GetReruns())
 	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
 		worker := dispatcher.workers[id]
 		run.ledger.reconcileAccount(worker, worker.callCounts[run.uid])
@@ -140,6 +141,9 @@ func (run *Run) SetModel(model *pb.Model) {
 	run.model, run.entry.Spec.Model = model, model
 	run.budgetNames = slices.Sorted(maps.Keys(model.GetBudget()))
 }
+
+// SetReruns replaces the part of the budgets that verification has taken.
+func (run *Run) SetReruns(reruns *pb.Reruns) { run.entry.Reruns = reruns }
 
 // Pause stops new calls. Ordinary calls in flight continue.
 func (run *Run) Pause() {

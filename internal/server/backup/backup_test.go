@@ -102,6 +102,23 @@ func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
 	}
 }
 
+// divergedSource adds a second shard, whose records come from another generation.
+type divergedSource struct{ *memorySource }
+
+func (divergedSource) GetRouting() *pb.Routing { return &pb.Routing{Shards: make([]*pb.ShardRoute, 2)} }
+
+func (divergedSource) GetShardLineage(_ context.Context, shard int, _ world.RunUID) (*pb.Progress, error) {
+	generations := []*pb.Generation{{Id: uint64(1 + shard), HasRecords: true}}
+	return &pb.Progress{MinStep: 1, MaxStep: 2, Lineage: &pb.Lineage{Generations: generations}}, nil
+}
+
+func TestShardsWithDifferentHistoriesAreNotBackedUp(t *testing.T) {
+	source := divergedSource{newMemorySource()}
+	err := WriteRun(t.Context(), source, source.run, io.Discard)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	require.ErrorContains(t, err, "outstep rewind")
+}
+
 func TestABackupHasNoCredentialsAndTheLatestSettings(t *testing.T) {
 	source := newMemorySource()
 	source.run.Spec.Model.Urls = []string{"http://ada:secret@127.0.0.1/step?key=secret"}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/storage/backupfile"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
@@ -39,6 +40,9 @@ type Source interface {
 func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer) error {
 	shards, err := readShards(ctx, source, run)
 	if err != nil {
+		return err
+	}
+	if err := checkLineages(run, shards); err != nil {
 		return err
 	}
 	ids, err := source.GetAgentIDs(ctx, world.RunUID(run.GetUid()))
@@ -91,6 +95,20 @@ func readShards(ctx context.Context, source Source, run *pb.Run) ([]*pb.Progress
 		})
 	}
 	return shards, group.Wait()
+}
+
+// checkLineages refuses shards that hold different histories, which a restored run could no longer tell.
+func checkLineages(run *pb.Run, shards []*pb.Progress) error {
+	found := coordinator.CheckLineages(run.GetSpec(), shards)
+	if found == nil {
+		return nil
+	}
+	code := codes.FailedPrecondition
+	if run.GetState() == pb.RunState_RUN_STATE_RUNNING {
+		code = codes.Unavailable // A generation may have begun between the readings of two shards.
+	}
+	return status.Errorf(code, "the saved history of run %q is inconsistent: %s; see outstep rewind",
+		run.GetName(), found.Cause)
 }
 
 func writeRecords(

@@ -54,6 +54,8 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/runs/{run}/spec", handler.bindRun(serveSpec)},
 		{"GET", "/v1/runs/{run}/backup", handler.bindRun(handler.serveBackup)},
 		{"PUT", "/v1/runs/{run}/backup", handler.serveRestore},
+		{"POST", "/v1/runs/{run}/reruns/reserve", handler.bindRun(handler.serveRerunReservation)},
+		{"POST", "/v1/runs/{run}/reruns/settle", handler.bindRun(handler.serveRerunSettlement)},
 		{"GET", "/v1/runs/{run}", handler.bindRun(handler.serveStatus)},
 		{"PUT", "/v1/runs/{run}", handler.serveSubmission},
 		{"GET", "/v1/runs", handler.serveRunList},

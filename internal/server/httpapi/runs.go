@@ -94,6 +94,7 @@ func convertSubmission(response *pb.SubmitResponse) api.Submission {
 	run := response.GetRun()
 	return api.Submission{
 		RunReference: getReference(run), State: stateNames[run.GetState()], Created: response.GetCreated(),
+		RelaxedLimits: response.GetRelaxedLimits(),
 	}
 }
 

@@ -79,7 +79,12 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(),
 		LastError:  activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
-		Usage: run.ComputeUsage(progress),
+		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
+	}
+	for name := range spec.GetModel().GetBudget() {
+		if total := run.GetReruns().ComputeTotal(name); total > 0 {
+			result.RerunUsage[name] = total
+		}
 	}
 	// A later coordinator saves a ledger before its first call, so this one has seen every call.
 	if version := run.GetLedger().GetVersion(); version > 0 && activity.GetLedgerVersion() >= version {

@@ -96,7 +96,6 @@ func TestRestoreStagesEveryStepAndKeepsTheSpending(t *testing.T) {
 }
 
 func TestARestoredRunIsNeverRunning(t *testing.T) {
-	const paused, completed = pb.RunState_RUN_STATE_PAUSED, pb.RunState_RUN_STATE_COMPLETED
 	for state, expectedByMinStep := range map[pb.RunState][2]pb.RunState{
 		pb.RunState_RUN_STATE_RUNNING: {paused, completed}, paused: {paused, completed}, completed: {paused, completed},
 		pb.RunState_RUN_STATE_CANCELED: {pb.RunState_RUN_STATE_CANCELED, pb.RunState_RUN_STATE_CANCELED},

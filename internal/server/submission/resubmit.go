@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"outstep/internal/pb"
@@ -26,58 +27,71 @@ var (
 )
 
 // updateRun applies a repeated submission to the existing run.
-func (submission *submission) updateRun(ctx context.Context, existing *pb.Run, agentsDigest []byte) (*pb.SubmitResponse, error) {
+func (submission *submission) updateRun(
+	ctx context.Context, existing *pb.Run, agentsDigest []byte,
+) (*pb.SubmitResponse, error) {
 	progress, err := submission.catalog.GetProgress(ctx, existing)
 	if err != nil {
 		return nil, err
 	}
-	change := &pb.ModelChange{MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep()}
+	var relaxedLimits []string
 	updated, err := submission.catalog.UpdateRun(ctx, world.RunUID(existing.GetUid()), func(entry *pb.Run) (err error) {
-		if change.Description, err = checkResubmission(entry, submission.header, agentsDigest); err != nil {
+		if relaxedLimits, err = applyResubmission(entry, progress, submission.header, agentsDigest); err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
-		// The settings of an ended run remain those that produced its records, apart
-		// from the operational ones, which verification with model calls still uses.
-		if change.Description != "" {
-			if !entry.IsActive() {
-				return status.Errorf(codes.InvalidArgument, "run %q has ended, so its model cannot change: %s", entry.GetName(), change.Description)
-			}
-			change.PreviousDigest = entry.GetSpec().GetModel().ComputeAnswerDigest()
-			entry.ModelChanges = append(entry.ModelChanges, change)
-		}
-		entry.Spec = submission.header.GetSpec()
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &pb.SubmitResponse{Run: updated}, nil
+	return &pb.SubmitResponse{Run: updated, RelaxedLimits: relaxedLimits}, nil
 }
 
-// checkResubmission returns the permitted changes that can affect answers, or an
-// error that names each difference that is not permitted.
-func checkResubmission(existing *pb.Run, request *pb.SubmitRequest, agentsDigest []byte) (string, error) {
-	var fixed, answerChanges []string
-	for _, difference := range listDifferences("", existing.GetSpec().ProtoReflect(), request.GetSpec().ProtoReflect()) {
-		if slices.ContainsFunc(answerSettingPrefixes, func(prefix string) bool { return strings.HasPrefix(difference, prefix) }) {
+// applyResubmission gives entry the settings of request, or returns an error that names each refused difference.
+func applyResubmission(
+	entry *pb.Run, progress *pb.Progress, request *pb.SubmitRequest, agentsDigest []byte,
+) (relaxedLimits []string, err error) {
+	fixedChanges, answerChanges := classifyDifferences(entry.GetSpec(), request.GetSpec())
+	if !bytes.Equal(entry.GetAgentsDigest(), agentsDigest) {
+		fixedChanges = append(fixedChanges, "the agents differ in their ids or initial states")
+	}
+	name, description := entry.GetName(), strings.Join(answerChanges, "; ")
+	advice := fmt.Sprintf("use another run id, and to continue from the saved steps, "+
+		"replace agents with `from: {run: %s, step: %d}`", name, progress.GetMinStep())
+	switch {
+	case len(fixedChanges) > 0:
+		return nil, fmt.Errorf("run %q exists with a different scenario: %s; %s",
+			name, strings.Join(fixedChanges, "; "), advice)
+	case description == "":
+	case !entry.IsActive():
+		// Its settings remain those that produced its records, apart from the operational ones, which a rerun uses.
+		return nil, fmt.Errorf("run %q has ended, so its model cannot change: %s; %s", name, description, advice)
+	case !request.GetAllowModelChange():
+		return nil, fmt.Errorf("run %q exists with different model settings: %s; "+
+			"pass --allow-model-change to continue with the new ones", name, description)
+	default:
+		entry.ModelChanges = append(entry.ModelChanges, &pb.ModelChange{
+			MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(), Description: description,
+			PreviousDigest: entry.GetSpec().GetModel().ComputeAnswerDigest(),
+		})
+	}
+	spec := proto.CloneOf(request.GetSpec())
+	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), request.GetExplicitKeys())
+	entry.Spec = spec
+	return relaxedLimits, err
+}
+
+// classifyDifferences describes the changes of fixed settings, and of those that can change answers.
+func classifyDifferences(saved, submitted *pb.RunSpec) (fixedChanges, answerChanges []string) {
+	for _, difference := range listDifferences("", saved.ProtoReflect(), submitted.ProtoReflect()) {
+		isPrefix := func(prefix string) bool { return strings.HasPrefix(difference, prefix) }
+		if slices.ContainsFunc(answerSettingPrefixes, isPrefix) {
 			answerChanges = append(answerChanges, difference)
 		} else {
-			fixed = append(fixed, difference)
+			fixedChanges = append(fixedChanges, difference)
 		}
 	}
-	if !bytes.Equal(existing.GetAgentsDigest(), agentsDigest) {
-		fixed = append(fixed, "the agents differ in their ids or initial states")
-	}
-	if len(fixed) > 0 {
-		return "", fmt.Errorf("run %q exists with a different scenario: %s; use another run id, or delete the run",
-			existing.GetName(), strings.Join(fixed, "; "))
-	}
-	description := strings.Join(answerChanges, "; ")
-	if description != "" && !request.GetAllowModelChange() {
-		return "", fmt.Errorf("run %q exists with different model settings: %s; pass --allow-model-change to continue with the new ones",
-			existing.GetName(), description)
-	}
-	return description, nil
+	return fixedChanges, answerChanges
 }
 
 // listDifferences describes each differing setting that is not operational, beginning with its path.
@@ -93,7 +107,8 @@ func listDifferences(prefix string, saved, submitted protoreflect.Message) (diff
 		case field.Message() != nil:
 			differences = append(differences, listDifferences(path+".", before.Message(), after.Message())...)
 		default:
-			differences = append(differences, fmt.Sprintf("%s changed from %s to %s", path, formatSetting(field, before), formatSetting(field, after)))
+			differences = append(differences, fmt.Sprintf("%s changed from %s to %s",
+				path, formatSetting(field, before), formatSetting(field, after)))
 		}
 	}
 	return differences

@@ -9,29 +9,71 @@ import (
 	"outstep/internal/pb"
 )
 
-func TestCheckResubmission(t *testing.T) {
-	existing := &pb.Run{Name: "demo", AgentsDigest: []byte{1}, Spec: &pb.RunSpec{
-		Seed: 1, Model: &pb.Model{Urls: []string{"http://a"}, Openai: &pb.OpenAI{Prompt: "old"}},
-	}}
-	check := func(allow bool, digest byte, change func(*pb.RunSpec)) (string, error) {
-		spec := proto.CloneOf(existing.Spec)
-		change(spec)
-		return checkResubmission(existing, &pb.SubmitRequest{Spec: spec, AllowModelChange: allow}, []byte{digest})
-	}
+// resubmit applies request, with the spec of a run as modified by change, to that run.
+func resubmit(
+	state pb.RunState, request *pb.SubmitRequest, change func(*pb.RunSpec),
+) (entry *pb.Run, relaxedLimits []string, err error) {
+	entry = &pb.Run{Name: "demo", State: state, Spec: &pb.RunSpec{Seed: 1, Model: &pb.Model{
+		Urls: []string{"http://a"}, Openai: &pb.OpenAI{Prompt: "old"},
+		Budget: map[string]float64{"calls": 5, "tokens": 2e7}, MaxCallsPerSecond: 0.5, MaxConcurrentCalls: 4,
+	}}}
+	request.Spec = proto.CloneOf(entry.GetSpec())
+	change(request.Spec)
+	relaxedLimits, err = applyResubmission(entry, &pb.Progress{MinStep: 7}, request, nil)
+	return entry, relaxedLimits, err
+}
 
-	description, err := check(false, 1, func(spec *pb.RunSpec) {
-		spec.Model.Urls, spec.Model.Budget, spec.Model.HedgeBudget = []string{"http://b"}, map[string]float64{"calls": 1}, 0.1
+const paused, completed = pb.RunState_RUN_STATE_PAUSED, pb.RunState_RUN_STATE_COMPLETED
+
+func TestAResubmissionChangesOnlyPermittedSettings(t *testing.T) {
+	entry, relaxedLimits, err := resubmit(paused, &pb.SubmitRequest{}, func(spec *pb.RunSpec) {
+		spec.Model.Urls, spec.Model.Budget["calls"], spec.Model.HedgeBudget = []string{"http://b"}, 1, 0.1
 	})
 	require.NoError(t, err)
-	require.Empty(t, description)
+	require.Empty(t, relaxedLimits)
+	require.Empty(t, entry.GetModelChanges())
+	require.Equal(t, []string{"http://b"}, entry.GetSpec().GetModel().GetUrls())
 
 	changePrompt := func(spec *pb.RunSpec) { spec.Model.Openai.Prompt = "new" }
-	_, err = check(false, 1, changePrompt)
+	_, _, err = resubmit(paused, &pb.SubmitRequest{}, changePrompt)
 	require.ErrorContains(t, err, "--allow-model-change")
-	description, err = check(true, 1, changePrompt)
+	request := &pb.SubmitRequest{AllowModelChange: true}
+	_, _, err = resubmit(completed, request, changePrompt)
+	require.ErrorContains(t, err, "has ended")
+	entry, _, err = resubmit(paused, request, changePrompt)
 	require.NoError(t, err)
-	require.Equal(t, `model.openai.prompt changed from "old" to "new"`, description)
+	require.Equal(t, `model.openai.prompt changed from "old" to "new"`, entry.GetModelChanges()[0].GetDescription())
 
-	_, err = check(true, 2, func(spec *pb.RunSpec) { spec.Seed, spec.Metric = 2, pb.Metric_METRIC_CHEBYSHEV })
-	require.ErrorContains(t, err, "seed changed from 1 to 2; metric changed from euclidean to chebyshev; the agents differ")
+	request.Spec.Seed, request.Spec.Metric = 2, pb.Metric_METRIC_CHEBYSHEV
+	_, err = applyResubmission(entry, &pb.Progress{MinStep: 7}, request, []byte{2})
+	require.ErrorContains(t, err, "seed changed from 1 to 2; metric changed from euclidean to chebyshev; the agents")
+	require.ErrorContains(t, err, "from: {run: demo, step: 7}")
+	require.NotContains(t, err.Error(), "delete")
+}
+
+func TestALimitIsRemovedOnlyByName(t *testing.T) {
+	for key, testCase := range map[string]struct {
+		limit, noLimit string
+		remove         func(*pb.RunSpec)
+	}{
+		"model.budget.calls":  {"5", "null", func(spec *pb.RunSpec) { delete(spec.Model.Budget, "calls") }},
+		"model.budget.tokens": {"20000000", "null", func(spec *pb.RunSpec) { delete(spec.Model.Budget, "tokens") }},
+		rateKey:               {"0.5", "0", func(spec *pb.RunSpec) { spec.Model.MaxCallsPerSecond = 0 }},
+		concurrencyKey:        {"4", "0", func(spec *pb.RunSpec) { spec.Model.MaxConcurrentCalls = 0 }},
+	} {
+		otherKeys := &pb.SubmitRequest{ExplicitKeys: []string{"model.url", "model.budget.call", "model.max"}}
+		_, _, err := resubmit(paused, otherKeys, testCase.remove)
+		require.ErrorContains(t, err, "to keep it, pass --set "+key+"="+testCase.limit+";")
+		require.ErrorContains(t, err, "to remove it, pass --set "+key+"="+testCase.noLimit)
+
+		entry, relaxedLimits, err := resubmit(completed, otherKeys, testCase.remove)
+		require.NoError(t, err)
+		require.Empty(t, relaxedLimits)
+		require.Equal(t, testCase.limit, formatAmount(listLimits(entry.GetSpec().GetModel())[key]))
+
+		entry, relaxedLimits, err = resubmit(paused, &pb.SubmitRequest{ExplicitKeys: []string{key}}, testCase.remove)
+		require.NoError(t, err)
+		require.Equal(t, []string{key + " is removed; it was " + testCase.limit}, relaxedLimits)
+		require.NotContains(t, listLimits(entry.GetSpec().GetModel()), key)
+	}
 }

@@ -1,0 +1,94 @@
+// Package rerun repeats a run's model calls for verification, within the run's budgets and call limits.
+package rerun
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/time/rate"
+
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/pb"
+	"outstep/internal/worker/model"
+	"outstep/internal/world"
+)
+
+// MaxAttemptCount bounds the attempts at one step.
+const MaxAttemptCount = 6
+
+// Caller is safe for concurrent use.
+type Caller struct {
+	caller *model.Caller
+	// uid is not the run's, so that no cache answers with the saved response.
+	uid     world.RunUID
+	limiter *rate.Limiter
+	meter   *meter
+	// hasFreeResponses is true if a valid response without usage costs nothing. No completion is free.
+	hasFreeResponses bool
+}
+
+// NewCaller returns a caller that spends at most reservation, and obeys the rate limit in settings.
+func NewCaller(caller *model.Caller, settings *pb.Model, reservation *pb.Reservation) *Caller {
+	return &Caller{
+		caller: caller, uid: world.RunUID(mathrand.Uint64()), meter: newMeter(reservation),
+		limiter:          rate.NewLimiter(cmp.Or(rate.Limit(settings.GetMaxCallsPerSecond()), rate.Inf), 1),
+		hasFreeResponses: settings.GetKind() != pb.ModelKind_MODEL_KIND_OPENAI,
+	}
+}
+
+// GetSpending returns what the calls so far count against each budget.
+func (rerun *Caller) GetSpending() map[string]float64 { return rerun.meter.getSpending() }
+
+// CallModel is a lockstep.Model.
+func (rerun *Caller) CallModel(
+	ctx context.Context, agent world.AgentIndex, request *world.Request,
+) (lockstep.Result, error) {
+	step := world.AgentStep{Agent: agent, Step: request.Step}
+	attempt, keyVariant := model.Attempt{Request: request}, uint64(0)
+	result, err := backoff.Retry(ctx, func() (model.Result, error) {
+		attempt.Token, attempt.IdempotencyKey = rand.Text(), model.FormatIdempotencyKey(rerun.uid, step, keyVariant)
+		result, err := rerun.makeAttempt(ctx, attempt)
+		switch failure, isModelError := errors.AsType[*model.Error](err); {
+		case !isModelError || failure.Outcome == pb.Outcome_OUTCOME_FATAL:
+			err = backoff.Permanent(err) // nil stays nil
+		case failure.Outcome == pb.Outcome_OUTCOME_INVALID:
+			attempt.PreviousError, keyVariant = failure.Message, keyVariant+1
+		case failure.RetryAfter > 0:
+			err = fmt.Errorf("%w (%w)", err, &backoff.RetryAfterError{Duration: failure.RetryAfter})
+		}
+		return result, err
+	}, backoff.WithMaxTries(MaxAttemptCount))
+	// A nil value is null in a model.Result, but unchanged in a lockstep.Result.
+	for _, value := range []*[]byte{&result.Public, &result.Private} {
+		if *value == nil {
+			*value = []byte("null")
+		}
+	}
+	return lockstep.Result{
+		Position: result.Position, Public: result.Public, Private: result.Private, Output: result.Output,
+	}, err
+}
+
+func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (model.Result, error) {
+	if err := rerun.meter.startCall(); err != nil {
+		return model.Result{}, err
+	}
+	if err := rerun.limiter.Wait(ctx); err != nil {
+		rerun.meter.endCall(cost{isUnbilled: true})
+		return model.Result{}, err
+	}
+	result, err := rerun.caller.Call(ctx, attempt)
+	spent := cost{usage: result.Usage, isMeasured: rerun.hasFreeResponses}
+	if failure, ok := errors.AsType[*model.Error](err); ok {
+		report := &pb.CallReport{Outcome: failure.Outcome, Unbilled: failure.Unbilled}
+		spent = cost{usage: failure.Usage, isUnbilled: !report.MayBeBilled()}
+	}
+	spent.isMeasured = spent.isMeasured || len(spent.usage) > 0
+	rerun.meter.endCall(spent)
+	return result, err
+}

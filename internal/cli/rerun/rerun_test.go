@@ -1,0 +1,75 @@
+package rerun
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+func TestASampleHasItsSizeAndIsUniform(t *testing.T) {
+	const drawCount = 10_000
+	counts := map[world.AgentStep]int{}
+	for range drawCount {
+		isSelected, selectedCount := DrawSample(3, 12, 5, 4), 0
+		for ordinal := range int32(12) {
+			step := world.AgentStep{Agent: world.AgentIndex(ordinal % 4), Step: world.Step(5 + ordinal/4)}
+			if isSelected(step) {
+				counts[step]++
+				selectedCount++
+			}
+		}
+		require.Equal(t, 3, selectedCount)
+	}
+	require.Len(t, counts, 12)
+	for step, count := range counts {
+		require.InDelta(t, drawCount/4, count, 350, "%+v", step) // 8 standard deviations
+	}
+}
+
+func TestTheMeterAdmitsOnlyTheCallsThatItsAllowanceCovers(t *testing.T) {
+	costTokens := func(amount float64) cost {
+		return cost{isMeasured: true, usage: []world.Usage{{Name: "tokens", Amount: amount}}}
+	}
+	for description, testCase := range map[string]struct {
+		name          string
+		meanCost      float64
+		cost          cost
+		expectedCount int64
+	}{
+		"calls":                {"calls", 1, costTokens(1000), 100},
+		"tokens at the mean":   {"tokens", 5, costTokens(5), 20},
+		"cheaper calls":        {"tokens", 20, costTokens(10), 9},
+		"dearer calls":         {"tokens", 1, costTokens(10), 10},
+		"unknown costs":        {"tokens", 5, cost{}, 20},
+		"no mean from the run": {"tokens", 0, costTokens(50), 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			meter := newMeter(&pb.Reservation{
+				Allowances: map[string]float64{testCase.name: 100},
+				MeanCosts:  map[string]float64{testCase.name: testCase.meanCost},
+			})
+			require.NoError(t, meter.startCall())
+			meter.endCall(cost{isUnbilled: true})
+			var callCount atomic.Int64
+			var slots sync.WaitGroup
+			for range 8 {
+				slots.Go(func() {
+					for ; meter.startCall() == nil; callCount.Add(1) {
+						time.Sleep(time.Second)
+						meter.endCall(testCase.cost)
+					}
+				})
+			}
+			slots.Wait()
+			require.Equal(t, testCase.expectedCount, callCount.Load(), description)
+			require.InDelta(t, 95, meter.getSpending()[testCase.name], 5, description)
+		})
+	}
+}

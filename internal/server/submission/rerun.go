@@ -1,0 +1,93 @@
+package submission
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// maxRerunReservations bounds the size of a catalog entry.
+const maxRerunReservations = 1024
+
+// ReserveRerun withholds a part of the run's budgets for the calls that a client will make itself. If that client
+// crashes, the reservation stays counted. The result has no allowance if the run has no budget.
+func ReserveRerun(ctx context.Context, catalog Catalog, request *pb.ReserveRerunRequest) (*pb.Reservation, error) {
+	if request.GetCallCount() < 1 || request.GetMaxCallCount() < request.GetCallCount() {
+		return nil, status.Error(codes.InvalidArgument, "call_count must be from 1 to max_call_count")
+	}
+	uid := world.RunUID(request.GetRunUid())
+	run, err := catalog.UpdateRun(ctx, uid, func(*pb.Run) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	progress, err := catalog.GetProgress(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	run, err = catalog.UpdateRun(ctx, uid, func(entry *pb.Run) error { return addReservation(entry, progress, request) })
+	return run.GetReruns().GetReservations()[request.GetRerunId()], err
+}
+
+func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRerunRequest) error {
+	model, reservations := entry.GetSpec().GetModel(), entry.GetReruns().GetReservations()
+	switch {
+	case reservations[request.GetRerunId()] != nil: // The request was repeated.
+		return nil
+	case len(listLimits(model)) > 0 && entry.GetState() == pb.RunState_RUN_STATE_RUNNING:
+		return status.Errorf(codes.FailedPrecondition,
+			"run %q is using its budgets and call limits itself; pause it first", entry.GetName())
+	case len(model.GetBudget()) == 0:
+		return nil
+	case len(reservations) >= maxRerunReservations:
+		return status.Errorf(codes.FailedPrecondition, "the run has %d unfinished reruns", len(reservations))
+	}
+	reservation := &pb.Reservation{Allowances: map[string]float64{}, MeanCosts: map[string]float64{}}
+	for _, name := range slices.Sorted(maps.Keys(model.GetBudget())) {
+		spending := entry.ComputeSpending(name, progress)
+		remaining, meanCost := max(0, spending.Limit-spending.EstimateTotal()), spending.GetMeanCost()
+		if remaining == 0 || remaining < meanCost*float64(request.GetCallCount()) {
+			return status.Errorf(codes.FailedPrecondition,
+				"the rerun needs %d calls, but what is left of the budget for %s covers %.0f; "+
+					"select fewer with --sample or --steps, or submit a higher budget",
+				request.GetCallCount(), name, math.Floor(remaining/max(meanCost, math.SmallestNonzeroFloat64)))
+		}
+		if meanCost > 0 {
+			remaining = min(remaining, meanCost*float64(request.GetMaxCallCount()))
+		}
+		reservation.Allowances[name], reservation.MeanCosts[name] = remaining, meanCost
+	}
+	prepareReruns(entry).Reservations[request.GetRerunId()] = reservation
+	return nil
+}
+
+// SettleRerun replaces a reservation with what was spent. It ignores an unknown one, so it can be repeated.
+func SettleRerun(ctx context.Context, catalog Catalog, request *pb.SettleRerunRequest) error {
+	_, err := catalog.UpdateRun(ctx, world.RunUID(request.GetRunUid()), func(entry *pb.Run) error {
+		for name := range entry.GetReruns().GetReservations()[request.GetRerunId()].GetAllowances() {
+			total := entry.GetReruns().GetUsage()[name] + max(0, request.GetUsage()[name])
+			if math.IsNaN(total) || math.IsInf(total, 0) {
+				return status.Errorf(codes.InvalidArgument, "the usage of %q is not finite", name)
+			}
+			prepareReruns(entry).Usage[name] = total
+		}
+		delete(entry.GetReruns().GetReservations(), request.GetRerunId())
+		return nil
+	})
+	return err
+}
+
+// prepareReruns returns entry.Reruns, with its maps allocated.
+func prepareReruns(entry *pb.Run) *pb.Reruns {
+	entry.Reruns = &pb.Reruns{
+		Usage:        maps.Collect(maps.All(entry.GetReruns().GetUsage())),
+		Reservations: maps.Collect(maps.All(entry.GetReruns().GetReservations())),
+	}
+	return entry.Reruns
+}

@@ -1,0 +1,50 @@
+package submission
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func TestARerunCountsAgainstTheBudgetsFromItsReservation(t *testing.T) {
+	catalog := &memoryCatalog{
+		entry: newOriginalRun(paused, 1), clocks: []int32{0},
+		progress: &pb.Progress{SavedSteps: 10, Usage: map[string]float64{"tokens": 50}},
+	}
+	catalog.entry.Spec.Model.Budget = map[string]float64{"calls": 100, "tokens": 150}
+	reserveCalls := func(id uint64, callCount int64) (*pb.Reservation, error) {
+		request := &pb.ReserveRerunRequest{RerunId: id, CallCount: callCount, MaxCallCount: 3 * callCount}
+		return ReserveRerun(t.Context(), catalog, request)
+	}
+	settleUsage := func(id uint64, usage map[string]float64) error {
+		return SettleRerun(t.Context(), catalog, &pb.SettleRerunRequest{RerunId: id, Usage: usage})
+	}
+	_, err := reserveCalls(1, 21)
+	require.ErrorContains(t, err, "needs 21 calls, but what is left of the budget for tokens covers 20")
+	_, err = reserveCalls(1, -1)
+	require.ErrorContains(t, err, "call_count")
+
+	for range 2 { // Each request may be repeated.
+		reservation, err := reserveCalls(1, 10)
+		require.NoError(t, err)
+		require.Equal(t, map[string]float64{"calls": 30, "tokens": 100}, reservation.GetAllowances())
+	}
+	_, err = reserveCalls(2, 1)
+	require.ErrorContains(t, err, "covers 0")
+	require.ErrorContains(t, catalog.entry.CheckBudgets(catalog.progress), "plus 100 for verify --rerun")
+
+	require.ErrorContains(t, settleUsage(1, map[string]float64{"tokens": math.NaN()}), "not finite")
+	for range 2 {
+		require.NoError(t, settleUsage(1, map[string]float64{"calls": 10, "tokens": 60, "other": 1}))
+	}
+	require.Equal(t, map[string]float64{"calls": 10, "tokens": 60}, catalog.entry.GetReruns().GetUsage())
+	_, err = reserveCalls(2, 9)
+	require.ErrorContains(t, err, "covers 8")
+
+	catalog.entry.State = pb.RunState_RUN_STATE_RUNNING
+	_, err = reserveCalls(2, 1)
+	require.ErrorContains(t, err, "pause it first")
+}
