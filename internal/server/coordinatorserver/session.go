@@ -98,20 +98,28 @@ func (driver *driver) receiveMessages(session *session, receive func() (*pb.Work
 	}
 }
 
+// sendToSessions skips a session that closed later in the batch of events that produced output.
 func (driver *driver) sendToSessions(output *coordinator.Output) {
 	callCount := 0
 	for index := range output.Tasks {
 		task := &output.Tasks[index]
-		if driver.sessions[task.Session].outbox.addTask(task); !task.Recheck {
+		if session := driver.sessions[task.Session]; session != nil {
+			session.outbox.addTask(task)
+		}
+		if !task.Recheck {
 			callCount++
 		}
 	}
 	startedCalls.Add(float64(callCount))
 	for _, confirm := range output.Confirms {
-		driver.sessions[confirm.Session].outbox.addConfirm(confirm.Call)
+		if session := driver.sessions[confirm.Session]; session != nil {
+			session.outbox.addConfirm(confirm.Call)
+		}
 	}
 	for _, cancel := range output.Cancels {
-		driver.sessions[cancel.Session].outbox.addCancel(cancel.Call)
+		if session := driver.sessions[cancel.Session]; session != nil {
+			session.outbox.addCancel(cancel.Call)
+		}
 	}
 	if len(output.EndedRuns) > 0 || output.Barrier != 0 {
 		for _, session := range driver.sessions {
@@ -119,9 +127,9 @@ func (driver *driver) sendToSessions(output *coordinator.Output) {
 		}
 	}
 	for _, ended := range output.EndedSessions {
-		if session := driver.sessions[ended.Session]; ended.IsDrained {
+		if session := driver.sessions[ended.Session]; session != nil && ended.IsDrained {
 			session.end(errDrained)
-		} else {
+		} else if session != nil {
 			session.end(errReplaced)
 		}
 	}
