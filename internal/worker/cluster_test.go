@@ -164,7 +164,10 @@ type modelCall struct {
 
 func (cluster *fakeCluster) serveModel(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	call := &modelCall{header: request.Header, body: string(body), response: make(chan string, 1), aborted: request.Context().Done()}
+	call := &modelCall{
+		header: request.Header, body: string(body),
+		response: make(chan string, 1), aborted: request.Context().Done(),
+	}
 	cluster.modelCalls <- call
 	select {
 	case response := <-call.response:
@@ -247,7 +250,8 @@ type fakeFetch struct {
 	result  chan error // nil sends a description of each key as its value
 }
 
-func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) (err error) {
+func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) error {
+	var err error
 	fetch := &fakeFetch{request: request, result: make(chan error, 1)}
 	node.fetches <- fetch
 	select {
@@ -256,7 +260,8 @@ func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream rpc.Sha
 	}
 	for _, key := range request.Keys {
 		if err == nil {
-			err = stream.Send(&pb.FetchValuesResponse{Values: [][]byte{fmt.Appendf(nil, "[%d,%d,%t]", key.Agent, key.Step, key.Private)}})
+			value := fmt.Appendf(nil, "[%d,%d,%t]", key.Agent, key.Step, key.Private)
+			err = stream.Send(&pb.FetchValuesResponse{Values: [][]byte{value}})
 		}
 	}
 	return err
@@ -333,7 +338,9 @@ func (cluster *fakeCluster) newRun() *pb.Run {
 
 func newTestInput() inputcodec.Input {
 	return inputcodec.Input{
-		State:   world.State{Position: world.Position{X: 10, Y: 20}, Public: &world.Value{Step: 2, Bytes: []byte(`"public"`)}},
+		State: world.State{
+			Position: world.Position{X: 10, Y: 20}, Public: &world.Value{Step: 2, Bytes: []byte(`"public"`)},
+		},
 		Private: world.Value{Step: 3, Bytes: []byte(`"private"`)},
 	}
 }
@@ -341,7 +348,8 @@ func newTestInput() inputcodec.Input {
 // sendTask fills in the task's run, step, generation and input.
 func (session *fakeSession) sendTask(task *pb.Task, input inputcodec.Input) {
 	task.RunUid, task.Step, task.Generation = testUID, testStep, session.generation
-	task.Input = session.encoder.Encode(testUID, testIDs, world.AgentStep{Agent: world.AgentIndex(task.Agent), Step: testStep}, input)
+	step := world.AgentStep{Agent: world.AgentIndex(task.Agent), Step: testStep}
+	task.Input = session.encoder.Encode(testUID, testIDs, step, input)
 	session.outgoing <- &pb.CoordinatorMessage{Tasks: []*pb.Task{task}}
 }
 

@@ -35,7 +35,8 @@ func TestFetch_IsRetriedSharedAndCached(t *testing.T) {
 	require.Equal(t, session.generation, fetch.request.Generation)
 	fetch.result <- nil
 	for callID := range uint64(3) {
-		require.Contains(t, receive(t, cluster.modelCalls).body, `"private":[0,3,true]},"neighbors":[{"id":"c","x":0,"y":0,"public":[2,1,false]}]`)
+		require.Contains(t, receive(t, cluster.modelCalls).body,
+			`"private":[0,3,true]},"neighbors":[{"id":"c","x":0,"y":0,"public":[2,1,false]}]`)
 		sendTaskWithReferences(session, 3+callID)
 	}
 	require.Empty(t, cluster.fetches)

@@ -153,6 +153,7 @@ func (task *task) callModel(ctx context.Context, request *request) (model.Result
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,
+		ResultContext:  ctx, // it ends once the record is within Limits.UnacknowledgedBytes
 		BeforeSend: func(digest uint64) (maySend bool) {
 			if task.session.mayStartCall() {
 				worker.updateTable(func(table *calltable.Table) { maySend = table.BeginCall(task.Task, digest) })

@@ -27,8 +27,10 @@ func TestTask_BecomesARequestAndARecord(t *testing.T) {
 	session.sendTask(&pb.Task{CallId: 26, Agent: 1, KeyVariant: 15, PreviousError: "too fast"}, input)
 
 	call := receive(t, cluster.modelCalls)
-	require.Equal(t, `{"run":"demo","seed":7,"step":5,"agent":{"id":"b","x":10,"y":20,"public":"public","private":"private"},`+
-		`"neighbors":[{"id":"a","x":10,"y":20,"public":"public"},{"id":"d","x":10,"y":20,"public":"public"}]}`, call.body)
+	require.Equal(t, `{"run":"demo","seed":7,"step":5,`+
+		`"agent":{"id":"b","x":10,"y":20,"public":"public","private":"private"},`+
+		`"neighbors":[{"id":"a","x":10,"y":20,"public":"public"},{"id":"d","x":10,"y":20,"public":"public"}]}`,
+		call.body)
 	require.Regexp(t, "-abc-1-5-f$", call.header.Get("Idempotency-Key"))
 	require.Equal(t, "1a", call.header.Get("Outstep-Attempt"))
 	require.Equal(t, "too fast", call.header.Get("Outstep-Previous-Error"))
@@ -40,8 +42,9 @@ func TestTask_BecomesARequestAndARecord(t *testing.T) {
 	require.Positive(t, save.record.Latency)
 	require.Equal(t, world.Record{
 		AgentStep: world.AgentStep{Agent: 1, Step: 5}, Position: world.Position{X: 12, Y: 20},
-		Public: world.Value{Step: 5, Bytes: []byte("[1]")}, Private: world.Value{Step: 5, Bytes: []byte("null")}, Output: []byte(`"done"`),
-		InputDigest: world.ComputeDigest([]byte(call.body)), Latency: save.record.Latency, Usage: []world.Usage{{Name: "tokens", Amount: 3}},
+		Public: world.Value{Step: 5, Bytes: []byte("[1]")}, Private: world.Value{Step: 5, Bytes: []byte("null")},
+		Output: []byte(`"done"`), InputDigest: world.ComputeDigest([]byte(call.body)),
+		Latency: save.record.Latency, Usage: []world.Usage{{Name: "tokens", Amount: 3}},
 	}, save.record)
 }
 
