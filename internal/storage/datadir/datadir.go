@@ -27,10 +27,14 @@ import (
 )
 
 const (
-	format = "outstep data directory, format 3\n"
-	// previousFormat is a subset of format: its logs lack some commands, and its stores migrate themselves.
-	previousFormat = "outstep data directory, format 2\n"
-	shardPrefix    = "shard-"
+	formatVersion = 3
+	// minFormatVersion needs no conversion: its logs only lack some commands, and its stores migrate themselves.
+	minFormatVersion = 2
+	formatLine       = "outstep data directory, format %d\n"
+	// formatHint follows formatLine. The first release quotes 100 bytes of the file, and then advises a rebuild.
+	formatHint = "If this version is refused, keep the data and upgrade outstep.\n"
+
+	shardPrefix = "shard-"
 )
 
 // Directory is a locked data directory.
@@ -64,14 +68,25 @@ func (d *Directory) Close() error {
 
 func (d *Directory) checkFormat() error {
 	content, err := d.readFile("FORMAT")
-	if errors.Is(err, fs.ErrNotExist) || string(content) == previousFormat {
-		return d.writeFile("FORMAT", []byte(format))
+	version := 0
+	if err == nil {
+		version, err = parseFormat(string(content))
 	}
-	if err == nil && string(content) != format {
-		return fmt.Errorf("its FORMAT file has %.100q instead of %q, so it needs another version of outstep or %w",
-			content, format, ErrCorrupt)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && version < formatVersion {
+		return d.writeFile("FORMAT", fmt.Appendf(nil, formatLine+formatHint, formatVersion))
 	}
 	return err
+}
+
+func parseFormat(content string) (version int, err error) {
+	if _, err := fmt.Sscanf(content, formatLine, &version); err != nil {
+		return 0, fmt.Errorf("its FORMAT file has %.100q, so it %w", content, ErrCorrupt)
+	}
+	if version < minFormatVersion || version > formatVersion {
+		return 0, fmt.Errorf("it has format %d, but this binary opens only %d to %d; use the outstep that wrote it",
+			version, minFormatVersion, formatVersion)
+	}
+	return version, nil
 }
 
 func (d *Directory) readFile(name string) ([]byte, error) {

@@ -27,11 +27,12 @@ func TestOpen_DurablyUpgradesThePreviousFormatAndRefusesOthers(t *testing.T) {
 			require.NoError(t, err)
 			expected = "outstep data directory, format 3\n"
 		} else {
-			require.ErrorContains(t, err, "needs another version of outstep")
+			require.ErrorContains(t, err, "opens only 2 to 3")
+			require.NotErrorIs(t, err, ErrCorrupt, "that would advise discarding the directory")
 		}
 		content, err := (&Directory{fs: disk.CrashClone(vfs.CrashCloneCfg{}), path: "/data"}).readFile("FORMAT")
 		require.NoError(t, err)
-		require.Equal(t, expected, string(content))
+		require.Contains(t, string(content), expected)
 	}
 }
 
