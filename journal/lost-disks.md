@@ -36,8 +36,21 @@ A counter of restarts misses a snapshot taken and restored between two restarts.
 forgotten vote, and says nothing about a leader. A count of durable writes, sent with every message, covers all three. A
 leader's very last write may never be announced, so for 1.5 s after a start a voter also applies the floor rule.
 
-The marker file is identified by inode and change time, since `cp -a` over an existing file keeps the inode. It gets a new name
-at each start, since `rsync` would skip an unchanged one.
+The marker file was first identified by inode and change time, since `cp -a` over an existing file keeps the inode. It gets a new name
+at each start, since `rsync` would skip an unchanged one. But `chown -R`, which Kubernetes runs on a volume, also changes that time, as do
+`chmod` and a new hard link. With one server down, such a restart of a second stopped the cluster.
+
+| Identity | Flaw |
+| --- | --- |
+| Inode and change time | `chown`, `chmod` and `cp -al` look like a copy. |
+| The same, but forgive a changed owner, mode or link count | A `chown` to the same owner changes none of them. |
+| Inode and birth time | Misses `cp -a` over the existing marker, and a backup made of hard links. |
+| A symbolic link, which `cp` has to recreate | Some archive tools refuse or follow it. |
+| A marker inside its own directory | Built and withdrawn: the manual's `rm marker-*` would no longer remove it. |
+| **Birth times of the file and of a companion directory, and blocks allocated beyond the file's end** | Needs `statx` and `fallocate`. |
+
+Overwriting truncates the file and frees those blocks, and a directory cannot be hard-linked. Without the blocks the identity is the old
+one, so a marker of the first release, an overwritten one and one on a limited file system all take the same conservative path.
 
 ## Three guards beyond the library
 

@@ -37,3 +37,15 @@ system calls and wake-ups. The third run of the segments was slower in every row
   of the unsynced pages, and with flipped bits and deleted files.
 - Shards no longer share an fsync.
 - A start reads the whole log, up to about 1.3 GiB. In return it verifies every checksum.
+
+## A failed fsync
+
+When an fsync fails, Linux marks the pages clean and keeps them readable. The server stops, restarts, reads a complete frame and syncs
+the file, which now succeeds without writing anything. A power loss later the frame is gone, although the replica has acknowledged it.
+`disktest.Disk` models that behavior, and three readers of possibly unsynced data were tried on it.
+
+| Reader | Outcome |
+| --- | --- |
+| The log's last frame | Lost. It is now written again and synced at each start. Dropping it would be wrong, since it is usually durable and acknowledged. `O_DIRECT` reads would show the truth, but not on every file system. |
+| A resumed checkpoint transfer | The file's checksum matched, so it was kept and then lost. A file whose sync fails is now removed. Rewriting each resumed file would cost the whole store at every interruption. |
+| Pebble's manifest | We expected the same fault and added a flush after opening. The test also passed without it, because Pebble writes a new manifest when it opens. The flush was removed and the test stays. |

@@ -61,8 +61,8 @@ The longest apply took 0.55 s, reopening took 177 ms, and the process peaked at 
 
 ## What the tests found
 
-- **Deleting a run freed no disk.** We expected a range tombstone to suffice, but an idle store still had the files after 60 s. The store now
-  flushes and then excises the range. The flush comes first because an excise is durable at once, and the entry that asked for it is not.
+- **Deleting a run freed no disk.** We expected a range tombstone to suffice, but an idle store still had the files after 60 s. The store then
+  flushed and excised the range. It now compacts it instead ([many-runs.md](many-runs.md)).
 - **An excise cancels compactions, and Pebble reports that as a background error.** We treated all of those as fatal, so deleting a run could
   have stopped every replica. The property test hit it once in several thousand cases.
 - **Pebble v2.1.7 panics on two blob file failures:** a corrupt footer, and a failed final write or sync. Flipping bits across every file and

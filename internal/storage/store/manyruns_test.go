@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -67,17 +69,35 @@ func TestSmallRunsShareFilesAndStillFreeDiskWhenDropped(t *testing.T) {
 	}
 }
 
-func TestCloseDuringReclamationSucceeds(t *testing.T) {
-	const runCount = 200
-	config := makeConfig(vfs.NewMem())
-	store := openStore(t, config)
-	finishSmallRuns(t, store, runCount)
-	for index := range runCount {
-		if applyCommands(t, store, makeDrop(getScatteredUID(index))); index%2 == 1 {
-			require.NoError(t, store.Close())
-			store = openStore(t, config)
-		}
+// busyScheduler grants each compaction only some time after it has refused it.
+type busyScheduler struct {
+	*pebble.ConcurrencyLimitScheduler
+	onRefusal func()
+}
+
+func (scheduler busyScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	scheduler.onRefusal()
+	if isGranted, grant := scheduler.ConcurrencyLimitScheduler.TrySchedule(); isGranted {
+		time.AfterFunc(50*time.Millisecond, grant.Done)
 	}
+	return false, nil
+}
+
+func TestStoppingWhileACompactionWaitsDoesNotCrash(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	options := &pebble.Options{FS: vfs.NewMem(), Logger: pebbleLogger{store}}
+	options.Experimental.CompactionScheduler = busyScheduler{
+		pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), func() { _ = store.Close() },
+	}
+	database, err := pebble.Open("/records", options)
+	require.NoError(t, err)
+	require.NoError(t, database.Set(makeIDsKey(testUID, 0), nil, nil))
+	require.NoError(t, database.Set(makeGarbageKey(1, testUID), nil, nil))
+
+	err = store.reclaimDisk(database)
+	require.Eventually(t, func() bool { return database.Metrics().Compact.Count > 0 }, time.Minute, time.Millisecond)
+	require.ErrorIs(t, store.getStopCause(), ErrClosed)
+	require.NoError(t, errors.Join(err, database.Close()))
 }
 
 func TestOnlyRunsInUseStayInMemory(t *testing.T) {
