@@ -1,12 +1,9 @@
 package e2e
 
 import (
-	"bytes"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -75,9 +72,19 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 		require.Equal(t, 10, strings.Count(record, `"text":"I walked."`))
 		require.Contains(t, record, `"output":{"content":"<think>`)
 	}
-	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-		content, _ := os.ReadFile(path) // empty for a directory, or a file that a server has just removed
-		require.False(t, bytes.Contains(content, []byte(apiKey)), path)
-		return nil
-	}))
+	requireNoFileContains(t, directory, apiKey)
+}
+
+func TestForkRefusesAStateThatTheOpenAIAdapterWouldErase(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, func(call *call) {
+		call.sendResponse(http.StatusOK, `{"private":{"memories":[{"description":"bakes"}]}}`)
+	})
+	cluster, scenarioPath := getSharedCluster(t, 1), model.writeScenario(t, 2, buildAgentLines(1)...)
+	origin := cluster.submitRun(t, scenarioPath)
+	origin.runCommand("wait")
+	forkPath := editScenario(t, scenarioPath, "agents: {file: agents.jsonl}", "from: {run: "+origin.id+", step: 1}")
+	cluster.startCommand(t, "submit", forkPath, "--run-id", origin.id+"-fork",
+		"--set", "model.kind=openai", "--set", "model.openai={model: small, prompt: Act.}",
+	).requireExit(2, "step 1 of run", `agent "a00"`, `"memories" must be`)
 }

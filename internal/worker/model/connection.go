@@ -12,9 +12,9 @@ import (
 
 const (
 	connectTimeout = 5 * time.Second
-	// idleTimeout is below the 5 s after which uvicorn, Node.js and llama.cpp close an idle connection.
+	// idleTimeout is below the times after which servers close an idle connection: Gunicorn 2 s, uvicorn 5 s.
 	// A request that crosses such a close can be indistinguishable from one lost in mid-call.
-	idleTimeout = 4 * time.Second
+	idleTimeout = 1500 * time.Millisecond
 )
 
 // httpTransport is shared by all callers, so that connections outlive sessions

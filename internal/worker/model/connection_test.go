@@ -41,8 +41,8 @@ func TestCall_RequestThatCrossesAnIdleCloseIsNotBilled(t *testing.T) {
 		attempt := newTestAttempt()
 		attempt.OnSent = func() { (<-idleConnections).Close() }
 		_, err = caller.Call(t.Context(), attempt)
-		requireOutcome(t, err, pb.Outcome_OUTCOME_UNREACHABLE)
+		_ = requireOutcome(t, err, pb.Outcome_OUTCOME_UNREACHABLE)
 	}
 	require.EqualValues(t, roundCount, requestCount.Load())
-	require.Less(t, httpTransport.IdleConnTimeout, 5*time.Second, "the keep-alive timeout of common servers")
+	require.Less(t, httpTransport.IdleConnTimeout, 2*time.Second, "the keep-alive timeout of common servers")
 }

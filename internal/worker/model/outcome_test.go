@@ -85,7 +85,7 @@ func TestCall_PermanentTLSErrorIsFatalUnlessAnotherURLMayWork(t *testing.T) {
 		for err == nil {
 			_, err = caller.Call(t.Context(), newTestAttempt())
 		}
-		requireOutcome(t, err, pb.Outcome_OUTCOME_UNREACHABLE)
+		_ = requireOutcome(t, err, pb.Outcome_OUTCOME_UNREACHABLE)
 	}
 }
 
