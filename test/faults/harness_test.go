@@ -270,7 +270,7 @@ func (h *harness) requirePromises() *history.Report {
 	require.NoError(h.t, err)
 	require.Empty(h.t, report.ViolationCounts)
 	require.Positive(h.t,
-		min(report.RecordCount, report.ServedRecordCount, report.SnapshotCount),
+		min(report.RecordCount, report.ServedRecordCount, report.SnapshotCount, report.IdleStatusCount),
 		"a checker had no input")
 	if h.workload == modelservice.Straggler {
 		require.Equal(h.t, modelservice.TownRules.MaxSkew, report.MaxSkew)

@@ -3,7 +3,6 @@ package observer
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"outstep/test/faults/history"
@@ -22,9 +21,6 @@ func (observer *Observer) SetBudget(ctx context.Context, limit history.Usage) er
 // SampleUsage records the status of a run that starts no calls, once its usage
 // is valid or usageTimeout has passed. Check reports an invalid one.
 func (observer *Observer) SampleUsage(ctx context.Context, isExact bool) error {
-	if os.Getenv("OUTSTEP_FAULTS_USAGE") == "" {
-		return nil // The coordinator does not save its ledger yet.
-	}
 	if !waitUntil(observer.config.MaxStall, func() bool { return observer.recorder.GetFrontier().RunningCount == 0 }) {
 		return fmt.Errorf("the model still has running calls %v after the run stopped", observer.config.MaxStall)
 	}
