@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -205,11 +206,13 @@ func (h *harness) waitForStatus() history.Status {
 	return h.getStatus()
 }
 
-// requirePause waits until the run is paused, and requires expectedText in the reason.
+// requirePause waits until the run is paused with expectedText in the reason.
 func (h *harness) requirePause(expectedText string) {
 	h.t.Helper()
-	h.WaitUntil("the run is paused", func() bool { return h.waitForStatus().State == "paused" })
-	require.Contains(h.t, h.getStatus().Reason, expectedText)
+	h.WaitUntil(fmt.Sprintf("the run is paused with %q in the reason", expectedText), func() bool {
+		status := h.waitForStatus()
+		return status.State == "paused" && strings.Contains(status.Reason, expectedText)
+	})
 }
 
 // controlRun runs a command on the observed run and requires exit status 0.

@@ -47,6 +47,8 @@ func listPlazas(model modelKind, layouts ...topology) (settings []setting) {
 	return settings
 }
 
+func getPlaza(layout topology) setting { return listPlazas(varyingModel, layout)[0] }
+
 func getSpeculativePlaza(layout topology) setting {
 	return setting{layout, modelservice.Plaza, varyingModel, true}
 }

@@ -8,45 +8,52 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/history"
-	"outstep/test/faults/modelservice"
 )
 
-// plantedBug is a server with one bug, the fault that exposes it, and the property that it must violate.
+// plantedBug is the product with one bug, the case that exposes it, and the property that it must violate.
 type plantedBug struct {
-	server   *binary
+	binary   *binary
 	fault    string
+	setting  setting
 	expected history.Property
 }
 
 func plantBug(name string, substitutions ...substitution) *binary {
-	return &binary{name: name, mainPackage: faultyServerPackage, substitutions: substitutions}
+	return &binary{name: name, mainPackage: productPackage, substitutions: substitutions}
+}
+
+func replaceCode(packageName, file, original, replacement string) substitution {
+	return substitution{"outstep/internal/" + packageName, file, original, replacement}
 }
 
 // insertAfter returns a substitution that inserts code on a new line after anchor.
 func insertAfter(packageName, file, anchor, code string) substitution {
-	return substitution{"outstep/internal/" + packageName, file, anchor, anchor + "\n" + code + "\n"}
+	return replaceCode(packageName, file, anchor, anchor+"\n"+code+"\n")
 }
 
 var plantedBugs = []plantedBug{
 	{
-		plantBug("skipped_fsync", substitution{"outstep/internal/storage/raftlog", "raftlog.go", "active.file.SyncData()", "error(nil)"}),
-		"power_loss_everything", history.Durability,
+		&binary{name: "skipped_fsync", mainPackage: faultyServerPackage, substitutions: []substitution{
+			replaceCode("storage/raftlog", "raftlog.go", "l.activeFile.SyncData()", "error(nil)")}},
+		"power_loss_everything", getPlaza(oneOnThree), history.Durability,
 	},
 	{
-		plantBug("off_by_one_reach", substitution{"outstep/internal/schedule/scoreboard", "blocker.go",
-			"lag*search.maxSpeed", "lag*search.maxSpeed-1"}),
-		"none", history.Lockstep,
+		plantBug("off_by_one_reach",
+			replaceCode("schedule/scoreboard", "blocker.go", "lag*search.maxSpeed", "lag*search.maxSpeed-1")),
+		"none", getPlaza(oneOnThree), history.Lockstep,
 	},
 	{
+		// A call and its hedge can both finish, and then both records reach the store.
 		plantBug("overwritten_record", insertAfter("storage/store", "apply.go", "if !run.acceptRecord(record) {",
 			"_ = update.writeRecord(run.uid, record, encoded)")),
-		"pause_worker", history.Durability,
+		"none", getSpeculativePlaza(oneOnThree), history.Durability,
 	},
 	{
 		plantBug("vote_from_empty_disk",
 			insertAfter("storage/consensus", "core.go", "state := config.Log.State", "state.IsVoter = true"),
-			insertAfter("storage/consensus", "session.go", "judgePeer(peer *peer) pb.PeerVerdict {", "if true { return verdictAdmitted }")),
-		"empty_disk_without_leader", history.Durability,
+			insertAfter("storage/consensus", "session.go", "judgePeer(peer *peer) pb.PeerVerdict {",
+				"if true { return verdictAdmitted }")),
+		"empty_disk_without_leader", getPlaza(oneOnThree), history.Durability,
 	},
 	{
 		plantBug("early_snapshot", insertAfter("server/httpapi", "records.go",
@@ -61,7 +68,27 @@ var plantedBugs = []plantedBug{
 				}
 				return err
 			}`)),
-		"none", history.ExactReads,
+		"none", getPlaza(oneOnThree), history.ExactReads,
+	},
+	{
+		plantBug("no_recheck",
+			replaceCode("worker/calltable", "recheck.go", "requestDigest != call.requestDigest", "false")),
+		"rolled_back_neighbors", getPlaza(oneOnThree), history.Lockstep,
+	},
+	{
+		plantBug("no_cut_check", replaceCode("schedule/coordinator", "load.go",
+			"checkCut(board, load.ids, core.shardCount)", "(*Inconsistency)(nil)")),
+		"rolled_back_shards", getPlaza(sixOnSix), history.Lockstep,
+	},
+	{
+		plantBug("no_lineage_check",
+			replaceCode("schedule/coordinator", "lineage.go", "generation.GetHasRecords()", "false")),
+		"mixed_histories", getPlaza(sixOnSix), history.Lockstep,
+	},
+	{
+		plantBug("no_reservation", insertAfter("schedule/dispatch", "reservation.go",
+			"countReservedCalls() int64 {", "if run.isRunning() { return 1 << 30 }")),
+		"call_budget_kill_everything", getPlaza(oneOnThree), history.Spending,
 	},
 }
 
@@ -69,11 +96,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	for _, bug := range plantedBugs {
-		t.Run(bug.server.name, func(t *testing.T) {
+		t.Run(bug.binary.name, func(t *testing.T) {
 			t.Parallel()
 			injected := findFault(bug.fault)
-			injected.options.serverBinary = bug.server
-			h := startHarness(t, setting{topologies[0], modelservice.Plaza, varyingModel, false}, injected.options)
+			if bug.binary.mainPackage == faultyServerPackage {
+				injected.options.serverBinary = bug.binary
+			} else {
+				injected.options.binary = bug.binary
+			}
+			h := startHarness(t, bug.setting, injected.options)
 			injected.inject(h)
 			report, err := h.checkHistory()
 			t.Log(report, "\nerror:", err)
@@ -87,7 +118,7 @@ func TestBinariesBuild(t *testing.T) {
 	skipUnlessFullCheck(t)
 	binaries := []*binary{productBinary, faultyServerBinary, clockJumpBinary}
 	for _, bug := range plantedBugs {
-		binaries = append(binaries, bug.server)
+		binaries = append(binaries, bug.binary)
 	}
 	for _, built := range binaries {
 		t.Run(built.name, func(t *testing.T) {

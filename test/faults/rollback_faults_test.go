@@ -35,6 +35,8 @@ var rollbackCases = []targetedFault{
 		options{}}, listPlazas(cachingModel, fiveOnFive, sixOnSix)},
 	{fault{"interrupted_rewind", func(h *harness) { restoreServers(h, h.Servers[1:], interruptRewind) }, options{}},
 		listPlazas(varyingModel, fiveOnFive)},
+	{fault{"restored_shards_of_completed_run", restoreCompletedRun, options{stepCount: 50}},
+		listPlazas(varyingModel, fiveOnFive)},
 	{fault{"two_empty_disks", func(h *harness) { eraseTwoDisks(h, 3) }, options{}},
 		listPlazas(varyingModel, threeOnThree, fiveOnFive, sixOnSix)},
 	{fault{"two_empty_disks_beyond_skew", func(h *harness) { eraseTwoDisks(h, modelservice.TownRules.MaxSkew+3) },
@@ -145,6 +147,14 @@ func restoreServers(h *harness, restored []*cluster.Process, rewind func(*harnes
 		require.Equal(h.t, callCount, h.recorder.GetFrontier().CallCount, "calls started from an inconsistent cut")
 		rewind(h)
 	})
+}
+
+// restoreCompletedRun leaves shard 0 with a completed run whose steps other shards have lost.
+func restoreCompletedRun(h *harness) {
+	keptStep := backUpStoppedCluster(h)
+	h.controlRun("wait")
+	rollBackDisks(h, keptStep, h.Servers, h.Servers[1:], (*cluster.Process).RestoreDisk)
+	repairCut(h, keptStep, rewindRun)
 }
 
 // eraseTwoDisks leaves the last shard with one replica, which lacks lostStepCount steps.
