@@ -26,7 +26,7 @@ for 9.7% more calls, 29% on `town` for 5.5%, and 25% on `plaza` for 18%. At 4,00
 
 ## Experiments
 
-On a quarter-size festival (5,000 agents, 250 steps; 5.81 s a step without levers), budget 0.25:
+On a quarter-size festival (5,000 agents, 250 steps; 5.81 s a step without speculation), budget 0.25:
 
 | Variant | s/step | Extra calls |
 | --- | --- | --- |
@@ -38,15 +38,15 @@ On a quarter-size festival (5,000 agents, 250 steps; 5.81 s a step without lever
 We expected the budget to be the limit, since one mispredicted agent in a plaza spoils the inputs of some 200 others. It
 is not: every variant ends near 4.26, and at full size a budget of 0.05 already gives 4.44. So we chose the cheapest.
 
-The levers add up. On `festival`, moving 0.08 of a 0.25 budget from hedging to prediction gives 2.36 instead of 2.72.
+The gains add up. On `festival`, moving 0.08 of a 0.25 budget from hedging to prediction gives 2.36 instead of 2.72.
 Moving 0.04 is nearly as good (2.42 against 2.38, seed 7). On recorded movement at 20% changes, the default, hedging and
-both levers give 1.96, 1.51 and 1.35 for Smallville, and 6.29, 3.68 and 3.50 for UCY.
+both policies give 1.96, 1.51 and 1.35 for Smallville, and 6.29, 3.68 and 3.50 for UCY.
 
 The price is scheduler time: repeated searches for laggards raise the planner's cost from about 3 to about 11 µs a step.
 That is negligible at real latencies, but prediction should stay off for a run that is limited by the coordinator.
 
 ## Tests
 
-`TestEveryLeverAndFaultPreservesLockstepInputs` runs both levers with failing calls, worker crashes and failovers, and
+`TestSpeculationAndFaultsPreserveLockstepInputs` runs both policies with failing calls, worker crashes and failovers, and
 fails if any result that may be saved had another input than lockstep. It caught all six bugs that we planted: ignoring
 `public`, the position, the neighbor count, displacement under `max_neighbors` or the skew limit, and not preempting.

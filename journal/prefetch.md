@@ -29,6 +29,6 @@ The first three rows suggested 4. The last shows it losing 14% where the crowd i
 crowd's steps can then take two slow calls in a row. 8 is the ratio of the slowest call to the mean, so the queue outlasts
 any wait.
 
-Prefetch is also off under a rate limit, a concurrency limit or a budget, and while another run is active, because these
-all depend on when a call starts. We rejected recalling a waiting task when a slot frees elsewhere: it may just have
+Prefetch is also off under a rate limit or a concurrency limit, and while another run is active, because these
+all depend on when a call starts. It was off under a budget too, until [budgets](budgets.md) counted a task from its assignment. We rejected recalling a waiting task when a slot frees elsewhere: it may just have
 started, and a run without faults must repeat no call.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A coordinator requeues a worker's steps as soon as its session closes. So a worker must leave a dead leader within
+A coordinator requeues a worker's steps soon after its session closes. So a worker must leave a dead leader within
 milliseconds, yet never leave a live one, and must tell a silent leader from a slow one. Each mistake is paid for in model calls.
 
 ## Decisions
@@ -26,6 +26,28 @@ lease that is compared with the clock at every message and before every call. Wi
 
 **Backpressure.** While a shard has over 64 MiB unacknowledged, finished calls withhold their reports, so their slots get no new
 tasks. This needs no extra message, and discards nothing that was paid for.
+
+## A reset connection or a crash
+
+The coordinator requeued a closed session's steps after 25 ms. When a healthy worker's connections were reset while another worker had
+free slots, all of its calls were repeated. The coordinator cannot tell the two cases apart: through a proxy, both end the stream with
+EOF, and a worker has no port to probe. Only the reconnection tells, so the choice is how long to wait for it.
+
+We timed 380 reconnections in the fault tests' reset cases, on a 32-core machine with a load average of up to 170. The median was
+21 ms, the 99th percentile 116 ms and the worst 130 ms.
+
+| Wait | 25 ms | 50 ms | 100 ms | 200 ms | **500 ms** |
+| --- | --- | --- | --- | --- | --- |
+| Reconnections that come too late | 165 | 67 | 9 | 0 | 0 |
+
+Those connections had neither TLS nor network delay. 500 ms leaves room for both, and is half of one mean call. The price is that the
+last step of a crashed worker reaches the model again after 509 ms (the median of 21 crashes; the worst was 517 ms), where it took 33 ms
+on an idle machine. Only the agents that wait for those steps are delayed. A session that timed out has had its 2 s, and still
+gets only 25 ms for results to commit.
+
+Wrong guess: that the wait alone would do. Three of seven reset cases still repeated 4 to 32 calls. A worker forgot its routing tables when
+their streams were reset and asked again after about 200 ms, which resets every 150 ms could prolong. It now keeps them, and
+reconnects at once on the same path.
 
 ## Library behavior that cost calls
 

@@ -1,0 +1,80 @@
+# Budgets that survive crashes
+
+## Problem
+
+The call count was the saved steps plus a count of failed calls that was saved once a second. Calls in flight existed only in the
+coordinator's memory. With a budget of 4,000 calls, 1,000 slots and calls of 0.3 to 1.7 s, we killed every process after 2,500 calls and
+resumed. The model received 5,000 calls in each of three runs, and the status said 4,000. A token budget saw only what responses
+reported, so it did not limit timeouts, calls in flight or a misspelled name.
+
+## Counting calls
+
+Whatever a crash can forget must be saved before it is spent. The options differ in what happens to the unused part.
+All but the last were rejected on paper.
+
+| Option | Objection |
+| --- | --- |
+| One Raft entry before each call | It adds a commit to every step of the critical path. |
+| Reserve blocks, and charge the whole block at a failover | Each failover inflates the count, so a budget equal to the run's need no longer completes. |
+| Blocks, and recount as saved steps plus announced calls | It misses calls that failed, and were reported to the old coordinator, since the last save. |
+| Blocks, and ask the workers of the roster for their counts | A worker can take calls, crash and leave the roster between two saves. The two lists would have to be saved in order. |
+| **Blocks, each with the workers that may use it and their counts** | About 12 bytes a worker in each save, and one commit before a new session gets tasks. |
+
+The comment on `ledger` in `internal/schedule/dispatch` derives the invariant. Three counterexamples shaped it:
+
+- A deposed coordinator and its successor can both learn of one refused call, and both spend the refund. So a reservation
+  limits starts, not the net count, and a refund is usable only after the next save.
+- A worker can report to the successor, which releases the reservation, and then return to the deposed coordinator. So each session
+  waits for a save, which a deposed coordinator cannot make.
+- An announcement that was delayed in a frozen relay carries a count that is too low. So sessions are numbered.
+
+In the experiment above the model now receives 3,772, 3,810 and 3,847 calls, and the status says 4,000.
+
+## The size of a reservation
+
+A reservation is renewed when half is used. Its unused part is the overcount if the coordinator and a worker crash together.
+`BenchmarkReservation` runs 1,000 slots for a minute of virtual time, with exponential latencies. Each cell is the share of idle slot
+time, the mean unused calls, and the saves a second. The idle share includes the wait for the first reservations.
+
+| Size | 1 s calls, 2 ms saves | 1 s, 100 ms | 50 ms, 2 ms | 50 ms, 20 ms | 50 ms, 100 ms |
+| --- | --- | --- | --- | --- | --- |
+| A quarter of the slots | 0.01%, 186, 8 | 4.1%, 83, 6 | 0.07%, 147, 156 | 42%, 4, 50 | 87%, 0, 10 |
+| At least the starts of 200 ms | 0.01%, 213, 8 | 3.3%, 97, 6 | 0.01%, 2,959, 10 | 0.06%, 2,591, 10 | 29%, 941, 8 |
+| At least the starts of 1 s | 0.01%, 766, 2 | 0.27%, 660, 2 | 0.01%, 14,873, 2 | 0.06%, 14,510, 2 | 0.39%, 12,692, 2 |
+| 50 ms, or 4 save latencies | 0.01%, 213, 8 | 0.30%, 699, 2 | 0.01%, 715, 40 | 0.28%, 2,810, 11 | 0.80%, 12,582, 2 |
+| **200 ms, or 4 save latencies** | 0.01%, 213, 8 | 0.30%, 699, 2 | 0.01%, 2,959, 10 | 0.07%, 3,121, 9 | 0.80%, 12,582, 2 |
+
+The price is that a sudden stall of shard 0 now stops new calls after 0.1 to 0.2 s, where they used to continue until the ready queue
+was empty. A sudden burst also takes one commit for each doubling of the reservation.
+
+On real processes the ledger's cost was below the noise. These are three alternating runs of `examples/town.yaml` with 1,000 slots on a
+loaded 32-core machine:
+
+| | Before (e9bf3dc) | After (cc649c4) |
+| --- | --- | --- |
+| Steps/s at time scale 0, 20 steps | 61,159; 77,388; 79,252 | 81,973; 81,471; 76,294 |
+| Efficiency at time scale 0.1, 4 steps, a budget of exactly 80,000 calls | 0.891; 0.892; 0.895 | 0.891; 0.894; 0.897 |
+
+## Token budgets
+
+One rule covers calls in flight, timeouts and calls lost in a crash: every counted call that has not reported its cost is charged the
+mean. The number of such calls is a difference of two counts, so usage that a crash forgets is charged without a reservation of its own.
+
+The mean is undefined at first, which is when a small budget is passed by most: 30 calls of 100 tokens started together under a budget of
+1,200. A fixed slow start would delay every run that has a budget. An assumed cost delays only those whose budget is below 10,000 times
+their slots. That run now makes 12 calls.
+
+Pausing at the first response without the budget's name was rejected, since a service may omit `usage` from steps that call no
+language model, and those answer first.
+
+Wrong guess: that the margin for an uncertain mean could apply to failed calls forever. It paused a run slightly before the mean said that
+the budget was spent, so `resume` was accepted instead of refused. After 8 measurements the margin now applies only to calls in flight.
+
+## What the property test found
+
+`TestCountsAndBudgetsMatchWhatTheModelReceives` delays every message and save, and keeps deposed coordinators running.
+
+- We skipped the save for a drained worker when the reservation was used up, because the count seemed exact then. But tasks that were
+  lost in transit to other workers can be released only if every listed worker announces: 160 calls were counted and 157 made.
+- Speculation subtracted the calls in flight from the remaining steps. A winning hedge and its original are two calls for one step, so
+  it spent budget that the last step needed.
