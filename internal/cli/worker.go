@@ -35,9 +35,9 @@ SIGTERM finishes and saves the calls in flight, then stops. A second signal aban
 		if err := cmp.Or(addressErr, securityErr, checkRange("slots", *slotCount, 1, worker.MaxSlotCount)); err != nil {
 			return err
 		}
-		if model.HasCredentials(os.Getenv) && security.Token == "" {
-			return newInputError("this worker has model credentials, which any local user could spend through a "+
-				"cluster without a token; give the servers and the worker %s or --token-file", tokenVariable)
+		security.RequireServerToken = model.HasCredentials(os.Getenv)
+		if security.RequireServerToken && security.Token == "" {
+			return worker.ErrClusterWithoutToken
 		}
 		worker.ConfigureRuntime(*slotCount)
 		return worker.Run(command.Context(), worker.Config{

@@ -43,6 +43,11 @@ const (
 	drainConfirmationTimeout = 10 * time.Second
 )
 
+// ErrClusterWithoutToken reports that Security.RequireServerToken cannot be met.
+var ErrClusterWithoutToken = fmt.Errorf("%w: this worker has model credentials, which any local user could spend "+
+	"through a cluster without a token; give the servers and the worker the same OUTSTEP_TOKEN or --token-file",
+	transport.ErrInvalidConfig)
+
 // Config configures a worker. Only Servers and SlotCount are required.
 type Config struct {
 	// Servers holds the only server addresses that the worker dials.
@@ -118,6 +123,8 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	worker.startLeaderLoop(worker.ctx, 0, "schedule", worker.serveSession)
 
 	select {
+	case <-router.GetRejection():
+		return ErrClusterWithoutToken
 	case <-drainRequested:
 		worker.drain()
 	case <-ctx.Done():

@@ -81,7 +81,9 @@ func TestWorkerWithModelCredentialsRefusesAClusterWithoutAToken(t *testing.T) {
 		command.Env = append(command.Environ(), "OUTSTEP_MODEL_URL="+model.url+"?key=secret", "OUTSTEP_TOKEN="+token)
 		return startProcess(t, command)
 	}
-	startWorker("").requireExit(2, "model credentials", "OUTSTEP_TOKEN")
+	for _, token := range []string{"", testToken} {
+		startWorker(token).requireExit(2, "model credentials", "OUTSTEP_TOKEN")
+	}
 	require.Empty(t, model.getCalls())
 }
 

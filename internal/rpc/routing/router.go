@@ -23,6 +23,7 @@ import (
 
 // Router is safe for concurrent use.
 type Router struct {
+	rejected chan struct{} // nil on a server
 	// selfID is 0 in a worker.
 	selfID  uint64
 	servers []*server
@@ -88,7 +89,7 @@ func NewServerRouter(selfID uint64, peers *transport.Peers, getTable TableFunc) 
 
 // NewWorkerRouter returns a router that dials only addresses, and learns the routes from them.
 func NewWorkerRouter(addresses []string, security transport.Security) (*Router, error) {
-	router := &Router{}
+	router := &Router{rejected: make(chan struct{})}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
 	for _, address := range addresses {
 		connection, err := transport.Dial(address, security, transport.WorkerProtocol)
@@ -98,9 +99,13 @@ func NewWorkerRouter(addresses []string, security transport.Security) (*Router, 
 		}
 		router.servers = append(router.servers, &server{address: address, connection: connection})
 	}
-	router.routes = watchTables(router.ctx, router.servers)
+	router.routes = watchTables(router.ctx, router.servers, func() { close(router.rejected) })
 	return router, nil
 }
+
+// GetRejection returns a channel that is closed if every server's first answer is transport.ErrServerWithoutToken.
+// A server that loses its token later counts as unavailable, so that the worker keeps its unsaved results.
+func (router *Router) GetRejection() <-chan struct{} { return router.rejected }
 
 // Close fails every call and ends the router's goroutines.
 func (router *Router) Close() {

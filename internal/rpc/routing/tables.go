@@ -2,8 +2,10 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +31,9 @@ const (
 // remembers nothing else, so it follows a cluster that was restored to lower terms or replaced.
 type watchedTables struct {
 	revalidations rate.Sometimes
+	// onRejected is called if every server turns out to have no token before it has sent a table.
+	onRejected     func()
+	rejectionCount atomic.Int64
 
 	mutex   sync.Mutex
 	watches []*tableWatch
@@ -45,8 +50,10 @@ type tableWatch struct {
 	endStream context.CancelFunc
 }
 
-func watchTables(ctx context.Context, servers []*server) *watchedTables {
-	tables := &watchedTables{revalidations: rate.Sometimes{Interval: probeTimeout}, changed: make(chan struct{})}
+func watchTables(ctx context.Context, servers []*server, onRejected func()) *watchedTables {
+	tables := &watchedTables{
+		revalidations: rate.Sometimes{Interval: probeTimeout}, onRejected: onRejected, changed: make(chan struct{}),
+	}
 	for _, server := range servers {
 		tables.watches = append(tables.watches, &tableWatch{server: server})
 	}
@@ -85,6 +92,11 @@ func (tables *watchedTables) revalidate() {
 // maintainWatch logs each kind of failure once in an outage.
 func (tables *watchedTables) maintainWatch(ctx context.Context, watch *tableWatch) {
 	backoff, loggedCode := NewBackoff(minWatchDelay, maxWatchDelay), codes.OK
+	countRejection := sync.OnceFunc(func() {
+		if tables.rejectionCount.Add(1) == int64(len(tables.watches)) {
+			tables.onRejected()
+		}
+	})
 	for ctx.Err() == nil {
 		// The first attempt fails fast to learn the cause. Later ones wait for the connection.
 		hasAnswered, err := tables.receiveTables(ctx, watch, grpc.WaitForReady(loggedCode != codes.OK))
@@ -95,6 +107,9 @@ func (tables *watchedTables) maintainWatch(ctx context.Context, watch *tableWatc
 			continue
 		}
 		tables.setTable(watch, nil, nil)
+		if errors.Is(err, transport.ErrServerWithoutToken) && watch.server.nodeID.Load() == 0 {
+			countRejection()
+		}
 		if failure := status.Convert(err); failure.Code() != loggedCode && ctx.Err() == nil {
 			loggedCode = failure.Code()
 			slog.Warn("server is unavailable; retrying", "address", watch.server.address, "error", failure.Message())

@@ -26,6 +26,7 @@ const (
 	connectionWindowBytes   = 16 << 20
 
 	authorizationKey = "authorization"
+	requireTokenKey  = "outstep-require-token"
 )
 
 var connectParameters = grpc.ConnectParams{
@@ -54,6 +55,10 @@ func Dial(address string, security Security, protocol Protocol) (*Connection, er
 		headers := requestHeaders{protocolKey: string(protocol), clientKey: clientID, classKey: strconv.Itoa(class)}
 		if security.Token != "" {
 			headers[authorizationKey] = security.GetAuthorization()
+		}
+		// A server with a token relays requests that require one, so it requires one too.
+		if security.RequireServerToken || protocol == PeerProtocol && security.Token != "" {
+			headers[requireTokenKey] = "true"
 		}
 		channel, err := newChannel(address, encryption, headers)
 		if err != nil {

@@ -25,6 +25,9 @@ type Security struct {
 	CAFile string
 	// AllowPlaintext permits unencrypted connections that carry Token off loopback.
 	AllowPlaintext bool
+	// RequireServerToken makes a server without a token refuse this client's gRPC requests, which it would
+	// otherwise accept like anyone's. It is checked on every request, so it also covers a restarted server.
+	RequireServerToken bool
 }
 
 // ErrInvalidConfig is wrapped by every error that a wrong address or Security causes.

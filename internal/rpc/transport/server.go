@@ -18,6 +18,10 @@ import (
 // refusalLogInterval separates the log lines about one kind of refusal, which every client repeats.
 const refusalLogInterval = 10 * time.Second
 
+// ErrServerWithoutToken is the response to a request with Security.RequireServerToken.
+var ErrServerWithoutToken = status.Error(codes.Unauthenticated,
+	"the server has no token and accepts any client; start it with the same OUTSTEP_TOKEN or --token-file")
+
 // NewServer returns a server that checks the token, the protocol version and the limit on sockets
 // before every call, and before any chained interceptor of options.
 func NewServer(security Security, options ...grpc.ServerOption) *grpc.Server {
@@ -64,6 +68,9 @@ func (checker *requestChecker) checkRequest(ctx context.Context, method string) 
 	if !checker.security.IsAuthorized(getHeader(ctx, authorizationKey)) {
 		return status.Error(codes.Unauthenticated,
 			"the token is missing or wrong: set OUTSTEP_TOKEN or pass --token-file")
+	}
+	if checker.security.Token == "" && getHeader(ctx, requireTokenKey) != "" {
+		return ErrServerWithoutToken
 	}
 	client, _ := peer.FromContext(ctx) // always present on a server
 	protocol := Protocol(getHeader(ctx, protocolKey))
