@@ -58,6 +58,25 @@ paths:
     post: {summary: End a run and keep its records, parameters: [*run, *uid], responses: *empty}
   /v1/runs/{run}/delete:
     post: {summary: Remove a run and its records, parameters: [*run, *uid], responses: *empty}
+  /v1/runs/{run}/rewind:
+    post:
+      summary: Return an inconsistent run to a step on which its shards agree
+      description: The run stays paused. Until it answers, the server sends "102 Processing" every second.
+      parameters:
+        - *run
+        - *uid
+        - name: dry_run
+          in: query
+          required: true
+          description: With true, nothing is changed.
+          schema: {type: boolean}
+      responses:
+        "200":
+          description: What was discarded, or with dry_run would be
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rewind"}
+        default: *error
   /v1/runs/{run}/backup:
     get:
       summary: Get a consistent copy of a run
@@ -328,6 +347,12 @@ components:
         state: *state
         created: {type: boolean}
         relaxed_limits: {type: array, items: {type: string}, description: Each limit that the submission raised or removed}
+    Rewind:
+      type: object
+      properties:
+        inconsistency: {type: string, description: "Why the shards disagree. If empty, nothing is changed."}
+        step: {type: integer, description: The step to which every agent returns.}
+        discarded_steps: {type: integer}
     AgentList:
       type: object
       properties:

@@ -138,14 +138,17 @@ func (run *localRun) prepareRun(ctx context.Context) (*api.RunStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	if status.State == api.StatePaused {
+		// This fails for a spent budget or an inconsistent history.
+		if err := run.client.ControlRun(ctx, status.RunReference, "resume"); err != nil {
+			return nil, err
+		}
+	}
 	run.printIntroduction(status, submitted.Created)
 	if status.HasEnded() {
 		return status, nil
 	}
-	if err := run.pauseOtherRuns(ctx); err != nil || status.State == api.StateRunning {
-		return status, err
-	}
-	return status, run.client.ControlRun(ctx, status.RunReference, "resume")
+	return status, run.pauseOtherRuns(ctx)
 }
 
 // countUsableSlots allows each agent an ordinary call and up to three extra ones.
@@ -231,7 +234,10 @@ func (run *localRun) finishRun(ctx context.Context, meter *progressMeter, interr
 	if status.HasEnded() {
 		return checkCompleted(status)
 	}
-	return fmt.Errorf("%w\nthe same command resumes the run", cmp.Or(interruption, checkCompleted(status)))
+	if interruption != nil {
+		return fmt.Errorf("%w\nthe same command resumes the run", interruption)
+	}
+	return fmt.Errorf("%w\nonce the cause is removed, the same command resumes the run", checkCompleted(status))
 }
 
 func (run *localRun) printSummary(status *api.RunStatus, extraRows [][]string) error {

@@ -58,6 +58,7 @@ func NewHandler(config Config) http.Handler {
 		{"POST", "/v1/runs/{run}/reruns/settle", handler.bindRun(handler.serveRerunSettlement)},
 		{"GET", "/v1/runs/{run}", handler.bindRun(handler.serveStatus)},
 		{"PUT", "/v1/runs/{run}", handler.serveSubmission},
+		{"POST", "/v1/runs/{run}/rewind", handler.bindRun(handler.serveRewind)},
 		{"GET", "/v1/runs", handler.serveRunList},
 		{"GET", "/v1/cluster", handler.serveCluster},
 		{"GET", "/healthz", serveHealth},

@@ -119,6 +119,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 	for _, value := range []any{
 		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{}, api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
+		api.Rewind{},
 	} {
 		examples[reflect.TypeOf(value).Name()], err = json.Marshal(value)
 		require.NoError(t, err)

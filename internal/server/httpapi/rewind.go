@@ -1,0 +1,32 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+func (handler *handler) serveRewind(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	// The parameter has no default, so a misspelled one cannot discard steps.
+	dryRun := request.URL.Query().Get("dry_run")
+	if dryRun != "true" && dryRun != "false" {
+		return newError(api.CodeInvalidArgument, "dry_run must be true or false, got %.20q", dryRun)
+	}
+	var response *pb.RewindResponse
+	// The coordinator loads the run before it answers.
+	err := runWithInterimResponses(writer, func() (err error) {
+		response, err = callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.Rewind,
+			&pb.RewindRequest{RunUid: run.GetUid(), DryRun: dryRun == "true"}, controlTimeout)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, api.Rewind{
+		Inconsistency: response.GetInconsistency(), Step: world.Step(response.GetStep()),
+		DiscardedSteps: response.GetDiscardedSteps(),
+	})
+}
