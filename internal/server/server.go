@@ -128,12 +128,12 @@ func Run(ctx context.Context, config Config) error {
 
 func openHost(
 	config Config, peers *transport.Peers, resources *store.Resources, onFatal func(error),
-) (*replica.Host, error) {
-	return replica.Open(replica.Config{
+) (*replica.Host[*store.Store], error) {
+	return replica.Open(replica.Config[*store.Store]{
 		NodeID: config.NodeID, NodeIDs: config.listNodeIDs(), ShardCount: config.ShardCount,
 		Directory: config.DataDirectory, FS: config.FS,
 		GetConnection: func(nodeID uint64) grpc.ClientConnInterface { return peers.GetConnection(nodeID) },
-		OpenStateMachine: func(shard int, directory string) (replica.StateMachine, error) {
+		OpenStateMachine: func(shard int, directory string) (*store.Store, error) {
 			return store.Open(store.Config{
 				Directory: directory, FS: config.FS, Shard: shard, ShardCount: config.ShardCount,
 				Resources: resources, OnFatal: onFatal,

@@ -11,7 +11,7 @@ import (
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/raftlog"
-	replicahost "outstep/internal/storage/replica"
+	"outstep/internal/storage/statemachine"
 )
 
 // replica drives a consensus.Core as package replica does, in virtual time.
@@ -163,10 +163,10 @@ func (r *replica) saveWrites(writes []raftlog.Write) {
 
 func (r *replica) runTask(task consensus.Task) {
 	if task.Kind == consensus.ApplyEntries {
-		entries := make([]replicahost.Entry, len(task.Entries))
+		entries := make([]statemachine.Entry, len(task.Entries))
 		for i, entry := range task.Entries {
 			r.record(r.server.id, r.oracle.observeEntry(r.shard, entry))
-			entries[i] = replicahost.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
+			entries[i] = statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
 		}
 		check(r.machine.Apply(entries))
 		return

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"outstep/internal/analysis/stub"
+	"outstep/internal/rpc/routing"
 )
 
 const (
@@ -186,6 +187,7 @@ func (cluster *Cluster) newProcess(name string, group *processGroup, arguments [
 	return &Process{
 		Name: name, LogPath: filepath.Join(cluster.GetLogDirectory(), name+".log"),
 		binary: cluster.config.Binary, arguments: arguments, pipe: cluster.pipe, group: group,
+		restartBackoff: routing.NewBackoff(minRestartDelay, maxRestartDelay),
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"outstep/internal/rpc/routing"
 )
 
 const (
@@ -52,6 +54,7 @@ type Process struct {
 	current               *instance
 	crashCount            int
 	consecutiveCrashCount int
+	restartBackoff        *routing.Backoff
 }
 
 // instance is one operating system process.
@@ -157,7 +160,6 @@ func (process *Process) superviseInstance(started *instance, command *exec.Cmd) 
 
 // recordCrash returns the delay before the next start. It requires process.mutex.
 func (process *Process) recordCrash(cause error) time.Duration {
-	delay := min(minRestartDelay<<min(process.consecutiveCrashCount, 16), maxRestartDelay)
 	process.crashCount++
 	process.consecutiveCrashCount++
 	switch process.consecutiveCrashCount {
@@ -170,13 +172,14 @@ func (process *Process) recordCrash(cause error) time.Duration {
 		}
 		process.failed.Store(true)
 	}
-	return delay
+	return process.restartBackoff.TakeDelay()
 }
 
 func (process *Process) markStable() {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
 	process.consecutiveCrashCount = 0
+	process.restartBackoff.Reset()
 	if process.failed.Swap(false) {
 		process.group.failedCount.Add(-1)
 	}

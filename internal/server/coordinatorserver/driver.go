@@ -22,7 +22,7 @@ const actionQueueLength = 256
 type driver struct {
 	ctx        context.Context
 	stop       context.CancelCauseFunc
-	group      *replica.Group
+	group      *replica.Group[*store.Store]
 	cluster    *query.Cluster
 	term       uint64
 	shardCount int
@@ -45,7 +45,8 @@ type driver struct {
 // newDriver reads the catalog and roster. The local store is current, because leadership is
 // reported only after an entry of the term has been applied.
 func newDriver(
-	ctx context.Context, stop context.CancelCauseFunc, group *replica.Group, cluster *query.Cluster, term uint64,
+	ctx context.Context, stop context.CancelCauseFunc,
+	group *replica.Group[*store.Store], cluster *query.Cluster, term uint64,
 ) (*driver, error) {
 	driver := &driver{
 		ctx: ctx, stop: stop, group: group, cluster: cluster, term: term,
@@ -59,11 +60,10 @@ func newDriver(
 	if err := driver.applyCommand(ctx, nil); err != nil {
 		return nil, err
 	}
-	stateMachine, ok := group.GetStateMachine()
+	localStore, ok := group.GetStateMachine()
 	if !ok {
 		return nil, errNotCoordinator
 	}
-	localStore := stateMachine.(*store.Store)
 	runs, err := localStore.ListRuns()
 	if err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 	"outstep/internal/rpc/routing"
 	"outstep/internal/server/query"
 	"outstep/internal/storage/replica"
+	"outstep/internal/storage/store"
 )
 
 // electionTimeout is how long a request waits for this server to become the
@@ -27,7 +28,7 @@ var errNotCoordinator = status.Error(codes.Unavailable, "this server is not the 
 // Service implements rpc.CoordinatorServiceServer on every server.
 type Service struct {
 	rpc.UnimplementedCoordinatorServiceServer
-	group   *replica.Group
+	group   *replica.Group[*store.Store]
 	cluster *query.Cluster
 
 	mutex   sync.Mutex
@@ -37,7 +38,7 @@ type Service struct {
 
 // New returns a service that refuses requests until Run gains leadership. group is
 // this server's replica of shard 0, or nil.
-func New(group *replica.Group, cluster *query.Cluster) *Service {
+func New(group *replica.Group[*store.Store], cluster *query.Cluster) *Service {
 	return &Service{group: group, cluster: cluster, changed: make(chan struct{})}
 }
 

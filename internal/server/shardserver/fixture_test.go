@@ -56,7 +56,7 @@ func newFakeGroup(t *testing.T) *fakeGroup {
 	return &fakeGroup{store: local, proposed: make(chan proposedEntry, 1000), leadershipEnded: make(chan struct{})}
 }
 
-func (group *fakeGroup) GetStateMachine() (replica.StateMachine, bool) { return group.store, true }
+func (group *fakeGroup) GetStateMachine() (*store.Store, bool) { return group.store, true }
 
 func (group *fakeGroup) GetLeadership() (uint64, bool, <-chan struct{}) {
 	select {

@@ -18,11 +18,11 @@ import (
 const catalogShard = 0
 
 func (shard *localShard) useStore(use func(*store.Store) error) error {
-	stateMachine, isCaughtUp := shard.group.GetStateMachine()
+	local, isCaughtUp := shard.group.GetStateMachine()
 	if !isCaughtUp {
 		return fmt.Errorf("this replica of shard %d is catching up", shard.id)
 	}
-	return use(stateMachine.(*store.Store))
+	return use(local)
 }
 
 // readLinearizable calls read on a store that reflects every earlier commit.

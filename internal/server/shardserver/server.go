@@ -19,7 +19,7 @@ import (
 
 // raftGroup is the part of *replica.Group that the service uses.
 type raftGroup interface {
-	GetStateMachine() (replica.StateMachine, bool)
+	GetStateMachine() (*store.Store, bool)
 	GetLeadership() (term uint64, ok bool, changed <-chan struct{})
 	Propose(term uint64, data []byte, done func(error))
 	WaitReadBarrier(ctx context.Context) error
@@ -34,7 +34,7 @@ type localShard struct {
 
 type server struct {
 	rpc.UnimplementedShardServiceServer
-	host          *replica.Host
+	host          *replica.Host[*store.Store]
 	fs            vfs.FS
 	dataDirectory string
 	shards        map[int32]*localShard
@@ -42,7 +42,7 @@ type server struct {
 
 // New returns the service for host, whose state machines must be of type
 // *store.Store. A nil fs is the operating system's file system.
-func New(host *replica.Host, fs vfs.FS, dataDirectory string) rpc.ShardServiceServer {
+func New(host *replica.Host[*store.Store], fs vfs.FS, dataDirectory string) rpc.ShardServiceServer {
 	if fs == nil {
 		fs = vfs.Default
 	}

@@ -3,7 +3,8 @@ package datadir
 import (
 	"errors"
 	"fmt"
-	"syscall"
+
+	"outstep/internal/filelimit"
 )
 
 // ErrCorrupt reports that data which was once durable is damaged or missing.
@@ -14,7 +15,7 @@ func WrapIOError(activity string, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+	case filelimit.IsExceeded(err):
 		return fmt.Errorf("out of file descriptors while %s: %w", activity, err)
 	default:
 		return fmt.Errorf("disk failure while %s: %w", activity, err)

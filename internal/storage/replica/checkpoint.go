@@ -27,7 +27,7 @@ const (
 
 // fetchCheckpoint returns only the errors of the local disk. After any other the
 // core requests a new fetch, which resumes from the files already copied.
-func (g *Group) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) error {
+func (g *Group[M]) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) error {
 	g.logger.Info("fetching a checkpoint", "source", fetch.Source)
 	startTime := time.Now()
 	manifest, err := g.copyUntilRecent(ctx, fetch)
@@ -47,7 +47,7 @@ func (g *Group) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) erro
 	}
 	g.machines.fetched.Store(fetched)
 	checkpoint := &consensus.Checkpoint{
-		AppliedIndex: fetched.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History,
+		AppliedIndex: fetched.state.GetAppliedIndex(), SourceTerm: manifest.SourceTerm, History: manifest.History,
 	}
 	g.logger.Info("fetched a checkpoint", "index", checkpoint.AppliedIndex, "duration", time.Since(startTime))
 	checkpointCount.Inc()
@@ -58,7 +58,7 @@ func (g *Group) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) erro
 // copyUntilRecent copies ever newer checkpoints. Their files are immutable, so a
 // round copies only what was written during the previous one. That lets a copy
 // of any size end under full load, while the leader's log stays bounded.
-func (g *Group) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb.CheckpointManifest, error) {
+func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb.CheckpointManifest, error) {
 	client := rpc.NewReplicationServiceClient(g.host.config.GetConnection(fetch.Source))
 	receiver := transfer.NewReceiver(g.host.config.FS, g.host.directory.GetStatePath(g.shard, fetch.Generation))
 	for previousDuration := time.Duration(math.MaxInt64); ; {
@@ -72,7 +72,7 @@ func (g *Group) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb
 	}
 }
 
-func (g *Group) copyCheckpoint(
+func (g *Group[M]) copyCheckpoint(
 	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver,
 ) (*pb.CheckpointManifest, error) {
 	ctx, timer, cancel := silence.WithTimeout(ctx, fetchSilenceTimeout)
@@ -103,12 +103,12 @@ func (stream timedStream) Recv() (*pb.CheckpointResponse, error) {
 	return stream.ReceiverStream.Recv()
 }
 
-func (g *Group) sendCheckpoint(ctx context.Context, stream transfer.SenderStream) (err error) {
+func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStream) (err error) {
 	fs, directory := g.host.config.FS, g.host.directory.ChooseOutgoingPath(g.shard)
 	defer func() { err = errors.Join(err, fs.RemoveAll(directory)) }()
 	manifest := &pb.CheckpointManifest{}
-	err = g.machines.useCurrent(func(machine *machine) (err error) {
-		if _, err = machine.Checkpoint(directory); err == nil {
+	err = g.machines.useCurrent(func(machine *machine[M]) (err error) {
+		if _, err = machine.state.Checkpoint(directory); err == nil {
 			manifest.Files, err = transfer.ListFiles(fs, directory, machine.instanceID)
 		}
 		return err

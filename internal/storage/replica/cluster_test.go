@@ -25,6 +25,7 @@ import (
 
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
 )
 
 const testTimeout = 30 * time.Second
@@ -76,7 +77,7 @@ func (m *digestMachine) getState() digestState {
 	return m.state
 }
 
-func (m *digestMachine) Apply(entries []Entry) error {
+func (m *digestMachine) Apply(entries []statemachine.Entry) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, entry := range entries {
@@ -127,10 +128,10 @@ type testCluster struct {
 }
 
 type testNode struct {
-	config  Config
+	config  Config[*digestMachine]
 	address atomic.Pointer[string]
 	// These are nil while the node is stopped.
-	host   *Host
+	host   *Host[*digestMachine]
 	cancel context.CancelFunc
 	result chan error
 }
@@ -148,7 +149,7 @@ func createCluster(t testing.TB, nodeCount, shardCount int) *testCluster {
 		ids = append(ids, id+1)
 	}
 	for _, id := range ids {
-		c.nodes[id] = &testNode{config: Config{
+		c.nodes[id] = &testNode{config: Config[*digestMachine]{
 			NodeID: id, NodeIDs: ids, ShardCount: shardCount, Limits: smallLimits,
 			Directory: filepath.Join(t.TempDir(), "data"), FS: vfs.Default,
 		}}
@@ -184,7 +185,7 @@ func (c *testCluster) tryStart(id uint64) error {
 	node := c.nodes[id]
 	config, connections := node.config, map[uint64]*grpc.ClientConn{}
 	config.GetConnection = func(id uint64) grpc.ClientConnInterface { return connections[id] }
-	config.OpenStateMachine = func(_ int, directory string) (StateMachine, error) { return openDigestMachine(config.FS, directory) }
+	config.OpenStateMachine = func(_ int, directory string) (*digestMachine, error) { return openDigestMachine(config.FS, directory) }
 	host, err := Open(config)
 	if err != nil {
 		return err
@@ -307,7 +308,7 @@ func (c *testCluster) write(shard, entryCount int) {
 	for {
 		id, term := c.waitForLeader(shard)
 		group := c.nodes[id].host.GetGroup(shard)
-		appliedCount := group.machines.getCurrent().(*digestMachine).getState().EntryCount
+		appliedCount := group.machines.getCurrent().getState().EntryCount
 		require.GreaterOrEqual(c.t, appliedCount, acknowledgedCount, "the leader lacks acknowledged entries")
 		if appliedCount == expected.EntryCount {
 			return
@@ -332,14 +333,14 @@ func (c *testCluster) requireConverged() {
 			continue
 		}
 		for _, group := range node.host.localGroups {
-			var machine StateMachine
+			var machine *digestMachine
 			c.waitUntil(fmt.Sprintf("node %d is ready", id), func() (ok bool) {
 				if node.host.IsReady() && group.WaitReadBarrier(context.Background()) == nil {
 					machine, ok = group.GetStateMachine()
 				}
 				return ok
 			})
-			state := machine.(*digestMachine).getState()
+			state := machine.getState()
 			state.Index = 0
 			require.Equal(c.t, c.expected[group.shard], state, "node %d, shard %d", id, group.shard)
 		}

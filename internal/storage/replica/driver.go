@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/raftlog"
+	"outstep/internal/storage/statemachine"
 )
 
 type callback struct {
@@ -16,11 +17,11 @@ type callback struct {
 }
 
 // deferCallback delays done until the status that explains its result is published.
-func (g *Group) deferCallback(done func(error)) func(error) {
+func (g *Group[M]) deferCallback(done func(error)) func(error) {
 	return func(err error) { g.callbacks = append(g.callbacks, callback{done: done, err: err}) }
 }
 
-func (g *Group) start(startOnHost startFunc) {
+func (g *Group[M]) start(startOnHost startFunc) {
 	start := func(run func(context.Context) error) {
 		startOnHost(func(ctx context.Context) error {
 			if err := run(ctx); err != nil {
@@ -42,7 +43,7 @@ func (g *Group) start(startOnHost startFunc) {
 	}
 }
 
-func (g *Group) runCore(ctx context.Context, start startFunc) (err error) {
+func (g *Group[M]) runCore(ctx context.Context, start startFunc) (err error) {
 	defer func() {
 		// Raft panics with the error of a log entry that cannot be read.
 		if cause := recover(); cause != nil {
@@ -84,7 +85,7 @@ func (g *Group) runCore(ctx context.Context, start startFunc) (err error) {
 }
 
 // stopCore fails every proposal and read barrier, those still queued included.
-func (g *Group) stopCore() {
+func (g *Group[M]) stopCore() {
 	g.core.Close()
 	g.events.close()
 	for _, event := range g.events.take(nil) {
@@ -93,7 +94,7 @@ func (g *Group) stopCore() {
 	g.publishStatus(consensus.Status{IsDrained: true})
 }
 
-func (g *Group) dispatchOutput(output consensus.Output, start startFunc) {
+func (g *Group[M]) dispatchOutput(output consensus.Output, start startFunc) {
 	for _, message := range output.Messages {
 		g.outboxes[message.To].enqueueMessage(message)
 	}
@@ -107,7 +108,7 @@ func (g *Group) dispatchOutput(output consensus.Output, start startFunc) {
 	}
 }
 
-func (g *Group) publishStatus(status consensus.Status) {
+func (g *Group[M]) publishStatus(status consensus.Status) {
 	if previous := g.view.Load(); status != previous.Status {
 		view := &groupView{Status: status, replaced: make(chan struct{}), leadershipChanged: previous.leadershipChanged}
 		if status.Term != previous.Term || status.IsLeading != previous.IsLeading {
@@ -129,7 +130,7 @@ func (g *Group) publishStatus(status consensus.Status) {
 }
 
 // saveWrites makes all the writes that queued during the previous fsync durable with one more.
-func (g *Group) saveWrites(writes []raftlog.Write) error {
+func (g *Group[M]) saveWrites(writes []raftlog.Write) error {
 	startTime, writeCount := time.Now(), len(writes)
 	if err := g.log.Save(writes...); err != nil {
 		return err
@@ -139,9 +140,9 @@ func (g *Group) saveWrites(writes []raftlog.Write) error {
 	return nil
 }
 
-func (g *Group) runTasks(tasks []consensus.Task) error {
+func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 	startTime, taskCount := time.Now(), len(tasks)
-	var entries []Entry
+	var entries []statemachine.Entry
 	for i, task := range tasks {
 		var err error
 		switch task.Kind {
@@ -151,7 +152,7 @@ func (g *Group) runTasks(tasks []consensus.Task) error {
 			err = g.machines.discardFetched()
 		case consensus.ApplyEntries:
 			for _, entry := range task.Entries {
-				entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+				entries = append(entries, statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
 			}
 			if i+1 == taskCount || tasks[i+1].Kind != consensus.ApplyEntries {
 				err, entries = g.machines.getCurrent().Apply(entries), nil
@@ -167,12 +168,12 @@ func (g *Group) runTasks(tasks []consensus.Task) error {
 	return nil
 }
 
-func (g *Group) flushStateMachine(context.Context) error {
-	return g.machines.useCurrent(func(machine *machine) error {
-		if err := machine.Flush(); err != nil {
+func (g *Group[M]) flushStateMachine(context.Context) error {
+	return g.machines.useCurrent(func(machine *machine[M]) error {
+		if err := machine.state.Flush(); err != nil {
 			return err
 		}
-		durableIndex := machine.GetDurableIndex()
+		durableIndex := machine.state.GetDurableIndex()
 		g.events.push(func(core *consensus.Core) { core.HandleFlushed(durableIndex) })
 		return nil
 	})

@@ -11,18 +11,19 @@ import (
 	"outstep/internal/rpc/routing"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/raftlog"
+	"outstep/internal/storage/statemachine"
 )
 
 // Group is the local replica of one shard. Its methods are safe for concurrent use.
 //
 // One goroutine owns the protocol core and never waits for a disk write or a
 // socket. Others write the log, run the state machine and send to each peer.
-type Group struct {
-	host     *Host
+type Group[M statemachine.StateMachine] struct {
+	host     *Host[M]
 	shard    int
 	logger   *slog.Logger
 	log      *raftlog.Log
-	machines *machineSet
+	machines *machineSet[M]
 	view     atomic.Pointer[groupView]
 
 	events *queue[func(*consensus.Core)]
@@ -54,8 +55,8 @@ type readBarrier struct {
 	err    error
 }
 
-func newGroup(host *Host, shard int) *Group {
-	g := &Group{
+func newGroup[M statemachine.StateMachine](host *Host[M], shard int) *Group[M] {
+	g := &Group[M]{
 		host: host, shard: shard,
 		logger:   slog.With("node", host.config.NodeID, "shard", shard),
 		events:   newQueue[func(*consensus.Core)](),
@@ -75,7 +76,7 @@ func newGroup(host *Host, shard int) *Group {
 }
 
 // open loads the replica. close must follow, even after an error.
-func (g *Group) open(isCopy bool) (err error) {
+func (g *Group[M]) open(isCopy bool) (err error) {
 	if g.log, err = g.host.openLog(g.shard); err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (g *Group) open(isCopy bool) (err error) {
 	return g.host.directory.CleanShard(g.shard, contents.State.Generation)
 }
 
-func (g *Group) close() (err error) {
+func (g *Group[M]) close() (err error) {
 	if g.machines != nil {
 		err = g.machines.close()
 	}
@@ -119,16 +120,16 @@ func (g *Group) close() (err error) {
 
 // GetStateMachine returns the state machine once this replica votes and has
 // caught up. It is closed when a checkpoint replaces it or the host stops.
-func (g *Group) GetStateMachine() (StateMachine, bool) {
+func (g *Group[M]) GetStateMachine() (current M, ok bool) {
 	if !g.view.Load().IsServing {
-		return nil, false
+		return current, false
 	}
 	return g.machines.getCurrent(), true
 }
 
 // GetLeadership reports whether this replica is the leader and has applied an
 // entry of its term. changed is closed when either result changes.
-func (g *Group) GetLeadership() (term uint64, ok bool, changed <-chan struct{}) {
+func (g *Group[M]) GetLeadership() (term uint64, ok bool, changed <-chan struct{}) {
 	view := g.view.Load()
 	return view.Term, view.IsLeading, view.leadershipChanged
 }
@@ -139,7 +140,7 @@ func (g *Group) GetLeadership() (term uint64, ok bool, changed <-chan struct{}) 
 //
 // done, which must not block, gets nil after the entry is applied here, or else
 // ErrNotLeader. Proposals finish in order; once one fails, all later ones of its term do.
-func (g *Group) Propose(term uint64, data []byte, done func(error)) {
+func (g *Group[M]) Propose(term uint64, data []byte, done func(error)) {
 	accepted := g.events.push(func(core *consensus.Core) {
 		core.Propose(consensus.Proposal{Term: term, Data: data, Done: g.deferCallback(done)})
 	})
@@ -150,7 +151,7 @@ func (g *Group) Propose(term uint64, data []byte, done func(error)) {
 
 // WaitReadBarrier returns nil once every entry that was committed before the
 // call is applied here. Without a quorum it returns ErrUnavailable within 2 s.
-func (g *Group) WaitReadBarrier(ctx context.Context) error {
+func (g *Group[M]) WaitReadBarrier(ctx context.Context) error {
 	barrier := g.joinBarrier()
 	if barrier == nil {
 		return ErrUnavailable
@@ -164,7 +165,7 @@ func (g *Group) WaitReadBarrier(ctx context.Context) error {
 }
 
 // joinBarrier returns nil if the group has stopped.
-func (g *Group) joinBarrier() *readBarrier {
+func (g *Group[M]) joinBarrier() *readBarrier {
 	g.barrierMutex.Lock()
 	defer g.barrierMutex.Unlock()
 	if g.nextBarrier == nil && g.events.push(g.submitBarrier) {
@@ -173,7 +174,7 @@ func (g *Group) joinBarrier() *readBarrier {
 	return g.nextBarrier
 }
 
-func (g *Group) submitBarrier(core *consensus.Core) {
+func (g *Group[M]) submitBarrier(core *consensus.Core) {
 	g.barrierMutex.Lock()
 	barrier := g.nextBarrier
 	g.nextBarrier = nil

@@ -1,3 +1,4 @@
+// Package replica runs the Raft groups that are placed on one server. The type parameter M is their state machine.
 package replica
 
 import (
@@ -18,6 +19,7 @@ import (
 	"outstep/internal/rpc"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
 )
 
 // MaxShardCount is the largest Config.ShardCount.
@@ -38,7 +40,7 @@ var (
 )
 
 // Config describes one server's part of a cluster.
-type Config struct {
+type Config[M statemachine.StateMachine] struct {
 	NodeID uint64
 	// NodeIDs lists every node, in any order.
 	NodeIDs    []uint64
@@ -47,12 +49,12 @@ type Config struct {
 	// FS defaults to the operating system's.
 	FS               vfs.FS
 	GetConnection    func(nodeID uint64) grpc.ClientConnInterface
-	OpenStateMachine func(shard int, directory string) (StateMachine, error)
+	OpenStateMachine func(shard int, directory string) (M, error)
 	// Limits applies to each local replica. By default they share a fixed budget.
 	Limits consensus.Limits
 }
 
-func (config Config) validate() error {
+func (config Config[M]) validate() error {
 	switch ids := config.NodeIDs; {
 	case len(ids) < consensus.ReplicaCount:
 		return fmt.Errorf("a cluster needs at least %d nodes, got %d", consensus.ReplicaCount, len(ids))
@@ -80,16 +82,16 @@ func divideBudget(localShardCount int) consensus.Limits {
 }
 
 // Host runs the replicas that are placed on one server.
-type Host struct {
-	config    Config
+type Host[M statemachine.StateMachine] struct {
+	config    Config[M]
 	layout    *pb.ClusterLayout
 	placement []replicaSet
 	directory *datadir.Directory
 	// groups is indexed by shard, with nil for the shards placed elsewhere.
-	groups      []*Group
-	localGroups []*Group
+	groups      []*Group[M]
+	localGroups []*Group[M]
 	links       *peerLinks
-	reporter    *reporter
+	reporter    *reporter[M]
 
 	// failure ends with the first fatal error as its cause.
 	failure context.Context
@@ -97,7 +99,7 @@ type Host struct {
 }
 
 // Open locks and loads the data directory. Run must follow, and releases it.
-func Open(config Config) (*Host, error) {
+func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	config.NodeIDs = slices.Compact(slices.Sorted(slices.Values(config.NodeIDs)))
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -109,11 +111,11 @@ func Open(config Config) (*Host, error) {
 	if config.Limits == (consensus.Limits{}) {
 		config.Limits = divideBudget(len(shards))
 	}
-	h := &Host{
+	h := &Host[M]{
 		config:    config,
 		layout:    &pb.ClusterLayout{NodeIds: config.NodeIDs, ShardCount: int32(config.ShardCount)},
 		placement: placeShards(config.NodeIDs, config.ShardCount),
-		groups:    make([]*Group, config.ShardCount),
+		groups:    make([]*Group[M], config.ShardCount),
 	}
 	h.links = &peerLinks{
 		nodeID: config.NodeID, layout: h.layout, getConnection: config.GetConnection, refusals: map[uint64]time.Time{},
@@ -133,7 +135,7 @@ func Open(config Config) (*Host, error) {
 }
 
 // awaitResult waits for an operation that may never end if the disk fails.
-func (h *Host) awaitResult(result <-chan error) error {
+func (h *Host[M]) awaitResult(result <-chan error) error {
 	var err error
 	select {
 	case err = <-result:
@@ -149,10 +151,10 @@ func (h *Host) awaitResult(result <-chan error) error {
 	if errors.Is(err, datadir.ErrCorrupt) || pebble.IsCorruptionError(err) {
 		err = fmt.Errorf("%w; %s", err, consensus.RebuildAdvice)
 	}
-	if err != nil {
-		return fmt.Errorf("data directory %s: %w", h.config.Directory, filelimit.AnnotateError(err))
+	if err == nil || errors.Is(err, errRefusedByMajority) {
+		return err
 	}
-	return nil
+	return fmt.Errorf("data directory %s: %w", h.config.Directory, filelimit.AnnotateError(err))
 }
 
 // ListLocalShards returns the shards that have a replica on nodeID.
@@ -166,7 +168,7 @@ func ListLocalShards(nodeID uint64, nodeIDs []uint64, shardCount int) []int {
 	return shards
 }
 
-func (h *Host) load(shards []int) (err error) {
+func (h *Host[M]) load(shards []int) (err error) {
 	if h.directory, err = datadir.Open(h.config.FS, h.config.Directory); err != nil {
 		return err
 	}
@@ -185,7 +187,7 @@ func (h *Host) load(shards []int) (err error) {
 	return h.replaceMarker(record)
 }
 
-func (h *Host) closeStorage() (err error) {
+func (h *Host[M]) closeStorage() (err error) {
 	for _, group := range h.localGroups {
 		err = errors.Join(err, group.close())
 	}
@@ -197,13 +199,13 @@ func (h *Host) closeStorage() (err error) {
 
 // Register adds the service through which the other servers reach this one.
 // Its streams end only with their connections, so stop the server with Stop.
-func (h *Host) Register(server *grpc.Server) {
-	rpc.RegisterReplicationServiceServer(server, &service{host: h})
+func (h *Host[M]) Register(server *grpc.Server) {
+	rpc.RegisterReplicationServiceServer(server, &service[M]{host: h})
 }
 
 // Run runs the replicas until ctx ends or a fatal error occurs, which it
 // returns. It closes the state machines and releases the data directory.
-func (h *Host) Run(ctx context.Context) error {
+func (h *Host[M]) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.failure, cancel)()
@@ -232,13 +234,13 @@ func (h *Host) Run(ctx context.Context) error {
 type startFunc func(run func(context.Context) error)
 
 // Fail stops every replica and makes Run return err, unless an error came before.
-func (h *Host) Fail(err error) {
+func (h *Host[M]) Fail(err error) {
 	h.fail(err)
 }
 
 // HandOver moves the leadership of every shard to another server, where one can
 // take it. This server then seeks no leadership until it is restarted.
-func (h *Host) HandOver(ctx context.Context) {
+func (h *Host[M]) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	defer context.AfterFunc(h.failure, cancel)()
@@ -259,19 +261,19 @@ func (h *Host) HandOver(ctx context.Context) {
 }
 
 // IsReady reports whether every local replica is caught up, voting and in a quorum.
-func (h *Host) IsReady() bool {
-	return !slices.ContainsFunc(h.localGroups, func(group *Group) bool { return !group.view.Load().IsReady })
+func (h *Host[M]) IsReady() bool {
+	return !slices.ContainsFunc(h.localGroups, func(group *Group[M]) bool { return !group.view.Load().IsReady })
 }
 
 // GetRouting returns the immutable routes of all shards, and a channel that is
 // closed when they change.
-func (h *Host) GetRouting() (*pb.Routing, <-chan struct{}) {
+func (h *Host[M]) GetRouting() (*pb.Routing, <-chan struct{}) {
 	table := h.reporter.table.Load()
 	return table.routing, table.replaced
 }
 
 // GetGroup returns the local replica of a shard, or nil if there is none.
-func (h *Host) GetGroup(shard int) *Group {
+func (h *Host[M]) GetGroup(shard int) *Group[M] {
 	if shard < 0 || shard >= len(h.groups) {
 		return nil
 	}

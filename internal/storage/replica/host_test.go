@@ -112,23 +112,23 @@ func TestOpen_RefusesMismatchedDirectory(t *testing.T) {
 	node := c.nodes[1]
 	original := node.config
 	for name, test := range map[string]struct {
-		change   func(*Config)
+		change   func(*Config[*digestMachine])
 		expected string
 	}{
-		"node id":     {func(config *Config) { config.NodeID = 2 }, "belongs to node 1"},
-		"shard count": {func(config *Config) { config.ShardCount = 3 }, "--shards 2, but"},
-		"node set":    {func(config *Config) { config.NodeIDs = []uint64{1, 2, 4} }, "node ids [1 2 4]"},
-		"few nodes":   {func(config *Config) { config.NodeIDs = []uint64{1, 2} }, "at least 3 nodes"},
-		"format": {func(config *Config) {
+		"node id":     {func(config *Config[*digestMachine]) { config.NodeID = 2 }, "belongs to node 1"},
+		"shard count": {func(config *Config[*digestMachine]) { config.ShardCount = 3 }, "--shards 2, but"},
+		"node set":    {func(config *Config[*digestMachine]) { config.NodeIDs = []uint64{1, 2, 4} }, "node ids [1 2 4]"},
+		"few nodes":   {func(config *Config[*digestMachine]) { config.NodeIDs = []uint64{1, 2} }, "at least 3 nodes"},
+		"format": {func(config *Config[*digestMachine]) {
 			require.NoError(t, os.WriteFile(filepath.Join(config.Directory, "FORMAT"), []byte("format 9"), 0o600))
 		}, `FORMAT file has "format 9"`},
-		"missing node record": {func(config *Config) {
+		"missing node record": {func(config *Config[*digestMachine]) {
 			require.NoError(t, os.RemoveAll(filepath.Join(config.Directory, "NODE")))
 		}, "no NODE file"},
-		"corrupt node record": {func(config *Config) {
+		"corrupt node record": {func(config *Config[*digestMachine]) {
 			require.NoError(t, os.Truncate(filepath.Join(config.Directory, "NODE"), 20))
 		}, "NODE file is corrupt"},
-		"corrupt log": {func(config *Config) {
+		"corrupt log": {func(config *Config[*digestMachine]) {
 			file, err := os.OpenFile(filepath.Join(config.Directory, "shard-1/log/0000.segment"), os.O_WRONLY, 0)
 			require.NoError(t, err)
 			_, err = file.WriteString("damage")

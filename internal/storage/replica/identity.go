@@ -19,7 +19,7 @@ func describeLayout(layout *pb.ClusterLayout) string {
 
 // checkIdentity checks that the directory is this node's, or claims it if it is
 // unused. isCopy reports that its marker is not the file that the last start created.
-func (h *Host) checkIdentity() (record *pb.NodeRecord, isCopy bool, err error) {
+func (h *Host[M]) checkIdentity() (record *pb.NodeRecord, isCopy bool, err error) {
 	record, err = h.directory.LoadNodeRecord()
 	switch {
 	case err != nil:
@@ -38,7 +38,7 @@ func (h *Host) checkIdentity() (record *pb.NodeRecord, isCopy bool, err error) {
 	return record, false, h.directory.SaveNodeRecord(record)
 }
 
-func (h *Host) checkEmpty() error {
+func (h *Host[M]) checkEmpty() error {
 	hasShards, err := h.directory.HasShards()
 	if hasShards {
 		return errors.New("it has stored shards but no NODE file; " + consensus.RebuildAdvice)
@@ -46,14 +46,15 @@ func (h *Host) checkEmpty() error {
 	return err
 }
 
-func (h *Host) openLog(shard int) (*raftlog.Log, error) {
+func (h *Host[M]) openLog(shard int) (*raftlog.Log, error) {
 	return raftlog.Open(h.config.FS, h.directory.GetLogPath(shard), int64(h.config.Limits.SegmentBytes))
 }
 
 // discardUnusedLayout refuses a changed configuration, unless the directory has
 // never joined a cluster: a mistyped first start must be easy to correct.
-func (h *Host) discardUnusedLayout(record *pb.NodeRecord) error {
-	refusal := fmt.Errorf("it belongs to node %d of a cluster with %s, but this server is node %d with %s; these settings cannot change",
+func (h *Host[M]) discardUnusedLayout(record *pb.NodeRecord) error {
+	refusal := fmt.Errorf("it belongs to node %d of a cluster with %s, "+
+		"but this server is node %d with %s; these settings cannot change",
 		record.NodeId, describeLayout(record.Layout), h.config.NodeID, describeLayout(h.layout))
 	if len(record.FoundedShards) > 0 {
 		return refusal
@@ -70,7 +71,7 @@ func (h *Host) discardUnusedLayout(record *pb.NodeRecord) error {
 	return h.directory.RemoveShards()
 }
 
-func (h *Host) isCopy(record *pb.NodeRecord) (bool, error) {
+func (h *Host[M]) isCopy(record *pb.NodeRecord) (bool, error) {
 	identity, err := h.directory.ReadMarkerIdentity(record.MarkerName)
 	if (err != nil && !errors.Is(err, fs.ErrNotExist)) || identity == record.MarkerIdentity {
 		return false, err
@@ -80,7 +81,7 @@ func (h *Host) isCopy(record *pb.NodeRecord) (bool, error) {
 }
 
 // replaceMarker must follow the revocation of a copy's votes, since it erases the evidence.
-func (h *Host) replaceMarker(record *pb.NodeRecord) (err error) {
+func (h *Host[M]) replaceMarker(record *pb.NodeRecord) (err error) {
 	if record.MarkerName, record.MarkerIdentity, err = h.directory.CreateMarker(); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -32,6 +33,8 @@ const (
 	// refusalDelay separates the attempts to reach a peer that is configured differently.
 	refusalDelay = 2 * time.Second
 )
+
+var errRefusedByMajority = errors.New("a majority of the cluster refuses this server")
 
 // peerLinks opens the streams on which one node sends to the others. They are never relayed: a replica takes the
 // end of a stream for the loss of its sender.
@@ -110,7 +113,7 @@ func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 	}
 	l.refusals[peerID] = time.Now()
 	if len(l.refusals) > len(l.layout.NodeIds)/2 {
-		return fmt.Errorf("a majority of the cluster refuses this server: %s", reason)
+		return fmt.Errorf("%w: %s", errRefusedByMajority, reason)
 	}
 	return nil
 }

@@ -5,28 +5,30 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+
+	"outstep/internal/storage/statemachine"
 )
 
-type machine struct {
-	StateMachine
+type machine[M statemachine.StateMachine] struct {
+	state     M
 	directory string
 	// instanceID is new each time a state machine is opened.
 	instanceID string
 }
 
 // machineSet holds a replica's state machine and, briefly, its fetched replacement.
-type machineSet struct {
-	host             *Host
+type machineSet[M statemachine.StateMachine] struct {
+	host             *Host[M]
 	shard            int
-	current, fetched atomic.Pointer[machine]
+	current, fetched atomic.Pointer[machine[M]]
 
 	// usage is held shared by flushes and checkpoints, and exclusively to close current.
 	usage    sync.RWMutex
 	isClosed bool
 }
 
-func openMachineSet(host *Host, shard int, generation uint64) (*machineSet, error) {
-	set := &machineSet{host: host, shard: shard}
+func openMachineSet[M statemachine.StateMachine](host *Host[M], shard int, generation uint64) (*machineSet[M], error) {
+	set := &machineSet[M]{host: host, shard: shard}
 	current, err := set.open(generation)
 	if err != nil {
 		return nil, err
@@ -35,21 +37,21 @@ func openMachineSet(host *Host, shard int, generation uint64) (*machineSet, erro
 	return set, nil
 }
 
-func (s *machineSet) open(generation uint64) (*machine, error) {
+func (s *machineSet[M]) open(generation uint64) (*machine[M], error) {
 	directory := s.host.directory.GetStatePath(s.shard, generation)
 	stateMachine, err := s.host.config.OpenStateMachine(s.shard, directory)
 	if err != nil {
 		return nil, err
 	}
-	return &machine{StateMachine: stateMachine, directory: directory, instanceID: rand.Text()}, nil
+	return &machine[M]{state: stateMachine, directory: directory, instanceID: rand.Text()}, nil
 }
 
-func (s *machineSet) getCurrent() StateMachine {
-	return s.current.Load().StateMachine
+func (s *machineSet[M]) getCurrent() M {
+	return s.current.Load().state
 }
 
 // useCurrent keeps the current state machine open while use runs.
-func (s *machineSet) useCurrent(use func(*machine) error) error {
+func (s *machineSet[M]) useCurrent(use func(*machine[M]) error) error {
 	s.usage.RLock()
 	defer s.usage.RUnlock()
 	if s.isClosed {
@@ -59,27 +61,27 @@ func (s *machineSet) useCurrent(use func(*machine) error) error {
 }
 
 // installFetched runs after the log has durably switched to the fetched generation.
-func (s *machineSet) installFetched() error {
+func (s *machineSet[M]) installFetched() error {
 	s.usage.Lock()
 	defer s.usage.Unlock()
 	return s.destroy(s.current.Swap(s.fetched.Swap(nil)))
 }
 
-func (s *machineSet) discardFetched() error {
+func (s *machineSet[M]) discardFetched() error {
 	return s.destroy(s.fetched.Swap(nil))
 }
 
-func (s *machineSet) destroy(machine *machine) error {
-	return errors.Join(machine.Close(), s.host.config.FS.RemoveAll(machine.directory))
+func (s *machineSet[M]) destroy(machine *machine[M]) error {
+	return errors.Join(machine.state.Close(), s.host.config.FS.RemoveAll(machine.directory))
 }
 
-func (s *machineSet) close() error {
+func (s *machineSet[M]) close() error {
 	s.usage.Lock()
 	defer s.usage.Unlock()
 	s.isClosed = true
 	err := s.getCurrent().Close()
 	if fetched := s.fetched.Load(); fetched != nil {
-		err = errors.Join(err, fetched.Close())
+		err = errors.Join(err, fetched.state.Close())
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/silence"
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/statemachine"
 )
 
 const (
@@ -25,8 +26,8 @@ const (
 
 // reporter exchanges reports with every other server. From them it derives the
 // routes of all shards, and whether an empty shard may be founded.
-type reporter struct {
-	host     *Host
+type reporter[M statemachine.StateMachine] struct {
+	host     *Host[M]
 	table    atomic.Pointer[routingTable]
 	outgoing atomic.Pointer[outgoingReport]
 	isStale  contexts.Signal
@@ -47,14 +48,14 @@ type outgoingReport struct {
 	replaced chan struct{}
 }
 
-func newReporter(host *Host, record *pb.NodeRecord) *reporter {
-	r := &reporter{host: host, record: record, isStale: contexts.NewSignal(), reports: map[uint64]*pb.NodeReport{}}
+func newReporter[M statemachine.StateMachine](host *Host[M], record *pb.NodeRecord) *reporter[M] {
+	r := &reporter[M]{host: host, record: record, isStale: contexts.NewSignal(), reports: map[uint64]*pb.NodeReport{}}
 	r.table.Store(&routingTable{routing: r.buildTable(nil), replaced: make(chan struct{})})
 	r.outgoing.Store(&outgoingReport{replaced: make(chan struct{})})
 	return r
 }
 
-func (r *reporter) start(start startFunc) {
+func (r *reporter[M]) start(start startFunc) {
 	start(r.run)
 	for _, id := range r.host.config.NodeIDs {
 		if id != r.host.config.NodeID {
@@ -65,7 +66,7 @@ func (r *reporter) start(start startFunc) {
 	}
 }
 
-func (r *reporter) sendReports(ctx context.Context, send sendFunc) error {
+func (r *reporter[M]) sendReports(ctx context.Context, send sendFunc) error {
 	for ctx.Err() == nil {
 		outgoing := r.outgoing.Load()
 		if err := send(&pb.DeliverRequest{Report: outgoing.report}); err != nil {
@@ -85,7 +86,7 @@ func awaitReportInterval(ctx context.Context, changed <-chan struct{}) {
 }
 
 // receiveReports keeps a peer's latest report until its stream ends or falls silent.
-func (r *reporter) receiveReports(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
+func (r *reporter[M]) receiveReports(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
 	defer r.setReport(peerID, nil)
 	expiry := silence.NewTimer(reportTimeout, func() { r.setReport(peerID, nil) })
 	defer expiry.Stop()
@@ -100,7 +101,7 @@ func (r *reporter) receiveReports(peerID uint64, stream rpc.ReplicationService_D
 }
 
 // setReport records a peer's report, or with nil that the peer has none.
-func (r *reporter) setReport(peerID uint64, report *pb.NodeReport) {
+func (r *reporter[M]) setReport(peerID uint64, report *pb.NodeReport) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !proto.Equal(r.reports[peerID], report) {
@@ -109,7 +110,7 @@ func (r *reporter) setReport(peerID uint64, report *pb.NodeReport) {
 	r.reports[peerID] = report
 }
 
-func (r *reporter) listPeerReports() []*pb.NodeReport {
+func (r *reporter[M]) listPeerReports() []*pb.NodeReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var reports []*pb.NodeReport
@@ -121,7 +122,7 @@ func (r *reporter) listPeerReports() []*pb.NodeReport {
 	return reports
 }
 
-func (r *reporter) run(ctx context.Context) error {
+func (r *reporter[M]) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := r.refresh(); err != nil {
 			return err
@@ -131,7 +132,7 @@ func (r *reporter) run(ctx context.Context) error {
 	return nil
 }
 
-func (r *reporter) refresh() error {
+func (r *reporter[M]) refresh() error {
 	peerReports := r.listPeerReports()
 	own := r.makeReport(peerReports)
 	if previous := r.outgoing.Load(); !proto.Equal(previous.report, own) {
@@ -156,7 +157,7 @@ func (r *reporter) refresh() error {
 }
 
 // makeReport combines what the local replicas know with peerReports.
-func (r *reporter) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
+func (r *reporter[M]) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 	routes := map[int32]*pb.ShardRoute{}
 	founded := slices.Clone(r.record.FoundedShards)
 	for _, report := range peerReports {
@@ -184,7 +185,7 @@ func (r *reporter) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 	return own
 }
 
-func (r *reporter) buildTable(own *pb.NodeReport) *pb.Routing {
+func (r *reporter[M]) buildTable(own *pb.NodeReport) *pb.Routing {
 	routing := &pb.Routing{NodeId: r.host.config.NodeID}
 	for shard, replicas := range r.host.placement {
 		route := own.GetRoutes()[int32(shard)]

@@ -6,14 +6,15 @@ import (
 
 	"outstep/internal/rpc"
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/statemachine"
 )
 
-type service struct {
+type service[M statemachine.StateMachine] struct {
 	rpc.UnimplementedReplicationServiceServer
-	host *Host
+	host *Host[M]
 }
 
-func (s *service) Deliver(stream rpc.ReplicationService_DeliverServer) error {
+func (s *service[M]) Deliver(stream rpc.ReplicationService_DeliverServer) error {
 	request, err := stream.Recv()
 	if err != nil {
 		return err
@@ -32,11 +33,11 @@ func (s *service) Deliver(stream rpc.ReplicationService_DeliverServer) error {
 	return group.receiveMessages(header.From, stream)
 }
 
-func (s *service) DeliverEntries(stream rpc.ReplicationService_DeliverEntriesServer) error {
+func (s *service[M]) DeliverEntries(stream rpc.ReplicationService_DeliverEntriesServer) error {
 	return s.Deliver(stream)
 }
 
-func (g *Group) receiveMessages(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
+func (g *Group[M]) receiveMessages(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
 	outbox := g.outboxes[peerID]
 	if outbox == nil {
 		return status.Errorf(codes.InvalidArgument, "shard %d is not placed on node %d", g.shard, peerID)
@@ -56,7 +57,7 @@ func (g *Group) receiveMessages(peerID uint64, stream rpc.ReplicationService_Del
 	}
 }
 
-func (s *service) FetchCheckpoint(stream rpc.ReplicationService_FetchCheckpointServer) error {
+func (s *service[M]) FetchCheckpoint(stream rpc.ReplicationService_FetchCheckpointServer) error {
 	request, err := stream.Recv()
 	if err != nil {
 		return err
@@ -68,7 +69,7 @@ func (s *service) FetchCheckpoint(stream rpc.ReplicationService_FetchCheckpointS
 	return group.sendCheckpoint(stream.Context(), stream)
 }
 
-func (s *service) findGroup(shard int32) (*Group, error) {
+func (s *service[M]) findGroup(shard int32) (*Group[M], error) {
 	if group := s.host.GetGroup(int(shard)); group != nil {
 		return group, nil
 	}
