@@ -27,7 +27,9 @@ func (limit Limit) Describe() string {
 }
 
 // IsExceeded reports whether err comes from a lack of file descriptors.
-func IsExceeded(err error) bool { return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) }
+func IsExceeded(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
 
 // AnnotateError adds the name of the limit to an error for which IsExceeded is true.
 func AnnotateError(err error) error {

@@ -37,7 +37,8 @@ func divideFiles(limit filelimit.Limit, nodeCount, localShardCount int) (fileBud
 	fixedCount := processFileCount + localShardCount*shardFileCount + outgoingCount + incomingCount
 	dividedCount := int(limit) - fixedCount
 	if dividedCount < minDividedFileCount {
-		return fileBudget{}, fmt.Errorf("a server with %d replicas in a cluster of %d needs %d file descriptors, but %s",
+		return fileBudget{}, fmt.Errorf(
+			"a server with %d replicas in a cluster of %d needs %d file descriptors, but %s",
 			localShardCount, nodeCount, fixedCount+minDividedFileCount, limit.Describe())
 	}
 	share := min(dividedCount/8, maxShareFileCount)

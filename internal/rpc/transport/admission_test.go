@@ -37,7 +37,8 @@ func TestAdmission_ReservesAllSocketsOfAWorkerAndAdmitsEveryPeer(t *testing.T) {
 	}
 
 	workers[0].Close()
-	require.Eventually(t, func() bool { return errors.Join(callNode(t, third)...) == nil }, time.Minute, time.Millisecond)
+	isAdmitted := func() bool { return errors.Join(callNode(t, third)...) == nil }
+	require.Eventually(t, isAdmitted, time.Minute, time.Millisecond)
 }
 
 func TestAdmission_ClosesIdleSocketsForAPeer(t *testing.T) {

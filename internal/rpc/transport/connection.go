@@ -31,6 +31,7 @@ const (
 )
 
 var trafficClasses = map[string]trafficClass{
+	rpc.ShardService_Save_FullMethodName:                 bulkClass,
 	rpc.ReplicationService_Deliver_FullMethodName:        controlClass,
 	rpc.ShardService_WatchRouting_FullMethodName:         controlClass,
 	rpc.ShardService_GetNodeStatus_FullMethodName:        controlClass,

@@ -119,7 +119,9 @@ func callNode(t *testing.T, connection *Connection) []error {
 
 func TestListen_ServesBothProtocolsOnOnePort(t *testing.T) {
 	certFile, keyFile := certificates.WriteCertificate(t)
-	for scheme, security := range map[string]Security{"http": {}, "https": {CertFile: certFile, KeyFile: keyFile, CAFile: certFile}} {
+	for scheme, security := range map[string]Security{
+		"http": {}, "https": {CertFile: certFile, KeyFile: keyFile, CAFile: certFile},
+	} {
 		address := startNode(t, security, ampleLimits)
 		idle, err := net.Dial("tcp", address) // must not delay later connections
 		require.NoError(t, err)

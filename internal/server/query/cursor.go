@@ -42,7 +42,9 @@ type scanCursor struct {
 }
 
 // readRecord returns nil without an error if cursor.asStored is set and the expected record is not saved.
-func (cursor *scanCursor) readRecord(ctx context.Context, expected world.AgentStep, record *world.Record) ([]byte, error) {
+func (cursor *scanCursor) readRecord(
+	ctx context.Context, expected world.AgentStep, record *world.Record,
+) ([]byte, error) {
 	for failureCount := 0; ; {
 		batch := cursor.stream.batch
 		if len(batch) == 0 {
@@ -70,7 +72,8 @@ func (cursor *scanCursor) readRecord(ctx context.Context, expected world.AgentSt
 		}
 		// A replacement stream repeats the beginning of the current step.
 		if record.Step != expected.Step || record.Agent > expected.Agent {
-			return nil, fmt.Errorf("shard %d returned record %+v instead of %+v", cursor.shard, record.AgentStep, expected)
+			return nil, fmt.Errorf("shard %d returned record %+v instead of %+v",
+				cursor.shard, record.AgentStep, expected)
 		}
 	}
 }
@@ -105,7 +108,7 @@ func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) (err 
 		FirstStep: int32(step), LastStep: int32(cursor.lastStep), AsStored: cursor.asStored,
 	}
 	var hasAnswer atomic.Bool
-	cursor.stream, err = readShard(ctx, cursor.cluster, cursor.shard, 0, func(attemptCtx context.Context, reader shardReader) (*scanStream, error) {
+	open := func(attemptCtx context.Context, reader shardReader) (*scanStream, error) {
 		stream := startScanStream(ctx, reader, request)
 		err := stream.receiveBatch(attemptCtx, unavailableTimeout)
 		if cursor.isComplete(err) {
@@ -118,7 +121,8 @@ func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) (err 
 			stream.cancel()
 		}
 		return stream, err
-	})
+	}
+	cursor.stream, err = readShard(ctx, cursor.cluster, cursor.shard, 0, open)
 	return err
 }
 

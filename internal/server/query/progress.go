@@ -24,12 +24,15 @@ func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progr
 	}
 	progress.MaxStep = max(earlier.MaxStep, progress.MinStep)
 	spec := run.GetSpec()
-	progress.SavedSteps = min(progress.SavedSteps, int64(progress.MaxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
+	progress.SavedSteps = min(progress.SavedSteps,
+		int64(progress.MaxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
 	return progress, nil
 }
 
 // WaitForStep reports whether every clock reaches step within wait.
-func (cluster *Cluster) WaitForStep(ctx context.Context, run *pb.Run, step world.Step, wait time.Duration) (bool, error) {
+func (cluster *Cluster) WaitForStep(
+	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
+) (bool, error) {
 	progress, err := cluster.sumProgress(ctx, run, step, wait)
 	return err == nil && world.Step(progress.GetMinStep()) >= step, err
 }
@@ -43,14 +46,18 @@ func (cluster *Cluster) readProgress(
 	ctx context.Context, shard int, uid world.RunUID, step world.Step, wait time.Duration,
 ) (*pb.Progress, error) {
 	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*pb.Progress, error) {
-		return reader.GetProgress(ctx, &pb.GetProgressRequest{Run: newShardRun(shard, uid), WaitForStep: int32(step), Wait: wait})
+		return reader.GetProgress(ctx, &pb.GetProgressRequest{
+			Run: newShardRun(shard, uid), WaitForStep: int32(step), Wait: wait,
+		})
 	}
 	return pollShard(ctx, cluster, shard, wait, read, func(progress *pb.Progress, err error) bool {
 		return err == nil && world.Step(progress.GetMinStep()) < step
 	})
 }
 
-func (cluster *Cluster) sumProgress(ctx context.Context, run *pb.Run, step world.Step, wait time.Duration) (*pb.Progress, error) {
+func (cluster *Cluster) sumProgress(
+	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
+) (*pb.Progress, error) {
 	shards := make([]*pb.Progress, cluster.getShardCount())
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range shards {

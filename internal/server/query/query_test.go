@@ -66,7 +66,9 @@ func failEvery(interval int64, fail func(context.Context, int32) error) func(con
 	}
 }
 
-func (f *fixture) requireRead(t *testing.T, step world.Step, wait time.Duration, expectedCode codes.Code, expectedDuration time.Duration) {
+func (f *fixture) requireRead(
+	t *testing.T, step world.Step, wait time.Duration, expectedCode codes.Code, expectedDuration time.Duration,
+) {
 	t.Helper()
 	startTime := time.Now()
 	record, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: 4, Step: step}, wait)
@@ -209,7 +211,8 @@ func TestScansResumeOnAnotherReplica(t *testing.T) {
 		// Runs of 1 and 2 agents leave a shard empty.
 		for agentCount := int32(1); agentCount <= testAgentCount; agentCount++ {
 			runInVirtualTime(t, func(t *testing.T, f *fixture) {
-				f.local.Intercept, f.leader.Intercept, f.follower.Intercept = failEvery(5, fail), failEvery(2, fail), failEvery(6, fail)
+				f.local.Intercept, f.leader.Intercept = failEvery(5, fail), failEvery(2, fail)
+				f.follower.Intercept = failEvery(6, fail)
 				requireCompleteScan(t, f.Cluster, f.state.SubmitRun(testUID, agentCount))
 				require.NotZero(t, f.follower.MessageCount.Load())
 			})
@@ -266,7 +269,9 @@ func TestRemoteStreamsReportTheirEndAndTheirFailure(t *testing.T) {
 	run := state.SubmitRun(testUID, testAgentCount)
 	state.SetClocks(testClock)
 	addresses := map[uint64]string{}
-	for nodeID, node := range map[uint64]*fakeshards.Node{2: {State: &state}, 3: {State: &state, Intercept: failEvery(5, refuseMessage)}} {
+	for nodeID, node := range map[uint64]*fakeshards.Node{
+		2: {State: &state}, 3: {State: &state, Intercept: failEvery(5, refuseMessage)},
+	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server := grpc.NewServer()

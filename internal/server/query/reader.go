@@ -46,7 +46,9 @@ func (reader remoteReader) ListAgentIDs(request *pb.ShardRun, output grpc.Server
 	return forwardStream(reader.client.ListAgentIDs, request, output)
 }
 
-func (reader remoteReader) ScanRecords(request *pb.ScanRecordsRequest, output grpc.ServerStreamingServer[pb.RecordBatch]) error {
+func (reader remoteReader) ScanRecords(
+	request *pb.ScanRecordsRequest, output grpc.ServerStreamingServer[pb.RecordBatch],
+) error {
 	return forwardStream(reader.client.ScanRecords, request, output)
 }
 
@@ -73,7 +75,9 @@ type callbackStream[Message any] struct {
 	receive func(*Message) error
 }
 
-func newCallbackStream[Message any](ctx context.Context, receive func(*Message) error) grpc.ServerStreamingServer[Message] {
+func newCallbackStream[Message any](
+	ctx context.Context, receive func(*Message) error,
+) grpc.ServerStreamingServer[Message] {
 	return callbackStream[Message]{ctx: ctx, receive: receive}
 }
 

@@ -29,7 +29,9 @@ func (cluster *Cluster) GetRecord(
 		_, err = world.DecodeRecord(batch.GetRecords(), record)
 		return record, err
 	}
-	return pollShard(ctx, cluster, shard, wait, read, func(_ *world.Record, err error) bool { return status.Code(err) == codes.FailedPrecondition })
+	return pollShard(ctx, cluster, shard, wait, read, func(_ *world.Record, err error) bool {
+		return status.Code(err) == codes.FailedPrecondition
+	})
 }
 
 // RecordVisitor receives a record and its encoding.
@@ -74,7 +76,8 @@ func (cluster *Cluster) scanShards(
 	var record world.Record
 	for step := firstStep; step <= lastStep; step++ {
 		for agent := range world.AgentIndex(agentCount) {
-			encoded, err := cursors[agent.GetShard(shardCount)].readRecord(ctx, world.AgentStep{Agent: agent, Step: step}, &record)
+			key := world.AgentStep{Agent: agent, Step: step}
+			encoded, err := cursors[agent.GetShard(shardCount)].readRecord(ctx, key, &record)
 			if encoded != nil {
 				err = visit(&record, encoded)
 			}

@@ -33,7 +33,8 @@ type fallbackReplica struct {
 // listReplicas returns the shard's nodes: a recent fallback first, then this node, then the leader.
 func (cluster *Cluster) listReplicas(shard int) []uint64 {
 	var fallbackID uint64
-	if value, ok := cluster.fallbacks.Load(shard); ok && time.Since(value.(fallbackReplica).answerTime) < fallbackDuration {
+	value, ok := cluster.fallbacks.Load(shard)
+	if ok && time.Since(value.(fallbackReplica).answerTime) < fallbackDuration {
 		fallbackID = value.(fallbackReplica).nodeID
 	}
 	route := cluster.GetRouting().GetShards()[shard]
@@ -56,17 +57,20 @@ func (cluster *Cluster) avoidReplica(shard int, reader shardReader) {
 // isConclusive reports whether every replica would give the same outcome.
 func isConclusive(err error) bool {
 	code := status.Code(err)
-	return code == codes.OK || code == codes.NotFound || code == codes.FailedPrecondition || code == codes.InvalidArgument
+	return code == codes.OK || code == codes.NotFound ||
+		code == codes.FailedPrecondition || code == codes.InvalidArgument
 }
 
 func newUnavailableError(shard int, cause error) error {
-	return status.Errorf(codes.Unavailable, "no replica of shard %d could answer: %s", shard, status.Convert(cause).Message())
+	return status.Errorf(codes.Unavailable, "no replica of shard %d could answer: %s",
+		shard, status.Convert(cause).Message())
 }
 
 // readShard returns the first conclusive answer of the shard's replicas. It adds
 // a replica when one fails or after fallbackDelay. read may block for wait.
 func readShard[Result any](
-	ctx context.Context, cluster *Cluster, shard int, wait time.Duration, read func(context.Context, shardReader) (Result, error),
+	ctx context.Context, cluster *Cluster, shard int, wait time.Duration,
+	read func(context.Context, shardReader) (Result, error),
 ) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait+unavailableTimeout)
 	defer cancel()
@@ -119,14 +123,16 @@ func readShard[Result any](
 // pollShard repeats a blocking read while its outcome is pending, for at most wait in total.
 func pollShard[Result any](
 	ctx context.Context, cluster *Cluster, shard int, wait time.Duration,
-	read func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (Result, error), isPending func(Result, error) bool,
+	read func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (Result, error),
+	isPending func(Result, error) bool,
 ) (Result, error) {
 	for deadline := time.Now().Add(wait); ; {
 		replicaWait := min(wait, maxReplicaWait)
 		replicaDeadline := time.Now().Add(replicaWait)
-		result, err := readShard(ctx, cluster, shard, replicaWait, func(ctx context.Context, reader shardReader) (Result, error) {
+		readReplica := func(ctx context.Context, reader shardReader) (Result, error) {
 			return read(ctx, reader, durationpb.New(max(0, time.Until(replicaDeadline))))
-		})
+		}
+		result, err := readShard(ctx, cluster, shard, replicaWait, readReplica)
 		if wait = time.Until(deadline); wait <= 0 || !isPending(result, err) {
 			return result, err
 		}

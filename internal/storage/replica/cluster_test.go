@@ -168,7 +168,9 @@ func startCluster(t testing.TB, nodeCount, shardCount int) *testCluster {
 func (c *testCluster) dial(id uint64) *grpc.ClientConn {
 	connection, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(8<<20), grpc.WithStaticConnWindowSize(16<<20),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, MaxDelay: 500 * time.Millisecond, Multiplier: 2}, MinConnectTimeout: testTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: testTimeout, Backoff: backoff.Config{
+			BaseDelay: 50 * time.Millisecond, MaxDelay: 500 * time.Millisecond, Multiplier: 2,
+		}}),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			if node := c.nodes[id]; node != nil {
 				if address := node.address.Load(); address != nil {
@@ -185,7 +187,9 @@ func (c *testCluster) tryStart(id uint64) error {
 	node := c.nodes[id]
 	config, connections := node.config, map[uint64]*grpc.ClientConn{}
 	config.GetConnection = func(id uint64) grpc.ClientConnInterface { return connections[id] }
-	config.OpenStateMachine = func(_ int, directory string) (*digestMachine, error) { return openDigestMachine(config.FS, directory) }
+	config.OpenStateMachine = func(_ int, directory string) (*digestMachine, error) {
+		return openDigestMachine(config.FS, directory)
+	}
 	host, err := Open(config)
 	if err != nil {
 		return err
@@ -195,7 +199,8 @@ func (c *testCluster) tryStart(id uint64) error {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
-	server := grpc.NewServer(grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(16<<20), grpc.WaitForHandlers(true))
+	server := grpc.NewServer(grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(16<<20),
+		grpc.WaitForHandlers(true))
 	host.Register(server)
 	go func() { _ = server.Serve(listener) }()
 	node.address.Store(new(listener.Addr().String()))

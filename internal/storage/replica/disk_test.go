@@ -35,7 +35,8 @@ func TestHost_EmptyDiskIsRebuiltFromCheckpoint(t *testing.T) {
 		c.start(id)
 		c.write(0, 100)
 		c.requireConverged()
-		require.NotEqual(t, node.host.directory.GetStatePath(0, 0), node.host.GetGroup(0).machines.current.Load().directory)
+		require.NotEqual(t, node.host.directory.GetStatePath(0, 0),
+			node.host.GetGroup(0).machines.current.Load().directory)
 	}
 	c.stopAll()
 	c.startAll()
@@ -139,7 +140,9 @@ func TestHost_DiskFailureStopsReplicaWithoutAcknowledgment(t *testing.T) {
 		err     error
 	}{
 		"failed fsync": {isSync, syscall.EIO},
-		"full disk":    {func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt }, syscall.ENOSPC},
+		"full disk": {func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+		}, syscall.ENOSPC},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -154,7 +157,8 @@ func TestHost_DiskFailureStopsReplicaWithoutAcknowledgment(t *testing.T) {
 			c.stop(follower%3 + 1)
 			faultyID.Store(follower)
 			results := make(chan error, 1)
-			c.nodes[leader].host.GetGroup(0).Propose(term, []byte("needs the follower"), func(err error) { results <- err })
+			c.nodes[leader].host.GetGroup(0).Propose(term, []byte("needs the follower"),
+				func(err error) { results <- err })
 			require.ErrorContains(t, c.waitForExit(follower), test.err.Error())
 			require.ErrorIs(t, <-results, ErrNotLeader)
 		})

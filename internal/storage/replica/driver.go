@@ -152,7 +152,9 @@ func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 			err = g.machines.discardFetched()
 		case consensus.ApplyEntries:
 			for _, entry := range task.Entries {
-				entries = append(entries, statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+				entries = append(entries, statemachine.Entry{
+					Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data,
+				})
 			}
 			if i+1 == taskCount || tasks[i+1].Kind != consensus.ApplyEntries {
 				err, entries = g.machines.getCurrent().Apply(entries), nil

@@ -46,7 +46,8 @@ func TestHost_RoutesAllShardsWithBalancedLeaders(t *testing.T) {
 		c.waitUntil("every route names the preferred leader and three voters", func() bool {
 			routing, _ := node.host.GetRouting()
 			for shard, route := range routing.Shards {
-				if route.Leader == 0 || len(route.Voters) != 3 || (shard != 0 && route.Leader != node.host.placement[shard][0]) {
+				if route.Leader == 0 || len(route.Voters) != 3 ||
+					(shard != 0 && route.Leader != node.host.placement[shard][0]) {
 					return false
 				}
 			}
@@ -117,8 +118,10 @@ func TestOpen_RefusesMismatchedDirectory(t *testing.T) {
 	}{
 		"node id":     {func(config *Config[*digestMachine]) { config.NodeID = 2 }, "belongs to node 1"},
 		"shard count": {func(config *Config[*digestMachine]) { config.ShardCount = 3 }, "--shards 2, but"},
-		"node set":    {func(config *Config[*digestMachine]) { config.NodeIDs = []uint64{1, 2, 4} }, "node ids [1 2 4]"},
-		"few nodes":   {func(config *Config[*digestMachine]) { config.NodeIDs = []uint64{1, 2} }, "at least 3 nodes"},
+		"node set": {func(config *Config[*digestMachine]) {
+			config.NodeIDs = []uint64{1, 2, 4}
+		}, "node ids [1 2 4]"},
+		"few nodes": {func(config *Config[*digestMachine]) { config.NodeIDs = []uint64{1, 2} }, "at least 3 nodes"},
 		"format": {func(config *Config[*digestMachine]) {
 			require.NoError(t, os.WriteFile(filepath.Join(config.Directory, "FORMAT"), []byte("format 9"), 0o600))
 		}, `FORMAT file has "format 9"`},

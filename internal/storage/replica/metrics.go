@@ -13,10 +13,12 @@ var (
 	durationBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
 
 	logWriteSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "outstep_raft_log_write_seconds", Help: "Time to write and sync one batch of the Raft log.", Buckets: durationBuckets,
+		Name: "outstep_raft_log_write_seconds", Help: "Time to write and sync one batch of the Raft log.",
+		Buckets: durationBuckets,
 	})
 	applySeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "outstep_raft_apply_seconds", Help: "Time to apply one batch of committed entries.", Buckets: durationBuckets,
+		Name: "outstep_raft_apply_seconds", Help: "Time to apply one batch of committed entries.",
+		Buckets: durationBuckets,
 	})
 	checkpointCount = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "outstep_raft_checkpoints_fetched_total", Help: "Checkpoints that this server has copied from a peer.",

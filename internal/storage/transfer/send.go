@@ -56,7 +56,8 @@ func Send(stream SenderStream, fs vfs.FS, directory string, manifest *pb.Checkpo
 			return err
 		}
 		if request.FileIndex < 0 || int(request.FileIndex) >= len(manifest.Files) {
-			return fmt.Errorf("file_index %d is outside the manifest of %d files", request.FileIndex, len(manifest.Files))
+			return fmt.Errorf("file_index %d is outside the manifest of %d files",
+				request.FileIndex, len(manifest.Files))
 		}
 		file := manifest.Files[request.FileIndex]
 		if err := sendFile(stream, fs, fs.PathJoin(directory, file.Name), file.Size, request); err != nil {
@@ -87,7 +88,8 @@ func sendFile(stream SenderStream, fs vfs.FS, path string, size int64, request *
 			return err
 		}
 		_, _ = digest.Write(data)
-		if err := stream.Send(&pb.CheckpointResponse{Offset: offset, Data: data, Checksum: digest.Sum64()}); err != nil {
+		chunk := &pb.CheckpointResponse{Offset: offset, Data: data, Checksum: digest.Sum64()}
+		if err := stream.Send(chunk); err != nil {
 			return err
 		}
 		if offset += int64(len(data)); offset == size {

@@ -49,13 +49,17 @@ func (p pipeEnd[Sent, Received]) Recv() (message Received, err error) {
 
 // copyDirectory returns the number of data bytes sent. tamper may change a
 // response or fail the stream, given the number of bytes before that response.
-func copyDirectory(t *testing.T, source string, receiver *Receiver, tamper func(*pb.CheckpointResponse, int) error) (byteCount int, err error) {
+func copyDirectory(
+	t *testing.T, source string, receiver *Receiver, tamper func(*pb.CheckpointResponse, int) error,
+) (byteCount int, err error) {
 	files, err := ListFiles(vfs.Default, source, source)
 	require.NoError(t, err)
 	requests, responses := make(chan *pb.CheckpointRequest, pipelineDepth), make(chan *pb.CheckpointResponse)
 	closed, sendResult := make(chan struct{}), make(chan error)
 	go func() {
-		end := pipeEnd[*pb.CheckpointResponse, *pb.CheckpointRequest]{sent: responses, received: requests, closed: closed}
+		end := pipeEnd[*pb.CheckpointResponse, *pb.CheckpointRequest]{
+			sent: responses, received: requests, closed: closed,
+		}
 		sendResult <- Send(end, vfs.Default, source, &pb.CheckpointManifest{Files: files})
 	}()
 	_, err = receiver.Receive(pipeEnd[*pb.CheckpointRequest, *pb.CheckpointResponse]{
@@ -117,7 +121,8 @@ func TestReceive_ResumesWithinFileAndReplacesDifferentContent(t *testing.T) {
 	writeRandomFile(t, source, "a", 3*chunkSize, 1)
 	writeRandomFile(t, source, "b", 100, 2)
 	writeRandomFile(t, destination, "b", 100, 3)
-	_, err := copyDirectory(t, source, NewReceiver(vfs.Default, destination), func(_ *pb.CheckpointResponse, byteCount int) error {
+	interrupted := NewReceiver(vfs.Default, destination)
+	_, err := copyDirectory(t, source, interrupted, func(_ *pb.CheckpointResponse, byteCount int) error {
 		if byteCount == 2*chunkSize {
 			return io.ErrClosedPipe
 		}
@@ -135,7 +140,8 @@ func TestReceive_ResumesWithinFileAndReplacesDifferentContent(t *testing.T) {
 func TestReceive_ReportsErrors(t *testing.T) {
 	source := t.TempDir()
 	writeRandomFile(t, source, "a", 100, 1)
-	_, err := copyDirectory(t, source, NewReceiver(vfs.NewMem(), "/copy"), func(response *pb.CheckpointResponse, _ int) error {
+	newReceiver := func() *Receiver { return NewReceiver(vfs.NewMem(), "/copy") }
+	_, err := copyDirectory(t, source, newReceiver(), func(response *pb.CheckpointResponse, _ int) error {
 		if len(response.Data) > 0 {
 			response.Data[7] ^= 1
 		}
@@ -143,7 +149,7 @@ func TestReceive_ReportsErrors(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "checksum mismatch")
 
-	_, err = copyDirectory(t, source, NewReceiver(vfs.NewMem(), "/copy"), func(response *pb.CheckpointResponse, _ int) error {
+	_, err = copyDirectory(t, source, newReceiver(), func(response *pb.CheckpointResponse, _ int) error {
 		response.Manifest = &pb.CheckpointManifest{Files: []*pb.CheckpointFile{{Name: "../a"}}}
 		return nil
 	})
