@@ -54,14 +54,20 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.local.ServerCount, "server-count", 3, "start `N` servers")
 	flags.IntVar(&options.local.ShardCount, "shards", 1, "create `N` shards")
 	flags.IntVar(&options.local.StubCount, "stub-count", 0, "start `N` stubs (default: as many as the slots need)")
-	flags.StringVar(&options.local.Directory, "temp-dir", ".", "keep the servers' data in a temporary directory under `DIR`")
-	flags.StringSliceVar(&options.servers, "servers", nil, "use the running cluster at `HOST:PORT,...` and start no process")
-	flags.StringSliceVar(&options.stubs, "stubs", nil, "with --servers: every stub, as `HOST:PORT,...`; workers call these unless model.url is set")
+	flags.StringVar(&options.local.Directory, "temp-dir", ".",
+		"keep the servers' data in a temporary directory under `DIR`")
+	flags.StringSliceVar(&options.servers, "servers", nil,
+		"use the running cluster at `HOST:PORT,...` and start no process")
+	flags.StringSliceVar(&options.stubs, "stubs", nil,
+		"with --servers: every stub, as `HOST:PORT,...`; workers call these unless model.url is set")
 	flags.StringVar(&options.runName, "run-id", "", "name the run `ID` (default: bench-TIMESTAMP)")
 	flags.BoolVar(&options.measureReads, "read-latency", false, "time point reads and snapshots during the run")
-	flags.BoolVar(&options.measureDispatch, "dispatch-latency", false, "time from the last blocking response to the dependent call")
+	flags.BoolVar(&options.measureDispatch, "dispatch-latency", false,
+		"time from the last blocking response to the dependent call")
 	command.MarkFlagsRequiredTogether("servers", "stubs")
-	for _, localFlag := range []string{"slots", "server-count", "shards", "stub-count", "temp-dir", "time-scale", "redraw-share"} {
+	for _, localFlag := range []string{
+		"slots", "server-count", "shards", "stub-count", "temp-dir", "time-scale", "redraw-share",
+	} {
 		command.MarkFlagsMutuallyExclusive("servers", localFlag)
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -105,7 +111,9 @@ func (options *benchOptions) validateFlags() error {
 	)
 }
 
-func (options *benchOptions) measureLocalCluster(ctx context.Context, loaded *scenario.Scenario, security transport.Security) (report *bench.Report, err error) {
+func (options *benchOptions) measureLocalCluster(
+	ctx context.Context, loaded *scenario.Scenario, security transport.Security,
+) (report *bench.Report, err error) {
 	local := options.local
 	local.SecurityFlags, local.GenerateToken = options.security.formatArguments(), security.Token == ""
 	local.Stub = stub.Options{TimeScale: loaded.TimeScale, RedrawShare: loaded.RedrawShare}
@@ -133,7 +141,8 @@ func (options *benchOptions) measureLocalCluster(ctx context.Context, loaded *sc
 		return nil, cmp.Or(context.Cause(clusterContext), err)
 	}
 	config.StubURLs = cluster.GetStubURLs()
-	config.ServerProbes, config.WorkerProbes, config.StubProbes = newProbes(cluster.Servers), newProbes(cluster.Workers), newProbes(cluster.Stubs)
+	config.ServerProbes, config.WorkerProbes = newProbes(cluster.Servers), newProbes(cluster.Workers)
+	config.StubProbes = newProbes(cluster.Stubs)
 	return bench.Run(clusterContext, config)
 }
 
@@ -144,8 +153,11 @@ func newProbes(processes []*localcluster.Process) (probes []bench.Probe) {
 	return probes
 }
 
-func (options *benchOptions) measureRunningCluster(ctx context.Context, loaded *scenario.Scenario, security transport.Security) (*bench.Report, error) {
-	if err := cmp.Or(checkAddresses("servers", options.servers...), checkAddresses("stubs", options.stubs...)); err != nil {
+func (options *benchOptions) measureRunningCluster(
+	ctx context.Context, loaded *scenario.Scenario, security transport.Security,
+) (*bench.Report, error) {
+	err := cmp.Or(checkAddresses("servers", options.servers...), checkAddresses("stubs", options.stubs...))
+	if err != nil {
 		return nil, err
 	}
 	config, err := options.buildConfig(ctx, loaded, options.servers, security)
@@ -168,12 +180,15 @@ func (options *benchOptions) measureRunningCluster(ctx context.Context, loaded *
 	return bench.Run(ctx, config)
 }
 
-func (options *benchOptions) buildConfig(ctx context.Context, loaded *scenario.Scenario, servers []string, security transport.Security) (bench.Config, error) {
+func (options *benchOptions) buildConfig(
+	ctx context.Context, loaded *scenario.Scenario, servers []string, security transport.Security,
+) (bench.Config, error) {
 	connection, err := client.New(servers, security)
 	if err != nil {
 		return bench.Config{}, inputError{err}
 	}
-	slog.Info("waiting for the cluster", "servers", servers, "workers", options.local.WorkerCount, "run", options.runName)
+	slog.Info("waiting for the cluster", "servers", servers, "workers", options.local.WorkerCount, "run",
+		options.runName)
 	config, err := bench.NewConfig(ctx, connection, options.runName, loaded, options.local.WorkerCount)
 	config.MeasureReads, config.MeasureDispatch = options.measureReads, options.measureDispatch
 	return config, err

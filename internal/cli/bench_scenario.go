@@ -34,7 +34,8 @@ func (flags *benchScenarioFlags) register(command *cobra.Command) {
 	command.Flags().Func("prediction", "turn on prediction with budget `VALUE`", func(value string) error {
 		return command.Flags().Set("set", "model.prediction={no_side_effects: true, budget: "+value+"}")
 	})
-	command.Flags().UintVar(&flags.agentCount, "agents", 0, "generate `N` agents, and scale the world's area and venue count in proportion")
+	command.Flags().UintVar(&flags.agentCount, "agents", 0,
+		"generate `N` agents, and scale the world's area and venue count in proportion")
 }
 
 func (flags *benchScenarioFlags) loadScenario(path string) (*scenario.Scenario, error) {
@@ -44,7 +45,8 @@ func (flags *benchScenarioFlags) loadScenario(path string) (*scenario.Scenario, 
 	}
 	spec := loaded.Spec
 	if spec.Model.Kind != pb.ModelKind_MODEL_KIND_STUB || loaded.From != nil || spec.Steps == 0 {
-		return nil, newInputError("%s: a benchmark needs model.kind stub, at least one step, and agents instead of from", path)
+		return nil, newInputError(
+			"%s: a benchmark needs model.kind stub, at least one step, and agents instead of from", path)
 	}
 	if flags.agentCount == 0 {
 		return loaded, nil

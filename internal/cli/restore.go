@@ -23,7 +23,7 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Create a run from a backup",
-		Long: `Create a run from a file of outstep backup, in a cluster of any layout or in a new or existing data directory.
+		Long: `Create a run from a backup, in a cluster of any layout or in a new or existing data directory.
 
 The run keeps its id, which must be unused. An unfinished run is restored as paused, so no model is called.`,
 		GroupID: groupControl,

@@ -70,7 +70,8 @@ func BenchmarkRestoreAndBackup(b *testing.B) {
 	require.NoError(b, err)
 	for _, shardCount := range []int{1, 3} {
 		b.Run(fmt.Sprint("shards=", shardCount), func(b *testing.B) {
-			cluster, err := localcluster.Start(b.Context(), localcluster.Config{Directory: b.TempDir(), ShardCount: shardCount})
+			config := localcluster.Config{Directory: b.TempDir(), ShardCount: shardCount}
+			cluster, err := localcluster.Start(b.Context(), config)
 			require.NoError(b, err)
 			defer cluster.Kill()
 			measureRate := func(arguments ...string) float64 {

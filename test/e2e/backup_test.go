@@ -252,13 +252,14 @@ func TestBackupAndRestoreStartAgainAfterAFailure(t *testing.T) {
 	// A first restore shows that every shard has been created, which needs all three servers.
 	original.restoreInto(target, path, "completed").runCommand("delete")
 	var wasKilled atomic.Bool
-	servers = target.startProxy(t, coordinatorID%3, &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+	killDuringUpload := func(request *httputil.ProxyRequest) {
 		request.Out.Body = &interruptedBody{ReadCloser: request.Out.Body, interrupt: func() error {
 			target.Servers[coordinatorID-1].Kill()
 			wasKilled.Store(true)
 			return nil
 		}}
-	}})
+	}
+	servers = target.startProxy(t, coordinatorID%3, &httputil.ReverseProxy{Rewrite: killDuringUpload})
 	startOutstep(t, "restore", path, "--servers", servers).requireExit(0, "completed")
 	require.True(t, wasKilled.Load())
 	require.True(t, expected == (&run{t, target, original.id}).waitAndExport())

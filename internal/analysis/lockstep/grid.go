@@ -69,7 +69,8 @@ func (grid *Grid) FindNeighbors(buffer []world.AgentIndex, agent world.AgentInde
 	}
 	if limit := grid.rules.MaxNeighbors; limit > 0 && len(neighbors) > limit {
 		slices.SortFunc(neighbors, func(a, b world.AgentIndex) int {
-			distanceA, distanceB := metric.GetSquaredDistance(center, grid.positions[a]), metric.GetSquaredDistance(center, grid.positions[b])
+			distanceA := metric.GetSquaredDistance(center, grid.positions[a])
+			distanceB := metric.GetSquaredDistance(center, grid.positions[b])
 			return cmp.Or(cmp.Compare(distanceA, distanceB), cmp.Compare(a, b))
 		})
 		neighbors = neighbors[:limit]

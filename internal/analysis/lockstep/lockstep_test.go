@@ -24,11 +24,14 @@ func TestGridMatchesPairwiseScan(t *testing.T) {
 		}
 		positions := make([]world.Position, rapid.IntRange(1, 80).Draw(t, "agent_count"))
 		for index := range positions {
-			positions[index] = world.Position{X: rapid.Int32Range(0, extent-1).Draw(t, "x"), Y: rapid.Int32Range(0, extent-1).Draw(t, "y")}
+			coordinate := rapid.Int32Range(0, extent-1)
+			positions[index] = world.Position{X: coordinate.Draw(t, "x"), Y: coordinate.Draw(t, "y")}
 		}
 		grid := lockstep.NewGrid(rules, positions)
 		for agent, center := range positions {
-			getDistance := func(other world.AgentIndex) int64 { return rules.Metric.GetSquaredDistance(center, positions[other]) }
+			getDistance := func(other world.AgentIndex) int64 {
+				return rules.Metric.GetSquaredDistance(center, positions[other])
+			}
 			var expected []world.AgentIndex
 			for other := range world.AgentIndex(len(positions)) {
 				if int(other) != agent && getDistance(other) <= rules.Radius*rules.Radius {
@@ -36,7 +39,9 @@ func TestGridMatchesPairwiseScan(t *testing.T) {
 				}
 			}
 			if rules.MaxNeighbors > 0 {
-				slices.SortStableFunc(expected, func(a, b world.AgentIndex) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+				slices.SortStableFunc(expected, func(a, b world.AgentIndex) int {
+					return cmp.Compare(getDistance(a), getDistance(b))
+				})
 				expected = expected[:min(len(expected), rules.MaxNeighbors)]
 				slices.Sort(expected)
 			}
@@ -90,18 +95,54 @@ func TestVerifierNamesFirstDifference(t *testing.T) {
 		expected world.AgentStep
 		cause    string
 	}{
-		"digest":         {func(steps [][]world.Record) { steps[3][30].InputDigest++; steps[3][7].InputDigest++ }, false, world.AgentStep{Agent: 7, Step: 3}, "lockstep input (39 neighbors)"},
-		"public":         {func(steps [][]world.Record) { steps[3][7].Public.Bytes = []byte("1") }, false, world.AgentStep{Step: 4}, "digest"},
-		"private":        {func(steps [][]world.Record) { steps[0][7].Private.Bytes = []byte("1") }, false, world.AgentStep{Agent: 7, Step: 1}, "digest"},
-		"move":           {func(steps [][]world.Record) { steps[6][7].Position.X += 201 }, false, world.AgentStep{Agent: 7, Step: 6}, "exceeds max_speed 200"},
-		"outside":        {func(steps [][]world.Record) { steps[6][7].Position.X = 200_000 }, false, world.AgentStep{Agent: 7, Step: 6}, "outside"},
-		"gap":            {func(steps [][]world.Record) { steps[3] = slices.Delete(steps[3], 7, 8) }, false, world.AgentStep{Agent: 7, Step: 3}, "missing"},
-		"truncated":      {func(steps [][]world.Record) { steps[6] = nil }, false, world.AgentStep{Step: 6}, "missing"},
-		"before gap":     {func(steps [][]world.Record) { steps[5][7].InputDigest++; steps[6] = nil }, false, world.AgentStep{Agent: 7, Step: 5}, "digest"},
-		"rerun output":   {func(steps [][]world.Record) { steps[3][7].Output = nil }, true, world.AgentStep{Agent: 7, Step: 3}, `output differs at byte 0: saved "null"`},
-		"rerun public":   {func(steps [][]world.Record) { steps[6][7].Public.Bytes = []byte("{}") }, true, world.AgentStep{Agent: 7, Step: 6}, "public differs at byte 1"},
-		"rerun private":  {func(steps [][]world.Record) { steps[6][7].Private.Bytes = []byte("1") }, true, world.AgentStep{Agent: 7, Step: 6}, "private differs"},
-		"rerun position": {func(steps [][]world.Record) { steps[6][7].Position.X++ }, true, world.AgentStep{Agent: 7, Step: 6}, "saved position"},
+		"digest": {
+			func(steps [][]world.Record) { steps[3][30].InputDigest++; steps[3][7].InputDigest++ },
+			false, world.AgentStep{Agent: 7, Step: 3}, "lockstep input (39 neighbors)",
+		},
+		"public": {
+			func(steps [][]world.Record) { steps[3][7].Public.Bytes = []byte("1") },
+			false, world.AgentStep{Step: 4}, "digest",
+		},
+		"private": {
+			func(steps [][]world.Record) { steps[0][7].Private.Bytes = []byte("1") },
+			false, world.AgentStep{Agent: 7, Step: 1}, "digest",
+		},
+		"move": {
+			func(steps [][]world.Record) { steps[6][7].Position.X += 201 },
+			false, world.AgentStep{Agent: 7, Step: 6}, "exceeds max_speed 200",
+		},
+		"outside": {
+			func(steps [][]world.Record) { steps[6][7].Position.X = 200_000 },
+			false, world.AgentStep{Agent: 7, Step: 6}, "outside",
+		},
+		"gap": {
+			func(steps [][]world.Record) { steps[3] = slices.Delete(steps[3], 7, 8) },
+			false, world.AgentStep{Agent: 7, Step: 3}, "missing",
+		},
+		"truncated": {
+			func(steps [][]world.Record) { steps[6] = nil },
+			false, world.AgentStep{Step: 6}, "missing",
+		},
+		"before gap": {
+			func(steps [][]world.Record) { steps[5][7].InputDigest++; steps[6] = nil },
+			false, world.AgentStep{Agent: 7, Step: 5}, "digest",
+		},
+		"rerun output": {
+			func(steps [][]world.Record) { steps[3][7].Output = nil },
+			true, world.AgentStep{Agent: 7, Step: 3}, `output differs at byte 0: saved "null"`,
+		},
+		"rerun public": {
+			func(steps [][]world.Record) { steps[6][7].Public.Bytes = []byte("{}") },
+			true, world.AgentStep{Agent: 7, Step: 6}, "public differs at byte 1",
+		},
+		"rerun private": {
+			func(steps [][]world.Record) { steps[6][7].Private.Bytes = []byte("1") },
+			true, world.AgentStep{Agent: 7, Step: 6}, "private differs",
+		},
+		"rerun position": {
+			func(steps [][]world.Record) { steps[6][7].Position.X++ },
+			true, world.AgentStep{Agent: 7, Step: 6}, "saved position",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			saved := computeHistory(t, "crowd.yaml", "steps=6", "agents.generate.count=40")

@@ -120,6 +120,7 @@ func (snapshot *Snapshot) BuildInitialRecords() []world.Record {
 func newRecord(key world.AgentStep, agent world.Agent) world.Record {
 	return world.Record{
 		AgentStep: key, Position: agent.Position,
-		Public: world.Value{Step: key.Step, Bytes: agent.Public}, Private: world.Value{Step: key.Step, Bytes: agent.Private},
+		Public:  world.Value{Step: key.Step, Bytes: agent.Public},
+		Private: world.Value{Step: key.Step, Bytes: agent.Private},
 	}
 }

@@ -25,8 +25,8 @@ const GCPercent = 25
 // every byte with the model's response. It must not be used after it returns an error.
 //
 // Records are checked concurrently as they arrive, and then dropped. Step s needs every agent's position and public
-// value of step s-1, so those are held for two steps. A private value is needed only by its own agent's next step, whose
-// check overwrites it. So the verifier holds at most two snapshots, and one if private values dominate.
+// value of step s-1, so those are held for two steps. A private value is needed only by its own agent's next step,
+// whose check overwrites it. So the verifier holds at most two snapshots, and one if private values dominate.
 type Verifier struct {
 	config   Config
 	expected world.AgentStep

@@ -30,7 +30,7 @@ type Target interface {
 type Config struct {
 	Target  Target
 	RunName string
-	// Scenario has at least one step and its own agents.
+	// Scenario has at least one step and its own agents. Run releases their values once it has checked them.
 	Scenario *scenario.Scenario
 	// StubURLs reaches, once each, every stub that the workers call. These stubs serve no other run.
 	StubURLs []string
@@ -52,9 +52,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	report := &Report{
-		AgentCount: int(spec.AgentCount), StepCount: int(spec.Steps), MaxSkew: int(spec.MaxSkew), Options: before.Options,
+		AgentCount: int(spec.AgentCount), StepCount: int(spec.Steps), MaxSkew: int(spec.MaxSkew),
+		Options:     before.Options,
 		HedgeBudget: spec.Model.HedgeBudget, PredictionBudget: spec.Model.PredictionBudget,
-		ServerCount: config.ServerCount, ShardCount: config.ShardCount, WorkerCount: config.WorkerCount, SlotCount: config.SlotCount,
+		ServerCount: config.ServerCount, ShardCount: config.ShardCount,
+		WorkerCount: config.WorkerCount, SlotCount: config.SlotCount,
 	}
 	if config.MeasureDispatch {
 		if _, err := swapStubTimings(ctx, config.StubURLs, getLastTimedStep(spec)); err != nil {
@@ -64,18 +66,21 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := measureRun(ctx, config, report); err != nil {
 		return nil, err
 	}
-	slog.Info("run completed; checking its records", "wall_seconds", report.WallSeconds, "steps_per_second", int(report.StepsPerSecond))
+	slog.Info("run completed; checking its records",
+		"wall_seconds", report.WallSeconds, "steps_per_second", int(report.StepsPerSecond))
 	after, err := sumStubStatistics(ctx, config.StubURLs)
 	if err != nil {
 		return nil, err
 	}
-	report.CallCount, report.CanceledCallCount = after.CallCount-before.CallCount, after.CanceledCount-before.CanceledCount
+	report.CallCount = after.CallCount - before.CallCount
+	report.CanceledCallCount = after.CanceledCount - before.CanceledCount
 	report.DuplicateCallCount = report.CallCount - int64(report.AgentCount*report.StepCount)
 	if report.DuplicateCallCount < 0 {
-		slog.Warn("the stubs counted fewer calls than saved steps; a stub is unlisted or was restarted", "calls", report.CallCount)
+		slog.Warn("the stubs counted fewer calls than saved steps; a stub is unlisted or was restarted",
+			"calls", report.CallCount)
 	}
 	for _, completeReport := range []func(context.Context, Config, *Report) error{
-		measureDispatch, checkRecords, measureScans, compareBaselines,
+		measureDispatch, checkRecords, compareBaselines,
 	} {
 		if err := completeReport(ctx, config, report); err != nil {
 			return nil, err

@@ -51,7 +51,8 @@ func (target *memoryTarget) SubmitRun(ctx context.Context) error {
 }
 
 func (target *memoryTarget) GetStatus(context.Context) (*api.RunStatus, error) {
-	return &api.RunStatus{State: api.StateCompleted, SavedSteps: int64(target.loaded.Spec.Steps * target.loaded.Spec.AgentCount)}, nil
+	spec := target.loaded.Spec
+	return &api.RunStatus{State: api.StateCompleted, SavedSteps: int64(spec.Steps * spec.AgentCount)}, nil
 }
 
 func (target *memoryTarget) ScanRecords(_ context.Context, _ world.Step, visit func(*world.Record) error) (err error) {
@@ -76,7 +77,8 @@ func runInMemory(t *testing.T, corrupt func([]world.Record) []world.Record) (*Re
 func TestRunReportsCallsAndBaselines(t *testing.T) {
 	report, err := runInMemory(t, func(records []world.Record) []world.Record { return records })
 	require.NoError(t, err)
-	require.IsIncreasing(t, []float64{0, report.LowerBoundSeconds, report.SharedLockstepSeconds, report.PinnedLockstepSeconds})
+	require.IsIncreasing(t,
+		[]float64{0, report.LowerBoundSeconds, report.SharedLockstepSeconds, report.PinnedLockstepSeconds})
 	require.Equal(t, 4*20, report.DispatchLatency.SampleCount)
 	var text strings.Builder
 	require.NoError(t, report.WriteText(&text))
@@ -88,8 +90,14 @@ func TestRunReportsCallsAndBaselines(t *testing.T) {
 
 func TestRunRefusesWrongRecords(t *testing.T) {
 	for expected, corrupt := range map[string]func([]world.Record) []world.Record{
-		"step 0: initial record":    func(records []world.Record) []world.Record { records[3].Position.X++; return records },
-		"step 5: output differs":    func(records []world.Record) []world.Record { records[119].Output = nil; return records },
+		"step 0: initial record": func(records []world.Record) []world.Record {
+			records[3].Position.X++
+			return records
+		},
+		"step 5: output differs": func(records []world.Record) []world.Record {
+			records[119].Output = nil
+			return records
+		},
 		"step 5: record is missing": func(records []world.Record) []world.Record { return records[:100] },
 	} {
 		report, err := runInMemory(t, corrupt)

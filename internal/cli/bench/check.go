@@ -17,62 +17,67 @@ const maxScanBytes = 1 << 30
 
 // checkRecords compares the initial records with the scenario, and every other
 // record with the town's response to the lockstep input built from the step
-// before it. By induction, the whole run then equals a lockstep run.
+// before it. By induction, the whole run then equals a lockstep run. It ends with measureScans.
 func checkRecords(ctx context.Context, config Config, report *Report) error {
 	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
 	if err != nil {
 		return err
 	}
-	startTime := time.Now()
-	err = verifyRecords(ctx, config, reference, world.Step(report.StepCount))
-	report.CheckedRecordCount, report.CheckSeconds = int64(report.AgentCount*(report.StepCount+1)), time.Since(startTime).Seconds()
-	return err
-}
-
-func verifyRecords(ctx context.Context, config Config, reference lockstep.Config, lastStep world.Step) error {
-	agents := config.Scenario.Agents
-	verifier := lockstep.NewVerifier(reference, getAgentIDs(agents))
-	err := config.Target.ScanRecords(ctx, lastStep, func(record *world.Record) error {
+	agents, lastStep, startTime := config.Scenario.Agents, world.Step(report.StepCount), time.Now()
+	verifier, snapshotBytes := lockstep.NewVerifier(reference, getAgentIDs(agents)), 0
+	err = config.Target.ScanRecords(ctx, lastStep, func(record *world.Record) error {
 		if err := verifier.AddRecord(ctx, record); err != nil || record.Step > 0 {
 			return err
 		}
-		agent := agents[record.Agent]
-		expected := world.Record{Position: agent.Position, Public: world.Value{Bytes: agent.Public}, Private: world.Value{Bytes: agent.Private}}
-		if !bytes.Equal(world.AppendRecordJSON(nil, "", record), world.AppendRecordJSON(nil, "", &expected)) {
+		agent := &agents[record.Agent]
+		expected := world.AppendRecordJSON(nil, agent.ID, &world.Record{
+			Position: agent.Position,
+			Public:   world.Value{Bytes: agent.Public}, Private: world.Value{Bytes: agent.Private},
+		})
+		if !bytes.Equal(world.AppendRecordJSON(nil, agent.ID, record), expected) {
 			return &lockstep.Difference{AgentID: agent.ID, Cause: "initial record differs from the scenario"}
 		}
+		snapshotBytes += len(expected)
+		agent.Public, agent.Private = nil, nil // The verifier has its own copy, and the baselines need neither.
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return verifier.Finish(lastStep)
+	if err := verifier.Finish(lastStep); err != nil {
+		return err
+	}
+	report.CheckedRecordCount = int64(report.AgentCount * (report.StepCount + 1))
+	report.CheckSeconds = time.Since(startTime).Seconds()
+	reference.Model = nil
+	return measureScans(ctx, config, reference, min(lastStep, world.Step(max(1, maxScanBytes/snapshotBytes))), report)
 }
 
-// measureScans times what `outstep export` and `outstep verify` do.
-func measureScans(ctx context.Context, config Config, report *Report) error {
-	spec, firstAgent := config.Scenario.Spec, config.Scenario.Agents[0]
-	const otherFieldBytes = 100
-	stepBytes := report.AgentCount * (otherFieldBytes + len(firstAgent.Public) + len(firstAgent.Private))
-	lastStep := min(report.StepCount, max(1, maxScanBytes/stepBytes))
-	recordCount := float64(report.AgentCount * (lastStep + 1))
-
+// measureScans times what `outstep export` and `outstep verify` do, up to lastStep.
+func measureScans(
+	ctx context.Context, config Config, reference lockstep.Config, lastStep world.Step, report *Report,
+) error {
 	fields, err := export.SelectFields(nil)
 	if err != nil {
 		return err
 	}
+	ids, recordCount := getAgentIDs(config.Scenario.Agents), float64(report.AgentCount)*float64(lastStep+1)
 	var exportedBytes byteCounter
-	writer := export.NewJSONLinesWriter(&exportedBytes, getAgentIDs(config.Scenario.Agents), fields)
-	startTime := time.Now()
-	if err := cmp.Or(config.Target.ScanRecords(ctx, world.Step(lastStep), writer.WriteRecord), writer.Finish()); err != nil {
+	writer, startTime := export.NewJSONLinesWriter(&exportedBytes, ids, fields), time.Now()
+	if err := cmp.Or(config.Target.ScanRecords(ctx, lastStep, writer.WriteRecord), writer.Finish()); err != nil {
 		return err
 	}
-	report.ExportRecordsPerSecond, report.RecordBytes = recordCount/time.Since(startTime).Seconds(), float64(exportedBytes)/recordCount
+	report.ExportRecordsPerSecond = recordCount / time.Since(startTime).Seconds()
+	report.RecordBytes = float64(exportedBytes) / recordCount
 
 	startTime = time.Now()
-	err = verifyRecords(ctx, config, lockstep.Config{Run: config.RunName, Seed: spec.Seed, Rules: spec.GetRules()}, world.Step(lastStep))
+	verifier := lockstep.NewVerifier(reference, ids)
+	addRecord := func(record *world.Record) error { return verifier.AddRecord(ctx, record) }
+	if err := config.Target.ScanRecords(ctx, lastStep, addRecord); err != nil {
+		return err
+	}
 	report.VerifyRecordsPerSecond = recordCount / time.Since(startTime).Seconds()
-	return err
+	return verifier.Finish(lastStep)
 }
 
 type byteCounter int64

@@ -8,15 +8,18 @@ import (
 
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/scenario"
+	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
 // NewConfig waits until every shard has a leader and workerCount workers are
 // connected. It returns a benchmark of loaded on that cluster, without probes.
-func NewConfig(ctx context.Context, connection *client.Client, runName string, loaded *scenario.Scenario, workerCount int) (Config, error) {
+func NewConfig(
+	ctx context.Context, connection *client.Client, runName string, loaded *scenario.Scenario, workerCount int,
+) (Config, error) {
 	startTime := time.Now()
-	for waitForInterval(ctx, minStatusInterval) {
+	for contexts.Sleep(ctx, minStatusInterval) {
 		cluster, err := connection.GetCluster(ctx)
 		if err != nil {
 			return Config{}, err
@@ -24,12 +27,15 @@ func NewConfig(ctx context.Context, connection *client.Client, runName string, l
 		hasLeaders := !slices.ContainsFunc(cluster.Shards, func(shard api.Shard) bool { return shard.Leader == 0 })
 		if hasLeaders && cluster.WorkerCount >= workerCount {
 			return Config{
-				Target: &clusterTarget{connection, api.RunReference{ID: runName}, loaded}, RunName: runName, Scenario: loaded,
-				ServerCount: len(cluster.Nodes), ShardCount: len(cluster.Shards), WorkerCount: cluster.WorkerCount, SlotCount: cluster.SlotCount,
+				Target: &clusterTarget{connection, api.RunReference{ID: runName}, loaded}, RunName: runName,
+				Scenario:    loaded,
+				ServerCount: len(cluster.Nodes), ShardCount: len(cluster.Shards),
+				WorkerCount: cluster.WorkerCount, SlotCount: cluster.SlotCount,
 			}, nil
 		}
 		if time.Since(startTime) > maxOutage {
-			return Config{}, fmt.Errorf("cluster is not ready after %v: %d of %d workers connected; every shard has a leader: %t",
+			return Config{}, fmt.Errorf(
+				"cluster is not ready after %v: %d of %d workers connected; every shard has a leader: %t",
 				maxOutage, cluster.WorkerCount, workerCount, hasLeaders)
 		}
 	}
@@ -66,6 +72,8 @@ func (target *clusterTarget) ReadSnapshot(ctx context.Context, step world.Step) 
 	return target.client.DiscardSnapshot(ctx, target.run, step)
 }
 
-func (target *clusterTarget) ScanRecords(ctx context.Context, lastStep world.Step, visit func(*world.Record) error) error {
+func (target *clusterTarget) ScanRecords(
+	ctx context.Context, lastStep world.Step, visit func(*world.Record) error,
+) error {
 	return target.client.ScanRecords(ctx, target.run, 0, lastStep, visit)
 }

@@ -43,7 +43,8 @@ func measureDispatch(ctx context.Context, config Config, report *Report) error {
 		return err
 	}
 	timings, err := swapStubTimings(ctx, config.StubURLs, 0)
-	report.DispatchLatency = summarizeSamples(computeDispatchLatencies(trace, getAgentIDs(config.Scenario.Agents), timings))
+	latencies := computeDispatchLatencies(trace, getAgentIDs(config.Scenario.Agents), timings)
+	report.DispatchLatency = summarizeSamples(latencies)
 	return err
 }
 
@@ -56,7 +57,8 @@ func measureDispatch(ctx context.Context, config Config, report *Report) error {
 func computeDispatchLatencies(trace *workload.Trace, ids []string, timings []stub.Timing) []time.Duration {
 	slices.SortFunc(timings, func(a, b stub.Timing) int { return cmp.Compare(a.ResponseTime, b.ResponseTime) })
 	board := scoreboard.New(
-		scoreboard.Config{Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep}, trace.BuildInitialStates())
+		scoreboard.Config{Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep},
+		trace.BuildInitialStates())
 	readyAgents := board.DrainReady(nil)
 	// readyTimes[agent] is 0 unless a response has made the agent's next step ready.
 	readyTimes := make([]int64, len(ids))

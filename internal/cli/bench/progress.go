@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
@@ -27,7 +28,9 @@ const (
 // measureRun submits the run and observes it until it completes.
 func measureRun(ctx context.Context, config Config, report *Report) error {
 	servers := newResourceMeter("server", config.ServerProbes)
-	meters := []*resourceMeter{servers, newResourceMeter("worker", config.WorkerProbes), newResourceMeter("stub", config.StubProbes)}
+	meters := []*resourceMeter{
+		servers, newResourceMeter("worker", config.WorkerProbes), newResourceMeter("stub", config.StubProbes),
+	}
 	for _, meter := range meters {
 		meter.sampleProcesses(ctx)
 	}
@@ -41,7 +44,7 @@ func measureRun(ctx context.Context, config Config, report *Report) error {
 	var observers sync.WaitGroup
 	var minStep atomic.Int32
 	observers.Go(func() {
-		for waitForInterval(observerContext, resourceInterval) {
+		for contexts.Sleep(observerContext, resourceInterval) {
 			servers.sampleProcesses(observerContext)
 		}
 	})
@@ -49,7 +52,8 @@ func measureRun(ctx context.Context, config Config, report *Report) error {
 		agents := config.Scenario.Agents
 		observers.Go(func() {
 			report.ReadLatency = sampleLatency(observerContext, readInterval, func() error {
-				return config.Target.ReadRecord(ctx, agents[rand.N(len(agents))].ID, rand.N(world.Step(minStep.Load()+1)))
+				return config.Target.ReadRecord(ctx, agents[rand.N(len(agents))].ID,
+					rand.N(world.Step(minStep.Load()+1)))
 			})
 		})
 		observers.Go(func() {
@@ -74,7 +78,7 @@ func waitForCompletion(ctx context.Context, target Target, report *Report, minSt
 	tracker := tenthTracker{totalSteps: int64(report.AgentCount * report.StepCount)}
 	startTime := time.Now()
 	answerTime := startTime
-	for waitForInterval(ctx, tracker.getSampleInterval()) {
+	for contexts.Sleep(ctx, tracker.getSampleInterval()) {
 		statusContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := target.GetStatus(statusContext)
 		cancel()
@@ -88,11 +92,13 @@ func waitForCompletion(ctx context.Context, target Target, report *Report, minSt
 		minStep.Store(int32(status.MinStep))
 		tracker.addSample(answerTime.Sub(startTime).Seconds(), status.SavedSteps)
 		if count := len(tracker.rates); count > len(report.TenthRates) {
-			slog.Info("run is advancing", "percent", 10*count, "min_step", status.MinStep, "steps_per_second", int(tracker.rates[count-1]))
+			slog.Info("run is advancing",
+				"percent", 10*count, "min_step", status.MinStep, "steps_per_second", int(tracker.rates[count-1]))
 			report.TenthRates = tracker.rates
 		}
 		if status.State == api.StateCompleted {
-			report.WallSeconds, report.StepsPerSecond = tracker.sampleSeconds, float64(tracker.totalSteps)/tracker.sampleSeconds
+			report.WallSeconds = tracker.sampleSeconds
+			report.StepsPerSecond = float64(tracker.totalSteps) / tracker.sampleSeconds
 			return nil
 		}
 		if status.State != api.StateRunning {
@@ -106,7 +112,7 @@ func waitForCompletion(ctx context.Context, target Target, report *Report, minSt
 func sampleLatency(ctx context.Context, interval time.Duration, sendRequest func() error) Distribution {
 	var samples []time.Duration
 	failureCount := 0
-	for waitForInterval(ctx, interval) {
+	for contexts.Sleep(ctx, interval) {
 		if startTime := time.Now(); sendRequest() == nil {
 			samples = append(samples, time.Since(startTime))
 		} else {
@@ -116,15 +122,6 @@ func sampleLatency(ctx context.Context, interval time.Duration, sendRequest func
 	distribution := summarizeSamples(samples)
 	distribution.FailureCount = failureCount
 	return distribution
-}
-
-// waitForInterval returns false if ctx is canceled first.
-func waitForInterval(ctx context.Context, interval time.Duration) bool {
-	select {
-	case <-time.After(interval):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // tenthTracker derives the rate within each tenth of a run from samples of its
@@ -140,7 +137,8 @@ type tenthTracker struct {
 func (tracker *tenthTracker) addSample(seconds float64, savedSteps int64) {
 	for len(tracker.rates) < 10 && 10*savedSteps >= int64(len(tracker.rates)+1)*tracker.totalSteps {
 		tenthSteps := float64(tracker.totalSteps) / 10
-		fraction := (float64(len(tracker.rates)+1)*tenthSteps - float64(tracker.sampleSteps)) / float64(savedSteps-tracker.sampleSteps)
+		missingSteps := float64(len(tracker.rates)+1)*tenthSteps - float64(tracker.sampleSteps)
+		fraction := missingSteps / float64(savedSteps-tracker.sampleSteps)
 		boundarySeconds := tracker.sampleSeconds + fraction*(seconds-tracker.sampleSeconds)
 		tracker.rates = append(tracker.rates, tenthSteps/(boundarySeconds-tracker.boundarySeconds))
 		tracker.boundarySeconds = boundarySeconds

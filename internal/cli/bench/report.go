@@ -77,7 +77,9 @@ func summarizeSamples(samples []time.Duration) Distribution {
 	getMilliseconds := func(quantile float64) float64 {
 		return float64(samples[int(math.Ceil(quantile*float64(len(samples))))-1]) / float64(time.Millisecond)
 	}
-	return Distribution{SampleCount: len(samples), P50: getMilliseconds(0.5), P99: getMilliseconds(0.99), Max: getMilliseconds(1)}
+	return Distribution{
+		SampleCount: len(samples), P50: getMilliseconds(0.5), P99: getMilliseconds(0.99), Max: getMilliseconds(1),
+	}
 }
 
 // WriteText writes the report as a table.
@@ -89,7 +91,8 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeDistribution := func(label string, distribution Distribution) {
 		if distribution != (Distribution{}) {
 			writeRow(label, "p50 %.2f ms, p99 %.2f ms, max %.2f ms (%d samples, %d failures)",
-				distribution.P50, distribution.P99, distribution.Max, distribution.SampleCount, distribution.FailureCount)
+				distribution.P50, distribution.P99, distribution.Max, distribution.SampleCount,
+				distribution.FailureCount)
 		}
 	}
 	writeRow("workload", "%d agents, %d steps, %.0f B records, time scale %g, max skew %d",
@@ -103,23 +106,28 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeRow("wall time", "%.2f s, after %.2f s to submit", report.WallSeconds, report.SubmitSeconds)
 	writeRow("saved steps/s", "%.0f; by tenth %.0f", report.StepsPerSecond, report.TenthRates)
 	if report.TimeScale > 0 {
-		writeRow("lower bound (computed)", "%.2f s; critical path %.2f s", report.LowerBoundSeconds, report.CriticalPathSeconds)
+		writeRow("lower bound (computed)", "%.2f s; critical path %.2f s",
+			report.LowerBoundSeconds, report.CriticalPathSeconds)
 		writeRow("efficiency", "%.3f", report.Efficiency)
-		writeRow("pinned lockstep (computed)", "%.2f s; speedup %.2fx", report.PinnedLockstepSeconds, report.PinnedSpeedup)
-		writeRow("shared lockstep (computed)", "%.2f s; speedup %.2fx", report.SharedLockstepSeconds, report.SharedSpeedup)
+		writeRow("pinned lockstep (computed)", "%.2f s; speedup %.2fx",
+			report.PinnedLockstepSeconds, report.PinnedSpeedup)
+		writeRow("shared lockstep (computed)", "%.2f s; speedup %.2fx",
+			report.SharedLockstepSeconds, report.SharedSpeedup)
 	}
 	writeRow("model calls", "%d; %d duplicates (%.2f%%), %d canceled", report.CallCount, report.DuplicateCallCount,
 		100*float64(report.DuplicateCallCount)/float64(report.AgentCount*report.StepCount), report.CanceledCallCount)
 	for _, usage := range report.Resources {
 		writeRow(usage.Role+" processes", "%d; CPU %.1f µs/step, %.2f cores, busiest %.2f; largest peak memory %s",
 			usage.ProcessCount, 1e6*usage.CPUSeconds/float64(report.AgentCount*report.StepCount),
-			usage.CPUSeconds/report.WallSeconds, usage.MaxCPUSeconds/report.WallSeconds, humanize.IBytes(usage.MaxResidentBytes))
+			usage.CPUSeconds/report.WallSeconds, usage.MaxCPUSeconds/report.WallSeconds,
+			humanize.IBytes(usage.MaxResidentBytes))
 	}
 	writeDistribution("unblocked to call started", report.DispatchLatency)
 	writeDistribution("point read", report.ReadLatency)
 	writeDistribution("snapshot", report.SnapshotLatency)
 	writeRow("export", "%.0f records/s", report.ExportRecordsPerSecond)
 	writeRow("verify", "%.0f records/s", report.VerifyRecordsPerSecond)
-	writeRow("reference check", "all %d records equal lockstep (%.1f s)", report.CheckedRecordCount, report.CheckSeconds)
+	writeRow("reference check", "all %d records equal lockstep (%.1f s)",
+		report.CheckedRecordCount, report.CheckSeconds)
 	return table.Flush()
 }

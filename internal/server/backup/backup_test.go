@@ -82,10 +82,10 @@ func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
 		change   func(*memorySource)
 		expected codes.Code
 	}{
-		"new settings":            {func(source *memorySource) { source.run.Spec.Model.Version = "2" }, codes.OK},
-		"new idle generation":     {addGeneration(&pb.Generation{Id: 3}), codes.OK},
-		"new generation has data": {addGeneration(&pb.Generation{Id: 3, HasRecords: true}), codes.Unavailable},
-		"rolled back":             {func(source *memorySource) { source.lineage = source.lineage[:1] }, codes.Unavailable},
+		"new settings":        {func(source *memorySource) { source.run.Spec.Model.Version = "2" }, codes.OK},
+		"new idle generation": {addGeneration(&pb.Generation{Id: 3}), codes.OK},
+		"new used generation": {addGeneration(&pb.Generation{Id: 3, HasRecords: true}), codes.Unavailable},
+		"rolled back":         {func(source *memorySource) { source.lineage = source.lineage[:1] }, codes.Unavailable},
 
 		"rewound":     {func(source *memorySource) { source.run.RewindGeneration = 3 }, codes.Unavailable},
 		"resubmitted": {func(source *memorySource) { source.run.Uid++ }, codes.NotFound},

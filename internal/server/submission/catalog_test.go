@@ -72,7 +72,8 @@ func (catalog *memoryCatalog) Propose(ctx context.Context, shard int, command *p
 	defer catalog.mutex.Unlock()
 	var record world.Record
 	for batch := command.GetStageAgents().GetBatch().GetRecords(); len(batch) > 0; {
-		if batch, err = world.DecodeRecord(batch, &record); err != nil || record.Agent.GetShard(testShardCount) != shard {
+		batch, err = world.DecodeRecord(batch, &record)
+		if err != nil || record.Agent.GetShard(testShardCount) != shard {
 			return status.Errorf(codes.Internal, "shard %d got record %+v: %v", shard, record.AgentStep, err)
 		}
 		if catalog.clocks[record.Agent]+1 != int32(record.Step) {

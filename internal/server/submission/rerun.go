@@ -31,7 +31,9 @@ func ReserveRerun(ctx context.Context, catalog Catalog, request *pb.ReserveRerun
 	if err != nil {
 		return nil, err
 	}
-	run, err = catalog.UpdateRun(ctx, uid, func(entry *pb.Run) error { return addReservation(entry, progress, request) })
+	run, err = catalog.UpdateRun(ctx, uid, func(entry *pb.Run) error {
+		return addReservation(entry, progress, request)
+	})
 	return run.GetReruns().GetReservations()[request.GetRerunId()], err
 }
 

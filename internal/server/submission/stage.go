@@ -60,7 +60,9 @@ func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]by
 }
 
 // receiveAgents validates the stream's agents, passes them to handle in batches and returns their digest.
-func (submission *submission) receiveAgents(handle func(first world.AgentIndex, agents []world.Agent) error) ([]byte, error) {
+func (submission *submission) receiveAgents(
+	handle func(first world.AgentIndex, agents []world.Agent) error,
+) ([]byte, error) {
 	spec, digest := submission.header.GetSpec(), sha256.New()
 	var batch []world.Agent
 	var line []byte
@@ -90,7 +92,8 @@ func (submission *submission) receiveAgents(handle func(first world.AgentIndex, 
 		}
 	}
 	if agentCount != int(spec.GetAgentCount()) {
-		return nil, status.Errorf(codes.InvalidArgument, "received %d agents, but agent_count is %d", agentCount, spec.GetAgentCount())
+		return nil, status.Errorf(codes.InvalidArgument, "received %d agents, but agent_count is %d",
+			agentCount, spec.GetAgentCount())
 	}
 	return digest.Sum(nil), nil
 }
@@ -124,7 +127,8 @@ func buildStageCommand(entry *pb.Run, shard, shardCount int, first world.AgentIn
 			stage.Ids = append(stage.Ids, agents[offset].ID)
 		}
 		if index := first + world.AgentIndex(offset); index.GetShard(shardCount) == shard {
-			stage.Batch.Records = world.AppendRecord(stage.Batch.Records, buildInitialRecord(entry.GetSpec(), index, &agents[offset]))
+			record := buildInitialRecord(entry.GetSpec(), index, &agents[offset])
+			stage.Batch.Records = world.AppendRecord(stage.Batch.Records, record)
 		}
 	}
 	return wrapStage(stage)
