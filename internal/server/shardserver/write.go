@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -30,35 +29,7 @@ const (
 // reopenTimeout is how long a request waits for the coordinator to reopen a run that a new term has sealed.
 const reopenTimeout = time.Second
 
-func (shard *localShard) submitCommand(ctx context.Context, term uint64, command *pb.Command, done func(error)) error {
-	if err := shard.useStore(func(local *store.Store) error { return local.ValidateCommand(command) }); err != nil {
-		return err
-	}
-	return shard.committer.submitCommand(ctx, term, command, done)
-}
-
-func (server *server) Propose(ctx context.Context, request *pb.ProposeRequest) (*emptypb.Empty, error) {
-	shard, err := server.getShard(request.GetShard())
-	if err != nil {
-		return nil, err
-	}
-	term, _, err := shard.getLeadership()
-	if err != nil {
-		return nil, err
-	}
-	result := make(chan error, 1)
-	if err := shard.submitCommand(ctx, term, request.GetCommand(), func(err error) { result <- err }); err != nil {
-		return nil, convertError(err)
-	}
-	select {
-	case err := <-result:
-		return new(emptypb.Empty), convertError(err)
-	case <-ctx.Done():
-		return nil, convertError(ctx.Err())
-	}
-}
-
-// runGeneration is what a batch claims the right to write.
+// runGeneration identifies the run of a batch and the generation that it carries.
 type runGeneration struct {
 	uid        world.RunUID
 	generation uint64

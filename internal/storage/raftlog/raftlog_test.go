@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/disktest"
+	"outstep/test/disktest"
 )
 
 const testSegmentBytes = 3 * pageSize

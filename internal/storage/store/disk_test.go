@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/disktest"
 	"outstep/internal/world"
+	"outstep/test/disktest"
 )
 
 // listDataFiles returns the sizes of the table and blob files by path.

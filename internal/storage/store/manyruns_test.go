@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/disktest"
 	"outstep/internal/world"
+	"outstep/test/disktest"
 )
 
 var finishedRunsFlag = flag.Int("finished-runs", 3000, "finished runs in BenchmarkRunAfterFinishedRuns")

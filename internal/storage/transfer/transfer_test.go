@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
-	"outstep/internal/storage/disktest"
+	"outstep/test/disktest"
 )
 
 // pipeEnd is one end of an in-memory stream.
