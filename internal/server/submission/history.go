@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	// historyBatchBytes is the usual size of a command, unless those of all shards would exceed maxBufferedBytes.
-	// A store takes longer to compress that much, in the background, than a commit takes. See journal/backup.md.
-	historyBatchBytes = 4 << 20
-	maxBufferedBytes  = 32 << 20
+	// partitionsPerShard commands are in flight for each shard, so that replication overlaps with applying.
+	partitionsPerShard = 4
+	// partitionBatchBytes is the usual size of those commands, unless all together would exceed maxBufferedBytes.
+	partitionBatchBytes = 1 << 20
+	maxBufferedBytes    = 32 << 20
+	// maxStripeAgents consecutive agents of a shard share a partition, because a store inserts adjacent keys faster.
+	maxStripeAgents = 256
 	// proposalTimeout ends a restore when a shard is unavailable. It outlasts an election and a write stall.
 	proposalTimeout = 30 * time.Second
 )
@@ -61,10 +64,13 @@ func (catalog timeoutCatalog) Propose(ctx context.Context, shard int, command *p
 	return catalog.Catalog.Propose(ctx, shard, command)
 }
 
-// recordStager proposes records to their shards. Each shard has one proposal in flight, because an agent's records must
-// be applied in step order, and a retry could reorder concurrent ones. It holds about three times its bufferLimit.
+// recordStager proposes records to their shards. An agent's records must be applied in step order, but concurrent
+// proposals can be reordered by a retry. So the agents of each shard are divided into partitions, and each partition
+// has one proposal in flight. The stager holds at most three times its bufferLimit.
 type recordStager struct {
-	shards                     []shardQueue
+	shardCount, stripeAgents int
+	// Shard s has the partitions from s * partitionsPerShard.
+	partitions                 []partition
 	bufferedBytes, bufferLimit int
 	recordCount                int64
 	proposers                  *errgroup.Group
@@ -72,24 +78,29 @@ type recordStager struct {
 	stopped <-chan struct{}
 }
 
-type shardQueue struct {
+type partition struct {
 	buffer  []byte
 	batches chan []byte
 }
 
 func startRecordStager(ctx context.Context, catalog Catalog, entry *pb.Run) *recordStager {
+	partitionCount := catalog.GetShardCount() * partitionsPerShard
 	proposers, ctx := errgroup.WithContext(ctx)
 	stager := &recordStager{
-		shards: make([]shardQueue, catalog.GetShardCount()), proposers: proposers, stopped: ctx.Done(),
-		bufferLimit: min(catalog.GetShardCount()*historyBatchBytes, maxBufferedBytes),
+		shardCount:   catalog.GetShardCount(),
+		stripeAgents: min(1+int(entry.GetSpec().GetAgentCount()-1)/partitionCount, maxStripeAgents),
+		partitions:   make([]partition, partitionCount),
+		bufferLimit:  min(partitionCount*partitionBatchBytes, maxBufferedBytes),
+		proposers:    proposers,
+		stopped:      ctx.Done(),
 	}
-	for shard := range stager.shards {
+	for index := range stager.partitions {
 		batches := make(chan []byte, 1)
-		stager.shards[shard].batches = batches
+		stager.partitions[index].batches = batches
 		proposers.Go(func() error {
 			for records := range batches {
 				stage := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: entry.GetUid(), Records: records}}
-				if err := catalog.Propose(ctx, shard, wrapStage(stage)); err != nil {
+				if err := catalog.Propose(ctx, index/partitionsPerShard, wrapStage(stage)); err != nil {
 					return err
 				}
 			}
@@ -100,8 +111,9 @@ func startRecordStager(ctx context.Context, catalog Catalog, entry *pb.Run) *rec
 }
 
 func (stager *recordStager) addRecord(record *world.Record, encoded []byte) error {
-	queue := &stager.shards[record.Agent.GetShard(len(stager.shards))]
-	queue.buffer = append(queue.buffer, encoded...)
+	shard, stripe := record.Agent.GetShard(stager.shardCount), int(record.Agent)/stager.shardCount/stager.stripeAgents
+	partition := &stager.partitions[shard*partitionsPerShard+stripe%partitionsPerShard]
+	partition.buffer = append(partition.buffer, encoded...)
 	stager.recordCount++
 	if stager.bufferedBytes += len(encoded); stager.bufferedBytes < stager.bufferLimit {
 		return nil
@@ -109,15 +121,16 @@ func (stager *recordStager) addRecord(record *world.Record, encoded []byte) erro
 	return stager.flushBatches()
 }
 
+// flushBatches sends all partitions together, so that none falls behind by more than three batches.
 func (stager *recordStager) flushBatches() error {
-	for shard := range stager.shards {
-		queue := &stager.shards[shard]
-		if len(queue.buffer) == 0 {
+	for index := range stager.partitions {
+		partition := &stager.partitions[index]
+		if len(partition.buffer) == 0 {
 			continue
 		}
 		select {
-		case queue.batches <- queue.buffer:
-			queue.buffer = make([]byte, 0, len(queue.buffer)*9/8)
+		case partition.batches <- partition.buffer:
+			partition.buffer = make([]byte, 0, len(partition.buffer)*9/8)
 		case <-stager.stopped:
 			return errInterrupted
 		}
@@ -128,8 +141,8 @@ func (stager *recordStager) flushBatches() error {
 
 // waitUntilApplied ends the stager, and returns the first failure of a proposal.
 func (stager *recordStager) waitUntilApplied() error {
-	for _, queue := range stager.shards {
-		close(queue.batches)
+	for _, partition := range stager.partitions {
+		close(partition.batches)
 	}
 	return stager.proposers.Wait()
 }

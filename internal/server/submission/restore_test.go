@@ -140,7 +140,7 @@ func TestAFailedRestoreLeavesNoRun(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			catalog := &memoryCatalog{intercept: func(ctx context.Context, proposalCount int) (bool, error) {
-				if proposalCount == 6 {
+				if proposalCount == 10 {
 					return false, failProposal(ctx)
 				}
 				return true, nil
