@@ -27,6 +27,14 @@ lease that is compared with the clock at every message and before every call. Wi
 **Backpressure.** While a shard has over 64 MiB unacknowledged, finished calls withhold their reports, so their slots get no new
 tasks. This needs no extra message, and discards nothing that was paid for.
 
+**Draining.** A drain gave up after 10 s without servers, which an ordinary restart of the cluster exceeds. It now has no timeout, since a
+second signal already abandons it. A result whose step may never be released, as after a restore, is canceled by the coordinator.
+
+**A changed model.** Comparing only the current model settings in a recheck would repeat the calls that were in flight at an
+`--allow-model-change`, if a failover followed. Accepting any earlier settings is unsafe: a run restored to step 10 and changed there would
+accept step 31 from the old model. So each change records the digest that it replaced, which is valid up to its `max_step + 1`. The change's
+description could not serve, because it truncates prompts.
+
 ## A reset connection or a crash
 
 The coordinator requeued a closed session's steps after 25 ms. When a healthy worker's connections were reset while another worker had
