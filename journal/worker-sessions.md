@@ -7,6 +7,8 @@ milliseconds, yet never leave a live one, and must tell a silent leader from a s
 
 ## Decisions
 
+Servers now share the first three, with the changes in [routing.md](routing.md).
+
 **Choosing a path.** The first design rotated through the direct path and the relays after each failure. It was dropped before it
 was built, on a counterexample: a new leader refuses streams until it has applied an entry of its term, so the direct attempt fails,
 the next one succeeds through a relay, and most workers stay on relays for the rest of the run. Instead, a worker probes with

@@ -182,3 +182,17 @@ func TestHost_LeaderWithSlowDiskHandsOver(t *testing.T) {
 	faultyID.Store(0)
 	c.requireConverged()
 }
+
+func TestOpen_NamesTheFileLimitAndDoesNotBlameTheDisk(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, 3, 1)
+	c.nodes[1].config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	err := c.tryStart(1)
+	require.ErrorContains(t, err, "the limit on open files is")
+	require.NotContains(t, err.Error(), "disk failure")
+}
