@@ -101,6 +101,10 @@ func TestSelectedFaults(t *testing.T) {
 		"isolate_leader":            {threeOnThree, modelservice.Plaza, varyingModel, true},
 		"power_loss_all":            {threeOnThree, modelservice.Straggler, varyingModel, false},
 		"empty_disk_without_leader": {oneOnThree, modelservice.Plaza, varyingModel, false},
+
+		"call_budget_kill_everything":   getPlaza(oneOnThree),
+		"rolled_back_neighbors":         getPlaza(oneOnThree),
+		"restored_all_but_first_server": getPlaza(fiveOnFive),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

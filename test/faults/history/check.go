@@ -57,6 +57,7 @@ func Check(history History, limits Limits) *Report {
 	checker.checkHeaders()
 	checker.checkDuplicates(limits.MaxDuplicateCount)
 	checker.checkUsage(limits.MaxDuplicateCount == 0)
+	checker.checkLiveCallCounts()
 	checker.checkBudgets(limits.SlotCount)
 	checker.checkSpeculationBudgets()
 	return checker.Report

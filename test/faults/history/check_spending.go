@@ -2,11 +2,16 @@ package history
 
 import "fmt"
 
-// countCalls counts the calls that arrived before limit. It omits those of which a rollback may have erased all trace.
+// mustBeCounted is true for a billed call, unless a rollback may have erased all trace of it.
+func (history *History) mustBeCounted(call *Call) bool {
+	return call.Outcome != Rejected && !history.Rollback.covers(call.Step, call.Start)
+}
+
+// countCalls counts the calls that arrived before limit.
 func (history *History) countCalls(limit Time) (billedCount, validCount int) {
 	for index := range history.Calls {
 		call := &history.Calls[index]
-		if call.Start >= limit || call.Outcome == Rejected || history.Rollback.covers(call.Step, call.Start) {
+		if call.Start >= limit || !history.mustBeCounted(call) {
 			continue
 		}
 		billedCount++
@@ -42,8 +47,25 @@ func (checker *checker) checkUsage(isExact bool) {
 		if err := checker.ValidateUsage(status, isExact); err != nil {
 			checker.addViolation(Accounting, "%s run on %s at %v: %v", status.State, status.Server, status.Start, err)
 		}
-		billedCount, _ := checker.countCalls(status.Start)
-		checker.OvercountedCallCount = int(status.Usage.Calls) - billedCount
+		if billedCount, _ := checker.countCalls(status.Start); checker.Rollback == (Rollback{}) {
+			checker.OvercountedCallCount = int(status.Usage.Calls) - billedCount
+		}
+	}
+}
+
+// checkLiveCallCounts checks that no server ever omits a call that the model had received before the request began.
+func (checker *checker) checkLiveCallCounts() {
+	var billedCounts timeline
+	for _, call := range checker.Calls {
+		if checker.mustBeCounted(&call) {
+			billedCounts = append(billedCounts, observation{call.Start, len(billedCounts) + 1})
+		}
+	}
+	for _, status := range checker.Statuses {
+		if billedCount := billedCounts.getValueBefore(status.Start); status.Usage.Calls < float64(billedCount) {
+			checker.addViolation(Accounting, "%s reported %v calls at %v, but the model had billed %d",
+				status.Server, status.Usage.Calls, status.Start, billedCount)
+		}
 	}
 }
 
@@ -76,7 +98,7 @@ func (checker *checker) checkSpeculationBudgets() {
 	}
 	keys, steps := map[uint64]bool{}, map[AgentStep]bool{}
 	for _, call := range checker.Calls {
-		if call.Outcome != Rejected && !checker.Rollback.covers(call.Step, call.Start) {
+		if checker.mustBeCounted(&call) {
 			keys[call.KeyHash], steps[call.AgentStep] = true, true
 		}
 	}

@@ -36,12 +36,14 @@ func TestCheckRequiresExactUsageWithoutALostWorker(t *testing.T) {
 func TestCheckNeverAcceptsAnUndercount(t *testing.T) {
 	requireViolations(t, defaultLimits, mutations{
 		"overcount":     reportUsage("paused", 5, 0, Aborted),
+		"running run":   func(h *History) { h.Statuses[1].Usage.Calls = 6 },
 		"lost response": reportUsage("paused", 1, 0, Answered),
 	})
 	requireViolations(t, defaultLimits, mutations{
-		"lost call is omitted":    reportUsage("paused", 1, 0, Aborted, Answered),
-		"saved step lacks tokens": reportUsage("paused", 0, -1),
-		"tokens without a call":   reportUsage("paused", 0, 1),
+		"running run omits a call": func(h *History) { h.Statuses[1].Usage.Calls = 5 },
+		"lost call is omitted":     reportUsage("paused", 1, 0, Aborted, Answered),
+		"saved step lacks tokens":  reportUsage("paused", 0, -1),
+		"tokens without a call":    reportUsage("paused", 0, 1),
 	}, Accounting)
 }
 

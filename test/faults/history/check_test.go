@@ -63,8 +63,10 @@ func buildValidHistory(t *testing.T) History {
 				ResultHash: buildState(agent, step).HashResult(),
 			})
 		}
-		history.Statuses = append(history.Statuses,
-			Status{Start: start + 7, End: start + 8, MinStep: step, MaxStep: step, SavedSteps: 3 * step})
+		history.Statuses = append(history.Statuses, Status{
+			Start: start + 7, End: start + 8, MinStep: step, MaxStep: step, SavedSteps: 3 * step,
+			Usage: Usage{Calls: 100}, // A running run may report its reserved calls too.
+		})
 	}
 	history.Reads = []Read{
 		{AgentStep: AgentStep{"a", 2}, Start: 21, End: 22, StatusCode: 200,

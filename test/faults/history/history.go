@@ -117,7 +117,7 @@ type History struct {
 	// Initial holds the submitted agents in id order; nil if the product generated them.
 	Initial []State
 
-	Calls    []Call
+	Calls    []Call // ordered by Start
 	Reads    []Read
 	Statuses []Status // ordered by End
 	// Outages are the periods in which progress is not promised.
