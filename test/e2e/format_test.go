@@ -37,9 +37,10 @@ func TestReleasedUnfinishedRunResumes(t *testing.T) {
 	t.Parallel()
 	expected, err := os.ReadFile("testdata/format-2-resumed.jsonl")
 	require.NoError(t, err)
-	for name, savedStepCount := range map[string]int{
-		"format-2-interrupted.zip": 23, // stopped with Ctrl-C
-		"format-2-killed.zip":      38, // every process was killed, and 15 steps are only in the Raft logs
+	for name, archived := range map[string]struct{ savedStepCount, callCount int }{
+		"format-2-interrupted.zip": {23, 24}, // stopped with Ctrl-C
+		"format-2-killed.zip":      {38, 39}, // every process was killed, and 15 steps are only in the Raft logs
+		"format-3-killed.zip":      {38, 65}, // likewise, with running and reserved calls in the count
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -48,11 +49,13 @@ func TestReleasedUnfinishedRunResumes(t *testing.T) {
 			scenarioPath := model.writeScenario(t, stepCount, agentLines...)
 			startOutstep(t, "run", scenarioPath, "--data-dir", directory).requireExit(0, "resuming")
 
-			require.Len(t, model.getCalls(), agentCount*stepCount-savedStepCount, "no saved step is called again")
+			remainingStepCount := agentCount*stepCount - archived.savedStepCount
+			require.Len(t, model.getCalls(), remainingStepCount, "no saved step is called again")
 			require.Equal(t, string(expected), runOutstep(t, "export", "town", "--data-dir", directory))
 			runOutstep(t, "verify", "town", "--data-dir", directory)
 			status := parseJSON[runStatus](t, runOutstep(t, "status", "town", "--json", "--data-dir", directory))
-			require.Equal(t, map[string]float64{"calls": agentCount*stepCount + 1}, status.Usage)
+			callCount := archived.callCount + remainingStepCount
+			require.Equal(t, map[string]float64{"calls": float64(callCount)}, status.Usage)
 		})
 	}
 }
