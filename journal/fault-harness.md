@@ -36,13 +36,45 @@ No bug lost or changed data. Two stopped the run, and so broke promise 5.
 
 The second and third need a status request in the few milliseconds after an election, so they appear only because the readers never stop.
 
+## What the first harness missed
+
+All 2,310 cases passed at dc6474d, yet that version could save wrong records and exceed budgets. The harness never lost a saved step on
+purpose, never read `usage`, and had no layout in which shards overlap only partly. These are the new cases against de8214a:
+
+| Case | Result |
+| --- | --- |
+| `restored_cluster`, with a cache by key | 422 wrong records in 3,680, and 740 calls that reused a key with another body |
+| `rolled_back_neighbors` | 39 wrong records in 3,360 |
+| `restored_all_but_first_server` | 292 wrong records in 4,640 |
+| `mixed_histories` | A history that no server can export |
+| `rolled_back_cluster`, `rolled_back_shards`, `two_empty_disks` on five or six servers, `partition_coordinator_from_shards`, `chown_with_one_server_down` | No progress and no pause |
+| `call_budget_kill_everything`, `call_budget_power_losses`, `call_budget_bad_gateway` | 80, 329 and 134 calls over the budget |
+| `token_budget_timeouts` | No pause within 30 s |
+| `reset_worker_with_free_slots` | 26 repeated calls |
+
+| Question | Choice | Wrong guess or rejected option |
+| --- | --- | --- |
+| How is a history with a rollback checked? | The case declares a time and a step. Only events before that time and above that step are exempt, and their keys still count. | A new recording after the rollback would miss a reused key. Not built. |
+| What does the caching service keep? | Three responses in four | A complete cache replays the abandoned history exactly, so no key would meet a second body. |
+| Which stale call gives a wrong record? | One for its agent's next step, whose neighbor lost a step | The first case held calls of agents that lost steps themselves. They stalled the old version before it saved anything wrong. Both cases remain. |
+| When must the call count be exact? | In a pause before the final `cancel` | After `cancel`, an aborted request may be counted that the model never read in full. |
+| What does a call cost? | Always 7 tokens, so every bound is a product of two counts | The price is that no case tests an estimate of the mean against uneven costs. |
+| How does a second answer reach the store? | From a hedge | A paused worker's late answer is now dropped before it is sent, so the planted overwrite went unnoticed with that fault. |
+
+## Bounds that had become looser
+
+| Commit | Change | Finding | Now |
+| --- | --- | --- | --- |
+| 7da58fa | `copied_cluster` allowed one duplicate per slot instead of none, and first waited until every response was saved. | Looser twice: the wait also removed unacknowledged records from the case. de8214a repeats 59 to 81 calls without it. | Both reverted |
+| c107c76 | While the model withholds the straggler, `max_step` had to advance every 20 s. | Before, all 64 steps had to fit into 20 s. Afterwards each could take that long, and one fast agent satisfied the check. | Reverted for tests |
+| 7d4e438 | The final timeout of 2 minutes began after the run had caught up. | Catching up could take 20 s for each of 64 steps. | Reverted for tests |
+
+Benchmarks and `observe` keep the last two changes, because both periods grow with the agent count. The commits' other changes affect
+only what benchmarks measure, and one planted bug. The warm-up has little slack on a saturated machine: it took up to 14 s at a load
+average of 160 on 32 cores. `reset_connections` had no limit on duplicates and now allows none; de8214a repeats 138 to 233 calls.
+
 ## Mistakes in the harness
 
-- **One bound became looser.** `copied_cluster` first allowed no duplicate call, and passed. Workers then began to discard their calls
-  in a new epoch, because they cannot tell a current copy from an old backup, and the case failed in all 15 settings without
-  speculation. It now holds all calls and allows one duplicate per slot (7da58fa). The checks of the promises are unchanged.
-- The model withholds the straggler's first answer until the others reach step 64, and the harness counted that time as a stall. It now
-  requires `max_step` to advance in that period, under the same limit (c107c76).
 - The straggler was released when step s + 63 was called, which let the saved skew stay at 63. It now waits until that step is saved.
 - 31 of 770 cases failed to reopen a proxy's port. The likely cause is a child between fork and exec that still shared the closed
   listener; with `shutdown` before `close`, it has not recurred.
@@ -57,11 +89,17 @@ The second and third need a status request in the few milliseconds after an elec
 
 ## Cost and coverage
 
-A case costs about 25 CPU-seconds, 40% of them in the kernel. Six settings per fault took 10 min 11 s on a busy 32-core machine, so the
-`full` check has four and takes under 6 minutes. All 2,310 cases passed at dc6474d.
-With servers and workers built with `-race`, 61 cases on 3 shards reported no race.
+A case costs about 25 CPU-seconds, 40% of them in the kernel. Six settings per fault took 10 min 11 s on a busy 32-core machine, and four
+(308 cases) under 6 minutes. The `full` check now has five, and 441 cases in all. With the usage checks, 161 of them took 3,975 CPU-seconds on a
+loaded machine. Before de8214a, with servers and workers built with `-race`, 61 cases on 3 shards reported no race.
 
-The 100 ms target for a crashed worker is missed when the machine is saturated (worst 193 ms) and met at a quarter of the load (worst
-49 ms). At full load on a shared 32-core machine, five of the six settings meet it, and the worst is 131 ms.
-25 ms of each time is a deliberate delay, in which results that were already sent commit. The rest was not broken down, and includes
-the harness's own proxies and model.
+Before de8214a, `observe` ran both workloads at once on six virtual machines: three servers with 3 shards, two worker machines and the observer. The
+faults were power loss of single servers, of all servers, and of all servers and workers; full, partial and one-way partitions; a
+worker without the model; a paused server; a disk capped at 20 operations a second; and a destroyed and replaced server. There was no
+violation in 941,000 records, 63,498 record reads and 7,871 snapshots. 804 calls were repeated, and the longest pause in saving was 6.2 s.
+The same faults with `--speculative` gave no violation in 620,500 records, 49,934 record reads and 7,350 snapshots, and a longest pause of 5.5 s.
+
+Until de8214a, the 100 ms target for a crashed worker was missed when the machine was saturated (worst 193 ms) and met at a quarter of the load (worst
+49 ms). At full load on a shared 32-core machine, five of the six settings met it, and the worst was 131 ms.
+25 ms of each time was a deliberate delay, in which results that were already sent commit. The rest was not broken down, and includes
+the harness's own proxies and model. That delay is now 500 ms, so that a reset connection repeats no call.
