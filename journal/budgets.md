@@ -55,6 +55,18 @@ loaded 32-core machine:
 | Steps/s at time scale 0, 20 steps | 61,159; 77,388; 79,252 | 81,973; 81,471; 76,294 |
 | Efficiency at time scale 0.1, 4 steps, a budget of exactly 80,000 calls | 0.891; 0.892; 0.895 | 0.891; 0.894; 0.897 |
 
+### The bytes of a save
+
+At first each save rewrote the run's whole catalog entry, and each name resolution returned the workers' accounts. The ledger now has its
+own command and key, and readers get it without the accounts. Encoded bytes with 1,000 workers, at about 10 saves a second:
+
+| Prompts | A save, before | After | A resolution, before | After |
+| --- | --- | --- | --- | --- |
+| 4 KiB | 16,147 | 12,021 | 16,147 | 4,137 |
+| 128 KiB, the limit | 143,127 | 12,021 | 143,127 | 131,117 |
+
+Saving only the changed accounts would gain little: most workers get a task between two saves of a fast run.
+
 ## Token budgets
 
 One rule covers calls in flight, timeouts and calls lost in a crash: every counted call that has not reported its cost is charged the
@@ -69,6 +81,24 @@ language model, and those answer first.
 
 Wrong guess: that the margin for an uncertain mean could apply to failed calls forever. It paused a run slightly before the mean said that
 the budget was spent, so `resume` was accepted instead of refused. After 8 measurements the margin now applies only to calls in flight.
+
+### Free steps
+
+In a real town most steps call no language model, and report nothing. The first rules took each of them for a measured call of cost 0.
+On a local cluster with 20 agents, 50 steps and 32 slots, at 100 tokens a paid call:
+
+| Service | Budget | Calls under the first rules | Calls now |
+| --- | --- | --- | --- |
+| Stops reporting after 30 calls | 10,000 | All 1,000 | 103, paused |
+| Renames its total after 30 calls | 10,000 | All 1,000 | 100, paused |
+| 2 paid calls and 397 free ones, then status 500 | 5,000 | 231 failures in 25 s, and running | 48 failures, paused |
+| The first 60 steps are free | 100,000 | 10, paused wrongly | All 1,000 |
+| 40 paid calls, then `{}` | 4,200 | All 1,000 | All 1,000 |
+| 40 paid calls of 0.5 s, then an immediate `output` | 5,000 | All 1,000 | All 1,000 |
+
+Rejected on paper: charging every response without the name, or pausing after a number of them in a row. Either pauses a town at night.
+Latency alone would pause a run whose service is slow under load, and content alone one whose sleepers write an `output`, so a
+response is charged only if it has both. A service that stops reporting and at once becomes four times faster is missed.
 
 ## What the property test found
 

@@ -34,6 +34,7 @@ type Command struct {
 	//	*Command_PutRoster
 	//	*Command_OpenRun
 	//	*Command_RewindRun
+	//	*Command_PutLedger
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,6 +149,15 @@ func (x *Command) GetRewindRun() *RewindRun {
 	return nil
 }
 
+func (x *Command) GetPutLedger() *PutLedger {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutLedger); ok {
+			return x.PutLedger
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -187,6 +197,11 @@ type Command_RewindRun struct {
 	RewindRun *RewindRun `protobuf:"bytes,8,opt,name=rewind_run,json=rewindRun,proto3,oneof"`
 }
 
+type Command_PutLedger struct {
+	// Shard 0 only.
+	PutLedger *PutLedger `protobuf:"bytes,9,opt,name=put_ledger,json=putLedger,proto3,oneof"`
+}
+
 func (*Command_SaveRecords) isCommand_Kind() {}
 
 func (*Command_CreateRun) isCommand_Kind() {}
@@ -203,6 +218,61 @@ func (*Command_OpenRun) isCommand_Kind() {}
 
 func (*Command_RewindRun) isCommand_Kind() {}
 
+func (*Command_PutLedger) isCommand_Kind() {}
+
+// PutLedger replaces the ledger of an active run's catalog entry, without rewriting its settings.
+type PutLedger struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Ledger        *Ledger                `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutLedger) Reset() {
+	*x = PutLedger{}
+	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutLedger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutLedger) ProtoMessage() {}
+
+func (x *PutLedger) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutLedger.ProtoReflect.Descriptor instead.
+func (*PutLedger) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PutLedger) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *PutLedger) GetLedger() *Ledger {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 // SaveRecords saves each record that is its agent's next step in a run that is
 // open for the batch's generation, and ignores the others: the first write wins.
 type SaveRecords struct {
@@ -214,7 +284,7 @@ type SaveRecords struct {
 
 func (x *SaveRecords) Reset() {
 	*x = SaveRecords{}
-	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	mi := &file_outstep_v1_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +296,7 @@ func (x *SaveRecords) String() string {
 func (*SaveRecords) ProtoMessage() {}
 
 func (x *SaveRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[1]
+	mi := &file_outstep_v1_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +309,7 @@ func (x *SaveRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveRecords.ProtoReflect.Descriptor instead.
 func (*SaveRecords) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SaveRecords) GetBatches() []*RecordBatch {
@@ -264,7 +334,7 @@ type RecordBatch struct {
 
 func (x *RecordBatch) Reset() {
 	*x = RecordBatch{}
-	mi := &file_outstep_v1_command_proto_msgTypes[2]
+	mi := &file_outstep_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +346,7 @@ func (x *RecordBatch) String() string {
 func (*RecordBatch) ProtoMessage() {}
 
 func (x *RecordBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[2]
+	mi := &file_outstep_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +359,7 @@ func (x *RecordBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBatch.ProtoReflect.Descriptor instead.
 func (*RecordBatch) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecordBatch) GetRunUid() uint64 {
@@ -328,7 +398,7 @@ type CreateRun struct {
 
 func (x *CreateRun) Reset() {
 	*x = CreateRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[3]
+	mi := &file_outstep_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +410,7 @@ func (x *CreateRun) String() string {
 func (*CreateRun) ProtoMessage() {}
 
 func (x *CreateRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[3]
+	mi := &file_outstep_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +423,7 @@ func (x *CreateRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRun.ProtoReflect.Descriptor instead.
 func (*CreateRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateRun) GetRunUid() uint64 {
@@ -397,7 +467,7 @@ type StageAgents struct {
 
 func (x *StageAgents) Reset() {
 	*x = StageAgents{}
-	mi := &file_outstep_v1_command_proto_msgTypes[4]
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +479,7 @@ func (x *StageAgents) String() string {
 func (*StageAgents) ProtoMessage() {}
 
 func (x *StageAgents) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[4]
+	mi := &file_outstep_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +492,7 @@ func (x *StageAgents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageAgents.ProtoReflect.Descriptor instead.
 func (*StageAgents) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageAgents) GetBatch() *RecordBatch {
@@ -462,7 +532,7 @@ type OpenRun struct {
 
 func (x *OpenRun) Reset() {
 	*x = OpenRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +544,7 @@ func (x *OpenRun) String() string {
 func (*OpenRun) ProtoMessage() {}
 
 func (x *OpenRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[5]
+	mi := &file_outstep_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +557,7 @@ func (x *OpenRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRun.ProtoReflect.Descriptor instead.
 func (*OpenRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenRun) GetRunUid() uint64 {
@@ -532,7 +602,7 @@ type RewindRun struct {
 
 func (x *RewindRun) Reset() {
 	*x = RewindRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +614,7 @@ func (x *RewindRun) String() string {
 func (*RewindRun) ProtoMessage() {}
 
 func (x *RewindRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[6]
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +627,7 @@ func (x *RewindRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRun.ProtoReflect.Descriptor instead.
 func (*RewindRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RewindRun) GetRunUid() uint64 {
@@ -596,7 +666,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +678,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +691,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -657,7 +727,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +739,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +752,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lineage) GetGenerations() []*Generation {
@@ -709,7 +779,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +791,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +804,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Roster) GetWorkerIds() []uint64 {
@@ -749,7 +819,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x14outstep/v1/run.proto\"\xad\x03\n" +
+	"outstep.v1\x1a\x14outstep/v1/run.proto\"\xe5\x03\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -761,8 +831,13 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"put_roster\x18\x06 \x01(\v2\x12.outstep.v1.RosterH\x00R\tputRoster\x120\n" +
 	"\bopen_run\x18\a \x01(\v2\x13.outstep.v1.OpenRunH\x00R\aopenRun\x126\n" +
 	"\n" +
-	"rewind_run\x18\b \x01(\v2\x15.outstep.v1.RewindRunH\x00R\trewindRunB\x06\n" +
-	"\x04kind\"@\n" +
+	"rewind_run\x18\b \x01(\v2\x15.outstep.v1.RewindRunH\x00R\trewindRun\x126\n" +
+	"\n" +
+	"put_ledger\x18\t \x01(\v2\x15.outstep.v1.PutLedgerH\x00R\tputLedgerB\x06\n" +
+	"\x04kind\"P\n" +
+	"\tPutLedger\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
+	"\x06ledger\x18\x02 \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\"@\n" +
 	"\vSaveRecords\x121\n" +
 	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"`\n" +
 	"\vRecordBatch\x12\x17\n" +
@@ -821,38 +896,42 @@ func file_outstep_v1_command_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_command_proto_rawDescData
 }
 
-var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_outstep_v1_command_proto_goTypes = []any{
 	(*Command)(nil),     // 0: outstep.v1.Command
-	(*SaveRecords)(nil), // 1: outstep.v1.SaveRecords
-	(*RecordBatch)(nil), // 2: outstep.v1.RecordBatch
-	(*CreateRun)(nil),   // 3: outstep.v1.CreateRun
-	(*StageAgents)(nil), // 4: outstep.v1.StageAgents
-	(*OpenRun)(nil),     // 5: outstep.v1.OpenRun
-	(*RewindRun)(nil),   // 6: outstep.v1.RewindRun
-	(*Generation)(nil),  // 7: outstep.v1.Generation
-	(*Lineage)(nil),     // 8: outstep.v1.Lineage
-	(*Roster)(nil),      // 9: outstep.v1.Roster
-	(*Run)(nil),         // 10: outstep.v1.Run
+	(*PutLedger)(nil),   // 1: outstep.v1.PutLedger
+	(*SaveRecords)(nil), // 2: outstep.v1.SaveRecords
+	(*RecordBatch)(nil), // 3: outstep.v1.RecordBatch
+	(*CreateRun)(nil),   // 4: outstep.v1.CreateRun
+	(*StageAgents)(nil), // 5: outstep.v1.StageAgents
+	(*OpenRun)(nil),     // 6: outstep.v1.OpenRun
+	(*RewindRun)(nil),   // 7: outstep.v1.RewindRun
+	(*Generation)(nil),  // 8: outstep.v1.Generation
+	(*Lineage)(nil),     // 9: outstep.v1.Lineage
+	(*Roster)(nil),      // 10: outstep.v1.Roster
+	(*Run)(nil),         // 11: outstep.v1.Run
+	(*Ledger)(nil),      // 12: outstep.v1.Ledger
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
-	1,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
-	3,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
-	4,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
-	10, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
-	9,  // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
-	5,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
-	6,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
-	2,  // 7: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	2,  // 8: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	7,  // 9: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	7,  // 10: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	7,  // 11: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
+	4,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
+	5,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
+	11, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
+	10, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
+	6,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
+	7,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
+	1,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
+	12, // 8: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	3,  // 9: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	3,  // 10: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	8,  // 11: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	8,  // 12: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	8,  // 13: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -870,6 +949,7 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_PutRoster)(nil),
 		(*Command_OpenRun)(nil),
 		(*Command_RewindRun)(nil),
+		(*Command_PutLedger)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -877,7 +957,7 @@ func file_outstep_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_command_proto_rawDesc), len(file_outstep_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

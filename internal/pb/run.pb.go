@@ -454,8 +454,10 @@ type Ledger struct {
 	// rule that exactly the calls with a record are measured.
 	MeasuredUnsavedCalls int64 `protobuf:"varint,7,opt,name=measured_unsaved_calls,json=measuredUnsavedCalls,proto3" json:"measured_unsaved_calls,omitempty"`
 	UnmeasuredSavedCalls int64 `protobuf:"varint,8,opt,name=unmeasured_saved_calls,json=unmeasuredSavedCalls,proto3" json:"unmeasured_saved_calls,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// By usage name, since that name got a budget.
+	CostSamples   map[string]*CostSample `protobuf:"bytes,10,rep,name=cost_samples,json=costSamples,proto3" json:"cost_samples,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -551,6 +553,85 @@ func (x *Ledger) GetUnmeasuredSavedCalls() int64 {
 	return 0
 }
 
+func (x *Ledger) GetCostSamples() map[string]*CostSample {
+	if x != nil {
+		return x.CostSamples
+	}
+	return nil
+}
+
+// CostSample describes the responses that may have cost something, so that free steps do not dilute its mean.
+type CostSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The reported total of response_count responses.
+	Total         float64 `protobuf:"fixed64,1,opt,name=total,proto3" json:"total,omitempty"`
+	ResponseCount int64   `protobuf:"varint,2,opt,name=response_count,json=responseCount,proto3" json:"response_count,omitempty"`
+	// A moving average over the responses that reported more than 0.
+	PaidLatencySeconds float64 `protobuf:"fixed64,3,opt,name=paid_latency_seconds,json=paidLatencySeconds,proto3" json:"paid_latency_seconds,omitempty"`
+	// The responses since the last of those that resemble them but lack the name. Their cost is unknown.
+	UnreportedCount int64 `protobuf:"varint,4,opt,name=unreported_count,json=unreportedCount,proto3" json:"unreported_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CostSample) Reset() {
+	*x = CostSample{}
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CostSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CostSample) ProtoMessage() {}
+
+func (x *CostSample) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
+func (*CostSample) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CostSample) GetTotal() float64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *CostSample) GetResponseCount() int64 {
+	if x != nil {
+		return x.ResponseCount
+	}
+	return 0
+}
+
+func (x *CostSample) GetPaidLatencySeconds() float64 {
+	if x != nil {
+		return x.PaidLatencySeconds
+	}
+	return 0
+}
+
+func (x *CostSample) GetUnreportedCount() int64 {
+	if x != nil {
+		return x.UnreportedCount
+	}
+	return 0
+}
+
 // ModelChange records a resubmission with a setting that can change answers.
 type ModelChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +648,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +660,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +673,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -646,7 +727,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +739,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +752,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -782,7 +863,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +875,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +888,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -940,7 +1021,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
 	"\x0eMeanCostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xcf\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xef\x04\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
@@ -951,10 +1032,21 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\fworker_calls\x18\x05 \x03(\x03R\vworkerCalls\x12I\n" +
 	"\runsaved_usage\x18\x06 \x03(\v2$.outstep.v1.Ledger.UnsavedUsageEntryR\funsavedUsage\x124\n" +
 	"\x16measured_unsaved_calls\x18\a \x01(\x03R\x14measuredUnsavedCalls\x124\n" +
-	"\x16unmeasured_saved_calls\x18\b \x01(\x03R\x14unmeasuredSavedCalls\x1a?\n" +
+	"\x16unmeasured_saved_calls\x18\b \x01(\x03R\x14unmeasuredSavedCalls\x12F\n" +
+	"\fcost_samples\x18\n" +
+	" \x03(\v2#.outstep.v1.Ledger.CostSamplesEntryR\vcostSamples\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aV\n" +
+	"\x10CostSamplesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.CostSampleR\x05value:\x028\x01\"\xa6\x01\n" +
+	"\n" +
+	"CostSample\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\x01R\x05total\x12%\n" +
+	"\x0eresponse_count\x18\x02 \x01(\x03R\rresponseCount\x120\n" +
+	"\x14paid_latency_seconds\x18\x03 \x01(\x01R\x12paidLatencySeconds\x12)\n" +
+	"\x10unreported_count\x18\x04 \x01(\x03R\x0funreportedCount\"\x8e\x01\n" +
 	"\vModelChange\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
@@ -1021,7 +1113,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1030,44 +1122,48 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*Reruns)(nil),              // 4: outstep.v1.Reruns
 	(*Reservation)(nil),         // 5: outstep.v1.Reservation
 	(*Ledger)(nil),              // 6: outstep.v1.Ledger
-	(*ModelChange)(nil),         // 7: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 8: outstep.v1.RunSpec
-	(*Model)(nil),               // 9: outstep.v1.Model
-	nil,                         // 10: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 11: outstep.v1.Reruns.UsageEntry
-	nil,                         // 12: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 13: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 14: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 15: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 16: outstep.v1.Model.BudgetEntry
-	(*OpenAI)(nil),              // 17: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
+	(*CostSample)(nil),          // 7: outstep.v1.CostSample
+	(*ModelChange)(nil),         // 8: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 9: outstep.v1.RunSpec
+	(*Model)(nil),               // 10: outstep.v1.Model
+	nil,                         // 11: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 12: outstep.v1.Reruns.UsageEntry
+	nil,                         // 13: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 14: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 15: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 16: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 17: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 18: outstep.v1.Model.BudgetEntry
+	(*OpenAI)(nil),              // 19: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	8,  // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	9,  // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	7,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	10, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	8,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	11, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	6,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	4,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	11, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	12, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	13, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	14, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	15, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	1,  // 11: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	9,  // 12: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	2,  // 13: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	17, // 14: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	18, // 15: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	18, // 16: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	16, // 17: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	5,  // 18: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	13, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	14, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	15, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	16, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	17, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	1,  // 12: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	10, // 13: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	2,  // 14: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	19, // 15: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	20, // 16: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	20, // 17: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	18, // 18: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	5,  // 19: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	7,  // 20: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1082,7 +1178,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

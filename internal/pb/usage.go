@@ -78,6 +78,8 @@ type Spending struct {
 	IsReported bool
 	// A call is measured if its cost is known.
 	MeasuredCallCount, UnmeasuredCallCount int64
+	// Sample is nil until a response arrives under a budget for Name.
+	Sample *CostSample
 }
 
 // ComputeSpending returns the state of the budget for one usage name.
@@ -94,6 +96,7 @@ func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
 			spending.Total, spending.IsReported = spending.Total+amount, true
 		}
 	}
+	spending.Sample = run.GetLedger().GetCostSamples()[name]
 	spending.UnmeasuredCallCount = run.CountUnmeasuredCalls(progress)
 	spending.MeasuredCallCount = callCount - spending.UnmeasuredCallCount
 	return spending
@@ -116,9 +119,15 @@ func (spending Spending) GetMeanCost() float64 {
 	return max(spending.Total, 0) / float64(max(spending.MeasuredCallCount, 1))
 }
 
-// EstimateTotal returns all that counts against Limit. It charges each unmeasured call the mean cost.
+// GetUnknownCost returns what a call of unknown cost is charged. The calls that are in flight or time out
+// are mostly the slow, paid ones, so this mean leaves out the free steps.
+func (spending Spending) GetUnknownCost() float64 {
+	return max(spending.GetMeanCost(), spending.Sample.GetTotal()/float64(max(spending.Sample.GetResponseCount(), 1)))
+}
+
+// EstimateTotal returns all that counts against Limit.
 func (spending Spending) EstimateTotal() float64 {
-	return spending.Total + spending.RerunTotal + spending.GetMeanCost()*float64(spending.UnmeasuredCallCount)
+	return spending.Total + spending.RerunTotal + spending.GetUnknownCost()*float64(spending.UnmeasuredCallCount)
 }
 
 // IsExhausted reports whether the budget allows no further call.

@@ -195,6 +195,8 @@ type Announcement struct {
 	CallCounts map[uint64]int64 `protobuf:"bytes,8,rep,name=call_counts,json=callCounts,proto3" json:"call_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Increases with each announcement of this worker_id, which exposes one that was delayed.
 	SessionNumber uint64 `protobuf:"varint,9,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
+	// The lowest measured round-trip time to the server that carries this session.
+	RoundTripTime *durationpb.Duration `protobuf:"bytes,12,opt,name=round_trip_time,json=roundTripTime,proto3" json:"round_trip_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *Announcement) GetSessionNumber() uint64 {
 		return x.SessionNumber
 	}
 	return 0
+}
+
+func (x *Announcement) GetRoundTripTime() *durationpb.Duration {
+	if x != nil {
+		return x.RoundTripTime
+	}
+	return nil
 }
 
 type AnnouncedCall struct {
@@ -360,7 +369,9 @@ type CallReport struct {
 	// What the response reported, whatever the outcome.
 	Usage map[string]float64 `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// With OUTCOME_CANCELED or OUTCOME_FATAL: the request was not sent, or the service refused to execute it.
-	Unbilled      bool `protobuf:"varint,7,opt,name=unbilled,proto3" json:"unbilled,omitempty"`
+	Unbilled bool `protobuf:"varint,7,opt,name=unbilled,proto3" json:"unbilled,omitempty"`
+	// With OUTCOME_SUCCEEDED: the response has an output, or changes public or private.
+	HasContent    bool `protobuf:"varint,12,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +451,13 @@ func (x *CallReport) GetUsage() map[string]float64 {
 func (x *CallReport) GetUnbilled() bool {
 	if x != nil {
 		return x.Unbilled
+	}
+	return false
+}
+
+func (x *CallReport) GetHasContent() bool {
+	if x != nil {
+		return x.HasContent
 	}
 	return false
 }
@@ -676,7 +694,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
-	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xcd\x02\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\x90\x03\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -685,7 +703,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05calls\x18\x04 \x03(\v2\x19.outstep.v1.AnnouncedCallR\x05calls\x12I\n" +
 	"\vcall_counts\x18\b \x03(\v2(.outstep.v1.Announcement.CallCountsEntryR\n" +
 	"callCounts\x12%\n" +
-	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x1a=\n" +
+	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x12A\n" +
+	"\x0fround_trip_time\x18\f \x01(\v2\x19.google.protobuf.DurationR\rroundTripTime\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"\x87\x01\n" +
@@ -694,7 +713,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
-	"\bfinished\x18\x05 \x01(\bR\bfinished\"\xd1\x02\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\"\xf2\x02\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -704,7 +723,9 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"retryAfter\x12\x1a\n" +
 	"\bresponse\x18\x05 \x01(\fR\bresponse\x127\n" +
 	"\x05usage\x18\x06 \x03(\v2!.outstep.v1.CallReport.UsageEntryR\x05usage\x12\x1a\n" +
-	"\bunbilled\x18\a \x01(\bR\bunbilled\x1a8\n" +
+	"\bunbilled\x18\a \x01(\bR\bunbilled\x12\x1f\n" +
+	"\vhas_content\x18\f \x01(\bR\n" +
+	"hasContent\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -774,17 +795,18 @@ var file_outstep_v1_work_proto_depIdxs = []int32{
 	4,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
 	3,  // 2: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
 	7,  // 3: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
-	0,  // 4: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
-	9,  // 5: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
-	8,  // 6: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
-	10, // 7: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
-	6,  // 8: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	11, // 9: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 4: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
+	0,  // 5: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
+	9,  // 6: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
+	8,  // 7: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
+	10, // 8: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
+	6,  // 9: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
+	11, // 10: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }

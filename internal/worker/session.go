@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -85,6 +87,7 @@ func (worker *worker) serveSession(link *routing.Link) error {
 		worker.session, announcement = session, table.BuildAnnouncement()
 	})
 	announcement.WorkerId, announcement.Name = worker.id, worker.config.Name
+	announcement.RoundTripTime = durationpb.New(link.GetRoundTripTime())
 
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { session.sendMessages(announcement) })

@@ -135,10 +135,10 @@ func (task *task) runCall(ctx context.Context) {
 
 	var record []byte
 	result, err := task.callModel(ctx, request)
-	if err == nil {
-		record = task.encodeRecord(&request.Agent, &result)
-	}
 	report := task.buildReport(result.Usage, err)
+	if err == nil {
+		record, report.HasContent = task.encodeRecord(&request.Agent, &result)
+	}
 	worker.updateTable(func(table *calltable.Table) { table.FinishCall(task.Task, report, record) })
 }
 
@@ -169,7 +169,7 @@ func (task *task) callModel(ctx context.Context, request *request) (model.Result
 }
 
 // encodeRecord keeps the Value.Step of each unchanged value, and omits the bytes of an unchanged private value.
-func (task *task) encodeRecord(previous *world.Agent, result *model.Result) []byte {
+func (task *task) encodeRecord(previous *world.Agent, result *model.Result) (encoded []byte, hasContent bool) {
 	record := world.Record{
 		AgentStep: task.AgentStep, Position: result.Position,
 		Public:  world.Value{Step: task.Step, Bytes: result.Public},
@@ -184,7 +184,8 @@ func (task *task) encodeRecord(previous *world.Agent, result *model.Result) []by
 	}
 	const typicalHeaderBytes = 64
 	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) + len(record.Output)
-	return world.AppendRecord(make([]byte, 0, size), &record)
+	hasContent = record.Output != nil || record.Public.Step == task.Step || record.Private.Step == task.Step
+	return world.AppendRecord(make([]byte, 0, size), &record), hasContent
 }
 
 func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {

@@ -47,6 +47,11 @@ func (router *Router) openLink(ctx context.Context, path path) *Link {
 // Context ends when the link fails.
 func (link *Link) Context() context.Context { return link.ctx }
 
+// GetRoundTripTime returns the duration of the fastest probe through the link's server, or 0 if there was none.
+func (link *Link) GetRoundTripTime() time.Duration {
+	return time.Duration(link.path.server.roundTripTime.Load())
+}
+
 // Fail ends every call on the link. The first cause becomes that of Context.
 func (link *Link) Fail(cause error) {
 	link.cancel(cause)

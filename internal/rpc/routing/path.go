@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -51,8 +52,11 @@ func (router *Router) getPath(nodeID uint64) (known knownPath, exists bool) {
 // The answer needs neither a disk nor a quorum, so an overloaded node still passes.
 func (router *Router) probeNode(ctx context.Context, nodeID uint64, server *server) (path, bool) {
 	for backoff := NewBackoff(minRetryDelay, maxReconnectDelay); ; {
+		startTime := time.Now()
 		table, err := router.fetchTable(ctx, nodeID, server)
 		if err == nil && table.GetNodeId() == nodeID {
+			elapsed := int64(time.Since(startTime))
+			server.roundTripTime.Store(min(elapsed, cmp.Or(server.roundTripTime.Load(), elapsed)))
 			return path{nodeID, server, len(table.GetShards())}, true
 		}
 		if status.Code(err) != codes.Unavailable || !backoff.Wait(ctx) {

@@ -44,6 +44,8 @@ type server struct {
 	connection *transport.Connection
 	// nodeID is the node at address, or 0 until a worker has heard from it.
 	nodeID atomic.Uint64
+	// roundTripTime is the time.Duration of the fastest probe, or 0. Of concurrent probes, either may be kept.
+	roundTripTime atomic.Int64
 }
 
 // routeSource knows the leaders of the shards.

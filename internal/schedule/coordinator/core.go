@@ -128,8 +128,8 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 		}
 	}
 	for _, uid := range decisions.LedgerSaves {
-		if core.runs[uid] != nil {
-			core.editEntry(uid, func(*pb.Run) {})
+		if run := core.runs[uid]; run != nil {
+			core.saveLedger(run)
 		}
 	}
 }

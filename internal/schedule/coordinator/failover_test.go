@@ -30,7 +30,7 @@ func TestRosterKeepsAWorkerWhileItMayReconnect(t *testing.T) {
 	f.startCore()
 	f.openSession(1)
 	f.handleEvents(SessionClosed{Session: 1})
-	f.advanceTime(dispatch.ReconnectTimeout - 1)
+	f.advanceTime(dispatch.MaxReconnectTimeout - 1)
 	require.Equal(t, []uint64{1}, f.roster.WorkerIds)
 	f.advanceTime(1)
 	require.Empty(t, f.roster.WorkerIds)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -89,6 +90,9 @@ func (f *fixture) applyCommand(shard *fakeShard, command *pb.Command) {
 	switch kind := command.GetKind().(type) {
 	case *pb.Command_PutRun:
 		f.entry = kind.PutRun
+	case *pb.Command_PutLedger:
+		f.entry = proto.CloneOf(f.entry)
+		f.entry.Ledger = kind.PutLedger.Ledger
 	case *pb.Command_PutRoster:
 		f.roster = kind.PutRoster
 	case *pb.Command_OpenRun:

@@ -28,6 +28,16 @@ func (core *Core) putEntry(entry *pb.Run) {
 	}
 }
 
+// saveLedger omits the rest of the entry, because it runs about 10 times a second and the settings may be large.
+func (core *Core) saveLedger(run *activeRun) {
+	entry, ledger := proto.CloneOf(core.catalog.Get(run.uid)), run.schedule.PrepareLedger()
+	entry.Ledger = ledger
+	core.catalog.Put(entry)
+	put := &pb.PutLedger{RunUid: uint64(run.uid), Ledger: ledger}
+	core.proposeCommand(&pb.Command{Kind: &pb.Command_PutLedger{PutLedger: put}})
+	core.afterCommands(func() { run.schedule.HandleLedgerSaved(ledger) })
+}
+
 func (core *Core) editEntry(uid world.RunUID, edit func(entry *pb.Run)) {
 	entry := proto.CloneOf(core.catalog.Get(uid))
 	edit(entry)

@@ -39,7 +39,7 @@ func (event SessionOpened) applyTo(core *Core) {
 		return
 	} else if previous != nil {
 		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: previous.id})
-		core.removeSession(previous, dispatch.ReconnectTimeout)
+		core.removeSession(previous, dispatch.MaxReconnectTimeout)
 	}
 	core.sessions[opened.id], core.workerSessions[opened.workerID] = opened, opened
 	if core.listWorker(opened.workerID) {
@@ -62,7 +62,7 @@ func (event SessionClosed) applyTo(core *Core) {
 		if event.WasSilent {
 			core.dispatcher.ExpireWorker(core.now, closed.workerID)
 		}
-		core.removeSession(closed, dispatch.ReconnectTimeout)
+		core.removeSession(closed, dispatch.MaxReconnectTimeout)
 	}
 }
 

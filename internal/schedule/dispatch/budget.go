@@ -3,22 +3,24 @@ package dispatch
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"outstep/internal/pb"
 )
 
 // The cost of a call is unknown until its response arrives, and forever if none does. So under a
-// budget other than pb.CallsUsage, each such call is charged the mean of the measured calls plus a
+// budget other than pb.CallsUsage, each such call is charged the mean of the paid calls plus a
 // margin. The margin begins at an assumed cost and shrinks with each measurement, which admits few
 // calls at first, as TCP's slow start does.
 const (
 	// The assumed cost is maxAssumedCost, a long prompt in tokens, or less so that minTrialCalls can start.
 	maxAssumedCost = 10_000
 	minTrialCalls  = 8
-	// A budget cannot be enforced if minTrialCalls responses lack its name and none has it. A service
-	// may omit usage from steps that cost nothing, so one that reports none gets maxTrialCalls.
+	// A budget whose name no response has reported allows minTrialCalls to maxTrialCalls responses,
+	// which are assumed to cost at least typicalCost, an ordinary prompt in tokens.
 	maxTrialCalls = 256
+	typicalCost   = 500
 )
 
 // budgetState says whether a budget admits another call.
@@ -29,8 +31,10 @@ const (
 	budgetExhausted
 	// budgetUncertain means that the calls of unknown cost may have exhausted it.
 	budgetUncertain
-	// budgetUnenforceable means that responses do not report its name.
+	// budgetUnenforceable means that no response has reported its name.
 	budgetUnenforceable
+	// budgetUnreported means that the responses since the last that reported its name may have exhausted it.
+	budgetUnreported
 )
 
 // budgetBaseline holds the counts at the latest start or resume. Only later calls
@@ -62,32 +66,53 @@ func (run *Run) findBlockingBudget() (pb.Spending, budgetState) {
 }
 
 func (run *Run) getBudgetState(spending pb.Spending) budgetState {
-	if spending.IsExhausted() {
-		return budgetExhausted
-	}
-	if spending.Limit <= 0 {
-		return budgetAvailable
-	}
-	baseline, assumedCost := &run.budgetBaseline, min(maxAssumedCost, spending.Limit/minTrialCalls)
-	if spending.IsReported {
-		margin := assumedCost / float64(spending.MeasuredCallCount+1)
-		marginCount := spending.UnmeasuredCallCount - baseline.unmeasuredCallCount
-		if spending.Total > 0 && spending.MeasuredCallCount >= minTrialCalls {
-			// The mean alone now decides a pause, so that pb.Run.CheckBudgets agrees with it.
-			marginCount = int64(run.callCounts.running + run.callCounts.saving)
-		}
-		if spending.EstimateTotal()+margin*float64(marginCount) >= spending.Limit {
-			return budgetUncertain
-		}
-		return budgetAvailable
-	}
-
-	responseCount, responseLimit := run.progress.GetSavedSteps()-baseline.savedStepCount, int64(minTrialCalls)
-	if len(run.progress.GetUsage()) == 0 && run.model.GetKind() == pb.ModelKind_MODEL_KIND_HTTP {
-		responseLimit = maxTrialCalls
-	}
 	switch {
-	case responseCount < responseLimit && assumedCost*float64(run.countCalls()-baseline.callCount) < spending.Limit:
+	case spending.IsExhausted():
+		return budgetExhausted
+	case spending.Limit <= 0 || spending.Name == pb.CallsUsage:
+		return budgetAvailable
+	case !spending.IsReported:
+		return run.getTrialState(spending)
+	}
+	assumedCost, measuredCount := getAssumedCost(spending), spending.MeasuredCallCount
+	inFlightCount := int64(run.callCounts.running + run.callCounts.saving)
+	total := spending.EstimateTotal() + assumedCost/float64(measuredCount+1)*float64(inFlightCount)
+	// Once there is a mean, it alone prices the failed calls, so that pb.Run.CheckBudgets agrees with a pause.
+	if spending.Total <= 0 || measuredCount < minTrialCalls {
+		failedCount := max(0, spending.UnmeasuredCallCount-run.budgetBaseline.unmeasuredCallCount-inFlightCount)
+		// Free steps say nothing about a call that fails, so this margin stops shrinking.
+		total += assumedCost / float64(min(measuredCount+1, maxTrialCalls/minTrialCalls)) * float64(failedCount)
+	}
+	switch unreportedCount := spending.Sample.GetUnreportedCount(); {
+	case total >= spending.Limit:
+		return budgetUncertain
+	case unreportedCount >= minTrialCalls && total+spending.GetUnknownCost()*float64(unreportedCount) >= spending.Limit:
+		return budgetUnreported
+	default:
+		return budgetAvailable
+	}
+}
+
+func getAssumedCost(spending pb.Spending) float64 {
+	return min(maxAssumedCost, spending.Limit/minTrialCalls)
+}
+
+// getTrialState returns the state of a budget whose name has not been reported yet.
+func (run *Run) getTrialState(spending pb.Spending) budgetState {
+	responseLimit := float64(minTrialCalls)
+	if run.model.GetKind() == pb.ModelKind_MODEL_KIND_HTTP {
+		// The first responses may be free steps. Or the name is misspelled, and another total has the cost.
+		responseCost := float64(typicalCost)
+		for _, total := range run.progress.GetUsage() {
+			responseCost = max(responseCost, total/float64(max(run.progress.GetSavedSteps(), 1)))
+		}
+		responseLimit = min(max(math.Floor(spending.Limit/responseCost), minTrialCalls), maxTrialCalls)
+	}
+	responseCount := run.progress.GetSavedSteps() - run.budgetBaseline.savedStepCount
+	unansweredCount := max(0, run.countCalls()-run.budgetBaseline.callCount-responseCount)
+	remainder := spending.Limit * (1 - float64(responseCount)/responseLimit)
+	switch {
+	case getAssumedCost(spending)*float64(unansweredCount) < remainder:
 		return budgetAvailable
 	case responseCount > 0:
 		return budgetUnenforceable
@@ -119,6 +144,12 @@ func (run *Run) enforceBudgets() {
 		pause.Cause += fmt.Sprintf("%d calls of unknown cost may have used up the budget for %s; resume to allow more",
 			spending.UnmeasuredCallCount, spending.Name)
 		run.requestPause(pause)
+	case budgetUnreported:
+		run.requestPause(Pause{Cause: fmt.Sprintf(
+			"the budget for %s cannot be enforced: the last %d responses with content did not report %[1]q in their "+
+				"usage, and may have used it up; make the model report it, even when it is 0, or resume to allow more",
+			spending.Name, spending.Sample.GetUnreportedCount())})
+		spending.Sample.UnreportedCount = 0 // so that a resume tries a repaired service again
 	case budgetUnenforceable:
 		names := slices.Sorted(maps.Keys(run.entry.ComputeUsage(run.progress)))
 		run.requestPause(Pause{Cause: fmt.Sprintf(
@@ -134,8 +165,7 @@ func (run *Run) hasBudgetSurplus() bool {
 	const usageMargin = 1.1
 	for _, name := range run.budgetNames {
 		spending := run.entry.ComputeSpending(name, run.progress)
-		spending.UnmeasuredCallCount += run.getRemainingStepCount() + 1
-		total := spending.EstimateTotal()
+		total := spending.EstimateTotal() + spending.GetMeanCost()*float64(run.getRemainingStepCount()+1)
 		if name != pb.CallsUsage {
 			total *= usageMargin
 		}

@@ -134,7 +134,9 @@ func TestBudgetWhoseNameIsNeverReportedPausesTheRun(t *testing.T) {
 		expectedCount int
 	}{
 		{500, nil, minTrialCalls},
-		{1e9, usageMap{"tokens": 100}, minTrialCalls},
+		{500, usageMap{"tokens": 100}, minTrialCalls},
+		{1e5, usageMap{"tokens": 5000}, 20},
+		{1e5, nil, 200},
 		{1e9, nil, maxTrialCalls},
 	} {
 		fixture := newFixture(t, 4)
@@ -150,4 +152,77 @@ func TestBudgetWhoseNameIsNeverReportedPausesTheRun(t *testing.T) {
 		}
 		require.Len(t, fixture.Pauses, 1, "once the name is reported, a response without it is free")
 	}
+}
+
+// saveStepsWithContent saves steps whose responses have content and no usage.
+func (fixture *fixture) saveStepsWithContent(starts ...Start) {
+	for _, start := range starts {
+		fixture.sendReport(start, &pb.CallReport{HasContent: true})
+		fixture.saveSteps(start) // its second report is ignored
+	}
+}
+
+// startMostlyFreeRun saves 10 steps of 100 tokens and 1 s, and 100 free steps, under a budget of 10,000 tokens.
+func startMostlyFreeRun(t *testing.T) *fixture {
+	fixture := newFixture(t, 5)
+	fixture.addIsolatedAgents(5, &pb.Model{Budget: usageMap{"tokens": 1e4}, RetryTimeout: durationpb.New(time.Hour)})
+	for range 2 {
+		fixture.saveStepsWithUsage(usageMap{"tokens": 100}, fixture.takeStarts(time.Second)...)
+		for range 10 {
+			fixture.saveSteps(fixture.takeStarts(0)...)
+		}
+	}
+	return fixture
+}
+
+func TestServiceThatStopsReportingIsPausedAtTheBudgetThroughAFailover(t *testing.T) {
+	fixture := startMostlyFreeRun(t)
+	for range 10 {
+		fixture.saveStepsWithContent(fixture.takeStarts(time.Second)...)
+	}
+	fixture.saveLedger(fixture.runs[0])
+	run := fixture.failOver()
+	fixture.addWorker(1, 5)
+	for _, expectedCount := range []int{40, 90} {
+		callCount, pause := fixture.answerUntilPaused(func(start Start) { fixture.saveStepsWithContent(start) })
+		require.Equal(t, expectedCount, callCount)
+		require.Contains(t, pause.Cause, `the last 90 responses with content did not report "tokens"`)
+		require.NoError(t, run.entry.CheckBudgets(run.progress))
+		run.Resume()
+	}
+}
+
+func TestFreeStepsPauseNoRun(t *testing.T) {
+	for name, saveFreeSteps := range map[string]func(*fixture){
+		"slow without content": func(fixture *fixture) { fixture.saveSteps(fixture.takeStarts(time.Second)...) },
+		"fast with content": func(fixture *fixture) {
+			fixture.saveStepsWithContent(fixture.takeStarts(100 * time.Millisecond)...)
+		},
+		"slow with content, between paid steps": func(fixture *fixture) {
+			starts := fixture.takeStarts(time.Second)
+			fixture.saveStepsWithContent(starts[1:]...)
+			fixture.saveStepsWithUsage(usageMap{"tokens": 1}, starts[0])
+		},
+	} {
+		fixture := startMostlyFreeRun(t)
+		for range 900 {
+			saveFreeSteps(fixture)
+		}
+		require.Len(t, fixture.takeStarts(0), 5, name)
+	}
+}
+
+func TestFreeStepsDoNotLowerTheChargeForFailedCalls(t *testing.T) {
+	callCount, _ := startMostlyFreeRun(t).failUntilPaused()
+	require.Equal(t, 90, callCount)
+}
+
+func TestFailedCallsAreBoundedAfterOnlyFreeSteps(t *testing.T) {
+	fixture := newFixture(t, 10)
+	fixture.addIsolatedAgents(10, &pb.Model{Budget: usageMap{"tokens": 500}, RetryTimeout: durationpb.New(time.Hour)})
+	for range 100 {
+		fixture.saveStepsWithUsage(usageMap{"tokens": 0}, fixture.takeStarts(0)...)
+	}
+	callCount, _ := fixture.failUntilPaused()
+	require.Equal(t, maxTrialCalls, callCount)
 }

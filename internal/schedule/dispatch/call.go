@@ -187,7 +187,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	call.worker.startWaitingCall(now, call)
 	run := call.run
 	if run != nil {
-		run.recordCost(call, report)
+		run.recordCost(now, call, report)
 		run.speculation.observeReport(now, call, report)
 	}
 	switch isAttached := call.state.isAttached(); {

@@ -80,6 +80,9 @@ type Dispatcher struct {
 	lastCallID      CallID
 	lastSuccessTime time.Duration
 	statistics      Statistics
+	// reconnectionDeadline is minReconnectTimeout after a worker last returned with calls. Workers that are
+	// reset together queue for the server, so until then an absent one may be next.
+	reconnectionDeadline time.Duration
 	// pending collects decisions; returned is the buffer that the caller holds.
 	pending, returned Decisions
 	// truncated is set when Decide stopped at maxStartsPerDecision.

@@ -1,9 +1,10 @@
 package dispatch
 
 import (
-	"maps"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 )
@@ -79,11 +80,10 @@ func newLedger(stored *pb.Ledger) ledger {
 }
 
 func copyTotals(source *pb.Ledger) *pb.Ledger {
-	return &pb.Ledger{
-		Version: source.GetVersion(), Calls: source.GetCalls(), ReservedCalls: source.GetReservedCalls(),
-		UnsavedUsage:         maps.Collect(maps.All(source.GetUnsavedUsage())),
-		MeasuredUnsavedCalls: source.GetMeasuredUnsavedCalls(), UnmeasuredSavedCalls: source.GetUnmeasuredSavedCalls(),
-	}
+	totals := &pb.Ledger{UnsavedUsage: map[string]float64{}}
+	proto.Merge(totals, source)
+	totals.WorkerIds, totals.WorkerSessionNumbers, totals.WorkerCalls = nil, nil, nil
+	return totals
 }
 
 func (ledger *ledger) addAccount(id WorkerID, callCount int64) *account {
@@ -130,48 +130,6 @@ func (ledger *ledger) deleteExpiredAccounts(now time.Duration) {
 		return isExpired
 	})
 }
-
-// noUsage is the usage of a call that is known to add nothing to the totals.
-var noUsage = map[string]float64{}
-
-// recordCost processes the report of a call whose state does not reflect it yet.
-func (run *Run) recordCost(call *call, report *pb.CallReport) {
-	ledger, hasSucceeded := &run.ledger, report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED
-	switch {
-	case !report.MayBeBilled():
-		ledger.addCalls(call.worker, -1)
-	case len(report.GetUsage()) > 0:
-		call.usage = report.GetUsage()
-	case hasSucceeded:
-		call.usage = noUsage
-		// A service may answer without its language model, but no completion is free.
-		if run.model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
-			ledger.totals.UnmeasuredSavedCalls++
-			ledger.hasChanges = true
-		}
-	}
-	if !hasSucceeded || call.state == callCanceled {
-		ledger.addUnsavedUsage(call.usage)
-	}
-}
-
-// addUnsavedUsage records the cost of a call that produced no record, unless it is unknown.
-func (ledger *ledger) addUnsavedUsage(usage map[string]float64) {
-	if usage == nil {
-		return
-	}
-	ledger.totals.MeasuredUnsavedCalls++
-	ledger.hasChanges = true
-	totals := ledger.totals.UnsavedUsage
-	for _, name := range slices.Sorted(maps.Keys(usage)) {
-		if _, exists := totals[name]; exists || name != pb.CallsUsage && len(totals) < maxUnsavedUsageNames {
-			totals[name] += usage[name]
-		}
-	}
-}
-
-// maxUnsavedUsageNames bounds the size of a catalog entry.
-const maxUnsavedUsageNames = 256
 
 // PrepareLedger returns the next version of the ledger. The caller writes every version to the
 // run's catalog entry, in order, and then calls HandleLedgerSaved. A paused run reserves nothing.

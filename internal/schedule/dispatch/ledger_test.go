@@ -108,7 +108,7 @@ func TestFailoverAfterALostWorkerAddsNoCalls(t *testing.T) {
 	fixture.addIsolatedAgents(8, nil)
 	fixture.takeStarts(0)
 	fixture.RemoveWorker(fixture.now, 1)
-	fixture.takeStarts(ReconnectTimeout)
+	fixture.takeStarts(minReconnectTimeout)
 	run := fixture.failOver()
 	fixture.addWorker(2, 4)
 	require.EqualValues(t, 8, run.countCalls())

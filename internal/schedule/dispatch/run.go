@@ -140,6 +140,7 @@ func (run *Run) SetModel(model *pb.Model) {
 	}
 	run.model, run.entry.Spec.Model = model, model
 	run.budgetNames = slices.Sorted(maps.Keys(model.GetBudget()))
+	run.ledger.selectCostSamples(run.budgetNames)
 }
 
 // SetReruns replaces the part of the budgets that verification has taken.

@@ -11,9 +11,13 @@ import (
 )
 
 const (
-	// ReconnectTimeout is how long the calls of a closed session keep their leases. A reset connection
+	// The calls of a closed session keep their leases for a reconnect timeout, because a reset connection
 	// looks exactly like a crash until the worker reconnects; journal/worker-sessions.md has the trade-off.
-	ReconnectTimeout = 500 * time.Millisecond
+	minReconnectTimeout = 200 * time.Millisecond
+	// MaxReconnectTimeout bounds what network delay and other workers' reconnections add to that.
+	MaxReconnectTimeout = 500 * time.Millisecond
+	// roundTripsPerReconnection covers the handshakes of TCP, TLS and HTTP/2, and the announcement.
+	roundTripsPerReconnection = 5
 	// commitTimeout is the same for an expired session. In that time a result that was already sent commits.
 	commitTimeout = 25 * time.Millisecond
 )
@@ -35,6 +39,7 @@ type worker struct {
 	sessionNumber uint64
 	state         sessionState
 	endTime       time.Duration
+	roundTripTime time.Duration
 
 	// busySlotCount counts unreported calls. It includes waiting, the prefetched ones.
 	busySlotCount int
@@ -71,10 +76,14 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	added := &worker{
 		id: id, name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
 		slotCount: slotCount, announcedSlotCount: slotCount,
-		calls: map[CallID]*call{}, callCounts: map[world.RunUID]int64{},
+		roundTripTime: announcement.GetRoundTripTime().AsDuration(),
+		calls:         map[CallID]*call{}, callCounts: map[world.RunUID]int64{},
 	}
 	for uid, callCount := range announcement.GetCallCounts() {
 		added.callCounts[world.RunUID(uid)] = callCount
+	}
+	if len(announcement.GetCalls()) > 0 {
+		dispatcher.reconnectionDeadline = now + minReconnectTimeout
 	}
 	dispatcher.workers[id] = added
 	dispatcher.statistics.WorkerCount++
@@ -121,20 +130,36 @@ func (dispatcher *Dispatcher) IsWorkerIdle(id WorkerID) bool {
 }
 
 // RemoveWorker ends a session whose stream has closed. Its steps are requeued after
-// ReconnectTimeout, unless they are saved or announced again by then.
+// the reconnect timeout, unless they are saved or announced again by then.
 func (dispatcher *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
-	dispatcher.endSession(now, id, ReconnectTimeout)
+	if ended, calls := dispatcher.endSession(now, id); len(calls) > 0 {
+		timeout := min(minReconnectTimeout+roundTripsPerReconnection*ended.roundTripTime, MaxReconnectTimeout)
+		dispatcher.awaitReconnection(now+timeout, ended, calls)
+	}
+}
+
+func (dispatcher *Dispatcher) awaitReconnection(deadline time.Duration, ended *worker, calls []*call) {
+	dispatcher.timers.schedule(deadline, func() {
+		if extended := min(dispatcher.reconnectionDeadline, ended.endTime+MaxReconnectTimeout); extended > deadline {
+			dispatcher.awaitReconnection(extended, ended, calls)
+		} else {
+			dispatcher.requeueLostCalls(ended, calls)
+		}
+	})
 }
 
 // ExpireWorker ends a session that has timed out. The worker has had its time to reconnect.
 func (dispatcher *Dispatcher) ExpireWorker(now time.Duration, id WorkerID) {
-	dispatcher.endSession(now, id, commitTimeout)
+	if ended, calls := dispatcher.endSession(now, id); len(calls) > 0 {
+		dispatcher.timers.schedule(now+commitTimeout, func() { dispatcher.requeueLostCalls(ended, calls) })
+	}
 }
 
-func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID, requeueDelay time.Duration) {
+// endSession returns the worker's session, if it had one, and the calls that it held.
+func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worker, []*call) {
 	ended := dispatcher.workers[id]
 	if ended == nil {
-		return
+		return nil, nil
 	}
 	dispatcher.DrainWorker(id)
 	delete(dispatcher.workers, id)
@@ -152,9 +177,7 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID, requeue
 			dispatcher.setCallState(call, callEnded)
 		}
 	}
-	if len(calls) > 0 {
-		dispatcher.timers.schedule(now+requeueDelay, func() { dispatcher.requeueLostCalls(ended, calls) })
-	}
+	return ended, calls
 }
 
 // requeueLostCalls gives up the calls of an ended session that are still disconnected. They remain counted.

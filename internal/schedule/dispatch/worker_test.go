@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -19,7 +20,7 @@ func TestLostWorkerRepeatsOnlyUnsavedSteps(t *testing.T) {
 	fixture.RemoveWorker(fixture.now, 1)
 	fixture.saveSteps(starts[0])
 
-	repeated := fixture.takeStarts(ReconnectTimeout)
+	repeated := fixture.takeStarts(minReconnectTimeout)
 	require.Len(t, repeated, 2)
 	require.ElementsMatch(t, []world.AgentStep{starts[1].AgentStep, starts[2].AgentStep},
 		[]world.AgentStep{repeated[0].AgentStep, repeated[1].AgentStep})
@@ -144,7 +145,7 @@ func TestWorkerThatReconnectsInTimeRepeatsNoCall(t *testing.T) {
 	fixture.addWorker(2, 20)
 	for range 3 {
 		fixture.RemoveWorker(fixture.now, 1)
-		require.Empty(t, fixture.takeStarts(400*time.Millisecond))
+		require.Empty(t, fixture.takeStarts(190*time.Millisecond))
 		fixture.addWorker(1, 20, starts...)
 	}
 	require.Empty(t, fixture.takeStarts(time.Minute))
@@ -158,4 +159,33 @@ func TestExpiredSessionIsNotAwaitedAgain(t *testing.T) {
 	fixture.addWorker(2, 1)
 	fixture.ExpireWorker(fixture.now, 1)
 	fixture.takeOneStart(commitTimeout)
+}
+
+func TestReconnectTimeoutGrowsWithTheRoundTripTime(t *testing.T) {
+	for roundTripMilliseconds, expectedMilliseconds := range map[time.Duration]time.Duration{0: 200, 30: 350, 900: 500} {
+		fixture := newFixture(t)
+		fixture.AddWorker(fixture.now, &pb.Announcement{
+			WorkerId: 1, SlotCount: 1, RoundTripTime: durationpb.New(roundTripMilliseconds * time.Millisecond),
+		})
+		fixture.addIsolatedAgents(1, nil)
+		fixture.takeOneStart(0)
+		fixture.addWorker(2, 1)
+		fixture.RemoveWorker(fixture.now, 1)
+		require.Empty(t, fixture.takeStarts(expectedMilliseconds*time.Millisecond-1))
+		fixture.takeOneStart(1)
+	}
+}
+
+func TestWorkersThatReconnectInTurnRepeatNoCall(t *testing.T) {
+	fixture := newFixture(t, 5, 5, 5, 5, 5)
+	fixture.addIsolatedAgents(5, nil)
+	starts := fixture.takeStarts(0)
+	for _, start := range starts {
+		fixture.RemoveWorker(fixture.now, start.Worker)
+	}
+	for _, start := range starts[:4] {
+		require.Empty(t, fixture.takeStarts(110*time.Millisecond))
+		fixture.addWorker(start.Worker, 5, start)
+	}
+	require.Equal(t, starts[4].AgentStep, fixture.takeOneStart(60*time.Millisecond).AgentStep, "the last has crashed")
 }

@@ -78,6 +78,7 @@ func (server *server) ListRuns(ctx context.Context, _ *emptypb.Empty) (*pb.ListR
 	return response, server.readLinearizable(ctx, catalogShard, func(local *store.Store) error {
 		runs, err := local.ListRuns()
 		response.Runs = slices.DeleteFunc(runs, func(run *pb.Run) bool { return !run.IsVisible() })
+		removeWorkerAccounts(response.GetRuns()...)
 		return err
 	})
 }
@@ -87,7 +88,17 @@ func (server *server) GetRun(ctx context.Context, request *pb.GetRunRequest) (ru
 		run, err = local.GetRun(request.GetName())
 		return err
 	})
+	removeWorkerAccounts(run)
 	return run, err
+}
+
+// removeWorkerAccounts removes the part of each ledger that grows with the workers. Only a coordinator needs it.
+func removeWorkerAccounts(runs ...*pb.Run) {
+	for _, run := range runs {
+		if ledger := run.GetLedger(); ledger != nil {
+			ledger.WorkerIds, ledger.WorkerSessionNumbers, ledger.WorkerCalls = nil, nil, nil
+		}
+	}
 }
 
 func (server *server) ListAgentIDs(run *pb.ShardRun, stream rpc.ShardService_ListAgentIDsServer) error {

@@ -108,6 +108,6 @@ func buildRestoredLedger(trailer *pb.BackupTrailer, restored *pb.Progress) *pb.L
 	return &pb.Ledger{
 		Version: ledger.GetVersion(), Calls: trailer.GetRun().CountCalls(original), UnsavedUsage: unsavedUsage,
 		MeasuredUnsavedCalls: ledger.GetMeasuredUnsavedCalls() + omittedStepCount,
-		UnmeasuredSavedCalls: ledger.GetUnmeasuredSavedCalls(),
+		UnmeasuredSavedCalls: ledger.GetUnmeasuredSavedCalls(), CostSamples: ledger.GetCostSamples(),
 	}
 }

@@ -69,6 +69,9 @@ func (update *update) applyCommand(data []byte) error {
 		return update.dropRun(world.RunUID(kind.DropRun))
 	case *pb.Command_PutRun:
 		return update.putCatalogEntry(kind.PutRun)
+	case *pb.Command_PutLedger:
+		key := appendRunKey(nil, prefixLedger, world.RunUID(kind.PutLedger.GetRunUid()))
+		return writeMessage(update.batch, key, kind.PutLedger.GetLedger())
 	case *pb.Command_PutRoster:
 		return writeMessage(update.batch, []byte{prefixRoster}, kind.PutRoster)
 	default:

@@ -33,7 +33,21 @@ func (update *update) deleteCatalogEntry(uid world.RunUID) error {
 		return err
 	}
 	name := cmp.Or(update.names[uid], entry.GetName())
-	return errors.Join(update.batch.Delete(key, nil), update.batch.Delete(makeNameKey(name, uid), nil))
+	return errors.Join(update.batch.Delete(key, nil), update.batch.Delete(makeNameKey(name, uid), nil),
+		update.batch.Delete(appendRunKey(nil, prefixLedger, uid), nil))
+}
+
+// readLatestLedger replaces the ledger of entry if a PutLedger command has saved a later version.
+func readLatestLedger(database *pebble.DB, entry *pb.Run) error {
+	if !entry.IsActive() {
+		return nil
+	}
+	ledger := new(pb.Ledger)
+	err := readMessage(database, appendRunKey(nil, prefixLedger, world.RunUID(entry.GetUid())), ledger)
+	if ledger.GetVersion() > entry.GetLedger().GetVersion() {
+		entry.Ledger = ledger
+	}
+	return err
 }
 
 // GetRun returns the visible run of this name. It reads no entry of another name.
@@ -42,10 +56,11 @@ func (store *Store) GetRun(name string) (found *pb.Run, err error) {
 		return iterateRange(database, makeNameRange(name), func(iterator *pebble.Iterator) error {
 			entry := new(pb.Run)
 			err := readMessage(database, appendRunKey(nil, prefixCatalog, decodeTrailingUID(iterator.Key())), entry)
-			if entry.IsVisible() && entry.GetName() == name {
-				found = entry
+			if err != nil || !entry.IsVisible() || entry.GetName() != name {
+				return err
 			}
-			return err
+			found = entry
+			return readLatestLedger(database, entry)
 		})
 	})
 	if err == nil && found == nil {
@@ -58,8 +73,12 @@ func (store *Store) GetRun(name string) (found *pb.Run, err error) {
 func (store *Store) ListRuns() (runs []*pb.Run, err error) {
 	err = store.useDatabase(func(database *pebble.DB) error {
 		return iterateRange(database, makePrefixRange(prefixCatalog), func(iterator *pebble.Iterator) error {
-			runs = append(runs, new(pb.Run))
-			return decodeMessage(iterator, runs[len(runs)-1])
+			entry := new(pb.Run)
+			if err := decodeMessage(iterator, entry); err != nil {
+				return err
+			}
+			runs = append(runs, entry)
+			return readLatestLedger(database, entry)
 		})
 	})
 	return runs, err

@@ -25,6 +25,7 @@ const (
 	prefixName    = 'g' // + run name, 0, run UID: empty
 	prefixGarbage = 'h' // + log index, run UID: empty; each replica deletes it by itself
 	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
+	prefixLedger  = 'l' // + run UID: pb.Ledger
 	prefixRecord  = 'r' // + run UID, step, agent: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
 )
