@@ -48,6 +48,14 @@ func (update *update) deleteRanges(uid world.RunUID, ranges ...pebble.KeyRange) 
 	return err
 }
 
+// ReclaimDisk frees the space of deleted records, which the store otherwise does in the background.
+// That flushes the store, so a caller that must know when flushes happen calls it after Open and Apply.
+func (store *Store) ReclaimDisk() error {
+	store.reclaimMutex.Lock()
+	defer store.reclaimMutex.Unlock()
+	return store.useDatabase(store.reclaimDisk)
+}
+
 // reclaimDisk compacts the queued runs, whose tombstones Pebble might never reach in an
 // idle store. The queue is stored with the tombstones, so it survives a crash with them.
 func (store *Store) reclaimDisk(database *pebble.DB) error {

@@ -52,6 +52,9 @@ type Store struct {
 	// id is unique among the stores that share config.Resources.
 	id uint64
 
+	// reclaimMutex is held throughout ReclaimDisk.
+	reclaimMutex sync.Mutex
+
 	// databaseMutex is held for reading while database is in use, and never while
 	// waiting for a consumer, so a slow reader cannot delay Close.
 	databaseMutex sync.RWMutex
@@ -133,7 +136,7 @@ func (store *Store) runMaintenance() {
 	for {
 		select {
 		case <-store.hasGarbage:
-			_ = store.useDatabase(store.reclaimDisk) // An error goes to OnFatal.
+			_ = store.ReclaimDisk() // An error goes to OnFatal.
 		case <-ticker.C:
 			store.evictIdleRuns()
 		case <-store.lifetime.Done():
