@@ -32,6 +32,10 @@ tasks. This needs no extra message, and discards nothing that was paid for.
 **Draining.** A drain gave up after 10 s without servers, which an ordinary restart of the cluster exceeds. It now has no timeout, since a
 second signal already abandons it. A result whose step may never be released, as after a restore, is canceled by the coordinator.
 
+**A late barrier.** After 100 ms a barrier returns the tasks that still delay it. The first version aborted them as if the coordinator had
+canceled them. A call that succeeded anyway was reported as such without its record, and 12 to 50 of 3,000 small runs stalled. The random
+test had excused exactly those calls. Now only a call without a connection is interrupted, it then sends nothing, and any result is kept.
+
 **A changed model.** Comparing only the current model settings in a recheck would repeat the calls that were in flight at an
 `--allow-model-change`, if a failover followed. Accepting any earlier settings is unsafe: a run restored to step 10 and changed there would
 accept step 31 from the old model. So each change records the digest that it replaced, which is valid up to its `max_step + 1`. The change's

@@ -193,8 +193,10 @@ func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
 	for _, uid := range message.GetEndedRunUids() {
 		session.removeRun(world.RunUID(uid))
 	}
-	if message.GetBarrier() != 0 {
-		time.AfterFunc(barrierTimeout, func() { worker.updateTable((*calltable.Table).ExpireBarrier) })
+	if barrier := message.GetBarrier(); barrier != 0 {
+		time.AfterFunc(barrierTimeout, func() {
+			worker.updateTable(func(table *calltable.Table) { table.ExpireBarrier(barrier) })
+		})
 	}
 	return nil
 }

@@ -160,7 +160,8 @@ func (task *task) callModel(ctx context.Context, request *request) (model.Result
 			}
 			return maySend
 		},
-		OnStarted: func() { worker.updateTable(func(table *calltable.Table) { table.MarkStarted(task.Task) }) },
+		OnConnected: func() { worker.updateTable(func(table *calltable.Table) { table.MarkConnected(task.Task) }) },
+		OnStarted:   func() { worker.updateTable(func(table *calltable.Table) { table.MarkStarted(task.Task) }) },
 		OnSent: func() {
 			request.releaseNeighbors()
 			worker.updateTable(func(table *calltable.Table) { table.MarkSent(task.Task) })

@@ -11,7 +11,9 @@ import (
 )
 
 func TestUnbilledFailuresAreRetriedWithoutLimit(t *testing.T) {
-	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED} {
+	for _, outcome := range []pb.Outcome{
+		pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE,
+	} {
 		fixture := newFixture(t, 1)
 		run := fixture.addIsolatedAgents(1, nil)
 		for range 200 {

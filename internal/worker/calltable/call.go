@@ -25,7 +25,8 @@ type call struct {
 	requestDigest uint64
 	hasBegun      bool
 	hasSlot       bool
-	blocksBarrier bool
+	// blockedBarrier is the first barrier that the call still delays, or 0.
+	blockedBarrier uint64
 
 	report *pb.CallReport
 	// record is set from a successful FinishCall until it is saved or the call is aborted.
@@ -128,6 +129,9 @@ func (table *Table) BeginCall(task *Task, requestDigest uint64) bool {
 	table.setPhase(task, phaseConnecting)
 	return true
 }
+
+// MarkConnected reports that the call has a connection. If ActionRelease came first, the driver sends nothing.
+func (table *Table) MarkConnected(task *Task) { table.advanceRunningCall(task, phaseConnected) }
 
 // MarkStarted reports that the writing of the request has begun.
 func (table *Table) MarkStarted(task *Task) { table.advanceRunningCall(task, phaseWriting) }

@@ -132,6 +132,7 @@ func (driver *randomDriver) beginCall(call *trackedCall) {
 	runningCount, _ := table.CountUnfinished()
 	driver.require(runningCount <= table.limits.SlotCount, "more running calls than slots")
 	call.billed = true
+	driver.scheduleEvent(func() { table.MarkConnected(task) })
 	driver.scheduleEvent(func() {
 		call.started = true
 		table.MarkStarted(task)
@@ -185,13 +186,8 @@ func (driver *randomDriver) sendMessage() {
 func (driver *randomDriver) sendControls() {
 	message := &pb.CoordinatorMessage{}
 	if driver.drawOneIn(2) {
-		message.Barrier, driver.barrierCallCount = 1, len(driver.calls)
-		driver.scheduleEvent(func() {
-			for _, call := range driver.calls[:driver.barrierCallCount] {
-				call.abandoned = call.abandoned || !call.started
-			}
-			driver.table.ExpireBarrier()
-		})
+		message.Barrier, driver.barrierCallCount = uint64(1+len(driver.calls)), len(driver.calls)
+		driver.scheduleEvent(func() { driver.table.ExpireBarrier(message.Barrier) })
 	}
 	if driver.drawOneIn(4) {
 		message.EndedRunUids = []uint64{1}

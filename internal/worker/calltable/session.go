@@ -58,23 +58,31 @@ func (table *Table) setBarrier(barrier uint64) {
 	table.abortCalls(func(call *call) bool { return call.phase < phaseLoading })
 	table.abortWaitingCalls()
 	for _, call := range table.calls {
-		if call.mustPrecedeBarrier() && !call.blocksBarrier {
-			call.blocksBarrier = true
+		if call.mustPrecedeBarrier() && call.blockedBarrier == 0 {
+			call.blockedBarrier = barrier
 			table.barrierCallCount++
 		}
 	}
 	table.addAction(ActionSendMessage, nil)
 }
 
-// ExpireBarrier aborts the calls that still delay a barrier, none of which has begun to write its
-// request. The driver calls it shortly after each barrier, so that no slow fetch or dial delays the echo.
-func (table *Table) ExpireBarrier() {
-	table.abortCalls(func(call *call) bool { return call.blocksBarrier })
+// ExpireBarrier returns the tasks that precede barrier and have no connection yet. The driver
+// calls it shortly after each barrier, so that no slow fetch or dial delays the echo.
+func (table *Table) ExpireBarrier(barrier uint64) {
+	isLate := func(call *call) bool { return call.blockedBarrier != 0 && call.blockedBarrier <= barrier }
+	for _, call := range table.listCalls(isLate) {
+		if call.phase < phaseConnecting {
+			table.abortCall(call)
+		} else if call.phase == phaseConnecting {
+			// The coordinator has not canceled the call, so it would wait forever for a result that was dropped.
+			table.addAction(ActionRelease, call.Task)
+		}
+	}
 }
 
 func (table *Table) updateBarrier(call *call) {
-	if call.blocksBarrier && !call.mustPrecedeBarrier() {
-		call.blocksBarrier = false
+	if call.blockedBarrier != 0 && !call.mustPrecedeBarrier() {
+		call.blockedBarrier = 0
 		if table.barrierCallCount--; table.barrierCallCount == 0 {
 			table.addAction(ActionSendMessage, nil)
 		}
@@ -121,7 +129,7 @@ func (call *call) isSavedButUnreported() bool {
 // predictions. Every other call loses its generation until it is rechecked.
 func (table *Table) EndSession() {
 	for _, call := range table.listCalls(func(*call) bool { return true }) {
-		call.blocksBarrier = false
+		call.blockedBarrier = 0
 		table.endRecheck(call)
 		table.releaseWithheldReport(call)
 		switch {

@@ -78,6 +78,7 @@ const (
 	phaseLoaded           // waiting for a slot
 	phaseEncoding         // ActionCall was issued
 	phaseConnecting       // BeginCall has agreed: from here on the call may be billed
+	phaseConnected        // the request is about to be written
 	phaseWriting          // the model service may have seen the request
 	phaseRunning          // waiting for the response
 	phaseWithheld         // the report waits for Limits.UnacknowledgedBytes
@@ -93,7 +94,7 @@ const (
 	// For a recheck, FinishRecheck takes the place of FinishLoad.
 	ActionLoad ActionKind = iota
 	// ActionCall encodes Task's request and calls BeginCall. If that agrees, it makes the
-	// attempt, with MarkStarted and MarkSent on the way. It always ends with FinishCall.
+	// attempt, with MarkConnected, MarkStarted and MarkSent on the way. It always ends with FinishCall.
 	ActionCall
 	// ActionRelease aborts whatever runs for Task and frees its memory. It is issued at least once for each task.
 	ActionRelease

@@ -92,8 +92,26 @@ func TestBarrier_WaitsUntilEachRequestHasBegunToBeWritten(t *testing.T) {
 	require.Zero(t, table.TakeMessage().Barrier)
 	table.MarkStarted(task)
 	require.EqualValues(t, 7, table.TakeMessage().Barrier)
-	table.ExpireBarrier()
+	table.ExpireBarrier(7)
 	require.Empty(t, takeCallIDs(table, ActionRelease))
+}
+
+func TestExpireBarrier_InterruptsOnlyEarlierCallsWithoutAConnectionAndKeepsTheirResults(t *testing.T) {
+	table := New(testLimits)
+	tasks := addTasks(table, 2, Task{})
+	for _, task := range tasks {
+		table.FinishLoad(task, 0)
+		require.True(t, table.BeginCall(task, 0))
+	}
+	table.MarkConnected(tasks[1])
+	table.ApplyControls(&pb.CoordinatorMessage{Barrier: 1})
+	addTasks(table, 1, Task{CallID: 2})
+	table.ApplyControls(&pb.CoordinatorMessage{Barrier: 2})
+	table.ExpireBarrier(1)
+	require.Equal(t, []uint64{0}, takeCallIDs(table, ActionRelease))
+
+	table.FinishCall(tasks[0], &pb.CallReport{}, []byte("record"))
+	require.Len(t, table.TakeRecords(0, 1), 1)
 }
 
 func TestCallCounts_KeepOnlyTheLatestEndedRuns(t *testing.T) {

@@ -37,6 +37,9 @@ type Attempt struct {
 	// BeforeSend, unless nil, is called with Result.InputDigest before any connection is
 	// used. If it returns false, nothing is sent and the outcome is OUTCOME_CANCELED.
 	BeforeSend func(inputDigest uint64) bool
+	// OnConnected, unless nil, is called when the call has a connection.
+	// If the call's context has ended when it returns, nothing is sent.
+	OnConnected func()
 	// OnStarted, unless nil, is called from any goroutine when the request headers have been written.
 	OnStarted func()
 	// OnSent, unless nil, is called at most once, from any goroutine, when the request

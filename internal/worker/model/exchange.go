@@ -38,16 +38,23 @@ func (caller *Caller) postRequest(
 	ctx context.Context, target *endpoint, attempt *Attempt, body []byte, digest uint64,
 ) (response, *Error) {
 	reader := bytes.NewReader(body)
-	var hasStarted atomic.Bool
+	var isAbandoned, hasStarted atomic.Bool
 	var reused net.Conn
 	trace := &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { // called by RoundTrip itself
 			if target.hasPermanentError.Store(false); info.Reused {
 				reused = info.Conn
 			}
+			if attempt.OnConnected != nil {
+				attempt.OnConnected()
+			}
+			if ctx.Err() != nil { // The transport would begin to write before it noticed.
+				isAbandoned.Store(true)
+				info.Conn.Close()
+			}
 		},
 		WroteHeaders: func() {
-			hasStarted.Store(true)
+			hasStarted.Store(!isAbandoned.Load())
 			if attempt.OnStarted != nil {
 				attempt.OnStarted()
 			}
