@@ -24,7 +24,9 @@ func FuzzTerminalOutputHasOnlyGraphicCharacters(f *testing.F) {
 		require.NoError(t, printJSON(&encoded, text))
 		for _, output := range []string{escapeText(text), strings.TrimSuffix(encoded.String(), "\n")} {
 			require.True(t, utf8.ValidString(output))
-			require.False(t, strings.ContainsFunc(output, func(character rune) bool { return !strconv.IsGraphic(character) }), "%q", output)
+			require.False(t, strings.ContainsFunc(output, func(character rune) bool {
+				return !strconv.IsGraphic(character)
+			}), "%q", output)
 		}
 		var decoded string
 		require.NoError(t, json.Unmarshal(encoded.Bytes(), &decoded))
@@ -43,7 +45,9 @@ func TestEscapingWriterJoinsSplitCharacters(t *testing.T) {
 }
 
 func FuzzFlagParsers(f *testing.F) {
-	for _, text := range []string{"1=a:1, 2=[::1]:2,3=c:3", "1=a:1,2=a:1,3=c:3", "0=a:1", "3:7", "7:3", "last", "4294967296"} {
+	for _, text := range []string{
+		"1=a:1, 2=[::1]:2,3=c:3", "1=a:1,2=a:1,3=c:3", "0=a:1", "3:7", "7:3", "last", "4294967296",
+	} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -61,8 +65,9 @@ func FuzzFlagParsers(f *testing.F) {
 func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 	buildStatus := func(savedSteps int64) *api.RunStatus {
 		return &api.RunStatus{
-			State: api.StateRunning, AgentCount: 1000, FirstStep: 100, Steps: 1100, MinStep: 600, MaxStep: 620, SavedSteps: savedSteps,
-			Activity: &api.Activity{Capacity: api.Capacity{SlotCount: 200, BusySlotCount: 150}},
+			State: api.StateRunning, AgentCount: 1000, FirstStep: 100, Steps: 1100, MinStep: 600, MaxStep: 620,
+			SavedSteps: savedSteps,
+			Activity:   &api.Activity{Capacity: api.Capacity{SlotCount: 200, BusySlotCount: 150}},
 		}
 	}
 	start := time.Unix(0, 0)
@@ -73,7 +78,8 @@ func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 	meter.addSample(start.Add(2*time.Minute), buildStatus(620_000))
 	require.Empty(t, meter.describeStall())
 	require.Equal(t, " 62%  ETA 3m10s  2,000 steps/s  clocks 600-620  slots 150/200", meter.formatLine())
-	require.Equal(t, [][]string{{"Wall time", "2m0s, at 1,000 steps/s"}, {"Slot use", "75%"}}, meter.buildSummaryRows(&pb.Model{}))
+	require.Equal(t, [][]string{{"Wall time", "2m0s, at 1,000 steps/s"}, {"Slot use", "75%"}},
+		meter.buildSummaryRows(&pb.Model{}))
 }
 
 func TestDefaultSlotCountFollowsTheScenario(t *testing.T) {

@@ -28,7 +28,8 @@ const (
 type serversFlag string
 
 func (flag *serversFlag) register(command *cobra.Command) {
-	command.Flags().StringVar((*string)(flag), "servers", os.Getenv(serversVariable), "the cluster's servers, as `HOST:PORT,...` (or $"+serversVariable+")")
+	command.Flags().StringVar((*string)(flag), "servers", os.Getenv(serversVariable),
+		"the cluster's servers, as `HOST:PORT,...` (or $"+serversVariable+")")
 }
 
 func (flag serversFlag) parseAddresses() ([]string, error) {
@@ -51,8 +52,10 @@ type connectionFlags struct {
 
 func (flags *connectionFlags) register(command *cobra.Command) {
 	flags.servers.register(command)
-	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "", "use the data directory `DIR` of an outstep run (default "+defaultDataDirectory+", without --servers)")
-	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultTimeout, "give up when no server has answered for this long")
+	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "",
+		"use the data directory `DIR` of an outstep run (default "+defaultDataDirectory+", without --servers)")
+	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultTimeout,
+		"give up when no server has answered for this long")
 	command.MarkFlagsMutuallyExclusive("servers", "data-dir")
 	flags.security.register(command)
 }
@@ -104,7 +107,8 @@ func (flags *connectionFlags) attachDirectory(
 		attach = localcluster.CreateOrAttach
 	}
 	attachment, err := attach(ctx, localcluster.Config{
-		Directory: cmp.Or(flags.dataDirectory, defaultDataDirectory), Listen: flags.listen, ShardCount: flags.shardCount,
+		Directory: cmp.Or(flags.dataDirectory, defaultDataDirectory),
+		Listen:    flags.listen, ShardCount: flags.shardCount,
 		SecurityFlags: flags.security.formatArguments(), GenerateToken: generateToken,
 	})
 	if errors.Is(err, localcluster.ErrNoCluster) {
@@ -119,7 +123,9 @@ type openRun struct {
 	*api.RunStatus
 }
 
-func (flags *connectionFlags) useRun(ctx context.Context, reference api.RunReference, use func(context.Context, openRun) error) error {
+func (flags *connectionFlags) useRun(
+	ctx context.Context, reference api.RunReference, use func(context.Context, openRun) error,
+) error {
 	if err := settings.ValidateRunName(reference.ID); err != nil {
 		return inputError{err}
 	}

@@ -58,7 +58,8 @@ func formatDeleteQuestion(status *api.RunStatus) string {
 }
 
 func formatForkAdvice(status *api.RunStatus) string {
-	return fmt.Sprintf("A new run can continue from the saved steps with `from: {run: %q, step: %d}` instead of agents.",
+	return fmt.Sprintf(
+		"A new run can continue from the saved steps with `from: {run: %q, step: %d}` instead of agents.",
 		status.ID, status.MinStep)
 }
 
@@ -80,7 +81,9 @@ func newWaitCommand() *cobra.Command {
 			// Each poll attaches anew, so that it does not keep an interrupted `outstep run` from exiting.
 			err := flags.useRun(command.Context(), status.RunReference, func(_ context.Context, run openRun) error {
 				if status = run.RunStatus; run.isTemporary && run.State == api.StateRunning {
-					return fmt.Errorf("run %q is unfinished and no process is executing it; repeat its outstep run command", run.ID)
+					return fmt.Errorf(
+						"run %q is unfinished and no process is executing it; repeat its outstep run command",
+						run.ID)
 				}
 				return nil
 			})

@@ -57,7 +57,8 @@ For a data directory whose servers are not running, also run them until Ctrl-C. 
 }
 
 func addListenFlag(command *cobra.Command, address *string) {
-	command.Flags().StringVar(address, "listen", "127.0.0.1:0", "serve the dashboard and API on `HOST:PORT`; port 0 picks a free one")
+	command.Flags().StringVar(address, "listen", "127.0.0.1:0",
+		"serve the dashboard and API on `HOST:PORT`; port 0 picks a free one")
 }
 
 // formatDashboardURL puts the token in the fragment, which a browser sends in no request and no Referer header.

@@ -45,12 +45,16 @@ func newExportCommand() *cobra.Command {
 	}
 	var options exportOptions
 	flags := command.Flags()
-	flags.StringVar(&options.format, "format", "", "write the `FORMAT` jsonl or parquet (default: parquet for a .parquet file, otherwise jsonl)")
-	flags.StringVarP(&options.outputPath, "output", "o", "", "write to `FILE` instead of stdout; it appears only when complete")
+	flags.StringVar(&options.format, "format", "",
+		"write the `FORMAT` jsonl or parquet (default: parquet for a .parquet file, otherwise jsonl)")
+	flags.StringVarP(&options.outputPath, "output", "o", "",
+		"write to `FILE` instead of stdout; it appears only when complete")
 	flags.StringArrayVar(&options.agentIDs, "agent", nil, "select the agent `ID` (repeatable)")
 	steps := flags.String("steps", ":", "select the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
-	fieldNames := flags.StringSlice("fields", nil, "select `NAMES` from "+strings.Join(export.ListFieldNames(), ",")+" (default: id to output)")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(slices.Sorted(maps.Keys(exportFormats)), cobra.ShellCompDirectiveNoFileComp)))
+	fieldNames := flags.StringSlice("fields", nil,
+		"select `NAMES` from "+strings.Join(export.ListFieldNames(), ",")+" (default: id to output)")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("format",
+		cobra.FixedCompletions(slices.Sorted(maps.Keys(exportFormats)), cobra.ShellCompDirectiveNoFileComp)))
 	command.PreRunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.format == "" && filepath.Ext(options.outputPath) == ".parquet" {
 			options.format = "parquet"
@@ -69,7 +73,8 @@ func newExportCommand() *cobra.Command {
 	}
 	return bindRun(command, func(ctx context.Context, run openRun) error {
 		if run.MinStep < run.Steps {
-			command.PrintErrf("Run %q is %s: only steps %d to %d of %d are complete and can be exported.\n", run.ID, run.State, run.FirstStep, run.MinStep, run.Steps)
+			command.PrintErrf("Run %q is %s: only steps %d to %d of %d are complete and can be exported.\n",
+				run.ID, run.State, run.FirstStep, run.MinStep, run.Steps)
 		}
 		write := func(output io.Writer) error { return options.exportRecords(ctx, run, output) }
 		if options.outputPath == "" {
@@ -143,7 +148,8 @@ func parseStepRange(text string) (stepRange, error) {
 	first, firstErr := strconv.ParseUint(firstText, 10, 31)
 	last, lastErr := strconv.ParseUint(lastText, 10, 31)
 	if firstErr != nil || lastErr != nil || first > last {
-		return stepRange{}, newInputError("--steps: expected a step, FIRST:LAST with FIRST <= LAST, or last; got %q", text)
+		return stepRange{}, newInputError("--steps: expected a step, FIRST:LAST with FIRST <= LAST, or last; got %q",
+			text)
 	}
 	return stepRange{world.Step(first), world.Step(last)}, nil
 }
@@ -154,7 +160,8 @@ func (steps stepRange) resolveBounds(status *api.RunStatus) (first, last world.S
 		steps.first = status.MinStep
 	}
 	if first, last = max(steps.first, status.FirstStep), min(steps.last, status.MinStep); first > last {
-		err = newInputError("--steps selects none of the complete steps, which are %d to %d", status.FirstStep, status.MinStep)
+		err = newInputError("--steps selects none of the complete steps, which are %d to %d",
+			status.FirstStep, status.MinStep)
 	}
 	return first, last, err
 }

@@ -13,8 +13,10 @@ import (
 type scenarioFlags struct{ overrides []string }
 
 func (flags *scenarioFlags) register(command *cobra.Command) {
-	command.Flags().StringArrayVar(&flags.overrides, "set", nil, "override a scenario setting with `KEY=VALUE`, such as model.timeout=5s (repeatable)")
-	command.ValidArgsFunction = cobra.FixedCompletions([]string{"yaml", "yml", "json"}, cobra.ShellCompDirectiveFilterFileExt)
+	command.Flags().StringArrayVar(&flags.overrides, "set", nil,
+		"override a scenario setting with `KEY=VALUE`, such as model.timeout=5s (repeatable)")
+	command.ValidArgsFunction = cobra.FixedCompletions([]string{"yaml", "yml", "json"},
+		cobra.ShellCompDirectiveFilterFileExt)
 }
 
 func (flags *scenarioFlags) loadScenario(path string) (*scenario.Scenario, error) {

@@ -68,7 +68,8 @@ func checkInputDetermined(ctx context.Context, run openRun, agentID string, step
 	if next.Step > step || next.Step == step && next.Phase != "blocked" && next.Phase != "throttled" {
 		return nil
 	}
-	return fmt.Errorf("the input of step %d is not determined yet: it waits for step %d of agent %q", step, root.Step, root.AgentID)
+	return fmt.Errorf("the input of step %d is not determined yet: it waits for step %d of agent %q",
+		step, root.Step, root.AgentID)
 }
 
 // buildInput returns the request that the agents' saved states at stateStep form.
@@ -97,12 +98,15 @@ func buildInput(ctx context.Context, run openRun, agentID string, stateStep worl
 	agents = slices.DeleteFunc(agents, func(agent world.Agent) bool { return agent.ID == "" })
 	index := slices.IndexFunc(agents, func(agent world.Agent) bool { return agent.ID == agentID })
 	var input lockstep.Input
-	lockstep.NewSnapshot(buildLockstepConfig(run.ID, spec), stateStep, agents).BuildInput(&input, world.AgentIndex(index))
+	lockstep.NewSnapshot(buildLockstepConfig(run.ID, spec), stateStep, agents).
+		BuildInput(&input, world.AgentIndex(index))
 	return world.AppendRequest(nil, &input.Request), nil
 }
 
 // listPossibleNeighbors returns, in id order, the agent itself and all that can be within its radius at stateStep.
-func listPossibleNeighbors(ctx context.Context, run openRun, rules world.Rules, agentID string, stateStep world.Step) (nearby []string, err error) {
+func listPossibleNeighbors(
+	ctx context.Context, run openRun, rules world.Rules, agentID string, stateStep world.Step,
+) (nearby []string, err error) {
 	agent, err := readAgent(ctx, run, agentID, stateStep)
 	if err != nil {
 		return nil, err

@@ -59,7 +59,8 @@ func escapeJSON(encoded []byte) (escaped []byte) {
 
 // printJSON writes value as indented JSON.
 func printJSON(writer io.Writer, value any) error {
-	encoded, err := json.Marshal(value, jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+	encoded, err := json.Marshal(value, jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true),
+		json.Deterministic(true))
 	if err == nil {
 		_, err = writer.Write(append(escapeJSON(encoded), '\n'))
 	}

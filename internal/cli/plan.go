@@ -19,9 +19,10 @@ func init() { registerCommand(newPlanCommand) }
 
 func newPlanCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "plan SCENARIO",
-		Short:   "Predict a run's wall time, calls and size, without calling the model",
-		Example: "  outstep plan examples/festival.yaml --slots 1000,4000,20000\n  outstep plan town.yaml --run-id pilot --slots 50,200",
+		Use:   "plan SCENARIO",
+		Short: "Predict a run's wall time, calls and size, without calling the model",
+		Example: `  outstep plan examples/festival.yaml --slots 1000,4000,20000
+  outstep plan town.yaml --run-id pilot --slots 50,200`,
 		GroupID: groupSimulate,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -31,12 +32,16 @@ func newPlanCommand() *cobra.Command {
 	scenarioSource.register(command)
 	connection.register(command)
 	flags, asJSON := command.Flags(), addJSONFlag(command)
-	flags.IntSliceVar(&options.SlotCounts, "slots", nil, "compare these numbers `N,...` of concurrent calls in the whole cluster (default: 5%, 20% and 100% of the agents)")
+	flags.IntSliceVar(&options.SlotCounts, "slots", nil,
+		"compare these numbers `N,...` of concurrent calls in the whole cluster "+
+			"(default: 5%, 20% and 100% of the agents)")
 	flags.IntVar(&options.WorkerSlotCount, "worker-slots", 20, "divide the slots into workers of `N`")
 	runID := flags.String("run-id", "", "take positions, latencies and record sizes from the saved run `ID`")
-	redrawShare := flags.String("redraw-share", "", "share `F` of the log-latency variance that an extra call draws again")
+	redrawShare := flags.String("redraw-share", "",
+		"share `F` of the log-latency variance that an extra call draws again")
 	flags.BoolVar(&options.IncludeTrials, "trials", true, "also try hedging and prediction at the highest slot count")
-	flags.DurationVar(&options.CallOverhead, "call-overhead", time.Millisecond, "round trip from a response through the coordinator to the next request")
+	flags.DurationVar(&options.CallOverhead, "call-overhead", time.Millisecond,
+		"round trip from a response through the coordinator to the next request")
 	flags.DurationVar(&options.CommitDelay, "commit-delay", 3*time.Millisecond, "further time until the step is saved")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -61,7 +66,8 @@ func newPlanCommand() *cobra.Command {
 			trace, err = generateTrace(command, loaded)
 		} else {
 			options.IsRecorded, options.TimeScale = true, 1
-			err = connection.useRun(command.Context(), api.RunReference{ID: *runID}, func(ctx context.Context, run openRun) (err error) {
+			pilot := api.RunReference{ID: *runID}
+			err = connection.useRun(command.Context(), pilot, func(ctx context.Context, run openRun) (err error) {
 				trace, err = readTrace(ctx, run, loaded)
 				return err
 			})
@@ -73,9 +79,12 @@ func newPlanCommand() *cobra.Command {
 			return inputError{err}
 		}
 		if len(options.SlotCounts) == 0 {
-			options.SlotCounts = slices.Compact([]int{max(1, trace.AgentCount/20), max(1, trace.AgentCount/5), trace.AgentCount})
+			options.SlotCounts = slices.Compact([]int{
+				max(1, trace.AgentCount/20), max(1, trace.AgentCount/5), trace.AgentCount,
+			})
 		}
-		command.PrintErrf("Simulating %s agent steps for each row...\n", formatCount(trace.AgentCount*(len(trace.Frames)-1)))
+		command.PrintErrf("Simulating %s agent steps for each row...\n",
+			formatCount(trace.AgentCount*(len(trace.Frames)-1)))
 		plan, err := buildPlanUntilCanceled(command.Context(), trace, options)
 		if err != nil {
 			return err
@@ -97,14 +106,17 @@ func checkPlanOptions(options planner.Options) error {
 	if err := checkRange("worker-slots", options.WorkerSlotCount, 1, planner.MaxSlotCount); err != nil {
 		return err
 	}
-	if min(options.CallOverhead, options.CommitDelay) < 0 || max(options.CallOverhead, options.CommitDelay) > time.Hour {
+	delays := []time.Duration{options.CallOverhead, options.CommitDelay}
+	if slices.Min(delays) < 0 || slices.Max(delays) > time.Hour {
 		return newInputError("--call-overhead and --commit-delay must be between 0 and 1h")
 	}
 	return nil
 }
 
 // buildPlanUntilCanceled does not wait for the baselines, which cannot be interrupted and end with the process.
-func buildPlanUntilCanceled(ctx context.Context, trace *workload.Trace, options planner.Options) (*planner.Plan, error) {
+func buildPlanUntilCanceled(
+	ctx context.Context, trace *workload.Trace, options planner.Options,
+) (*planner.Plan, error) {
 	var plan *planner.Plan
 	var err error
 	done := make(chan struct{})
@@ -121,20 +133,26 @@ func buildPlanUntilCanceled(ctx context.Context, trace *workload.Trace, options 
 }
 
 func printPlan(writer io.Writer, plan *planner.Plan) error {
-	formatSeconds := func(seconds float64) string { return formatDuration(time.Duration(seconds * float64(time.Second))) }
 	fmt.Fprintf(writer, "%s agents, %s steps, %s of records on each of 3 replicas before compression\n\n",
 		formatCount(plan.AgentCount), formatCount(plan.StepCount), humanize.Bytes(uint64(plan.StoredBytes)))
 	if plan.SimulatedStepCount < plan.StepCount {
-		fmt.Fprintf(writer, "All totals are extrapolated from the first %s steps.\n\n", formatCount(plan.SimulatedStepCount))
+		fmt.Fprintf(writer, "All totals are extrapolated from the first %s steps.\n\n",
+			formatCount(plan.SimulatedStepCount))
 	}
-	rows := [][]string{{"SLOTS", "WALL TIME", "SLOT USE", "CALLS", "LOWER BOUND", "PINNED LOCKSTEP", "SHARED LOCKSTEP", "CLUSTER RULE"}}
+	rows := [][]string{{
+		"SLOTS", "WALL TIME", "SLOT USE", "CALLS", "LOWER BOUND", "PINNED LOCKSTEP", "SHARED LOCKSTEP", "CLUSTER RULE",
+	}}
 	for _, forecast := range plan.Forecasts {
 		row := []string{
-			formatCount(forecast.SlotCount), formatSeconds(forecast.WallSeconds), fmt.Sprintf("%.0f%%", 100*forecast.SlotUse),
+			formatCount(forecast.SlotCount), formatSeconds(forecast.WallSeconds),
+			fmt.Sprintf("%.0f%%", 100*forecast.SlotUse),
 			formatCount(forecast.CallCount), formatSeconds(forecast.LowerBoundSeconds),
 		}
-		for _, seconds := range []float64{forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds, forecast.ClusterRuleSeconds} {
-			row = append(row, fmt.Sprintf("%s (%.2fx)", formatSeconds(seconds), seconds/max(forecast.WallSeconds, 1e-9)))
+		for _, seconds := range []float64{
+			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds, forecast.ClusterRuleSeconds,
+		} {
+			row = append(row,
+				fmt.Sprintf("%s (%.2fx)", formatSeconds(seconds), seconds/max(forecast.WallSeconds, 1e-9)))
 		}
 		rows = append(rows, row)
 	}
@@ -143,7 +161,8 @@ func printPlan(writer io.Writer, plan *planner.Plan) error {
 	}
 
 	largest := plan.Forecasts[len(plan.Forecasts)-1]
-	fmt.Fprintf(writer, "\nWith unlimited slots the run takes %s and uses %s on average. More than %s slots gain less than 5%%.\n",
+	fmt.Fprintf(writer,
+		"\nWith unlimited slots the run takes %s and uses %s on average. More than %s slots gain less than 5%%.\n",
 		formatSeconds(plan.UnlimitedSeconds), formatCount(plan.MeanParallelism), formatCount(plan.SufficientSlotCount))
 	for _, trial := range plan.Trials {
 		recommendation, assumption := "is not recommended", ""
@@ -151,10 +170,12 @@ func printPlan(writer io.Writer, plan *planner.Plan) error {
 			recommendation = "is recommended"
 		}
 		if trial.RedrawShare > 0 {
-			assumption = fmt.Sprintf(", if a new attempt redraws %.0f%% of the log-latency variance", 100*trial.RedrawShare)
+			assumption = fmt.Sprintf(", if a new attempt redraws %.0f%% of the log-latency variance",
+				100*trial.RedrawShare)
 		}
 		fmt.Fprintf(writer, "At %s slots, model.%s with budget %g %s: %s for %+.1f%% calls%s.\n",
-			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation, formatSeconds(trial.WallSeconds),
+			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation,
+			formatSeconds(trial.WallSeconds),
 			100*(float64(trial.CallCount)/float64(largest.CallCount)-1), assumption)
 	}
 	return nil

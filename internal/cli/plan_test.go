@@ -16,7 +16,8 @@ func executePlan(t *testing.T, arguments ...string) ([]byte, error) {
 	command := newPlanCommand()
 	command.SetOut(&output)
 	command.SetErr(io.Discard)
-	command.SetArgs(append([]string{"../../examples/quickstart.yaml", "--set", "agents.generate.count=100"}, arguments...))
+	command.SetArgs(append([]string{"../../examples/quickstart.yaml", "--set", "agents.generate.count=100"},
+		arguments...))
 	err := command.ExecuteContext(t.Context())
 	return output.Bytes(), err
 }

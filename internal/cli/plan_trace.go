@@ -66,7 +66,8 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 			formatCount(planner.MaxAgentStepCount), formatCount(count))
 	}
 	if spec.Model.Kind != pb.ModelKind_MODEL_KIND_STUB {
-		command.PrintErrln("Assuming the movement, latency and record size of the built-in town. Pass --run-id to use those of an earlier run.")
+		command.PrintErrln("Assuming the movement, latency and record size of the built-in town. " +
+			"Pass --run-id to use those of an earlier run.")
 	}
 	return workload.GenerateTrace(spec, loaded.Agents)
 }

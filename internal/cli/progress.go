@@ -71,13 +71,15 @@ func (meter *progressMeter) formatLine() string {
 	status := meter.latest
 	stepsPerSecond, _ := meter.measureSince(meter.window[0])
 	estimate, slots := "?", "?"
-	if seconds := float64(status.CountTotalSteps()-status.SavedSteps) / stepsPerSecond; stepsPerSecond > 0 && seconds < maxEstimate.Seconds() {
+	seconds := float64(status.CountTotalSteps()-status.SavedSteps) / stepsPerSecond
+	if stepsPerSecond > 0 && seconds < maxEstimate.Seconds() {
 		estimate = formatDuration(time.Duration(seconds+0.5) * time.Second)
 	}
 	if status.Activity != nil {
 		slots = fmt.Sprintf("%d/%d", status.Activity.BusySlotCount, status.Activity.SlotCount)
 	}
-	return fmt.Sprintf("%4s  ETA %s  %s  clocks %d-%d  slots %s", formatCompletion(status), estimate, formatStepRate(stepsPerSecond), status.MinStep, status.MaxStep, slots)
+	return fmt.Sprintf("%4s  ETA %s  %s  clocks %d-%d  slots %s",
+		formatCompletion(status), estimate, formatStepRate(stepsPerSecond), status.MinStep, status.MaxStep, slots)
 }
 
 func formatStepRate(stepsPerSecond float64) string {
@@ -96,7 +98,8 @@ func (meter *progressMeter) buildSummaryRows(model *pb.Model) [][]string {
 	rows := [][]string{{"Wall time", formatDuration(elapsed) + ", at " + formatStepRate(stepsPerSecond)}}
 	if activity := meter.latest.Activity; activity != nil && activity.HedgeCount+activity.PredictionCount > 0 {
 		rows = append(rows, []string{"Extra calls", fmt.Sprintf("%s hedges (%s won), %s predictions (%s saved)",
-			formatCount(activity.HedgeCount), formatCount(activity.HedgeWinCount), formatCount(activity.PredictionCount), formatCount(activity.PredictionHitCount))})
+			formatCount(activity.HedgeCount), formatCount(activity.HedgeWinCount),
+			formatCount(activity.PredictionCount), formatCount(activity.PredictionHitCount))})
 	}
 	if meter.slotSum == 0 {
 		return rows
@@ -125,7 +128,8 @@ type progressDisplay struct {
 func newProgressDisplay(output io.Writer, status *api.RunStatus) *progressDisplay {
 	return &progressDisplay{
 		progressMeter: newProgressMeter(time.Now(), status), output: output,
-		plainLineLimiter: rate.Sometimes{Interval: plainLineInterval}, noticeLimiter: rate.Sometimes{Interval: noticeInterval},
+		plainLineLimiter: rate.Sometimes{Interval: plainLineInterval},
+		noticeLimiter:    rate.Sometimes{Interval: noticeInterval},
 	}
 }
 
@@ -168,7 +172,8 @@ func (meter *progressMeter) describeStall() string {
 		text += "; the coordinator is not answering, see the server logs"
 	} else if len(activity.BlockingSteps) > 0 {
 		step := activity.BlockingSteps[0]
-		text += fmt.Sprintf("; waiting for step %d of agent %q (%s, %d failures)", step.Step, step.AgentID, step.Phase, step.FailureCount)
+		text += fmt.Sprintf("; waiting for step %d of agent %q (%s, %d failures)",
+			step.Step, step.AgentID, step.Phase, step.FailureCount)
 	}
 	return text + "."
 }

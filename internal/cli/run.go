@@ -63,7 +63,8 @@ Ctrl-C saves the calls in flight and stops. The same command resumes an interrup
 	flags.IntVar(&run.config.ShardCount, "shards", 0, "create a new data directory with `N` shards (default 1)")
 	flags.IntVar(&run.workerCount, "workers", defaultWorkerCount, "start `N` worker processes")
 	flags.IntVar(&run.slotCount, "slots", 0, fmt.Sprintf(
-		"make `N` concurrent calls in each worker (default: in total, one for each agent, up to %d or model.max_concurrent_calls; %d for the stub)",
+		"make `N` concurrent calls in each worker (default: in total, one for each agent, "+
+			"up to %d or model.max_concurrent_calls; %d for the stub)",
 		defaultServiceSlotCount, defaultStubSlotCount))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("slots") {
@@ -168,7 +169,8 @@ func (run *localRun) pauseOtherRuns(ctx context.Context) error {
 			if err := run.client.ControlRun(ctx, other.RunReference, "pause"); err != nil {
 				return err
 			}
-			fmt.Fprintf(run.stderr, "Paused run %q, which is unfinished in this data directory; its own command resumes it.\n", other.ID)
+			fmt.Fprintf(run.stderr,
+				"Paused run %q, which is unfinished in this data directory; its own command resumes it.\n", other.ID)
 		}
 	}
 	return nil
@@ -177,7 +179,8 @@ func (run *localRun) pauseOtherRuns(ctx context.Context) error {
 func (run *localRun) printIntroduction(status *api.RunStatus, isNew bool) {
 	switch {
 	case isNew:
-		fmt.Fprintf(run.stderr, "Starting run %q: %s agents, steps %d to %d.\n", status.ID, formatCount(status.AgentCount), status.FirstStep, status.Steps)
+		fmt.Fprintf(run.stderr, "Starting run %q: %s agents, steps %d to %d.\n",
+			status.ID, formatCount(status.AgentCount), status.FirstStep, status.Steps)
 		return
 	case status.State == api.StateCompleted:
 		fmt.Fprintf(run.stderr, "Run %q is already complete.\n", status.ID)

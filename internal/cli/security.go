@@ -20,11 +20,14 @@ type securityFlags struct {
 
 func (flags *securityFlags) register(command *cobra.Command) {
 	set := command.Flags()
-	set.StringVar(&flags.tokenFile, "token-file", "", "read the cluster's secret from `FILE` instead of $"+tokenVariable)
-	set.StringVar(&flags.security.CAFile, "tls-ca", "", "use TLS, and verify servers with the PEM certificates in `FILE`")
+	set.StringVar(&flags.tokenFile, "token-file", "",
+		"read the cluster's secret from `FILE` instead of $"+tokenVariable)
+	set.StringVar(&flags.security.CAFile, "tls-ca", "",
+		"use TLS, and verify servers with the PEM certificates in `FILE`")
 	set.StringVar(&flags.security.CertFile, "tls-cert", "", "a server's PEM certificate chain `FILE`")
 	set.StringVar(&flags.security.KeyFile, "tls-key", "", "a server's PEM private key `FILE`")
-	set.BoolVar(&flags.security.AllowPlaintext, "allow-plaintext", false, "allow unencrypted traffic, the token included, off loopback")
+	set.BoolVar(&flags.security.AllowPlaintext, "allow-plaintext", false,
+		"allow unencrypted traffic, the token included, off loopback")
 }
 
 func (flags *securityFlags) loadSecurity() (transport.Security, error) {
@@ -59,7 +62,8 @@ func (flags *securityFlags) checkListener(address string) error {
 // formatArguments returns the flags for a child process, which inherits the environment.
 func (flags *securityFlags) formatArguments() (arguments []string) {
 	for _, flag := range [][2]string{
-		{"token-file", flags.tokenFile}, {"tls-ca", flags.security.CAFile}, {"tls-cert", flags.security.CertFile}, {"tls-key", flags.security.KeyFile},
+		{"token-file", flags.tokenFile}, {"tls-ca", flags.security.CAFile}, {"tls-cert", flags.security.CertFile},
+		{"tls-key", flags.security.KeyFile},
 	} {
 		if flag[1] != "" {
 			arguments = append(arguments, fmt.Sprintf("--%s=%s", flag[0], flag[1]))

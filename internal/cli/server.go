@@ -48,7 +48,10 @@ SIGTERM hands over leadership and stops.`,
 		}
 		config.Listen = cmp.Or(config.Listen, config.Peers[config.NodeID])
 		config.Security, err = security.loadSecurity()
-		if err := cmp.Or(err, checkAddresses("listen", config.Listen), checkRange("shards", config.ShardCount, 1, replica.MaxShardCount)); err != nil {
+		if err := cmp.Or(err,
+			checkAddresses("listen", config.Listen),
+			checkRange("shards", config.ShardCount, 1, replica.MaxShardCount),
+		); err != nil {
 			return err
 		}
 		return server.Run(command.Context(), config)

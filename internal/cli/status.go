@@ -23,7 +23,10 @@ func init() {
 }
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status ID", Short: "Show a run's progress and the calls that hold it back", GroupID: groupInspect, Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "status ID", Short: "Show a run's progress and the calls that hold it back", GroupID: groupInspect,
+		Args: cobra.ExactArgs(1),
+	}
 	asJSON := addJSONFlag(command)
 	return bindRun(command, func(_ context.Context, run openRun) error {
 		if *asJSON {
@@ -44,8 +47,10 @@ func printStatus(output io.Writer, run openRun) error {
 		return printTable(output, append(rows, []string{"Workers", "unknown, because the coordinator did not answer"}))
 	}
 	err := printTable(output, append(rows,
-		[]string{"Workers", fmt.Sprintf("%s, with %s of %s slots busy", formatCount(activity.WorkerCount), formatCount(activity.BusySlotCount), formatCount(activity.SlotCount))},
-		[]string{"Calls", fmt.Sprintf("%s running, %s ready to start", formatCount(activity.RunningCallCount), formatCount(activity.ReadyStepCount))},
+		[]string{"Workers", fmt.Sprintf("%s, with %s of %s slots busy",
+			formatCount(activity.WorkerCount), formatCount(activity.BusySlotCount), formatCount(activity.SlotCount))},
+		[]string{"Calls", fmt.Sprintf("%s running, %s ready to start",
+			formatCount(activity.RunningCallCount), formatCount(activity.ReadyStepCount))},
 		[]string{"Last save", formatSeconds(run.StalledSeconds) + " ago"}))
 	if err != nil || len(activity.BlockingSteps) == 0 {
 		return err
@@ -63,14 +68,17 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		{"Rejected response", status.RejectedResponse},
 		{"Agents", formatCount(status.AgentCount)},
 		{"Clocks", formatClocks(status)},
-		{"Saved steps", fmt.Sprintf("%s of %s (%s)", formatCount(status.SavedSteps), formatCount(status.CountTotalSteps()), formatCompletion(status))},
+		{"Saved steps", fmt.Sprintf("%s of %s (%s)",
+			formatCount(status.SavedSteps), formatCount(status.CountTotalSteps()), formatCompletion(status))},
 		{"Usage", formatUsage(status.Usage)},
 	}
 	if len(status.RerunUsage) > 0 {
 		rows = append(rows, []string{"Rerun usage", formatUsage(status.RerunUsage)})
 	}
 	for _, change := range status.ModelChanges {
-		rows = append(rows, []string{"Model change", fmt.Sprintf("at clocks %d-%d: %s", change.MinStep, change.MaxStep, change.Description)})
+		rows = append(rows, []string{
+			"Model change", fmt.Sprintf("at clocks %d-%d: %s", change.MinStep, change.MaxStep, change.Description),
+		})
 	}
 	if status.State == api.StateRunning {
 		rows = append(rows, []string{"Last error", status.LastError})
@@ -112,7 +120,8 @@ func printSteps(output io.Writer, steps []api.StepStatus) error {
 		if step.Worker != "" {
 			worker, age = step.Worker, formatSeconds(step.AgeSeconds)
 		}
-		rows = append(rows, []string{step.AgentID, fmt.Sprint(step.Step), step.Phase, worker, age, fmt.Sprint(step.FailureCount)})
+		rows = append(rows,
+			[]string{step.AgentID, fmt.Sprint(step.Step), step.Phase, worker, age, fmt.Sprint(step.FailureCount)})
 	}
 	return printTable(output, rows)
 }
@@ -133,7 +142,8 @@ func newRunsCommand() *cobra.Command {
 			}
 			rows := [][]string{{"ID", "STATE", "AGENTS", "CLOCKS", "SAVED"}}
 			for _, run := range list.Runs {
-				rows = append(rows, []string{run.ID, run.State, formatCount(run.AgentCount), formatClocks(run), formatCompletion(run)})
+				rows = append(rows,
+					[]string{run.ID, run.State, formatCount(run.AgentCount), formatClocks(run), formatCompletion(run)})
 			}
 			return printTable(command.OutOrStdout(), rows)
 		})

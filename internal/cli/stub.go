@@ -23,7 +23,8 @@ func newStubCommand() *cobra.Command {
 	flags := command.Flags()
 	address := flags.String("listen", "127.0.0.1:9000", "listen on `HOST:PORT`")
 	flags.Float64Var(&options.TimeScale, "time-scale", 1, "multiply every latency by `F`; 0 answers at once")
-	flags.Float64Var(&options.RedrawShare, "redraw-share", 0, "share `F` of the log-latency variance that a hedged call draws again")
+	flags.Float64Var(&options.RedrawShare, "redraw-share", 0,
+		"share `F` of the log-latency variance that a hedged call draws again")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if key, err := options.Validate(); err != nil {
 			return newInputError("--%s: %w", strings.ReplaceAll(key, "_", "-"), err)
@@ -35,7 +36,8 @@ func newStubCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		slog.Info("stub is listening", "url", "http://"+listener.Addr().String()+"/step", "time_scale", options.TimeScale)
+		slog.Info("stub is listening", "url", "http://"+listener.Addr().String()+"/step", "time_scale",
+			options.TimeScale)
 		return stub.Serve(command.Context(), listener, options)
 	}
 	return command

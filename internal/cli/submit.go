@@ -30,8 +30,10 @@ type submission struct {
 func (submission *submission) register(command *cobra.Command) {
 	submission.command = command
 	submission.flags.register(command)
-	command.Flags().StringVar(&submission.runID, "run-id", "", "name the run `ID` (default: the scenario's file name without its extension)")
-	command.Flags().BoolVar(&submission.allowModelChange, "allow-model-change", false, "continue an existing run with model settings that can change answers")
+	command.Flags().StringVar(&submission.runID, "run-id", "",
+		"name the run `ID` (default: the scenario's file name without its extension)")
+	command.Flags().BoolVar(&submission.allowModelChange, "allow-model-change", false,
+		"continue an existing run with model settings that can change answers")
 	command.Args = cobra.ExactArgs(1)
 	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
 		path := arguments[0]
@@ -90,7 +92,8 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 		return err
 	}
 	if from.Step < origin.FirstStep || from.Step > origin.MinStep {
-		return newInputError("from.step is %d, but run %q has snapshots only for steps %d to %d", from.Step, origin.ID, origin.FirstStep, origin.MinStep)
+		return newInputError("from.step is %d, but run %q has snapshots only for steps %d to %d",
+			from.Step, origin.ID, origin.FirstStep, origin.MinStep)
 	}
 	ids, err := cluster.GetAgentIDs(ctx, origin.RunReference)
 	if err != nil {
@@ -111,7 +114,10 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 }
 
 func copyAgent(ids []string, record *world.Record) world.Agent {
-	return world.Agent{ID: ids[record.Agent], Position: record.Position, Public: bytes.Clone(record.Public.Bytes), Private: bytes.Clone(record.Private.Bytes)}
+	return world.Agent{
+		ID: ids[record.Agent], Position: record.Position, Public: bytes.Clone(record.Public.Bytes),
+		Private: bytes.Clone(record.Private.Bytes),
+	}
 }
 
 func newSubmitCommand() *cobra.Command {
@@ -125,8 +131,10 @@ func newSubmitCommand() *cobra.Command {
 	submission.register(command)
 	flags.register(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if model := submission.Spec.GetModel(); model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
-			return newInputError("model.url is required: submit starts no stub service, so start `outstep stub` and pass --set model.url=http://HOST:PORT/step")
+		model := submission.Spec.GetModel()
+		if model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
+			return newInputError("model.url is required: submit starts no stub service, " +
+				"so start `outstep stub` and pass --set model.url=http://HOST:PORT/step")
 		}
 		if err := settings.CheckNoCredentials(submission.Spec.GetModel()); err != nil {
 			return inputError{err}
@@ -139,10 +147,12 @@ func newSubmitCommand() *cobra.Command {
 			if submitted.Created {
 				command.PrintErrf("Submitted run %q.\n", submitted.ID)
 			} else {
-				command.PrintErrf("Run %q already exists and is %s; it now has the scenario's settings.\n", submitted.ID, submitted.State)
+				command.PrintErrf("Run %q already exists and is %s; it now has the scenario's settings.\n",
+					submitted.ID, submitted.State)
 			}
 			if opened.isTemporary {
-				command.PrintErrln("No worker is running for this data directory; use outstep run to execute the scenario.")
+				command.PrintErrln(
+					"No worker is running for this data directory; use outstep run to execute the scenario.")
 			}
 			return nil
 		})

@@ -68,8 +68,11 @@ func TestIsWithinMatchesArbitraryPrecision(t *testing.T) {
 }
 
 func TestRequestEncodingAndDigestAreStable(t *testing.T) {
-	request := Request{Run: "r", Seed: 1, Step: 2, Agent: Agent{ID: "<é\"\n", Position: Position{3, 4}, Private: []byte(`{}`)}}
-	const prefix = `{"run":"r","seed":1,"step":2,"agent":{"id":"<é\"\n","x":3,"y":4,"public":null,"private":{}},"neighbors":`
+	request := Request{
+		Run: "r", Seed: 1, Step: 2, Agent: Agent{ID: "<é\"\n", Position: Position{3, 4}, Private: []byte(`{}`)},
+	}
+	const prefix = `{"run":"r","seed":1,"step":2,` +
+		`"agent":{"id":"<é\"\n","x":3,"y":4,"public":null,"private":{}},"neighbors":`
 	require.Equal(t, prefix+`[]}`, string(AppendRequest(nil, &request)))
 
 	request.Neighbors = []Agent{{ID: "a", Public: []byte(`1`), Private: []byte(`"secret"`)}, {ID: "b"}}

@@ -42,7 +42,8 @@ func startBrowser(t *testing.T) browser {
 	if err != nil {
 		t.Skip("chromium is not on PATH")
 	}
-	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+	ctx, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(
+		chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1500, 950),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
@@ -93,7 +94,8 @@ func startModel(t *testing.T, release <-chan struct{}) string {
 			case <-t.Context().Done():
 			}
 		}
-		fmt.Fprintf(writer, `{"private":{"n":12345678901234567890,"n":[{},"\\"]},"output":"<img src=x> thought, %d"}`, input.Step)
+		fmt.Fprintf(writer, `{"private":{"n":12345678901234567890,"n":[{},"\\"]},"output":"<img src=x> thought, %d"}`,
+			input.Step)
 	}))
 	t.Cleanup(server.Close)
 	return server.URL
@@ -104,7 +106,8 @@ func startCluster(t *testing.T) *localcluster.Cluster {
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "outstep/cmd/outstep").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	t.Setenv("OUTSTEP_TOKEN", token)
-	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, Directory: t.TempDir(), WorkerCount: 1, SlotCount: 4})
+	cluster, err := localcluster.Start(t.Context(),
+		localcluster.Config{Binary: binary, Directory: t.TempDir(), WorkerCount: 1, SlotCount: 4})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Kill)
 	return cluster
@@ -116,11 +119,13 @@ func TestDashboardFollowsRunFromSignInToPlayback(t *testing.T) {
 	connection, err := client.New(cluster.GetServerAddresses(), transport.Security{Token: token})
 	require.NoError(t, err)
 	loaded, err := scenario.Parse("scenario.yaml", []byte(`{seed: 1, steps: 10, world: {width: 1001, height: 1001},
-		radius: 100, max_speed: 1, agents: {generate: {count: 3}}, model: {kind: http, timeout: 10m}}`), "model.url="+modelURL)
+		radius: 100, max_speed: 1, agents: {generate: {count: 3}}, model: {kind: http, timeout: 10m}}`),
+		"model.url="+modelURL)
 	require.NoError(t, err)
 	submitRun := func(runID string) {
 		_, err := connection.SubmitRun(t.Context(), runID, loaded.Spec, []world.Agent{
-			{ID: markupID, Position: world.Position{X: 500, Y: 500}}, {ID: "far"}, {ID: "near", Position: world.Position{X: 590, Y: 500}},
+			{ID: markupID, Position: world.Position{X: 500, Y: 500}}, {ID: "far"},
+			{ID: "near", Position: world.Position{X: 590, Y: 500}},
 		}, false)
 		require.NoError(t, err)
 	}
@@ -142,7 +147,9 @@ func TestDashboardFollowsRunFromSignInToPlayback(t *testing.T) {
 	page.waitForText("#agent", "near4blocked––"+markupID+"3running")
 	page.runActions(chromedp.Click("#map"))
 	page.waitForText("#agent", markupID+`step 2 at (500, 500)output"<img src=x> thought, 2"`)
-	page.waitForText("#agent", strings.Join([]string{`{`, `  "n": 12345678901234567890,`, `  "n": [`, `    {},`, `    "\\"`, `  ]`, `}`}, "\n"))
+	page.waitForText("#agent",
+		strings.Join([]string{`{`, `  "n": 12345678901234567890,`, `  "n": [`, `    {},`, `    "\\"`, `  ]`, `}`},
+			"\n"))
 	page.waitForValue(`document.querySelector("main img")`, "null")
 
 	close(release)
@@ -154,7 +161,8 @@ func TestDashboardFollowsRunFromSignInToPlayback(t *testing.T) {
 	page.runActions(chromedp.Click("#play"))
 	page.waitForText("#agent", "thought, 10")
 	page.waitForText("#play", "Play")
-	page.waitForValue(`performance.getEntriesByType("resource").every(({name}) => name.startsWith(location.origin))`, "true")
+	page.waitForValue(`performance.getEntriesByType("resource").every(({name}) => name.startsWith(location.origin))`,
+		"true")
 
 	submitRun("invalid")
 	page.waitForValue("sessionStorage.clear()", "undefined")

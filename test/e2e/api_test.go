@@ -63,15 +63,23 @@ func TestReadsOfAnUnfinishedRun(t *testing.T) {
 `
 		for range cluster.Servers {
 			require.Equal(t, snapshot, run.fetchBody("/snapshots/2"))
-			require.Equal(t, `{"id":"far","step":6,"x":99,"y":99,"public":6,"private":null,"output":null}`, run.fetchBody("/agents/far/steps/6"))
+			require.Equal(t, `{"id":"far","step":6,"x":99,"y":99,"public":6,"private":null,"output":null}`,
+				run.fetchBody("/agents/far/steps/6"))
 		}
-		for _, path := range []string{"/snapshots/3", "/snapshots/9?wait=20ms", "/agents/slow/steps/3", "/agents/far/steps/7?wait=20ms"} {
+		for _, path := range []string{
+			"/snapshots/3", "/snapshots/9?wait=20ms", "/agents/slow/steps/3", "/agents/far/steps/7?wait=20ms",
+		} {
 			run.requireHTTPError(path, http.StatusConflict, "not_saved_yet")
 		}
-		for _, path := range []string{"-absent", "-absent/snapshots/0", "/snapshots/10", "/snapshots/-1", "/agents/nobody/steps/0", "/agents/far/steps/10"} {
+		for _, path := range []string{
+			"-absent", "-absent/snapshots/0", "/snapshots/10", "/snapshots/-1", "/agents/nobody/steps/0",
+			"/agents/far/steps/10",
+		} {
 			run.requireHTTPError(path, http.StatusNotFound, "not_found")
 		}
-		for _, path := range []string{"/snapshots/one", "/agents/far/steps/1.5", "/snapshots/0?wait=soon", "/agents/far/steps/0?wait=-1s"} {
+		for _, path := range []string{
+			"/snapshots/one", "/agents/far/steps/1.5", "/snapshots/0?wait=soon", "/agents/far/steps/0?wait=-1s",
+		} {
 			run.requireHTTPError(path, http.StatusBadRequest, "invalid_argument")
 		}
 
@@ -95,7 +103,8 @@ func TestCommandsExplainWhyARunIsWaiting(t *testing.T) {
 		require.Regexp(t, `(?s)far +7 +throttled.*slow +3 +running`, run.runCommand("explain", "far"))
 		require.Regexp(t, `slow +3 +running +\S+:\d+ +\d`, run.runCommand("status"))
 		require.Regexp(t, run.id+` +running`, cluster.startCommand(t, "runs").requireExit(0))
-		listed := parseJSON[struct{ Runs []struct{ ID string } }](t, cluster.startCommand(t, "runs", "--json").requireExit(0))
+		listed := parseJSON[struct{ Runs []struct{ ID string } }](t, cluster.startCommand(t, "runs", "--json").
+			requireExit(0))
 		require.Contains(t, listed.Runs, struct{ ID string }{run.id})
 
 		// An input is available as soon as it is determined, even beyond the lowest clock.
@@ -111,7 +120,10 @@ func TestCommandsExplainWhyARunIsWaiting(t *testing.T) {
 
 func TestEveryIDIsReadableWhenPercentEncoded(t *testing.T) {
 	forEachShardCount(t, func(t *testing.T, cluster *cluster) {
-		ids := []string{"/", "..", ".", "a/../b", "a//b", "%2F", "a b+c", "?x#y", "a,b", `"\`, "\x00\n\x1b[2J", "é", "e\u0301", "😀", "\uffff", "A", "a", strings.Repeat("é", 64)}
+		ids := []string{
+			"/", "..", ".", "a/../b", "a//b", "%2F", "a b+c", "?x#y", "a,b", `"\`, "\x00\n\x1b[2J", "é", "e\u0301", "😀",
+			"\uffff", "A", "a", strings.Repeat("é", 64),
+		}
 		var agentLines []string
 		for _, id := range ids {
 			quoted, err := json.Marshal(id)
@@ -125,7 +137,8 @@ func TestEveryIDIsReadableWhenPercentEncoded(t *testing.T) {
 			encoded := "%" + strings.ReplaceAll(fmt.Sprintf("% X", id), " ", "%")
 			require.Equal(t, lines[index], run.fetchBody("/agents/"+encoded+"/steps/1"))
 		}
-		require.Equal(t, `{"id":".."}`+"\n"+`{"id":"a,b"}`+"\n", run.runCommand("export", "--agent", "a,b", "--agent", "..", "--steps", "1", "--fields", "id"))
+		require.Equal(t, `{"id":".."}`+"\n"+`{"id":"a,b"}`+"\n",
+			run.runCommand("export", "--agent", "a,b", "--agent", "..", "--steps", "1", "--fields", "id"))
 		for _, id := range []string{"..", "/"} {
 			require.Contains(t, run.runCommand("input", id, "1"), `"agent":{"id":"`+id+`"`)
 			require.Equal(t, id, run.explainAgent(id)[0].AgentID)

@@ -21,7 +21,8 @@ import (
 func TestEveryPeerAndWorkerMethodRequiresTheToken(t *testing.T) {
 	t.Parallel()
 	tokenPath := writeFile(t, t.TempDir(), "token", testToken)
-	servers, err := localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), SecurityFlags: []string{"--token-file=" + tokenPath}})
+	servers, err := localcluster.Start(t.Context(),
+		localcluster.Config{Directory: t.TempDir(), SecurityFlags: []string{"--token-file=" + tokenPath}})
 	require.NoError(t, err)
 	defer servers.Kill()
 
@@ -30,12 +31,14 @@ func TestEveryPeerAndWorkerMethodRequiresTheToken(t *testing.T) {
 		for serviceIndex := range file.Services().Len() {
 			service := file.Services().Get(serviceIndex)
 			for methodIndex := range service.Methods().Len() {
-				methods = append(methods, fmt.Sprintf("/%s/%s", service.FullName(), service.Methods().Get(methodIndex).Name()))
+				methods = append(methods,
+					fmt.Sprintf("/%s/%s", service.FullName(), service.Methods().Get(methodIndex).Name()))
 			}
 		}
 		return true
 	})
-	require.Subset(t, methods, []string{"/outstep.v1.ReplicationService/Deliver", "/outstep.v1.CoordinatorService/Schedule"})
+	require.Subset(t, methods,
+		[]string{"/outstep.v1.ReplicationService/Deliver", "/outstep.v1.CoordinatorService/Schedule"})
 
 	relayed := metadata.AppendToOutgoingContext(t.Context(), "outstep-target-node", "2")
 	for _, token := range []string{"", testToken[1:]} {

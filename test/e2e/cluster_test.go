@@ -7,9 +7,11 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,18 +45,23 @@ func getSharedCluster(t *testing.T, shardCount int) *cluster {
 	defer sharedClustersMutex.Unlock()
 	if sharedClusters[shardCount] == nil {
 		started, err := localcluster.Start(context.Background(), localcluster.Config{
-			Directory: filepath.Join(sharedDirectory, fmt.Sprint("shards-", shardCount)), ShardCount: shardCount, WorkerCount: 2, SlotCount: 64,
+			Directory: filepath.Join(sharedDirectory, fmt.Sprint("shards-", shardCount)), ShardCount: shardCount,
+			WorkerCount: 2, SlotCount: 64,
 		})
 		require.NoError(t, err)
 		sharedClusters[shardCount] = &cluster{Cluster: started}
 	}
 	shared := sharedClusters[shardCount]
-	t.Cleanup(func() {
-		for _, process := range append(shared.Servers[:3:3], shared.Workers...) {
-			require.Zero(t, process.GetCrashCount(), "crashes of %s", process.Name)
-		}
-	})
+	forbidRestarts(t, slices.Concat(shared.Servers, shared.Workers))
 	return shared
+}
+
+// forbidRestarts fails the test if a process has crashed by its end.
+func forbidRestarts(t *testing.T, processes []*localcluster.Process) {
+	for _, process := range processes {
+		processID := process.GetPID()
+		t.Cleanup(func() { require.NoError(t, syscall.Kill(processID, 0), "%s has crashed", process.Name) })
+	}
 }
 
 func stopSharedClusters() {
@@ -140,7 +147,8 @@ func (cluster *cluster) submitRun(t *testing.T, scenarioPath string, arguments .
 
 func (run *run) startSubmit(scenarioPath string, arguments ...string) *process {
 	run.t.Helper()
-	return run.cluster.startCommand(run.t, append([]string{"submit", scenarioPath, "--run-id", run.id}, arguments...)...)
+	return run.cluster.startCommand(run.t,
+		append([]string{"submit", scenarioPath, "--run-id", run.id}, arguments...)...)
 }
 
 func (run *run) startCommand(name string, arguments ...string) *process {

@@ -99,7 +99,8 @@ func runOutstep(t *testing.T, arguments ...string) string {
 func (process *process) requireExit(expectedStatus int, expectedTexts ...string) string {
 	process.t.Helper()
 	waitUntil(process.t, "the command exits", process.hasExited)
-	require.Equal(process.t, expectedStatus, process.command.ProcessState.ExitCode(), "exit status of %q", process.command.Args[1:])
+	require.Equal(process.t, expectedStatus, process.command.ProcessState.ExitCode(), "exit status of %q",
+		process.command.Args[1:])
 	for _, text := range expectedTexts {
 		require.Contains(process.t, process.stderr.String(), text)
 	}

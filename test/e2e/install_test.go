@@ -28,7 +28,8 @@ func TestBinaryFromAGitCloneRunsTheQuickstartElsewhere(t *testing.T) {
 
 	startCommand("init").requireExit(0, "outstep run quickstart.yaml")
 	require.Contains(t, startCommand("run", "quickstart.yaml").requireExit(0), "completed")
-	require.Contains(t, startCommand("verify", "quickstart", "--rerun", "--data-dir", "outstep-data").requireExit(0), "50,500 records")
+	require.Contains(t, startCommand("verify", "quickstart", "--rerun", "--data-dir", "outstep-data").requireExit(0),
+		"50,500 records")
 
 	dashboard := startCommand("dashboard")
 	address, token := dashboard.waitForDashboard()

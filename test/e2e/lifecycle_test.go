@@ -78,16 +78,23 @@ func TestResubmissionRules(t *testing.T) {
 		run := cluster.submitRun(t, path)
 		run.startSubmit(path).requireExit(0, "already exists")
 
-		for _, setting := range []string{"seed=1", "steps=3", "radius=9", "max_speed=3", "metric=chebyshev", "max_skew=2", "max_neighbors=1", "world.width=200"} {
+		for _, setting := range []string{
+			"seed=1", "steps=3", "radius=9", "max_speed=3", "metric=chebyshev", "max_skew=2", "max_neighbors=1",
+			"world.width=200",
+		} {
 			key, _, _ := strings.Cut(strings.TrimPrefix(setting, "world."), "=")
 			run.startSubmit(path, "--set", setting, "--allow-model-change").requireExit(2, key)
 		}
-		run.startSubmit(unavailable.writeScenario(t, 2, append(buildAgentLines(2), `{"id":"a02","x":14,"y":1}`)...)).requireExit(2, "agents")
+		run.startSubmit(unavailable.writeScenario(t, 2,
+			append(buildAgentLines(2), `{"id":"a02","x":14,"y":1}`)...)).requireExit(2,
+			"agents")
 		run.startSubmit(path, "--set", "model.version=v2").requireExit(2, "model.version", "--allow-model-change")
 
 		available := startModel(t, respondIdle)
 		run.startSubmit(path, "--set", "model.version=v2", "--allow-model-change").requireExit(0)
-		run.startSubmit(path, "--set", "model.version=v2", "--set", "model.url="+available.url, "--set", "model.timeout=2m").requireExit(0)
+		run.startSubmit(path, "--set", "model.version=v2", "--set", "model.url="+available.url, "--set",
+			"model.timeout=2m").
+			requireExit(0)
 		run.runCommand("wait")
 		require.Len(t, available.getCalls(), 6)
 		require.Regexp(t, `Model change.*"v2"`, run.runCommand("status"))
@@ -99,9 +106,12 @@ func TestEncodingsOfInputFilesGiveTheSameRun(t *testing.T) {
 	model := startModel(t, respondIdle)
 	path := model.writeScenario(t, 1, buildAgentLines(2)...)
 	run := getSharedCluster(t, 1).submitRun(t, path)
-	writeFile(t, filepath.Dir(path), "agents.jsonl", "\ufeff"+`{"y":0, "x":7.0, "id":"a01", "public":null}`+"\r\n\r\n"+buildAgentLines(1)[0]+"\r\n")
-	run.startSubmit(writeFile(t, filepath.Dir(path), "town.json", "\ufeff"+`{"seed":42,"steps":1,"world":{"width":100,"height":100},`+"\r\n"+
-		`"radius":10,"max_speed":2,"max_skew":64,"agents":{"file":"agents.jsonl"},"model":{"kind":"http","url":"`+model.url+`"}}`,
+	writeFile(t, filepath.Dir(path), "agents.jsonl",
+		"\ufeff"+`{"y":0, "x":7.0, "id":"a01", "public":null}`+"\r\n\r\n"+buildAgentLines(1)[0]+"\r\n")
+	run.startSubmit(writeFile(t, filepath.Dir(path), "town.json",
+		"\ufeff"+`{"seed":42,"steps":1,"world":{"width":100,"height":100},`+"\r\n"+
+			`"radius":10,"max_speed":2,"max_skew":64,"agents":{"file":"agents.jsonl"},"model":{"kind":"http","url":"`+
+			model.url+`"}}`,
 	)).requireExit(0, "already exists")
 }
 
@@ -123,7 +133,8 @@ func TestClientCommandsOutliveServerOutages(t *testing.T) {
 	cluster.Servers[leaderID%3].Kill()
 	survivor := "http://" + cluster.Servers[(leaderID+1)%3].Address
 	status, body := fetchURL(t, http.DefaultTransport, survivor+"/v1/runs/absent", nil)
-	require.Equal(t, http.StatusServiceUnavailable, status, "a server without a quorum cannot tell that a run is absent")
+	require.Equal(t, http.StatusServiceUnavailable, status,
+		"a server without a quorum cannot tell that a run is absent")
 	require.Contains(t, body, `"code":"unavailable"`)
 	waitUntil(t, "the last server is not ready", func() bool {
 		status, _ := fetchURL(t, http.DefaultTransport, survivor+"/readyz", nil)

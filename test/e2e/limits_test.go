@@ -21,16 +21,21 @@ func TestMaxConcurrentCallsHoldsAcrossWorkers(t *testing.T) {
 		openCallCount.Add(-1)
 		respondIdle(call)
 	})
-	getSharedCluster(t, 3).submitRun(t, model.writeScenario(t, 3, buildAgentLines(30)...), "--set", "model.max_concurrent_calls=3").runCommand("wait")
+	getSharedCluster(t, 3).
+		submitRun(t, model.writeScenario(t, 3, buildAgentLines(30)...), "--set", "model.max_concurrent_calls=3").
+		runCommand("wait")
 	require.Len(t, model.getCalls(), 90)
 }
 
 func TestMaxCallsPerSecondHoldsAcrossWorkers(t *testing.T) {
 	t.Parallel()
 	model := startModel(t, respondIdle)
-	getSharedCluster(t, 3).submitRun(t, model.writeScenario(t, 1, buildAgentLines(50)...), "--set", "model.max_calls_per_second=20").runCommand("wait")
+	getSharedCluster(t, 3).
+		submitRun(t, model.writeScenario(t, 1, buildAgentLines(50)...), "--set", "model.max_calls_per_second=20").
+		runCommand("wait")
 	calls := model.getCalls()
-	require.Greater(t, calls[49].arrivalTime.Sub(calls[0].arrivalTime), 1400*time.Millisecond, "at most one second's calls may form a burst")
+	require.Greater(t, calls[49].arrivalTime.Sub(calls[0].arrivalTime), 1400*time.Millisecond,
+		"at most one second's calls may form a burst")
 }
 
 func TestBudgetPausesTheRunUntilItIsRaised(t *testing.T) {
@@ -84,7 +89,9 @@ func TestConcurrentRunsShareSlotsFairly(t *testing.T) {
 
 	for endedCount := 1; endedCount <= 3*slotCount; endedCount++ {
 		release <- struct{}{}
-		waitUntil(t, "the slot is refilled", func() bool { return len(first.getCalls())+len(second.getCalls()) == slotCount+endedCount })
+		waitUntil(t, "the slot is refilled", func() bool {
+			return len(first.getCalls())+len(second.getCalls()) == slotCount+endedCount
+		})
 	}
 	require.Len(t, second.getCalls(), slotCount/2)
 }

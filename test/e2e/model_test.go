@@ -58,7 +58,8 @@ func respondWithChecksum(call *call) {
 	_, input, _ := strings.Cut(call.body, `"seed"`)
 	checksum := int(crc32.ChecksumIEEE([]byte(input)))
 	x := min(max(call.Agent.X+checksum%5-2, 0), 99)
-	call.sendResponse(http.StatusOK, fmt.Sprintf(`{"x":%d,"public":%d,"private":[%d],"output":"step %d"}`, x, checksum, checksum%3, call.Step))
+	call.sendResponse(http.StatusOK,
+		fmt.Sprintf(`{"x":%d,"public":%d,"private":[%d],"output":"step %d"}`, x, checksum, checksum%3, call.Step))
 }
 
 type mockModel struct {
@@ -100,7 +101,9 @@ func (model *mockModel) getCalls() []*call {
 
 func (model *mockModel) waitForCalls(t *testing.T, callCount int) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("the model has %d calls", callCount), func() bool { return len(model.getCalls()) >= callCount })
+	waitUntil(t, fmt.Sprintf("the model has %d calls", callCount), func() bool {
+		return len(model.getCalls()) >= callCount
+	})
 }
 
 // writeScenario returns the path of a scenario for the model, with radius 10 and max_speed 2.

@@ -31,7 +31,8 @@ func TestPlanUsesTheLatenciesOfASavedRun(t *testing.T) {
 	output := runOutstep(t, "plan", path, "--run-id", "pilot", "--data-dir", dataDirectory,
 		"--slots", "1", "--call-overhead", "0", "--commit-delay", "0", "--json")
 	require.NoError(t, json.Unmarshal([]byte(output), &plan))
-	require.InEpsilon(t, expectedSeconds, plan.Forecasts[0]["wall_seconds"], 0.001, "one slot makes the calls in sequence")
+	require.InEpsilon(t, expectedSeconds, plan.Forecasts[0]["wall_seconds"], 0.001,
+		"one slot makes the calls in sequence")
 }
 
 func TestPlanFromASavedRunUsesOrRefusesEverySetting(t *testing.T) {

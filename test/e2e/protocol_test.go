@@ -33,14 +33,19 @@ func TestRequestsAndRecordsAreByteExact(t *testing.T) {
 
 		bodies, keys := map[string]string{}, map[string]bool{}
 		for _, call := range model.getCalls() {
-			require.Equal(t, "POST /step application/json", call.request.Method+" "+call.request.URL.Path+" "+call.request.Header.Get("Content-Type"))
+			require.Equal(t, "POST /step application/json",
+				call.request.Method+" "+call.request.URL.Path+" "+call.request.Header.Get("Content-Type"))
 			bodies[fmt.Sprint(call.Agent.ID, call.Step)], keys[call.getIdempotencyKey()] = call.body, true
 		}
 		require.Len(t, model.getCalls(), 9)
 		require.Len(t, keys, 9)
 		prefix := `{"run":"` + run.id + `","seed":42,"step":1,`
-		require.Equal(t, prefix+`"agent":{"id":"eve","x":10,"y":10,"public":null,"private":{"goal":"pier"}},"neighbors":[{"id":"zed","x":16,"y":18,"public":"edge"}]}`, bodies["eve1"])
-		require.Equal(t, prefix+`"agent":{"id":"Far","x":90,"y":90,"public":null,"private":null},"neighbors":[]}`, bodies["Far1"])
+		require.Equal(t, prefix+
+			`"agent":{"id":"eve","x":10,"y":10,"public":null,"private":{"goal":"pier"}},`+
+			`"neighbors":[{"id":"zed","x":16,"y":18,"public":"edge"}]}`,
+			bodies["eve1"])
+		require.Equal(t, prefix+`"agent":{"id":"Far","x":90,"y":90,"public":null,"private":null},"neighbors":[]}`,
+			bodies["Far1"])
 		require.Equal(t, bodies["zed2"]+"\n", run.runCommand("input", "zed", "2"))
 
 		require.Equal(t, `{"id":"eve","step":0,"x":10,"y":10,"public":null,"private":{"goal":"pier"},"output":null}
@@ -67,8 +72,10 @@ func TestNeighborsFollowTheMetricAndMaxNeighbors(t *testing.T) {
 			respondIdle(call)
 		})
 		getSharedCluster(t, 3).submitRun(t, model.writeScenario(t, 1,
-			`{"id":"self","x":50,"y":50}`, `{"id":"near","x":50,"y":50}`, `{"id":"tie2","x":53,"y":54}`, `{"id":"tie1","x":45,"y":50}`,
-			`{"id":"edge","x":56,"y":58}`, `{"id":"outside","x":60,"y":51}`, `{"id":"corner","x":40,"y":40}`, `{"id":"far","x":61,"y":50}`,
+			`{"id":"self","x":50,"y":50}`, `{"id":"near","x":50,"y":50}`, `{"id":"tie2","x":53,"y":54}`,
+			`{"id":"tie1","x":45,"y":50}`,
+			`{"id":"edge","x":56,"y":58}`, `{"id":"outside","x":60,"y":51}`, `{"id":"corner","x":40,"y":40}`,
+			`{"id":"far","x":61,"y":50}`,
 		), "--set", setting).waitAndExport()
 		require.Equal(t, expected, actual.Load(), setting)
 	}
@@ -94,7 +101,10 @@ func TestValuesOfTheMaximumSizeReachTheModelAndTheExport(t *testing.T) {
 		run := cluster.submitRun(t, model.writeScenario(t, 3,
 			`{"id":"a","x":0,"y":0,`+buildState("0")+`}`, `{"id":"b","x":0,"y":0,`+buildState("0")+`}`))
 		var expected strings.Builder
-		for step, state := range []string{buildState("0") + `,"output":null`, buildState("0") + `,"output":null`, buildState("2") + output, buildState("2") + `,"output":null`} {
+		for step, state := range []string{
+			buildState("0") + `,"output":null`, buildState("0") + `,"output":null`,
+			buildState("2") + output, buildState("2") + `,"output":null`,
+		} {
 			for _, id := range "ab" {
 				fmt.Fprintf(&expected, `{"id":"%c","step":%d,"x":0,"y":0,%s}`+"\n", id, step, state)
 			}
@@ -102,8 +112,10 @@ func TestValuesOfTheMaximumSizeReachTheModelAndTheExport(t *testing.T) {
 		require.True(t, expected.String() == run.waitAndExport(), "the export differs")
 		for _, call := range model.getCalls() {
 			filler := []string{1: "0", 2: "0", 3: "2"}[call.Step]
-			require.True(t, strings.Contains(call.body, buildState(filler)), "own state in the request of step %d", call.Step)
-			require.True(t, strings.HasSuffix(call.body, buildJSONString(16<<10, filler)+"}]}"), "neighbor in the request of step %d", call.Step)
+			require.True(t, strings.Contains(call.body, buildState(filler)), "own state in the request of step %d",
+				call.Step)
+			require.True(t, strings.HasSuffix(call.body, buildJSONString(16<<10, filler)+"}]}"),
+				"neighbor in the request of step %d", call.Step)
 		}
 	})
 }
@@ -144,7 +156,9 @@ func TestFailedCallsAreRetriedWithTheSameKey(t *testing.T) {
 			call.sendResponse(http.StatusOK, `{"output":"valid"}`)
 		}
 	})
-	export := getSharedCluster(t, 1).submitRun(t, model.writeScenario(t, 1, agentLines...), "--set", "model.timeout=500ms").waitAndExport()
+	export := getSharedCluster(t, 1).
+		submitRun(t, model.writeScenario(t, 1, agentLines...), "--set", "model.timeout=500ms").
+		waitAndExport()
 	require.Equal(t, len(failures), strings.Count(export, `"valid"`))
 	callsByAgent := map[string][]*call{}
 	for _, call := range model.getCalls() {
@@ -180,7 +194,8 @@ func TestOnlyFailuresThatMayBeBilledPauseTheRun(t *testing.T) {
 	t.Parallel()
 	submitFailingRun := func(status int) (*mockModel, *run) {
 		model := startModel(t, func(call *call) { call.sendResponse(status, "out of memory") })
-		return model, getSharedCluster(t, 1).submitRun(t, model.writeScenario(t, 1, buildAgentLines(1)...), "--set", "model.retry_timeout=1ms")
+		return model, getSharedCluster(t, 1).
+			submitRun(t, model.writeScenario(t, 1, buildAgentLines(1)...), "--set", "model.retry_timeout=1ms")
 	}
 	unbilledModel, unbilledRun := submitFailingRun(http.StatusServiceUnavailable)
 	billedModel, billedRun := submitFailingRun(http.StatusInternalServerError)
@@ -196,9 +211,11 @@ func TestOnlyFailuresThatMayBeBilledPauseTheRun(t *testing.T) {
 func TestInvalidResponsesAreRetriedWithANewKey(t *testing.T) {
 	t.Parallel()
 	invalidBodies := map[string]string{
-		"malformed": `{"x":`, "empty": ``, "array": `[]`, "trailing data": `{} {}`, "unknown key": `{"error":"no"}`, "uppercase key": `{"X":1}`,
-		"fraction": `{"x":1.5}`, "string coordinate": `{"x":"1"}`, "null coordinate": `{"y":null}`,
-		"too fast": `{"x":2,"y":1}`, "outside": `{"x":-1}`, "invalid UTF-8": "{\"output\":\"\xff\"}", "text usage": `{"usage":{"tokens":"1"}}`,
+		"malformed": `{"x":`, "empty": ``, "array": `[]`, "trailing data": `{} {}`, "unknown key": `{"error":"no"}`,
+		"uppercase key": `{"X":1}`,
+		"fraction":      `{"x":1.5}`, "string coordinate": `{"x":"1"}`, "null coordinate": `{"y":null}`,
+		"too fast": `{"x":2,"y":1}`, "outside": `{"x":-1}`, "invalid UTF-8": "{\"output\":\"\xff\"}",
+		"text usage":    `{"usage":{"tokens":"1"}}`,
 		"large public":  `{"public":` + buildJSONString(16<<10+1, "x") + `}`,
 		"large private": `{"private":` + buildJSONString(1<<20+1, "x") + `}`,
 		"large output":  `{"output":` + buildJSONString(1<<20+1, "x") + `}`,
@@ -218,7 +235,8 @@ func TestInvalidResponsesAreRetriedWithANewKey(t *testing.T) {
 		call.sendResponse(status, body)
 	})
 	export := getSharedCluster(t, 3).submitRun(t, model.writeScenario(t, 1, agentLines...)).waitAndExport()
-	require.Equal(t, len(invalidBodies), strings.Count(export, `"step":1,"x":0,"y":0,"public":null,"private":null,"output":"valid"`), export)
+	require.Equal(t, len(invalidBodies),
+		strings.Count(export, `"step":1,"x":0,"y":0,"public":null,"private":null,"output":"valid"`), export)
 	keys := map[string]bool{}
 	for _, call := range model.getCalls() {
 		keys[call.getIdempotencyKey()] = true

@@ -28,7 +28,8 @@ func startPythonService(t *testing.T, arguments ...string) (directory, urlSettin
 
 func TestPythonVillageSpreadsItsRumorDeterministically(t *testing.T) {
 	directory, urlSetting := startPythonService(t, "village.py")
-	run := getSharedCluster(t, 1).submitRun(t, filepath.Join(directory, "village.yaml"), "--set", urlSetting, "--set", "steps=10", "--set", "radius=15")
+	run := getSharedCluster(t, 1).submitRun(t, filepath.Join(directory, "village.yaml"), "--set", urlSetting, "--set",
+		"steps=10", "--set", "radius=15")
 	run.runCommand("wait")
 	run.runCommand("verify", "--rerun", "--slots", "200")
 	require.Equal(t, 1, strings.Count(run.fetchBody("/snapshots/0"), `"rumor":"The mayor`))
@@ -40,13 +41,15 @@ func TestPythonServiceHoldsAThousandConcurrentCalls(t *testing.T) {
 import threading, outstep_service
 barrier = threading.Barrier(1000)
 outstep_service.serve_steps(lambda request: {"output": barrier.wait()})`)
-	path := editScenario(t, filepath.Join(directory, "village.yaml"), "file: village-agents.jsonl", "generate: {count: 1000}")
+	path := editScenario(t, filepath.Join(directory, "village.yaml"), "file: village-agents.jsonl",
+		"generate: {count: 1000}")
 	summary := runOutstep(t, "run", path, "--workers", "2", "--slots", "500", "--set", urlSetting, "--set", "steps=1")
 	require.Regexp(t, `(?m)calls 1,000$`, summary)
 }
 
 func TestPythonExceptionPausesTheRunWithItsMessage(t *testing.T) {
-	directory, urlSetting := startPythonService(t, "-c", `import outstep_service; outstep_service.serve_steps(lambda request: request["mood"])`)
+	directory, urlSetting := startPythonService(t, "-c",
+		`import outstep_service; outstep_service.serve_steps(lambda request: request["mood"])`)
 	run := getSharedCluster(t, 1).submitRun(t, filepath.Join(directory, "porting.yaml"), "--set", urlSetting)
 	run.startCommand("wait").requireExit(1, "paused", "KeyError('mood')")
 }
@@ -55,7 +58,8 @@ func TestPythonPortingPatterns(t *testing.T) {
 	directory, urlSetting := startPythonService(t, "porting.py")
 	path := filepath.Join(directory, "porting.yaml")
 	export := getSharedCluster(t, 3).submitRun(t, path, "--set", urlSetting).waitAndExport()
-	require.Equal(t, export, getSharedCluster(t, 1).submitRun(t, path, "--set", urlSetting, "--set", "max_skew=1").waitAndExport())
+	require.Equal(t, export,
+		getSharedCluster(t, 1).submitRun(t, path, "--set", urlSetting, "--set", "max_skew=1").waitAndExport())
 
 	type memory struct {
 		Recent  []string
@@ -69,7 +73,8 @@ func TestPythonPortingPatterns(t *testing.T) {
 		Private memory
 		Output  []string
 	}](t, export) {
-		eventsByAgent[record.ID], memoryByAgent[record.ID] = append(eventsByAgent[record.ID], record.Output...), record.Private
+		eventsByAgent[record.ID] = append(eventsByAgent[record.ID], record.Output...)
+		memoryByAgent[record.ID] = record.Private
 		for _, event := range record.Output {
 			speaker, text, _ := strings.Cut(event, ": ")
 			hasHeard[fmt.Sprint(record.ID, speaker, text, record.Step)] = true
@@ -78,7 +83,8 @@ func TestPythonPortingPatterns(t *testing.T) {
 				require.Empty(t, wellUserByStep[record.Step], "%s shares the well at step %d", record.ID, record.Step)
 				wellUserByStep[record.Step] = record.ID
 			case "Pleased to meet you.":
-				require.True(t, hasHeard[fmt.Sprint(speaker, record.ID, "Have we met?", record.Step-1)], "answer without a question at step %d", record.Step)
+				require.True(t, hasHeard[fmt.Sprint(speaker, record.ID, "Have we met?", record.Step-1)],
+					"answer without a question at step %d", record.Step)
 				answerCount++
 			}
 		}

@@ -18,6 +18,7 @@ import (
 func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 1, SlotCount: 8})
+	forbidRestarts(t, cluster.Workers)
 	directory, backup := filepath.Dir(cluster.GetLogDirectory()), t.TempDir()
 	restartServers := func(changeDirectory func(path, backupPath string)) {
 		for _, server := range cluster.Servers {
@@ -66,5 +67,4 @@ func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
 		require.Len(t, keys[id], 2, id)
 		require.NotEqual(t, keys[id][0], keys[id][1], "the keys of two different bodies")
 	}
-	require.Zero(t, cluster.Workers[0].GetCrashCount())
 }

@@ -16,10 +16,13 @@ func TestExportFormatsAndFilters(t *testing.T) {
 	forEachShardCount(t, func(t *testing.T, cluster *cluster) {
 		run := cluster.submitRun(t, startModel(t, respondWithChecksum).writeScenario(t, 5, buildAgentLines(10)...))
 		lines := strings.SplitAfter(run.waitAndExport(), "\n")
-		for steps, expected := range map[string][]string{"2": lines[20:30], "2:3": lines[20:40], ":1": lines[:20], "4:": lines[40:], "last": lines[50:]} {
+		for steps, expected := range map[string][]string{
+			"2": lines[20:30], "2:3": lines[20:40], ":1": lines[:20], "4:": lines[40:], "last": lines[50:],
+		} {
 			require.Equal(t, strings.Join(expected, ""), run.runCommand("export", "--steps", steps), steps)
 		}
-		require.Equal(t, `{"output":"step 5","id":"a03"}`+"\n", run.runCommand("export", "--steps", "5", "--agent", "a03", "--fields", "output,id"))
+		require.Equal(t, `{"output":"step 5","id":"a03"}`+"\n",
+			run.runCommand("export", "--steps", "5", "--agent", "a03", "--fields", "output,id"))
 
 		path := filepath.Join(t.TempDir(), "run.parquet")
 		require.Empty(t, run.runCommand("export", "--format", "parquet", "--output", path))
@@ -30,8 +33,10 @@ func TestExportFormatsAndFilters(t *testing.T) {
 		require.Len(t, rows, 60)
 		for index, row := range rows {
 			columns := row.(map[string]any)
-			require.Equal(t, lines[index], fmt.Sprintf(`{"id":%q,"step":%d,"x":%d,"y":%d,"public":%s,"private":%s,"output":%s}`+"\n",
-				columns["id"], columns["step"], columns["x"], columns["y"], columns["public"], columns["private"], columns["output"]))
+			require.Equal(t, lines[index],
+				fmt.Sprintf(`{"id":%q,"step":%d,"x":%d,"y":%d,"public":%s,"private":%s,"output":%s}`+"\n",
+					columns["id"], columns["step"], columns["x"], columns["y"], columns["public"], columns["private"],
+					columns["output"]))
 		}
 		entries, err := os.ReadDir(filepath.Dir(path))
 		require.NoError(t, err)
@@ -86,6 +91,7 @@ func TestVerifyCallsTheModelOnlyWithRerun(t *testing.T) {
 	run.startCommand("verify", "--rerun").requireExit(1, `"a02"`, "step 3", "output")
 	calls := model.getCalls()
 	for _, original := range calls[:16] {
-		require.NotEqual(t, original.getIdempotencyKey(), calls[16].getIdempotencyKey(), "a cache must not answer a rerun")
+		require.NotEqual(t, original.getIdempotencyKey(), calls[16].getIdempotencyKey(),
+			"a cache must not answer a rerun")
 	}
 }

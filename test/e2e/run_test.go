@@ -60,7 +60,8 @@ func startLocalRun(t *testing.T) *localRun {
 	t.Parallel()
 	local := &localRun{release: make(chan struct{}), directory: filepath.Join(t.TempDir(), "data")}
 	local.model = startBlockingModel(t, 2, local.release)
-	local.process = startOutstep(t, "run", local.model.writeScenario(t, 3, buildAgentLines(4)...), "--workers", "2", "--data-dir", local.directory)
+	local.process = startOutstep(t, "run", local.model.writeScenario(t, 3, buildAgentLines(4)...), "--workers", "2",
+		"--data-dir", local.directory)
 	local.model.waitForCalls(t, 8)
 	return local
 }

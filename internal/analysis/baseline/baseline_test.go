@@ -20,7 +20,8 @@ func newStationaryTrace(x0, x1, x2 int32) *workload.Trace {
 	}
 	for step, latencies := range [][]uint32{{0, 0, 0}, {9, 1, 1}, {1, 9, 1}, {1, 1, 9}} {
 		trace.Frames = append(trace.Frames, &workload.Frame{
-			Step: world.Step(step), Positions: []world.Position{{X: x0}, {X: x1}, {X: x2}}, LatencyMicroseconds: latencies,
+			Step: world.Step(step), Positions: []world.Position{{X: x0}, {X: x1}, {X: x2}},
+			LatencyMicroseconds: latencies,
 		})
 	}
 	return trace
@@ -50,7 +51,9 @@ func TestClusterRuleLiesBetweenBoundAndLockstep(t *testing.T) {
 	require.NoError(t, err)
 	for _, times := range ComputeTimes(trace.Rules, slices.Values(trace.Frames), 25, 500) {
 		trace.Rules.MaxSkew = world.MaxSkew
-		require.IsIncreasing(t, []time.Duration{times.LowerBound, SimulateClusterRule(trace, times.SlotCount), times.SharedLockstep})
+		require.IsIncreasing(t, []time.Duration{
+			times.LowerBound, SimulateClusterRule(trace, times.SlotCount), times.SharedLockstep,
+		})
 		trace.Rules.MaxSkew = 1
 		require.Equal(t, times.SharedLockstep, SimulateClusterRule(trace, times.SlotCount))
 	}

@@ -57,7 +57,8 @@ type clusterSimulation struct {
 func newClusterSimulation(trace *workload.Trace) *clusterSimulation {
 	rules := trace.Rules
 	rules.Radius = min(rules.Radius+rules.MaxSpeed, world.MaxCoordinate)
-	board := scoreboard.New(scoreboard.Config{Rules: rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep}, trace.BuildInitialStates())
+	board := scoreboard.New(scoreboard.Config{Rules: rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep},
+		trace.BuildInitialStates())
 	return &clusterSimulation{trace: trace, rules: rules, board: board, clusters: map[world.Step][]*cluster{}}
 }
 

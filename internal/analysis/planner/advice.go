@@ -26,6 +26,7 @@ func SuggestSpeculation(model *pb.Model, slotUse float64) string {
 	for _, trial := range trials {
 		keys = append(keys, "model."+trial.Technique)
 	}
-	return fmt.Sprintf("Slots were idle %.0f%% of the time, so %s may shorten such a run; outstep plan SCENARIO --run-id ID estimates by how much.",
+	return fmt.Sprintf("Slots were idle %.0f%% of the time, so %s may shorten such a run; "+
+		"outstep plan SCENARIO --run-id ID estimates by how much.",
 		100*(1-slotUse), strings.Join(keys, " or "))
 }

@@ -10,8 +10,11 @@ import (
 // simulated workers and the initial load, at 20,000 slots.
 func BenchmarkSimulate(b *testing.B) {
 	for _, town := range [][]string{
-		{"agents.generate.count=20000", "steps=100", "world.width=200000", "world.height=200000", "model.stub.venues=1000"},
-		{"agents.generate.count=1000000", "steps=5", "world.width=1414000", "world.height=1414000", "model.stub.venues=50000"},
+		{"agents.generate.count=20000", "steps=100", "world={width: 2e5, height: 2e5}", "model.stub.venues=1000"},
+		{
+			"agents.generate.count=1000000", "steps=5", "world={width: 1414e3, height: 1414e3}",
+			"model.stub.venues=50000",
+		},
 	} {
 		b.Run(town[0], func(b *testing.B) {
 			trace, config := loadTown(b, town...)

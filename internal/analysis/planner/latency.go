@@ -36,7 +36,8 @@ func newRecordedLatency(trace *workload.Trace) LatencyFunc {
 		}
 		rank, _ := slices.BinarySearch(samples, saved)
 		score := math.Sqrt2 * math.Erfinv((2*float64(rank)+1)/(latencySampleCount+1)-1)
-		score = (1-redrawShare)*score + math.Sqrt(redrawShare*(1-redrawShare))*drawNormal(0) + math.Sqrt(redrawShare)*drawNormal(attempt)
+		score = (1-redrawShare)*score + math.Sqrt(redrawShare*(1-redrawShare))*drawNormal(0) +
+			math.Sqrt(redrawShare)*drawNormal(attempt)
 		return samples[int(math.Erfc(-score/math.Sqrt2)/2*(latencySampleCount-1))]
 	}
 }

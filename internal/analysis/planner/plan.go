@@ -118,7 +118,8 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 
 	for index, trial := range plan.Trials {
-		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*plan.Forecasts[len(plan.Forecasts)-1].WallSeconds
+		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*plan.Forecasts[len(
+			plan.Forecasts)-1].WallSeconds
 	}
 	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
 	return plan, nil
@@ -129,14 +130,16 @@ func (plan *Plan) extrapolateTotals(stepCount int) {
 	factor := float64(stepCount) / float64(plan.SimulatedStepCount)
 	scaleOutcome := func(outcome *Outcome) {
 		outcome.WallSeconds *= factor
-		scaleValues(factor, &outcome.CallCount, &outcome.HedgeCount, &outcome.HedgeWinCount, &outcome.PredictionCount, &outcome.PredictionHitCount)
+		scaleValues(factor, &outcome.CallCount, &outcome.HedgeCount, &outcome.HedgeWinCount, &outcome.PredictionCount,
+			&outcome.PredictionHitCount)
 	}
 	plan.UnlimitedSeconds *= factor
 	scaleValues(factor, &plan.StoredBytes)
 	for index := range plan.Forecasts {
 		forecast := &plan.Forecasts[index]
 		scaleOutcome(&forecast.Outcome)
-		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds, &forecast.SharedLockstepSeconds, &forecast.ClusterRuleSeconds)
+		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds,
+			&forecast.SharedLockstepSeconds, &forecast.ClusterRuleSeconds)
 	}
 	for index := range plan.Trials {
 		scaleOutcome(&plan.Trials[index].Outcome)
@@ -159,11 +162,13 @@ func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.T
 	if err != nil {
 		return err
 	}
-	plan.UnlimitedSeconds, plan.MeanParallelism = unlimited.WallSeconds, int(unlimited.SlotUse*float64(unlimitedSlotCount)+0.5)
+	plan.UnlimitedSeconds = unlimited.WallSeconds
+	plan.MeanParallelism = int(unlimited.SlotUse*float64(unlimitedSlotCount) + 0.5)
 	for config.SlotCount = plan.MeanParallelism; ; {
 		config.SlotCount = min(unlimitedSlotCount, config.SlotCount+config.SlotCount/5+1)
 		plan.SufficientSlotCount = config.SlotCount
-		if outcome, err := Simulate(ctx, trace, config); err != nil || outcome.WallSeconds <= sufficientSlowdown*unlimited.WallSeconds {
+		outcome, err := Simulate(ctx, trace, config)
+		if err != nil || outcome.WallSeconds <= sufficientSlowdown*unlimited.WallSeconds {
 			return err
 		}
 	}
@@ -186,7 +191,8 @@ func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, o
 		for index, times := range baseline.ComputeTimes(trace.Rules, slices.Values(trace.Frames), slotCounts...) {
 			forecast := &plan.Forecasts[index]
 			forecast.LowerBoundSeconds = getSeconds(times.LowerBound)
-			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds = getSeconds(times.PinnedLockstep), getSeconds(times.SharedLockstep)
+			forecast.PinnedLockstepSeconds = getSeconds(times.PinnedLockstep)
+			forecast.SharedLockstepSeconds = getSeconds(times.SharedLockstep)
 		}
 		return nil
 	})
@@ -204,7 +210,9 @@ func (options Options) listTrials() []Trial {
 		trials = append(trials, Trial{Technique: "prediction", Budget: trialBudget, RedrawShare: options.RedrawShare})
 	}
 	if options.IncludeTrials && options.Model.GetHedgeBudget() == 0 {
-		trials = append(trials, Trial{Technique: "hedging", Budget: trialBudget, RedrawShare: cmp.Or(options.RedrawShare, assumedRedrawShare)})
+		trials = append(trials, Trial{
+			Technique: "hedging", Budget: trialBudget, RedrawShare: cmp.Or(options.RedrawShare, assumedRedrawShare),
+		})
 	}
 	return trials
 }

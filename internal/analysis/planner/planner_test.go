@@ -30,7 +30,10 @@ func loadTown(t testing.TB, overrides ...string) (*workload.Trace, Config) {
 	require.NoError(t, err)
 	trace, err := workload.GenerateTrace(loaded.Spec, loaded.Agents)
 	require.NoError(t, err)
-	return trace, Config{SlotCount: 2 * trace.AgentCount, WorkerSlotCount: 20, Model: loaded.Spec.Model, GetLatency: trace.GetLatency, TimeScale: 1, RedrawShare: loaded.RedrawShare}
+	return trace, Config{
+		SlotCount: 2 * trace.AgentCount, WorkerSlotCount: 20, Model: loaded.Spec.Model, GetLatency: trace.GetLatency,
+		TimeScale: 1, RedrawShare: loaded.RedrawShare,
+	}
 }
 
 func simulateTrace(t *testing.T, trace *workload.Trace, config Config) Outcome {
@@ -55,11 +58,15 @@ func TestForecastLiesBetweenTheLowerBoundAndLockstep(t *testing.T) {
 	plan := planTown(t, []int{1, 20, 200, 400})
 	require.InEpsilon(t, plan.Forecasts[0].LowerBoundSeconds, plan.Forecasts[0].WallSeconds, 1e-9)
 	for _, forecast := range plan.Forecasts[1:] {
-		require.IsIncreasing(t, []float64{forecast.LowerBoundSeconds, forecast.WallSeconds, forecast.SharedLockstepSeconds})
+		require.IsIncreasing(t, []float64{
+			forecast.LowerBoundSeconds, forecast.WallSeconds, forecast.SharedLockstepSeconds,
+		})
 		require.Equal(t, ordinaryCallCount, forecast.CallCount)
 	}
 	around := planTown(t, []int{plan.SufficientSlotCount * 3 / 4, plan.SufficientSlotCount}).Forecasts
-	require.IsDecreasing(t, []float64{around[0].WallSeconds, 1.05 * plan.Forecasts[3].WallSeconds, around[1].WallSeconds})
+	require.IsDecreasing(t, []float64{
+		around[0].WallSeconds, 1.05 * plan.Forecasts[3].WallSeconds, around[1].WallSeconds,
+	})
 	require.True(t, plan.Trials[0].IsRecommended && plan.Trials[1].IsRecommended)
 }
 
@@ -88,7 +95,8 @@ func TestHedgingBacksOffWhenHedgesNeverWin(t *testing.T) {
 }
 
 func TestHedgingDoesNotBackOffAfterTheEarlyLossesOfABurst(t *testing.T) {
-	hedged := simulateTown(t, "model.hedging.budget=0.25", "model.stub.redraw_share=0.5", "max_skew=1", "agents.generate.count=20000", "steps=15", "radius=0")
+	hedged := simulateTown(t, "model.hedging.budget=0.25", "model.stub.redraw_share=0.5", "max_skew=1",
+		"agents.generate.count=20000", "steps=15", "radius=0")
 	require.Greater(t, hedged.HedgeCount, int64(0.2*20000*15))
 }
 
@@ -96,7 +104,8 @@ func TestHedgingAndPredictionCombineWithinTheirBudgetsAndDeterministically(t *te
 	hedging := []string{"model.stub.redraw_share=0.5", "model.hedging.budget=0.15"}
 	both := append(hedging, "model.prediction.budget=0.1", "model.prediction.no_side_effects=true")
 	combined := simulateTown(t, both...)
-	require.IsIncreasing(t, []float64{combined.WallSeconds, simulateTown(t, hedging...).WallSeconds, simulateTown(t).WallSeconds})
+	require.IsIncreasing(t, []float64{combined.WallSeconds, simulateTown(t, hedging...).
+		WallSeconds, simulateTown(t).WallSeconds})
 	require.LessOrEqual(t, combined.CallCount, ordinaryCallCount*5/4)
 	require.Equal(t, combined, simulateTown(t, both...))
 }
@@ -116,11 +125,13 @@ func TestOverheadsAddToEveryStepOfTheCriticalPath(t *testing.T) {
 
 func TestTotalsAreExtrapolatedFromAShorterTrace(t *testing.T) {
 	trace, config := loadTown(t)
-	plan, err := BuildPlan(t.Context(), trace, Options{Config: config, SlotCounts: []int{50}, StepCount: 600, IsRecorded: true})
+	plan, err := BuildPlan(t.Context(), trace,
+		Options{Config: config, SlotCounts: []int{50}, StepCount: 600, IsRecorded: true})
 	require.NoError(t, err)
 	short, long := planTown(t, []int{50}).Forecasts[0], plan.Forecasts[0]
 	require.Equal(t, 10*ordinaryCallCount, long.CallCount)
-	require.Equal(t, []float64{10 * short.WallSeconds, 10 * short.ClusterRuleSeconds, short.SlotUse}, []float64{long.WallSeconds, long.ClusterRuleSeconds, long.SlotUse})
+	require.Equal(t, []float64{10 * short.WallSeconds, 10 * short.ClusterRuleSeconds, short.SlotUse},
+		[]float64{long.WallSeconds, long.ClusterRuleSeconds, long.SlotUse})
 }
 
 func TestPrefetchHidesTheRoundTrip(t *testing.T) {

@@ -101,8 +101,10 @@ func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcom
 	}
 	statistics := simulation.run.GetStatistics()
 	return Outcome{
-		WallSeconds: simulation.now.Seconds(), SlotUse: busyTime / float64(config.SlotCount) / float64(max(simulation.now, 1)),
-		CallCount: statistics.StartedCallCount, HedgeCount: statistics.HedgeCount, HedgeWinCount: statistics.HedgeWinCount,
+		WallSeconds: simulation.now.Seconds(),
+		SlotUse:     busyTime / float64(config.SlotCount) / float64(max(simulation.now, 1)),
+		CallCount:   statistics.StartedCallCount, HedgeCount: statistics.HedgeCount,
+		HedgeWinCount:   statistics.HedgeWinCount,
 		PredictionCount: statistics.PredictionCount, PredictionHitCount: statistics.PredictionHitCount,
 	}, nil
 }
@@ -110,11 +112,15 @@ func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcom
 func newSimulation(trace *workload.Trace, config Config) *simulation {
 	frame, states := trace.GetFrame(trace.FirstStep), make([]world.State, trace.AgentCount)
 	for agent := range states {
-		states[agent] = world.State{Position: frame.Positions[agent], Public: &world.Value{Step: frame.PublicSteps[agent]}}
+		states[agent] = world.State{
+			Position: frame.Positions[agent], Public: &world.Value{Step: frame.PublicSteps[agent]},
+		}
 	}
 	simulation := &simulation{
 		Config: config, trace: trace, dispatcher: dispatch.New(1), calls: map[dispatch.CallID]*simulatedCall{},
-		board: scoreboard.New(scoreboard.Config{Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep}, states),
+		board: scoreboard.New(scoreboard.Config{
+			Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep,
+		}, states),
 	}
 	model := &pb.Model{}
 	proto.Merge(model, config.Model)
@@ -127,7 +133,8 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	simulation.run.Start()
 	for remaining := config.SlotCount; remaining > 0; remaining -= config.WorkerSlotCount {
 		slotCount := min(remaining, config.WorkerSlotCount)
-		simulation.dispatcher.AddWorker(0, &pb.Announcement{WorkerId: uint64(len(simulation.workers)), SlotCount: int32(slotCount)})
+		simulation.dispatcher.AddWorker(0,
+			&pb.Announcement{WorkerId: uint64(len(simulation.workers)), SlotCount: int32(slotCount)})
 		simulation.workers = append(simulation.workers, simulatedWorker{freeSlotCount: slotCount})
 	}
 	return simulation
@@ -141,7 +148,8 @@ func (simulation *simulation) executeDecisions() (nextTime time.Duration) {
 		call := &simulatedCall{
 			Assignment: start.Assignment, AgentStep: start.AgentStep, unconfirmed: start.Predicted,
 			worker: &simulation.workers[start.Worker], arrivalTime: simulation.now + simulation.CallOverhead,
-			latency: time.Duration(float64(simulation.GetLatency(start.AgentStep, start.KeyVariant, simulation.RedrawShare)) * simulation.TimeScale),
+			latency: time.Duration(float64(simulation.GetLatency(start.AgentStep, start.KeyVariant,
+				simulation.RedrawShare)) * simulation.TimeScale),
 		}
 		simulation.calls[call.Call] = call
 		call.worker.waiting = append(call.worker.waiting, call)
@@ -189,8 +197,9 @@ func (simulation *simulation) advanceTime(now time.Duration) {
 			simulation.saveIfPossible(call)
 		}
 	}
-	for ; len(simulation.commits) > 0 && simulation.commits[0].time <= now; simulation.commits = simulation.commits[1:] {
+	for len(simulation.commits) > 0 && simulation.commits[0].time <= now {
 		simulation.commitStep(simulation.commits[0].call.AgentStep)
+		simulation.commits = simulation.commits[1:]
 	}
 }
 

@@ -26,7 +26,10 @@ func startStub(t testing.TB, options Options) Client {
 }
 
 func formatBody(step world.Step, neighborCount int) string {
-	agent := world.Agent{ID: "ada", Position: world.Position{X: 3, Y: 4}, Public: []byte(`{"says":"the market opens early on Monday","step":1}`)}
+	agent := world.Agent{
+		ID: "ada", Position: world.Position{X: 3, Y: 4},
+		Public: []byte(`{"says":"the market opens early on Monday","step":1}`),
+	}
 	request := &world.Request{Run: "demo", Seed: 42, Step: step, Agent: agent}
 	for range neighborCount {
 		request.Neighbors = append(request.Neighbors, agent)

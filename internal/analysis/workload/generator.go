@@ -22,7 +22,9 @@ type Generator struct {
 // NewGenerator takes the initial states in id order. If the spec has no stub
 // parameters, the agents behave as in the default town.
 func NewGenerator(spec *pb.RunSpec, agents []world.Agent) (*Generator, error) {
-	generator := &Generator{spec, agents, town.New(spec.GetRules(), town.NewSettings()), make([]town.Resident, len(agents))}
+	generator := &Generator{
+		spec, agents, town.New(spec.GetRules(), town.NewSettings()), make([]town.Resident, len(agents)),
+	}
 	for index := range agents {
 		generator.residents[index] = town.NewResident(spec.Seed, agents[index].ID)
 	}
@@ -74,8 +76,9 @@ func (generator *Generator) estimateRecordBytes() float64 {
 		}
 		encoded = world.AppendRecord(encoded[:0], &world.Record{
 			AgentStep: world.AgentStep{Agent: world.AgentIndex(index), Step: step}, Position: response.Position,
-			Public: world.Value{Step: step, Bytes: response.Public}, Private: world.Value{Step: step, Bytes: response.Private},
-			Output: response.Output, Latency: generator.town.GetLatency(resident, step, 0, 0),
+			Public:  world.Value{Step: step, Bytes: response.Public},
+			Private: world.Value{Step: step, Bytes: response.Private},
+			Output:  response.Output, Latency: generator.town.GetLatency(resident, step, 0, 0),
 		})
 		totalBytes += len(encoded)
 	}
@@ -89,7 +92,9 @@ func GenerateTrace(spec *pb.RunSpec, agents []world.Agent) (*Trace, error) {
 		return nil, err
 	}
 	return &Trace{
-		Rules: spec.GetRules(), AgentCount: len(agents), FirstStep: world.Step(spec.FirstStep), LastStep: world.Step(spec.Steps),
-		Frames: slices.Collect(generator.GenerateFrames()), MeanRecordBytes: generator.estimateRecordBytes(), generator: generator,
+		Rules: spec.GetRules(), AgentCount: len(agents), FirstStep: world.Step(spec.FirstStep),
+		LastStep: world.Step(spec.Steps),
+		Frames:   slices.Collect(generator.GenerateFrames()), MeanRecordBytes: generator.estimateRecordBytes(),
+		generator: generator,
 	}, nil
 }

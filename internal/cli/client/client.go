@@ -55,7 +55,10 @@ func New(servers []string, security transport.Security) (*Client, error) {
 	if len(servers) == 0 {
 		return nil, errors.New("at least one server address is required")
 	}
-	client := &Client{Timeout: DefaultTimeout, servers: servers, authorization: security.GetAuthorization(), silenceTimeout: defaultSilenceTimeout}
+	client := &Client{
+		Timeout: DefaultTimeout, servers: servers, authorization: security.GetAuthorization(),
+		silenceTimeout: defaultSilenceTimeout,
+	}
 	var err error
 	client.scheme, client.transport, err = newTransport(servers, security)
 	return client, err
@@ -122,7 +125,9 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	}
 }
 
-func (client *Client) sendAttempt(ctx context.Context, server string, request *request, silenceTimeout time.Duration) error {
+func (client *Client) sendAttempt(
+	ctx context.Context, server string, request *request, silenceTimeout time.Duration,
+) error {
 	ctx, timer, cancel := silence.WithTimeout(ctx, silenceTimeout)
 	defer cancel()
 	var hasInterimResponse atomic.Bool

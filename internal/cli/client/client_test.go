@@ -53,7 +53,8 @@ func newScanHandler(t *testing.T, end http.HandlerFunc) http.HandlerFunc {
 		assert.Equal(t, "7", request.FormValue("uid"))
 		firstStep, _ := strconv.Atoi(request.FormValue("first_step"))
 		for index := range 5 {
-			encoded := world.AppendRecord(nil, &world.Record{AgentStep: world.AgentStep{Agent: world.AgentIndex(index % 3), Step: world.Step(firstStep + index/3)}})
+			step := world.AgentStep{Agent: world.AgentIndex(index % 3), Step: world.Step(firstStep + index/3)}
+			encoded := world.AppendRecord(nil, &world.Record{AgentStep: step})
 			_, _ = writer.Write(append(binary.AppendUvarint(nil, uint64(len(encoded))), encoded...))
 		}
 		writer.(http.Flusher).Flush()
@@ -63,7 +64,8 @@ func newScanHandler(t *testing.T, end http.HandlerFunc) http.HandlerFunc {
 
 func TestRequestsFailOverAndThenStayOnTheServerThatAnswered(t *testing.T) {
 	var refusalCount atomic.Int64
-	client := newTestClient(t, http.NotFound, newRefusingHandler(api.CodeUnavailable, &refusalCount), newScanHandler(t, nil))
+	client := newTestClient(t, http.NotFound, newRefusingHandler(api.CodeUnavailable, &refusalCount),
+		newScanHandler(t, nil))
 	for range 3 {
 		status, err := client.GetRun(t.Context(), testRun)
 		require.NoError(t, err)
@@ -104,7 +106,9 @@ func TestScanVisitsEachRecordOnceThroughBrokenStreams(t *testing.T) {
 	require.Equal(t, []int{10, 11, 12, 20, 21, 22, 30, 31, 32, 40, 41, 42, 50, 51, 52}, visited)
 
 	expected := errors.New("disk full")
-	require.Equal(t, expected, client.ScanRecords(t.Context(), testRun, 0, 0, func(*world.Record) error { return expected }))
+	require.Equal(t, expected, client.ScanRecords(t.Context(), testRun, 0, 0, func(*world.Record) error {
+		return expected
+	}))
 }
 
 func TestTheTokenIsNeverSentUnencryptedOffLoopback(t *testing.T) {

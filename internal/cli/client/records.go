@@ -17,7 +17,9 @@ import (
 const scanBufferBytes = 256 << 10
 
 // GetRecord returns the JSON record of one agent step.
-func (client *Client) GetRecord(ctx context.Context, run api.RunReference, agentID string, step world.Step) ([]byte, error) {
+func (client *Client) GetRecord(
+	ctx context.Context, run api.RunReference, agentID string, step world.Step,
+) ([]byte, error) {
 	return client.GetBody(ctx, buildRunPath(run, fmt.Sprintf("/agents/%s/steps/%d", url.PathEscape(agentID), step)))
 }
 
@@ -33,7 +35,9 @@ func (client *Client) DiscardSnapshot(ctx context.Context, run api.RunReference,
 // ScanRecords calls visit exactly once with every resolved record from firstStep
 // to lastStep inclusive, by step and then id order. The record is valid only until
 // visit returns. A broken stream is continued on another server.
-func (client *Client) ScanRecords(ctx context.Context, run api.RunReference, firstStep, lastStep world.Step, visit func(*world.Record) error) error {
+func (client *Client) ScanRecords(
+	ctx context.Context, run api.RunReference, firstStep, lastStep world.Step, visit func(*world.Record) error,
+) error {
 	status, err := client.GetRun(ctx, run)
 	if err != nil {
 		return err

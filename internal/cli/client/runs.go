@@ -53,8 +53,11 @@ func (client *Client) GetAgentIDs(ctx context.Context, run api.RunReference) ([]
 }
 
 // ExplainAgent returns the chain of steps for which an agent waits.
-func (client *Client) ExplainAgent(ctx context.Context, run api.RunReference, agentID string) (*api.Explanation, error) {
-	return requestJSON[api.Explanation](ctx, client, request{path: buildRunPath(run, "/agents/"+url.PathEscape(agentID)+"/blockers")})
+func (client *Client) ExplainAgent(
+	ctx context.Context, run api.RunReference, agentID string,
+) (*api.Explanation, error) {
+	return requestJSON[api.Explanation](ctx, client,
+		request{path: buildRunPath(run, "/agents/"+url.PathEscape(agentID)+"/blockers")})
 }
 
 // SubmitRun creates a run or updates the settings of an existing one. agents is in id order.
@@ -75,7 +78,10 @@ func (client *Client) SubmitRun(
 					}
 					frame, frameBytes = &pb.SubmitRequest{}, 0
 				}
-				initial := &pb.InitialAgent{Id: agent.ID, X: agent.Position.X, Y: agent.Position.Y, Public: agent.Public, Private: agent.Private}
+				initial := &pb.InitialAgent{
+					Id: agent.ID, X: agent.Position.X, Y: agent.Position.Y, Public: agent.Public,
+					Private: agent.Private,
+				}
 				frame.Agents, frameBytes = append(frame.Agents, initial), frameBytes+proto.Size(initial)
 			}
 			_, err := protodelim.MarshalTo(body, frame)

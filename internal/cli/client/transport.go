@@ -13,8 +13,12 @@ import (
 const maxIdleConnectionCount = 64
 
 // newTransport uses no proxy, so the token reaches only the given servers.
-func newTransport(servers []string, security transport.Security) (scheme string, httpTransport *http.Transport, err error) {
-	httpTransport = &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true}
+func newTransport(
+	servers []string, security transport.Security,
+) (scheme string, httpTransport *http.Transport, err error) {
+	httpTransport = &http.Transport{
+		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
+	}
 	for _, server := range servers {
 		if httpTransport.TLSClientConfig, err = security.GetClientTLS(server); err != nil {
 			return "", nil, err

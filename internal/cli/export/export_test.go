@@ -31,8 +31,10 @@ var (
 		{AgentStep: world.AgentStep{Agent: 0, Step: 3}, Position: world.Position{X: 1, Y: world.MaxCoordinate - 1}},
 		{
 			AgentStep: world.AgentStep{Agent: 1, Step: 3},
-			Public:    world.Value{Bytes: []byte(`{"b":1.0,"b":"\u0041"}`)}, Private: world.Value{Bytes: []byte(`[]`)}, Output: []byte(`"hi"`),
-			Latency: 1500 * time.Microsecond, Usage: []world.Usage{{Name: "tokens", Amount: 12}, {Name: "cost", Amount: 0.5}},
+			Public:    world.Value{Bytes: []byte(`{"b":1.0,"b":"\u0041"}`)}, Private: world.Value{Bytes: []byte(`[]`)},
+			Output:  []byte(`"hi"`),
+			Latency: 1500 * time.Microsecond,
+			Usage:   []world.Usage{{Name: "tokens", Amount: 12}, {Name: "cost", Amount: 0.5}},
 		},
 	}
 )
@@ -53,7 +55,11 @@ func encodeRecords(t *testing.T, newWriter writerConstructor, records []world.Re
 func buildLargeRecords() (records []world.Record) {
 	for step := range rowGroupBytes/world.MaxOutputBytes + 3 {
 		output := fmt.Sprintf(`"%06d%s"`, step, strings.Repeat("x", world.MaxOutputBytes-8))
-		records = append(records, world.Record{AgentStep: world.AgentStep{Agent: world.AgentIndex(step % 2), Step: world.Step(step)}, Output: []byte(output)})
+		records = append(records,
+			world.Record{
+				AgentStep: world.AgentStep{Agent: world.AgentIndex(step % 2), Step: world.Step(step)},
+				Output:    []byte(output),
+			})
 	}
 	return records
 }
@@ -106,10 +112,12 @@ func TestPyArrowReadsTheSameRecordsAsJSONLines(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "run.parquet")
-			require.NoError(t, os.WriteFile(path, encodeRecords(t, NewParquetWriter, test.records, test.fieldNames...), 0o600))
+			require.NoError(t, os.WriteFile(path, encodeRecords(t, NewParquetWriter, test.records, test.fieldNames...),
+				0o600))
 			actual, err := exec.Command("python3", "testdata/parquet_to_jsonl.py", path).CombinedOutput()
 			require.NoError(t, err, "%.2000s", actual)
-			require.True(t, bytes.Equal(encodeRecords(t, NewJSONLinesWriter, test.records, test.fieldNames...), actual), "%.2000s", actual)
+			require.True(t, bytes.Equal(encodeRecords(t, NewJSONLinesWriter, test.records, test.fieldNames...), actual),
+				"%.2000s", actual)
 		})
 	}
 }

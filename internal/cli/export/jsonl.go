@@ -22,7 +22,9 @@ type jsonLinesWriter struct {
 
 // NewJSONLinesWriter writes one object for each record. ids holds the run's agent ids in id order.
 func NewJSONLinesWriter(output io.Writer, ids []string, fields []*Field) Writer {
-	writer := &jsonLinesWriter{output: bufio.NewWriterSize(output, outputBufferBytes), ids: ids, appendLine: world.AppendRecordJSON}
+	writer := &jsonLinesWriter{
+		output: bufio.NewWriterSize(output, outputBufferBytes), ids: ids, appendLine: world.AppendRecordJSON,
+	}
 	if !slices.Equal(fields, allFields[:recordFieldCount]) {
 		writer.appendLine = func(buffer []byte, id string, record *world.Record) []byte {
 			return appendFields(buffer, fields, id, record)

@@ -64,7 +64,10 @@ func NewParquetWriter(output io.Writer, ids []string, fields []*Field) Writer {
 			columns.Group[field.Name] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 		}
 	}
-	writer := &parquetWriter{file: parquet.NewGenericWriter[any](output, append(options, parquet.NewSchema("record", columns))...), fields: fields}
+	writer := &parquetWriter{
+		file:   parquet.NewGenericWriter[any](output, append(options, parquet.NewSchema("record", columns))...),
+		fields: fields,
+	}
 	for _, id := range ids {
 		writer.ids = append(writer.ids, parquet.ByteArrayValue([]byte(id)))
 	}

@@ -29,7 +29,8 @@ type Attachment struct {
 
 // Attach returns the running servers of the existing config.Directory, or else starts them.
 func Attach(ctx context.Context, config Config) (*Attachment, error) {
-	if _, err := os.Stat(filepath.Join(config.Directory, layoutName)); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+	_, statErr := os.Stat(filepath.Join(config.Directory, layoutName))
+	if errors.Is(statErr, fs.ErrNotExist) || errors.Is(statErr, syscall.ENOTDIR) {
 		return nil, fmt.Errorf("%s is %w: it has no %s", config.Directory, ErrNoCluster, layoutName)
 	}
 	return CreateOrAttach(ctx, config)

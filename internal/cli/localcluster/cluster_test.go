@@ -42,14 +42,17 @@ func startTestCluster(t *testing.T, config Config) *Cluster {
 func TestACrashedProcessRestartsOnItsPortButAKilledOneStaysDown(t *testing.T) {
 	servers := startTestCluster(t, Config{Directory: t.TempDir()}).Servers
 	servers[0].Kill()
-	require.NoError(t, servers[1].Signal(syscall.SIGKILL))
-	require.NoError(t, pollUntil(t.Context(), func() bool { return servers[1].GetCrashCount() == 1 && servers[1].isListening() }))
+	crashedPID := servers[1].GetPID()
+	require.NoError(t, syscall.Kill(crashedPID, syscall.SIGKILL))
+	require.NoError(t, pollUntil(t.Context(), func() bool {
+		return servers[1].GetPID() != crashedPID && servers[1].isListening()
+	}))
 
 	_, err := net.Dial("tcp", servers[0].Address)
 	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 	require.NoError(t, servers[0].Restart())
 	require.NoError(t, pollUntil(t.Context(), servers[0].isListening))
-	require.Zero(t, servers[0].GetCrashCount())
+	require.Zero(t, servers[0].consecutiveCrashCount)
 }
 
 func TestStartToleratesOneBrokenServerButNotTwo(t *testing.T) {
@@ -99,7 +102,7 @@ func TestTheOwnerKeepsItsServersUpForAnAttachment(t *testing.T) {
 	require.NoError(t, err)
 	successor.Close(t.Context())
 	<-stopped
-	require.ErrorIs(t, owner.Servers[0].Signal(syscall.Signal(0)), os.ErrProcessDone)
+	require.ErrorIs(t, owner.Servers[0].current.process.Signal(syscall.Signal(0)), os.ErrProcessDone)
 }
 
 func TestAddressesOfAKilledOwnerAreIgnored(t *testing.T) {

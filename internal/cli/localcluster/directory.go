@@ -90,7 +90,9 @@ func waitForDirectory(ctx context.Context, path string) (*directory, error) {
 	defer cancel()
 	lock, err := waitForLock(ctx, filepath.Join(path, ownerLockName))
 	if errors.Is(err, errLocked) {
-		err = fmt.Errorf("data directory %s is in use by another outstep command, such as run or dashboard; stop that command or choose another --data-dir", path)
+		err = fmt.Errorf("data directory %s is in use by another outstep command, such as run or dashboard; "+
+			"stop that command or choose another --data-dir",
+			path)
 	}
 	return &directory{path: path, ownerLock: lock}, err
 }
@@ -114,11 +116,15 @@ func (directory *directory) resolveLayout(serverCount, shardCount int) (layout, 
 	case err != nil:
 		return saved, fmt.Errorf("read %s: %w", path, err)
 	case saved.Format != layoutFormat:
-		return saved, fmt.Errorf("%s has format %d, but this version of outstep reads only format %d", path, saved.Format, layoutFormat)
+		return saved, fmt.Errorf("%s has format %d, but this version of outstep reads only format %d",
+			path, saved.Format, layoutFormat)
 	case saved.ServerCount < defaultServerCount || saved.ShardCount < 1:
-		return saved, fmt.Errorf("%s is corrupt: it lists %d servers and %d shards", path, saved.ServerCount, saved.ShardCount)
-	case cmp.Or(serverCount, saved.ServerCount) != saved.ServerCount || cmp.Or(shardCount, saved.ShardCount) != saved.ShardCount:
-		return saved, fmt.Errorf("data directory %s was created with %d servers and --shards %d, which cannot change", directory.path, saved.ServerCount, saved.ShardCount)
+		return saved, fmt.Errorf("%s is corrupt: it lists %d servers and %d shards",
+			path, saved.ServerCount, saved.ShardCount)
+	case cmp.Or(serverCount, saved.ServerCount) != saved.ServerCount ||
+		cmp.Or(shardCount, saved.ShardCount) != saved.ShardCount:
+		return saved, fmt.Errorf("data directory %s was created with %d servers and --shards %d, which cannot change",
+			directory.path, saved.ServerCount, saved.ShardCount)
 	}
 	return saved, nil
 }

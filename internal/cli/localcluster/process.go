@@ -52,7 +52,6 @@ type Process struct {
 	mutex sync.Mutex // guards the fields below
 	// current is the latest instance, or nil before the first start.
 	current               *instance
-	crashCount            int
 	consecutiveCrashCount int
 	restartBackoff        *routing.Backoff
 }
@@ -70,20 +69,6 @@ func (process *Process) GetPID() int {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
 	return process.current.process.Pid
-}
-
-// GetCrashCount returns the number of exits that Kill, Restart and Stop did not cause.
-func (process *Process) GetCrashCount() int {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	return process.crashCount
-}
-
-// Signal sends signal to the process. If that ends it, it is restarted.
-func (process *Process) Signal(signal os.Signal) error {
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
-	return process.current.process.Signal(signal)
 }
 
 // Kill sends SIGKILL and waits for the exit. The process stays down until Restart.
@@ -145,7 +130,8 @@ func (process *Process) superviseInstance(started *instance, command *exec.Cmd) 
 	if started.stopRequested {
 		return
 	}
-	cause := fmt.Errorf("%s ended with %v; the last line of %s is: %s", process.Name, command.ProcessState, process.LogPath, readLastLine(process.LogPath))
+	cause := fmt.Errorf("%s ended with %v; the last line of %s is: %s",
+		process.Name, command.ProcessState, process.LogPath, readLastLine(process.LogPath))
 	for cause != nil {
 		delay := process.recordCrash(cause)
 		process.mutex.Unlock()
@@ -160,7 +146,6 @@ func (process *Process) superviseInstance(started *instance, command *exec.Cmd) 
 
 // recordCrash returns the delay before the next start. It requires process.mutex.
 func (process *Process) recordCrash(cause error) time.Duration {
-	process.crashCount++
 	process.consecutiveCrashCount++
 	switch process.consecutiveCrashCount {
 	case 1:

@@ -42,7 +42,8 @@ func readAgents(path string, reader io.Reader, spec *pb.RunSpec) ([]world.Agent,
 		case err != nil:
 			return nil, fmt.Errorf("%s:%d: %w", path, lineNumber, err)
 		case linesByID[agent.ID] != 0:
-			return nil, fmt.Errorf("%s:%d: duplicate id %q, first defined on line %d", path, lineNumber, agent.ID, linesByID[agent.ID])
+			return nil, fmt.Errorf("%s:%d: duplicate id %q, first defined on line %d",
+				path, lineNumber, agent.ID, linesByID[agent.ID])
 		case len(agents) == world.MaxAgentCount:
 			return nil, fmt.Errorf("%s:%d: more than %d agents", path, lineNumber, world.MaxAgentCount)
 		}
@@ -66,7 +67,8 @@ func readAgents(path string, reader io.Reader, spec *pb.RunSpec) ([]world.Agent,
 
 func parseAgent(decoder *jsontext.Decoder, line []byte, rules world.Rules) (world.Agent, error) {
 	var id, x, y, public, private jsontext.Value
-	err := readMembers(decoder, line, map[string]*jsontext.Value{"id": &id, "x": &x, "y": &y, "public": &public, "private": &private})
+	err := readMembers(decoder, line,
+		map[string]*jsontext.Value{"id": &id, "x": &x, "y": &y, "public": &public, "private": &private})
 	if err != nil {
 		return world.Agent{}, err
 	}
@@ -88,7 +90,10 @@ func parseAgent(decoder *jsontext.Decoder, line []byte, rules world.Rules) (worl
 	if err := settings.CheckPosition(rules, column, row); err != nil {
 		return world.Agent{}, fmt.Errorf("agent %.140q: %w", unquotedID, err)
 	}
-	agent := world.Agent{ID: string(unquotedID), Position: world.Position{X: int32(column), Y: int32(row)}, Public: public, Private: private}
+	agent := world.Agent{
+		ID: string(unquotedID), Position: world.Position{X: int32(column), Y: int32(row)}, Public: public,
+		Private: private,
+	}
 	err = settings.ValidateAgent(rules, &agent)
 	return agent, err
 }

@@ -60,9 +60,12 @@ type modelSection struct {
 }
 
 var (
-	metricsByName = map[string]pb.Metric{"euclidean": pb.Metric_METRIC_EUCLIDEAN, "chebyshev": pb.Metric_METRIC_CHEBYSHEV}
-	kindsByName   = map[string]pb.ModelKind{
-		"http": pb.ModelKind_MODEL_KIND_HTTP, "openai": pb.ModelKind_MODEL_KIND_OPENAI, "stub": pb.ModelKind_MODEL_KIND_STUB,
+	metricsByName = map[string]pb.Metric{
+		"euclidean": pb.Metric_METRIC_EUCLIDEAN, "chebyshev": pb.Metric_METRIC_CHEBYSHEV,
+	}
+	kindsByName = map[string]pb.ModelKind{
+		"http": pb.ModelKind_MODEL_KIND_HTTP, "openai": pb.ModelKind_MODEL_KIND_OPENAI,
+		"stub": pb.ModelKind_MODEL_KIND_STUB,
 	}
 	// requiredKeys pairs a section with a key that it must have if it is present.
 	requiredKeys = [][2]string{

@@ -76,7 +76,8 @@ func (source *source) parseText(text []byte) error {
 		return source.newError(1+bytes.Count(text[:match[1]], []byte("\n")), "", "%%TAG directives are not supported")
 	}
 	var document yaml.Node
-	if err := yaml.Load(text, &document, yaml.WithPlugin(loaderlimits.New(loaderlimits.DepthValue(maxDepth)))); err != nil {
+	depthLimit := yaml.WithPlugin(loaderlimits.New(loaderlimits.DepthValue(maxDepth)))
+	if err := yaml.Load(text, &document, depthLimit); err != nil {
 		if syntax, ok := errors.AsType[*yaml.LoadError](err); ok {
 			return source.newError(syntax.Mark.Line, "", "invalid YAML: %.200s", syntax.Message)
 		}

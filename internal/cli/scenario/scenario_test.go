@@ -59,7 +59,8 @@ func TestLoadGivesSameResultForEveryEncoding(t *testing.T) {
 		},
 		Agents: []world.Agent{
 			{ID: "Ada/..", Position: world.Position{X: 10}, Public: []byte("null"), Private: []byte(`"é"`)},
-			{ID: "bo", Position: world.Position{X: 199, Y: 99}, Public: []byte(`{"b":1.50,"a":"\u00e9 <\ud800","b":[]}`), Private: []byte("null")},
+			{ID: "bo", Position: world.Position{X: 199, Y: 99}, Public: []byte(
+				`{"b":1.50,"a":"\u00e9 <\ud800","b":[]}`), Private: []byte("null")},
 		},
 		TimeScale: 1,
 	}
@@ -88,14 +89,17 @@ func TestLoadGivesSameResultForEveryEncoding(t *testing.T) {
 }
 
 func TestParseAcceptsJSONSurrogatePairs(t *testing.T) {
-	actual, err := Parse("scenario.json", []byte(`{"seed": 1, "steps": 1, "world": {"width": 1, "height": 1}, "radius": 0, "max_speed": 0,
+	actual, err := Parse("scenario.json",
+		[]byte(`{"seed": 1, "steps": 1, "world": {"width": 1, "height": 1}, "radius": 0, "max_speed": 0,
 		"agents": {"generate": {"count": 1}}, "model": {"kind": "stub", "version": "\ud83d\uDE00 \\ud83d\\ude00"}}`))
 	require.NoError(t, err)
 	require.Equal(t, `😀 \ud83d\ude00`, actual.Spec.Model.Version)
 }
 
 func TestLoadReadsOptionalKeys(t *testing.T) {
-	text := strings.NewReplacer("agents:\n  file: agents.jsonl", "from: {run: first, step: 20}", "kind: http", "kind: openai").Replace(minimalScenario)
+	text := strings.NewReplacer("agents:\n  file: agents.jsonl", "from: {run: first, step: 20}", "kind: http",
+		"kind: openai").
+		Replace(minimalScenario)
 	actual, err := loadFiles(t, text+`  timeout: 1.5s
   retry_timeout: 0
   version: 1.10
@@ -117,7 +121,10 @@ max_neighbors: 8
 			Timeout: durationpb.New(1500 * time.Millisecond), RetryTimeout: durationpb.New(0),
 			MaxCallsPerSecond: 0.5, MaxConcurrentCalls: 7, HedgeBudget: 0.1, PredictionBudget: 0.2,
 			Budget: map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
-			Openai: &pb.OpenAI{Model: "small", Prompt: "Act.", Temperature: new(0.0), MaxTokens: 1024, StructuredOutput: true, MaxMemories: 20},
+			Openai: &pb.OpenAI{
+				Model: "small", Prompt: "Act.", Temperature: new(0.0), MaxTokens: 1024, StructuredOutput: true,
+				MaxMemories: 20,
+			},
 		},
 	}}, actual, compareScenarios))
 }
@@ -156,7 +163,8 @@ func TestLoadLocatesScenarioErrors(t *testing.T) {
 		{"  url", "  stub:\n    idle_share: 2\n  url", ":11: model.stub.idle_share: must be from 0 to 1, got 2"},
 		{"seed", strings.Repeat("#", maxScenarioBytes), ": scenario file exceeds"},
 	} {
-		_, err := loadFiles(t, strings.Replace(minimalScenario, testCase.original, testCase.replacement, 1), minimalAgents)
+		_, err := loadFiles(t, strings.Replace(minimalScenario, testCase.original, testCase.replacement, 1),
+			minimalAgents)
 		require.ErrorContains(t, err, "scenario.yaml"+testCase.expected)
 	}
 	_, err := loadFiles(t, minimalScenario, minimalAgents, "max_skew=65")

@@ -19,7 +19,7 @@ func TestLoadRefusesValuesThatYAMLWouldTruncate(t *testing.T) {
 		"budget: {tokens: 1,500}":            `:11: model.budget: key "500" has no value`,
 		"budget: {tokens: 500, 000}":         `:11: model.budget: key "000" has no value`,
 		"budget: {tokens: 500,000 calls: 9}": `:11: model.budget: key "000 calls" must be a name`,
-		"budget: {tokens:5000}":              `:11: model.budget: key "tokens:5000" has no value; put a space after ':'`,
+		"budget: {tokens:5000}":              `:11: model.budget: key "tokens:5000" has no value; put a space`,
 		"budget: {tokens=5000}":              `:11: model.budget: key "tokens=5000" has no value`,
 		"budget:\n    tokens:":               `:12: model.budget: key "tokens" has no value`,
 		"budget: {[tokens]: 5}":              `:11: model.budget: a key must be a name, got a list`,

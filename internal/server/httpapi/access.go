@@ -14,7 +14,8 @@ import (
 func (handler *handler) checkAccess(request *http.Request) error {
 	if handler.Security.Token != "" {
 		if !handler.Security.IsAuthorized(request.Header.Get("Authorization")) {
-			return newError(api.CodeUnauthenticated, "the bearer token is missing or wrong; set OUTSTEP_TOKEN or --token-file")
+			return newError(api.CodeUnauthenticated,
+				"the bearer token is missing or wrong; set OUTSTEP_TOKEN or --token-file")
 		}
 		return nil
 	}
@@ -22,7 +23,8 @@ func (handler *handler) checkAccess(request *http.Request) error {
 		return newError(api.CodeForbidden, "Host %.200q does not name this server, which has no token", request.Host)
 	}
 	origin, site := request.Header.Get("Origin"), request.Header.Get("Sec-Fetch-Site")
-	if _, originHost, _ := strings.Cut(origin, "://"); origin != "" && originHost != request.Host || site == "cross-site" || site == "same-site" {
+	_, originHost, _ := strings.Cut(origin, "://")
+	if origin != "" && originHost != request.Host || site == "cross-site" || site == "same-site" {
 		return newError(api.CodeForbidden, "cross-origin requests are refused")
 	}
 	return nil

@@ -42,7 +42,8 @@ type handler struct {
 func NewHandler(config Config) http.Handler {
 	handler := &handler{
 		Config: config, waits: newLimiter("waiting reads", maxWaitingReadCount),
-		streams: newLimiter("bulk transfers", maxStreamCount), submissions: newLimiter("submissions", maxSubmissionCount),
+		streams:     newLimiter("bulk transfers", maxStreamCount),
+		submissions: newLimiter("submissions", maxSubmissionCount),
 	}
 	handler.routes = []route{
 		{"GET", "/v1/runs/{run}/agents/{id}/steps/{t}", handler.bindRun(handler.serveRecord)},
@@ -69,7 +70,8 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/debug/pprof/{name}", adaptHandler(pprof.Index)},
 	}
 	for name, action := range runActions {
-		handler.routes = append(handler.routes, route{"POST", "/v1/runs/{run}/" + name, handler.bindRun(handler.newActionServer(action))})
+		handler.routes = append(handler.routes,
+			route{"POST", "/v1/runs/{run}/" + name, handler.bindRun(handler.newActionServer(action))})
 	}
 	return handler
 }
@@ -98,7 +100,8 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 			continue
 		}
 		if route.method == request.Method || route.method == http.MethodGet && request.Method == http.MethodHead {
-			if err := handler.checkAccess(request); err != nil && route.pattern != "/healthz" && route.pattern != "/readyz" {
+			isProbe := route.pattern == "/healthz" || route.pattern == "/readyz"
+			if err := handler.checkAccess(request); err != nil && !isProbe {
 				return err
 			}
 			return route.serve(writer, request)
@@ -107,7 +110,8 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 	}
 	if len(allowedMethods) > 0 {
 		writer.Header().Set("Allow", strings.Join(allowedMethods, ", "))
-		return cmp.Or(handler.checkAccess(request), newError(api.CodeMethodNotAllowed, "method %.20q is not allowed for this path", request.Method))
+		return cmp.Or(handler.checkAccess(request),
+			newError(api.CodeMethodNotAllowed, "method %.20q is not allowed for this path", request.Method))
 	}
 	if handler.Dashboard == nil || strings.HasPrefix(path, "/v1/") {
 		return cmp.Or(handler.checkAccess(request), newError(api.CodeNotFound, "no route has the path %.200q", path))

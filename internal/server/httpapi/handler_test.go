@@ -31,7 +31,9 @@ import (
 func newTestHandler(t *testing.T, token string) *handler {
 	t.Helper()
 	return NewHandler(Config{
-		Cluster: query.New(query.Config{}), Security: transport.Security{Token: token}, IsReady: func() bool { return false },
+		Cluster: query.New(query.Config{}), Security: transport.Security{Token: token}, IsReady: func() bool {
+			return false
+		},
 	}).(*handler)
 }
 
@@ -49,28 +51,36 @@ func sendRequest(handler http.Handler, method, path string, header map[string]st
 func TestEveryRouteButTheProbesRequiresTheToken(t *testing.T) {
 	handler := newTestHandler(t, "secret")
 	for _, route := range handler.routes {
-		expected, isProbe := map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable}[route.pattern]
+		expected, isProbe := map[string]int{
+			"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable,
+		}[route.pattern]
 		if !isProbe {
 			expected = http.StatusUnauthorized
 		}
 		for _, authorization := range []string{"", "Bearer ", "Bearer secre", "Basic secret", "secret"} {
-			require.Equal(t, expected, sendRequest(handler, route.method, route.pattern, map[string]string{"Authorization": authorization}), route.pattern)
+			require.Equal(t, expected, sendRequest(handler, route.method, route.pattern,
+				map[string]string{"Authorization": authorization}), route.pattern)
 		}
 	}
-	require.Equal(t, http.StatusOK, sendRequest(handler, "GET", "/metrics", map[string]string{"Authorization": "Bearer secret", "Host": "node.example.com"}))
+	require.Equal(t, http.StatusOK, sendRequest(handler, "GET", "/metrics",
+		map[string]string{"Authorization": "Bearer secret", "Host": "node.example.com"}))
 }
 
 func TestWebPagesCannotReachAServerWithoutAToken(t *testing.T) {
 	handler := newTestHandler(t, "")
 	for _, header := range []map[string]string{
-		{"Host": "rebound.example.com:7400", "Origin": "http://rebound.example.com:7400", "Sec-Fetch-Site": "same-origin"},
+		{
+			"Host": "rebound.example.com:7400", "Origin": "http://rebound.example.com:7400",
+			"Sec-Fetch-Site": "same-origin",
+		},
 		{"Host": "127.0.0.1.example.com"}, {"Host": "localhost.example.com"}, {"Host": "0.0.0.0:7400"},
 		{"Origin": "https://example.com"}, {"Origin": "http://127.0.0.1:3000"}, {"Origin": "null"},
 		{"Sec-Fetch-Site": "cross-site"}, {"Sec-Fetch-Site": "same-site"},
 	} {
 		for _, route := range handler.routes {
 			if route.pattern != "/healthz" && route.pattern != "/readyz" {
-				require.Equal(t, http.StatusForbidden, sendRequest(handler, route.method, route.pattern, header), "%s with %v", route.pattern, header)
+				require.Equal(t, http.StatusForbidden, sendRequest(handler, route.method, route.pattern, header),
+					"%s with %v", route.pattern, header)
 			}
 		}
 	}
@@ -117,7 +127,8 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 
 	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", &world.Record{})}
 	for _, value := range []any{
-		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{}, api.StepStatus{},
+		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{},
+		api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
 		api.Rewind{},
 	} {
@@ -160,7 +171,8 @@ func TestWaitingReadsAreLimitedButOthersAreNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := NewHandler(Config{}).(*handler)
 		readRecord := func(wait string) error {
-			return handler.runWithWait(httptest.NewRequestWithContext(context.Background(), "GET", "/?wait="+wait, nil), func(wait time.Duration) error {
+			return handler.runWithWait(httptest.NewRequestWithContext(context.Background(), "GET", "/?wait="+wait,
+				nil), func(wait time.Duration) error {
 				time.Sleep(wait)
 				return nil
 			})
@@ -178,8 +190,12 @@ func TestWaitingReadsAreLimitedButOthersAreNot(t *testing.T) {
 }
 
 func TestForwardFramesRefusesMalformedBodies(t *testing.T) {
-	for name, body := range map[string]string{"empty": "", "truncated": "\x05\x0a", "oversized": "\x81\x80\x80\x02", "invalid": "\x01\xff", "truncated length": "\x00\x80"} {
-		err := forwardFrames(http.NewResponseController(httptest.NewRecorder()), httptest.NewRequest("PUT", "/", strings.NewReader(body)),
+	for name, body := range map[string]string{
+		"empty": "", "truncated": "\x05\x0a", "oversized": "\x81\x80\x80\x02", "invalid": "\x01\xff",
+		"truncated length": "\x00\x80",
+	} {
+		err := forwardFrames(http.NewResponseController(httptest.NewRecorder()),
+			httptest.NewRequest("PUT", "/", strings.NewReader(body)),
 			func(*pb.SubmitRequest) error { return nil })
 		require.Equal(t, api.CodeInvalidArgument, convertError(err).Code, name)
 	}

@@ -24,7 +24,8 @@ func parseStep(run *pb.Run, name, text string) (world.Step, error) {
 		return 0, newError(api.CodeInvalidArgument, "%s must be an integer, got %.50q", name, text)
 	}
 	if spec := run.GetSpec(); step < int64(spec.GetFirstStep()) || step > int64(spec.GetSteps()) {
-		return 0, newError(api.CodeNotFound, "step %.50s is outside the run's steps %d to %d", text, spec.GetFirstStep(), spec.GetSteps())
+		return 0, newError(api.CodeNotFound, "step %.50s is outside the run's steps %d to %d",
+			text, spec.GetFirstStep(), spec.GetSteps())
 	}
 	return world.Step(step), nil
 }
@@ -34,7 +35,8 @@ func (handler *handler) runWithWait(request *http.Request, read func(wait time.D
 	text := cmp.Or(request.URL.Query().Get("wait"), "0")
 	wait, err := time.ParseDuration(text)
 	if err != nil || wait < 0 || wait > maxWait {
-		return newError(api.CodeInvalidArgument, "wait must be a duration from 0s to %v, such as 5s, got %.50q", maxWait, text)
+		return newError(api.CodeInvalidArgument, "wait must be a duration from 0s to %v, such as 5s, got %.50q",
+			maxWait, text)
 	}
 	if wait == 0 {
 		return read(0)
@@ -62,7 +64,9 @@ func (handler *handler) waitForStep(request *http.Request, run *pb.Run, step wor
 }
 
 // resolveAgent reads the path value "id", which is an index in id order with ?by=index.
-func (handler *handler) resolveAgent(request *http.Request, run *pb.Run) (agent world.AgentIndex, id string, err error) {
+func (handler *handler) resolveAgent(
+	request *http.Request, run *pb.Run,
+) (agent world.AgentIndex, id string, err error) {
 	id = request.PathValue("id")
 	if request.URL.Query().Get("by") != "index" {
 		agent, err = handler.Cluster.FindAgent(request.Context(), getUID(run), id)
@@ -84,7 +88,9 @@ func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return handler.writeStream(writer, request, jsonContentType, func(output io.Writer) error { return encodeJSON(output, api.AgentList{IDs: ids}) })
+	return handler.writeStream(writer, request, jsonContentType, func(output io.Writer) error {
+		return encodeJSON(output, api.AgentList{IDs: ids})
+	})
 }
 
 func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
@@ -97,7 +103,8 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	return handler.runWithWait(request, func(wait time.Duration) error {
-		record, err := handler.Cluster.GetRecord(request.Context(), run, world.AgentStep{Agent: agent, Step: step}, wait)
+		record, err := handler.Cluster.GetRecord(request.Context(), run, world.AgentStep{Agent: agent, Step: step},
+			wait)
 		if status.Code(err) == codes.FailedPrecondition {
 			return newError(api.CodeNotSavedYet, "step %d of agent %q is not saved yet", step, id)
 		}
@@ -117,9 +124,10 @@ func (handler *handler) serveSnapshot(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return handler.streamRecords(writer, request, run, step, step, "application/x-ndjson", func(buffer []byte, record *world.Record, _ []byte) []byte {
-		return append(world.AppendRecordJSON(buffer, ids[record.Agent], record), '\n')
-	})
+	return handler.streamRecords(writer, request, run, step, step,
+		"application/x-ndjson", func(buffer []byte, record *world.Record, _ []byte) []byte {
+			return append(world.AppendRecordJSON(buffer, ids[record.Agent], record), '\n')
+		})
 }
 
 func (handler *handler) serveRecords(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
@@ -131,9 +139,10 @@ func (handler *handler) serveRecords(writer http.ResponseWriter, request *http.R
 	if firstStep > lastStep {
 		return newError(api.CodeInvalidArgument, "first_step %d is greater than last_step %d", firstStep, lastStep)
 	}
-	return handler.streamRecords(writer, request, run, firstStep, lastStep, "application/octet-stream", func(buffer []byte, _ *world.Record, encoded []byte) []byte {
-		return append(binary.AppendUvarint(buffer, uint64(len(encoded))), encoded...)
-	})
+	return handler.streamRecords(writer, request, run, firstStep, lastStep,
+		"application/octet-stream", func(buffer []byte, _ *world.Record, encoded []byte) []byte {
+			return append(binary.AppendUvarint(buffer, uint64(len(encoded))), encoded...)
+		})
 }
 
 func (handler *handler) streamRecords(
@@ -141,18 +150,20 @@ func (handler *handler) streamRecords(
 	contentType string, appendRecord func(buffer []byte, record *world.Record, encoded []byte) []byte,
 ) error {
 	if !request.ProtoAtLeast(1, 1) {
-		return newError(api.CodeInvalidArgument, "record streams require HTTP/1.1, because in HTTP/1.0 an aborted response looks complete")
+		return newError(api.CodeInvalidArgument,
+			"record streams require HTTP/1.1, because in HTTP/1.0 an aborted response looks complete")
 	}
 	if err := handler.waitForStep(request, run, lastStep); err != nil {
 		return err
 	}
 	return handler.writeStream(writer, request, contentType, func(output io.Writer) error {
 		var buffer []byte
-		err := handler.Cluster.ScanRecords(request.Context(), run, firstStep, lastStep, func(record *world.Record, encoded []byte) error {
-			buffer = appendRecord(buffer[:0], record, encoded)
-			_, err := output.Write(buffer)
-			return err
-		})
+		err := handler.Cluster.ScanRecords(request.Context(), run, firstStep,
+			lastStep, func(record *world.Record, encoded []byte) error {
+				buffer = appendRecord(buffer[:0], record, encoded)
+				_, err := output.Write(buffer)
+				return err
+			})
 		if status.Code(err) == codes.FailedPrecondition {
 			return newUnreachedStepError(lastStep)
 		}
@@ -175,7 +186,8 @@ func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Reque
 func (handler *handler) readMap(request *http.Request, run *pb.Run) (*api.Map, error) {
 	ctx, stepText := request.Context(), request.URL.Query().Get("step")
 	if stepText == "" && run.IsActive() {
-		live, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetLiveMap, &pb.GetLiveMapRequest{RunUid: run.GetUid()}, inspectTimeout)
+		live, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetLiveMap,
+			&pb.GetLiveMapRequest{RunUid: run.GetUid()}, inspectTimeout)
 		if status.Code(err) != codes.FailedPrecondition {
 			return &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks()}, err
 		}

@@ -52,7 +52,8 @@ func getOutcome(t *testing.T, handler http.Handler, request *http.Request) strin
 }
 
 func formatRecord(agent, step int) string {
-	return fmt.Sprintf(`{"id":"%06d","step":%d,"x":%[1]d,"y":%[2]d,"public":null,"private":null,"output":null}`, agent, step)
+	return fmt.Sprintf(`{"id":"%06d","step":%d,"x":%[1]d,"y":%[2]d,"public":null,"private":null,"output":null}`,
+		agent, step)
 }
 
 func formatSnapshot(agentCount, step int) string {
@@ -101,7 +102,9 @@ func TestAServerWithoutAQuorumRefusesNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler, node := newReadingHandler(4)
 		node.Intercept = func(context.Context, int32) error { return status.Error(codes.Unavailable, "no quorum") }
-		for _, path := range []string{"", "2", "/agents/000001/steps/6?wait=1h", "/agents/absent/steps/0", "/snapshots/6?wait=1h"} {
+		for _, path := range []string{
+			"", "2", "/agents/000001/steps/6?wait=1h", "/agents/absent/steps/0", "/snapshots/6?wait=1h",
+		} {
 			startTime := time.Now()
 			require.Equal(t, api.CodeUnavailable, getOutcome(t, handler, newGetRequest(runPath+path)), path)
 			require.Less(t, time.Since(startTime), 3*time.Second)
@@ -133,7 +136,9 @@ func TestASnapshotIsAbortedWhenItsRunIsDeleted(t *testing.T) {
 
 func TestRecordStreamsRequireAProtocolThatCanAbort(t *testing.T) {
 	handler, _ := newReadingHandler(1)
-	for path, expected := range map[string]string{"/snapshots/1": api.CodeInvalidArgument, "/agents/000000/steps/1": formatRecord(0, 1)} {
+	for path, expected := range map[string]string{
+		"/snapshots/1": api.CodeInvalidArgument, "/agents/000000/steps/1": formatRecord(0, 1),
+	} {
 		request := newGetRequest(runPath + path)
 		request.ProtoMinor = 0
 		require.Equal(t, expected, getOutcome(t, handler, request))
@@ -163,7 +168,8 @@ func TestStalledReadersAreLimitedAndThenDisconnected(t *testing.T) {
 		for range maxStreamCount {
 			go func() {
 				defer func() { panics <- recover() }()
-				handler.ServeHTTP(&stalledResponse{ResponseWriter: httptest.NewRecorder()}, newGetRequest(runPath+"/snapshots/1"))
+				handler.ServeHTTP(&stalledResponse{ResponseWriter: httptest.NewRecorder()},
+					newGetRequest(runPath+"/snapshots/1"))
 			}()
 		}
 		synctest.Wait()
@@ -183,7 +189,8 @@ func FuzzReadParameters(f *testing.F) {
 	handler, _ := newReadingHandler(4)
 	f.Fuzz(func(t *testing.T, id, step, by, firstStep string) {
 		parameters := "?" + url.Values{"by": {by}, "first_step": {firstStep}, "last_step": {step}}.Encode()
-		for _, path := range []string{"/agents/" + url.PathEscape(id) + "/steps/" + url.PathEscape(step), "/snapshots/" + url.PathEscape(step), "/records"} {
+		for _, path := range []string{"/agents/" + url.PathEscape(id) + "/steps/" +
+			url.PathEscape(step), "/snapshots/" + url.PathEscape(step), "/records"} {
 			outcome := getOutcome(t, handler, newGetRequest(runPath+path+parameters))
 			require.NotContains(t, []string{"", api.CodeUnavailable}, outcome, path)
 		}
@@ -197,11 +204,12 @@ func FuzzForwardFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		request, frameCount := httptest.NewRequest("PUT", "/", strings.NewReader(body)), 0
 		request.SetPathValue("run", fakeshards.RunName)
-		err := forwardFrames(http.NewResponseController(httptest.NewRecorder()), request, func(frame *pb.SubmitRequest) error {
-			frameCount++
-			require.Equal(t, fakeshards.RunName, frame.GetName())
-			return nil
-		})
+		err := forwardFrames(http.NewResponseController(httptest.NewRecorder()),
+			request, func(frame *pb.SubmitRequest) error {
+				frameCount++
+				require.Equal(t, fakeshards.RunName, frame.GetName())
+				return nil
+			})
 		if err != nil {
 			require.Equal(t, api.CodeInvalidArgument, convertError(err).Code)
 		} else {

@@ -108,7 +108,9 @@ func writeBody(writer http.ResponseWriter, contentType string, produce func(io.W
 }
 
 // writeStream is writeBody for a response whose size grows with the run.
-func (handler *handler) writeStream(writer http.ResponseWriter, request *http.Request, contentType string, produce func(io.Writer) error) error {
+func (handler *handler) writeStream(
+	writer http.ResponseWriter, request *http.Request, contentType string, produce func(io.Writer) error,
+) error {
 	return handler.streams.runLimited(request, func() error {
 		return writeBody(writer, contentType, func(output io.Writer) error {
 			buffered := bufio.NewWriterSize(output, streamBufferBytes)
@@ -129,7 +131,8 @@ type deadlineWriter struct {
 func (output *deadlineWriter) Write(data []byte) (int, error) {
 	output.hasWritten = true
 	for chunk := range slices.Chunk(data, streamBufferBytes) {
-		_ = http.NewResponseController(output.writer).SetWriteDeadline(time.Now().Add(stallTimeout)) // Write reports a closed connection
+		_ = http.NewResponseController(output.writer).SetWriteDeadline(
+			time.Now().Add(stallTimeout)) // Write reports a closed connection
 		if _, err := output.writer.Write(chunk); err != nil {
 			return 0, err
 		}
@@ -144,7 +147,8 @@ type limiter struct {
 }
 
 func newLimiter(kind string, maxCount int64) *limiter {
-	return &limiter{semaphore.NewWeighted(maxCount), newError(api.CodeUnavailable, "this server is at its limit of %d %s", maxCount, kind)}
+	return &limiter{semaphore.NewWeighted(maxCount), newError(api.CodeUnavailable,
+		"this server is at its limit of %d %s", maxCount, kind)}
 }
 
 func (limiter *limiter) runLimited(request *http.Request, run func() error) error {

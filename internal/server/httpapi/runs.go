@@ -37,7 +37,8 @@ func (handler *handler) bindRun(serve serveRunFunc) serveFunc {
 			return err
 		}
 		if uid := request.URL.Query().Get("uid"); uid != "" && uid != getUID(run).String() {
-			return newError(api.CodeNotFound, "run %q with uid %.20q was deleted; the id now belongs to another submission", name, uid)
+			return newError(api.CodeNotFound,
+				"run %q with uid %.20q was deleted; the id now belongs to another submission", name, uid)
 		}
 		return serve(writer, request, run)
 	}
@@ -99,7 +100,9 @@ func convertSubmission(response *pb.SubmitResponse) api.Submission {
 }
 
 // forwardFrames sends each frame of the body. It stops early if the coordinator has ended the stream.
-func forwardFrames(controller *http.ResponseController, request *http.Request, send func(*pb.SubmitRequest) error) error {
+func forwardFrames(
+	controller *http.ResponseController, request *http.Request, send func(*pb.SubmitRequest) error,
+) error {
 	body := bufio.NewReaderSize(deadlineReader{request.Body, controller}, streamBufferBytes)
 	for frameCount := 0; ; frameCount++ {
 		frame := &pb.SubmitRequest{}
@@ -111,7 +114,8 @@ func forwardFrames(controller *http.ResponseController, request *http.Request, s
 			return nil
 		}
 		if err != nil {
-			return newError(api.CodeInvalidArgument, "the body is not a sequence of length-delimited SubmitRequest messages: %v", err)
+			return newError(api.CodeInvalidArgument,
+				"the body is not a sequence of length-delimited SubmitRequest messages: %v", err)
 		}
 		frame.Name = request.PathValue("run")
 		if send(frame) != nil {

@@ -57,12 +57,15 @@ func (town *Town) getVenueDestination(resident Resident, cycle int64, home world
 		}
 	}
 	radii := max(1, largestVenueRadii/math.Sqrt(float64(nearestVenue+1)))
-	return town.drawPositionNear(tripKey.derive(venueChoiceCount), nearestCenter, int64(radii*float64(town.rules.Radius)))
+	return town.drawPositionNear(tripKey.derive(venueChoiceCount), nearestCenter,
+		int64(radii*float64(town.rules.Radius)))
 }
 
 // getPlazaDestination returns the agent's position in the plaza, and whether
 // the agent is due there or must be on its way at step.
-func (town *Town) getPlazaDestination(resident Resident, step world.Step, position world.Position) (world.Position, bool) {
+func (town *Town) getPlazaDestination(
+	resident Resident, step world.Step, position world.Position,
+) (world.Position, bool) {
 	gathering := town.settings.Gathering
 	if resident.number >= gathering.AgentCount {
 		return position, false
@@ -105,7 +108,8 @@ func (town *Town) getInitialPosition(resident Resident) world.Position {
 	}
 	if destination, isLate := town.getPlazaDestination(resident, 0, position); isLate {
 		walkingRange := town.getWalkingRange(town.settings.Gathering.FirstStep)
-		return town.drawPositionNear(resident.key.derive(labelStart), destination, min(walkingRange, world.MaxCoordinate))
+		return town.drawPositionNear(resident.key.derive(labelStart), destination,
+			min(walkingRange, world.MaxCoordinate))
 	}
 	return position
 }
@@ -115,7 +119,8 @@ func computeStrides(rules world.Rules) []offset {
 	var strides []offset
 	for heading := range int64(2*slopeCount + 1) {
 		direction := world.Position{X: int32(min(slopeCount, 2*slopeCount-heading)), Y: int32(min(slopeCount, heading))}
-		scale := float64(rules.MaxSpeed) / math.Sqrt(float64(rules.Metric.GetSquaredDistance(world.Position{}, direction)))
+		scale := float64(rules.MaxSpeed) / math.Sqrt(
+			float64(rules.Metric.GetSquaredDistance(world.Position{}, direction)))
 		stride := world.Position{X: int32(float64(direction.X) * scale), Y: int32(float64(direction.Y) * scale)}
 		if stride != (world.Position{}) && rules.Metric.IsWithin(world.Position{}, stride, rules.MaxSpeed) {
 			strides = append(strides, offset{int64(stride.X), int64(stride.Y)})
@@ -138,11 +143,14 @@ func (town *Town) moveToward(position, destination world.Position) world.Positio
 			stride = candidate
 		}
 	}
-	return town.translatePosition(position, offset{max(-stride.x, min(dx, stride.x)), max(-stride.y, min(dy, stride.y))})
+	return town.translatePosition(position,
+		offset{max(-stride.x, min(dx, stride.x)), max(-stride.y, min(dy, stride.y))})
 }
 
 func (town *Town) drawPosition(key randomKey) world.Position {
-	return world.Position{X: int32(key.drawInteger(town.rules.Width)), Y: int32(key.derive(0).drawInteger(town.rules.Height))}
+	return world.Position{
+		X: int32(key.drawInteger(town.rules.Width)), Y: int32(key.derive(0).drawInteger(town.rules.Height)),
+	}
 }
 
 // drawPositionNear returns a uniform position in a disc, clamped to the world.

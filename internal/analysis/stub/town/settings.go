@@ -77,7 +77,8 @@ func (settings Settings) Validate() (key string, err error) {
 		{"gathering.period", float64(gathering.Period), 0, world.MaxStep},
 	} {
 		if isInRange := field.minimum <= field.value && field.value <= field.maximum; !isInRange {
-			return field.key, fmt.Errorf("must be from %.0f to %.0f, got %.16g", field.minimum, field.maximum, field.value)
+			return field.key, fmt.Errorf("must be from %.0f to %.0f, got %.16g",
+				field.minimum, field.maximum, field.value)
 		}
 	}
 	if settings.Content != ContentText && settings.Content != ContentRandom {

@@ -16,7 +16,8 @@ import (
 
 var exampleRules = world.Rules{Width: 200_000, Height: 200_000, Radius: 1000, MaxSpeed: 200}
 
-const exampleBody = `{"run":"demo","seed":42,"step":8,"agent":{"id":"ada","x":120,"y":4400,"public":null,"private":{"x":1}},` +
+const exampleBody = `{"run":"demo","seed":42,"step":8,` +
+	`"agent":{"id":"ada","x":120,"y":4400,"public":null,"private":{"x":1}},` +
 	`"neighbors":[{"id":"bo","x":300,"y":4100,"public":{"says":"hello"}}]}`
 
 func computeResponseBody(town *Town, body []byte) (string, error) {
@@ -42,7 +43,8 @@ func TestResponseDependsOnEveryByteExceptRunName(t *testing.T) {
 
 func TestParseInputAcceptsAnyKeyOrder(t *testing.T) {
 	input, err := ParseInput([]byte(`{"neighbors": [{"id": "bo", "x": 1}], "x": 9,
-		"agent": {"private": {"x": 1}, "step": 3, "y": 2, "x": 7, "id": "a\u00e9"}, "step": 8, "seed": 42, "run": "demo"}`))
+		"agent": {"private": {"x": 1}, "step": 3, "y": 2, "x": 7, "id": "a\u00e9"},
+		"step": 8, "seed": 42, "run": "demo"}`))
 	require.NoError(t, err)
 	require.Equal(t, Input{"aé", NewResident(42, "aé"), 8, world.Position{X: 7, Y: 2}, input.Digest}, input)
 }
@@ -149,7 +151,8 @@ func TestRedrawKeepsMarginalDistribution(t *testing.T) {
 		for step := range world.Step(sampleCount) {
 			first, second, third := town.GetLatency(resident, step, 0, share),
 				town.GetLatency(resident, step, 1, share), town.GetLatency(resident, step, 2, share)
-			if first != town.GetLatency(resident, step, 0, 0) || second < 300*time.Millisecond || second > 8*time.Second {
+			isInRange := 300*time.Millisecond <= second && second <= 8*time.Second
+			if first != town.GetLatency(resident, step, 0, 0) || !isInRange {
 				t.Fatalf("share %g, step %d: latencies %v and %v", share, step, first, second)
 			}
 			seconds += second.Seconds() / sampleCount
@@ -157,7 +160,8 @@ func TestRedrawKeepsMarginalDistribution(t *testing.T) {
 			firstCovariance += getDeviate(first) * getDeviate(second) / sampleCount
 			retryCovariance += getDeviate(second) * getDeviate(third) / sampleCount
 		}
-		require.InDeltaSlice(t, []float64{1, 1, 1 - share, 1 - share}, []float64{seconds, variance, firstCovariance, retryCovariance}, 0.02)
+		require.InDeltaSlice(t, []float64{1, 1, 1 - share, 1 - share},
+			[]float64{seconds, variance, firstCovariance, retryCovariance}, 0.02)
 	}
 }
 
