@@ -50,14 +50,28 @@ EOF, and a worker has no port to probe. Only the reconnection tells, so the choi
 We timed 380 reconnections in the fault tests' reset cases, on a 32-core machine with a load average of up to 170. The median was
 21 ms, the 99th percentile 116 ms and the worst 130 ms.
 
-| Wait | 25 ms | 50 ms | 100 ms | 200 ms | **500 ms** |
+| Wait | 25 ms | 50 ms | 100 ms | **200 ms** | 500 ms |
 | --- | --- | --- | --- | --- | --- |
 | Reconnections that come too late | 165 | 67 | 9 | 0 | 0 |
 
-Those connections had neither TLS nor network delay. 500 ms leaves room for both, and is half of one mean call. The price is that the
-last step of a crashed worker reaches the model again after 509 ms (the median of 21 crashes; the worst was 517 ms), where it took 33 ms
-on an idle machine. Only the agents that wait for those steps are delayed. A session that timed out has had its 2 s, and still
-gets only 25 ms for results to commit.
+Those connections had neither TLS nor network delay. A fixed 500 ms left room for both, but the last step of a crashed worker then
+reached the model again after 509 ms (the median of 21 crashes), where it took 33 ms on an idle machine. So the wait now has three parts,
+and 500 ms is only their limit:
+
+- 200 ms: the worst reconnection above, plus gRPC's backoff of up to 62 ms if the reset interrupts a handshake.
+- Five round trips, as the worker's path probe measured them. A busy machine inflates the sample, which errs toward waiting.
+- While other workers keep returning with calls, 200 ms from the latest of them, since a reset of many workers queues their handshakes.
+
+With a delaying proxy and a load average of 72, 35 resets of a worker with 20 calls repeated none. After a kill:
+
+| Added round trip | Measured by the worker | First step back at the model | Last of 20, on a Python mock |
+| --- | --- | --- | --- |
+| 0 (5 kills) | 3 to 8 ms | 236 to 266 ms | 263 to 324 ms; 297 to 508 ms in an earlier series |
+| 20 ms | 29 ms | 424 ms | 488 ms |
+| 80 ms | 83 ms | 546 ms | 593 ms |
+
+Only the agents that wait for those steps are delayed. A session that timed out has had its 2 s, and still gets only 25 ms for
+results to commit.
 
 Wrong guess: that the wait alone would do. Three of seven reset cases still repeated 4 to 32 calls. A worker forgot its routing tables when
 their streams were reset and asked again after about 200 ms, which resets every 150 ms could prolong. It now keeps them, and
