@@ -71,7 +71,10 @@ purpose, never read `usage`, and had no layout in which shards overlap only part
 
 Benchmarks and `observe` keep the last two changes, because both periods grow with the agent count. The commits' other changes affect
 only what benchmarks measure, and one planted bug. The warm-up has little slack on a saturated machine: it took up to 14 s at a load
-average of 160 on 32 cores. `reset_connections` had no limit on duplicates and now allows none; de8214a repeats 138 to 233 calls.
+average of 160 on 32 cores. With `-race`, the default cases' models and proxies need 9 cores by themselves. On a loaded machine the warm-up
+then took 8 s in one run, and 43 s in another, which failed; every other case of that run was four to five times slower too.
+
+`reset_connections` had no limit on duplicates and now allows none; de8214a repeats 138 to 233 calls.
 
 ## Mistakes in the harness
 
