@@ -87,6 +87,10 @@ func readTrace(ctx context.Context, pilot openRun, loaded *scenario.Scenario) (*
 		return nil, newMismatchError(err)
 	}
 	firstStep, initialAgents := world.Step(planned.FirstStep), loaded.Agents
+	if _, isGenerated := loaded.IsOverriddenByKey["agents.generate.count"]; isGenerated {
+		// Generated positions depend on radius and max_speed, which may differ. Their other inputs match.
+		initialAgents = nil
+	}
 	if firstStep < pilot.FirstStep || firstStep >= pilot.MinStep {
 		// The pilot lacks the scenario's first step, so its steps are only a sample.
 		firstStep, initialAgents = pilot.FirstStep, nil

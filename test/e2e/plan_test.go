@@ -33,6 +33,8 @@ func TestPlanUsesTheLatenciesOfASavedRun(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(output), &plan))
 	require.InEpsilon(t, expectedSeconds, plan.Forecasts[0]["wall_seconds"], 0.001,
 		"one slot makes the calls in sequence")
+	runOutstep(t, "plan", path, "--run-id", "pilot", "--data-dir", dataDirectory,
+		"--set", "radius=900", "--set", "max_speed=334")
 }
 
 func TestPlanFromASavedRunUsesOrRefusesEverySetting(t *testing.T) {
