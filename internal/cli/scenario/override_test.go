@@ -56,7 +56,7 @@ func TestOverrideRefusesValuesThatYAMLWouldTruncate(t *testing.T) {
 		"steps=---":                      "the value is empty",
 		"model.version":                  "expected KEY=VALUE",
 		"model.version=\xff":             "not valid UTF-8",
-		"model.verison=1":                `unknown key "verison"`,
+		"model.release=1":                `unknown key "release"`,
 	} {
 		_, err := loadFiles(t, minimalScenario, minimalAgents, override)
 		assert.ErrorContains(t, err, expected)

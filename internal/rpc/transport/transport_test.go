@@ -157,6 +157,19 @@ func TestServer_AuthenticatesUnaryAndStreamingCalls(t *testing.T) {
 	}
 }
 
+func TestServer_WithoutATokenRefusesClientsThatRequireOne(t *testing.T) {
+	address := startNode(t, Security{}, ampleLimits)
+	for connection, expected := range map[*Connection]error{
+		dialNode(t, address, Security{Token: "secret"}, WorkerProtocol):          nil,
+		dialNode(t, address, Security{Token: "secret"}, PeerProtocol):            ErrServerWithoutToken,
+		dialNode(t, address, Security{RequireServerToken: true}, WorkerProtocol): ErrServerWithoutToken,
+	} {
+		for _, err := range callNode(t, connection) {
+			require.ErrorIs(t, err, expected)
+		}
+	}
+}
+
 func TestServer_RefusesOtherProtocolVersions(t *testing.T) {
 	address := startNode(t, Security{}, ampleLimits)
 	for protocol, expected := range map[Protocol]string{
