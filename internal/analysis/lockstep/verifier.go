@@ -16,6 +16,9 @@ const (
 	maxBatchBytes   = 64 << 10
 )
 
+// batchesPerCore keeps the cores busy while the caller waits for one, or indexes a step.
+const batchesPerCore = 4
+
 // GCPercent is the garbage collection target of a process that verifies. The default would double the memory of the
 // snapshots, although they hold few pointers and so are cheap to scan.
 const GCPercent = 25
@@ -30,9 +33,9 @@ const GCPercent = 25
 type Verifier struct {
 	config   Config
 	expected world.AgentStep
-	// The checks of step s read states[(s-1) % 2] through getPrevious, and write states[s % 2].
-	states      [2][]world.Agent
-	getPrevious func() *Snapshot
+	// While states[s % 2] is filled, the checks of step s read the other one through previous.
+	states   [2][]world.Agent
+	previous *Snapshot
 	// privateValues holds each agent's latest checked value, which states omits.
 	privateValues [][]byte
 
@@ -60,7 +63,7 @@ type batch struct {
 
 // NewVerifier returns a verifier for the agents with ids, which are in id order.
 func NewVerifier(config Config, ids []string) *Verifier {
-	batchCount := min(cmp.Or(config.Concurrency, runtime.GOMAXPROCS(0)+1), len(ids))
+	batchCount := min(cmp.Or(config.Concurrency, batchesPerCore*runtime.GOMAXPROCS(0)), len(ids))
 	verifier := &Verifier{
 		config: config, expected: world.AgentStep{Step: config.FirstStep}, privateValues: make([][]byte, len(ids)),
 		idleBatches: make(chan *batch, batchCount), batchRecordCount: min(len(ids)/(4*batchCount), maxBatchRecords),
@@ -88,9 +91,11 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 	step, states := record.Step, verifier.states[record.Step%2]
 	verifier.expected.Agent++
 	endsStep := int(verifier.expected.Agent) == len(states)
+	state := &states[record.Agent]
+	state.Position, state.Public = record.Position, overwriteValue(state.Public, record.Public.Bytes)
 	if step == verifier.config.FirstStep {
-		verifier.storeState(record)
-	} else if isFull := verifier.appendToBatch(ctx, record); isFull || endsStep {
+		verifier.storePrivate(record)
+	} else if isFull := verifier.appendToBatch(ctx, record, state.Public); isFull || endsStep {
 		if verifier.getFailure() != nil || ctx.Err() != nil {
 			return cmp.Or(verifier.WaitForChecks(), ctx.Err())
 		}
@@ -99,9 +104,9 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 	if !endsStep {
 		return nil
 	}
+	snapshot := NewSnapshot(verifier.config, step, states)
 	err := verifier.WaitForChecks()
-	verifier.expected = world.AgentStep{Step: step + 1}
-	verifier.getPrevious = sync.OnceValue(func() *Snapshot { return NewSnapshot(verifier.config, step, states) })
+	verifier.expected, verifier.previous = world.AgentStep{Step: step + 1}, snapshot
 	return err
 }
 
@@ -131,7 +136,7 @@ func (verifier *Verifier) reportMissingRecord(detail string) error {
 }
 
 // appendToBatch reports whether the batch is full. A model call that mostly waits gets its own batch.
-func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Record) (isFull bool) {
+func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Record, storedPublic []byte) (isFull bool) {
 	if verifier.current == nil {
 		verifier.current = <-verifier.idleBatches
 	}
@@ -139,7 +144,7 @@ func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Recor
 	batch.ctx, batch.records = ctx, batch.records[:len(batch.records)+1]
 	stored := &batch.records[len(batch.records)-1]
 	stored.AgentStep, stored.Position, stored.InputDigest = record.AgentStep, record.Position, record.InputDigest
-	stored.Public.Bytes = overwriteValue(stored.Public.Bytes, record.Public.Bytes)
+	stored.Public.Bytes = storedPublic
 	stored.Private.Bytes = overwriteValue(stored.Private.Bytes, record.Private.Bytes)
 	stored.Output = overwriteValue(stored.Output, record.Output)
 	batch.byteCount += len(record.Public.Bytes) + len(record.Private.Bytes) + len(record.Output)
@@ -151,25 +156,23 @@ func (verifier *Verifier) startCheck() {
 	batch := verifier.current
 	verifier.current = nil
 	verifier.checks.Go(func() {
-		previous := verifier.getPrevious()
 		for index := range batch.records {
 			record := &batch.records[index]
-			previous.BuildInput(&batch.input, record.Agent)
+			verifier.previous.BuildInput(&batch.input, record.Agent)
 			batch.input.Request.Agent.Private = verifier.privateValues[record.Agent]
 			if err := checkRecord(batch.ctx, &verifier.config, &batch.input, record); err != nil {
 				verifier.recordFailure(record.Agent, err)
 				break
 			}
-			verifier.storeState(record)
+			verifier.storePrivate(record)
 		}
 		batch.records, batch.byteCount = batch.records[:0], 0
 		verifier.idleBatches <- batch
 	})
 }
 
-func (verifier *Verifier) storeState(record *world.Record) {
-	state, private := &verifier.states[record.Step%2][record.Agent], &verifier.privateValues[record.Agent]
-	state.Position, state.Public = record.Position, overwriteValue(state.Public, record.Public.Bytes)
+func (verifier *Verifier) storePrivate(record *world.Record) {
+	private := &verifier.privateValues[record.Agent]
 	*private = overwriteValue(*private, record.Private.Bytes)
 }
 
