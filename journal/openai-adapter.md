@@ -13,7 +13,8 @@ was dropped, and a prompt that the server had truncated counted as answered. Eac
 | Only a bare object | Rejected: the released docs promise fences and prose, and a model that always adds them would pause every run. |
 | **Exactly one object outside marked reasoning, with every member used** | Chosen. Nothing is ever selected, so an unknown reasoning format costs a retry. |
 
-One object amid prose can still be a draft. An enclosing tag, a key outside the object or a sentence around it is refused. A draft
+One object amid prose can still be a draft. An enclosing tag, a label such as `Draft:`,
+a key outside the object or a sentence around it is refused. A draft
 on its own line, which plain words then withdraw, cannot be told from an answer; `structured_output`, the default, excludes it.
 A property test cuts random replies at every byte and requires that no prefix yields the draft.
 

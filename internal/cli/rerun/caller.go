@@ -85,8 +85,7 @@ func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (mo
 	result, err := rerun.caller.Call(ctx, attempt)
 	spent := cost{usage: result.Usage, isMeasured: rerun.hasFreeResponses}
 	if failure, ok := errors.AsType[*model.Error](err); ok {
-		report := &pb.CallReport{Outcome: failure.Outcome, Unbilled: failure.Unbilled}
-		spent = cost{usage: failure.Usage, isUnbilled: !report.MayBeBilled()}
+		spent = cost{usage: failure.Usage, isUnbilled: !failure.MayBeBilled()}
 	}
 	spent.isMeasured = spent.isMeasured || len(spent.usage) > 0
 	rerun.meter.endCall(spent)

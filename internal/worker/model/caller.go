@@ -178,7 +178,7 @@ func (caller *Caller) callService(
 ) (Result, *Error) {
 	received, failure := caller.postRequest(ctx, target, attempt, body, digest)
 	if failure != nil {
-		if failure.mayBeBilled() {
+		if failure.MayBeBilled() {
 			reported, _ := caller.parseResponse(failure.Response, attempt) // only the usage matters
 			failure.Usage = reported.Usage
 		}

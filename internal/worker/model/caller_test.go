@@ -149,9 +149,9 @@ func TestCall_TimeoutAndCancellationCoverTheResponseBody(t *testing.T) {
 	attempt := newTestAttempt()
 	attempt.OnSent = cancel
 	_, err := newTestCaller(t, spec, nil).Call(ctx, attempt)
-	require.True(t, requireOutcome(t, err, pb.Outcome_OUTCOME_CANCELED).mayBeBilled())
+	require.True(t, requireOutcome(t, err, pb.Outcome_OUTCOME_CANCELED).MayBeBilled())
 	_, err = newTestCaller(t, spec, nil).Call(ctx, newTestAttempt())
-	require.False(t, requireOutcome(t, err, pb.Outcome_OUTCOME_CANCELED).mayBeBilled())
+	require.False(t, requireOutcome(t, err, pb.Outcome_OUTCOME_CANCELED).MayBeBilled())
 
 	spec.Model.Timeout = durationpb.New(500 * time.Millisecond)
 	failure := requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FAILED)

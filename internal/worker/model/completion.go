@@ -47,7 +47,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		if failure.Outcome == pb.Outcome_OUTCOME_INVALID {
 			failure.Message = explainCompletionRefusal(target, failure) + failure.Message
 		}
-		if failure.mayBeBilled() {
+		if failure.MayBeBilled() {
 			failure.Usage = openai.ParseUsage(failure.Response)
 		}
 		return Result{}, failure

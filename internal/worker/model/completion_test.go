@@ -206,6 +206,8 @@ func TestCompletion_ClassifiesErrors(t *testing.T) {
 			{200, `{"error":{"code":429}}`, "HTTP 429"},
 			{200, `{"error":{"code":"503","message":"later"},"choices":null}`, ": later$"},
 			{200, `{"error":{"type":"rate_limit_error"}}`, "HTTP 429"},
+			{200, `{"status":429,"error":{"message":"later"}}`, "HTTP 429"},
+			{503, `{"error":"The system is starting, and not enabled yet"}`, "^HTTP 503"},
 			{200, `{"error":"model is loading"}`, ": model is loading$"},
 			{429, `{"error":{"message":"slow down","code":"rate_limit_exceeded"}}`, ": slow down$"},
 		},
@@ -284,7 +286,7 @@ func TestCompletion_TruncatedPromptIsFatal(t *testing.T) {
 		}
 		require.ErrorContains(t, err, "truncated the prompt", "%.40s: %s", test.prompt, test.usage)
 		failure := requireOutcome(t, err, pb.Outcome_OUTCOME_FATAL)
-		require.True(t, failure.mayBeBilled())
+		require.True(t, failure.MayBeBilled())
 		require.NotEmpty(t, failure.Usage)
 	}
 }
@@ -318,7 +320,7 @@ func TestCompletion_UnusableStateOrTemplateCostsNoCall(t *testing.T) {
 		attempt.Request.Agent.Private = []byte(private)
 		_, err := newTestCaller(t, spec, nil).Call(t.Context(), attempt)
 		require.ErrorContains(t, err, expected)
-		require.False(t, requireOutcome(t, err, pb.Outcome_OUTCOME_FATAL).mayBeBilled())
+		require.False(t, requireOutcome(t, err, pb.Outcome_OUTCOME_FATAL).MayBeBilled())
 		require.Empty(t, requests)
 	}
 }
@@ -355,4 +357,25 @@ func TestCompletion_EchoedKeyIsRedacted(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, `{"says":"our-village [redacted]"}`, string(result.Public))
 	require.NotContains(t, string(result.Output), testAPIKey)
+}
+
+func TestCompletion_PlaceholderKeyAltersNoReply(t *testing.T) {
+	spec, _ := startCompletionService(t, `{"say":"Need anything? Call 12345678."}`)
+	for _, key := range []string{"Need", "anything", "12345678"} {
+		caller := newTestCaller(t, spec, environment{apiKeyVariable: key, baseURLVariable: spec.Model.Urls[0]})
+		result, err := caller.Call(t.Context(), newTestAttempt())
+		require.NoError(t, err)
+		require.Equal(t, `{"says":"Need anything? Call 12345678."}`, string(result.Public))
+	}
+}
+
+func TestCompletion_EscapedKeyIsRedactedFromErrors(t *testing.T) {
+	for _, echoed := range []string{`ab\/c\u002Bd\u003d`, `ab%2Fc%2bd%3D`, `ab&#x2F;c&plus;d=`, `ab\\/c+d=`} {
+		address := startFixedService(t, 403, `"bad `+echoed+`"`)
+		variables := environment{apiKeyVariable: "ab/c+d=", baseURLVariable: address}
+		caller := newTestCaller(t, newCompletionSpec(address), variables)
+		failure := requireFailure(t, caller, pb.Outcome_OUTCOME_INVALID)
+		require.Equal(t, `"bad [redacted]"`, string(failure.Response))
+		require.Contains(t, failure.Message, `"bad [redacted]"`)
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -28,12 +30,11 @@ const (
 	apiKeyVariable  = "OPENAI_API_KEY"
 )
 
-const (
-	// Shorter credentials are not redacted from messages, where they would match by chance.
-	minSecretBytes = 4
-	// A shorter key is a placeholder such as EMPTY, whose redaction would alter ordinary replies.
-	minRedactedKeyBytes = 8
-)
+// Shorter credentials are not redacted from messages, where they would match by chance.
+const minSecretBytes = 4
+
+// placeholderKeyPattern matches keys such as EMPTY and anything, whose redaction would alter ordinary replies.
+var placeholderKeyPattern = regexp.MustCompile(`^(.{0,7}|[A-Za-z][a-z]{0,14}|[0-9]{0,15})$`)
 
 // reservedHeaders are set by the caller or by the HTTP transport.
 var reservedHeaders = []string{
@@ -66,7 +67,7 @@ type credentials struct {
 	url    *url.URL
 	header http.Header
 	// secrets are redacted from messages, in case the service echoes them.
-	secrets []string
+	secrets []*regexp.Regexp
 	// keys are the secrets that are redacted from chat completions too.
 	keys []string
 }
@@ -79,7 +80,7 @@ func newCredentials(address *url.URL, header http.Header) credentials {
 		for _, value := range values {
 			secret := value[strings.LastIndexByte(value, ' ')+1:] // without a scheme such as Bearer
 			created.addSecrets(secret)
-			if settings.IsCredentialName(name) && len(secret) >= minRedactedKeyBytes {
+			if settings.IsCredentialName(name) && !placeholderKeyPattern.MatchString(secret) {
 				created.keys = append(created.keys, secret)
 			}
 		}
@@ -104,9 +105,22 @@ func newCredentials(address *url.URL, header http.Header) credentials {
 func (credentials *credentials) addSecrets(secrets ...string) {
 	for _, secret := range secrets {
 		if len(secret) >= minSecretBytes {
-			credentials.secrets = append(credentials.secrets, secret)
+			credentials.secrets = append(credentials.secrets, compileSecretPattern(secret))
 		}
 	}
+}
+
+// compileSecretPattern matches secret, also if its punctuation is escaped for JSON, a URL or HTML.
+func compileSecretPattern(secret string) *regexp.Regexp {
+	var pattern strings.Builder
+	for _, character := range secret {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			pattern.WriteRune(character)
+		} else {
+			fmt.Fprintf(&pattern, `(?i:\\*\x{%[1]x}|\\+u%04[1]x|%%%02[1]x|&#?\w+;)`, character)
+		}
+	}
+	return regexp.MustCompile(pattern.String())
 }
 
 func (credentials credentials) hasSecret() bool {

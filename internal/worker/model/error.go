@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 	"unicode"
@@ -43,18 +44,18 @@ func newCanceledError(mayBeBilled bool) *Error {
 	return &Error{Outcome: pb.Outcome_OUTCOME_CANCELED, Message: "call canceled", Unbilled: !mayBeBilled}
 }
 
-func (failure *Error) mayBeBilled() bool {
-	return !failure.Unbilled &&
-		failure.Outcome != pb.Outcome_OUTCOME_UNREACHABLE && failure.Outcome != pb.Outcome_OUTCOME_REJECTED
+// MayBeBilled is false if the service is known not to have executed the attempt.
+func (failure *Error) MayBeBilled() bool {
+	return (&pb.CallReport{Outcome: failure.Outcome, Unbilled: failure.Unbilled}).MayBeBilled()
 }
 
 // sanitize establishes the invariants of Message and Response. Redaction precedes
 // truncation, which could otherwise leave a prefix of a secret.
-func (failure *Error) sanitize(secrets []string) {
+func (failure *Error) sanitize(secrets []*regexp.Regexp) {
 	message, response := failure.Message, string(failure.Response)
 	for _, secret := range secrets {
-		message = strings.ReplaceAll(message, secret, redactionMarker)
-		response = strings.ReplaceAll(response, secret, redactionMarker)
+		message = secret.ReplaceAllLiteralString(message, redactionMarker)
+		response = secret.ReplaceAllLiteralString(response, redactionMarker)
 	}
 	message = strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")
 	failure.Message = strings.Join(strings.FieldsFunc(message, func(character rune) bool {

@@ -67,7 +67,7 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 		isQuotaExhausted = isQuotaExhausted || apiError.IsQuotaExhausted
 		if target.servesCompletions {
 			serviceMessage = apiError.Message
-			if apiError.IsRepeatable {
+			if apiError.IsRepeatable && failure.Outcome == pb.Outcome_OUTCOME_FAILED {
 				failure.Outcome = pb.Outcome_OUTCOME_INVALID
 			}
 		}

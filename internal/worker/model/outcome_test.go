@@ -62,8 +62,19 @@ func TestCall_ExhaustedQuotaIsFatalForBothKinds(t *testing.T) {
 	} {
 		address := startFixedService(t, http.StatusTooManyRequests, `{"error":`+body+`}`)
 		for _, spec := range []*pb.RunSpec{newTestSpec(address), newCompletionSpec(address)} {
-			require.False(t, requireFailure(t, newTestCaller(t, spec, nil), outcome).mayBeBilled())
+			require.False(t, requireFailure(t, newTestCaller(t, spec, nil), outcome).MayBeBilled())
 		}
+	}
+}
+
+func TestCall_ExhaustedQuotaIsRecognizedInEveryEnvelope(t *testing.T) {
+	for _, body := range []string{
+		`{"error":"budget_exceeded"}`, `{"detail":"budget_exceeded"}`,
+		`{"detail":{"error":{"code":"insufficient_quota"}}}`,
+		`{"error":"Error code: 429 - {'code': 'insufficient_quota'}"}`,
+	} {
+		spec := newTestSpec(startFixedService(t, http.StatusTooManyRequests, body))
+		_ = requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FATAL)
 	}
 }
 
@@ -78,7 +89,7 @@ func TestCall_PermanentTLSErrorIsFatalUnlessAnotherURLMayWork(t *testing.T) {
 	} {
 		failure := requireFailure(t, newTestCaller(t, newTestSpec(address), nil), pb.Outcome_OUTCOME_FATAL)
 		require.Contains(t, failure.Message, expected)
-		require.False(t, failure.mayBeBilled())
+		require.False(t, failure.MayBeBilled())
 
 		caller := newTestCaller(t, newTestSpec(address, plaintext), nil)
 		var err error

@@ -16,8 +16,13 @@ const (
 	minKeyBytes = 20
 )
 
-var credentialNamePattern = regexp.MustCompile(
-	`(?i)key|token([^s]|$)|secret|pass|pwd|auth|credential|signature|session|cookie|bearer|jwt|^(sig|code|pw|k)$`)
+var (
+	credentialNamePattern = regexp.MustCompile(
+		`(?i)key|token([^s]|$)|secret|pass|pwd|auth|credential|signature|session|cookie|bearer|jwt|^(sig|code|pw|k)$`)
+	// ordinaryNamePattern matches query parameters that are no credentials, despite a similar name or a long value.
+	ordinaryNamePattern = regexp.MustCompile(
+		`(?i)^(model|deployment|engine|(api.?)?version|author|keyword|passenger)(s|.?id|.?name)?$`)
+)
 
 // IsCredentialName reports whether a query parameter or header of this name usually holds a credential.
 func IsCredentialName(name string) bool { return credentialNamePattern.MatchString(name) }
@@ -41,7 +46,8 @@ func replaceCredentials(address *url.URL, placeholder string) *url.URL {
 			name, value = "", parameter
 		}
 		switch {
-		case !IsCredentialName(name) && len(value) < minKeyBytes && value != credentialPlaceholder:
+		case ordinaryNamePattern.MatchString(name),
+			!IsCredentialName(name) && len(value) < minKeyBytes && value != credentialPlaceholder:
 			parameters = append(parameters, parameter)
 		case placeholder != "":
 			parameters = append(parameters, strings.TrimSuffix(parameter, value)+placeholder)

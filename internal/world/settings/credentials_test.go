@@ -38,6 +38,7 @@ func TestRedactURL_ReplacesEveryFormOfCredential(t *testing.T) {
 func TestRedactURL_KeepsOrdinaryURLs(t *testing.T) {
 	for _, address := range []string{
 		"HTTP://Host:80/a b#c", "https://host/v1?api-version=2024-08-01-preview", "http://host/?max_tokens=5&fast",
+		"http://host/?model=meta-llama/Llama-3.1-8B-Instruct&author=ada&passengers=3&keyword=fish",
 	} {
 		require.Equal(t, address, RedactURL(address))
 		parsed, err := ParseModelURL(address)

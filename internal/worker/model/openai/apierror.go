@@ -3,6 +3,7 @@ package openai
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"strconv"
 	"strings"
@@ -24,8 +25,9 @@ type APIError struct {
 func (apiError *APIError) Error() string { return apiError.Message }
 
 var (
-	// quotaPattern matches codes and types only, because messages about rate limits mention quotas too.
-	quotaPattern = regexp.MustCompile(`insufficient_(quota|balance|credit|fund)|budget_exceeded|billing_|` +
+	// quotaPattern matches codes and no prose, because messages about rate limits mention quotas too.
+	quotaPattern = regexp.MustCompile(`insufficient_(quota|balance|credit|fund)|budget_exceeded|` +
+		`billing_(hard_limit|limit|not_active|error)|` +
 		`credit_balance_exhausted|spend_limit_exceeded|exceeded_current_quota|terminal_quota|payment_required`)
 	// llama.cpp answers 500 if it cannot parse what the model generated, or if the chat template refuses a role.
 	unparsedReplyPattern = regexp.MustCompile(`Failed to parse input|output that does not match the expected`)
@@ -43,17 +45,20 @@ var impliedStatuses = []struct {
 	{regexp.MustCompile(`(?i)server.error|internal.error|api_error|time.?out|timed out|try again`), 500},
 }
 
-// ParseError reads {"error":{"message",...}}, {"error":"message"} or {"message",...}. It returns nil for other bodies.
+// ParseError reads {"error":{"message",...}}, {"error":"message"} or {"message",...}, also under the "detail"
+// in which FastAPI wraps an error. It returns nil for other bodies.
 func ParseError(body []byte) *APIError {
 	var fields map[string]any
 	if json.Unmarshal(body, &fields, jsonOptions) != nil {
 		return nil
 	}
-	switch nested := fields["error"].(type) {
-	case string:
-		fields["message"] = nested
-	case map[string]any:
-		fields = nested
+	for _, name := range []string{"detail", "error"} {
+		switch nested := fields[name].(type) {
+		case string:
+			fields["message"] = nested
+		case map[string]any:
+			maps.Copy(fields, nested)
+		}
 	}
 	if apiError := parseErrorFields(fields); apiError.Message != "" {
 		return apiError
@@ -80,7 +85,8 @@ func parseErrorFields(fields map[string]any) *APIError {
 			apiError.Status = implied.status
 		}
 	}
-	apiError.Message, apiError.IsQuotaExhausted = cmp.Or(message, codeList), quotaPattern.MatchString(codeList)
+	apiError.Message = cmp.Or(message, codeList)
+	apiError.IsQuotaExhausted = quotaPattern.MatchString(codeList + " " + message)
 	apiError.IsRepeatable = systemRolePattern.MatchString(message) || unparsedReplyPattern.MatchString(message)
 	return apiError
 }

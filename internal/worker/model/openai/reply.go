@@ -37,6 +37,8 @@ var (
 	fencePattern = regexp.MustCompile("(?i)```json|`+")
 	// keyPattern matches a key of the action in quotes, or as the label of a line.
 	keyPattern = regexp.MustCompile(`(?im)(["']|^\W*)(say|destination|remember)["'*]*\s*[:=]`)
+	// draftLabelPattern matches a last line that is only a label of reasoning.
+	draftLabelPattern = regexp.MustCompile(`(?im)^[^\pL\n]*(draft|example|` + reasoningNames + `)\PL*\z`)
 	// The object is inside a sentence if its line continues with continuationPattern, or if a word
 	// directly precedes it and more words follow.
 	continuationPattern = regexp.MustCompile(`^[ \t]*(\p{Ll}|[,;?…，？]|\.\.)`)
@@ -170,6 +172,9 @@ func checkProse(before, after string) error {
 	before, after = removeMarkup(before), removeMarkup(after)
 	if key := keyPattern.FindStringSubmatch(before + "\n" + after); key != nil {
 		return fmt.Errorf("the key %q is outside the JSON object", key[2])
+	}
+	if label := draftLabelPattern.FindStringSubmatch(before); label != nil {
+		return fmt.Errorf("the JSON object is labeled %.64q, so it may not be the final action", label[1])
 	}
 	if continuationPattern.MatchString(after) || lastWordPattern.MatchString(before) && wordPattern.MatchString(after) {
 		return errors.New("the JSON object is inside a sentence, so it may not be the final action")

@@ -15,6 +15,7 @@ var greetings = []string{
 	`{"say":"hi","destination":null,"remember":null}`,
 	"```json\n{\"say\": \"hi\"}\n```\nanything else?",
 	"Sure! Here is what I say: {\"say\":\"hi\"} I hope that helps.",
+	"Thought: Bo deserves a kind thought.\n{\"say\":\"hi\"}",
 	`My reply is {"say":"hi"}.`,
 	`<think>Maybe {"say":"draft"}?</think>{"say":"hi"}`,
 	`<thought>{"say":"draft"}</thought><answer>{"say":"hi"}</answer>`,
@@ -50,6 +51,8 @@ func TestParseReply_RefusesAnAmbiguousReply(t *testing.T) {
 		{`{"say":"draft"}[/PLAN] Hello.`, `inside the element "plan"`},
 		{`{"say":"hi"} Or else: {"say":"bye"}`, "exactly one JSON object"},
 		{`Draft: {"say":"draft"} Final: {"say":"hi"`, "exactly one JSON object"},
+		{"Draft: {\"say\":\"draft\"}\nFinal: I greet them.", `labeled "Draft"`},
+		{"**Thought:**\n{\"say\":\"draft\"}\n\nNo. I stay silent.", `labeled "Thought"`},
 		{`{"say":"draft"} would be rude.`, "inside a sentence"},
 		{`I could send {"say":"draft"}. No, I stay silent.`, "inside a sentence"},
 	})
