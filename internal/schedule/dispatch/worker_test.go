@@ -162,7 +162,7 @@ func TestExpiredSessionIsNotAwaitedAgain(t *testing.T) {
 }
 
 func TestReconnectTimeoutGrowsWithTheRoundTripTime(t *testing.T) {
-	for roundTripMilliseconds, expectedMilliseconds := range map[time.Duration]time.Duration{0: 200, 30: 350, 900: 500} {
+	for roundTripMilliseconds, timeoutMilliseconds := range map[time.Duration]time.Duration{0: 200, 30: 350, 900: 500} {
 		fixture := newFixture(t)
 		fixture.AddWorker(fixture.now, &pb.Announcement{
 			WorkerId: 1, SlotCount: 1, RoundTripTime: durationpb.New(roundTripMilliseconds * time.Millisecond),
@@ -171,7 +171,7 @@ func TestReconnectTimeoutGrowsWithTheRoundTripTime(t *testing.T) {
 		fixture.takeOneStart(0)
 		fixture.addWorker(2, 1)
 		fixture.RemoveWorker(fixture.now, 1)
-		require.Empty(t, fixture.takeStarts(expectedMilliseconds*time.Millisecond-1))
+		require.Empty(t, fixture.takeStarts(timeoutMilliseconds*time.Millisecond-1))
 		fixture.takeOneStart(1)
 	}
 }
