@@ -116,7 +116,10 @@ func (options *benchOptions) measureLocalCluster(
 ) (report *bench.Report, err error) {
 	local := options.local
 	local.SecurityFlags, local.GenerateToken = options.security.formatArguments(), security.Token == ""
-	local.Stub = stub.Options{TimeScale: loaded.TimeScale, RedrawShare: loaded.RedrawShare}
+	local.Stub = stub.Options{TimeScale: loaded.TimeScale, RedrawShare: loaded.RedrawShare, Backend: loaded.Backend}
+	if local.StubCount > 0 && !loaded.Backend.IsZero() {
+		return nil, newInputError("--stub-count cannot be combined with model.stub.backend; set its endpoints")
+	}
 	local.StubCount = cmp.Or(local.StubCount, localcluster.CountStubs(local.WorkerCount*local.SlotCount))
 	if local.Directory, err = os.MkdirTemp(local.Directory, "outstep-bench-"); err != nil {
 		return nil, inputError{err}

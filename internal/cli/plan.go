@@ -60,7 +60,7 @@ func newPlanCommand() *cobra.Command {
 			return err
 		}
 		options.Model, options.TimeScale, options.RedrawShare = loaded.Spec.Model, loaded.TimeScale, loaded.RedrawShare
-		options.StepCount = int(loaded.Spec.Steps - loaded.Spec.FirstStep)
+		options.Backend, options.StepCount = loaded.Backend, int(loaded.Spec.Steps-loaded.Spec.FirstStep)
 		var trace *workload.Trace
 		if *runID == "" {
 			trace, err = generateTrace(command, loaded)

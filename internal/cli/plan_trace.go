@@ -27,7 +27,7 @@ func isUsedByPlan(key string, model *pb.Model, hasPilot bool) bool {
 	case key == "model.stub.time_scale":
 		return !hasPilot
 	case isWithin("model.stub"):
-		return key == "model.stub.redraw_share" || model.GetStub() != ""
+		return isWithin("model.stub.redraw_share", "model.stub.backend") || model.GetStub() != ""
 	case isWithin("model.version", "model.openai"):
 		return hasPilot
 	default:

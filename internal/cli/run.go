@@ -125,7 +125,7 @@ func (run *localRun) execute(ctx context.Context) error {
 // prepareRun submits the scenario, and leaves its run, unless it has ended, as the only running one.
 func (run *localRun) prepareRun(ctx context.Context) (*api.RunStatus, error) {
 	if model := run.Spec.GetModel(); model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
-		options := stub.Options{TimeScale: run.TimeScale, RedrawShare: run.RedrawShare}
+		options := stub.Options{TimeScale: run.TimeScale, RedrawShare: run.RedrawShare, Backend: run.Backend}
 		if err := run.cluster.StartStubs(ctx, localcluster.CountStubs(run.countUsableSlots()), options); err != nil {
 			return nil, err
 		}

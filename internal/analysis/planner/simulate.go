@@ -1,16 +1,18 @@
 // Package planner predicts a run by driving the real scoreboard and dispatcher
-// in virtual time, with simulated workers that replay a workload.Trace.
+// in virtual time, with simulated workers that replay a workload.Trace against a backend.Backend.
 package planner
 
 import (
 	"container/heap"
 	"context"
 	"errors"
-	"slices"
+	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/pb"
 	"outstep/internal/schedule/dispatch"
@@ -18,15 +20,14 @@ import (
 	"outstep/internal/world"
 )
 
-const never = 100 * 365 * 24 * time.Hour
-
 // Config describes one simulated cluster.
 type Config struct {
 	// SlotCount slots are divided into workers of WorkerSlotCount.
 	SlotCount, WorkerSlotCount int
 	// Model supplies the limits and the budgets for extra calls. Its usage
-	// budgets are ignored, so that the run never pauses.
+	// budgets are ignored, and its URLs are replaced by one for each endpoint of Backend.
 	Model      *pb.Model
+	Backend    backend.Settings
 	GetLatency LatencyFunc
 	// TimeScale multiplies every latency.
 	TimeScale float64
@@ -42,25 +43,13 @@ type Outcome struct {
 	WallSeconds float64 `json:"wall_seconds"`
 	// SlotUse is the mean share of slots that were busy.
 	SlotUse float64 `json:"slot_use"`
-	// CallCount includes hedges and predictions.
+	// CallCount counts the calls that the backend accepted, including hedges, predictions and retries.
 	CallCount          int64 `json:"calls"`
 	HedgeCount         int64 `json:"hedges"`
 	HedgeWinCount      int64 `json:"hedge_wins"`
 	PredictionCount    int64 `json:"predictions"`
 	PredictionHitCount int64 `json:"prediction_hits"`
-}
-
-type simulatedCall struct {
-	dispatch.Assignment
-	world.AgentStep
-	worker                *simulatedWorker
-	arrivalTime, latency  time.Duration
-	unconfirmed, finished bool
-}
-
-type simulatedWorker struct {
-	freeSlotCount int
-	waiting       []*simulatedCall
+	backend.Counters
 }
 
 type event struct {
@@ -78,10 +67,16 @@ type simulation struct {
 
 	workers []simulatedWorker // by WorkerID
 	// calls holds the calls that are running or unconfirmed.
-	calls     map[dispatch.CallID]*simulatedCall
-	responses eventHeap
-	commits   []event // in time order
-	report    pb.CallReport
+	calls             map[dispatch.CallID]*simulatedCall
+	endpoints         backend.Backend
+	random            *rand.Rand
+	requests          eventHeap
+	timeouts, commits []event // in time order
+	acceptedCallCount int64
+
+	// Reused to avoid allocations.
+	report   pb.CallReport
+	answered []*simulatedCall
 }
 
 // Simulate runs the whole trace. Equal arguments give equal outcomes.
@@ -92,18 +87,26 @@ func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcom
 		if eventCount%4096 == 0 && ctx.Err() != nil {
 			return Outcome{}, ctx.Err()
 		}
-		nextTime := simulation.executeDecisions()
-		if nextTime >= never {
+		nextTime, err := simulation.executeDecisions()
+		if err != nil {
+			return Outcome{}, err
+		}
+		if nextTime >= backend.Never {
 			return Outcome{}, errors.New("the simulated run does not complete within 100 years")
 		}
 		busyTime += float64(simulation.dispatcher.GetStatistics().BusySlotCount) * float64(nextTime-simulation.now)
 		simulation.advanceTime(nextTime)
 	}
 	statistics := simulation.run.GetStatistics()
+	var counters backend.Counters
+	for _, endpoint := range simulation.endpoints {
+		counters.Add(endpoint.Counters)
+	}
 	return Outcome{
+		Counters:    counters,
 		WallSeconds: simulation.now.Seconds(),
 		SlotUse:     busyTime / float64(config.SlotCount) / float64(max(simulation.now, 1)),
-		CallCount:   statistics.StartedCallCount, HedgeCount: statistics.HedgeCount,
+		CallCount:   simulation.acceptedCallCount, HedgeCount: statistics.HedgeCount,
 		HedgeWinCount:   statistics.HedgeWinCount,
 		PredictionCount: statistics.PredictionCount, PredictionHitCount: statistics.PredictionHitCount,
 	}, nil
@@ -118,13 +121,17 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	}
 	simulation := &simulation{
 		Config: config, trace: trace, dispatcher: dispatch.New(1), calls: map[dispatch.CallID]*simulatedCall{},
+		endpoints: backend.New(config.Backend, config.TimeScale), random: rand.New(rand.NewPCG(0, 0)),
 		board: scoreboard.New(scoreboard.Config{
 			Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep,
 		}, states),
 	}
 	model := &pb.Model{}
 	proto.Merge(model, config.Model)
-	model.Budget = nil
+	model.Budget, model.Urls = nil, nil
+	for index := range simulation.endpoints {
+		model.Urls = append(model.Urls, fmt.Sprintf("http://endpoint-%d.invalid/step", index+1))
+	}
 	simulation.run = simulation.dispatcher.AddRun(&pb.Run{Spec: &pb.RunSpec{
 		FirstStep: int32(trace.FirstStep), Steps: int32(trace.LastStep), AgentCount: int32(trace.AgentCount),
 		Model: model,
@@ -135,25 +142,21 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 		slotCount := min(remaining, config.WorkerSlotCount)
 		simulation.dispatcher.AddWorker(0,
 			&pb.Announcement{WorkerId: uint64(len(simulation.workers)), SlotCount: int32(slotCount)})
-		simulation.workers = append(simulation.workers, simulatedWorker{freeSlotCount: slotCount})
+		simulation.workers = append(simulation.workers,
+			simulatedWorker{freeSlotCount: slotCount, balancer: make(workerBalancer, len(simulation.endpoints))})
 	}
 	return simulation
 }
 
 // executeDecisions plays the workers' part, and returns the time of the next event.
-func (simulation *simulation) executeDecisions() (nextTime time.Duration) {
+func (simulation *simulation) executeDecisions() (nextTime time.Duration, err error) {
 	decisions := simulation.dispatcher.Decide(simulation.now)
+	if len(decisions.Pauses) > 0 {
+		return 0, fmt.Errorf("with %d slots, the simulated run pauses after %v: %s",
+			simulation.SlotCount, simulation.now.Round(time.Second), decisions.Pauses[0].Cause)
+	}
 	for index := range decisions.Starts {
-		start := &decisions.Starts[index]
-		call := &simulatedCall{
-			Assignment: start.Assignment, AgentStep: start.AgentStep, unconfirmed: start.Predicted,
-			worker: &simulation.workers[start.Worker], arrivalTime: simulation.now + simulation.CallOverhead,
-			latency: time.Duration(float64(simulation.GetLatency(start.AgentStep, start.KeyVariant,
-				simulation.RedrawShare)) * simulation.TimeScale),
-		}
-		simulation.calls[call.Call] = call
-		call.worker.waiting = append(call.worker.waiting, call)
-		simulation.startWaitingCall(call.worker)
+		simulation.assignCall(&decisions.Starts[index])
 	}
 	for _, confirm := range decisions.Confirms {
 		call := simulation.calls[confirm.Call]
@@ -162,69 +165,38 @@ func (simulation *simulation) executeDecisions() (nextTime time.Duration) {
 	}
 	for _, cancel := range decisions.Cancels {
 		// A call may end between the event that cancels it and the next decision.
-		if call := simulation.calls[cancel.Call]; call != nil {
-			delete(simulation.calls, call.Call)
+		if call := simulation.calls[cancel.Call]; call != nil && !call.finished {
 			simulation.finishCall(call, pb.Outcome_OUTCOME_CANCELED)
 		}
+		delete(simulation.calls, cancel.Call)
 	}
 	if len(decisions.LedgerSaves) > 0 {
 		// A reservation is renewed before it runs out, so the latency of its save is left out.
 		simulation.run.HandleLedgerSaved(simulation.run.PrepareLedger())
 	}
 	if len(decisions.Cancels)+len(decisions.LedgerSaves) > 0 {
-		return simulation.now
+		return simulation.now, nil
 	}
 
-	nextTime = never
+	nextTime = simulation.endpoints.GetDeadline()
 	if deadline, ok := simulation.dispatcher.GetDeadline(); ok {
-		nextTime = max(deadline, simulation.now)
+		nextTime = min(nextTime, max(deadline, simulation.now))
 	}
-	for _, events := range [...][]event{simulation.responses, simulation.commits} {
+	for _, events := range [...][]event{simulation.requests, simulation.timeouts, simulation.commits} {
 		if len(events) > 0 {
 			nextTime = min(nextTime, events[0].time)
 		}
 	}
-	return nextTime
+	return nextTime, nil
 }
 
 func (simulation *simulation) advanceTime(now time.Duration) {
 	simulation.now = now
-	for len(simulation.responses) > 0 && simulation.responses[0].time <= now {
-		call := simulation.responses[0].call
-		heap.Pop(&simulation.responses)
-		if !call.finished {
-			simulation.finishCall(call, pb.Outcome_OUTCOME_SUCCEEDED)
-			simulation.saveIfPossible(call)
-		}
-	}
+	simulation.exchangeCalls()
 	for len(simulation.commits) > 0 && simulation.commits[0].time <= now {
 		simulation.commitStep(simulation.commits[0].call.AgentStep)
 		simulation.commits = simulation.commits[1:]
 	}
-}
-
-func (simulation *simulation) startWaitingCall(worker *simulatedWorker) {
-	if worker.freeSlotCount > 0 && len(worker.waiting) > 0 {
-		call := worker.waiting[0]
-		worker.waiting = slices.Delete(worker.waiting, 0, 1)
-		worker.freeSlotCount--
-		simulation.responses.add(event{max(simulation.now, call.arrivalTime) + call.latency, call})
-	}
-}
-
-func (simulation *simulation) finishCall(call *simulatedCall, outcome pb.Outcome) {
-	if call.finished {
-		return
-	}
-	call.finished = true
-	if index := slices.Index(call.worker.waiting, call); index >= 0 {
-		call.worker.waiting = slices.Delete(call.worker.waiting, index, index+1)
-	} else {
-		call.worker.freeSlotCount++
-		simulation.startWaitingCall(call.worker)
-	}
-	simulation.report.CallId, simulation.report.Outcome = uint64(call.Call), outcome
-	simulation.dispatcher.FinishCall(simulation.now, call.Worker, &simulation.report)
 }
 
 func (simulation *simulation) saveIfPossible(call *simulatedCall) {
@@ -255,10 +227,15 @@ func (events *eventHeap) add(added event) {
 	heap.Fix(events, len(*events)-1)
 }
 
-func (events *eventHeap) Len() int           { return len(*events) }
-func (events *eventHeap) Less(i, j int) bool { return (*events)[i].time < (*events)[j].time }
-func (events *eventHeap) Swap(i, j int)      { (*events)[i], (*events)[j] = (*events)[j], (*events)[i] }
-func (events *eventHeap) Push(value any)     { *events = append(*events, value.(event)) }
+func (events *eventHeap) Len() int       { return len(*events) }
+func (events *eventHeap) Swap(i, j int)  { (*events)[i], (*events)[j] = (*events)[j], (*events)[i] }
+func (events *eventHeap) Push(value any) { *events = append(*events, value.(event)) }
+
+// Less keeps simultaneous requests in the order of their assignment.
+func (events *eventHeap) Less(i, j int) bool {
+	first, second := (*events)[i], (*events)[j]
+	return first.time < second.time || first.time == second.time && first.call.Call < second.call.Call
+}
 
 func (events *eventHeap) Pop() any {
 	*events = (*events)[:len(*events)-1]

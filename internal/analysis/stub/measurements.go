@@ -12,16 +12,19 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/world"
 )
 
-// MaxTimingCount bounds the number of timings that one stub process retains.
+// MaxTimingCount bounds the number of timings that one endpoint retains.
 const MaxTimingCount = 4_000_000
 
-// Statistics holds a stub process's options and its counters since it started.
+// Statistics holds an endpoint's options and its counters since its process started.
 type Statistics struct {
 	Options
+	backend.Counters
+	// CallCount includes the rejected calls.
 	CallCount int64 `json:"calls"`
 	// CanceledCount counts the calls whose client disconnected before the response was due.
 	CanceledCount int64 `json:"canceled_calls"`
@@ -66,7 +69,14 @@ func (log *timingLog) swapTimings(lastStep world.Step) []Timing {
 
 // GetStatistics returns the handler's options and counters.
 func (handler *Handler) GetStatistics() Statistics {
-	return Statistics{handler.options, handler.callCount.Load(), handler.canceledCount.Load(), handler.openCount.Load()}
+	statistics := Statistics{
+		Options: handler.options, CallCount: handler.callCount.Load(),
+		CanceledCount: handler.canceledCount.Load(), OpenCount: handler.openCount.Load(),
+	}
+	if handler.endpoint != nil {
+		statistics.Counters = handler.endpoint.getCounters()
+	}
+	return statistics
 }
 
 func (handler *Handler) serveMeasurements(writer http.ResponseWriter, request *http.Request) {
@@ -86,10 +96,10 @@ func (handler *Handler) serveMeasurements(writer http.ResponseWriter, request *h
 	}
 }
 
-// Client reads the measurements of the stub process that serves ModelURL.
+// Client reads the measurements of the endpoint that serves ModelURL.
 type Client struct{ ModelURL string }
 
-// GetStatistics returns the process's options and counters.
+// GetStatistics returns the endpoint's options and counters.
 func (client Client) GetStatistics(ctx context.Context) (statistics Statistics, err error) {
 	err = client.sendRequest(ctx, http.MethodGet, "/statistics", &statistics)
 	return statistics, err

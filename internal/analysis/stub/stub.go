@@ -15,8 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/contexts"
 )
@@ -27,7 +31,7 @@ const (
 	maxCachedTowns  = 16
 )
 
-// Options holds the settings that affect only the timing of responses.
+// Options holds the settings that affect only the timing and the usage of responses.
 type Options struct {
 	// TimeScale multiplies every latency; 0 answers at once.
 	TimeScale float64 `json:"time_scale"`
@@ -35,7 +39,8 @@ type Options struct {
 	// call with a new Idempotency-Key, such as a hedge. It is 0 by default, where
 	// hedging cannot help. Raise it to model a service whose slow calls are due
 	// to load or sampling; see journal/stub-town.md.
-	RedrawShare float64 `json:"redraw_share"`
+	RedrawShare float64          `json:"redraw_share"`
+	Backend     backend.Settings `json:"backend,omitzero"`
 }
 
 // Validate returns the key of the first invalid option and the requirement that it violates.
@@ -46,36 +51,53 @@ func (options Options) Validate() (key string, err error) {
 	if isInRange := 0 <= options.RedrawShare && options.RedrawShare <= 1; !isInRange {
 		return "redraw_share", fmt.Errorf("must be from 0 to 1, got %g", options.RedrawShare)
 	}
+	if key, err := options.Backend.Validate(); err != nil {
+		return "backend." + key, err
+	}
 	return "", nil
 }
 
-// Serve answers requests on listener until ctx is canceled, and then returns nil.
-func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	if key, err := options.Validate(); err != nil {
-		return fmt.Errorf("%s %w", key, err)
+// Serve answers requests until ctx is canceled, and then returns nil.
+// It takes valid options, and one listener for each endpoint of options.Backend.
+func Serve(ctx context.Context, options Options, listeners ...net.Listener) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, handler := range NewHandlers(options) {
+		group.Go(func() error {
+			server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Minute}
+			defer context.AfterFunc(ctx, func() { server.Close() })()
+			if err := server.Serve(listeners[index]); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		})
 	}
-	server := &http.Server{Handler: NewHandler(options), ReadHeaderTimeout: 10 * time.Minute}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return group.Wait()
 }
 
-// Handler treats a POST to any path as a model call. It also serves the
-// requests of a Client.
+// Handler serves one endpoint. It treats a POST to any path as a model call,
+// and also serves the requests of a Client.
 type Handler struct {
 	options Options
 	towns   *lru.Cache[string, *town.Town] // by Outstep-Stub header
 	timings timingLog
+	// endpoint is nil without Options.Backend, so that independent calls share no lock.
+	endpoint *timedEndpoint
 
 	callCount, canceledCount, openCount atomic.Int64
 }
 
-// NewHandler returns a handler for valid options.
-func NewHandler(options Options) *Handler {
+// NewHandlers returns a handler for each endpoint of valid options.
+func NewHandlers(options Options) (handlers []*Handler) {
 	towns, _ := lru.New[string, *town.Town](maxCachedTowns) // fails only for a size below 1
-	return &Handler{options: options, towns: towns}
+	getStartTime := sync.OnceValue(time.Now)
+	for _, model := range backend.New(options.Backend, options.TimeScale) {
+		handler := &Handler{options: options, towns: towns}
+		if !options.Backend.IsZero() {
+			handler.endpoint = newTimedEndpoint(model, getStartTime)
+		}
+		handlers = append(handlers, handler)
+	}
+	return handlers
 }
 
 func (handler *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -100,9 +122,20 @@ func (handler *Handler) serveCall(writer http.ResponseWriter, request *http.Requ
 	// The response is computed first, so that its cost is part of the latency.
 	body := simulatedTown.ComputeResponse(input).AppendJSON(nil)
 	latency := simulatedTown.GetLatency(input.Resident, input.Step, getKeyVariant(request), handler.options.RedrawShare)
-	if !sleepUntil(request.Context(), arrivalTime.Add(time.Duration(float64(latency)*handler.options.TimeScale))) {
+	usage, err := handler.waitForResponse(request.Context(), input.AgentID, arrivalTime, latency)
+	switch {
+	case errors.Is(err, errRejected):
+		if seconds := handler.options.Backend.Limits.RetryAfterSeconds; seconds > 0 {
+			writer.Header().Set("Retry-After", strconv.Itoa(seconds))
+		}
+		http.Error(writer, err.Error(), http.StatusTooManyRequests)
+		return
+	case err != nil:
 		handler.canceledCount.Add(1)
 		panic(http.ErrAbortHandler) // returning would send an empty 200 response
+	case usage != nil:
+		encoded, _ := json.Marshal(usage, json.Deterministic(true)) // fails only on NaN
+		body = fmt.Appendf(bytes.TrimSuffix(body, []byte("}")), `,"usage":%s}`, encoded)
 	}
 	handler.timings.recordCall(input, arrivalTime)
 	writer.Header().Set("Content-Type", "application/json")
@@ -142,11 +175,17 @@ func getKeyVariant(request *http.Request) uint64 {
 	return variant
 }
 
-// sleepUntil returns false if ctx is canceled before deadline.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	delay := time.Until(deadline)
-	if delay <= 0 {
-		return true
+// waitForResponse has the results of timedEndpoint.executeCall.
+func (handler *Handler) waitForResponse(
+	ctx context.Context, agentID string, arrivalTime time.Time, latency time.Duration,
+) (usage map[string]float64, err error) {
+	if handler.endpoint != nil {
+		call := &backend.Call{PrefixKey: xxhash.Sum64String(agentID), Latency: latency}
+		return handler.endpoint.executeCall(ctx, call)
 	}
-	return contexts.Sleep(ctx, delay)
+	delay := time.Duration(float64(latency)*handler.options.TimeScale) - time.Since(arrivalTime)
+	if delay > 0 && !contexts.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
+	return nil, nil
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func startStub(t testing.TB, options Options) Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	result := make(chan error)
-	go func() { result <- Serve(t.Context(), listener, options) }()
+	go func() { result <- Serve(t.Context(), options, listener) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 	return Client{"http://" + listener.Addr().String() + "/step"}
 }
@@ -91,7 +92,7 @@ func TestStubCountsCanceledCalls(t *testing.T) {
 	waitForStatistics := func(expected Statistics) {
 		require.Eventually(t, func() bool {
 			actual, err := stub.GetStatistics(t.Context())
-			return err == nil && actual == expected
+			return err == nil && reflect.DeepEqual(expected, actual)
 		}, time.Minute, time.Millisecond)
 	}
 	ctx, cancel := context.WithCancel(t.Context())

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"reflect"
 
 	"outstep/internal/analysis/baseline"
 	"outstep/internal/analysis/stub"
@@ -72,7 +73,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report.CallCount = after.CallCount - before.CallCount
+	report.RejectionCount = after.RejectionCount - before.RejectionCount
+	report.HitCount, report.MissCount = after.HitCount-before.HitCount, after.MissCount-before.MissCount
+	report.CallCount = after.CallCount - before.CallCount - report.RejectionCount
 	report.CanceledCallCount = after.CanceledCount - before.CanceledCount
 	report.DuplicateCallCount = report.CallCount - int64(report.AgentCount*report.StepCount)
 	if report.DuplicateCallCount < 0 {
@@ -95,11 +98,12 @@ func sumStubStatistics(ctx context.Context, urls []string) (total stub.Statistic
 		if err != nil {
 			return total, fmt.Errorf("read stub statistics: %w", err)
 		}
-		if index > 0 && statistics.Options != total.Options {
+		if index > 0 && !reflect.DeepEqual(statistics.Options, total.Options) {
 			return total, fmt.Errorf("stubs have different options: %+v and %+v", total.Options, statistics.Options)
 		}
 		total.Options = statistics.Options
 		total.CallCount += statistics.CallCount
+		total.Add(statistics.Counters)
 		total.CanceledCount += statistics.CanceledCount
 	}
 	return total, nil

@@ -63,7 +63,7 @@ func (target *memoryTarget) ScanRecords(_ context.Context, _ world.Step, visit f
 }
 
 func runInMemory(t *testing.T, corrupt func([]world.Record) []world.Record) (*Report, error) {
-	service := stub.NewHandler(stub.Options{TimeScale: 0.0001})
+	service := stub.NewHandlers(stub.Options{TimeScale: 0.0001})[0]
 	server := httptest.NewServer(service)
 	defer server.Close()
 	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "steps=5", "agents.generate.count=20")

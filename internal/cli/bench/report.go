@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub"
 )
 
@@ -45,6 +46,7 @@ type Report struct {
 	// DuplicateCallCount counts the calls beyond one per agent step, hedges and discarded predictions included.
 	DuplicateCallCount int64 `json:"duplicate_calls"`
 	CanceledCallCount  int64 `json:"canceled_calls"`
+	backend.Counters
 
 	Resources       []ResourceUsage `json:"resources"`
 	DispatchLatency Distribution    `json:"dispatch_latency,omitzero"`

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sys/unix"
 
 	"outstep/internal/analysis/stub"
@@ -52,6 +53,7 @@ type Cluster struct {
 	GeneratedToken string
 
 	config    Config
+	stubURLs  []string
 	directory *directory
 	ports     portReservations
 	pipe      *parentPipe
@@ -147,19 +149,33 @@ func (cluster *Cluster) startServers() error {
 	return nil
 }
 
-// StartStubs adds stubCount stub services and waits until they accept connections.
+// StartStubs adds stubCount stub processes and waits until they accept connections. With
+// options.Backend it adds at most one, which serves every endpoint, since more would multiply the capacity.
 func (cluster *Cluster) StartStubs(ctx context.Context, stubCount int, options stub.Options) error {
+	if !options.Backend.IsZero() {
+		stubCount = min(stubCount, 1)
+	}
+	backend, err := json.Marshal(options.Backend)
+	if err != nil {
+		return err
+	}
 	group := &processGroup{maxFailedCount: stubCount - 1, fail: cluster.fail}
 	for range stubCount {
-		endpoint, err := cluster.ports.reserve(freeLoopbackAddress)
-		if err != nil {
-			return err
-		}
-		process := cluster.newProcess(fmt.Sprint("stub-", len(cluster.Stubs)+1), group, []string{
-			"stub", "--listen", endpoint.listenAddress,
+		arguments := []string{
+			"stub", "--backend", string(backend),
 			"--time-scale", fmt.Sprint(options.TimeScale), "--redraw-share", fmt.Sprint(options.RedrawShare),
-		})
-		process.Address = endpoint.dialAddress
+		}
+		var lastAddress string // the stub listens on it after all others
+		for range options.Backend.CountEndpoints() {
+			endpoint, err := cluster.ports.reserve(freeLoopbackAddress)
+			if err != nil {
+				return err
+			}
+			arguments, lastAddress = append(arguments, "--listen", endpoint.listenAddress), endpoint.dialAddress
+			cluster.stubURLs = append(cluster.stubURLs, "http://"+lastAddress+"/step")
+		}
+		process := cluster.newProcess(fmt.Sprint("stub-", len(cluster.Stubs)+1), group, arguments)
+		process.Address = lastAddress
 		cluster.Stubs = append(cluster.Stubs, process)
 		if err := process.Restart(); err != nil {
 			return err
@@ -217,13 +233,8 @@ func (cluster *Cluster) GetServerAddresses() (addresses []string) {
 	return addresses
 }
 
-// GetStubURLs returns the model URL of each stub service.
-func (cluster *Cluster) GetStubURLs() (urls []string) {
-	for _, process := range cluster.Stubs {
-		urls = append(urls, "http://"+process.Address+"/step")
-	}
-	return urls
-}
+// GetStubURLs returns the model URL of each endpoint of each stub.
+func (cluster *Cluster) GetStubURLs() []string { return slices.Clone(cluster.stubURLs) }
 
 // GetLogDirectory returns the directory that holds one log file for each process.
 func (cluster *Cluster) GetLogDirectory() string {

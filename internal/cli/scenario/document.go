@@ -120,7 +120,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		model.Stub = town.FormatHeader(spec.GetRules(), document.Model.Stub.Settings)
 	}
 	return &Scenario{
-		Spec: spec, From: document.From,
+		Spec: spec, From: document.From, Backend: document.Model.Stub.Backend,
 		TimeScale: document.Model.Stub.TimeScale, RedrawShare: document.Model.Stub.RedrawShare,
 	}, nil
 }

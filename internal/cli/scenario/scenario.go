@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -23,8 +24,9 @@ type Scenario struct {
 	// Agents is in id order, with Public and Private never nil. It is empty with From.
 	Agents []world.Agent
 	From   *Origin
-	// TimeScale and RedrawShare configure a stub process that is started for the run.
+	// TimeScale, RedrawShare and Backend configure a stub process that is started for the run.
 	TimeScale, RedrawShare float64
+	Backend                backend.Settings
 	// IsOverriddenByKey has the dotted path of each given value, except for sections with keys.
 	IsOverriddenByKey map[string]bool
 }

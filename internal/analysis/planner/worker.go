@@ -1,0 +1,136 @@
+package planner
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/analysis/backend"
+	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
+)
+
+type simulatedCall struct {
+	dispatch.Assignment
+	world.AgentStep
+	worker *simulatedWorker
+	// arrivalTime is when the task reaches the worker.
+	arrivalTime time.Duration
+	request     backend.Call
+	// endpointIndex is valid if isSent.
+	endpointIndex                 int
+	unconfirmed, isSent, finished bool
+}
+
+type simulatedWorker struct {
+	freeSlotCount int
+	waiting       []*simulatedCall
+	balancer      workerBalancer
+}
+
+func (simulation *simulation) assignCall(start *dispatch.Start) {
+	call := &simulatedCall{
+		Assignment: start.Assignment, AgentStep: start.AgentStep, unconfirmed: start.Predicted,
+		worker: &simulation.workers[start.Worker], arrivalTime: simulation.now + simulation.CallOverhead,
+	}
+	call.request = backend.Call{
+		PrefixKey: uint64(start.Agent), Owner: call,
+		Latency: simulation.GetLatency(start.AgentStep, start.KeyVariant, simulation.RedrawShare),
+	}
+	simulation.calls[call.Call] = call
+	call.worker.waiting = append(call.worker.waiting, call)
+	simulation.startWaitingCall(call.worker)
+}
+
+func (simulation *simulation) startWaitingCall(worker *simulatedWorker) {
+	if worker.freeSlotCount > 0 && len(worker.waiting) > 0 {
+		call := worker.waiting[0]
+		worker.waiting = slices.Delete(worker.waiting, 0, 1)
+		worker.freeSlotCount--
+		simulation.requests.add(event{max(simulation.now, call.arrivalTime), call})
+	}
+}
+
+// exchangeCalls delivers the responses, timeouts and requests that are due.
+func (simulation *simulation) exchangeCalls() {
+	answered := simulation.answered[:0]
+	simulation.endpoints.AdvanceTime(simulation.now, func(request *backend.Call) {
+		answered = append(answered, request.Owner.(*simulatedCall))
+	})
+	simulation.answered = answered
+	for _, call := range answered {
+		simulation.finishCall(call, pb.Outcome_OUTCOME_SUCCEEDED)
+	}
+	for ; len(simulation.timeouts) > 0; simulation.timeouts = simulation.timeouts[1:] {
+		if timeout := simulation.timeouts[0]; !timeout.call.finished {
+			if timeout.time > simulation.now {
+				break
+			}
+			simulation.finishCall(timeout.call, pb.Outcome_OUTCOME_FAILED)
+		}
+	}
+	for len(simulation.requests) > 0 && simulation.requests[0].time <= simulation.now {
+		call := simulation.requests[0].call
+		if heap.Pop(&simulation.requests); !call.finished {
+			simulation.sendRequest(call)
+		}
+	}
+}
+
+func (simulation *simulation) sendRequest(call *simulatedCall) {
+	call.isSent, call.endpointIndex = true, call.worker.balancer.acquireEndpoint(simulation.now, simulation.random)
+	if !simulation.endpoints[call.endpointIndex].SubmitCall(&call.request) {
+		simulation.finishCall(call, pb.Outcome_OUTCOME_REJECTED)
+		return
+	}
+	simulation.acceptedCallCount++
+	simulation.timeouts = append(simulation.timeouts,
+		event{simulation.now + simulation.Model.GetTimeout().AsDuration(), call})
+}
+
+// finishCall frees the slot of an unfinished call and reports its outcome.
+func (simulation *simulation) finishCall(call *simulatedCall, outcome pb.Outcome) {
+	call.finished = true
+	worker, report := call.worker, simulation.buildReport(call, outcome)
+	if call.isSent {
+		simulation.endpoints[call.endpointIndex].AbandonCall(&call.request)
+		worker.balancer.releaseEndpoint(simulation.now, call.endpointIndex, report)
+	}
+	if index := slices.Index(worker.waiting, call); index >= 0 {
+		worker.waiting = slices.Delete(worker.waiting, index, index+1)
+	} else {
+		worker.freeSlotCount++
+	}
+	simulation.dispatcher.FinishCall(simulation.now, call.Worker, report)
+	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+		simulation.saveIfPossible(call)
+	} else {
+		delete(simulation.calls, call.Call)
+		// A worker returns its waiting tasks when a call fails.
+		for outcome != pb.Outcome_OUTCOME_CANCELED && len(worker.waiting) > 0 {
+			simulation.finishCall(worker.waiting[0], pb.Outcome_OUTCOME_CANCELED)
+		}
+	}
+	simulation.startWaitingCall(worker)
+}
+
+// buildReport returns a report that is valid until its next invocation.
+func (simulation *simulation) buildReport(call *simulatedCall, outcome pb.Outcome) *pb.CallReport {
+	simulation.report = pb.CallReport{CallId: uint64(call.Call), Outcome: outcome, Unbilled: !call.isSent}
+	report := &simulation.report
+	switch outcome {
+	case pb.Outcome_OUTCOME_SUCCEEDED:
+		report.Usage = simulation.endpoints[call.endpointIndex].GetUsage(&call.request)
+	case pb.Outcome_OUTCOME_FAILED:
+		report.Error = "no response within model.timeout"
+	case pb.Outcome_OUTCOME_REJECTED:
+		report.Error = "status 429"
+		if seconds := simulation.Backend.Limits.RetryAfterSeconds; seconds > 0 {
+			report.RetryAfter = &durationpb.Duration{Seconds: int64(seconds)}
+		}
+	}
+	return report
+}
