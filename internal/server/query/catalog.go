@@ -16,6 +16,13 @@ import (
 // idTransferTimeout covers the ids of world.MaxAgentCount agents.
 const idTransferTimeout = 20 * time.Second
 
+// GetRun is a linearizable lookup of a name.
+func (cluster *Cluster) GetRun(ctx context.Context, name string) (*pb.Run, error) {
+	return readShard(ctx, cluster, 0, 0, func(ctx context.Context, reader shardReader) (*pb.Run, error) {
+		return reader.GetRun(ctx, &pb.GetRunRequest{Name: name})
+	})
+}
+
 // ListRuns returns the visible runs.
 func (cluster *Cluster) ListRuns(ctx context.Context) ([]*pb.Run, error) {
 	return readShard(ctx, cluster, 0, 0, func(ctx context.Context, reader shardReader) ([]*pb.Run, error) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc/silence"
 	"outstep/internal/world"
 )
 
@@ -24,7 +25,6 @@ const (
 )
 
 var (
-	errScanSilent     = status.Error(codes.Unavailable, "the replica stopped sending records")
 	errScanEnded      = status.Error(codes.Unavailable, "the replica ended the scan before last_step")
 	errScanRewound    = status.Error(codes.Unavailable, "the run was rewound during the scan")
 	errScanSuperseded = status.Error(codes.Unavailable, "another replica answered first")
@@ -156,6 +156,8 @@ func startScanStream(ctx context.Context, reader shardReader, request *pb.ScanRe
 }
 
 func (stream *scanStream) receiveBatch(ctx context.Context, timeout time.Duration) error {
+	ctx, _, cancel := silence.WithTimeout(ctx, timeout)
+	defer cancel()
 	select {
 	case batch, isOpen := <-stream.batches:
 		if !isOpen {
@@ -163,9 +165,7 @@ func (stream *scanStream) receiveBatch(ctx context.Context, timeout time.Duratio
 		}
 		stream.batch, stream.rewindGeneration = batch.GetRecords(), batch.GetGeneration()
 		return nil
-	case <-time.After(timeout):
-		return errScanSilent
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/silence"
-	"outstep/internal/world"
 )
 
 // followSilenceTimeout is three heartbeats of an idle Follow stream.
@@ -33,11 +32,4 @@ func (cluster *Cluster) FollowShard(
 		}
 	}
 	return cmp.Or(context.Cause(ctx), err)
-}
-
-// GetShardLineage is a linearizable read of one shard's progress, with its lineage.
-func (cluster *Cluster) GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error) {
-	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
-		return reader.GetProgress(ctx, &pb.GetProgressRequest{Run: newShardRun(shard, uid), IncludeLineage: true})
-	})
 }

@@ -42,6 +42,13 @@ func (cluster *Cluster) GetShardProgress(ctx context.Context, shard int, uid wor
 	return cluster.readProgress(ctx, shard, uid, 0, 0)
 }
 
+// GetShardLineage is a linearizable read of one shard's progress, with its lineage.
+func (cluster *Cluster) GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error) {
+	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
+		return reader.GetProgress(ctx, &pb.GetProgressRequest{Run: newShardRun(shard, uid), IncludeLineage: true})
+	})
+}
+
 func (cluster *Cluster) readProgress(
 	ctx context.Context, shard int, uid world.RunUID, step world.Step, wait time.Duration,
 ) (*pb.Progress, error) {
