@@ -40,8 +40,13 @@ Raft heartbeats shared a stream with entries, and everything between two servers
 there is no election, and the whole test takes 5.3 s.
 
 Separate streams on one connection were not tried: HTTP/2 interleaves frames, but not the bytes already in socket buffers. The price
-is two descriptors a worker, and that probes no longer share the fate of the data. If only the bulk connection is lost silently, as
-when a firewall forgets one flow, it takes the keepalive's 12 s to notice, where the probe took 2.25 s. For Raft the same gap would
+is two descriptors a worker, and that probes no longer share the fate of the data. If only the bulk connection was lost silently, as
+when a firewall forgets one flow, it took the keepalive's 12 s to notice, where the probe had taken 2.25 s. So a late call whose node
+answers the probe now pings its own connection too, which restores 2.25 s. A ping waits behind the data being sent, and a fixed
+timeout would close every connection of a slow link before one large record had crossed it. The timeout therefore doubles with each
+failure. A shorter keepalive was not tried: it would wake every idle worker several times a second.
+
+For Raft the same gap would
 let a leader that cannot deliver entries lead forever, so heartbeats fall back behind the entries after 5 s without an answer.
 
 ## File descriptors

@@ -59,6 +59,18 @@ func TestFollowLeader_RelaysAroundASilentPathAndStaysThere(t *testing.T) {
 	}
 }
 
+// The bulk connection is opened after the one that carries probes. Its keepalive alone would need 12 s.
+func TestFollowLeader_ReplacesASilentSocketOfAnAnsweringNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	links := cluster.startWorker(1)
+	receiveLink(t, links, 1, false)
+	cluster.getProxy(workerID, 1).DropNewestConnection()
+	dropTime := time.Now()
+	receiveLink(t, links, 1, false)
+	require.Less(t, time.Since(dropTime), 10*time.Second)
+}
+
 func TestFollowLeader_ReachesALeaderThatIsNotListed(t *testing.T) {
 	t.Parallel()
 	receiveLink(t, startCluster(t, 3).startWorker(3), 1, true)

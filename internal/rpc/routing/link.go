@@ -34,6 +34,8 @@ type Link struct {
 
 	probeTimer        *silence.Timer
 	isResponsePending atomic.Bool
+	// method is that of the latest call, or nil.
+	method atomic.Pointer[string]
 }
 
 // openLink must be followed by Fail.
@@ -67,6 +69,7 @@ func (link *Link) String() string {
 
 // Invoke implements grpc.ClientConnInterface.
 func (link *Link) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	link.method.Store(&method)
 	return link.path.server.connection.Invoke(ctx, method, request, response, options...)
 }
 
@@ -74,6 +77,7 @@ func (link *Link) Invoke(ctx context.Context, method string, request, response a
 func (link *Link) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
+	link.method.Store(&method)
 	return link.path.server.connection.NewStream(ctx, description, method, options...)
 }
 
@@ -92,9 +96,14 @@ func (link *Link) handleDelay() {
 	if known.path != link.path || time.Since(known.answerTime) >= pathValidity {
 		link.verifyPath()
 	}
-	if link.ctx.Err() == nil && link.isResponsePending.Load() {
-		link.probeTimer.Reset()
+	if link.ctx.Err() != nil || !link.isResponsePending.Load() {
+		return
 	}
+	// The node is up, but the probe says nothing about the call's own TCP connection.
+	if method := link.method.Load(); method != nil {
+		link.path.server.connection.CheckSocket(*method)
+	}
+	link.probeTimer.Reset()
 }
 
 // verifyPath fails the link unless its path answers.

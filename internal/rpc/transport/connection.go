@@ -44,7 +44,13 @@ var trafficClasses = map[string]trafficClass{
 // and reestablished after any failure.
 type Connection struct {
 	// channels is indexed by trafficClass.
-	channels []*grpc.ClientConn
+	channels []*channel
+}
+
+// channel has one TCP connection at a time.
+type channel struct {
+	*grpc.ClientConn
+	monitor socketMonitor
 }
 
 // Invoke implements grpc.ClientConnInterface.
@@ -61,26 +67,32 @@ func (connection *Connection) NewStream(
 	return connection.selectChannel(method).NewStream(ctx, description, method, options...)
 }
 
-func (connection *Connection) selectChannel(method string) *grpc.ClientConn {
+func (connection *Connection) selectChannel(method string) *channel {
 	class, control := trafficClasses[method], connection.channels[controlClass]
 	if int(class) >= len(connection.channels) {
 		return control
 	}
 	channel := connection.channels[class]
 	if control.GetState() == connectivity.Ready {
-		endBackoff(channel)
+		channel.endBackoff()
 	}
 	return channel
+}
+
+// CheckSocket replaces the TCP connection that carries method unless it answers soon. It does not block. It is for
+// a caller whose response is late although the server is up, as when a firewall has dropped one flow.
+func (connection *Connection) CheckSocket(method string) {
+	connection.selectChannel(method).monitor.startCheck()
 }
 
 // Reconnect ends the backoff of failed TCP connections, for a caller that knows the server to be up.
 func (connection *Connection) Reconnect() {
 	for _, channel := range connection.channels {
-		endBackoff(channel)
+		channel.endBackoff()
 	}
 }
 
-func endBackoff(channel *grpc.ClientConn) {
+func (channel *channel) endBackoff() {
 	// ResetConnectBackoff reads a map without a lock. A channel writes that map only before its first attempt.
 	if channel.GetState() == connectivity.TransientFailure {
 		channel.ResetConnectBackoff()

@@ -72,17 +72,20 @@ func Dial(address string, security Security, protocol Protocol) (*Connection, er
 
 func newChannel(
 	address string, encryption credentials.TransportCredentials, headers requestHeaders,
-) (channel *grpc.ClientConn, err error) {
-	ping := func() { _ = channel.Invoke(context.Background(), pingMethod, &emptypb.Empty{}, &emptypb.Empty{}) }
+) (created *channel, err error) {
+	created = &channel{}
+	created.monitor.sendPing = func() {
+		_ = created.Invoke(context.Background(), pingMethod, &emptypb.Empty{}, &emptypb.Empty{})
+	}
 	dialSocket := func(ctx context.Context, _ string) (net.Conn, error) {
 		socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
 		}
-		return monitorSocket(socket, ping), nil
+		return created.monitor.wrapSocket(socket), nil
 	}
 	// With passthrough, each connection attempt resolves the name again, so a server can move.
-	return grpc.NewClient("passthrough:///"+address,
+	created.ClientConn, err = grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(encryption),
 		grpc.WithPerRPCCredentials(headers),
 		grpc.WithContextDialer(dialSocket), // also bypasses proxies, which are meant for model calls
@@ -92,6 +95,7 @@ func newChannel(
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 	)
+	return created, err
 }
 
 type requestHeaders map[string]string

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"sync"
 	"time"
 
 	"outstep/internal/rpc/silence"
@@ -13,23 +14,78 @@ const (
 	pingTimeout = 5 * time.Second
 	// No server implements pingMethod. The refusal shows that it is alive.
 	pingMethod = "/outstep.v1.Transport/Ping"
+
+	// minCheckTimeout is the timeout of a check, unless one has failed within checkFailureExpiry.
+	minCheckTimeout    = 1500 * time.Millisecond
+	checkFailureExpiry = 30 * time.Second
+	// minCheckInterval limits the pings that many late calls cause on one socket.
+	minCheckInterval = 500 * time.Millisecond
 )
 
-// monitoredSocket closes itself when its peer is silent. It replaces gRPC's keepalive, which compares wall-clock
-// times and so closes healthy connections after the clock is set back.
-type monitoredSocket struct {
-	net.Conn
-	// closeTimer starts with the ping, so a freeze of this process before the ping does not count.
-	pingTimer, closeTimer *silence.Timer
+// socketMonitor closes each socket of one channel when its peer is silent. It replaces gRPC's keepalive, which
+// compares wall-clock times and so closes healthy connections after the clock is set back.
+type socketMonitor struct {
+	sendPing func()
+
+	mutex  sync.Mutex
+	socket net.Conn // the latest, or nil
+	// checkTimer is not nil from the start of a check until it fails or a read returns.
+	checkTimer             *silence.Timer
+	checkTime, failureTime time.Time
+	// failedTimeout is the timeout of the check that failed at failureTime.
+	failedTimeout time.Duration
 }
 
-func monitorSocket(socket net.Conn, ping func()) net.Conn {
+func (monitor *socketMonitor) wrapSocket(socket net.Conn) net.Conn {
 	closeTimer := silence.NewTimer(pingTimeout, func() { socket.Close() })
 	pingTimer := silence.NewTimer(pingDelay, func() {
 		closeTimer.Reset()
-		ping()
+		monitor.sendPing()
 	})
-	return &monitoredSocket{Conn: socket, pingTimer: pingTimer, closeTimer: closeTimer}
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.socket = socket
+	return &monitoredSocket{Conn: socket, monitor: monitor, pingTimer: pingTimer, closeTimer: closeTimer}
+}
+
+// startCheck pings at once, and closes the socket unless any byte arrives within a short timeout.
+//
+// On a slow link the ping waits behind the data that is being sent, and the peer may have nothing to say meanwhile.
+// Each failure therefore doubles the timeout, so that the data gets through on a later socket.
+func (monitor *socketMonitor) startCheck() {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	socket, timeout := monitor.socket, minCheckTimeout
+	if socket == nil || monitor.checkTimer != nil || time.Since(monitor.checkTime) < minCheckInterval {
+		return
+	}
+	if time.Since(monitor.failureTime) < checkFailureExpiry {
+		timeout = 2 * monitor.failedTimeout
+	}
+	monitor.checkTime, monitor.checkTimer = time.Now(), silence.NewTimer(timeout, func() {
+		defer socket.Close()
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		monitor.checkTimer, monitor.failureTime, monitor.failedTimeout = nil, time.Now(), timeout
+	})
+	monitor.checkTimer.Reset()
+	go monitor.sendPing()
+}
+
+func (monitor *socketMonitor) endCheck() {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if monitor.checkTimer != nil {
+		monitor.checkTimer.Stop()
+		monitor.checkTimer = nil
+	}
+}
+
+type monitoredSocket struct {
+	net.Conn
+	monitor *socketMonitor
+	// closeTimer starts with the ping, so a freeze of this process before the ping does not count.
+	pingTimer, closeTimer *silence.Timer
 }
 
 // Read is always pending on an open gRPC connection.
@@ -38,5 +94,6 @@ func (socket *monitoredSocket) Read(buffer []byte) (int, error) {
 	size, err := socket.Conn.Read(buffer)
 	socket.pingTimer.Stop()
 	socket.closeTimer.Stop()
+	socket.monitor.endCheck()
 	return size, err
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,13 +18,34 @@ func TestMonitoredSocket_ClosesAtTheFirstUnansweredPing(t *testing.T) {
 			answers <- []byte("a")
 		}
 		close(answers)
-		connection := monitorSocket(local, func() {
+		monitor := &socketMonitor{sendPing: func() {
 			if answer, ok := <-answers; ok {
 				_, _ = peer.Write(answer)
 			}
-		})
-		received, err := io.ReadAll(connection)
+		}}
+		received, err := io.ReadAll(monitor.wrapSocket(local))
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 		require.Equal(t, "aaa", string(received))
+	})
+}
+
+func TestSocketCheck_DoublesItsTimeoutUntilASlowPeerPasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const answerDelay = 5 * time.Second
+		monitor := &socketMonitor{sendPing: func() {}}
+		measureRead := func() time.Duration {
+			local, peer := net.Pipe()
+			socket, startTime := monitor.wrapSocket(local), time.Now()
+			defer time.AfterFunc(answerDelay, func() { _, _ = peer.Write([]byte("a")) }).Stop()
+			monitor.startCheck()
+			time.AfterFunc(time.Second, monitor.startCheck) // A repeated check must not extend the timeout.
+			_, _ = socket.Read(make([]byte, 1))
+			return time.Since(startTime)
+		}
+		for _, expected := range []time.Duration{minCheckTimeout, 2 * minCheckTimeout, answerDelay, answerDelay} {
+			require.Equal(t, expected, measureRead())
+		}
+		time.Sleep(checkFailureExpiry)
+		require.Equal(t, minCheckTimeout, measureRead())
 	})
 }
