@@ -12,14 +12,14 @@ has to serve first start, restart and rebuild, so the server must work out by it
 built, because writing it out showed how much surrounds it.
 
 - The membership must be stored with a state machine that is not synced, and shipped with checkpoints.
-- Founding needs its own agreement on three disk ids, which has to survive a crash half way.
-- With two suspects there is no quorum to commit a change, so a third protocol must rewrite the membership outside Raft.
+- Bootstrapping needs its own agreement on three disk ids, which has to survive a crash half way.
+- With two recovering replicas there is no quorum to commit a change, so a third protocol must rewrite the membership outside Raft.
 - It is no more available. Removing the old id needs two of three votes, which means both other replicas.
 
 **2. Fixed membership, and recovery by asking both peers.** Chosen. This is the idea of recovery in Viewstamped Replication.
 With three replicas, every forgotten promise went to one of the two peers. Their highest term bounds the forgotten votes, and
-the more up-to-date of their logs bounds the forgotten acknowledgments. One rule, "vote only for a log that reaches this floor",
-also elects the greatest log among several suspects, and founds a cluster when all logs are empty. `recovery.go` has under 200 lines.
+the more up-to-date of their logs bounds the forgotten acknowledgments. One rule, "vote only for a log that reaches this target",
+also elects the greatest log among several recovering replicas, and bootstraps a cluster when all logs are empty. `recovery.go` has under 200 lines.
 
 ## What option 2 needs
 
@@ -28,13 +28,13 @@ also elects the greatest log among several suspects, and founds a cluster when a
 | A vote of the old process arrives after the peers have answered. | Each process has a random boot id, and a peer accepts one boot at a time. A wiped disk has no counter to order boots by, so a boot proves that it is the latest by echoing a fresh challenge. |
 | The leader still believes that the follower has index 100. | On each new boot it removes and adds the follower in its own tracker only. Forcing an election also works, but moves the coordinator. |
 | After a restore of all replicas, terms are reused for different entries. | A new epoch puts a random 28-bit tag into the term. The term of entry 1 then doubles as the cluster id, agreed by Raft itself. |
-| Three wiped replicas in a larger cluster look like a new shard. | Every server stores which shards it has heard of, and founding needs a report from every server. |
+| Three wiped replicas in a larger cluster look like a new shard. | Every server stores which shards it has heard of, and bootstrapping needs a report from every server. |
 
 ## Detecting a rollback
 
 A counter of restarts misses a snapshot taken and restored between two restarts. The last acknowledged (term, index) misses a
 forgotten vote, and says nothing about a leader. A count of durable writes, sent with every message, covers all three. A
-leader's very last write may never be announced, so for 1.5 s after a start a voter also applies the floor rule.
+leader's very last write may never be announced, so for 1.5 s after a start a voter also applies the rule of the recovery target.
 
 The marker file was first identified by inode and change time, since `cp -a` over an existing file keeps the inode. It gets a new name
 at each start, since `rsync` would skip an unchanged one. But `chown -R`, which Kubernetes runs on a volume, also changes that time, as do
@@ -58,10 +58,10 @@ one, so a marker of the first release, an overwritten one and one on a limited f
   candidate can then win on its peers' votes, crash, and lead the same term again. We hold the request until the fsync.
   Removing that guard changed nothing in 2,000 seeds, probably because proposals only start after an entry of the term is applied.
   It stays, at the price of one fsync per election, and `consensus/core_test.go` checks each request against the disk.
-- The library commits an entry once both followers have synced it, even if the leader has not. That broke the floor argument:
+- The library commits an entry once both followers have synced it, even if the leader has not. That broke the argument for the target:
   C acknowledges an entry and is restored, B reports its log before it receives the entry, and then receives and applies it, and
-  leader A crashes before its fsync. Both floors are below the entry, so C votes for A, which replaces it. No seed found this
-  order; a scripted test reproduces it. The leader now announces no commit index above its own durable log, so its floor covers
+  leader A crashes before its fsync. Both reported logs are below the entry, so C votes for A, which replaces it. No seed found this
+  order; a scripted test reproduces it. The leader now announces no commit index above its own durable log, so its report covers
   every applied entry. It already applied only durable entries, so acknowledgments wait no longer. Asking both peers a second
   time would also work, but adds a round to the protocol.
 - An election timeout drawn inside the library cannot be seeded or cut short. Followers are therefore never ticked, and the core

@@ -25,7 +25,7 @@ type ReplicaRole int32
 
 const (
 	// The disk is empty or may have been rolled back. Takes no part in Raft.
-	ReplicaRole_REPLICA_ROLE_SUSPECT ReplicaRole = 0
+	ReplicaRole_REPLICA_ROLE_RECOVERING ReplicaRole = 0
 	// Has heard from both peers and receives the log.
 	ReplicaRole_REPLICA_ROLE_LEARNER ReplicaRole = 1
 	ReplicaRole_REPLICA_ROLE_VOTER   ReplicaRole = 2
@@ -34,14 +34,14 @@ const (
 // Enum value maps for ReplicaRole.
 var (
 	ReplicaRole_name = map[int32]string{
-		0: "REPLICA_ROLE_SUSPECT",
+		0: "REPLICA_ROLE_RECOVERING",
 		1: "REPLICA_ROLE_LEARNER",
 		2: "REPLICA_ROLE_VOTER",
 	}
 	ReplicaRole_value = map[string]int32{
-		"REPLICA_ROLE_SUSPECT": 0,
-		"REPLICA_ROLE_LEARNER": 1,
-		"REPLICA_ROLE_VOTER":   2,
+		"REPLICA_ROLE_RECOVERING": 0,
+		"REPLICA_ROLE_LEARNER":    1,
+		"REPLICA_ROLE_VOTER":      2,
 	}
 )
 
@@ -72,59 +72,59 @@ func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
 	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{0}
 }
 
-// PeerVerdict is what one replica concludes about another's disk.
-type PeerVerdict int32
+// Admission is the result of one replica's validation of another's disk.
+type Admission int32
 
 const (
-	PeerVerdict_PEER_VERDICT_UNKNOWN     PeerVerdict = 0
-	PeerVerdict_PEER_VERDICT_ADMITTED    PeerVerdict = 1
-	PeerVerdict_PEER_VERDICT_ROLLED_BACK PeerVerdict = 2
-	PeerVerdict_PEER_VERDICT_FOREIGN     PeerVerdict = 3
-	PeerVerdict_PEER_VERDICT_DIVERGED    PeerVerdict = 4
+	Admission_ADMISSION_PENDING       Admission = 0
+	Admission_ADMISSION_GRANTED       Admission = 1
+	Admission_ADMISSION_ROLLED_BACK   Admission = 2
+	Admission_ADMISSION_WRONG_CLUSTER Admission = 3
+	Admission_ADMISSION_DIVERGED      Admission = 4
 )
 
-// Enum value maps for PeerVerdict.
+// Enum value maps for Admission.
 var (
-	PeerVerdict_name = map[int32]string{
-		0: "PEER_VERDICT_UNKNOWN",
-		1: "PEER_VERDICT_ADMITTED",
-		2: "PEER_VERDICT_ROLLED_BACK",
-		3: "PEER_VERDICT_FOREIGN",
-		4: "PEER_VERDICT_DIVERGED",
+	Admission_name = map[int32]string{
+		0: "ADMISSION_PENDING",
+		1: "ADMISSION_GRANTED",
+		2: "ADMISSION_ROLLED_BACK",
+		3: "ADMISSION_WRONG_CLUSTER",
+		4: "ADMISSION_DIVERGED",
 	}
-	PeerVerdict_value = map[string]int32{
-		"PEER_VERDICT_UNKNOWN":     0,
-		"PEER_VERDICT_ADMITTED":    1,
-		"PEER_VERDICT_ROLLED_BACK": 2,
-		"PEER_VERDICT_FOREIGN":     3,
-		"PEER_VERDICT_DIVERGED":    4,
+	Admission_value = map[string]int32{
+		"ADMISSION_PENDING":       0,
+		"ADMISSION_GRANTED":       1,
+		"ADMISSION_ROLLED_BACK":   2,
+		"ADMISSION_WRONG_CLUSTER": 3,
+		"ADMISSION_DIVERGED":      4,
 	}
 )
 
-func (x PeerVerdict) Enum() *PeerVerdict {
-	p := new(PeerVerdict)
+func (x Admission) Enum() *Admission {
+	p := new(Admission)
 	*p = x
 	return p
 }
 
-func (x PeerVerdict) String() string {
+func (x Admission) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (PeerVerdict) Descriptor() protoreflect.EnumDescriptor {
+func (Admission) Descriptor() protoreflect.EnumDescriptor {
 	return file_outstep_v1_replication_proto_enumTypes[1].Descriptor()
 }
 
-func (PeerVerdict) Type() protoreflect.EnumType {
+func (Admission) Type() protoreflect.EnumType {
 	return &file_outstep_v1_replication_proto_enumTypes[1]
 }
 
-func (x PeerVerdict) Number() protoreflect.EnumNumber {
+func (x Admission) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use PeerVerdict.Descriptor instead.
-func (PeerVerdict) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Admission.Descriptor instead.
+func (Admission) EnumDescriptor() ([]byte, []int) {
 	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{1}
 }
 
@@ -328,7 +328,7 @@ type NodeReport struct {
 	// By shard.
 	Routes map[int32]*ShardRoute `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As in NodeRecord.
-	FoundedShards []int32 `protobuf:"varint,2,rep,packed,name=founded_shards,json=foundedShards,proto3" json:"founded_shards,omitempty"`
+	BootstrappedShards []int32 `protobuf:"varint,2,rep,packed,name=bootstrapped_shards,json=bootstrappedShards,proto3" json:"bootstrapped_shards,omitempty"`
 	// By shard, the number of reports that the route has passed through. It is
 	// 0 for a route that comes from the sender's own replica.
 	HopCounts     map[int32]int32 `protobuf:"bytes,3,rep,name=hop_counts,json=hopCounts,proto3" json:"hop_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -373,9 +373,9 @@ func (x *NodeReport) GetRoutes() map[int32]*ShardRoute {
 	return nil
 }
 
-func (x *NodeReport) GetFoundedShards() []int32 {
+func (x *NodeReport) GetBootstrappedShards() []int32 {
 	if x != nil {
-		return x.FoundedShards
+		return x.BootstrappedShards
 	}
 	return nil
 }
@@ -618,13 +618,13 @@ type ReplicaStatus struct {
 	CommitTerm  uint64 `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The term of entry 1 once that is committed, which identifies the cluster.
-	FoundingTerm uint64 `protobuf:"varint,11,opt,name=founding_term,json=foundingTerm,proto3" json:"founding_term,omitempty"`
+	BootstrapTerm uint64 `protobuf:"varint,11,opt,name=bootstrap_term,json=bootstrapTerm,proto3" json:"bootstrap_term,omitempty"`
 	// ReplicaState.sequence when this boot, or its latest recovery, began.
 	BaseSequence uint64 `protobuf:"varint,12,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
 	// About the recipient's boot to_boot.
-	Verdict                 PeerVerdict `protobuf:"varint,13,opt,name=verdict,proto3,enum=outstep.v1.PeerVerdict" json:"verdict,omitempty"`
-	RememberedSequence      uint64      `protobuf:"varint,14,opt,name=remembered_sequence,json=rememberedSequence,proto3" json:"remembered_sequence,omitempty"`
-	StorageDelayNanoseconds int64       `protobuf:"varint,15,opt,name=storage_delay_nanoseconds,json=storageDelayNanoseconds,proto3" json:"storage_delay_nanoseconds,omitempty"`
+	Admission               Admission `protobuf:"varint,13,opt,name=admission,proto3,enum=outstep.v1.Admission" json:"admission,omitempty"`
+	SequenceWatermark       uint64    `protobuf:"varint,14,opt,name=sequence_watermark,json=sequenceWatermark,proto3" json:"sequence_watermark,omitempty"`
+	StorageDelayNanoseconds int64     `protobuf:"varint,15,opt,name=storage_delay_nanoseconds,json=storageDelayNanoseconds,proto3" json:"storage_delay_nanoseconds,omitempty"`
 	// The sender recently gave up leadership because its storage was slow.
 	WasSlow       bool `protobuf:"varint,16,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
 	IsDraining    bool `protobuf:"varint,17,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
@@ -687,7 +687,7 @@ func (x *ReplicaStatus) GetRole() ReplicaRole {
 	if x != nil {
 		return x.Role
 	}
-	return ReplicaRole_REPLICA_ROLE_SUSPECT
+	return ReplicaRole_REPLICA_ROLE_RECOVERING
 }
 
 func (x *ReplicaStatus) GetTerm() uint64 {
@@ -732,9 +732,9 @@ func (x *ReplicaStatus) GetCommitIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetFoundingTerm() uint64 {
+func (x *ReplicaStatus) GetBootstrapTerm() uint64 {
 	if x != nil {
-		return x.FoundingTerm
+		return x.BootstrapTerm
 	}
 	return 0
 }
@@ -746,16 +746,16 @@ func (x *ReplicaStatus) GetBaseSequence() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetVerdict() PeerVerdict {
+func (x *ReplicaStatus) GetAdmission() Admission {
 	if x != nil {
-		return x.Verdict
+		return x.Admission
 	}
-	return PeerVerdict_PEER_VERDICT_UNKNOWN
+	return Admission_ADMISSION_PENDING
 }
 
-func (x *ReplicaStatus) GetRememberedSequence() uint64 {
+func (x *ReplicaStatus) GetSequenceWatermark() uint64 {
 	if x != nil {
-		return x.RememberedSequence
+		return x.SequenceWatermark
 	}
 	return 0
 }
@@ -792,10 +792,10 @@ type ReplicaState struct {
 	LastIndex      uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	IsVoter        bool   `protobuf:"varint,6,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
 	// Grows with every write on which a peer may rely.
-	Sequence uint64        `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Peers    []*PeerMemory `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
+	Sequence uint64           `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Peers    []*PeerWatermark `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Names the state machine's directory. Grows with every installed checkpoint.
-	Generation    uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	StateNumber   uint64 `protobuf:"varint,9,opt,name=state_number,json=stateNumber,proto3" json:"state_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,22 +879,22 @@ func (x *ReplicaState) GetSequence() uint64 {
 	return 0
 }
 
-func (x *ReplicaState) GetPeers() []*PeerMemory {
+func (x *ReplicaState) GetPeers() []*PeerWatermark {
 	if x != nil {
 		return x.Peers
 	}
 	return nil
 }
 
-func (x *ReplicaState) GetGeneration() uint64 {
+func (x *ReplicaState) GetStateNumber() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.StateNumber
 	}
 	return 0
 }
 
-// PeerMemory is the evidence by which a peer's rollback is detected.
-type PeerMemory struct {
+// PeerWatermark is the evidence by which a peer's rollback is detected.
+type PeerWatermark struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The latest boot that passed the check.
@@ -905,20 +905,20 @@ type PeerMemory struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PeerMemory) Reset() {
-	*x = PeerMemory{}
+func (x *PeerWatermark) Reset() {
+	*x = PeerWatermark{}
 	mi := &file_outstep_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PeerMemory) String() string {
+func (x *PeerWatermark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PeerMemory) ProtoMessage() {}
+func (*PeerWatermark) ProtoMessage() {}
 
-func (x *PeerMemory) ProtoReflect() protoreflect.Message {
+func (x *PeerWatermark) ProtoReflect() protoreflect.Message {
 	mi := &file_outstep_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -930,26 +930,26 @@ func (x *PeerMemory) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PeerMemory.ProtoReflect.Descriptor instead.
-func (*PeerMemory) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerWatermark.ProtoReflect.Descriptor instead.
+func (*PeerWatermark) Descriptor() ([]byte, []int) {
 	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *PeerMemory) GetNodeId() uint64 {
+func (x *PeerWatermark) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
-func (x *PeerMemory) GetBoot() uint64 {
+func (x *PeerWatermark) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
 	}
 	return 0
 }
 
-func (x *PeerMemory) GetSequence() uint64 {
+func (x *PeerWatermark) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
@@ -1073,9 +1073,9 @@ type NodeRecord struct {
 	MarkerName     string `protobuf:"bytes,3,opt,name=marker_name,json=markerName,proto3" json:"marker_name,omitempty"`
 	MarkerIdentity string `protobuf:"bytes,4,opt,name=marker_identity,json=markerIdentity,proto3" json:"marker_identity,omitempty"`
 	// The shards, local or not, that are known to have committed an entry. Ascending.
-	FoundedShards []int32 `protobuf:"varint,5,rep,packed,name=founded_shards,json=foundedShards,proto3" json:"founded_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootstrappedShards []int32 `protobuf:"varint,5,rep,packed,name=bootstrapped_shards,json=bootstrappedShards,proto3" json:"bootstrapped_shards,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -1136,9 +1136,9 @@ func (x *NodeRecord) GetMarkerIdentity() string {
 	return ""
 }
 
-func (x *NodeRecord) GetFoundedShards() []int32 {
+func (x *NodeRecord) GetBootstrappedShards() []int32 {
 	if x != nil {
-		return x.FoundedShards
+		return x.BootstrappedShards
 	}
 	return nil
 }
@@ -1425,11 +1425,11 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x121\n" +
 	"\x06layout\x18\x04 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\x05R\x05shard\"\xc6\x02\n" +
+	"\x05shard\x18\x05 \x01(\x05R\x05shard\"\xd0\x02\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
-	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12%\n" +
-	"\x0efounded_shards\x18\x02 \x03(\x05R\rfoundedShards\x12D\n" +
+	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
+	"\x13bootstrapped_shards\x18\x02 \x03(\x05R\x12bootstrappedShards\x12D\n" +
 	"\n" +
 	"hop_counts\x18\x03 \x03(\v2%.outstep.v1.NodeReport.HopCountsEntryR\thopCounts\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
@@ -1460,7 +1460,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"entryTerms\x12\x1d\n" +
 	"\n" +
 	"entry_data\x18\n" +
-	" \x03(\fR\tentryData\"\xdd\x04\n" +
+	" \x03(\fR\tentryData\"\xdf\x04\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1474,15 +1474,15 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\vcommit_term\x18\t \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x18\n" +
-	" \x01(\x04R\vcommitIndex\x12#\n" +
-	"\rfounding_term\x18\v \x01(\x04R\ffoundingTerm\x12#\n" +
-	"\rbase_sequence\x18\f \x01(\x04R\fbaseSequence\x121\n" +
-	"\averdict\x18\r \x01(\x0e2\x17.outstep.v1.PeerVerdictR\averdict\x12/\n" +
-	"\x13remembered_sequence\x18\x0e \x01(\x04R\x12rememberedSequence\x12:\n" +
+	" \x01(\x04R\vcommitIndex\x12%\n" +
+	"\x0ebootstrap_term\x18\v \x01(\x04R\rbootstrapTerm\x12#\n" +
+	"\rbase_sequence\x18\f \x01(\x04R\fbaseSequence\x123\n" +
+	"\tadmission\x18\r \x01(\x0e2\x15.outstep.v1.AdmissionR\tadmission\x12-\n" +
+	"\x12sequence_watermark\x18\x0e \x01(\x04R\x11sequenceWatermark\x12:\n" +
 	"\x19storage_delay_nanoseconds\x18\x0f \x01(\x03R\x17storageDelayNanoseconds\x12\x19\n" +
 	"\bwas_slow\x18\x10 \x01(\bR\awasSlow\x12\x1f\n" +
 	"\vis_draining\x18\x11 \x01(\bR\n" +
-	"isDraining\"\x9b\x02\n" +
+	"isDraining\"\xa1\x02\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1491,13 +1491,10 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x19\n" +
 	"\bis_voter\x18\x06 \x01(\bR\aisVoter\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\x12,\n" +
-	"\x05peers\x18\b \x03(\v2\x16.outstep.v1.PeerMemoryR\x05peers\x12\x1e\n" +
-	"\n" +
-	"generation\x18\t \x01(\x04R\n" +
-	"generation\"U\n" +
-	"\n" +
-	"PeerMemory\x12\x17\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x12/\n" +
+	"\x05peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\x05peers\x12!\n" +
+	"\fstate_number\x18\t \x01(\x04R\vstateNumber\"X\n" +
+	"\rPeerWatermark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"H\n" +
@@ -1506,15 +1503,15 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\rfirst_indexes\x18\x02 \x03(\x04R\ffirstIndexes\"p\n" +
 	"\vLogMetadata\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x121\n" +
-	"\ahistory\x18\x02 \x01(\v2\x17.outstep.v1.TermHistoryR\ahistory\"\xc9\x01\n" +
+	"\ahistory\x18\x02 \x01(\v2\x17.outstep.v1.TermHistoryR\ahistory\"\xd3\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
 	"\x06layout\x18\x02 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x12\x1f\n" +
 	"\vmarker_name\x18\x03 \x01(\tR\n" +
 	"markerName\x12'\n" +
-	"\x0fmarker_identity\x18\x04 \x01(\tR\x0emarkerIdentity\x12%\n" +
-	"\x0efounded_shards\x18\x05 \x03(\x05R\rfoundedShards\"\x92\x01\n" +
+	"\x0fmarker_identity\x18\x04 \x01(\tR\x0emarkerIdentity\x12/\n" +
+	"\x13bootstrapped_shards\x18\x05 \x03(\x05R\x12bootstrappedShards\"\x92\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1535,17 +1532,17 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\tR\aversion*Y\n" +
-	"\vReplicaRole\x12\x18\n" +
-	"\x14REPLICA_ROLE_SUSPECT\x10\x00\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion*\\\n" +
+	"\vReplicaRole\x12\x1b\n" +
+	"\x17REPLICA_ROLE_RECOVERING\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x16\n" +
-	"\x12REPLICA_ROLE_VOTER\x10\x02*\x95\x01\n" +
-	"\vPeerVerdict\x12\x18\n" +
-	"\x14PEER_VERDICT_UNKNOWN\x10\x00\x12\x19\n" +
-	"\x15PEER_VERDICT_ADMITTED\x10\x01\x12\x1c\n" +
-	"\x18PEER_VERDICT_ROLLED_BACK\x10\x02\x12\x18\n" +
-	"\x14PEER_VERDICT_FOREIGN\x10\x03\x12\x19\n" +
-	"\x15PEER_VERDICT_DIVERGED\x10\x04B\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x12REPLICA_ROLE_VOTER\x10\x02*\x89\x01\n" +
+	"\tAdmission\x12\x15\n" +
+	"\x11ADMISSION_PENDING\x10\x00\x12\x15\n" +
+	"\x11ADMISSION_GRANTED\x10\x01\x12\x19\n" +
+	"\x15ADMISSION_ROLLED_BACK\x10\x02\x12\x1b\n" +
+	"\x17ADMISSION_WRONG_CLUSTER\x10\x03\x12\x16\n" +
+	"\x12ADMISSION_DIVERGED\x10\x04B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_replication_proto_rawDescOnce sync.Once
@@ -1563,7 +1560,7 @@ var file_outstep_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_outstep_v1_replication_proto_goTypes = []any{
 	(ReplicaRole)(0),           // 0: outstep.v1.ReplicaRole
-	(PeerVerdict)(0),           // 1: outstep.v1.PeerVerdict
+	(Admission)(0),             // 1: outstep.v1.Admission
 	(*ClusterLayout)(nil),      // 2: outstep.v1.ClusterLayout
 	(*DeliverRequest)(nil),     // 3: outstep.v1.DeliverRequest
 	(*StreamHeader)(nil),       // 4: outstep.v1.StreamHeader
@@ -1572,7 +1569,7 @@ var file_outstep_v1_replication_proto_goTypes = []any{
 	(*RaftMessage)(nil),        // 7: outstep.v1.RaftMessage
 	(*ReplicaStatus)(nil),      // 8: outstep.v1.ReplicaStatus
 	(*ReplicaState)(nil),       // 9: outstep.v1.ReplicaState
-	(*PeerMemory)(nil),         // 10: outstep.v1.PeerMemory
+	(*PeerWatermark)(nil),      // 10: outstep.v1.PeerWatermark
 	(*TermHistory)(nil),        // 11: outstep.v1.TermHistory
 	(*LogMetadata)(nil),        // 12: outstep.v1.LogMetadata
 	(*NodeRecord)(nil),         // 13: outstep.v1.NodeRecord
@@ -1594,8 +1591,8 @@ var file_outstep_v1_replication_proto_depIdxs = []int32{
 	7,  // 6: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
 	8,  // 7: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
 	0,  // 8: outstep.v1.ReplicaStatus.role:type_name -> outstep.v1.ReplicaRole
-	1,  // 9: outstep.v1.ReplicaStatus.verdict:type_name -> outstep.v1.PeerVerdict
-	10, // 10: outstep.v1.ReplicaState.peers:type_name -> outstep.v1.PeerMemory
+	1,  // 9: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
+	10, // 10: outstep.v1.ReplicaState.peers:type_name -> outstep.v1.PeerWatermark
 	9,  // 11: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
 	11, // 12: outstep.v1.LogMetadata.history:type_name -> outstep.v1.TermHistory
 	2,  // 13: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout

@@ -20,7 +20,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 	{"skipped fsync", "storage/raftlog/raftlog.go", "active.file.SyncData()", "error(nil)"},
 	{"acknowledgment before fsync", "storage/consensus/storage.go", "if len(c.writes) > 0 {\n\t\twrite =", "if len(c.writes) > 0 && message.GetTo() == c.config.NodeID {\n\t\twrite ="},
 	{"vote from an empty disk", "storage/consensus/core.go", "if state.IsVoter {", "if true {"},
-	{"vote before catching up", "storage/consensus/recovery.go", "isKnown && !last.isBefore(floor)", "isKnown && floor == floor"},
+	{"vote before catching up", "storage/consensus/recovery.go", "isKnown && !last.isBefore(target)", "isKnown && target == target"},
 	{"recovery without the peers' terms", "storage/consensus/recovery.go", "max(c.term, first.Term, second.Term)", "c.term"},
 	{"stale match index after a restart", "storage/consensus/session.go", "if c.isLeader() {\n\t\t// Raft assumes", "if false {\n\t\t// Raft assumes"},
 	{"messages of an earlier boot", "storage/consensus/messages.go", "message.FromBoot == peer.boot && message.ToBoot == c.config.BootID && ", ""},

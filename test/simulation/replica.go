@@ -37,18 +37,17 @@ func (s *Simulation) startReplica(server *server, shard int) *replica {
 	log := s.openLog(server, shard)
 	contents := log.GetContents()
 	r := &replica{Simulation: s, server: server, process: server.process, shard: shard, log: log}
-	r.machine = r.openMachine(contents.State.Generation)
+	r.machine = r.openMachine(contents.State.StateNumber)
 	config := consensus.Config{
 		NodeID: server.id, Rebalance: shard != 0, BootID: max(1, s.random.Uint64()),
 		Limits: s.limits, Logger: s.logger.With("node", server.id, "shard", shard),
 		Log: contents, AppliedIndex: r.machine.GetAppliedIndex(),
-		ReadEntries: log.ReadEntries,
 	}
 	for i := range config.Replicas {
 		config.Replicas[i] = uint64((shard+i)%serverCount + 1)
 	}
 	r.core = must(consensus.New(config))
-	r.core.SetMayFound(true)
+	r.core.SetBootstrapAllowed(true)
 	s.repeat(consensus.TickInterval, func() bool {
 		if r.isRunning() {
 			r.handle(r.core.Tick)
@@ -113,6 +112,12 @@ func (r *replica) takeOutput() {
 		r.saveWrites(output.Writes[:split])
 		r.saveWrites(output.Writes[split:])
 	}
+	for _, read := range output.LogReads {
+		var entries []*raftpb.Entry
+		r.useDisk(new(pipe), r.server.diskDelay/8,
+			func() { entries = must(r.log.ReadEntries(read.Low, read.High)) },
+			func() { r.core.HandleLogRead(read, entries) })
+	}
 	for _, task := range output.Tasks {
 		var durableIndex uint64
 		r.useDisk(&r.taskPipe, r.server.diskDelay/8,
@@ -163,6 +168,7 @@ func (r *replica) saveWrites(writes []raftlog.Write) {
 
 func (r *replica) runTask(task consensus.Task) {
 	if task.Kind == consensus.ApplyEntries {
+		check(task.LoadEntries(r.log.ReadEntries))
 		entries := make([]statemachine.Entry, len(task.Entries))
 		for i, entry := range task.Entries {
 			r.record(r.server.id, r.oracle.observeEntry(r.shard, entry))
@@ -188,14 +194,14 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 		if server.process == nil || !r.isConnected(server.id, r.server.id) {
 			return
 		}
-		source, path := server.process.replicas[r.shard], getStatePath(r.shard, fetch.Generation)
+		source, path := server.process.replicas[r.shard], getStatePath(r.shard, fetch.StateNumber)
 		must(source.machine.Checkpoint(outgoingPath))
 		check(r.server.disk.RemoveAll(path))
 		must(vfs.Clone(server.disk, r.server.disk, outgoingPath, path, vfs.CloneSync))
 		check(datadir.SyncDirectory(r.server.disk, "/"))
 		check(server.disk.RemoveAll(outgoingPath))
 		check(datadir.SyncDirectory(server.disk, "/"))
-		r.fetched = r.openMachine(fetch.Generation)
+		r.fetched = r.openMachine(fetch.StateNumber)
 		checkpoint = &consensus.Checkpoint{AppliedIndex: r.fetched.GetAppliedIndex()}
 		checkpoint.SourceTerm, checkpoint.History = source.core.DescribeLog()
 	}, func() { r.core.HandleFetched(checkpoint) })

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -8,10 +10,10 @@ import (
 )
 
 // Fetch asks the driver to copy a peer's state machine durably into the
-// directory of Generation. The current state machine stays in use.
+// directory of StateNumber. The current state machine stays in use.
 type Fetch struct {
-	Source     uint64
-	Generation uint64
+	Source      uint64
+	StateNumber uint64
 }
 
 // Checkpoint describes a fetched state machine.
@@ -45,7 +47,7 @@ func (c *Core) requestCheckpoint(leader *peer, truncatedIndex uint64) {
 		c.source = leader
 	}
 	c.isFetching, c.isServing, c.isCaughtUp = true, false, false
-	c.output.Fetch = &Fetch{Source: c.source.id, Generation: c.generation + 1}
+	c.output.Fetch = &Fetch{Source: c.source.id, StateNumber: c.stateNumber + 1}
 }
 
 // HandleFetched reports the end of the requested fetch; checkpoint is nil if it
@@ -60,7 +62,11 @@ func (c *Core) offerCheckpoint() {
 	if c.fetched == nil || c.leader == raft.None || c.term < c.fetched.SourceTerm {
 		return
 	}
-	generation, index := c.generation, c.fetched.AppliedIndex
+	// The checkpoint would truncate the entries that such a task has yet to read.
+	if slices.ContainsFunc(c.tasks, func(task pendingTask) bool { return task.readsLog }) {
+		return
+	}
+	stateNumber, index := c.stateNumber, c.fetched.AppliedIndex
 	if !c.isLeader() {
 		c.step(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: new(c.leader), To: &c.config.NodeID, Term: new(c.term),
@@ -68,7 +74,7 @@ func (c *Core) offerCheckpoint() {
 		})
 		c.drainReady()
 	}
-	if c.generation == generation {
+	if c.stateNumber == stateNumber {
 		c.issueTask(Task{Kind: DiscardCheckpoint}, c.issuedIndex, nil)
 	}
 	c.fetched, c.isFetching = nil, false

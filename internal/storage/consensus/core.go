@@ -1,7 +1,7 @@
 // Package consensus is the protocol of one replica of one shard: etcd Raft, and
 // the guard that keeps it safe when a disk is lost or rolled back.
 //
-// A Core has no goroutine, clock or socket. Its driver passes in events, calls
+// A Core has no goroutine, clock, file or socket. Its driver passes in events, calls
 // TakeOutput, performs the I/O that the output lists and reports its completion.
 // Equal configurations and events give equal outputs.
 package consensus
@@ -35,9 +35,9 @@ const (
 )
 
 const (
-	roleSuspect = pb.ReplicaRole_REPLICA_ROLE_SUSPECT
-	roleLearner = pb.ReplicaRole_REPLICA_ROLE_LEARNER
-	roleVoter   = pb.ReplicaRole_REPLICA_ROLE_VOTER
+	roleRecovering = pb.ReplicaRole_REPLICA_ROLE_RECOVERING
+	roleLearner    = pb.ReplicaRole_REPLICA_ROLE_LEARNER
+	roleVoter      = pb.ReplicaRole_REPLICA_ROLE_VOTER
 )
 
 var (
@@ -79,8 +79,6 @@ type Config struct {
 	Logger *slog.Logger
 
 	Log raftlog.Contents
-	// ReadEntries returns the durable entries in [low, high). Raft panics with its error.
-	ReadEntries func(low, high uint64) ([]*raftpb.Entry, error)
 	// AppliedIndex is the state machine's, and is durable.
 	AppliedIndex uint64
 }
@@ -91,6 +89,8 @@ type Output struct {
 	Messages []*pb.ReplicaMessage
 	// Writes are made durable in order, and reported to HandleWritten.
 	Writes []raftlog.Write
+	// LogReads are performed in any order, and reported to HandleLogRead.
+	LogReads []LogRead
 	// Tasks are run in order, and reported to HandleTasksDone.
 	Tasks []Task
 	// Flush requests a flush of the state machine, reported to HandleFlushed.
@@ -105,7 +105,7 @@ type Output struct {
 type TaskKind int
 
 const (
-	// ApplyEntries applies Task.Entries.
+	// ApplyEntries applies Task.Entries, after Task.LoadEntries.
 	ApplyEntries TaskKind = iota
 	// InstallCheckpoint replaces the state machine with the fetched one.
 	InstallCheckpoint
@@ -130,8 +130,8 @@ type Status struct {
 	IsServing bool
 	// IsReady holds while this replica votes and has caught up with the current leader.
 	IsReady bool
-	// IsFounded holds once an entry is known to be committed.
-	IsFounded bool
+	// IsBootstrapped holds once an entry is known to be committed.
+	IsBootstrapped bool
 	// IsDrained holds after Drain, once stopping this replica interrupts no handover.
 	IsDrained bool
 	// IsVoter is parallel to Config.Replicas.
@@ -149,7 +149,7 @@ type Core struct {
 	now  time.Duration
 
 	role pb.ReplicaRole
-	// node is nil while the replica is a suspect or is halting.
+	// node is nil while the replica is recovering or halting.
 	node *raft.RawNode
 	// These fields and log mirror node as of its latest Ready.
 	term, vote, commit uint64
@@ -173,7 +173,8 @@ type Core struct {
 func New(config Config) (*Core, error) {
 	state := config.Log.State
 	if config.AppliedIndex < state.TruncatedIndex || config.AppliedIndex > state.LastIndex {
-		return nil, fmt.Errorf("the store is at index %d but the Raft log covers %d to %d, so the data directory is corrupt or was copied while in use; %s",
+		return nil, fmt.Errorf("the store is at index %d but the Raft log covers %d to %d, "+
+			"so the data directory is corrupt or was copied while in use; %s",
 			config.AppliedIndex, state.TruncatedIndex, state.LastIndex, RebuildAdvice)
 	}
 	c := &Core{
@@ -185,7 +186,7 @@ func New(config Config) (*Core, error) {
 		commit: max(state.Commit, config.AppliedIndex),
 		log:    newLogView(config),
 	}
-	c.saved, c.generation = state, state.Generation
+	c.saved, c.stateNumber = state, state.StateNumber
 	c.sequence, c.durableSequence, c.baseSequence = state.Sequence, state.Sequence, state.Sequence
 	c.issuedIndex, c.appliedIndex, c.flushedIndex = config.AppliedIndex, config.AppliedIndex, config.AppliedIndex
 	c.lastReadID = config.BootID
@@ -235,7 +236,7 @@ func (c *Core) stopRaft() {
 // Close fails every proposal and read barrier, now and from now on. Other events
 // may still be passed in, but TakeOutput must not be called.
 func (c *Core) Close() {
-	c.node, c.role = nil, roleSuspect
+	c.node, c.role = nil, roleRecovering
 	c.stopRaft()
 	c.finishReads(len(c.reads), ErrUnavailable)
 }
@@ -284,13 +285,13 @@ func (c *Core) TakeOutput() Output {
 // GetStatus returns the state as of the latest TakeOutput.
 func (c *Core) GetStatus() Status {
 	status := Status{
-		Term:      c.term,
-		Leader:    c.leader,
-		IsLeading: c.isLeading(),
-		IsServing: c.isServing,
-		IsReady:   c.isServing && c.isCaughtUp,
-		IsFounded: c.commit > 0,
-		IsDrained: c.isDrained(),
+		Term:           c.term,
+		Leader:         c.leader,
+		IsLeading:      c.isLeading(),
+		IsServing:      c.isServing,
+		IsReady:        c.isServing && c.isCaughtUp,
+		IsBootstrapped: c.commit > 0,
+		IsDrained:      c.isDrained(),
 	}
 	for i, id := range c.config.Replicas {
 		if peer := c.findPeer(id); peer != nil {

@@ -55,10 +55,10 @@ func (group *scriptedGroup) restartReplica(id uint64, disk *raftlog.Log) {
 	core, err := New(Config{
 		NodeID: id, Replicas: [ReplicaCount]uint64{1, 2, 3}, BootID: group.lastBootID << 8,
 		Limits: Limits{limit, limit, limit, limit, limit, limit, limit},
-		Logger: slog.New(slog.DiscardHandler), Log: disk.GetContents(), ReadEntries: disk.ReadEntries,
+		Logger: slog.New(slog.DiscardHandler), Log: disk.GetContents(),
 	})
 	require.NoError(group.t, err)
-	core.SetMayFound(true)
+	core.SetBootstrapAllowed(true)
 	group.replicas[id-1] = &scriptedReplica{Core: core, disk: disk}
 }
 
@@ -95,7 +95,13 @@ func (group *scriptedGroup) performOutput(replica *scriptedReplica) {
 		replica.HandleWritten(len(replica.unsyncedWrites))
 		replica.unsyncedWrites = nil
 	}
+	for _, read := range output.LogReads {
+		entries, err := replica.disk.ReadEntries(read.Low, read.High)
+		require.NoError(group.t, err)
+		replica.HandleLogRead(read, entries)
+	}
 	for _, task := range output.Tasks {
+		require.NoError(group.t, task.LoadEntries(replica.disk.ReadEntries))
 		for _, entry := range task.Entries {
 			if term, isApplied := group.appliedTerms[entry.GetIndex()]; isApplied {
 				require.Equal(group.t, term, entry.GetTerm(), "applied entry %d was replaced", entry.GetIndex())
@@ -112,7 +118,8 @@ func TestVoteRequestWaitsForTheFsyncOfItsTerm(t *testing.T) {
 	group.isDropped = func(message *pb.ReplicaMessage) bool {
 		if message.From == 2 && message.Raft.GetType() == int32(raftpb.MsgVote) {
 			requestCount++
-			require.LessOrEqual(t, message.Raft.Term, candidate.disk.GetContents().State.Term, "the term of the vote request is not durable")
+			require.LessOrEqual(t, message.Raft.Term, candidate.disk.GetContents().State.Term,
+				"the term of the vote request is not durable")
 		}
 		return false
 	}
@@ -127,7 +134,7 @@ func TestVoteRequestWaitsForTheFsyncOfItsTerm(t *testing.T) {
 	require.True(t, candidate.isLeading())
 }
 
-// Node 3 acknowledges an entry and loses it. Node 2 reports its floor before it
+// Node 3 acknowledges an entry and loses it. Node 2 reports its log before it
 // receives the entry, and node 1 after a crash that precedes its own fsync.
 func TestAppliedEntrySurvivesARestoredFollowerAndALeaderCrash(t *testing.T) {
 	group := startScriptedGroup(t)
@@ -149,7 +156,8 @@ func TestAppliedEntrySurvivesARestoredFollowerAndALeaderCrash(t *testing.T) {
 
 	group.cutLinks([2]uint64{1, 3})
 	group.runTicks(4 * heartbeatTicks)
-	require.Greater(t, leader.commit, leader.disk.GetContents().State.LastIndex, "the followers alone did not commit the entry")
+	require.Greater(t, leader.commit, leader.disk.GetContents().State.LastIndex,
+		"the followers alone did not commit the entry")
 
 	group.cutLinks([2]uint64{1, 2}, [2]uint64{2, 3})
 	group.restartReplica(1, leader.disk)

@@ -96,7 +96,8 @@ func (c *Core) listSuccessors() []*peer {
 			successors = append(successors, peer)
 		}
 	})
-	if len(successors) == 2 && (successors[0].status.WasSlow || isMuchSlower(successors[0].getStorageDelay(), successors[1].getStorageDelay())) {
+	if len(successors) == 2 &&
+		(successors[0].status.WasSlow || isMuchSlower(successors[0].getStorageDelay(), successors[1].getStorageDelay())) {
 		slices.Reverse(successors)
 	}
 	return successors
@@ -137,7 +138,8 @@ func (c *Core) isTransferring() bool {
 }
 
 func (c *Core) transferLeadership(successor *peer, reason string) {
-	c.logger.Info("handing over leadership", "successor", successor.id, "reason", reason, "storage_delay", c.storageDelay)
+	c.logger.Info("handing over leadership",
+		"successor", successor.id, "reason", reason, "storage_delay", c.storageDelay)
 	c.slowTicks, c.rebalanceTicks = 0, 0
 	c.node.TransferLeader(successor.id)
 }

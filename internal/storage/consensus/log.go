@@ -29,7 +29,6 @@ func (p position) isBefore(other position) bool {
 type logView struct {
 	initialState *raftpb.HardState
 	membership   *raftpb.ConfState
-	readEntries  func(low, high uint64) ([]*raftpb.Entry, error)
 
 	// The log holds the entries in (truncatedIndex, lastIndex].
 	truncatedIndex, lastIndex uint64
@@ -39,12 +38,13 @@ type logView struct {
 	offsets []uint64
 	// cache is a suffix of the log.
 	cache []*raftpb.Entry
+	// zeros is the data of all placeholders. It is never read or written.
+	zeros []byte
 }
 
 func newLogView(config Config) *logView {
 	view := &logView{
 		membership:     &raftpb.ConfState{Voters: config.Replicas[:], AutoLeave: new(false)},
-		readEntries:    config.ReadEntries,
 		truncatedIndex: config.Log.State.TruncatedIndex,
 		lastIndex:      config.Log.State.LastIndex,
 		history:        config.Log.History,
@@ -76,7 +76,9 @@ func findTerm(history *pb.TermHistory, index uint64) uint64 {
 // copyHistory returns the history of the entries up to and including lastIndex.
 func copyHistory(history *pb.TermHistory, lastIndex uint64) *pb.TermHistory {
 	count := countTerms(history, lastIndex)
-	return &pb.TermHistory{Terms: slices.Clone(history.Terms[:count]), FirstIndexes: slices.Clone(history.FirstIndexes[:count])}
+	return &pb.TermHistory{
+		Terms: slices.Clone(history.Terms[:count]), FirstIndexes: slices.Clone(history.FirstIndexes[:count]),
+	}
 }
 
 // getTerm accepts any index up to lastIndex, truncated or not.
@@ -144,7 +146,9 @@ func (v *logView) reset(index uint64, history *pb.TermHistory) {
 }
 
 func (v *logView) makeSnapshot(at position) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: v.membership, Index: new(at.index), Term: new(at.term)}}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		ConfState: v.membership, Index: new(at.index), Term: new(at.term),
+	}}
 }
 
 func (v *logView) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -163,7 +167,7 @@ func (v *logView) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low >= firstCached {
 		return slices.Clone(v.cache[low-firstCached : end-firstCached]), nil
 	}
-	return v.readEntries(low, min(end, firstCached))
+	return v.makePlaceholders(low, min(end, firstCached)), nil
 }
 
 func (v *logView) Term(index uint64) (uint64, error) {

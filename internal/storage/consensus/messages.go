@@ -24,8 +24,8 @@ func (c *Core) HandleMessage(message *pb.ReplicaMessage) {
 	case peer == nil:
 	case message.Status != nil:
 		c.handleStatus(peer, message)
-	case message.FromBoot == peer.boot && message.ToBoot == c.config.BootID && peer.verdict == verdictAdmitted:
-		c.rememberSequence(peer, message.Sequence)
+	case message.FromBoot == peer.boot && message.ToBoot == c.config.BootID && peer.admission == admissionGranted:
+		c.advanceWatermark(peer, message.Sequence)
 		if c.node != nil && message.Raft != nil && len(message.Raft.EntryTerms) == len(message.Raft.EntryData) {
 			c.handleRaftMessage(peer, message.Raft)
 		}
@@ -38,7 +38,7 @@ func (c *Core) handleRaftMessage(peer *peer, message *pb.RaftMessage) {
 		peer.raftTick = c.tick
 	}
 	if c.contradictsLog(message) {
-		peer.verdict = verdictDiverged
+		peer.admission = admissionDiverged
 		c.haltOnDivergence(peer)
 		return
 	}
@@ -127,7 +127,16 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 		// The follower fetches at its own pace. The leader just keeps probing it.
 		message.Index = message.Snapshot.Metadata.Index
 		c.node.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	case raftpb.MsgApp:
+		if c.deferAppend(message) {
+			return
+		}
 	}
+	c.sendLoadedMessage(message)
+}
+
+// sendLoadedMessage sends a message that has no placeholders.
+func (c *Core) sendLoadedMessage(message *raftpb.Message) {
 	encoded, peer := c.encodeRaftMessage(message), c.findPeer(message.GetTo())
 	switch {
 	case encoded == nil:
@@ -151,8 +160,9 @@ func (c *Core) sendCommitNotice(peer *peer) {
 
 func (c *Core) send(message *pb.ReplicaMessage) {
 	if message.Raft.GetCommit() != 0 {
-		// Raft also commits an entry that only the followers have synced. Neither floor
-		// of a recovering replica need cover it, so nobody may apply it yet.
+		// Raft also commits an entry that only the followers have synced. If one of them then loses
+		// its disk, the other may have reported its log before it received the entry, and the leader
+		// may crash before its fsync. No recovery target would cover the entry, so none may apply it yet.
 		message.Raft.Commit = min(message.Raft.Commit, c.getSyncedIndex())
 	}
 	message.Sequence = c.durableSequence
@@ -167,7 +177,7 @@ func (c *Core) makeEnvelope(peer *peer) *pb.ReplicaMessage {
 // returns nil if the recipient is not admitted or the message is a forwarded one.
 func (c *Core) encodeRaftMessage(message *raftpb.Message) *pb.ReplicaMessage {
 	peer := c.findPeer(message.GetTo())
-	if peer.verdict != verdictAdmitted || message.GetFrom() != c.config.NodeID {
+	if peer.admission != admissionGranted || message.GetFrom() != c.config.NodeID {
 		return nil
 	}
 	envelope := c.makeEnvelope(peer)

@@ -37,14 +37,14 @@ type pendingRead struct {
 // RequestRead calls done with nil once every entry that was committed before
 // this call has been applied here, or with ErrUnavailable. done must not call the Core.
 func (c *Core) RequestRead(done func(error)) {
-	if c.role != roleVoter || c.isCutOff() {
+	if c.role != roleVoter || c.isLeaderless() {
 		done(ErrUnavailable)
 		return
 	}
 	c.reads = append(c.reads, pendingRead{arrivalTick: c.tick, done: done})
 }
 
-func (c *Core) isCutOff() bool {
+func (c *Core) isLeaderless() bool {
 	return c.leader == raft.None && c.tick-c.leaderTick > leaderlessTicks
 }
 
@@ -98,7 +98,7 @@ func (c *Core) completeReads() {
 
 func (c *Core) tickReads() {
 	count := 0
-	for count < len(c.reads) && (c.isCutOff() || c.tick-c.reads[count].arrivalTick > readTimeoutTicks) {
+	for count < len(c.reads) && (c.isLeaderless() || c.tick-c.reads[count].arrivalTick > readTimeoutTicks) {
 		count++
 	}
 	c.isCaughtUp = c.isCaughtUp && count == 0

@@ -6,17 +6,39 @@ import (
 	"outstep/internal/storage/raftlog"
 )
 
-// A replica whose disk is empty, copied or rolled back may have forgotten votes
-// and acknowledgments. Each of those was given to one of its two peers, so it
-// recovers by asking both:
+// Recovery lets a replica whose disk is empty, copied or rolled back rejoin under its old id, as in
+// Viewstamped Replication.
 //
-//	suspect  takes no part in Raft until both peers have admitted its boot;
-//	learner  has spent its vote in their highest term, and receives the log;
-//	voter    holds a log at least as up to date as the ones they reported.
+// Raft's safety follows from two promises that a replica keeps on its disk:
 //
-// If two or three replicas recover at once, the greatest of the three logs is
-// the best that survives. They elect its holder in a new epoch. The founding of
-// a shard is the case in which all three logs are empty.
+//  1. It votes at most once in a term, so a term has at most one leader.
+//  2. It votes only for a log as up to date as every log that it has acknowledged. Any two quorums
+//     share a replica, so every leader then holds every committed entry.
+//
+// A recovering replica R may have forgotten any of its votes and acknowledgments. It cannot get them
+// back, but it keeps both promises if it knows an upper bound on them. A quorum is two of three, so an
+// election or a commit that counted R also counted one of R's two peers, and R does not know which.
+// Therefore it asks both. A peer that has admitted R's new boot ignores the earlier ones (session.go),
+// so a forgotten promise to that peer either precedes its answer or has no effect.
+//
+// Promise 1: a peer that counted a vote of R in term T has a term of at least T. So R adopts the higher
+// of its peers' terms, and records a vote for itself in it. Its next real vote is in a later term.
+//
+// Promise 2: an applied entry that R acknowledged is durable in the leader's log (Core.send), and one
+// that R committed as the leader is durable in a follower's. So the more up to date of the two reported
+// logs, the recovery target, contains all such entries, as does every log that reaches the target.
+// R votes only for those logs. Once its own log is one of them, Raft's usual comparison suffices.
+//
+// Hence the three roles:
+//
+//	recovering  takes no part in Raft until both peers have admitted its boot;
+//	learner     keeps promise 1, receives the log, and compares candidates with the target;
+//	voter       has a log that reaches the target.
+//
+// If two or three replicas recover at once, a whole quorum may have forgotten an entry, and no bound
+// exists. The same rule then elects the greatest of the three logs, the best that survives. They also
+// begin a new epoch, so that no forgotten term is used again. Bootstrapping a shard is the case in
+// which all three logs are empty.
 
 // A term is epoch number, epoch tag and election count, from high bits to low.
 // The random tag makes the terms of an abandoned history, or of another cluster,
@@ -33,44 +55,44 @@ const (
 	// startupTicks is how long a restarted voter waits for an unreachable peer,
 	// which might know that its disk was rolled back, before it votes.
 	startupTicks = 3 * ticksPerSecond / 2
-	// reminderTicks separates the log messages of a suspect that cannot proceed.
+	// reminderTicks separates the log messages of a recovering replica that cannot proceed.
 	reminderTicks = 5 * ticksPerSecond
 )
 
 type recoveryState struct {
-	mayFound bool
+	isBootstrapAllowed bool
 }
 
-// SetMayFound tells whether every server of the cluster has reported, and none
+// SetBootstrapAllowed tells whether every server of the cluster has reported, and none
 // knows that the shard has existed. Otherwise three empty replicas wait.
-func (c *Core) SetMayFound(mayFound bool) {
-	c.mayFound = mayFound
+func (c *Core) SetBootstrapAllowed(isAllowed bool) {
+	c.isBootstrapAllowed = isAllowed
 }
 
-func (c *Core) becomeSuspect() {
+func (c *Core) startRecovery() {
 	c.stopRaft()
-	c.role = roleSuspect
+	c.role = roleRecovering
 	c.issueWrite(raftlog.Write{})
 	c.announceStatus()
 }
 
-// getFloor returns a position that every log with all committed entries can
+// getRecoveryTarget returns a position that every log with all committed entries can
 // reach, and at which a log holds all that earlier boots helped to commit.
-func (c *Core) getFloor() (floor position, isKnown bool) {
+func (c *Core) getRecoveryTarget() (target position, isKnown bool) {
 	for _, peer := range c.peers {
 		if !peer.isConnected() {
 			return position{}, false
 		}
-		if floor.isBefore(peer.floor) {
-			floor = peer.floor
+		if target.isBefore(peer.reportedPosition) {
+			target = peer.reportedPosition
 		}
 	}
-	return floor, true
+	return target, true
 }
 
-func (c *Core) reachesFloor(last position) bool {
-	floor, isKnown := c.getFloor()
-	return isKnown && !last.isBefore(floor)
+func (c *Core) reachesRecoveryTarget(last position) bool {
+	target, isKnown := c.getRecoveryTarget()
+	return isKnown && !last.isBefore(target)
 }
 
 func (c *Core) areBothPeersVoters() bool {
@@ -82,10 +104,10 @@ func (c *Core) advanceRecovery() {
 		return
 	}
 	// A new Raft node takes the whole log for durable, so writes must have drained.
-	if c.role == roleSuspect && len(c.writes) == 0 {
+	if c.role == roleRecovering && len(c.writes) == 0 {
 		c.tryBecomeLearner()
 	}
-	if c.role == roleLearner && c.reachesFloor(c.log.getPosition()) {
+	if c.role == roleLearner && c.reachesRecoveryTarget(c.log.getPosition()) {
 		c.role = roleVoter
 		c.issueWrite(raftlog.Write{})
 		c.announceStatus()
@@ -96,30 +118,31 @@ func (c *Core) advanceRecovery() {
 }
 
 func (c *Core) tryBecomeLearner() {
-	floor, isKnown := c.getFloor()
+	target, isKnown := c.getRecoveryTarget()
 	if !isKnown {
 		return
 	}
 	first, second := c.peers[0].status, c.peers[1].status
 	term := max(c.term, first.Term, second.Term)
-	if term == 0 && !c.mayFound {
+	if term == 0 && !c.isBootstrapAllowed {
 		return
 	}
-	if first.FoundingTerm != 0 && second.FoundingTerm != 0 && first.FoundingTerm != second.FoundingTerm {
-		c.halt(fmt.Errorf("nodes %d and %d hold the data of different clusters; check their --data-dir and --peers", c.peers[0].id, c.peers[1].id))
+	if first.BootstrapTerm != 0 && second.BootstrapTerm != 0 && first.BootstrapTerm != second.BootstrapTerm {
+		c.halt(fmt.Errorf("nodes %d and %d hold the data of different clusters; check their --data-dir and --peers",
+			c.peers[0].id, c.peers[1].id))
 		return
 	}
 	if !c.areBothPeersVoters() {
 		term = startEpoch(term, c.config.BootID^c.peers[0].boot^c.peers[1].boot)
 		if c.commit > 0 || first.CommitIndex > 0 || second.CommitIndex > 0 {
-			c.logger.Warn("two or more replicas were empty, copied or restored; adopting the greatest of the three logs",
-				"own_index", c.log.lastIndex, "peer_index", floor.index)
+			c.logger.Warn("two or more replicas were empty, copied or restored; adopting the greatest log",
+				"own_index", c.log.lastIndex, "peer_index", target.index)
 		}
-	} else if floor.index > 0 {
-		c.logger.Info("rejoining as a learner", "own_index", c.log.lastIndex, "peer_index", floor.index)
+	} else if target.index > 0 {
+		c.logger.Info("rejoining as a learner", "own_index", c.log.lastIndex, "peer_index", target.index)
 	}
 	c.role, c.term, c.vote = roleLearner, term, c.config.NodeID
-	c.sequence = max(c.sequence, first.RememberedSequence, second.RememberedSequence) + sequenceGap
+	c.sequence = max(c.sequence, first.SequenceWatermark, second.SequenceWatermark) + sequenceGap
 	c.baseSequence = c.sequence
 	c.issueWrite(raftlog.Write{})
 	c.announceStatus()
@@ -145,21 +168,23 @@ func startEpoch(term, seed uint64) uint64 {
 // mayVoteFor reports whether Raft may consider a candidate whose log ends at last.
 func (c *Core) mayVoteFor(last position) bool {
 	if c.role == roleVoter {
-		return c.tick >= startupTicks || c.reachesFloor(last)
+		return c.tick >= startupTicks || c.reachesRecoveryTarget(last)
 	}
 	// Two voters elect a leader by themselves. Fewer need the learners.
-	return !c.areBothPeersVoters() && c.reachesFloor(last)
+	return !c.areBothPeersVoters() && c.reachesRecoveryTarget(last)
 }
 
 func (c *Core) tickRecovery() {
-	if c.role != roleSuspect || c.tick%reminderTicks != 0 {
+	if c.role != roleRecovering || c.tick%reminderTicks != 0 {
 		return
 	}
 	for _, peer := range c.peers {
 		if !peer.isConnected() {
-			c.logger.Warn("the data directory is new, copied or restored; waiting for both peers before joining", "missing_peer", peer.id)
+			c.logger.Warn("the data directory is new, copied or restored; waiting for both peers before joining",
+				"missing_peer", peer.id)
 			return
 		}
 	}
-	c.logger.Warn("all three replicas are empty; a shard is created only when every server is reachable and none knows it to have existed")
+	c.logger.Warn("all three replicas are empty; " +
+		"a shard is created only when every server is reachable and none knows it to have existed")
 }

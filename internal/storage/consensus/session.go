@@ -8,26 +8,36 @@ import (
 	"outstep/internal/pb"
 )
 
-// Replicas exchange statuses before any Raft message, and then periodically.
-// A replica accepts one boot of each peer at a time and drops the messages of
-// every other. So once a peer has accepted a new boot, everything that earlier
-// boots promised to that peer is reflected in its status, or has no effect.
+// Replicas exchange statuses before any Raft message, and then periodically. Recovery (recovery.go)
+// needs two things from this handshake.
+//
+// Fencing: no message of a replica's earlier process may take effect after a peer has answered the new
+// one. So each start draws a random boot id, every message names the boots of both ends, and a replica
+// accepts one boot of each peer at a time. An empty disk has no counter by which boots could be ordered,
+// so a boot proves that it is the latest by echoing a challenge, which is redrawn whenever a boot is
+// accepted. An earlier boot has ended by then, and none of its delayed messages can contain the value.
+//
+// Rollback detection: a disk that was reverted in place is valid in itself, so only a peer can tell.
+// Every write on which a peer may rely increments the replica's sequence, and every message carries the
+// durable sequence. A peer that counted a vote or an acknowledgment therefore has a watermark at or
+// above the write that recorded it. An intact disk never starts below a sequence that it announced; a
+// boot that does has lost writes, and is refused until it has recovered.
 
 const (
-	verdictUnknown    = pb.PeerVerdict_PEER_VERDICT_UNKNOWN
-	verdictAdmitted   = pb.PeerVerdict_PEER_VERDICT_ADMITTED
-	verdictRolledBack = pb.PeerVerdict_PEER_VERDICT_ROLLED_BACK
-	verdictForeign    = pb.PeerVerdict_PEER_VERDICT_FOREIGN
-	verdictDiverged   = pb.PeerVerdict_PEER_VERDICT_DIVERGED
+	admissionPending      = pb.Admission_ADMISSION_PENDING
+	admissionGranted      = pb.Admission_ADMISSION_GRANTED
+	admissionRolledBack   = pb.Admission_ADMISSION_ROLLED_BACK
+	admissionWrongCluster = pb.Admission_ADMISSION_WRONG_CLUSTER
+	admissionDiverged     = pb.Admission_ADMISSION_DIVERGED
 )
 
-// haltTicks is how long a replica keeps announcing its verdicts before it stops.
+// haltTicks is how long a replica keeps sending its status before it stops.
 const haltTicks = ticksPerSecond
 
 type sessionState struct {
-	statusSerial     uint64
-	baseSequence     uint64
-	hasUnsavedMemory bool
+	statusSerial        uint64
+	baseSequence        uint64
+	hasUnsavedWatermark bool
 	// haltError, unless nil, stops the replica at haltTick.
 	haltError error
 	haltTick  int
@@ -38,15 +48,14 @@ type peer struct {
 	// boot is the accepted boot, and status its latest status. Both are zero at first.
 	boot   uint64
 	status *pb.ReplicaStatus
-	// challenge changes whenever a boot is accepted. A boot that echoes it has
-	// run since then, so a delayed message cannot bring back an earlier boot.
+	// challenge is the value that a new boot of the peer must echo, and echo is the peer's own challenge.
 	challenge, echo uint64
-	// verdict is about the peer. ownVerdict is the peer's, about this boot.
-	verdict, ownVerdict pb.PeerVerdict
-	// floor is the least position that boot has reported since it accepted this boot.
-	floor position
+	// admission is about the peer. ownAdmission is the peer's, about this boot.
+	admission, ownAdmission pb.Admission
+	// reportedPosition is the least position that boot has reported since it accepted this boot.
+	reportedPosition position
 
-	// checkedBoot and sequence are saved as pb.PeerMemory.
+	// checkedBoot and sequence are saved as pb.PeerWatermark.
 	checkedBoot, sequence uint64
 	// requiredSequence is what earlier boots than the accepted one announced.
 	requiredSequence uint64
@@ -62,31 +71,34 @@ type peer struct {
 	// commitNotice is an append without entries. It waits for the next tick or
 	// message, since under load the next append makes it and its response redundant.
 	commitNotice *pb.ReplicaMessage
+	// loadingAppend, unless nil, waits for a LogRead, and queuedAppends follow it in order of index.
+	loadingAppend *raftpb.Message
+	queuedAppends []*raftpb.Message
 }
 
 func (p *peer) isAdmittedVoter() bool {
-	return p.verdict == verdictAdmitted && p.status.Role == roleVoter
+	return p.admission == admissionGranted && p.status.Role == roleVoter
 }
 
 // isConnected reports whether the peer and this replica have admitted each other.
 func (p *peer) isConnected() bool {
-	return p.verdict == verdictAdmitted && p.ownVerdict == verdictAdmitted
+	return p.admission == admissionGranted && p.ownAdmission == admissionGranted
 }
 
-func (p *peer) encodeMemory() *pb.PeerMemory {
-	return &pb.PeerMemory{NodeId: p.id, Boot: p.checkedBoot, Sequence: p.sequence}
+func (p *peer) encodeWatermark() *pb.PeerWatermark {
+	return &pb.PeerWatermark{NodeId: p.id, Boot: p.checkedBoot, Sequence: p.sequence}
 }
 
-func (c *Core) createPeers(memories []*pb.PeerMemory) {
+func (c *Core) createPeers(watermarks []*pb.PeerWatermark) {
 	peers := c.peers[:0]
 	for _, id := range c.config.Replicas {
 		if id != c.config.NodeID {
 			peers = append(peers, &peer{id: id, challenge: c.random.Uint64(), isStatusDue: true})
 		}
 	}
-	for _, memory := range memories {
-		peer := c.findPeer(memory.NodeId)
-		peer.checkedBoot, peer.sequence = memory.Boot, memory.Sequence
+	for _, watermark := range watermarks {
+		peer := c.findPeer(watermark.NodeId)
+		peer.checkedBoot, peer.sequence = watermark.Boot, watermark.Sequence
 	}
 }
 
@@ -119,23 +131,24 @@ func (c *Core) handleStatus(peer *peer, message *pb.ReplicaMessage) {
 		c.acceptBoot(peer, message.FromBoot)
 	}
 	peer.status, peer.statusTick = status, c.tick
-	if verdict := c.judgePeer(peer); verdict != peer.verdict {
-		peer.verdict, peer.isStatusDue = verdict, true
-		if verdict != verdictAdmitted {
-			c.logger.Warn("refusing a peer because of the state of its disk", "peer", peer.id, "verdict", verdict)
+	if admission := c.validatePeer(peer); admission != peer.admission {
+		peer.admission, peer.isStatusDue = admission, true
+		if admission != admissionGranted {
+			c.logger.Warn("refusing a peer because of the state of its disk", "peer", peer.id, "admission", admission)
 		}
 	}
-	if peer.verdict == verdictAdmitted && status.Role != roleSuspect {
+	if peer.admission == admissionGranted && status.Role != roleRecovering {
 		peer.checkedBoot = peer.boot
-		c.rememberSequence(peer, message.Sequence)
+		c.advanceWatermark(peer, message.Sequence)
 	}
 	if message.ToBoot == c.config.BootID {
-		if last := (position{term: status.LastTerm, index: status.LastIndex}); peer.ownVerdict == verdictUnknown || last.isBefore(peer.floor) {
-			peer.floor = last
+		last := position{term: status.LastTerm, index: status.LastIndex}
+		if peer.ownAdmission == admissionPending || last.isBefore(peer.reportedPosition) {
+			peer.reportedPosition = last
 		}
-		peer.ownVerdict = status.Verdict
+		peer.ownAdmission = status.Admission
 	}
-	c.actOnVerdicts(peer)
+	c.handleRefusals(peer)
 	if peer.id == c.leader && !status.IsLeader && status.Term >= c.term && status.LastTerm >= c.term {
 		c.forgetLeader()
 	}
@@ -143,7 +156,7 @@ func (c *Core) handleStatus(peer *peer, message *pb.ReplicaMessage) {
 
 func (c *Core) acceptBoot(peer *peer, boot uint64) {
 	peer.boot, peer.challenge = boot, c.random.Uint64()
-	peer.verdict, peer.ownVerdict = verdictUnknown, verdictUnknown
+	peer.admission, peer.ownAdmission = admissionPending, admissionPending
 	peer.acknowledgedIndex, peer.heldResponse = 0, nil
 	peer.requiredSequence = peer.sequence
 	if boot == peer.checkedBoot {
@@ -159,44 +172,47 @@ func (c *Core) acceptBoot(peer *peer, boot uint64) {
 	}
 }
 
-func (c *Core) judgePeer(peer *peer) pb.PeerVerdict {
+func (c *Core) validatePeer(peer *peer) pb.Admission {
 	status := peer.status
 	switch {
-	case c.commit > 0 && status.FoundingTerm != 0 && status.FoundingTerm != c.log.getTerm(1):
-		return verdictForeign
-	case peer.verdict == verdictDiverged, status.CommitIndex <= c.commit && status.CommitTerm != c.log.getTerm(status.CommitIndex):
-		return verdictDiverged
-	case status.Role != roleSuspect && status.BaseSequence < peer.requiredSequence:
-		return verdictRolledBack
+	case c.commit > 0 && status.BootstrapTerm != 0 && status.BootstrapTerm != c.log.getTerm(1):
+		return admissionWrongCluster
+	case peer.admission == admissionDiverged,
+		status.CommitIndex <= c.commit && status.CommitTerm != c.log.getTerm(status.CommitIndex):
+		return admissionDiverged
+	case status.Role != roleRecovering && status.BaseSequence < peer.requiredSequence:
+		return admissionRolledBack
 	}
-	return verdictAdmitted
+	return admissionGranted
 }
 
-// actOnVerdicts never lets a foreign or suspect disk stop the healthy replicas.
-func (c *Core) actOnVerdicts(peer *peer) {
+// handleRefusals never lets a disk of another cluster, or a recovering one, stop the healthy replicas.
+func (c *Core) handleRefusals(peer *peer) {
 	switch {
 	case c.haltError != nil:
-	case c.peers[0].verdict == verdictForeign && c.peers[1].verdict == verdictForeign:
-		c.halt(fmt.Errorf("the data directory belongs to a different cluster than those of nodes %d and %d; check --data-dir and --peers, or %s",
-			c.peers[0].id, c.peers[1].id, RebuildAdvice))
-	case peer.verdict == verdictDiverged || peer.ownVerdict == verdictDiverged:
+	case c.peers[0].admission == admissionWrongCluster && c.peers[1].admission == admissionWrongCluster:
+		c.halt(fmt.Errorf("the data directory belongs to a different cluster than those of nodes %d and %d; "+
+			"check --data-dir and --peers, or %s", c.peers[0].id, c.peers[1].id, RebuildAdvice))
+	case peer.admission == admissionDiverged || peer.ownAdmission == admissionDiverged:
 		if peer.status.Role == roleVoter || c.role != roleVoter {
 			c.haltOnDivergence(peer)
 		}
-	case peer.ownVerdict == verdictRolledBack && c.role != roleSuspect && peer.status.RememberedSequence > c.baseSequence:
+	case peer.ownAdmission == admissionRolledBack && c.role != roleRecovering &&
+		peer.status.SequenceWatermark > c.baseSequence:
 		c.logger.Warn("the data directory was rolled back: a peer remembers later writes", "peer", peer.id)
-		c.becomeSuspect()
+		c.startRecovery()
 	}
 }
 
-func (c *Core) rememberSequence(peer *peer, sequence uint64) {
+func (c *Core) advanceWatermark(peer *peer, sequence uint64) {
 	if sequence > peer.sequence {
-		peer.checkedBoot, peer.sequence, c.hasUnsavedMemory = peer.boot, sequence, true
+		peer.checkedBoot, peer.sequence, c.hasUnsavedWatermark = peer.boot, sequence, true
 	}
 }
 
 func (c *Core) haltOnDivergence(peer *peer) {
-	c.halt(fmt.Errorf("the saved history has diverged from that of node %d, because a data directory was rolled back or restored; "+
+	c.halt(fmt.Errorf("the saved history has diverged from that of node %d, "+
+		"because a data directory was rolled back or restored; "+
 		"choose the history to keep, move away the data directories that hold the other, and restart", peer.id))
 }
 
@@ -237,9 +253,9 @@ func (c *Core) sendStatuses() {
 			Role: c.role, Term: c.term, IsLeader: c.isLeader(),
 			LastTerm: c.log.getPosition().term, LastIndex: c.log.lastIndex,
 			CommitTerm: c.log.getTerm(c.commit), CommitIndex: c.commit,
-			FoundingTerm: c.log.getTerm(min(c.commit, 1)),
-			BaseSequence: c.baseSequence,
-			Verdict:      peer.verdict, RememberedSequence: peer.sequence,
+			BootstrapTerm: c.log.getTerm(min(c.commit, 1)),
+			BaseSequence:  c.baseSequence,
+			Admission:     peer.admission, SequenceWatermark: peer.sequence,
 			StorageDelayNanoseconds: int64(c.storageDelay),
 			WasSlow:                 c.wasSlow(), IsDraining: c.isDraining,
 		}

@@ -16,7 +16,7 @@ type storageState struct {
 	saved *pb.ReplicaState
 	// durableSequence <= sequence; see pb.ReplicaState.
 	sequence, durableSequence uint64
-	generation                uint64
+	stateNumber               uint64
 	writes                    []pendingWrite
 
 	// flushedIndex <= appliedIndex <= issuedIndex <= commit.
@@ -40,6 +40,7 @@ type pendingWrite struct {
 type pendingTask struct {
 	issuedAt  time.Duration
 	lastIndex uint64
+	readsLog  bool
 	responses []*raftpb.Message
 }
 
@@ -84,7 +85,7 @@ func (c *Core) appendToLog(request *raftpb.Message) {
 	checkpointIndex := request.GetSnapshot().GetMetadata().GetIndex()
 	if checkpointIndex != 0 {
 		c.log.reset(checkpointIndex, c.fetched.History)
-		c.generation++
+		c.stateNumber++
 	}
 	if len(write.Entries) > 0 {
 		c.log.appendEntries(write.Entries)
@@ -142,12 +143,12 @@ func (c *Core) issueWrite(write raftlog.Write) {
 	c.saved = &pb.ReplicaState{
 		Term: c.term, Vote: c.vote, Commit: c.commit,
 		TruncatedIndex: c.log.truncatedIndex, LastIndex: c.log.lastIndex,
-		IsVoter:    c.role == roleVoter,
-		Sequence:   c.sequence,
-		Generation: c.generation,
-		Peers:      []*pb.PeerMemory{c.peers[0].encodeMemory(), c.peers[1].encodeMemory()},
+		IsVoter:     c.role == roleVoter,
+		Sequence:    c.sequence,
+		StateNumber: c.stateNumber,
+		Peers:       []*pb.PeerWatermark{c.peers[0].encodeWatermark(), c.peers[1].encodeWatermark()},
 	}
-	c.hasUnsavedMemory = false
+	c.hasUnsavedWatermark = false
 	write.State = c.saved
 	c.output.Writes = append(c.output.Writes, write)
 	pending := pendingWrite{issuedAt: c.now, sequence: c.sequence}
@@ -182,7 +183,9 @@ func (c *Core) HandleWritten(writeCount int) {
 func (c *Core) issueTask(task Task, lastIndex uint64, responses []*raftpb.Message) {
 	c.issuedIndex = lastIndex
 	c.output.Tasks = append(c.output.Tasks, task)
-	c.tasks = append(c.tasks, pendingTask{issuedAt: c.now, lastIndex: lastIndex, responses: responses})
+	c.tasks = append(c.tasks, pendingTask{
+		issuedAt: c.now, lastIndex: lastIndex, readsLog: countPlaceholders(task.Entries) > 0, responses: responses,
+	})
 }
 
 // HandleTasksDone reports that the next taskCount tasks have run, and the state
@@ -223,10 +226,11 @@ func (c *Core) tickStorage() {
 	if !c.isFlushing && c.log.getSize(c.flushedIndex, c.appliedIndex) > limits.UnflushedBytes {
 		c.isFlushing, c.output.Flush = true, true
 	}
-	if index := min(c.flushedIndex, max(replicatedIndex, c.log.findSuffix(limits.RetainedBytes))); index > c.log.truncatedIndex {
+	index := min(c.flushedIndex, max(replicatedIndex, c.log.findSuffix(limits.RetainedBytes)))
+	if index > c.log.truncatedIndex {
 		c.log.truncate(index) // The next write records it.
 	}
-	if c.tick%ticksPerSecond == 0 && (c.hasUnsavedMemory || c.commit != c.saved.Commit) {
+	if c.tick%ticksPerSecond == 0 && (c.hasUnsavedWatermark || c.commit != c.saved.Commit) {
 		c.issueWrite(raftlog.Write{})
 	}
 }

@@ -5,7 +5,7 @@
 //	NODE                    a pb.NodeRecord, then its XXH64
 //	marker-ID, identity-ID/ empty; their metadata reveals a copy
 //	shard-K/log/            the Raft log
-//	shard-K/state-G/        the state machine; G + 1 receives a checkpoint
+//	shard-K/state-N/        the state machine; N + 1 receives a checkpoint
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
 package datadir
 
@@ -151,9 +151,9 @@ func (d *Directory) getShardPath(shard int) string {
 	return d.fs.PathJoin(d.path, fmt.Sprint(shardPrefix, shard))
 }
 
-// GetStatePath returns the directory of one generation of a shard's state machine.
-func (d *Directory) GetStatePath(shard int, generation uint64) string {
-	return d.fs.PathJoin(d.getShardPath(shard), fmt.Sprint("state-", generation))
+// GetStatePath returns the directory of a shard's state machine. stateNumber counts the installed checkpoints.
+func (d *Directory) GetStatePath(shard int, stateNumber uint64) string {
+	return d.fs.PathJoin(d.getShardPath(shard), fmt.Sprint("state-", stateNumber))
 }
 
 // ChooseOutgoingPath returns an unused path for a checkpoint.
@@ -162,10 +162,10 @@ func (d *Directory) ChooseOutgoingPath(shard int) string {
 }
 
 // CleanShard deletes everything from a shard's directory but the log, the given
-// generation and a partly fetched next one.
-func (d *Directory) CleanShard(shard int, generation uint64) error {
+// state machine and a partly fetched next one.
+func (d *Directory) CleanShard(shard int, stateNumber uint64) error {
 	path := d.getShardPath(shard)
-	kept := []string{d.GetLogPath(shard), d.GetStatePath(shard, generation), d.GetStatePath(shard, generation+1)}
+	kept := []string{d.GetLogPath(shard), d.GetStatePath(shard, stateNumber), d.GetStatePath(shard, stateNumber+1)}
 	return RemoveMatching(d.fs, path, func(name string) bool {
 		return !slices.Contains(kept, d.fs.PathJoin(path, name))
 	})

@@ -44,7 +44,7 @@ func TestSaveNodeRecord_SurvivesPowerLossInANewNestedDirectory(t *testing.T) {
 	require.EqualValues(t, 7, record.NodeId)
 }
 
-func TestCleanShard_KeepsTheLogAndTwoGenerations(t *testing.T) {
+func TestCleanShard_KeepsTheLogAndTwoStateDirectories(t *testing.T) {
 	disk := vfs.NewMem()
 	directory := openDirectory(t, disk, "/data")
 	for _, path := range []string{

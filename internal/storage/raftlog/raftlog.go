@@ -21,10 +21,6 @@ import (
 	"outstep/internal/storage/datadir"
 )
 
-// MaxOpenFileCount bounds the file descriptors of a Log with one reader: the segment being
-// written, the one being read, and the directory.
-const MaxOpenFileCount = 3
-
 const (
 	// Obsolete segments beyond maxSpareCount are deleted instead of reused.
 	maxSpareCount = 16
@@ -244,12 +240,28 @@ func (l *Log) readSegment(segment *segment, buffer []byte, offset int64) error {
 	return datadir.WrapIOError("reading "+segment.path, err)
 }
 
-// ReadEntries returns the entries in [low, high). They must be saved, and no
-// concurrent Save may replace or truncate them.
+// ReadEntries returns the entries that were in [low, high) at the call, or none unless the log held
+// them all. It may also return none if a concurrent Save truncates them.
 func (l *Log) ReadEntries(low, high uint64) ([]*raftpb.Entry, error) {
+	entries, err := l.readLocations(low, l.copyLocations(low, high))
+	// A segment is reused or deleted only after all its entries are truncated, and so entry low too.
+	if err != nil && l.copyLocations(low, high) == nil {
+		return nil, nil
+	}
+	return entries, err
+}
+
+func (l *Log) copyLocations(low, high uint64) []location {
 	l.mutex.Lock()
-	locations := l.locations[low-l.state.TruncatedIndex-1 : high-l.state.TruncatedIndex-1]
-	l.mutex.Unlock()
+	defer l.mutex.Unlock()
+	firstIndex := l.state.TruncatedIndex + 1
+	if low < firstIndex || high > l.state.LastIndex+1 {
+		return nil
+	}
+	return slices.Clone(l.locations[low-firstIndex : high-firstIndex])
+}
+
+func (l *Log) readLocations(low uint64, locations []location) ([]*raftpb.Entry, error) {
 	entries := make([]*raftpb.Entry, 0, len(locations))
 	for len(locations) > 0 {
 		first, count := locations[0], 1

@@ -41,7 +41,7 @@ func (g *Group[M]) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) e
 		return nil
 	}
 	g.fetchBackoff.Reset()
-	fetched, err := g.machines.open(fetch.Generation)
+	fetched, err := g.machines.open(fetch.StateNumber)
 	if err != nil {
 		return fmt.Errorf("open the checkpoint fetched from node %d: %w", fetch.Source, err)
 	}
@@ -60,7 +60,7 @@ func (g *Group[M]) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) e
 // of any size end under full load, while the leader's log stays bounded.
 func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb.CheckpointManifest, error) {
 	client := rpc.NewReplicationServiceClient(g.host.config.GetConnection(fetch.Source))
-	receiver := transfer.NewReceiver(g.host.config.FS, g.host.directory.GetStatePath(g.shard, fetch.Generation))
+	receiver := transfer.NewReceiver(g.host.config.FS, g.host.directory.GetStatePath(g.shard, fetch.StateNumber))
 	for previousDuration := time.Duration(math.MaxInt64); ; {
 		startTime := time.Now()
 		manifest, err := g.copyCheckpoint(ctx, client, receiver)

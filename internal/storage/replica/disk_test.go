@@ -67,7 +67,7 @@ func TestHost_LostEntriesKeepReplicaFromVoting(t *testing.T) {
 	}
 }
 
-func TestHost_SeveralSuspectsAdoptTheGreatestLog(t *testing.T) {
+func TestHost_SeveralRecoveringReplicasAdoptTheGreatestLog(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	c.stop(1)
@@ -87,12 +87,12 @@ func TestHost_SeveralSuspectsAdoptTheGreatestLog(t *testing.T) {
 	c.requireConverged()
 }
 
-func TestHost_LostShardIsNotFoundedAgain(t *testing.T) {
+func TestHost_LostShardIsNotBootstrappedAgain(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 6, 2)
 	c.write(1, 10)
 	c.waitUntil("node 1 knows of both shards", func() bool {
-		return len(c.nodes[1].host.reporter.outgoing.Load().report.FoundedShards) == 2
+		return len(c.nodes[1].host.reporter.outgoing.Load().report.BootstrappedShards) == 2
 	})
 	c.stop(4, 5, 6)
 	c.wipe(4, 5, 6)

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"time"
 
 	"outstep/internal/storage/consensus"
@@ -43,17 +42,8 @@ func (g *Group[M]) start(startOnHost startFunc) {
 	}
 }
 
-func (g *Group[M]) runCore(ctx context.Context, start startFunc) (err error) {
-	defer func() {
-		// Raft panics with the error of a log entry that cannot be read.
-		if cause := recover(); cause != nil {
-			if _, isBug := cause.(runtime.Error); isBug {
-				panic(cause)
-			}
-			err = fmt.Errorf("%v", cause)
-		}
-		g.stopCore()
-	}()
+func (g *Group[M]) runCore(ctx context.Context, start startFunc) error {
+	defer g.stopCore()
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
 	startTime := time.Now()
@@ -100,6 +90,9 @@ func (g *Group[M]) dispatchOutput(output consensus.Output, start startFunc) {
 	}
 	g.writes.push(output.Writes...)
 	g.tasks.push(output.Tasks...)
+	for _, read := range output.LogReads {
+		start(func(context.Context) error { return g.readLog(read) })
+	}
 	if output.Flush {
 		start(g.flushStateMachine)
 	}
@@ -140,6 +133,14 @@ func (g *Group[M]) saveWrites(writes []raftlog.Write) error {
 	return nil
 }
 
+func (g *Group[M]) readLog(read consensus.LogRead) error {
+	entries, err := g.log.ReadEntries(read.Low, read.High)
+	if err == nil {
+		g.events.push(func(core *consensus.Core) { core.HandleLogRead(read, entries) })
+	}
+	return err
+}
+
 func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 	startTime, taskCount := time.Now(), len(tasks)
 	var entries []statemachine.Entry
@@ -151,6 +152,9 @@ func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 		case consensus.DiscardCheckpoint:
 			err = g.machines.discardFetched()
 		case consensus.ApplyEntries:
+			if err := task.LoadEntries(g.log.ReadEntries); err != nil {
+				return err
+			}
 			for _, entry := range task.Entries {
 				entries = append(entries, statemachine.Entry{
 					Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data,

@@ -16,8 +16,8 @@ import (
 
 // Group is the local replica of one shard. Its methods are safe for concurrent use.
 //
-// One goroutine owns the protocol core and never waits for a disk write or a
-// socket. Others write the log, run the state machine and send to each peer.
+// One goroutine owns the protocol core and never waits for a disk or a socket.
+// Others write and read the log, run the state machine and send to each peer.
 type Group[M statemachine.StateMachine] struct {
 	host     *Host[M]
 	shard    int
@@ -86,7 +86,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		}
 	}
 	contents := g.log.GetContents()
-	if g.machines, err = openMachineSet(g.host, g.shard, contents.State.Generation); err != nil {
+	if g.machines, err = openMachineSet(g.host, g.shard, contents.State.StateNumber); err != nil {
 		return err
 	}
 	g.core, err = consensus.New(consensus.Config{
@@ -98,14 +98,13 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		Limits:       g.host.config.Limits,
 		Logger:       g.logger,
 		Log:          contents,
-		ReadEntries:  g.log.ReadEntries,
 		AppliedIndex: g.machines.getCurrent().GetAppliedIndex(),
 	})
-	// Without a log the generation is unknown, and any state machine may be the last copy.
+	// Without a log the state number is unknown, and any state machine may be the last copy.
 	if err != nil || contents.State.Term == 0 {
 		return err
 	}
-	return g.host.directory.CleanShard(g.shard, contents.State.Generation)
+	return g.host.directory.CleanShard(g.shard, contents.State.StateNumber)
 }
 
 func (g *Group[M]) close() (err error) {

@@ -56,7 +56,7 @@ func (h *Host[M]) discardUnusedLayout(record *pb.NodeRecord) error {
 	refusal := fmt.Errorf("it belongs to node %d of a cluster with %s, "+
 		"but this server is node %d with %s; these settings cannot change",
 		record.NodeId, describeLayout(record.Layout), h.config.NodeID, describeLayout(h.layout))
-	if len(record.FoundedShards) > 0 {
+	if len(record.BootstrappedShards) > 0 {
 		return refusal
 	}
 	for _, shard := range ListLocalShards(record.NodeId, record.Layout.NodeIds, int(record.Layout.ShardCount)) {

@@ -27,9 +27,9 @@ type machineSet[M statemachine.StateMachine] struct {
 	isClosed bool
 }
 
-func openMachineSet[M statemachine.StateMachine](host *Host[M], shard int, generation uint64) (*machineSet[M], error) {
+func openMachineSet[M statemachine.StateMachine](host *Host[M], shard int, stateNumber uint64) (*machineSet[M], error) {
 	set := &machineSet[M]{host: host, shard: shard}
-	current, err := set.open(generation)
+	current, err := set.open(stateNumber)
 	if err != nil {
 		return nil, err
 	}
@@ -37,8 +37,8 @@ func openMachineSet[M statemachine.StateMachine](host *Host[M], shard int, gener
 	return set, nil
 }
 
-func (s *machineSet[M]) open(generation uint64) (*machine[M], error) {
-	directory := s.host.directory.GetStatePath(s.shard, generation)
+func (s *machineSet[M]) open(stateNumber uint64) (*machine[M], error) {
+	directory := s.host.directory.GetStatePath(s.shard, stateNumber)
 	stateMachine, err := s.host.config.OpenStateMachine(s.shard, directory)
 	if err != nil {
 		return nil, err
@@ -60,7 +60,7 @@ func (s *machineSet[M]) useCurrent(use func(*machine[M]) error) error {
 	return use(s.current.Load())
 }
 
-// installFetched runs after the log has durably switched to the fetched generation.
+// installFetched runs after the log has durably switched to the fetched state machine.
 func (s *machineSet[M]) installFetched() error {
 	s.usage.Lock()
 	defer s.usage.Unlock()

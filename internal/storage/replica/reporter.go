@@ -25,7 +25,7 @@ const (
 )
 
 // reporter exchanges reports with every other server. From them it derives the
-// routes of all shards, and whether an empty shard may be founded.
+// routes of all shards, and whether an empty shard may be bootstrapped.
 type reporter[M statemachine.StateMachine] struct {
 	host     *Host[M]
 	table    atomic.Pointer[routingTable]
@@ -146,22 +146,22 @@ func (r *reporter[M]) refresh() error {
 	}
 	hearsEveryPeer := len(peerReports) == len(r.host.config.NodeIDs)-1
 	for _, group := range r.host.localGroups {
-		mayFound := hearsEveryPeer && !slices.Contains(own.FoundedShards, int32(group.shard))
-		group.events.push(func(core *consensus.Core) { core.SetMayFound(mayFound) })
+		isBootstrapAllowed := hearsEveryPeer && !slices.Contains(own.BootstrappedShards, int32(group.shard))
+		group.events.push(func(core *consensus.Core) { core.SetBootstrapAllowed(isBootstrapAllowed) })
 	}
-	if slices.Equal(r.record.FoundedShards, own.FoundedShards) {
+	if slices.Equal(r.record.BootstrappedShards, own.BootstrappedShards) {
 		return nil
 	}
-	r.record.FoundedShards = own.FoundedShards
+	r.record.BootstrappedShards = own.BootstrappedShards
 	return r.host.directory.SaveNodeRecord(r.record)
 }
 
 // makeReport combines what the local replicas know with peerReports.
 func (r *reporter[M]) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 	routes := map[int32]*pb.ShardRoute{}
-	founded := slices.Clone(r.record.FoundedShards)
+	bootstrapped := slices.Clone(r.record.BootstrappedShards)
 	for _, report := range peerReports {
-		founded = append(founded, report.FoundedShards...)
+		bootstrapped = append(bootstrapped, report.BootstrappedShards...)
 	}
 	for _, group := range r.host.localGroups {
 		view := group.view.Load()
@@ -173,12 +173,12 @@ func (r *reporter[M]) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 		}
 		slices.Sort(route.Voters)
 		routes[int32(group.shard)] = route
-		if view.IsFounded {
-			founded = append(founded, int32(group.shard))
+		if view.IsBootstrapped {
+			bootstrapped = append(bootstrapped, int32(group.shard))
 		}
 	}
-	slices.Sort(founded)
-	own := &pb.NodeReport{Routes: routes, HopCounts: map[int32]int32{}, FoundedShards: slices.Compact(founded)}
+	slices.Sort(bootstrapped)
+	own := &pb.NodeReport{Routes: routes, HopCounts: map[int32]int32{}, BootstrappedShards: slices.Compact(bootstrapped)}
 	for _, report := range peerReports {
 		mergeRoutes(own, report)
 	}

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestHost_StalledReadForALaggingFollowerDelaysNeitherHeartbeatsNorCommits(t *testing.T) {
+	t.Parallel()
+	var stalledCount atomic.Int64
+	resumed := make(chan struct{})
+	resumeReads := sync.OnceFunc(func() { close(resumed) })
+	defer resumeReads()
+	c, faultyID := startClusterWithFault(t, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") {
+			stalledCount.Add(1)
+			<-resumed
+		}
+		return nil
+	})
+	leader, term := c.waitForLeader(0)
+	laggingID := leader%3 + 1
+	c.stop(laggingID)
+	c.write(0, 50) // More than the cache holds, and less than the log retains.
+	faultyID.Store(leader)
+	c.start(laggingID)
+	c.waitUntil("the leader reads its log", func() bool { return stalledCount.Load() > 0 })
+
+	require.Never(t, func() bool {
+		status := c.nodes[laggingID%3+1].host.GetGroup(0).view.Load()
+		return status.Leader != leader || status.Term != term
+	}, 2*time.Second, 10*time.Millisecond, "the healthy follower lost its leader")
+	c.write(0, 10)
+	require.EqualValues(t, 1, stalledCount.Load(), "concurrent reads for one follower")
+
+	resumeReads()
+	c.requireConverged()
+	require.Zero(t, c.nodes[laggingID].host.GetGroup(0).log.GetContents().State.StateNumber, "installed checkpoints")
+}
