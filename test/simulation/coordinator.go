@@ -1,154 +1,259 @@
 package simulation
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"outstep/internal/pb"
-	"outstep/internal/schedule/dispatch"
-	"outstep/internal/schedule/scoreboard"
-	"outstep/internal/world"
+	"outstep/internal/schedule/coordinator"
 )
 
 const (
-	pollInterval = 20 * time.Millisecond
-	// announcementTimeout is how long a new coordinator waits for the workers' calls.
-	announcementTimeout = 100 * time.Millisecond
+	feedTimeout = 3 * feedHeartbeatInterval
+	// maxIdleDecisionCount bounds the consecutive decisions that have no event and a deadline in the past.
+	maxIdleDecisionCount = 100
 )
 
-// coordinator connects a dispatcher and a scoreboard to the stores and workers.
-// It reads from arbitrary replicas, which may lag, and keeps dispatching for as
-// long as its own replica believes that it leads.
-type coordinator struct {
-	*replica
-	dispatcher *dispatch.Dispatcher
-	run        *dispatch.Run
-	// board is nil until every agent's initial record has been read.
-	board     *scoreboard.Scoreboard
+// coordinatorDriver drives a coordinator.Core as package coordinatorserver does, in virtual time.
+type coordinatorDriver struct {
+	*process
+	replica *replica
+	term    uint64
+	// core is nil until the commands of earlier drivers are applied.
+	core      *coordinator.Core
 	startTime time.Duration
-	// latest has each agent's record at its clock on the board.
-	latest   []*world.Record
-	sessions map[dispatch.WorkerID]*session
-	// readIndexes has the highest applied index that was read from each shard.
-	readIndexes []uint64
+	isStopped bool
+
+	// events wait for the next decision. timerDeadline is that of the earliest pending timer, or in the past.
+	events            []coordinator.Event
+	isDecisionDue     bool
+	timerDeadline     time.Duration
+	idleDecisionCount int
+
+	lastID     uint64
+	sessions   []*session
+	operations map[coordinator.OperationID]func()
+	replies    map[coordinator.RequestID]func(coordinator.Reply)
+	leases     map[*worker]lease
 }
 
 func (r *replica) startCoordinator() {
-	c := &coordinator{
-		replica: r, dispatcher: dispatch.New(r.status.Term), startTime: r.now,
-		latest:   make([]*world.Record, len(r.town.ids)),
-		sessions: map[dispatch.WorkerID]*session{}, readIndexes: make([]uint64, r.shardCount),
+	c := &coordinatorDriver{
+		process: r.process, replica: r, term: r.status.Term, leases: map[*worker]lease{},
+		operations: map[coordinator.OperationID]func(){}, replies: map[coordinator.RequestID]func(coordinator.Reply){},
 	}
-	c.run = c.dispatcher.AddRun(&pb.Run{Uid: runUID, Spec: r.town.spec})
 	r.coordinator = c
-	r.repeat(pollInterval, func() bool {
-		if c.isActive() {
-			c.poll()
-		}
-		return r.coordinator == c
+	c.proposeCommand(nil, func() {
+		c.logger.Info("coordinator started", "node", c.node)
+		c.startTime = c.now
+		c.core = coordinator.New(coordinator.Config{
+			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: c.logger.With("node", c.node),
+			Runs: must(r.machine.ListRuns()), Roster: must(r.machine.GetRoster()),
+		})
+		c.scheduleDecision()
+		c.repeat(coordinatorHeartbeatInterval, func() bool {
+			if c.isRunning() && !c.isStopped {
+				c.sendHeartbeats()
+				c.checkActivity()
+			}
+			return !c.isStopped
+		})
 	})
 }
 
-func (c *coordinator) isActive() bool {
-	return c.coordinator == c && c.isRunning()
+// getCoordinator returns nil unless r exists and coordinates.
+func (r *replica) getCoordinator() *coordinatorDriver {
+	if r == nil || r.coordinator == nil || r.coordinator.core == nil {
+		return nil
+	}
+	return r.coordinator
 }
 
-func (c *coordinator) poll() {
-	sources := make([]*machine, c.shardCount)
-	for shard := range sources {
-		server := drawElement(c.Simulation, c.servers)
-		if server.process == nil || !c.isConnected(server.id, c.server.id) || !server.process.replicas[shard].status.IsServing {
-			return
-		}
-		sources[shard] = server.process.replicas[shard].machine
-	}
-	if c.board == nil && !c.loadBoard(sources) {
-		c.stageRun()
+func (r *replica) stopCoordinator() {
+	c := r.coordinator
+	if c == nil {
 		return
 	}
-	for shard, source := range sources {
-		if index := source.GetAppliedIndex(); index > c.readIndexes[shard] {
-			c.readIndexes[shard] = index
-			c.followShard(shard, source)
-		}
+	r.coordinator, c.isStopped = nil, true
+	for _, session := range c.sessions {
+		session.coordinatorEnd.close()
 	}
-	if c.now >= c.startTime+announcementTimeout {
-		c.run.Start()
-	}
-	decisions := c.dispatcher.Decide(c.now)
-	for _, start := range decisions.Starts {
-		if start.Recheck {
-			continue
-		}
-		if lowest := c.oracle.getLowestClock(); start.Step-lowest > world.Step(c.town.spec.MaxSkew) {
-			fail("skew: step %d was dispatched while the lowest clock is %d", start.Step, lowest)
-		}
-		if start.KeyVariant != 0 {
-			c.counts["hedge"]++
-		}
-		c.sessions[start.Worker].startCall(start, c.buildRequest(start.AgentStep))
-	}
-	for range decisions.LedgerSaves {
-		c.run.HandleLedgerSaved(c.run.PrepareLedger())
-	}
-	for _, canceled := range decisions.Cancels {
-		c.sessions[canceled.Worker].cancelCall(canceled.Call)
+	for _, id := range slices.Sorted(maps.Keys(c.operations)) {
+		c.cancelOperation(id)
 	}
 }
 
-func (c *coordinator) stageRun() {
-	for shard, commands := range c.town.stagingCommands {
-		if leader := c.findLeader(shard); leader != nil {
-			for _, command := range commands {
-				leader.propose(command, func() {})
+// proposeCommand ignores a failure, since the end of the term stops the driver anyway.
+func (c *coordinatorDriver) proposeCommand(command *pb.Command, onApplied func()) {
+	c.replica.propose(c.term, encodeCommand(command), func(err error) {
+		if err == nil && !c.isStopped {
+			onApplied()
+		}
+	})
+}
+
+func (c *coordinatorDriver) postEvent(event coordinator.Event) {
+	c.events = append(c.events, event)
+	c.scheduleDecision()
+}
+
+func (c *coordinatorDriver) scheduleDecision() {
+	if !c.isDecisionDue {
+		c.isDecisionDue = true
+		c.runLater(c.drawBatchDelay(), c.decide)
+	}
+}
+
+func (c *coordinatorDriver) decide() {
+	if c.isStopped {
+		return
+	}
+	for _, event := range c.events {
+		c.core.Handle(c.now-c.startTime, event)
+		c.idleDecisionCount = 0
+	}
+	c.events, c.isDecisionDue = c.events[:0], false
+	c.expireLeases()
+	output := c.core.Decide(c.now - c.startTime)
+	if output.Err != nil {
+		c.logger.Info("coordinator stopped", "node", c.node, "cause", output.Err)
+		c.counts["coordinator restart"]++
+		c.replica.stopCoordinator()
+		c.replica.startCoordinator()
+		return
+	}
+	c.executeOutput(&output)
+	if deadline, ok := c.core.GetDeadline(); ok {
+		c.setTimer(c.startTime + deadline)
+	}
+}
+
+func (c *coordinatorDriver) setTimer(deadline time.Duration) {
+	if deadline <= c.now {
+		if c.idleDecisionCount++; c.idleDecisionCount > maxIdleDecisionCount {
+			fail("busy loop: the deadline of the coordinator on node %d stays in the past", c.node)
+		}
+		c.scheduleDecision()
+	} else if c.timerDeadline <= c.now || deadline < c.timerDeadline {
+		c.timerDeadline = deadline
+		c.schedule(deadline-c.now, c.scheduleDecision)
+	}
+}
+
+func (c *coordinatorDriver) executeOutput(output *coordinator.Output) {
+	c.sendToSessions(output)
+	for _, command := range output.Commands {
+		c.proposeCommand(command, func() { c.postEvent(coordinator.CommandApplied{}) })
+	}
+	for _, operation := range output.Operations {
+		c.startOperation(operation)
+	}
+	for _, id := range output.CanceledOperations {
+		c.cancelOperation(id)
+	}
+	for _, reply := range output.Replies {
+		onReply := c.replies[reply.Request]
+		if onReply == nil {
+			fail("repeated reply: request %d has been answered before", reply.Request)
+		}
+		delete(c.replies, reply.Request)
+		onReply(reply)
+	}
+}
+
+func (c *coordinatorDriver) startOperation(operation coordinator.Operation) {
+	var delay time.Duration
+	if operation.FailureCount > 1 {
+		delay = c.drawRetryDelay()
+	}
+	c.operations[operation.ID] = func() {}
+	c.runLater(delay, func() {
+		if c.operations[operation.ID] != nil {
+			c.operations[operation.ID] = c.performOperation(operation, func(result coordinator.OperationEnded) {
+				c.cancelOperation(operation.ID)
+				c.postEvent(result)
+			})
+		}
+	})
+}
+
+func (c *coordinatorDriver) cancelOperation(id coordinator.OperationID) {
+	if cancel := c.operations[id]; cancel != nil {
+		delete(c.operations, id)
+		cancel()
+	}
+}
+
+func (c *coordinatorDriver) performOperation(
+	operation coordinator.Operation, onEnd func(coordinator.OperationEnded),
+) (cancel func()) {
+	result := coordinator.OperationEnded{Operation: operation.ID}
+	endOperation := func(err error) {
+		if isAbsent(err) {
+			err = coordinator.ErrAbsent
+		}
+		if err != nil {
+			result = coordinator.OperationEnded{Operation: operation.ID, Err: err}
+		}
+		onEnd(result)
+	}
+	switch operation.Kind {
+	case coordinator.Propose:
+		return c.callReplica(c.drawLeader(operation.Shard), func(r *replica, respond func(error)) {
+			r.serveProposal(r.status.Term, operation.Command, respond)
+		}, endOperation)
+	case coordinator.Follow:
+		return c.followShard(operation, endOperation)
+	}
+	return c.callReplica(c.drawReplica(operation.Shard), func(r *replica, respond func(error)) {
+		r.requestRead(func(err error) {
+			if err == nil && operation.Kind == coordinator.ReadLineage {
+				result.Progress, err = r.machine.GetProgress(operation.Run)
+			} else if err == nil {
+				err = r.machine.ListAgentIDs(operation.Run, func(chunk *pb.AgentIDs) error {
+					result.IDs = append(result.IDs, chunk.Ids...)
+					return nil
+				})
 			}
-		}
-	}
+			respond(err)
+		})
+	}, endOperation)
 }
 
-// loadBoard starts the scoreboard at the lowest clock. It returns false if the run is not staged.
-func (c *coordinator) loadBoard(sources []*machine) bool {
-	firstStep := max(0, c.oracle.getLowestClock())
-	for agent := 0; agent < len(c.latest); agent++ {
-		c.latest[agent] = sources[agent%c.shardCount].readRecord(world.AgentStep{Agent: world.AgentIndex(agent), Step: firstStep})
-		if c.latest[agent] == nil {
-			if firstStep--; firstStep < 0 {
-				return false
+func (c *coordinatorDriver) followShard(operation coordinator.Operation, onEnd func(error)) (cancel func()) {
+	leader := c.drawLeader(operation.Shard)
+	if leader == nil {
+		return c.callReplica(nil, nil, onEnd)
+	}
+	client := c.dial(leader.process)
+	client.onFailure = func() { onEnd(errUnavailable) }
+	client.watchSilence(feedTimeout, client.abort)
+	client.send(func() {
+		leader.serveFollow(client.peer, operation.Run, operation.FirstStep, func(message *pb.FollowResponse, err error) {
+			if err != nil {
+				onEnd(err)
+				return
 			}
-			agent = -1
-		}
-	}
-	states := make([]world.State, len(c.latest))
-	for agent, record := range c.latest {
-		states[agent] = world.State{Position: record.Position, Public: &record.Public}
-	}
-	c.board = scoreboard.New(scoreboard.Config{Rules: c.town.spec.GetRules(), FirstStep: firstStep, LastStep: lastStep}, states)
-	c.run.Load(c.board)
-	return true
+			steps := must(coordinator.DecodeSteps(message.Records))
+			c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: message.Progress})
+		})
+	})
+	return client.close
 }
 
-func (c *coordinator) followShard(shard int, source *machine) {
-	for agent := world.AgentIndex(shard); int(agent) < len(c.latest); {
-		record := source.readRecord(world.AgentStep{Agent: agent, Step: c.latest[agent].Step + 1})
-		if record == nil {
-			agent += world.AgentIndex(c.shardCount)
-			continue
+// sendRequest calls onReply, unless the driver stops first.
+func (c *coordinatorDriver) sendRequest(
+	buildEvent func(coordinator.RequestID) coordinator.Event, onReply func(coordinator.Reply),
+) {
+	c.lastID++
+	id := coordinator.RequestID(c.lastID)
+	c.replica.requestRead(func(err error) {
+		if err != nil {
+			c.schedule(0, func() { onReply(coordinator.Reply{Err: err}) })
+			return
 		}
-		c.latest[agent] = record
-		c.run.Advance(agent, world.State{Position: record.Position, Public: &record.Public})
-	}
-}
-
-func (c *coordinator) buildRequest(step world.AgentStep) *world.Request {
-	own := c.latest[step.Agent]
-	request := &world.Request{Run: runName, Step: step.Step, Agent: world.Agent{
-		ID: c.town.ids[step.Agent], Position: own.Position, Public: own.Public.Bytes, Private: own.Private.Bytes,
-	}}
-	neighbors := c.board.AppendNeighbors(nil, step.Agent)
-	slices.SortFunc(neighbors, func(a, b world.Neighbor) int { return cmp.Compare(a.Agent, b.Agent) })
-	for _, neighbor := range neighbors {
-		request.Neighbors = append(request.Neighbors, world.Agent{ID: c.town.ids[neighbor.Agent], Position: neighbor.Position, Public: neighbor.Public.Bytes})
-	}
-	return request
+		c.replies[id] = onReply
+		c.postEvent(buildEvent(id))
+	})
 }

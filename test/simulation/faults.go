@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/storage/raftlog"
@@ -33,22 +32,25 @@ var faults = []fault{
 	{"rollback with the marker intact", (*Simulation).rollBackSilently},
 	{"copy of all disks", (*Simulation).copyAll},
 	{"restore of all disks", (*Simulation).restoreAll},
+	{"undetected rollback of all disks", (*Simulation).rollBackAllSilently},
+	{"rollback of one shard", (*Simulation).rollBackOneShard},
+	{"mixed branches", (*Simulation).mixBranches},
+	{"connection reset", (*Simulation).resetStreams},
+	{"stalled connection", (*Simulation).stallStreams},
+	{"second run", (*Simulation).submitSecondRun},
+	{"pause and resume", (*Simulation).pauseAndResume},
+	{"cancel", (*Simulation).cancelRun},
+	{"worker drain", (*Simulation).drainWorker},
+	{"worker partition", (*Simulation).partitionWorker},
 	{"worker crash", (*Simulation).crashWorker},
 	{"worker pause", (*Simulation).pauseWorker},
 }
 
 type faultState struct {
 	// backups has old images of each server's disk from the current history.
-	backups [serverCount + 1][]*vfs.MemFS
-	// clusterBackup, unless nil, was taken while all servers were down.
-	clusterBackup *clusterBackup
+	backups [serverCount + 1][]disk
 	// No fault begins before calmUntil.
 	calmUntil time.Duration
-}
-
-type clusterBackup struct {
-	disks  []*vfs.MemFS
-	oracle *oracle
 }
 
 // injectFaults draws a subset of the faults and a rate, since a few kinds at a
@@ -60,7 +62,7 @@ func (s *Simulation) injectFaults(duration time.Duration) {
 	for end := s.now + duration; s.now < end; {
 		s.runFor(max(s.drawDuration(0, maxGap), s.calmUntil-s.now))
 		target := drawElement(s, s.servers)
-		s.backups[target.id] = append(s.backups[target.id], copySynced(target.disk))
+		s.backups[target.id] = append(s.backups[target.id], s.takeSnapshot().disks[target.id-1])
 		if s.drawBool(0.5) {
 			target = cmp.Or(s.interruptElection(), target)
 		}
@@ -80,7 +82,7 @@ func (s *Simulation) interruptElection() *server {
 			// The old leader is left behind, and stays connected to one peer.
 			follower := s.getServer(leader.server.id%serverCount + 1)
 			s.cutLinks([2]uint64{leader.server.id, follower.id}, [2]uint64{follower.id, leader.server.id})
-			leader.process.resumeAt = max(leader.process.resumeAt, s.now+s.drawDuration(0, 500*time.Millisecond))
+			leader.server.pauseFor(s.drawDuration(0, 500*time.Millisecond))
 		}
 		s.reportDisconnect(leader.server)
 	}
@@ -99,7 +101,7 @@ func (s *Simulation) drawOutage() time.Duration {
 }
 
 func (s *Simulation) heal() {
-	s.network = network{}
+	s.networkFaults = networkFaults{}
 	for _, server := range s.servers {
 		server.diskDelay = healthyDiskDelay
 		s.startServer(server)
@@ -113,17 +115,14 @@ func (s *Simulation) crashOne(target *server) bool {
 }
 
 func (s *Simulation) crashAll(*server) bool {
-	backup := &clusterBackup{oracle: s.oracle.clone()}
 	for _, server := range s.servers {
 		s.crashOne(server)
-		backup.disks = append(backup.disks, copySynced(server.disk))
 	}
-	s.clusterBackup = backup
 	return true
 }
 
 func (s *Simulation) drainOne(target *server) bool {
-	if target.process == nil {
+	if target.replicas == nil {
 		return false
 	}
 	s.drainServer(target)
@@ -131,7 +130,7 @@ func (s *Simulation) drainOne(target *server) bool {
 }
 
 func (s *Simulation) drainServer(target *server) {
-	replicas := target.process.replicas
+	replicas := target.replicas
 	for _, replica := range replicas {
 		replica.handle(replica.core.Drain)
 	}
@@ -141,10 +140,10 @@ func (s *Simulation) drainServer(target *server) {
 }
 
 func (s *Simulation) pauseOne(target *server) bool {
-	if target.process == nil {
+	if target.replicas == nil {
 		return false
 	}
-	target.process.resumeAt = max(target.process.resumeAt, s.now+s.drawOutage())
+	target.pauseFor(s.drawOutage())
 	return true
 }
 
@@ -189,8 +188,8 @@ func (s *Simulation) slowDisk(target *server) bool {
 func (s *Simulation) areOthersIntact(target *server) bool {
 	areIntact := true
 	for _, server := range s.servers {
-		if server != target {
-			s.visitLogs(server, func(_ int, log *raftlog.Log) {
+		for shard := 0; shard < s.shardCount && server != target; shard++ {
+			s.visitLog(server, shard, func(log *raftlog.Log) {
 				areIntact = areIntact && log.GetContents().State.IsVoter
 			})
 		}
@@ -198,17 +197,17 @@ func (s *Simulation) areOthersIntact(target *server) bool {
 	return areIntact
 }
 
-func (s *Simulation) replaceDisk(target *server, images []*vfs.MemFS) bool {
+func (s *Simulation) replaceDisk(target *server, images []disk) bool {
 	if len(images) == 0 || !s.areOthersIntact(target) {
 		return false
 	}
 	s.crashOne(target)
-	target.disk = copySynced(drawElement(s, images))
+	target.disk = drawElement(s, images).copySynced()
 	return true
 }
 
 func (s *Simulation) wipeOne(target *server) bool {
-	return s.replaceDisk(target, []*vfs.MemFS{vfs.NewCrashableMem()})
+	return s.replaceDisk(target, []disk{s.newDisk()})
 }
 
 func (s *Simulation) restoreCopy(target *server) bool {
@@ -222,8 +221,8 @@ func (s *Simulation) restoreCopy(target *server) bool {
 // rollBackSilently restores a block-level snapshot. Only the peers can detect
 // that, so they are kept reachable until the replica has recovered.
 func (s *Simulation) rollBackSilently(target *server) bool {
-	isPaused := func(server *server) bool { return server.process != nil && server.process.resumeAt > s.now }
-	if slices.ContainsFunc(s.servers, isPaused) || !s.replaceDisk(target, s.backups[target.id]) {
+	isPaused := func(r *replica) bool { return !r.isRunning() }
+	if slices.ContainsFunc(s.listReplicas(), isPaused) || !s.replaceDisk(target, s.backups[target.id]) {
 		return false
 	}
 	s.heal()
@@ -234,16 +233,18 @@ func (s *Simulation) rollBackSilently(target *server) bool {
 // wipeOthers loses nothing if the survivor's log has every applied entry.
 func (s *Simulation) wipeOthers(survivor *server) bool {
 	isComplete := true
-	s.visitLogs(survivor, func(shard int, log *raftlog.Log) {
-		isComplete = isComplete && s.oracle.isCoveredBy(shard, log.GetContents())
-	})
+	for shard, history := range s.history {
+		s.visitLog(survivor, shard, func(log *raftlog.Log) {
+			isComplete = isComplete && history.isCoveredBy(log.GetContents())
+		})
+	}
 	if !isComplete {
 		return false
 	}
 	s.crashAll(nil)
 	for _, server := range s.servers {
 		if server != survivor {
-			server.disk = vfs.NewCrashableMem()
+			server.disk = s.newDisk()
 		}
 	}
 	// The old disks may hold entries that were committed, never applied, and are now lost.
@@ -256,37 +257,5 @@ func (s *Simulation) copyAll(*server) bool {
 	for _, server := range s.servers {
 		s.markAsCopy(server)
 	}
-	return true
-}
-
-// restoreAll discards what was saved since the backup, and must keep all that was saved before.
-func (s *Simulation) restoreAll(*server) bool {
-	backup := s.clusterBackup
-	if backup == nil {
-		return false
-	}
-	s.crashAll(nil)
-	for i, server := range s.servers {
-		server.disk = copySynced(backup.disks[i])
-		s.markAsCopy(server)
-	}
-	s.oracle, s.clusterBackup = backup.oracle.clone(), backup
-	clear(s.backups[:])
-	for i := range s.workers {
-		s.replaceWorker(i)
-	}
-	return true
-}
-
-func (s *Simulation) crashWorker(*server) bool {
-	s.replaceWorker(s.random.IntN(len(s.workers)))
-	return true
-}
-
-// pauseWorker makes a worker lose its leases, and later send answers that differ from the retries'.
-func (s *Simulation) pauseWorker(*server) bool {
-	worker := drawElement(s, s.workers)
-	worker.resumeAt = max(worker.resumeAt, s.now+s.drawOutage())
-	worker.endSession()
 	return true
 }

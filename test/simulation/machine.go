@@ -1,11 +1,6 @@
 package simulation
 
-import (
-	"errors"
-
-	"outstep/internal/storage/store"
-	"outstep/internal/world"
-)
+import "outstep/internal/storage/store"
 
 // resources has the smallest memtables. A simulation never fills one, so Pebble
 // flushes only on request and a crash loses the same writes every time.
@@ -15,26 +10,22 @@ var resources = store.NewResources(64, 1000)
 type machine struct {
 	*store.Store
 	directory string
+	feeds     []*feed
 }
 
-func (r *replica) openMachine(generation uint64) *machine {
-	directory := getStatePath(r.shard, generation)
-	return &machine{directory: directory, Store: must(store.Open(store.Config{
-		Directory: directory, FS: r.server.disk, Shard: r.shard, ShardCount: r.shardCount, Resources: resources,
+func (r *replica) openMachine(stateNumber uint64) *machine {
+	directory := getStatePath(stateNumber)
+	opened := &machine{directory: directory, Store: must(store.Open(store.Config{
+		Directory: directory, FS: r.fs, Shard: r.shard, ShardCount: r.shardCount, Resources: resources,
 	}))}
+	check(opened.ReclaimDisk())
+	return opened
 }
 
-// readRecord returns nil if the step is not saved on this replica.
-func (m *machine) readRecord(step world.AgentStep) *world.Record {
-	if step.Step > lastStep {
-		return nil
+func (m *machine) close() {
+	for _, feed := range m.feeds {
+		feed.stop()
+		feed.close()
 	}
-	encoded, err := m.GetRecord(runUID, step)
-	if errors.Is(err, store.ErrNotSaved) || errors.Is(err, store.ErrRunNotFound) {
-		return nil
-	}
-	check(err)
-	record := &world.Record{}
-	must(world.DecodeRecord(encoded, record))
-	return record
+	check(m.Close())
 }

@@ -8,20 +8,30 @@ import (
 	"outstep/internal/pb"
 )
 
-// maxNetworkDelay applies to every message that suffers no fault.
-const maxNetworkDelay = 600 * time.Microsecond
+const (
+	// maxNetworkDelay applies to every message that suffers no fault.
+	maxNetworkDelay = 600 * time.Microsecond
+	// Servers are the nodes from 1, and the workers' machines follow them.
+	maxNode = serverCount + maxWorkerCount
+)
 
-// network is harsher than TCP: it also duplicates and reorders messages, and
-// delivers some long after their sender or recipient has restarted.
+// network carries streams and Raft messages. To the latter it is harsher than TCP: it also duplicates
+// and reorders them, and delivers some long after their sender or recipient has restarted.
 type network struct {
-	// isCut is indexed by the ids of sender and recipient.
-	isCut [serverCount + 1][serverCount + 1]bool
+	networkFaults
+	// sockets includes every open one.
+	sockets []*socket
+	// lastSenders has the latest sender of each type of Raft message.
+	lastSenders [raftpb.MsgForgetLeader]*server
+}
+
+type networkFaults struct {
+	// isCut is indexed by the nodes of sender and recipient.
+	isCut [maxNode + 1][maxNode + 1]bool
 	// faultRate is the probability of each of loss, duplication and a long delay.
 	faultRate float64
 	// isDropped, unless nil, selects further messages to lose.
 	isDropped func(*pb.ReplicaMessage) bool
-	// lastSenders has the latest sender of each type of Raft message.
-	lastSenders [raftpb.MsgForgetLeader]*server
 }
 
 func (n *network) isolate(id uint64) {
@@ -35,7 +45,8 @@ func (n *network) isConnected(a, b uint64) bool {
 }
 
 func (s *Simulation) sendMessage(shard int, message *pb.ReplicaMessage) {
-	s.record(message.From, message.To, message.Sequence, uint64(message.Raft.GetType()), message.Raft.GetTerm(), message.Raft.GetIndex())
+	s.record(message.From, message.To, message.Sequence)
+	s.record(uint64(message.Raft.GetType()), message.Raft.GetTerm(), message.Raft.GetIndex())
 	s.lastSenders[message.Raft.GetType()] = s.getServer(message.From)
 	if s.isCut[message.From][message.To] || s.drawBool(s.faultRate) || s.isDropped != nil && s.isDropped(message) {
 		return
@@ -46,8 +57,8 @@ func (s *Simulation) sendMessage(shard int, message *pb.ReplicaMessage) {
 			delay = s.drawLogDuration(time.Millisecond, 4*time.Second)
 		}
 		s.schedule(delay, func() {
-			if process := s.getServer(message.To).process; process != nil {
-				replica := process.replicas[shard]
+			if replicas := s.getServer(message.To).replicas; replicas != nil {
+				replica := replicas[shard]
 				replica.handle(func() { replica.core.HandleMessage(message) })
 			}
 		})

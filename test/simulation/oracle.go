@@ -3,8 +3,8 @@ package simulation
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,119 +12,146 @@ import (
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
-	"outstep/internal/storage/raftlog"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/world"
 )
 
-// oracle remembers everything that any replica has applied. No fault erases it.
-type oracle struct {
-	// entries is indexed by shard, then by log index - 1.
-	entries [][]appliedEntry
-	// records is indexed by agent, then by step. It has the first write of each.
-	records  [][][]byte
-	ledTerms map[shardTerm]bool
-}
+// This file checks what is saved. calls.go checks what the model receives.
 
-type appliedEntry struct {
-	term, checksum uint64
-}
-
-type shardTerm struct {
-	shard int
-	term  uint64
-}
-
-func newOracle(shardCount, agentCount int) *oracle {
-	return &oracle{entries: make([][]appliedEntry, shardCount), records: make([][][]byte, agentCount), ledTerms: map[shardTerm]bool{}}
-}
-
-func cloneRows[T any](rows [][]T) [][]T {
-	clone := make([][]T, len(rows))
-	for i, row := range rows {
-		clone[i] = slices.Clone(row)
+// observeEntry requires every replica to apply the same entry at an index.
+// A lost entry fails this check when its index is reused.
+func (s *Simulation) observeEntry(shard int, entry *raftpb.Entry) appliedEntry {
+	h, observed := s.history[shard], appliedEntry{term: entry.GetTerm(), checksum: xxhash.Sum64(entry.Data)}
+	if entry.GetIndex() == h.getAppliedIndex()+1 {
+		command := &pb.Command{}
+		check(proto.Unmarshal(entry.Data, command))
+		observed.deletesRecords = command.GetRewindRun() != nil || command.GetDropRun() != 0
+		h.entries = append(h.entries, observed)
+		s.applyCommand(shard, observed.term, command)
 	}
-	return clone
-}
-
-func (o *oracle) clone() *oracle {
-	return &oracle{entries: cloneRows(o.entries), records: cloneRows(o.records), ledTerms: maps.Clone(o.ledTerms)}
-}
-
-func (o *oracle) getAppliedIndex(shard int) uint64 {
-	return uint64(len(o.entries[shard]))
-}
-
-// getLowestClock returns -1 until every agent is staged.
-func (o *oracle) getLowestClock() world.Step {
-	return world.Step(len(slices.MinFunc(o.records, func(a, b [][]byte) int { return len(a) - len(b) }))) - 1
-}
-
-// isCoveredBy reports whether a log is at least as up to date as the last applied entry.
-func (o *oracle) isCoveredBy(shard int, log raftlog.Contents) bool {
-	entries, terms := o.entries[shard], log.History.Terms
-	return len(entries) > 0 && len(terms) > 0 &&
-		terms[len(terms)-1] == entries[len(entries)-1].term && log.State.LastIndex >= uint64(len(entries))
-}
-
-// observeEntry requires every replica to apply the same entry at an index, and
-// returns its checksum. A lost entry fails this check when its index is reused.
-func (o *oracle) observeEntry(shard int, entry *raftpb.Entry) uint64 {
-	observed := appliedEntry{term: entry.GetTerm(), checksum: xxhash.Sum64(entry.Data)}
-	if entry.GetIndex() == o.getAppliedIndex(shard)+1 {
-		o.entries[shard] = append(o.entries[shard], observed)
-		o.applyCommand(entry.Data)
+	expected := h.entries[entry.GetIndex()-1]
+	if observed.term != expected.term || observed.checksum != expected.checksum {
+		fail("lost entry: index %d of shard %d was applied as %+v and again as %+v",
+			entry.GetIndex(), shard, expected, observed)
 	}
-	if expected := o.entries[shard][entry.GetIndex()-1]; observed != expected {
-		fail("lost entry: index %d of shard %d was applied as %+v and again as %+v", entry.GetIndex(), shard, expected, observed)
-	}
-	return observed.checksum
+	return expected
 }
 
-func (o *oracle) applyCommand(data []byte) {
-	command := &pb.Command{}
-	check(proto.Unmarshal(data, command))
-	for _, batch := range append(command.GetSaveRecords().GetBatches(), command.GetStageAgents().GetBatch()) {
-		for encoded := batch.GetRecords(); len(encoded) > 0; {
-			var record world.Record
-			remaining := must(world.DecodeRecord(encoded, &record))
-			if saved := &o.records[record.Agent]; int(record.Step) == len(*saved) {
-				*saved = append(*saved, encoded[:len(encoded)-len(remaining)])
-			}
-			encoded = remaining
-		}
-	}
-}
-
-func (o *oracle) observeLeader(shard int, term uint64) {
-	if o.ledTerms[shardTerm{shard, term}] {
+func (s *Simulation) observeLeader(shard int, term uint64) {
+	if s.history[shard].ledTerms[term] {
 		fail("two leaders: term %d of shard %d has been led before", term, shard)
 	}
-	o.ledTerms[shardTerm{shard, term}] = true
+	s.history[shard].ledTerms[term] = true
 }
 
-func (o *oracle) checkAcknowledged(shard int, firstIndex uint64, data []byte) {
-	checksum := xxhash.Sum64(data)
-	if !slices.ContainsFunc(o.entries[shard][firstIndex-1:], func(entry appliedEntry) bool { return entry.checksum == checksum }) {
+func (s *Simulation) checkAcknowledged(shard int, firstIndex uint64, data []byte) {
+	checksum, entries := xxhash.Sum64(data), s.history[shard].entries[firstIndex-1:]
+	if !slices.ContainsFunc(entries, func(entry appliedEntry) bool { return entry.checksum == checksum }) {
 		fail("false acknowledgment: shard %d has not applied the proposal", shard)
 	}
 }
 
-// checkFinalState requires every replica to store exactly the first write of
-// each step, and that history to be one that lockstep could have produced.
-func (s *Simulation) checkFinalState() {
-	verifier := lockstep.NewVerifier(lockstep.Config{Run: runName, Rules: s.town.spec.GetRules(), Concurrency: 1}, s.town.ids)
-	for step := range lastStep + 1 {
-		for agent, saved := range s.oracle.records {
-			var record world.Record
-			must(world.DecodeRecord(saved[step], &record))
-			check(verifier.AddRecord(context.Background(), &record))
-			for _, server := range s.servers {
-				stored := server.process.replicas[record.Agent.GetShard(s.shardCount)].machine.readRecord(record.AgentStep)
-				if stored == nil || !bytes.Equal(world.AppendRecord(nil, stored), saved[step]) {
-					fail("changed record: node %d does not store the first write of step %d of agent %d", server.id, step, agent)
-				}
+// checkProgress applies to a replica that has applied every entry of the history.
+func (r *replica) checkProgress() {
+	for _, t := range r.towns {
+		if run := r.history[r.shard].runs[t.uid]; run != nil && r.history[0].catalog[t.uid].IsActive() {
+			if count := must(r.machine.GetProgress(t.uid)).SavedSteps; count != run.countSavedSteps() {
+				fail("wrong progress: node %d has saved %d steps in shard %d, expected %d",
+					r.node, count, r.shard, run.countSavedSteps())
 			}
 		}
 	}
+}
+
+func (s *Simulation) checkSkew(task *coordinator.Task) {
+	if s.openTimes[task.Generation] <= s.getPartialRollbackTime() || !s.history[0].catalog[task.Run].IsVisible() {
+		return
+	}
+	lowest := s.history.getLowestClock(s.getTown(task.Run))
+	if task.Step-lowest > world.Step(task.Description.Spec.MaxSkew) {
+		fail("skew: step %d was dispatched while the lowest clock is %d", task.Step, lowest)
+	}
+}
+
+// checkSavedRecord requires a record's input to be the saved history at this moment. The first
+// such record after a partial rollback continues the run, so then every record must pass.
+func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, record *world.Record) {
+	t := s.getTown(world.RunUID(batch.RunUid))
+	if s.mayMissRollback(shard, batch.Generation) || !s.history[0].catalog[t.uid].IsVisible() {
+		return
+	}
+	s.checkInput(t, record, "wrong input")
+	if rollbackTime := s.getPartialRollbackTime(); t.checkTime < rollbackTime &&
+		rollbackTime < s.openTimes[batch.Generation] {
+		t.checkTime = s.now
+		for agent := range world.AgentIndex(len(t.ids)) {
+			for _, earlier := range s.history.getRecords(t.uid, agent)[1:] {
+				s.checkInput(t, earlier, "continued from an inconsistent cut")
+			}
+		}
+	}
+}
+
+// checkInput compares the record's input with the lockstep input among the agents that have saved the step before.
+func (s *Simulation) checkInput(t *town, record *world.Record, violationName string) {
+	var agents []world.Agent
+	var ownIndex world.AgentIndex
+	for agent := range world.AgentIndex(len(t.ids)) {
+		if agent == record.Agent {
+			ownIndex = world.AgentIndex(len(agents))
+		}
+		if records := s.history.getRecords(t.uid, agent); len(records) >= int(record.Step) {
+			state := records[record.Step-1]
+			agents = append(agents, world.Agent{
+				ID: t.ids[agent], Position: state.Position, Public: state.Public.Bytes, Private: state.Private.Bytes,
+			})
+		}
+	}
+	var input lockstep.Input
+	lockstep.NewSnapshot(t.getLockstepConfig(), record.Step-1, agents).BuildInput(&input, ownIndex)
+	if world.ComputeRequestDigest(&input.Request) != record.InputDigest {
+		fail("%s: step %d of agent %d of run %d was not computed from the saved history",
+			violationName, record.Step, record.Agent, t.uid)
+	}
+}
+
+func (t *town) getLockstepConfig() lockstep.Config {
+	return lockstep.Config{Run: t.name, Rules: t.spec.GetRules(), Concurrency: 1}
+}
+
+func (s *Simulation) checkCatalogEntry(entry *pb.Run) {
+	s.checkCallCount(entry, entry.CountCalls(nil))
+	if strings.Contains(entry.Reason, " lost ") {
+		if s.counts["refused run"]++; s.getPartialRollbackTime() == 0 {
+			fail("false refusal: no shard was rolled back alone, but the run is paused: %s", entry.Reason)
+		}
+	}
+}
+
+// checkFinalState requires every replica to store exactly the first write of each step
+// of a completed run, and that history to be one that lockstep could have produced.
+func (s *Simulation) checkFinalState(t *town) {
+	lastStep := world.Step(t.spec.Steps)
+	if lowest := s.history.getLowestClock(t); lowest < lastStep {
+		fail("false completion: the lowest clock of run %d is %d of %d", t.uid, lowest, lastStep)
+	}
+	verifier, expected := lockstep.NewVerifier(t.getLockstepConfig(), t.ids), make([][]byte, s.shardCount)
+	for step := range lastStep + 1 {
+		for agent := range world.AgentIndex(len(t.ids)) {
+			record, shard := s.history.getRecords(t.uid, agent)[step], agent.GetShard(s.shardCount)
+			check(verifier.AddRecord(context.Background(), record))
+			expected[shard] = world.AppendRecord(expected[shard], record)
+		}
+	}
 	check(verifier.Finish(lastStep))
+	for _, r := range s.listReplicas() {
+		var stored []byte
+		check(r.machine.ScanRecords(t.uid, 0, lastStep, func(batch *pb.RecordBatch) error {
+			stored = append(stored, batch.Records...)
+			return nil
+		}))
+		if !bytes.Equal(stored, expected[r.shard]) {
+			fail("changed record: node %d does not store the first writes of run %d in shard %d", r.node, t.uid, r.shard)
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/consensus"
@@ -16,10 +15,10 @@ import (
 
 // replica drives a consensus.Core as package replica does, in virtual time.
 type replica struct {
-	*Simulation
-	server  *server
-	process *process
-	shard   int
+	*process
+	server *server
+	shard  int
+	fs     *vfs.MemFS
 
 	core        *consensus.Core
 	status      consensus.Status
@@ -30,13 +29,14 @@ type replica struct {
 	writePipe        pipe
 	taskPipe         pipe
 	// coordinator is set while this replica leads shard 0.
-	coordinator *coordinator
+	coordinator *coordinatorDriver
 }
 
 func (s *Simulation) startReplica(server *server, shard int) *replica {
 	log := s.openLog(server, shard)
 	contents := log.GetContents()
-	r := &replica{Simulation: s, server: server, process: server.process, shard: shard, log: log}
+	r := &replica{server: server, shard: shard, fs: server.disk[shard], log: log}
+	r.process = &process{Simulation: s, node: server.id}
 	r.machine = r.openMachine(contents.State.StateNumber)
 	config := consensus.Config{
 		NodeID: server.id, Rebalance: shard != 0, BootID: max(1, s.random.Uint64()),
@@ -53,54 +53,38 @@ func (s *Simulation) startReplica(server *server, shard int) *replica {
 			r.handle(r.core.Tick)
 			r.addBackgroundLoad()
 		}
-		return r.isAlive()
+		return !r.isDead
 	})
 	return r
 }
 
-func (r *replica) isAlive() bool {
-	return r.server.process == r.process
-}
-
-func (r *replica) isRunning() bool {
-	return r.isAlive() && r.now >= r.process.resumeAt
-}
-
-func (r *replica) close() {
-	r.coordinator = nil
+func (r *replica) crash(closesConnections bool) {
+	r.kill(closesConnections)
+	r.stopCoordinator()
 	check(r.log.Close())
-	check(r.machine.Close())
+	r.machine.close()
 	if r.fetched != nil {
-		check(r.fetched.Close())
+		r.fetched.close()
 	}
 }
 
-// handle passes an event to the core. Its output is taken a little later, so
-// that events are batched as they are under load.
+// handle passes an event to the core.
 func (r *replica) handle(event func()) {
 	r.whenRunning(func() {
 		r.core.SetTime(r.now)
 		event()
 		if !r.isOutputDue {
 			r.isOutputDue = true
-			r.schedule(r.drawLogDuration(time.Microsecond, time.Millisecond), func() { r.whenRunning(r.takeOutput) })
+			r.runLater(r.drawBatchDelay(), r.takeOutput)
 		}
 	})
-}
-
-func (r *replica) whenRunning(run func()) {
-	if r.isRunning() {
-		run()
-	} else if r.isAlive() {
-		r.schedule(r.process.resumeAt-r.now, func() { r.whenRunning(run) })
-	}
 }
 
 func (r *replica) takeOutput() {
 	r.isOutputDue = false
 	output := r.core.TakeOutput()
 	if output.Err != nil {
-		fail("node %d stopped in shard %d: %w", r.server.id, r.shard, output.Err)
+		fail("node %d stopped in shard %d: %w", r.node, r.shard, output.Err)
 	}
 	for _, message := range output.Messages {
 		r.checkDurable(message)
@@ -144,14 +128,15 @@ func (r *replica) checkDurable(message *pb.ReplicaMessage) {
 	state := r.log.GetContents().State
 	isInTerm := state.LastIndex >= message.Raft.Index && (kind == raftpb.MsgAppResp || state.Vote == message.To)
 	if state.Term < message.Raft.Term || state.Term == message.Raft.Term && !isInTerm {
-		fail("early acknowledgment: node %d sent %v for index %d before it was durable", r.server.id, kind, message.Raft.Index)
+		fail("early acknowledgment: node %d sent %v for index %d before it was durable",
+			r.node, kind, message.Raft.Index)
 	}
 }
 
 // useDisk runs operation and later reports it. A crash may precede either.
 func (r *replica) useDisk(queue *pipe, delay time.Duration, operation, report func()) {
 	queue.send(r.Simulation, r.drawDuration(0, delay), func() {
-		if r.isAlive() {
+		if !r.isDead {
 			operation()
 		}
 	})
@@ -166,23 +151,35 @@ func (r *replica) saveWrites(writes []raftlog.Write) {
 	}
 }
 
+func (r *replica) applyEntries(committed []*raftpb.Entry) {
+	history, entries, deletesRecords := r.history[r.shard], make([]statemachine.Entry, len(committed)), false
+	for i, entry := range committed {
+		applied := r.observeEntry(r.shard, entry)
+		r.record(r.node, applied.checksum)
+		deletesRecords = deletesRecords || applied.deletesRecords
+		entries[i] = statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
+	}
+	if check(r.machine.Apply(entries)); deletesRecords {
+		check(r.machine.ReclaimDisk())
+	}
+	if r.machine.GetAppliedIndex() == history.getAppliedIndex() {
+		r.checkProgress()
+	}
+	r.whenRunning(func() { r.machine.updateFeeds() })
+}
+
 func (r *replica) runTask(task consensus.Task) {
 	if task.Kind == consensus.ApplyEntries {
 		check(task.LoadEntries(r.log.ReadEntries))
-		entries := make([]statemachine.Entry, len(task.Entries))
-		for i, entry := range task.Entries {
-			r.record(r.server.id, r.oracle.observeEntry(r.shard, entry))
-			entries[i] = statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
-		}
-		check(r.machine.Apply(entries))
+		r.applyEntries(task.Entries)
 		return
 	}
 	if task.Kind == consensus.InstallCheckpoint {
 		r.counts["installed checkpoint"]++
 		r.machine, r.fetched = r.fetched, r.machine
 	}
-	check(r.fetched.Close())
-	check(r.server.disk.RemoveAll(r.fetched.directory))
+	r.fetched.close()
+	check(r.fs.RemoveAll(r.fetched.directory))
 	r.fetched = nil
 }
 
@@ -191,16 +188,16 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 	var checkpoint *consensus.Checkpoint
 	r.useDisk(new(pipe), r.drawLogDuration(5*time.Millisecond, time.Second), func() {
 		server := r.getServer(fetch.Source)
-		if server.process == nil || !r.isConnected(server.id, r.server.id) {
+		if server.replicas == nil || !r.isConnected(server.id, r.node) {
 			return
 		}
-		source, path := server.process.replicas[r.shard], getStatePath(r.shard, fetch.StateNumber)
+		source, path := server.replicas[r.shard], getStatePath(fetch.StateNumber)
 		must(source.machine.Checkpoint(outgoingPath))
-		check(r.server.disk.RemoveAll(path))
-		must(vfs.Clone(server.disk, r.server.disk, outgoingPath, path, vfs.CloneSync))
-		check(datadir.SyncDirectory(r.server.disk, "/"))
-		check(server.disk.RemoveAll(outgoingPath))
-		check(datadir.SyncDirectory(server.disk, "/"))
+		check(r.fs.RemoveAll(path))
+		must(vfs.Clone(source.fs, r.fs, outgoingPath, path, vfs.CloneSync))
+		check(datadir.SyncDirectory(r.fs, "/"))
+		check(source.fs.RemoveAll(outgoingPath))
+		check(datadir.SyncDirectory(source.fs, "/"))
 		r.fetched = r.openMachine(fetch.StateNumber)
 		checkpoint = &consensus.Checkpoint{AppliedIndex: r.fetched.GetAppliedIndex()}
 		checkpoint.SourceTerm, checkpoint.History = source.core.DescribeLog()
@@ -213,47 +210,52 @@ func (r *replica) observeStatus(status consensus.Status) {
 	if status.IsLeading == previous.IsLeading && status.Term == previous.Term {
 		return
 	}
-	r.coordinator = nil
+	r.stopCoordinator()
 	if status.IsLeading {
 		r.counts["election"]++
-		r.oracle.observeLeader(r.shard, status.Term)
+		r.observeLeader(r.shard, status.Term)
 		if r.shard == 0 {
 			r.startCoordinator()
 		}
 	}
 }
 
-// propose calls onApplied if the entry is acknowledged.
-func (r *replica) propose(data []byte, onApplied func()) {
-	term, firstIndex := r.status.Term, r.oracle.getAppliedIndex(r.shard)+1
+// propose calls onDone after the entry is applied or has failed. onDone must not call the core.
+func (r *replica) propose(term uint64, data []byte, onDone func(error)) {
+	firstIndex := r.history[r.shard].getAppliedIndex() + 1
 	r.handle(func() {
 		r.core.Propose(consensus.Proposal{Term: term, Data: data, Done: func(err error) {
 			if err == nil {
-				r.oracle.checkAcknowledged(r.shard, firstIndex, data)
-				onApplied()
+				r.checkAcknowledged(r.shard, firstIndex, data)
 			}
+			onDone(err)
 		}})
 	})
 }
 
+func ignoreResult(error) {}
+
 // addBackgroundLoad keeps reads and writes in flight even while the run is stalled or complete.
 func (r *replica) addBackgroundLoad() {
 	if r.drawBool(0.05) {
-		r.requestRead()
+		r.requestRead(ignoreResult)
 	}
 	if r.status.IsLeading && r.drawBool(r.backgroundWriteRate) {
-		roster := &pb.Roster{WorkerIds: []uint64{r.random.Uint64()}}
-		r.propose(must(proto.Marshal(&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: roster}})), func() {})
+		filler := buildSaveCommand(&pb.RecordBatch{RunUid: firstRunUID, Generation: r.random.Uint64()})
+		r.propose(r.status.Term, encodeCommand(filler), ignoreResult)
 	}
 }
 
-func (r *replica) requestRead() {
-	expectedIndex := r.oracle.getAppliedIndex(r.shard)
+// requestRead calls onDone after a read barrier. onDone must not call the core.
+func (r *replica) requestRead(onDone func(error)) {
+	expectedIndex := r.history[r.shard].getAppliedIndex()
 	r.handle(func() {
 		r.core.RequestRead(func(err error) {
 			if index := r.machine.GetAppliedIndex(); err == nil && index < expectedIndex {
-				fail("stale read: node %d passed a barrier at index %d of shard %d, after %d was applied", r.server.id, index, r.shard, expectedIndex)
+				fail("stale read: node %d passed a barrier at index %d of shard %d, after %d was applied",
+					r.node, index, r.shard, expectedIndex)
 			}
+			onDone(err)
 		})
 	})
 }

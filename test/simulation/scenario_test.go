@@ -32,7 +32,7 @@ func (s *Simulation) measureCommitDelay() time.Duration {
 	for !isCommitted && s.now < startTime+time.Minute {
 		leader := s.findLeader(0)
 		if leader != nil {
-			leader.propose(nil, func() { isCommitted = true })
+			leader.propose(leader.status.Term, nil, func(err error) { isCommitted = isCommitted || err == nil })
 		}
 		s.runUntil(10*time.Millisecond, func() bool { return isCommitted || s.findLeader(0) != leader })
 	}
@@ -88,7 +88,7 @@ func TestFaultyFollowerCausesNoElection(t *testing.T) {
 	for name, inject := range map[string]func(s *Simulation, leader, follower *server){
 		"isolated":           func(s *Simulation, _, follower *server) { s.isolate(follower.id) },
 		"cannot hear leader": func(s *Simulation, leader, follower *server) { s.isCut[leader.id][follower.id] = true },
-		"paused":             func(s *Simulation, _, follower *server) { follower.process.resumeAt = s.now + 3*time.Second },
+		"paused":             func(s *Simulation, _, follower *server) { follower.pauseFor(3 * time.Second) },
 		"restarted":          func(s *Simulation, _, follower *server) { s.crashOne(follower) },
 		"wiped":              func(s *Simulation, _, follower *server) { s.wipeOne(follower) },
 	} {
@@ -118,15 +118,16 @@ func TestUndetectedRollbackStopsTheShardWhenHistoriesMeet(t *testing.T) {
 		err := runScenario(1, func(s *Simulation, leader, follower, other *server) {
 			s.crashServer(other, true)
 			s.runFor(2 * time.Second)
-			backup, oracle := copySynced(follower.disk), s.oracle.clone()
+			backup := s.takeSnapshot()
 			s.runFor(time.Second)
-			for _, replica := range leader.process.replicas {
+			for _, replica := range leader.replicas {
 				check(replica.machine.Flush()) // The oracle would object to a replay.
 			}
 			s.crashServer(leader, true)
 			s.crashServer(follower, true)
-			if follower.disk = backup; isOracleReset {
-				s.oracle = oracle
+			follower.disk = backup.disks[follower.id-1]
+			for shard := 0; shard < s.shardCount && isOracleReset; shard++ {
+				s.restoreHistory(backup, shard)
 			}
 			s.startServer(follower)
 			s.startServer(other)
@@ -148,7 +149,7 @@ func TestRollbackIsDetectedEvenIfThePeerThenFails(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, runScenario(1, func(s *Simulation, leader, follower, other *server) {
 		s.crashServer(other, true)
-		backup := copySynced(follower.disk)
+		backup := follower.disk.copySynced()
 		s.runFor(time.Second)
 		s.crashServer(follower, true)
 		follower.disk = backup
@@ -165,7 +166,7 @@ func TestRollbackIsDetectedEvenIfThePeerThenFails(t *testing.T) {
 func TestWipedReplicaRefusesTheLeaderThatItHelpedToReplace(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, runScenario(1, func(s *Simulation, leader, follower, other *server) {
-		leader.process.resumeAt = s.now + 3*time.Second
+		leader.pauseFor(3 * time.Second)
 		s.isolate(leader.id)
 		s.runFor(3 * time.Second)
 		s.wipeOne(follower)
@@ -179,7 +180,7 @@ func TestReplicationResumesAfterTheAcknowledgmentOfACheckpointIsLost(t *testing.
 	t.Parallel()
 	require.NoError(t, runScenario(1, func(s *Simulation, leader, follower, _ *server) {
 		s.runUntil(time.Hour, func() bool {
-			return s.isComplete() && leader.process.replicas[0].log.GetContents().State.TruncatedIndex > 0
+			return s.findUnfinishedWork() == "" && leader.replicas[0].log.GetContents().State.TruncatedIndex > 0
 		})
 		s.backgroundWriteRate = 0
 		s.wipeOne(follower)
@@ -194,8 +195,8 @@ func TestReplicationResumesAfterTheAcknowledgmentOfACheckpointIsLost(t *testing.
 
 func TestReadsDoNotMultiplyAppendsToAStalledFollower(t *testing.T) {
 	t.Parallel()
-	appendCount := 0
-	require.NoError(t, runScenario(1, func(s *Simulation, leader, follower, _ *server) {
+	appendCount, seed := 0, findSeed(func(s *Simulation) bool { return s.shardCount == 1 })
+	require.NoError(t, runScenario(seed, func(s *Simulation, leader, follower, _ *server) {
 		s.crashServer(follower, true)
 		s.runFor(200 * time.Millisecond)
 		follower.diskDelay = 10 * time.Second
@@ -208,7 +209,7 @@ func TestReadsDoNotMultiplyAppendsToAStalledFollower(t *testing.T) {
 			return false
 		}
 		for end := s.now + time.Second; s.now < end; s.runFor(time.Millisecond) {
-			leader.process.replicas[0].requestRead()
+			leader.replicas[0].requestRead(ignoreResult)
 		}
 	}))
 	require.Positive(t, appendCount)

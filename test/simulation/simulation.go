@@ -1,9 +1,8 @@
 // Package simulation runs a cluster in virtual time, under faults drawn from a seed.
 //
-// The replica core, Raft log, record store, dispatcher and scoreboard are the
-// real ones, on in-memory disks that lose unsynced writes in a crash. What does
-// I/O around them is replaced: the replica's driver, the coordinator's loop, the
-// workers and the model service. Equal seeds give equal executions.
+// The replica core, Raft log, record store, coordinator core and workers' call tables are
+// the real ones, on in-memory disks that lose unsynced writes in a crash. What does I/O
+// around them is replaced, and so is the model service. Equal seeds give equal executions.
 package simulation
 
 import (
@@ -15,31 +14,39 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"outstep/internal/storage/consensus"
 )
 
 const (
+	stepCount     = 40
 	faultDuration = 20 * time.Second
 	// recoveryTimeout bounds the time from the last fault to the completion of the run.
 	recoveryTimeout = 2 * time.Minute
 )
 
-// Simulation is one cluster of three servers, with its workers and one run.
+// Simulation is one cluster of three servers, with its workers, its runs and their operators.
 type Simulation struct {
 	scheduler
 	network
 	faultState
+	rollbackState
+	modelSettings
+	callLog
 
-	logger     *slog.Logger
-	shardCount int
-	limits     consensus.Limits
-	town       *town
-	servers    []*server
-	workers    []*worker
-	oracle     *oracle
+	logger                *slog.Logger
+	shardCount, slotCount int
+	agentCount            int32
+	limits                consensus.Limits
+	servers               []*server
+	// everyWorker also has those that have exited.
+	workers, everyWorker []*worker
+	operators            []*operator
+	// towns has an element for each submission, in order of UID.
+	towns   []*town
+	history history
 
+	// referenceRate is the probability that a worker must fetch a value of an input.
+	referenceRate float64
 	// backgroundWriteRate is the probability that a leader proposes an extra entry at a tick.
 	backgroundWriteRate float64
 	// counts has the number of times that each kind of fault and recovery occurred.
@@ -75,15 +82,20 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 		}
 	}()
 	s.heal()
-	for i := range s.workers {
-		s.replaceWorker(i)
+	for index := range uint64(2 + s.random.IntN(maxWorkerCount-1)) {
+		s.startWorker(serverCount + 1 + index)
 	}
+	s.startOperator("first", stepCount)
 	script(s)
 	s.heal()
-	if !s.runUntil(recoveryTimeout, s.isComplete) {
-		fail("no progress: the lowest clock is %d of %d, %v after the last fault", s.oracle.getLowestClock(), lastStep, recoveryTimeout)
+	if !s.runUntil(recoveryTimeout, func() bool { return s.findUnfinishedWork() == "" }) {
+		fail("no progress: %s, %v after the last fault", s.findUnfinishedWork(), recoveryTimeout)
 	}
-	s.checkFinalState()
+	for _, t := range s.towns {
+		if s.history[0].catalog[t.uid] != nil {
+			s.checkFinalState(t)
+		}
+	}
 	return Result{Trace: s.trace, Counts: s.counts}, nil
 }
 
@@ -91,12 +103,14 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 	s := &Simulation{logger: slog.New(slog.DiscardHandler), counts: map[string]int{}}
 	s.random = rand.New(rand.NewPCG(seed, seed))
 	if log != nil {
-		s.logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		replaceTime := func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration(slog.TimeKey, s.now)
 			}
 			return attribute
-		}}))
+		}
+		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
+		s.logger = slog.New(slog.NewTextHandler(log, options))
 	}
 	// Limits of a few entries make truncation, checkpoints and flow control frequent.
 	drawLimit := func() uint64 { return 512 << s.random.IntN(6) }
@@ -104,13 +118,23 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		MessageBytes: 512, InflightBytes: drawLimit(), BacklogBytes: drawLimit(),
 		CacheBytes: drawLimit(), UnflushedBytes: 8 * drawLimit(), RetainedBytes: drawLimit(), SegmentBytes: 3000,
 	}
-	s.shardCount = 1 + s.random.IntN(2)
+	s.shardCount, s.slotCount = drawElement(s, []int{1, 1, 2, 2, 2, 3}), drawElement(s, []int{1, 3, 3, 6})
+	s.agentCount = 4 + s.random.Int32N(8)
 	s.backgroundWriteRate = drawElement(s, []float64{0, 0.05, 0.3})
-	s.town = drawTown(s)
-	s.oracle = newOracle(s.shardCount, len(s.town.ids))
-	s.workers = make([]*worker, 2+s.random.IntN(3))
+	s.referenceRate = drawElement(s, []float64{0, 0, 0.1})
+	s.modelSettings = modelSettings{
+		changeRate: drawElement(s, []float64{1, 1, 0.5, 0.1}), failureRate: drawElement(s, []float64{0, 0, 0.05}),
+		maxLatency: time.Second, maxConnectDelay: s.drawLogDuration(time.Millisecond, 200*time.Millisecond),
+	}
+	if s.slotCount == 1 {
+		// A long queue makes the dispatcher prefetch.
+		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
+	}
+	s.history, s.openTimes = newHistory(s.shardCount), map[uint64]time.Duration{}
+	s.rollbackTimes, s.partialRollbackTimes = make([]time.Duration, s.shardCount), make([]time.Duration, s.shardCount)
+	s.callLog = callLog{calls: map[callKey][]*task{}, lossTimes: map[runStep]time.Duration{}}
 	for id := range uint64(serverCount) {
-		s.servers = append(s.servers, &server{id: id + 1, disk: vfs.NewCrashableMem()})
+		s.servers = append(s.servers, &server{id: id + 1, disk: s.newDisk()})
 	}
 	return s
 }
@@ -129,13 +153,23 @@ func (s *Simulation) runFor(duration time.Duration) {
 	s.runUntil(duration, func() bool { return false })
 }
 
-func (s *Simulation) isComplete() bool {
-	if s.oracle.getLowestClock() < lastStep {
-		return false
+// findUnfinishedWork returns "" once the cluster has nothing left to do.
+func (s *Simulation) findUnfinishedWork() string {
+	switch c := s.findLeader(0).getCoordinator(); {
+	case c == nil:
+		return "there is no coordinator"
+	case len(c.replies) > 0:
+		return "a request has no reply"
+	case slices.ContainsFunc(s.operators, func(o *operator) bool { return !o.isDone() }):
+		return "a run is not complete"
+	case len(s.history[0].catalog) > len(s.operators):
+		return "a staged or deleted run remains"
+	case slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isDraining }):
+		return "a worker is still draining"
+	case !s.areReplicasCurrent():
+		return "a replica is behind"
 	}
-	return !slices.ContainsFunc(s.listReplicas(), func(replica *replica) bool {
-		return !replica.status.IsReady || replica.machine.GetAppliedIndex() < s.oracle.getAppliedIndex(replica.shard)
-	})
+	return ""
 }
 
 // violation is the panic value that ends a simulation.

@@ -4,143 +4,202 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"outstep/internal/pb"
-	"outstep/internal/schedule/dispatch"
-	"outstep/internal/world"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/worker/calltable"
 )
 
 const (
-	reconnectInterval = 50 * time.Millisecond
-	resendInterval    = 500 * time.Millisecond
-	slotCount         = 3
+	maxWorkerCount     = 4
+	workerTickInterval = 50 * time.Millisecond
+
+	// These are the constants of package worker.
+	workerHeartbeatInterval = 450 * time.Millisecond
+	minLeaseToStartCall     = 750 * time.Millisecond
+	barrierTimeout          = 100 * time.Millisecond
+	saveRequestBytes        = 1 << 20
 )
 
-// worker keeps its calls running across sessions, and resends each result until it is acknowledged.
+// worker drives a calltable.Table as package worker does, in virtual time.
 type worker struct {
-	*Simulation
-	id       dispatch.WorkerID
-	calls    []*call
-	session  *session
-	isDead   bool
-	resumeAt time.Duration
+	*process
+	id    uint64
+	table *calltable.Table
+	// session is nil between sessions.
+	session                  *session
+	isDraining, isMessageDue bool
+
+	// The checks of calls.go read these two. tasks has every task that was no recheck, by call id.
+	tasks         map[uint64]*task
+	leaseLossTime time.Duration
 }
 
-type call struct {
-	id dispatch.CallID
-	world.AgentStep
-	// result is nil while the call runs.
-	result []byte
-}
-
-// session is a stream between a worker and a coordinator.
-type session struct {
-	worker                  *worker
-	coordinator             *coordinator
-	toWorker, toCoordinator pipe
-}
-
-func (s *Simulation) replaceWorker(index int) {
-	if previous := s.workers[index]; previous != nil {
-		previous.isDead = true
-		previous.endSession()
-	}
-	w := &worker{Simulation: s, id: dispatch.WorkerID(s.random.Uint64())}
-	s.workers[index] = w
-	s.repeat(reconnectInterval, func() bool {
-		if leader := s.findLeader(0); leader != nil && !w.isDead && s.now >= w.resumeAt {
-			w.connect(leader.coordinator)
+func (s *Simulation) startWorker(node uint64) {
+	// The smaller limits hold only a few tasks or records.
+	drawLimit := func() int { return drawElement(s, []int{2 * taskBytes, 1 << 20, 1 << 20}) }
+	id := uint64(len(s.everyWorker) + 1)
+	w := &worker{process: &process{Simulation: s, node: node}, id: id, tasks: map[uint64]*task{}}
+	w.table = calltable.New(calltable.Limits{
+		SlotCount: s.slotCount, RequestBytes: drawLimit(), QueuedBytes: drawLimit(), UnacknowledgedBytes: drawLimit(),
+	})
+	s.workers, s.everyWorker = append(s.workers, w), append(s.everyWorker, w)
+	s.repeat(workerTickInterval, func() bool {
+		if w.isRunning() {
+			w.tick()
 		}
 		return !w.isDead
 	})
 }
 
-// runLater delays run while the worker is paused, and skips it if the worker has crashed.
-func (w *worker) runLater(delay time.Duration, run func()) {
-	w.schedule(delay, func() {
-		if w.now < w.resumeAt {
-			w.runLater(w.resumeAt-w.now, run)
-		} else if !w.isDead {
-			run()
-		}
-	})
+func (w *worker) exit(closesConnections bool) {
+	w.logger.Info("worker exited", "worker", w.id)
+	w.kill(closesConnections)
+	w.workers = slices.DeleteFunc(w.workers, func(other *worker) bool { return other == w })
 }
 
-func (w *worker) connect(coordinator *coordinator) {
-	if w.session != nil && w.session.coordinator == coordinator || !coordinator.isActive() {
-		return
+func (w *worker) drain() {
+	w.isDraining = true
+	w.table.Drain()
+	w.performActions()
+}
+
+func (w *worker) tick() {
+	if w.getRemainingLease() <= 0 {
+		w.openSession()
+	} else if leader := w.findLeader(0); leader != nil && leader.process != w.session.coordinatorEnd.process &&
+		w.drawBool(0.3) {
+		w.openSession() // The routing table has changed.
+	} else if w.now-w.session.sendTime >= workerHeartbeatInterval {
+		w.sendMessage()
 	}
-	w.endSession()
-	w.session = &session{worker: w, coordinator: coordinator}
-	announcement := &pb.Announcement{WorkerId: uint64(w.id), SlotCount: slotCount}
-	for _, call := range w.calls {
-		announcement.Calls = append(announcement.Calls, &pb.AnnouncedCall{
-			CallId: uint64(call.id), RunUid: runUID, Agent: int32(call.Agent), Step: int32(call.Step), Finished: call.result != nil,
-		})
+}
+
+// getRemainingLease ends the session if its lease has expired, and returns 0 without a session.
+func (w *worker) getRemainingLease() time.Duration {
+	if w.session == nil {
+		return 0
 	}
-	coordinator.sessions[w.id] = w.session
-	coordinator.dispatcher.AddWorker(w.now, announcement)
+	remaining := min(w.session.sendTime, w.session.receiveTime) + coordinator.SessionTimeout - w.now
+	if remaining <= 0 {
+		w.endSession()
+	}
+	return remaining
 }
 
 func (w *worker) endSession() {
 	if w.session != nil {
-		w.session.coordinator.dispatcher.RemoveWorker(w.now, w.id)
+		w.session.workerEnd.close()
 		w.session = nil
+		w.table.EndSession()
+		w.performActions()
 	}
 }
 
-// send delivers a message in order, unless the session ends first.
-func (s *session) send(direction *pipe, deliver func()) {
-	direction.send(s.worker.Simulation, s.worker.drawNetworkDelay(), func() {
-		if s.worker.session == s {
-			deliver()
-		}
-	})
-}
-
-func (s *session) startCall(start dispatch.Start, request *world.Request) {
-	w, started := s.worker, &call{id: start.Call, AgentStep: start.AgentStep}
-	s.send(&s.toWorker, func() {
-		w.counts["model call"]++
-		w.calls = append(w.calls, started)
-		w.runLater(w.drawLogDuration(time.Millisecond, time.Second), func() {
-			if slices.Contains(w.calls, started) {
-				started.result = w.callModel(started.Agent, request)
-				w.report(started, pb.Outcome_OUTCOME_SUCCEEDED)
-				w.save(started)
-			}
-		})
-	})
-}
-
-func (s *session) cancelCall(id dispatch.CallID) {
-	w := s.worker
-	s.send(&s.toWorker, func() {
-		if index := slices.IndexFunc(w.calls, func(call *call) bool { return call.id == id && call.result == nil }); index >= 0 {
-			w.report(w.calls[index], pb.Outcome_OUTCOME_CANCELED)
-			w.calls = slices.Delete(w.calls, index, index+1)
-		}
-	})
-}
-
-func (w *worker) report(call *call, outcome pb.Outcome) {
-	if session := w.session; session != nil {
-		session.send(&session.toCoordinator, func() {
-			session.coordinator.dispatcher.FinishCall(w.now, w.id, &pb.CallReport{CallId: uint64(call.id), Outcome: outcome})
-		})
-	}
-}
-
-func (w *worker) save(finished *call) {
-	if !slices.Contains(w.calls, finished) {
+func (w *worker) openSession() {
+	w.endSession()
+	if runningCount, unsavedCount := w.table.CountUnfinished(); w.isDraining && runningCount+unsavedCount == 0 {
+		w.exit(true)
 		return
 	}
-	// A deposed leader that has not noticed gets the result too.
-	for _, replica := range w.listReplicas() {
-		if replica.shard == finished.Agent.GetShard(w.shardCount) && replica.status.IsLeading {
-			replica.propose(finished.result, func() {
-				w.calls = slices.DeleteFunc(w.calls, func(call *call) bool { return call == finished })
-			})
+	leader := w.drawLeader(0)
+	if leader == nil {
+		return
+	}
+	end := w.dial(leader.process)
+	opened := &session{worker: w, workerEnd: end, coordinatorEnd: end.peer, sendTime: w.now, receiveTime: w.now}
+	w.session, end.onFailure = opened, w.endSession
+	first := &pb.WorkerMessage{Announcement: w.table.BuildAnnouncement(), Draining: w.isDraining}
+	// A round trip may include a retransmission, which gives every worker the longest time to reconnect.
+	first.Announcement.WorkerId, first.Announcement.RoundTripTime = w.id, durationpb.New(retransmissionDelay)
+	end.send(func() { leader.acceptSession(opened, first) })
+	w.scheduleMessage()
+}
+
+func (w *worker) scheduleMessage() {
+	if !w.isMessageDue {
+		w.isMessageDue = true
+		w.runLater(w.drawBatchDelay(), w.sendMessage)
+	}
+}
+
+func (w *worker) sendMessage() {
+	if w.isMessageDue = false; w.getRemainingLease() <= 0 {
+		return
+	}
+	current, message := w.session, w.table.TakeMessage()
+	current.sendTime = w.now
+	current.workerEnd.send(func() {
+		if isHeartbeat := len(message.Reports) == 0 && proto.Size(message) == 0; !isHeartbeat {
+			current.coordinator.postEvent(coordinator.MessageReceived{Session: current.id, Message: message})
+		}
+	})
+}
+
+func (w *worker) handleMessage(tasks []*task, controls *pb.CoordinatorMessage) {
+	if w.getRemainingLease() <= 0 {
+		return
+	}
+	w.session.receiveTime = w.now
+	for _, task := range tasks {
+		if !task.Recheck {
+			w.tasks[task.handle.CallID] = task
+		}
+		w.table.AddTask(task.handle)
+		w.performActions()
+	}
+	w.observeControls(controls)
+	w.table.ApplyControls(controls)
+	w.performActions()
+	if controls.GetBarrier() != 0 {
+		w.updateLater(barrierTimeout, func() { w.table.ExpireBarrier(controls.Barrier) })
+	}
+}
+
+// updateLater passes events to the table after delay.
+func (w *worker) updateLater(delay time.Duration, applyEvents func()) {
+	w.runLater(delay, func() {
+		applyEvents()
+		w.performActions()
+	})
+}
+
+// performActions only schedules the I/O, so it passes no event to the table.
+func (w *worker) performActions() {
+	for _, action := range w.table.TakeActions(nil) {
+		switch action.Kind {
+		case calltable.ActionLoad:
+			w.updateLater(w.drawBatchDelay(), action.Task.Payload.(*task).loadInput)
+		case calltable.ActionCall:
+			w.updateLater(w.drawBatchDelay(), action.Task.Payload.(*task).beginCall)
+		case calltable.ActionRelease:
+			action.Task.Payload.(*task).release()
+		case calltable.ActionSave:
+			w.runLater(w.drawBatchDelay(), func() { w.saveRecords(action.Shard) })
+		case calltable.ActionSendMessage:
+			w.scheduleMessage()
 		}
 	}
-	w.runLater(resendInterval, func() { w.save(finished) })
+}
+
+func (w *worker) saveRecords(shard int) {
+	if w.getRemainingLease() <= 0 {
+		return
+	}
+	records := w.table.TakeRecords(shard, saveRequestBytes)
+	if len(records) == 0 {
+		return
+	}
+	w.callReplica(w.drawLeader(shard), func(r *replica, respond func(error)) {
+		r.serveSave(r.status.Term, calltable.BuildBatches(records), r.now+reopenTimeout, respond)
+	}, func(err error) {
+		if err != nil {
+			w.updateLater(w.drawRetryDelay(), func() { w.table.ResendRecords(records) })
+			return
+		}
+		w.table.MarkSaved(records)
+		w.performActions()
+	})
 }

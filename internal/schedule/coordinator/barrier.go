@@ -1,21 +1,28 @@
 package coordinator
 
+import (
+	"maps"
+
+	"outstep/internal/schedule/dispatch"
+)
+
 // No call may start once a client has seen its run paused. Pausing the dispatcher is not
 // enough: tasks may be in a stream, or may wait on a worker for a slot. Streams are ordered,
-// so a worker that echoes a barrier has started or dropped every earlier task. A worker that
-// has yet to announce may hold tasks of the previous coordinator, so barriers wait for it.
+// so a worker that echoes a barrier has started or dropped every earlier task. A worker without
+// a session may not know yet that its last one has ended, with this coordinator or the previous.
+// So a barrier waits for every worker in the roster, until it echoes or counts as crashed.
 
 type barrier struct {
-	number          uint64
-	pendingSessions map[SessionID]struct{}
-	callbacks       []func()
+	number         uint64
+	pendingWorkers map[dispatch.WorkerID]bool
+	callbacks      []func()
 }
 
 type barrierState struct {
 	lastBarrierNumber uint64
 	// barrierCallbacks wait for a barrier that has not been sent.
 	barrierCallbacks []func()
-	// sentBarriers complete in order: a session that is pending in one is pending in all later ones.
+	// sentBarriers complete in order: a worker that is pending in one is pending in all later ones.
 	sentBarriers []*barrier
 }
 
@@ -25,31 +32,37 @@ func (core *Core) afterBarrier(callback func()) {
 }
 
 func (core *Core) sendBarrier() {
-	if len(core.barrierCallbacks) == 0 || !core.haveWorkersAnnounced() {
+	if len(core.barrierCallbacks) == 0 {
 		return
 	}
 	core.lastBarrierNumber++
-	sent := &barrier{core.lastBarrierNumber, map[SessionID]struct{}{}, core.barrierCallbacks}
-	for id := range core.sessions {
-		sent.pendingSessions[id] = struct{}{}
-	}
+	sent := &barrier{core.lastBarrierNumber, maps.Clone(core.listedWorkers), core.barrierCallbacks}
 	core.barrierCallbacks, core.sentBarriers = nil, append(core.sentBarriers, sent)
 	core.output.Barrier = sent.number
 	core.completeBarriers()
 }
 
-// acknowledgeBarriers records that a session has passed every barrier up to number.
-func (core *Core) acknowledgeBarriers(id SessionID, number uint64) {
+// repeatBarrier follows a new session, which has not received the barriers that wait for its worker.
+func (core *Core) repeatBarrier(id dispatch.WorkerID) {
+	if count := len(core.sentBarriers); count > 0 {
+		if _, isPending := core.sentBarriers[count-1].pendingWorkers[id]; isPending {
+			core.afterBarrier(func() {})
+		}
+	}
+}
+
+// acknowledgeBarriers records that a worker has passed every barrier up to number.
+func (core *Core) acknowledgeBarriers(id dispatch.WorkerID, number uint64) {
 	for _, sent := range core.sentBarriers {
 		if sent.number <= number {
-			delete(sent.pendingSessions, id)
+			delete(sent.pendingWorkers, id)
 		}
 	}
 	core.completeBarriers()
 }
 
 func (core *Core) completeBarriers() {
-	for len(core.sentBarriers) > 0 && len(core.sentBarriers[0].pendingSessions) == 0 {
+	for len(core.sentBarriers) > 0 && len(core.sentBarriers[0].pendingWorkers) == 0 {
 		completed := core.sentBarriers[0]
 		core.sentBarriers = core.sentBarriers[1:]
 		for _, callback := range completed.callbacks {

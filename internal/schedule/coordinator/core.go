@@ -127,6 +127,7 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 			core.pauseRun(pause.Run, run.formatPauseReason(pause), pause.Response, ignoreResult)
 		}
 	}
+	core.confirmLosses(decisions.LostCalls)
 	for _, uid := range decisions.LedgerSaves {
 		if run := core.runs[uid]; run != nil {
 			core.saveLedger(run)

@@ -108,3 +108,34 @@ func TestInterruptedSubmissionOrDeletionIsRemoved(t *testing.T) {
 		require.Equal(t, [2]fakeShard{{clock: -1}, {clock: -1}}, f.shards)
 	}
 }
+
+func TestOvertakenAnnouncementDoesNotEndTheWaitForItsWorker(t *testing.T) {
+	f := newFixture(t)
+	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2}}
+	f.entry.Ledger = &pb.Ledger{WorkerIds: []uint64{1}, WorkerSessionNumbers: []uint64{4}, WorkerCalls: []int64{0}}
+	f.startCore()
+	f.openSession(2)
+	f.reconnectWorker(3)
+	f.advanceTime(SessionTimeout - 1)
+	require.Empty(t, f.sent.Tasks)
+	require.Equal(t, []EndedSession{{Session: 3}}, f.sent.EndedSessions)
+}
+
+func TestAcknowledgedStepIsNotRepeatedWhileItsFeedLags(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		f := newFixture(t)
+		f.startCore()
+		f.openSession(1)
+		f.sent.Tasks, f.shards[1].clock = nil, 1
+		f.reconnectWorker(2)
+		f.advanceTime(time.Second)
+		expected := []world.AgentStep{{Agent: 0, Step: 1}}
+		require.Equal(t, expected, f.listCalledSteps())
+
+		if isRolledBack {
+			f.shards[1].clock, expected = 0, append(expected, world.AgentStep{Agent: 1, Step: 1})
+		}
+		f.handleEvents(f.readFeed(1))
+		require.Equal(t, expected, f.listCalledSteps())
+	}
+}

@@ -39,6 +39,7 @@ type feed struct {
 	// isCaughtUp is set by the first progress in the load's generation.
 	isCaughtUp bool
 	reopening  OperationID
+	lossChecks []*lossCheck
 }
 
 func (run *activeRun) getLowestKnownClock() world.Step {
@@ -56,9 +57,12 @@ func (core *Core) followShard(run *activeRun, shard int) {
 		if event.Progress != nil {
 			following.FailureCount = 0
 		}
+		feed := &run.load.feeds[shard]
+		previousCount := feed.savedStepCount
 		if finding := core.applySteps(run, shard, event); finding != "" {
 			core.distrustHistory(run, shard, finding)
 		} else if event.Progress != nil {
+			core.finishLossChecks(run, shard, feed.savedStepCount == previousCount)
 			core.applyProgress(run, shard, event.Progress)
 		}
 	}

@@ -23,6 +23,8 @@ type fakeShard struct {
 	clock      world.Step
 	generation uint64
 	isSealed   bool
+	// Each read of the lineage takes the first of these, until one is left.
+	lineages []*pb.Lineage
 	// While isSilent, the feed delivers nothing.
 	isSilent  bool
 	following Operation
@@ -116,7 +118,13 @@ func (shard *fakeShard) getProgress() *pb.Progress {
 func (f *fixture) performOperation(operation Operation) Event {
 	shard := &f.shards[operation.Shard]
 	if f.applyCommand(shard, operation.Command); operation.Kind != Follow {
-		return OperationEnded{Operation: operation.ID, IDs: []string{"ada", "bo"}, Progress: shard.getProgress()}
+		progress := shard.getProgress()
+		if operation.Kind == ReadLineage && len(shard.lineages) > 0 {
+			progress.Lineage, shard.lineages = shard.lineages[0], shard.lineages[min(1, len(shard.lineages)-1):]
+			shard.generation = progress.Lineage.Generations[len(progress.Lineage.Generations)-1].Id
+			progress.Generation = shard.generation
+		}
+		return OperationEnded{Operation: operation.ID, IDs: []string{"ada", "bo"}, Progress: progress}
 	}
 	shard.following = operation
 	return f.readFeed(operation.Shard)
@@ -141,6 +149,12 @@ func (f *fixture) readFeed(index int) Event {
 func (f *fixture) openSession(worker uint64, calls ...*pb.AnnouncedCall) {
 	announcement := &pb.Announcement{WorkerId: worker, SlotCount: 4, Calls: calls}
 	f.handleEvents(SessionOpened{SessionID(worker), &pb.WorkerMessage{Announcement: announcement}})
+}
+
+// reconnectWorker opens a later session of worker 1.
+func (f *fixture) reconnectWorker(session SessionID) {
+	announcement := &pb.Announcement{WorkerId: 1, SlotCount: 4, SessionNumber: uint64(session)}
+	f.handleEvents(SessionOpened{session, &pb.WorkerMessage{Announcement: announcement}})
 }
 
 func (f *fixture) echoBarrier(session SessionID) {

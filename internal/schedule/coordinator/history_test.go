@@ -65,6 +65,46 @@ func TestResumeAcceptsAShardWhoseStepsWerePutBack(t *testing.T) {
 	require.Equal(t, running, f.entry.State)
 }
 
+func TestLineagesThatChangeBetweenTwoReadsAreNotRefused(t *testing.T) {
+	f := newFixture(t)
+	f.shards[0].lineages = []*pb.Lineage{parseLineage("12*")}
+	f.shards[1].lineages = []*pb.Lineage{parseLineage("1"), parseLineage("12")}
+	f.startCore()
+	require.Equal(t, running, f.entry.State, f.entry.Reason)
+
+	f.shards[1].lineages = []*pb.Lineage{parseLineage("1")}
+	f.startCore()
+	require.Contains(t, f.entry.Reason, "shard 0 has steps from a period")
+}
+
+func TestRefusalIsSavedOnlyOnceNoEarlierTaskCanStart(t *testing.T) {
+	f := newFixture(t)
+	f.roster, f.shards[0].clock = &pb.Roster{WorkerIds: []uint64{1}}, 2
+	f.startCore()
+	f.openSession(1)
+	require.Equal(t, running, f.entry.State)
+	f.echoBarrier(1)
+	require.Equal(t, paused, f.entry.State)
+	require.Empty(t, f.sent.Tasks)
+}
+
+func TestRewindThatACancelInterruptsFails(t *testing.T) {
+	f := newFixture(t)
+	f.shards[1].clock = 2
+	f.startCore()
+	f.holdsCommands = true
+	f.handleEvents(RewindRequested{Request: 1, Run: runUID})
+	for f.core.catalog.Get(runUID).RewindGeneration == 0 {
+		f.applyCommand(&f.shards[0], f.heldCommands[0])
+		f.heldCommands = f.heldCommands[1:]
+		f.handleEvents(CommandApplied{})
+	}
+	f.holdsCommands = false
+	f.requestState(canceled)
+	require.EqualValues(t, 2, f.shards[1].clock)
+	require.ErrorContains(t, f.sent.Replies[0].Err, "ended during the rewind")
+}
+
 func TestRunThatAShardLacksCannotBeRewound(t *testing.T) {
 	f := newFixture(t)
 	f.shards[1].clock = -1

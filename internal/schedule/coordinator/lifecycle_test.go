@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
 )
 
 const (
@@ -26,7 +27,22 @@ func TestPauseIsSavedOnlyAfterEveryWorkerHasPassedTheBarrier(t *testing.T) {
 	require.Empty(t, f.sent.Replies)
 
 	f.handleEvents(SessionClosed{Session: 2})
+	f.advanceTime(dispatch.MaxReconnectTimeout)
 	require.NoError(t, f.takeReply().Err)
+	require.Equal(t, paused, f.entry.State)
+}
+
+func TestPauseWaitsForAWorkerWhoseConnectionWasReset(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1)
+	f.requestState(paused)
+	lostBarrier := f.sent.Barrier
+	f.handleEvents(SessionClosed{Session: 1})
+	f.reconnectWorker(2)
+	require.Equal(t, running, f.entry.State)
+	require.Greater(t, f.sent.Barrier, lostBarrier)
+	f.echoBarrier(2)
 	require.Equal(t, paused, f.entry.State)
 }
 

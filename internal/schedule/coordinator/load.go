@@ -30,7 +30,7 @@ import (
 type loadPhase uint8
 
 const (
-	// phaseOpening reads the lineages and opens the shards, or rewinds them.
+	// phaseOpening reads the lineages and opens the shards, or refuses or rewinds them.
 	phaseOpening loadPhase = iota
 	// phaseCatchingUp collects the steps of earlier generations.
 	phaseCatchingUp
@@ -68,18 +68,29 @@ func (core *Core) startLoad(run *activeRun) {
 	if run.load != nil {
 		core.endLoad(run.load)
 	}
-	started := &load{feeds: make([]feed, core.shardCount)}
-	run.load = started
-	core.readLineages(started, run.uid, func(shards []*pb.Progress) {
+	run.load = &load{feeds: make([]feed, core.shardCount)}
+	core.compareLineages(run)
+}
+
+// compareLineages refuses only lineages that it has read twice. The reads are not simultaneous, and
+// between two of them a deposed coordinator can open the last shard and have a record saved.
+func (core *Core) compareLineages(run *activeRun) {
+	feeds := run.load.feeds
+	core.readLineages(run.load, run.uid, func(shards []*pb.Progress) {
+		hasChanged := false
 		for shard, progress := range shards {
-			started.feeds[shard].progress = progress
+			hasChanged = hasChanged || progress.GetGeneration() != feeds[shard].progress.GetGeneration()
+			feeds[shard].progress = progress
 		}
-		if found := CheckLineages(run.description.GetSpec(), shards); found != nil {
+		switch found := CheckLineages(run.description.GetSpec(), shards); {
+		case found == nil:
+			core.readIDs(run)
+			core.openShards(run)
+		case hasChanged:
+			core.compareLineages(run)
+		default:
 			core.refuseHistory(run, found)
-			return
 		}
-		core.readIDs(run)
-		core.openShards(run)
 	})
 }
 

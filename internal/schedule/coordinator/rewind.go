@@ -23,10 +23,20 @@ func (found *Inconsistency) formatReason(entry *pb.Run) string {
 // refuseHistory pauses a run without loading it. No call or recheck of it starts.
 func (core *Core) refuseHistory(run *activeRun, found *Inconsistency) {
 	core.endLoad(run.load)
-	run.load.phase, run.load.inconsistency = phaseInconsistent, found
-	core.savePause(run.uid, found.formatReason(run.description), nil)
-	core.addHold(run, 0)
-	core.runLoadCallbacks(run)
+	run.load.phase = phaseOpening
+	saveRefusal := func() {
+		if run.load.phase != phaseEnded {
+			run.load.phase, run.load.inconsistency = phaseInconsistent, found
+			core.savePause(run.uid, found.formatReason(run.description), nil)
+			core.addHold(run, 0)
+			core.runLoadCallbacks(run)
+		}
+	}
+	if core.catalog.Get(run.uid).GetState() == pb.RunState_RUN_STATE_RUNNING {
+		core.afterBarrier(saveRefusal) // Workers may hold tasks of the previous coordinator.
+	} else {
+		saveRefusal()
+	}
 }
 
 // afterHistoryCheck passes the current inconsistency of a run, or nil, to callback.
@@ -111,6 +121,8 @@ func (core *Core) rewindRun(run *activeRun, reply Reply) {
 		if run.load.phase == phaseInconsistent {
 			reply.Err = catalog.NewRefusal(catalog.WrongState, "a shard changed during the rewind: %s",
 				run.load.inconsistency.formatReason(run.description))
+		} else if run.load.phase == phaseEnded {
+			reply.Err = catalog.NewRefusal(catalog.WrongState, "the run ended during the rewind")
 		}
 		core.sendReply(reply)
 	})

@@ -63,6 +63,9 @@ func (state *rosterState) listWorker(id dispatch.WorkerID) (isSaved bool) {
 }
 
 func (state *rosterState) markAbsent(id dispatch.WorkerID, expiry time.Duration) {
+	if _, isAwaited := state.awaitedWorkers[id]; isAwaited {
+		expiry = max(expiry, SessionTimeout)
+	}
 	state.absentWorkers[id], state.nextExpiry = expiry, min(state.nextExpiry, expiry)
 }
 
@@ -71,8 +74,8 @@ func (core *Core) expireAbsentWorkers() {
 		return
 	}
 	core.nextExpiry = math.MaxInt64
-	for id, expiry := range core.absentWorkers {
-		if expiry > core.now {
+	for _, id := range slices.Sorted(maps.Keys(core.absentWorkers)) {
+		if expiry := core.absentWorkers[id]; expiry > core.now {
 			core.nextExpiry = min(core.nextExpiry, expiry)
 			continue
 		}
@@ -80,6 +83,7 @@ func (core *Core) expireAbsentWorkers() {
 		delete(core.listedWorkers, id)
 		core.isRosterChanged = true
 		core.stopAwaitingWorker(id)
+		core.acknowledgeBarriers(id, core.lastBarrierNumber)
 	}
 }
 

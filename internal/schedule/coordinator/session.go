@@ -38,10 +38,10 @@ func (event SessionOpened) applyTo(core *Core) {
 		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: opened.id})
 		return
 	} else if previous != nil {
-		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: previous.id})
-		core.removeSession(previous, dispatch.MaxReconnectTimeout)
+		core.endReplacedSession(previous)
 	}
 	core.sessions[opened.id], core.workerSessions[opened.workerID] = opened, opened
+	core.repeatBarrier(opened.workerID)
 	if core.listWorker(opened.workerID) {
 		core.admitSession(opened)
 	}
@@ -69,7 +69,10 @@ func (event SessionClosed) applyTo(core *Core) {
 func (core *Core) admitSession(admitted *session) {
 	messages := admitted.heldMessages
 	admitted.heldMessages = nil
-	core.dispatcher.AddWorker(core.now, messages[0].GetAnnouncement())
+	if !core.dispatcher.AddWorker(core.now, messages[0].GetAnnouncement()) {
+		core.endReplacedSession(admitted)
+		return
+	}
 	for _, message := range messages {
 		core.handleMessage(admitted, message)
 	}
@@ -88,8 +91,13 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 		core.dispatcher.FinishCall(core.now, sender.workerID, report)
 	}
 	if number := message.GetBarrier(); number != 0 {
-		core.acknowledgeBarriers(sender.id, number)
+		core.acknowledgeBarriers(sender.workerID, number)
 	}
+}
+
+func (core *Core) endReplacedSession(replaced *session) {
+	core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: replaced.id})
+	core.removeSession(replaced, dispatch.MaxReconnectTimeout)
 }
 
 // removeSession keeps the worker in the roster for listedFor.
@@ -101,7 +109,6 @@ func (core *Core) removeSession(removed *session, listedFor time.Duration) {
 	})
 	core.dispatcher.RemoveWorker(core.now, removed.workerID)
 	core.markAbsent(removed.workerID, core.now+listedFor)
-	core.acknowledgeBarriers(removed.id, core.lastBarrierNumber)
 }
 
 func (core *Core) endDrainedSessions() {

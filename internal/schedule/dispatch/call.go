@@ -23,7 +23,7 @@ const (
 	callRunning
 	// callSucceeded waits for its result to be saved, after any confirmation or recheck.
 	callSucceeded
-	// callDisconnected waits for the next session of its worker to announce it.
+	// callDisconnected waits for the next session of its worker to announce it, or for RequeueCall.
 	callDisconnected
 	// callCanceled waits for its report. Its result will not be saved.
 	callCanceled
@@ -65,6 +65,8 @@ type call struct {
 	// Only setCallState and promoteCall change these two, since counters depend on them.
 	state callState
 	kind  callKind
+	// wasUnsavedAtScan is set by recheckUnsavedResults.
+	wasUnsavedAtScan bool
 	// prediction is set while kind is kindPrediction.
 	prediction *prediction
 	// usage is nil while the call's cost is unknown.

@@ -28,6 +28,8 @@ type Decisions struct {
 	Pauses   []Pause
 	// LedgerSaves lists the runs for which the caller must save the result of PrepareLedger.
 	LedgerSaves []world.RunUID
+	// The caller passes each of LostCalls to RequeueCall, once it has reported every step that is saved by now.
+	LostCalls []LostCall
 }
 
 // Assignment names a call and the worker that holds it.
@@ -72,8 +74,9 @@ type Dispatcher struct {
 	pool    workerPool
 	timers  timerHeap
 	random  *rand.Rand
-	// recheckQueue lists announced calls whose step is released. Entries are validated lazily.
-	recheckQueue []*call
+	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
+	recheckQueue        []*call
+	nextUnsavedScanTime time.Duration
 	// drainingCalls lists the announced calls of draining workers until their run has started.
 	drainingCalls []*call
 
@@ -116,6 +119,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 		run.collectReadySteps()
 	}
 	dispatcher.cancelBlockedRechecks()
+	dispatcher.recheckUnsavedResults(now)
 	dispatcher.startRechecks()
 	for _, run := range dispatcher.runs {
 		run.enforceBudgets()
@@ -135,6 +139,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.returned = dispatcher.pending
 	dispatcher.pending = Decisions{
 		spare.Starts[:0], spare.Confirms[:0], spare.Cancels[:0], spare.Pauses[:0], spare.LedgerSaves[:0],
+		spare.LostCalls[:0],
 	}
 	return &dispatcher.returned
 }
@@ -154,6 +159,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	hasFreeSlot := dispatcher.pool.peek() != nil
 	for _, run := range dispatcher.runs {
 		addDeadline(run.getLedgerDeadline())
+		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
 		addDeadline(run.nextStartTime, hasFreeSlot && run.hasStartableStep())
 		addDeadline(run.speculation.nextScanTime, hasFreeSlot && run.speculation.needsScan())
 	}

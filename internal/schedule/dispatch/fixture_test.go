@@ -117,6 +117,12 @@ func (fixture *fixture) addIsolatedAgents(agentCount int32, model *pb.Model) *Ru
 	return fixture.addRun(agentCount, 1000, model)
 }
 
+func requeueLostCalls(dispatcher *Dispatcher, decisions *Decisions) {
+	for _, lost := range decisions.LostCalls {
+		dispatcher.RequeueCall(lost)
+	}
+}
+
 // takeStarts lets duration pass, calling Decide only now and at deadlines, and returns the new calls.
 func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 	endTime := fixture.now + duration
@@ -134,6 +140,9 @@ func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 		fixture.Cancels = append(fixture.Cancels, decisions.Cancels...)
 		fixture.Pauses = append(fixture.Pauses, decisions.Pauses...)
 		fixture.LedgerSaves = append(fixture.LedgerSaves, decisions.LedgerSaves...)
+		if requeueLostCalls(fixture.Dispatcher, decisions); len(decisions.LostCalls) > 0 {
+			continue
+		}
 		if len(fixture.LedgerSaves) > 0 && !fixture.isCatalogStalled {
 			for _, uid := range fixture.LedgerSaves {
 				fixture.saveLedger(fixture.findRun(uid))

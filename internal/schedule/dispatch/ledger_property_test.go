@@ -173,6 +173,7 @@ func (cluster *billingCluster) stepCoordinator(coordinator *billingCoordinator) 
 		}
 	}
 	decisions := coordinator.Decide(cluster.now)
+	requeueLostCalls(coordinator.Dispatcher, decisions)
 	for _, start := range decisions.Starts {
 		if session := coordinator.sessions[start.Worker]; !start.Recheck {
 			session.toWorker = append(session.toWorker, func() {

@@ -127,6 +127,7 @@ func (cluster *faultyCluster) reconnectWorker(worker WorkerID, hasCrashed bool) 
 
 func (cluster *faultyCluster) executeDecisions() {
 	board, decisions := cluster.run.board, cluster.dispatcher.Decide(cluster.now)
+	defer requeueLostCalls(cluster.dispatcher, decisions)
 	for _, start := range decisions.Starts {
 		if start.Recheck {
 			continue

@@ -79,7 +79,11 @@ func (dispatcher *Dispatcher) cancelBlockedRechecks() {
 // DiscardCall reports that a call failed its recheck, and requeues its step. An
 // unfinished call keeps its slot until its report arrives.
 func (dispatcher *Dispatcher) DiscardCall(_ time.Duration, id WorkerID, callID CallID) {
-	if call := dispatcher.findCall(id, callID); call != nil && call.state.isAttached() {
+	switch call := dispatcher.findCall(id, callID); {
+	case call == nil:
+	case call.state == callSucceeded:
+		call.run.reportLostCall(call)
+	case call.state == callRunning:
 		call.run.cancelCall(call)
 		call.run.enqueueStep(call.Agent)
 	}

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -61,17 +60,20 @@ type worker struct {
 }
 
 func (worker *worker) listCalls() []*call {
-	return slices.SortedFunc(maps.Values(worker.calls), func(a, b *call) int { return cmp.Compare(a.id, b.id) })
+	return slices.SortedFunc(maps.Values(worker.calls), compareCallIDs)
 }
 
 // AddWorker begins a worker's session, replacing an earlier one, and adopts the calls that it announces.
-// It ignores an announcement that a later one has overtaken, since the worker has left that session.
-func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Announcement) {
+// It refuses an announcement that a later one has overtaken, since the worker has left that session.
+func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Announcement) (isAdded bool) {
 	id := WorkerID(announcement.GetWorkerId())
 	dispatcher.RemoveWorker(now, id)
 	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.ledger.hasLaterSession(announcement) }) {
-		return
+		return false
 	}
+	// A cancel that was meant for the earlier session would abort a call that this one adopts.
+	isForWorker := func(assignment Assignment) bool { return assignment.Worker == id }
+	dispatcher.pending.Cancels = slices.DeleteFunc(dispatcher.pending.Cancels, isForWorker)
 	slotCount := int(announcement.GetSlotCount())
 	added := &worker{
 		id: id, name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
@@ -96,6 +98,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 		dispatcher.adoptCall(now, added, announced)
 	}
 	dispatcher.pool.add(added)
+	return true
 }
 
 // DrainWorker stops assigning calls to a worker, and cancels its speculative calls.
@@ -143,7 +146,7 @@ func (dispatcher *Dispatcher) awaitReconnection(deadline time.Duration, ended *w
 		if extended := min(dispatcher.reconnectionDeadline, ended.endTime+MaxReconnectTimeout); extended > deadline {
 			dispatcher.awaitReconnection(extended, ended, calls)
 		} else {
-			dispatcher.requeueLostCalls(ended, calls)
+			dispatcher.reportLostCalls(ended, calls)
 		}
 	})
 }
@@ -151,7 +154,7 @@ func (dispatcher *Dispatcher) awaitReconnection(deadline time.Duration, ended *w
 // ExpireWorker ends a session that has timed out. The worker has had its time to reconnect.
 func (dispatcher *Dispatcher) ExpireWorker(now time.Duration, id WorkerID) {
 	if ended, calls := dispatcher.endSession(now, id); len(calls) > 0 {
-		dispatcher.timers.schedule(now+commitTimeout, func() { dispatcher.requeueLostCalls(ended, calls) })
+		dispatcher.timers.schedule(now+commitTimeout, func() { dispatcher.reportLostCalls(ended, calls) })
 	}
 }
 
@@ -180,14 +183,13 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 	return ended, calls
 }
 
-// requeueLostCalls gives up the calls of an ended session that are still disconnected. They remain counted.
-func (dispatcher *Dispatcher) requeueLostCalls(ended *worker, calls []*call) {
+// reportLostCalls reports the calls of an ended session that are still disconnected.
+func (dispatcher *Dispatcher) reportLostCalls(ended *worker, calls []*call) {
 	ended.state = sessionEnded
 	for _, lost := range calls {
 		if lost.state == callDisconnected {
 			dispatcher.statistics.LostCallCount++
-			lost.run.cancelCall(lost)
-			lost.run.enqueueStep(lost.Agent)
+			lost.run.reportLostCall(lost)
 		}
 	}
 	if dispatcher.workers[ended.id] == nil {

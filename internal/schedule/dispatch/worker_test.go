@@ -189,3 +189,14 @@ func TestWorkersThatReconnectInTurnRepeatNoCall(t *testing.T) {
 	}
 	require.Equal(t, starts[4].AgentStep, fixture.takeOneStart(60*time.Millisecond).AgentStep, "the last has crashed")
 }
+
+func TestCancelForAnEndedSessionDoesNotReachTheNext(t *testing.T) {
+	fixture := newFixture(t, 1)
+	fixture.addIsolatedAgents(1, nil)
+	start := fixture.takeOneStart(0)
+	fixture.DiscardCall(fixture.now, start.Worker, start.Call)
+	fixture.addWorker(start.Worker, 1, start)
+	fixture.takeStarts(0)
+	require.Len(t, fixture.rechecks, 1)
+	require.Empty(t, fixture.Cancels)
+}

@@ -1,0 +1,63 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"outstep/internal/world"
+)
+
+// A worker forgets a result once its shard has acknowledged it, which can be long before the
+// scoreboard hears of the step. So a call that its worker no longer has may be saved, and only the
+// shard can tell. Conversely, a shard that is rolled back in that interval loses a result for
+// which the dispatcher would wait forever, and only the worker can tell that it is gone.
+
+// A result that stays unsaved for a whole unsavedResultInterval is rechecked.
+const unsavedResultInterval = 10 * time.Second
+
+// LostCall is a call that no worker will save. It keeps its lease until RequeueCall.
+type LostCall struct {
+	Run   world.RunUID
+	Agent world.AgentIndex
+	call  *call
+}
+
+func (run *Run) reportLostCall(call *call) {
+	dispatcher, lost := run.dispatcher, LostCall{run.uid, call.Agent, call}
+	dispatcher.setCallState(call, callDisconnected)
+	if run.board == nil {
+		dispatcher.RequeueCall(lost) // Load brings every saved step.
+	} else {
+		dispatcher.pending.LostCalls = append(dispatcher.pending.LostCalls, lost)
+	}
+}
+
+// RequeueCall gives up a lost call, unless it has since been saved or announced. It remains counted.
+func (dispatcher *Dispatcher) RequeueCall(lost LostCall) {
+	if call := lost.call; call.state == callDisconnected {
+		call.run.cancelCall(call)
+		call.run.enqueueStep(call.Agent)
+	}
+}
+
+// recheckUnsavedResults asks the workers whether they still have them. One that does ignores the recheck.
+func (dispatcher *Dispatcher) recheckUnsavedResults(now time.Duration) {
+	if now < dispatcher.nextUnsavedScanTime {
+		return
+	}
+	dispatcher.nextUnsavedScanTime = now + unsavedResultInterval
+	var overdueCalls []*call
+	for _, worker := range dispatcher.workers {
+		for _, call := range worker.calls {
+			if call.wasUnsavedAtScan {
+				overdueCalls = append(overdueCalls, call)
+			}
+			call.wasUnsavedAtScan = call.state == callSucceeded && call.kind == kindOrdinary
+		}
+	}
+	slices.SortFunc(overdueCalls, compareCallIDs)
+	dispatcher.recheckQueue = append(dispatcher.recheckQueue, overdueCalls...)
+}
+
+func compareCallIDs(a, b *call) int { return cmp.Compare(a.id, b.id) }

@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/world"
+)
+
+// callLog has every request that the model has received. No fault erases it.
+type callLog struct {
+	calls map[callKey][]*task
+	// lossTimes has the latest time at which a rollback or a rewind removed the record of a step.
+	lossTimes map[runStep]time.Duration
+}
+
+type runStep struct {
+	uid world.RunUID
+	world.AgentStep
+}
+
+// callKey is equal for calls whose results are interchangeable.
+type callKey struct {
+	runStep
+	requestDigest           uint64
+	publicStep, privateStep world.Step
+}
+
+func (t *task) getKey() callKey {
+	return callKey{runStep{t.Run, t.AgentStep}, t.requestDigest, t.State.Public.Step, t.Private.Step}
+}
+
+func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
+	s.logger.Debug("call", "worker", t.worker.id, "uid", t.Run, "agent", t.Agent, "step", t.Step, "outcome", outcome)
+	if s.counts["model call"]++; t.Predicted {
+		s.counts["prediction"]++
+	} else if t.isSpeculative() {
+		s.counts["hedge"]++
+	}
+	for _, r := range s.listReplicas() {
+		if c := r.getCoordinator(); c == t.session.coordinator {
+			c.expireLeases()
+		}
+	}
+	s.checkRepetition(t)
+	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+		s.calls[t.getKey()] = append(s.calls[t.getKey()], t)
+	}
+	if t.assignTime <= s.rollbackTimes[0] {
+		return // The catalog is not the one under which the task was assigned.
+	}
+	entry := s.history[0].catalog[t.Run]
+	if entry.GetState() != pb.RunState_RUN_STATE_RUNNING && t.worker.leaseLossTime < t.assignTime {
+		fail("late call: worker %d started step %d of agent %d in state %v",
+			t.worker.id, t.Step, t.Agent, entry.GetState())
+	}
+	if outcome != pb.Outcome_OUTCOME_REJECTED && entry != nil {
+		s.history[0].billedCounts[t.Run]++
+		s.checkCallCount(entry, entry.CountCalls(nil))
+	}
+}
+
+func (s *Simulation) checkCallCount(entry *pb.Run, reportedCount int64) {
+	billedCount := s.history[0].billedCounts[world.RunUID(entry.Uid)]
+	if reportedCount < billedCount {
+		fail("underreported calls: run %d reports %d, but the model has billed %d", entry.Uid, reportedCount, billedCount)
+	}
+	if budget := entry.Spec.Model.Budget[pb.CallsUsage]; budget > 0 && float64(billedCount) > budget {
+		fail("exceeded budget: run %d allows %v calls, but the model has billed %d", entry.Uid, budget, billedCount)
+	}
+}
+
+// checkActivity checks the live count under the condition on which the HTTP API prefers it to the catalog's.
+func (c *coordinatorDriver) checkActivity() {
+	for _, t := range c.towns {
+		if entry := c.history[0].catalog[t.uid]; entry.GetLedger().GetVersion() > 0 && entry.IsActive() {
+			request := &pb.GetActivityRequest{RunUid: entry.Uid, MaxBlockingSteps: 3}
+			if activity := c.core.GetActivity(c.now-c.startTime, request); activity.LedgerVersion >= entry.Ledger.Version {
+				c.checkCallCount(entry, activity.CallCount)
+			}
+		}
+	}
+}
+
+// checkRepetition requires a reason for each earlier successful call with the same input.
+func (s *Simulation) checkRepetition(t *task) {
+	for _, earlier := range s.calls[t.getKey()] {
+		if t.isRepeatable || t.isSpeculative() || earlier.isRepeatable {
+			continue
+		}
+		s.counts["repeated call"]++
+		reasonTime := max(t.worker.leaseLossTime, earlier.worker.leaseLossTime, s.lossTimes[t.getKey().runStep])
+		if reasonTime < min(t.assignTime, earlier.assignTime) {
+			fail("repeated call: worker %d called step %d of agent %d, which worker %d was given at %v",
+				t.worker.id, t.Step, t.Agent, earlier.worker.id, earlier.assignTime)
+		}
+	}
+}
+
+// observeControls notes which calls the coordinator has a right to repeat.
+func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
+	for _, id := range controls.GetConfirmedCallIds() {
+		w.counts["confirmed prediction"]++
+		w.tasks[id].isRepeatable = false
+	}
+	// The step may be saved only in a history that was rolled back, or depend on one.
+	for _, id := range controls.GetCanceledCallIds() {
+		if t := w.tasks[id]; w.openTimes[t.Generation] <= slices.Max(w.rollbackTimes) {
+			t.isRepeatable = true
+		}
+	}
+	// The coordinator may fail before the end of the run is saved.
+	for _, uid := range controls.GetEndedRunUids() {
+		for _, t := range w.tasks {
+			t.isRepeatable = t.isRepeatable || uint64(t.Run) == uid
+		}
+	}
+}
+
+func (w *worker) observeRecheck(recheck *task) {
+	if call := w.tasks[recheck.handle.CallID]; call.getKey() == recheck.getKey() {
+		w.counts["passed recheck"]++
+	} else {
+		w.counts["failed recheck"]++
+		call.isRepeatable = true
+	}
+}
+
+// observeLoss notes the steps of a shard that before has and after lacks. A nil run acknowledges any record.
+func (s *Simulation) observeLoss(shard int, uid world.RunUID, before, after *shardRun) {
+	for agent := world.AgentIndex(shard); int32(agent) < s.agentCount; agent += world.AgentIndex(s.shardCount) {
+		for step := range int(s.getTown(uid).spec.Steps) + 1 {
+			if before == nil || after == nil || step < len(before.records[agent]) &&
+				(step >= len(after.records[agent]) || before.records[agent][step] != after.records[agent][step]) {
+				s.lossTimes[runStep{uid, world.AgentStep{Agent: agent, Step: world.Step(step)}}] = s.now
+			}
+		}
+	}
+}
+
+// lease is the time for which a coordinator must keep a worker's steps for it. The
+// driver derives it from the streams, so that the checks do not trust the core.
+type lease struct {
+	session *session
+	expiry  time.Duration
+}
+
+func (c *coordinatorDriver) renewLease(opened *session) {
+	if c.expireLeases(); opened.worker.session == opened {
+		c.leases[opened.worker] = lease{opened, math.MaxInt64}
+	}
+}
+
+// limitLease follows the end of a session, unless a later one holds the lease.
+func (c *coordinatorDriver) limitLease(ended *session, timeout time.Duration) {
+	if current := c.getLease(ended.worker); current.session == nil || current.session == ended {
+		c.leases[ended.worker] = lease{expiry: min(current.expiry, c.now+timeout)}
+	}
+}
+
+func (c *coordinatorDriver) getLease(w *worker) lease {
+	if current, exists := c.leases[w]; exists {
+		return current
+	}
+	return lease{expiry: c.startTime + coordinator.SessionTimeout}
+}
+
+func (c *coordinatorDriver) expireLeases() {
+	for _, w := range c.everyWorker {
+		if c.getLease(w).expiry <= c.now {
+			w.leaseLossTime = c.now
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/raftlog"
+	"outstep/internal/world"
+)
+
+// history is what the cluster must hold, by shard: the result of each entry that any
+// replica has applied. Only a fault that rolls back a whole shard takes anything back.
+type history []*shardHistory
+
+type shardHistory struct {
+	// entries is indexed by log index - 1.
+	entries  []appliedEntry
+	ledTerms map[uint64]bool
+	// runs has nil for a dropped run.
+	runs map[world.RunUID]*shardRun
+	// The entries up to restoredIndex may have been written before a partial rollback.
+	restoredIndex uint64
+
+	// Only shard 0 has these. billedCounts omits the calls of a history that it has forgotten.
+	catalog      map[world.RunUID]*pb.Run
+	billedCounts map[world.RunUID]int64
+}
+
+// shardRun is one shard's part of a run.
+type shardRun struct {
+	// records is indexed by agent, then by step. It has the first write of each, resolved.
+	records              [][]*world.Record
+	generation, openTerm uint64
+}
+
+type appliedEntry struct {
+	term, checksum uint64
+	deletesRecords bool
+}
+
+func newHistory(shardCount int) (empty history) {
+	for range shardCount {
+		empty = append(empty, &shardHistory{
+			ledTerms: map[uint64]bool{}, runs: map[world.RunUID]*shardRun{},
+			catalog: map[world.RunUID]*pb.Run{}, billedCounts: map[world.RunUID]int64{},
+		})
+	}
+	return empty
+}
+
+func (h history) clone() (cloned history) {
+	for _, shard := range h {
+		cloned = append(cloned, shard.clone())
+	}
+	return cloned
+}
+
+func (h *shardHistory) clone() *shardHistory {
+	cloned := &shardHistory{
+		entries: slices.Clip(h.entries), ledTerms: maps.Clone(h.ledTerms), runs: maps.Clone(h.runs),
+		restoredIndex: h.restoredIndex, catalog: maps.Clone(h.catalog), billedCounts: maps.Clone(h.billedCounts),
+	}
+	for uid, run := range h.runs {
+		if run != nil {
+			cloned.runs[uid] = run.copyUpTo(world.MaxStep)
+		}
+	}
+	return cloned
+}
+
+func (run *shardRun) copyUpTo(lastStep world.Step) *shardRun {
+	copied := &shardRun{generation: run.generation, openTerm: run.openTerm}
+	for _, records := range run.records {
+		copied.records = append(copied.records, slices.Clip(records[:min(len(records), int(lastStep)+1)]))
+	}
+	return copied
+}
+
+func (h *shardHistory) getAppliedIndex() uint64 {
+	return uint64(len(h.entries))
+}
+
+// isCoveredBy reports whether a log is at least as up to date as the last applied entry.
+func (h *shardHistory) isCoveredBy(log raftlog.Contents) bool {
+	terms := log.History.Terms
+	return len(h.entries) > 0 && len(terms) > 0 &&
+		terms[len(terms)-1] == h.entries[len(h.entries)-1].term && log.State.LastIndex >= h.getAppliedIndex()
+}
+
+func (h history) getRecords(uid world.RunUID, agent world.AgentIndex) []*world.Record {
+	if run := h[agent.GetShard(len(h))].runs[uid]; run != nil {
+		return run.records[agent]
+	}
+	return nil
+}
+
+// getLowestClock returns -1 until every agent is staged.
+func (h history) getLowestClock(t *town) world.Step {
+	lowest := world.Step(world.MaxStep)
+	for agent := range world.AgentIndex(len(t.ids)) {
+		lowest = min(lowest, world.Step(len(h.getRecords(t.uid, agent))-1))
+	}
+	return lowest
+}
+
+// findRun returns the visible catalog entry with name, or nil.
+func (h history) findRun(name string) *pb.Run {
+	for _, entry := range h[0].catalog {
+		if entry.IsVisible() && entry.Name == name {
+			return entry
+		}
+	}
+	return nil
+}
+
+// applyCommand follows the comments of command.proto, and shares no code with the store.
+func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
+	h := s.history[shard]
+	switch kind := command.Kind.(type) {
+	case *pb.Command_CreateRun:
+		if _, isKnown := h.runs[world.RunUID(kind.CreateRun.RunUid)]; !isKnown {
+			h.runs[world.RunUID(kind.CreateRun.RunUid)] = &shardRun{records: make([][]*world.Record, s.agentCount)}
+		}
+	case *pb.Command_StageAgents:
+		if run := h.runs[world.RunUID(kind.StageAgents.Batch.RunUid)]; run != nil {
+			run.appendRecords(kind.StageAgents.Batch, func(*world.Record) {})
+		}
+	case *pb.Command_SaveRecords:
+		for _, batch := range kind.SaveRecords.Batches {
+			run := h.runs[world.RunUID(batch.RunUid)]
+			if run != nil && run.generation == batch.Generation && run.openTerm == term {
+				run.appendRecords(batch, func(record *world.Record) { s.checkSavedRecord(shard, batch, record) })
+			}
+		}
+	case *pb.Command_OpenRun:
+		open, run := kind.OpenRun, h.runs[world.RunUID(kind.OpenRun.RunUid)]
+		if run != nil && run.generation == open.PreviousGeneration && run.countSavedSteps() >= open.MinSavedSteps {
+			run.generation, run.openTerm = open.Generation.Id, term
+			s.observeOpening(shard, run.generation)
+		}
+	case *pb.Command_RewindRun:
+		rewind, uid := kind.RewindRun, world.RunUID(kind.RewindRun.RunUid)
+		if run := h.runs[uid]; run != nil && run.generation == rewind.PreviousGeneration {
+			s.counts["rewound shard"]++
+			rewound := run.copyUpTo(world.Step(rewind.Generation.MinStep))
+			rewound.generation, rewound.openTerm = rewind.Generation.Id, 0
+			h.runs[uid] = rewound
+			s.observeLoss(shard, uid, run, rewound)
+		}
+	case *pb.Command_DropRun:
+		h.runs[world.RunUID(kind.DropRun)] = nil
+		delete(h.catalog, world.RunUID(kind.DropRun))
+	case *pb.Command_PutRun:
+		h.catalog[world.RunUID(kind.PutRun.Uid)] = kind.PutRun
+		s.checkCatalogEntry(kind.PutRun)
+	case *pb.Command_PutLedger:
+		entry := proto.CloneOf(h.catalog[world.RunUID(kind.PutLedger.RunUid)])
+		entry.Ledger, h.catalog[world.RunUID(entry.Uid)] = kind.PutLedger.Ledger, entry
+		s.checkCallCount(entry, entry.CountCalls(nil))
+	}
+}
+
+// appendRecords saves each record that is its agent's next step, and passes it to onSaved.
+func (run *shardRun) appendRecords(batch *pb.RecordBatch, onSaved func(*world.Record)) {
+	for encoded := batch.Records; len(encoded) > 0; {
+		record := &world.Record{}
+		encoded = must(world.DecodeRecord(encoded, record))
+		if saved := &run.records[record.Agent]; int(record.Step) == len(*saved) {
+			*saved = append(*saved, record)
+			record.Private.Bytes = (*saved)[record.Private.Step].Private.Bytes
+			onSaved(record)
+		}
+	}
+}
+
+func (run *shardRun) countSavedSteps() (count int64) {
+	for _, records := range run.records {
+		count += int64(max(0, len(records)-1))
+	}
+	return count
+}

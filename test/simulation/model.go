@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"strconv"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// modelSettings describes the model service.
+type modelSettings struct {
+	// changeRate is the probability that a response changes each of position, public and private.
+	changeRate      float64
+	failureRate     float64
+	maxLatency      time.Duration
+	maxConnectDelay time.Duration
+}
+
+var failureOutcomes = []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_INVALID}
+
+// callModel answers the task's request. Every attempt has
+// another output, so a recomputed step cannot pass for a lost one.
+func (s *Simulation) callModel(t *task) (latency time.Duration, outcome pb.Outcome, record []byte) {
+	if s.drawBool(s.failureRate) {
+		outcome = drawElement(s, failureOutcomes)
+	} else {
+		record = world.AppendRecord(nil, s.drawRecord(t))
+	}
+	s.observeCall(t, outcome)
+	return s.drawLogDuration(time.Millisecond, s.maxLatency), outcome, record
+}
+
+func (s *Simulation) drawRecord(t *task) *world.Record {
+	previous, rules := &t.request.Agent, t.Description.Spec.GetRules()
+	value := world.Value{Step: t.Step, Bytes: strconv.AppendUint(nil, s.random.Uint64(), 10)}
+	record := &world.Record{
+		AgentStep: t.AgentStep, Position: previous.Position, Output: value.Bytes, InputDigest: t.requestDigest,
+		Public: world.Value{Step: t.State.Public.Step, Bytes: previous.Public}, Private: world.Value{Step: t.Private.Step},
+	}
+	drawOffset := func() int32 { return int32(s.random.Int64N(2*rules.MaxSpeed+1) - rules.MaxSpeed) }
+	moved := world.Position{X: previous.Position.X + drawOffset(), Y: previous.Position.Y + drawOffset()}
+	if s.drawBool(s.changeRate) && rules.Contains(int64(moved.X), int64(moved.Y)) &&
+		rules.Metric.IsWithin(previous.Position, moved, rules.MaxSpeed) {
+		record.Position = moved
+	}
+	if s.drawBool(s.changeRate) {
+		record.Public = value
+	}
+	if s.drawBool(s.changeRate) {
+		record.Private = value
+	}
+	return record
+}

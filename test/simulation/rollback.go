@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"outstep/internal/storage/raftlog"
+)
+
+// snapshot is an image of all disks at one instant, with the history that they hold.
+type snapshot struct {
+	disks   []disk
+	history history
+}
+
+type rollbackState struct {
+	// snapshots is in order of time, and includes those of abandoned branches.
+	snapshots []*snapshot
+	// These are indexed by shard, and 0 without a rollback. A partial one left some shard as it was.
+	rollbackTimes, partialRollbackTimes []time.Duration
+	// openTimes has the time at which each generation was first opened.
+	openTimes map[uint64]time.Duration
+}
+
+func (s *Simulation) takeSnapshot() *snapshot {
+	taken := &snapshot{history: s.history.clone()}
+	for _, server := range s.servers {
+		taken.disks = append(taken.disks, server.disk.copySynced())
+	}
+	s.snapshots = append(s.snapshots, taken)
+	return taken
+}
+
+// drawSnapshot prefers recent ones, with which the workers still hold calls of the right steps.
+func (s *Simulation) drawSnapshot() *snapshot {
+	if s.drawBool(0.4) {
+		s.takeSnapshot()
+		s.runFor(s.drawLogDuration(time.Millisecond, time.Second))
+	}
+	if len(s.snapshots) == 0 {
+		return s.takeSnapshot()
+	}
+	index := len(s.snapshots) - 1
+	for index > 0 && s.drawBool(0.6) {
+		index--
+	}
+	return s.snapshots[index]
+}
+
+func (s *Simulation) getPartialRollbackTime() time.Duration {
+	return slices.Max(s.partialRollbackTimes)
+}
+
+// mayMissRollback reports whether a shard may save a record of generation although its input was rolled back. Nothing
+// tells it that another shard has lost steps, and entries in its own restored log were decided before the rollback.
+func (s *Simulation) mayMissRollback(shard int, generation uint64) bool {
+	for other, rollbackTime := range s.partialRollbackTimes {
+		if other != shard && s.openTimes[generation] <= rollbackTime {
+			return true
+		}
+	}
+	return s.history[shard].getAppliedIndex() <= s.history[shard].restoredIndex
+}
+
+func (s *Simulation) observeOpening(shard int, generation uint64) {
+	if openTime, isKnown := s.openTimes[generation]; !isKnown {
+		s.openTimes[generation] = s.now
+	} else if s.rollbackTimes[0] < openTime && openTime <= s.rollbackTimes[shard] {
+		// The generation now has two branches, and mixing those is a documented limit.
+		s.counts["reopening after a rollback"]++
+		s.snapshots = nil
+	}
+}
+
+// restoreShard replaces the files and the history of a shard whose replicas are stopped.
+func (s *Simulation) restoreShard(source *snapshot, shard int, isCopy bool) (lastIndex uint64) {
+	for index, server := range s.servers {
+		server.disk[shard] = source.disks[index][shard : shard+1].copySynced()[0]
+		s.visitLog(server, shard, func(log *raftlog.Log) {
+			if lastIndex = max(lastIndex, log.GetContents().State.LastIndex); isCopy {
+				check(log.RevokeVote())
+			}
+		})
+	}
+	s.restoreHistory(source, shard)
+	clear(s.backups[:])
+	return lastIndex
+}
+
+func (s *Simulation) restoreHistory(source *snapshot, shard int) {
+	restored := source.history[shard].clone()
+	s.logger.Info("rollback", "shard", shard, "from", s.history[shard].getAppliedIndex(), "to", restored.getAppliedIndex())
+	for _, t := range s.towns {
+		s.observeLoss(shard, t.uid, s.history[shard].runs[t.uid], restored.runs[t.uid])
+	}
+	s.history[shard], s.rollbackTimes[shard] = restored, s.now
+}
+
+// rollBackCluster discards what was saved since source, and must keep all that was saved before.
+func (s *Simulation) rollBackCluster(source *snapshot, isCopy bool) {
+	s.crashAll(nil)
+	for shard := range s.shardCount {
+		s.restoreShard(source, shard, isCopy)
+	}
+}
+
+// rollBackShard restarts only that shard's replicas, which stay silent for outage.
+func (s *Simulation) rollBackShard(source *snapshot, shard int, outage time.Duration) {
+	running := slices.DeleteFunc(slices.Clone(s.servers), func(server *server) bool { return server.replicas == nil })
+	for _, server := range running {
+		server.replicas[shard].crash(s.drawBool(0.5))
+	}
+	lastIndex := s.restoreShard(source, shard, s.drawBool(0.5))
+	s.history[shard].restoredIndex, s.partialRollbackTimes[shard] = lastIndex, s.now
+	for _, server := range running {
+		server.replicas[shard] = s.startReplica(server, shard)
+		server.replicas[shard].pauseFor(outage)
+	}
+}
+
+func (s *Simulation) restoreAll(*server) bool {
+	s.rollBackCluster(s.drawSnapshot(), true)
+	if s.drawBool(0.3) {
+		for _, w := range slices.Clone(s.workers) {
+			s.replaceWorker(w)
+		}
+	}
+	return true
+}
+
+func (s *Simulation) rollBackAllSilently(*server) bool {
+	s.rollBackCluster(s.drawSnapshot(), false)
+	return true
+}
+
+func (s *Simulation) rollBackOneShard(target *server) bool {
+	if s.shardCount == 1 {
+		return false
+	}
+	s.rollBackShard(s.drawSnapshot(), s.random.IntN(s.shardCount), s.drawOutage())
+	s.interruptRepair(target)
+	return true
+}
+
+// mixBranches restores the cluster, lets it recompute about as many steps as it lost, and puts back one old shard.
+func (s *Simulation) mixBranches(target *server) bool {
+	if s.shardCount == 1 || len(s.towns) == 0 {
+		return false
+	}
+	source, latest := s.drawSnapshot(), s.towns[len(s.towns)-1]
+	abandoned := s.takeSnapshot()
+	s.rollBackCluster(source, s.drawBool(0.5))
+	s.heal()
+	s.runUntil(5*time.Second, func() bool {
+		return s.history.getLowestClock(latest) >= abandoned.history.getLowestClock(latest)
+	})
+	s.rollBackShard(abandoned, s.random.IntN(s.shardCount), s.drawOutage())
+	s.interruptRepair(target)
+	return true
+}
+
+// interruptRepair may crash servers right after a partial rollback, and in the middle of its rewind.
+func (s *Simulation) interruptRepair(target *server) {
+	if s.drawBool(0.3) {
+		s.crashAll(nil)
+	}
+	rewoundCount := s.counts["rewound shard"]
+	if s.drawBool(0.5) && s.runUntil(3*time.Second, func() bool { return s.counts["rewound shard"] > rewoundCount }) {
+		s.counts["interrupted rewind"]++
+		s.runFor(s.drawLogDuration(10*time.Microsecond, 10*time.Millisecond))
+		drawElement(s, []func(*server) bool{s.crashOne, s.crashAll, s.pauseOne})(target)
+	}
+}

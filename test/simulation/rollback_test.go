@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// findSeed returns the first seed whose settings match.
+func findSeed(matches func(*Simulation) bool) (seed uint64) {
+	for !matches(newSimulation(seed, nil)) {
+		seed++
+	}
+	return seed
+}
+
+// The shard has every step that the coordinator has seen, so nothing exposes the rollback.
+func TestRunCompletesAfterAShardLosesOnlyStepsThatItsFeedNeverDelivered(t *testing.T) {
+	t.Parallel()
+	seed := findSeed(func(s *Simulation) bool { return s.shardCount == 2 && s.slotCount == 1 })
+	result, err := runScript(seed, getLog(), func(s *Simulation) {
+		s.runFor(time.Second)
+		for _, feed := range s.findLeader(1).machine.feeds {
+			feed.peer.stalledUntil = s.now + time.Hour
+		}
+		source := s.takeSnapshot()
+		s.runFor(feedTimeout - feedHeartbeatInterval - 100*time.Millisecond)
+		s.rollBackShard(source, 1, 0)
+	})
+	require.NoError(t, err)
+	require.Positive(t, result.Counts["repeated call"])
+	require.Zero(t, result.Counts["coordinator restart"])
+}
