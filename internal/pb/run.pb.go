@@ -177,6 +177,52 @@ func (ModelKind) EnumDescriptor() ([]byte, []int) {
 	return file_outstep_v1_run_proto_rawDescGZIP(), []int{2}
 }
 
+type DispatchOrder int32
+
+const (
+	DispatchOrder_DISPATCH_ORDER_AUTO        DispatchOrder = 0
+	DispatchOrder_DISPATCH_ORDER_LOWEST_STEP DispatchOrder = 1
+)
+
+// Enum value maps for DispatchOrder.
+var (
+	DispatchOrder_name = map[int32]string{
+		0: "DISPATCH_ORDER_AUTO",
+		1: "DISPATCH_ORDER_LOWEST_STEP",
+	}
+	DispatchOrder_value = map[string]int32{
+		"DISPATCH_ORDER_AUTO":        0,
+		"DISPATCH_ORDER_LOWEST_STEP": 1,
+	}
+)
+
+func (x DispatchOrder) Enum() *DispatchOrder {
+	p := new(DispatchOrder)
+	*p = x
+	return p
+}
+
+func (x DispatchOrder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DispatchOrder) Descriptor() protoreflect.EnumDescriptor {
+	return file_outstep_v1_run_proto_enumTypes[3].Descriptor()
+}
+
+func (DispatchOrder) Type() protoreflect.EnumType {
+	return &file_outstep_v1_run_proto_enumTypes[3]
+}
+
+func (x DispatchOrder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DispatchOrder.Descriptor instead.
+func (DispatchOrder) EnumDescriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{3}
+}
+
 // Run is an entry of the catalog, which shard 0 stores and only the coordinator writes.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -855,8 +901,9 @@ type Model struct {
 	MaxConcurrentCalls int32                `protobuf:"varint,9,opt,name=max_concurrent_calls,json=maxConcurrentCalls,proto3" json:"max_concurrent_calls,omitempty"`
 	Budget             map[string]float64   `protobuf:"bytes,10,rep,name=budget,proto3" json:"budget,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Extra calls allowed per ordinary call; 0 turns the feature off.
-	HedgeBudget      float64 `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
-	PredictionBudget float64 `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
+	HedgeBudget      float64       `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
+	PredictionBudget float64       `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
+	DispatchOrder    DispatchOrder `protobuf:"varint,13,opt,name=dispatch_order,json=dispatchOrder,proto3,enum=outstep.v1.DispatchOrder" json:"dispatch_order,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -975,6 +1022,13 @@ func (x *Model) GetPredictionBudget() float64 {
 	return 0
 }
 
+func (x *Model) GetDispatchOrder() DispatchOrder {
+	if x != nil {
+		return x.DispatchOrder
+	}
+	return DispatchOrder_DISPATCH_ORDER_AUTO
+}
+
 var File_outstep_v1_run_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_run_proto_rawDesc = "" +
@@ -1067,7 +1121,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\bmax_skew\x18\n" +
 	" \x01(\x05R\amaxSkew\x12#\n" +
 	"\rmax_neighbors\x18\v \x01(\x05R\fmaxNeighbors\x12'\n" +
-	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\"\xba\x04\n" +
+	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\"\xfc\x04\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +
@@ -1081,7 +1135,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x06budget\x18\n" +
 	" \x03(\v2\x1d.outstep.v1.Model.BudgetEntryR\x06budget\x12!\n" +
 	"\fhedge_budget\x18\v \x01(\x01R\vhedgeBudget\x12+\n" +
-	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x1a9\n" +
+	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x12@\n" +
+	"\x0edispatch_order\x18\r \x01(\x0e2\x19.outstep.v1.DispatchOrderR\rdispatchOrder\x1a9\n" +
 	"\vBudgetEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x97\x01\n" +
@@ -1098,7 +1153,10 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\tModelKind\x12\x13\n" +
 	"\x0fMODEL_KIND_HTTP\x10\x00\x12\x15\n" +
 	"\x11MODEL_KIND_OPENAI\x10\x01\x12\x13\n" +
-	"\x0fMODEL_KIND_STUB\x10\x02B\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x0fMODEL_KIND_STUB\x10\x02*H\n" +
+	"\rDispatchOrder\x12\x17\n" +
+	"\x13DISPATCH_ORDER_AUTO\x10\x00\x12\x1e\n" +
+	"\x1aDISPATCH_ORDER_LOWEST_STEP\x10\x01B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_run_proto_rawDescOnce sync.Once
@@ -1112,58 +1170,60 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_run_proto_rawDescData
 }
 
-var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
 	(ModelKind)(0),              // 2: outstep.v1.ModelKind
-	(*Run)(nil),                 // 3: outstep.v1.Run
-	(*Reruns)(nil),              // 4: outstep.v1.Reruns
-	(*Reservation)(nil),         // 5: outstep.v1.Reservation
-	(*Ledger)(nil),              // 6: outstep.v1.Ledger
-	(*CostSample)(nil),          // 7: outstep.v1.CostSample
-	(*ModelChange)(nil),         // 8: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 9: outstep.v1.RunSpec
-	(*Model)(nil),               // 10: outstep.v1.Model
-	nil,                         // 11: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 12: outstep.v1.Reruns.UsageEntry
-	nil,                         // 13: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 14: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 15: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 16: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 17: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 18: outstep.v1.Model.BudgetEntry
-	(*OpenAI)(nil),              // 19: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
+	(DispatchOrder)(0),          // 3: outstep.v1.DispatchOrder
+	(*Run)(nil),                 // 4: outstep.v1.Run
+	(*Reruns)(nil),              // 5: outstep.v1.Reruns
+	(*Reservation)(nil),         // 6: outstep.v1.Reservation
+	(*Ledger)(nil),              // 7: outstep.v1.Ledger
+	(*CostSample)(nil),          // 8: outstep.v1.CostSample
+	(*ModelChange)(nil),         // 9: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 10: outstep.v1.RunSpec
+	(*Model)(nil),               // 11: outstep.v1.Model
+	nil,                         // 12: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 13: outstep.v1.Reruns.UsageEntry
+	nil,                         // 14: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 15: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 16: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 17: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 18: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 19: outstep.v1.Model.BudgetEntry
+	(*OpenAI)(nil),              // 20: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	9,  // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	10, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	8,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	11, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
-	6,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
-	4,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	12, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	13, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	14, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	15, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	16, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	17, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	9,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	12, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	7,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
+	5,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
+	13, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	14, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	15, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	16, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	17, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	18, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
 	1,  // 12: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	10, // 13: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	11, // 13: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
 	2,  // 14: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	19, // 15: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	20, // 16: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	20, // 17: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	18, // 18: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	5,  // 19: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	7,  // 20: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 15: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	21, // 16: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	21, // 17: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	19, // 18: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	3,  // 19: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	6,  // 20: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	8,  // 21: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1177,7 +1237,7 @@ func file_outstep_v1_run_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -44,6 +44,7 @@ type modelSection struct {
 	Version            string             `json:"version"`
 	MaxCallsPerSecond  float64            `json:"max_calls_per_second"`
 	MaxConcurrentCalls int32              `json:"max_concurrent_calls"`
+	DispatchOrder      string             `json:"dispatch_order"`
 	Budget             map[string]float64 `json:"budget"`
 	Hedging            struct {
 		Budget float64 `json:"budget"`
@@ -67,6 +68,9 @@ var (
 		"http": pb.ModelKind_MODEL_KIND_HTTP, "openai": pb.ModelKind_MODEL_KIND_OPENAI,
 		"stub": pb.ModelKind_MODEL_KIND_STUB,
 	}
+	dispatchOrdersByName = map[string]pb.DispatchOrder{
+		"auto": pb.DispatchOrder_DISPATCH_ORDER_AUTO, "lowest_step": pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP,
+	}
 	// requiredKeys pairs a section with a key that it must have if it is present.
 	requiredKeys = [][2]string{
 		{"", "seed"}, {"", "steps"}, {"", "world.width"}, {"", "world.height"}, {"", "radius"}, {"", "max_speed"},
@@ -80,6 +84,7 @@ var (
 func newDocument() *document {
 	defaults := &document{Metric: "euclidean", MaxSkew: world.MaxSkew}
 	defaults.Model.Timeout, defaults.Model.RetryTimeout = time.Minute, 10*time.Minute
+	defaults.Model.DispatchOrder = "auto"
 	defaults.Model.OpenAI = &pb.OpenAI{MaxTokens: 1024, StructuredOutput: true, MaxMemories: 20}
 	defaults.Model.Stub.Settings, defaults.Model.Stub.TimeScale = town.NewSettings(), 1
 	return defaults
@@ -158,6 +163,11 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 	if !ok {
 		return nil, settings.NewKeyError("model.kind", "must be http, openai or stub, got %.64q", section.Kind)
 	}
+	dispatchOrder, ok := dispatchOrdersByName[section.DispatchOrder]
+	if !ok {
+		return nil, settings.NewKeyError("model.dispatch_order", "must be auto or lowest_step, got %.64q",
+			section.DispatchOrder)
+	}
 	if section.Prediction.Budget > 0 && !section.Prediction.NoSideEffects {
 		return nil, settings.NewKeyError("model.prediction", "needs no_side_effects: true, "+
 			"because the service receives predicted inputs that may never become true")
@@ -168,7 +178,7 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		}
 	}
 	model := &pb.Model{
-		Kind: kind, Version: section.Version, Urls: section.URLs,
+		Kind: kind, Version: section.Version, Urls: section.URLs, DispatchOrder: dispatchOrder,
 		Timeout: durationpb.New(section.Timeout), RetryTimeout: durationpb.New(section.RetryTimeout),
 		MaxCallsPerSecond: section.MaxCallsPerSecond, MaxConcurrentCalls: section.MaxConcurrentCalls,
 		Budget: section.Budget, HedgeBudget: section.Hedging.Budget, PredictionBudget: section.Prediction.Budget,

@@ -105,6 +105,7 @@ func TestLoadReadsOptionalKeys(t *testing.T) {
   version: 1.10
   max_calls_per_second: 0.5
   max_concurrent_calls: 7
+  dispatch_order: lowest_step
   budget: {calls: 1_000, prompt_tokens: 2.5, images: 3}
   hedging: {budget: 0.1}
   prediction: {budget: 0.2, no_side_effects: true}
@@ -120,7 +121,8 @@ max_neighbors: 8
 			Kind: pb.ModelKind_MODEL_KIND_OPENAI, Urls: []string{"http://127.0.0.1:9000/step"}, Version: "1.10",
 			Timeout: durationpb.New(1500 * time.Millisecond), RetryTimeout: durationpb.New(0),
 			MaxCallsPerSecond: 0.5, MaxConcurrentCalls: 7, HedgeBudget: 0.1, PredictionBudget: 0.2,
-			Budget: map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
+			DispatchOrder: pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP,
+			Budget:        map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
 			Openai: &pb.OpenAI{
 				Model: "small", Prompt: "Act.", Temperature: new(0.0), MaxTokens: 1024, StructuredOutput: true,
 				MaxMemories: 20,
@@ -146,6 +148,7 @@ func TestLoadLocatesScenarioErrors(t *testing.T) {
 		{", height: 100", "", ":3: world.height: required"},
 		{"width: 200", "width: 0", ":3: world.width: must be from 1"},
 		{"model:", "max_skew: 0\nmodel:", ":8: max_skew: must be from 1 to 64, got 0"},
+		{"model:", "model:\n  dispatch_order: random", ":9: model.dispatch_order: must be auto or lowest_step"},
 		{"model:", "metric: manhattan\nmodel:", ":8: metric: must be euclidean or chebyshev"},
 		{"model:", "from: {run: a, step: 1}\nmodel:", ":8: from: cannot be combined with agents"},
 		{"agents:\n  file: agents.jsonl", "from: {run: a, step: 51}", ":2: steps: must be from 51"},

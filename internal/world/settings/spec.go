@@ -61,6 +61,8 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		CheckRange("model.max_concurrent_calls", model.GetMaxConcurrentCalls(), 0, math.MaxInt32),
 		CheckRange("model.hedging.budget", model.GetHedgeBudget(), 0, maxExtraCallBudget),
 		CheckRange("model.prediction.budget", model.GetPredictionBudget(), 0, maxExtraCallBudget),
+		CheckRange("model.dispatch_order", model.GetDispatchOrder(),
+			pb.DispatchOrder_DISPATCH_ORDER_AUTO, pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP),
 		validateTimeouts(model),
 		validateBudget(model.GetBudget()),
 		validateURLs(model),
