@@ -197,6 +197,8 @@ type Announcement struct {
 	SessionNumber uint64 `protobuf:"varint,9,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	// The lowest measured round-trip time to the server that carries this session.
 	RoundTripTime *durationpb.Duration `protobuf:"bytes,12,opt,name=round_trip_time,json=roundTripTime,proto3" json:"round_trip_time,omitempty"`
+	// Equal for workers that share a loopback interface, and so call the same server at a loopback URL.
+	Machine       string `protobuf:"bytes,16,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *Announcement) GetRoundTripTime() *durationpb.Duration {
 	return nil
 }
 
+func (x *Announcement) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
 type AnnouncedCall struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -287,7 +296,9 @@ type AnnouncedCall struct {
 	Agent  int32                  `protobuf:"varint,3,opt,name=agent,proto3" json:"agent,omitempty"`
 	Step   int32                  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
 	// The call succeeded and occupies no slot.
-	Finished      bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished bool `protobuf:"varint,5,opt,name=finished,proto3" json:"finished,omitempty"`
+	// Task.url_index.
+	UrlIndex      int32 `protobuf:"varint,8,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +366,13 @@ func (x *AnnouncedCall) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+func (x *AnnouncedCall) GetUrlIndex() int32 {
+	if x != nil {
+		return x.UrlIndex
+	}
+	return 0
 }
 
 type CallReport struct {
@@ -578,7 +596,9 @@ type Task struct {
 	// The task starts no call: call_id is an announced call, and input is its step's true
 	// input. If the call's request equals it, the call joins this generation. Otherwise
 	// the worker aborts the call and lists it in WorkerMessage.discarded_call_ids.
-	Recheck       bool `protobuf:"varint,10,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	Recheck bool `protobuf:"varint,10,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// The index in Model.urls of the URL to call.
+	UrlIndex      int32 `protobuf:"varint,14,opt,name=url_index,json=urlIndex,proto3" json:"url_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +703,13 @@ func (x *Task) GetRecheck() bool {
 	return false
 }
 
+func (x *Task) GetUrlIndex() int32 {
+	if x != nil {
+		return x.UrlIndex
+	}
+	return 0
+}
+
 var File_outstep_v1_work_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_work_proto_rawDesc = "" +
@@ -694,7 +721,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
-	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\x90\x03\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xaa\x03\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -704,16 +731,18 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\vcall_counts\x18\b \x03(\v2(.outstep.v1.Announcement.CallCountsEntryR\n" +
 	"callCounts\x12%\n" +
 	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x12A\n" +
-	"\x0fround_trip_time\x18\f \x01(\v2\x19.google.protobuf.DurationR\rroundTripTime\x1a=\n" +
+	"\x0fround_trip_time\x18\f \x01(\v2\x19.google.protobuf.DurationR\rroundTripTime\x12\x18\n" +
+	"\amachine\x18\x10 \x01(\tR\amachine\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"\x87\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"\xa4\x01\n" +
 	"\rAnnouncedCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
-	"\bfinished\x18\x05 \x01(\bR\bfinished\"\xf2\x02\n" +
+	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xf2\x02\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -736,7 +765,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x12confirmed_call_ids\x18\x03 \x03(\x04R\x10confirmedCallIds\x12*\n" +
 	"\x11canceled_call_ids\x18\x04 \x03(\x04R\x0fcanceledCallIds\x12$\n" +
 	"\x0eended_run_uids\x18\x05 \x03(\x06R\fendedRunUids\x12\x18\n" +
-	"\abarrier\x18\x06 \x01(\x04R\abarrier\"\xab\x02\n" +
+	"\abarrier\x18\x06 \x01(\x04R\abarrier\"\xc8\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -751,7 +780,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"generation\x18\t \x01(\x06R\n" +
 	"generation\x12\x18\n" +
 	"\arecheck\x18\n" +
-	" \x01(\bR\arecheck*\xc0\x01\n" +
+	" \x01(\bR\arecheck\x12\x1b\n" +
+	"\turl_index\x18\x0e \x01(\x05R\burlIndex*\xc0\x01\n" +
 	"\aOutcome\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x00\x12\x17\n" +
 	"\x13OUTCOME_UNREACHABLE\x10\x01\x12\x14\n" +

@@ -86,7 +86,7 @@ func (worker *worker) serveSession(link *routing.Link) error {
 	worker.updateTable(func(table *calltable.Table) {
 		worker.session, announcement = session, table.BuildAnnouncement()
 	})
-	announcement.WorkerId, announcement.Name = worker.id, worker.config.Name
+	announcement.WorkerId, announcement.Name, announcement.Machine = worker.id, worker.config.Name, getMachineName()
 	announcement.RoundTripTime = durationpb.New(link.GetRoundTripTime())
 
 	var goroutines sync.WaitGroup

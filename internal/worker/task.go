@@ -68,7 +68,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	task.Task = &calltable.Task{
 		CallID: message.GetCallId(), Run: uid, AgentStep: step, Shard: step.Agent.GetShard(session.link.ShardCount),
 		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
-		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step,
+		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step, URLIndex: message.GetUrlIndex(),
 		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(),
 		QueuedBytes: input.AllocatedBytes, RequestBytes: computeMaxRequestBytes(&input), Payload: task,
 	}
@@ -150,6 +150,7 @@ func (task *task) callModel(ctx context.Context, request *request) (model.Result
 	worker := task.session.worker
 	return task.settings.caller.Call(ctx, model.Attempt{
 		Request:        &request.Request,
+		URLIndex:       int(task.URLIndex),
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,

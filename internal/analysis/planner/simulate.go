@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -69,7 +68,6 @@ type simulation struct {
 	// calls holds the calls that are running or unconfirmed.
 	calls             map[dispatch.CallID]*simulatedCall
 	endpoints         backend.Backend
-	random            *rand.Rand
 	requests          eventHeap
 	timeouts, commits []event // in time order
 	acceptedCallCount int64
@@ -121,7 +119,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	}
 	simulation := &simulation{
 		Config: config, trace: trace, dispatcher: dispatch.New(1), calls: map[dispatch.CallID]*simulatedCall{},
-		endpoints: backend.New(config.Backend, config.TimeScale), random: rand.New(rand.NewPCG(0, 0)),
+		endpoints: backend.New(config.Backend, config.TimeScale),
 		board: scoreboard.New(scoreboard.Config{
 			Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep,
 		}, states),
@@ -142,8 +140,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 		slotCount := min(remaining, config.WorkerSlotCount)
 		simulation.dispatcher.AddWorker(0,
 			&pb.Announcement{WorkerId: uint64(len(simulation.workers)), SlotCount: int32(slotCount)})
-		simulation.workers = append(simulation.workers,
-			simulatedWorker{freeSlotCount: slotCount, balancer: make(workerBalancer, len(simulation.endpoints))})
+		simulation.workers = append(simulation.workers, simulatedWorker{freeSlotCount: slotCount})
 	}
 	return simulation
 }

@@ -18,9 +18,8 @@ type simulatedCall struct {
 	world.AgentStep
 	worker *simulatedWorker
 	// arrivalTime is when the task reaches the worker.
-	arrivalTime time.Duration
-	request     backend.Call
-	// endpointIndex is valid if isSent.
+	arrivalTime                   time.Duration
+	request                       backend.Call
 	endpointIndex                 int
 	unconfirmed, isSent, finished bool
 }
@@ -28,13 +27,13 @@ type simulatedCall struct {
 type simulatedWorker struct {
 	freeSlotCount int
 	waiting       []*simulatedCall
-	balancer      workerBalancer
 }
 
 func (simulation *simulation) assignCall(start *dispatch.Start) {
 	call := &simulatedCall{
 		Assignment: start.Assignment, AgentStep: start.AgentStep, unconfirmed: start.Predicted,
-		worker: &simulation.workers[start.Worker], arrivalTime: simulation.now + simulation.CallOverhead,
+		endpointIndex: int(start.URLIndex),
+		worker:        &simulation.workers[start.Worker], arrivalTime: simulation.now + simulation.CallOverhead,
 	}
 	call.request = backend.Call{
 		PrefixKey: uint64(start.Agent), Owner: call,
@@ -81,7 +80,7 @@ func (simulation *simulation) exchangeCalls() {
 }
 
 func (simulation *simulation) sendRequest(call *simulatedCall) {
-	call.isSent, call.endpointIndex = true, call.worker.balancer.acquireEndpoint(simulation.now, simulation.random)
+	call.isSent = true
 	if !simulation.endpoints[call.endpointIndex].SubmitCall(&call.request) {
 		simulation.finishCall(call, pb.Outcome_OUTCOME_REJECTED)
 		return
@@ -97,7 +96,6 @@ func (simulation *simulation) finishCall(call *simulatedCall, outcome pb.Outcome
 	worker, report := call.worker, simulation.buildReport(call, outcome)
 	if call.isSent {
 		simulation.endpoints[call.endpointIndex].AbandonCall(&call.request)
-		worker.balancer.releaseEndpoint(simulation.now, call.endpointIndex, report)
 	}
 	if index := slices.Index(worker.waiting, call); index >= 0 {
 		worker.waiting = slices.Delete(worker.waiting, index, index+1)

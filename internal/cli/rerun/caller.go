@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"sync/atomic"
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/time/rate"
@@ -30,14 +31,21 @@ type Caller struct {
 	meter   *meter
 	// hasFreeResponses is true if a valid response without usage costs nothing. No completion is free.
 	hasFreeResponses bool
+	// urlIndexes has the URL of each agent index modulo its length. A failure moves those agents to the next URL.
+	urlIndexes []atomic.Int32
 }
 
 // NewCaller returns a caller that spends at most reservation, and obeys the rate limit in settings.
 func NewCaller(caller *model.Caller, settings *pb.Model, reservation *pb.Reservation) *Caller {
+	urlIndexes := make([]atomic.Int32, max(len(settings.GetUrls()), 1))
+	for index := range urlIndexes {
+		urlIndexes[index].Store(int32(index))
+	}
 	return &Caller{
 		caller: caller, uid: world.RunUID(mathrand.Uint64()), meter: newMeter(reservation),
 		limiter:          rate.NewLimiter(cmp.Or(rate.Limit(settings.GetMaxCallsPerSecond()), rate.Inf), 1),
 		hasFreeResponses: settings.GetKind() != pb.ModelKind_MODEL_KIND_OPENAI,
+		urlIndexes:       urlIndexes,
 	}
 }
 
@@ -52,7 +60,12 @@ func (rerun *Caller) CallModel(
 	attempt, keyVariant := model.Attempt{Request: request}, uint64(0)
 	result, err := backoff.Retry(ctx, func() (model.Result, error) {
 		attempt.Token, attempt.IdempotencyKey = rand.Text(), model.FormatIdempotencyKey(rerun.uid, step, keyVariant)
+		urlIndex := &rerun.urlIndexes[int(agent)%len(rerun.urlIndexes)]
+		attempt.URLIndex = int(urlIndex.Load())
 		result, err := rerun.makeAttempt(ctx, attempt)
+		if err != nil {
+			urlIndex.CompareAndSwap(int32(attempt.URLIndex), int32(attempt.URLIndex+1))
+		}
 		switch failure, isModelError := errors.AsType[*model.Error](err); {
 		case !isModelError || failure.Outcome == pb.Outcome_OUTCOME_FATAL:
 			err = backoff.Permanent(err) // nil stays nil

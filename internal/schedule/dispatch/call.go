@@ -60,7 +60,9 @@ type call struct {
 	// run is nil for an announced call of a run that has ended.
 	run *Run
 	world.AgentStep
-	worker    *worker
+	worker *worker
+	// endpoint is nil for an announced call whose URL is unknown.
+	endpoint  *endpoint
 	startTime time.Duration
 	// Only setCallState and promoteCall change these two, since counters depend on them.
 	state callState
@@ -78,18 +80,21 @@ type call struct {
 func (call *call) getAssignment() Assignment { return Assignment{call.worker.id, call.id} }
 
 // startCall returns the call and its Start, which is valid until the next one is added.
-func (run *Run) startCall(now time.Duration, step world.AgentStep, kind callKind, worker *worker) (*call, *Start) {
-	dispatcher := run.dispatcher
+func (run *Run) startCall(now time.Duration, step world.AgentStep, kind callKind, target placement) (*call, *Start) {
+	dispatcher, worker := run.dispatcher, target.worker
 	dispatcher.lastCallID++
-	started := &call{id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind, worker: worker}
+	started := &call{
+		id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind,
+		worker: worker, endpoint: target.endpoint,
+	}
 	if worker.busySlotCount >= worker.slotCount {
 		worker.waiting = append(worker.waiting, started)
 	}
 	dispatcher.setCallState(started, callRunning)
-	dispatcher.pool.add(worker)
+	dispatcher.offerWorker(worker)
 	run.recordStart(now, started)
 
-	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step}
+	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.urlIndex}
 	if retry := run.agents[step.Agent].retry; retry != nil {
 		start.KeyVariant, start.PreviousError = retry.keyVariant, retry.previousError
 	}
@@ -105,7 +110,7 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 	dispatcher.countCall(call, 1)
 
 	if previous.occupiesSlot() && !state.occupiesSlot() {
-		dispatcher.pool.add(call.worker)
+		dispatcher.offerWorker(call.worker)
 	}
 	if state.isHeld() && !previous.isHeld() {
 		call.worker.calls[call.id] = call
@@ -125,6 +130,9 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 		dispatcher.statistics.BusySlotCount -= min(worker.busySlotCount, worker.announcedSlotCount)
 		worker.busySlotCount += delta
 		dispatcher.statistics.BusySlotCount += min(worker.busySlotCount, worker.announcedSlotCount)
+		if call.endpoint != nil {
+			call.endpoint.callCount += delta
+		}
 	}
 	if call.run == nil {
 		return

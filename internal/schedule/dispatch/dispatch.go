@@ -44,6 +44,8 @@ type Start struct {
 	Assignment
 	Run world.RunUID
 	world.AgentStep
+	// URLIndex is the index in Model.Urls of the endpoint to call.
+	URLIndex int32
 	// KeyVariant is 0, except where the attempt needs its own idempotency key.
 	KeyVariant    uint64
 	PreviousError string
@@ -69,11 +71,14 @@ const maxStartsPerDecision = 256
 
 // Dispatcher schedules the calls of all runs on all workers.
 type Dispatcher struct {
-	runs    []*Run
-	workers map[WorkerID]*worker
-	pool    workerPool
-	timers  timerHeap
-	random  *rand.Rand
+	runs     []*Run
+	workers  map[WorkerID]*worker
+	machines map[string]*machine
+	// endpoints has those of all runs.
+	endpoints map[endpointKey]*endpoint
+	pool      workerPool
+	timers    timerHeap
+	random    *rand.Rand
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue        []*call
 	nextUnsavedScanTime time.Duration
@@ -105,7 +110,10 @@ type Statistics struct {
 // of them share one with probability n / 2^62.
 func New(seed uint64) *Dispatcher {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return &Dispatcher{workers: map[WorkerID]*worker{}, random: random, lastCallID: CallID(random.Int64())}
+	return &Dispatcher{
+		workers: map[WorkerID]*worker{}, machines: map[string]*machine{}, endpoints: map[endpointKey]*endpoint{},
+		random: random, lastCallID: CallID(random.Int64()),
+	}
 }
 
 // GetStatistics returns the current figures of the cluster.
@@ -169,30 +177,26 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 	dispatcher.truncated = false
 	for range maxStartsPerDecision {
-		run := dispatcher.selectRun(now)
+		run, isPrefetch := dispatcher.selectRun(now, false), false
+		if run == nil {
+			run, isPrefetch = dispatcher.selectRun(now, true), true
+		}
 		if run == nil {
 			return
 		}
-		var selected *worker
-		if dispatcher.pool.peek() != nil {
-			selected = dispatcher.pool.pop()
-		} else if run.canPrefetch() {
-			selected = dispatcher.pool.popFull()
-		}
-		if selected == nil {
-			return
-		}
-		run.startCall(now, run.popReadyStep(), kindOrdinary, selected)
+		step, target := run.placeStep(now, isPrefetch)
+		run.startCall(now, step, kindOrdinary, target)
 	}
 	dispatcher.truncated = true
 }
 
 // selectRun gives the next slot to the run that holds the fewest, which is
 // max-min fair. Ties go to the run that has waited longest.
-func (dispatcher *Dispatcher) selectRun(now time.Duration) *Run {
+func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
 	var best *Run
 	for _, run := range dispatcher.runs {
-		if !run.hasStartableStep() || run.nextStartTime > now {
+		if run.ready.count == 0 || run.nextStartTime > now || isPrefetch && !run.canPrefetch() ||
+			!run.hasOpenRoute(now, isPrefetch) || !run.hasCapacity() {
 			continue
 		}
 		if best == nil || run.callCounts.running < best.callCounts.running ||

@@ -126,9 +126,9 @@ func (hedger *hedger) startCall(now time.Duration, agent world.AgentIndex) {
 	if hedger.credit < 1 {
 		return
 	}
-	if pool := &run.dispatcher.pool; pool.peek() == run.findLeaseHolder(agent).worker {
+	if next, _ := run.findOpenRoute(now, false); next.pool.peek() == run.findLeaseHolder(agent).worker {
 		// The worker may be why the call is slow, so any other is preferred.
-		pool.add(pool.pop())
+		next.pool.add(next.pool.take(false))
 	}
 	run.speculation.startCall(now, agent, kindHedge)
 	hedger.credit--

@@ -200,7 +200,7 @@ func (run *Run) releaseWaiters(savedVersion uint64) {
 			return false
 		}
 		waiter.session.unsavedLedgerCount--
-		run.dispatcher.pool.add(waiter.session)
+		run.dispatcher.offerWorker(waiter.session)
 		return true
 	})
 }

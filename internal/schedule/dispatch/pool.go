@@ -1,5 +1,7 @@
 package dispatch
 
+import "slices"
+
 func (worker *worker) acceptsTasks() bool {
 	return !worker.suspended && worker.unsavedLedgerCount == 0 && worker.slotCount > 0
 }
@@ -8,22 +10,46 @@ func (worker *worker) isAvailable() bool {
 	return worker.acceptsTasks() && worker.busySlotCount < worker.slotCount
 }
 
+// poolScope distinguishes the two pools that a worker is in.
+type poolScope uint8
+
+const (
+	scopeCluster poolScope = iota
+	scopeMachine
+	scopeCount
+)
+
 // workerPool hands out workers with a free slot in rotation. A worker whose last
-// call failed is used only when no other is free. Entries are validated lazily.
+// call failed is used only when no other is free. Entries are validated lazily,
+// so a call may also start on a worker that was not taken from the pool.
 type workerPool struct {
+	scope            poolScope
 	healthy, failing []*worker
 	// full lists the workers that can take a waiting task.
 	full []*worker
 }
 
+// offerWorker follows any change that may let the worker take a task.
+func (dispatcher *Dispatcher) offerWorker(worker *worker) {
+	dispatcher.pool.add(worker)
+	worker.machine.pool.add(worker)
+}
+
 func (pool *workerPool) add(worker *worker) {
-	if !worker.pooled && worker.isAvailable() {
-		worker.pooled = true
+	if !worker.pooled[pool.scope] && worker.isAvailable() {
+		worker.pooled[pool.scope] = true
 		pool.healthy = append(pool.healthy, worker)
 	}
-	if !worker.pooledAsFull && worker.canPrefetch() {
-		worker.pooledAsFull = true
+	if !worker.pooledAsFull[pool.scope] && worker.canPrefetch() {
+		worker.pooledAsFull[pool.scope] = true
 		pool.full = append(pool.full, worker)
+	}
+}
+
+// remove frees an ended session, which a list that is never read would keep.
+func (pool *workerPool) remove(ended *worker) {
+	for _, list := range []*[]*worker{&pool.healthy, &pool.failing, &pool.full} {
+		*list = slices.DeleteFunc(*list, func(other *worker) bool { return other == ended })
 	}
 }
 
@@ -34,7 +60,7 @@ func (pool *workerPool) peek() *worker {
 			return first
 		}
 		pool.healthy = pool.healthy[1:]
-		if first.pooled = first.isAvailable(); first.pooled {
+		if first.pooled[pool.scope] = first.isAvailable(); first.isAvailable() {
 			pool.failing = append(pool.failing, first)
 		}
 	}
@@ -42,19 +68,35 @@ func (pool *workerPool) peek() *worker {
 		if pool.failing[0].isAvailable() {
 			return pool.failing[0]
 		}
-		pool.failing[0].pooled = false
+		pool.failing[0].pooled[pool.scope] = false
 	}
 	return nil
 }
 
-// pop removes the worker that peek returns, which must exist.
-func (pool *workerPool) pop() *worker {
+// peekFull returns a worker that can take a waiting task, or nil.
+func (pool *workerPool) peekFull() *worker {
+	for ; len(pool.full) > 0; pool.full = pool.full[1:] {
+		if pool.full[0].canPrefetch() {
+			return pool.full[0]
+		}
+		pool.full[0].pooledAsFull[pool.scope] = false
+	}
+	return nil
+}
+
+// take removes the worker that peek returns, or with isPrefetch peekFull. It must exist.
+func (pool *workerPool) take(isPrefetch bool) *worker {
+	if isPrefetch {
+		first := pool.peekFull()
+		pool.full, first.pooledAsFull[pool.scope] = pool.full[1:], false
+		return first
+	}
 	first := pool.peek()
 	if len(pool.healthy) > 0 {
 		pool.healthy = pool.healthy[1:]
 	} else {
 		pool.failing = pool.failing[1:]
 	}
-	first.pooled = false
+	first.pooled[pool.scope] = false
 	return first
 }

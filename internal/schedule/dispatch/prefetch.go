@@ -31,18 +31,6 @@ func (run *Run) canPrefetch() bool {
 		!slices.ContainsFunc(run.dispatcher.runs, func(other *Run) bool { return other != run && !other.paused })
 }
 
-// popFull returns a worker that can take a waiting task, or nil.
-func (pool *workerPool) popFull() *worker {
-	for len(pool.full) > 0 {
-		first := pool.full[0]
-		pool.full, first.pooledAsFull = pool.full[1:], false
-		if first.canPrefetch() {
-			return first
-		}
-	}
-	return nil
-}
-
 // startWaitingCall mirrors what the worker did when a call ended, so that ages exclude the wait.
 func (worker *worker) startWaitingCall(now time.Duration, ended *call) {
 	if len(worker.waiting) > 0 {

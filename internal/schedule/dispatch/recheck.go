@@ -19,7 +19,7 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	adopted.Agent, adopted.Step = world.AgentIndex(announced.GetAgent()), world.Step(announced.GetStep())
 	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
 	if run != nil && adopted.Agent >= 0 && int(adopted.Agent) < len(run.agents) {
-		adopted.run = run
+		adopted.run, adopted.endpoint = run, run.findEndpoint(announced.GetUrlIndex(), worker)
 	}
 	if adopted.run == nil || run.board != nil && adopted.Step <= run.board.GetClock(adopted.Agent) {
 		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, adopted.getAssignment())

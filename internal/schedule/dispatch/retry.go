@@ -124,6 +124,6 @@ func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, 
 	worker.suspended = true
 	dispatcher.timers.schedule(now+suspension, func() {
 		worker.suspended = false
-		dispatcher.pool.add(worker)
+		dispatcher.offerWorker(worker)
 	})
 }

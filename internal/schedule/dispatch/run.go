@@ -30,6 +30,10 @@ type Run struct {
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
 
+	// routes lists the run's endpoints. routeVersion increases whenever it changes.
+	routes                    []route
+	routeVersion, routeCursor int
+
 	callCounts                callCounts
 	consecutiveRejectionCount int
 	// nextStartTime is the earliest start that the rate limit and backoff allow.
@@ -70,13 +74,13 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	}
 	run.entry = &pb.Run{Spec: &pb.RunSpec{}, UnsavedUsage: entry.GetUnsavedUsage(), Ledger: run.ledger.totals}
 	run.speculation = newSpeculation(run)
+	dispatcher.runs = append(dispatcher.runs, run)
 	run.SetModel(spec.GetModel())
 	run.SetReruns(entry.GetReruns())
 	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
 		worker := dispatcher.workers[id]
 		run.ledger.reconcileAccount(worker, worker.callCounts[run.uid])
 	}
-	dispatcher.runs = append(dispatcher.runs, run)
 	return run
 }
 
@@ -94,6 +98,7 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 	}
 	run.releaseWaiters(math.MaxUint64)
 	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, func(other *Run) bool { return other == run })
+	dispatcher.deleteUnusedEndpoints()
 }
 
 func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run {
@@ -138,7 +143,11 @@ func (run *Run) SetModel(model *pb.Model) {
 	if model.GetMaxCallsPerSecond() != run.model.GetMaxCallsPerSecond() {
 		run.nextStartTime = 0
 	}
+	hasNewURLs := run.routeVersion == 0 || !slices.Equal(model.GetUrls(), run.model.GetUrls())
 	run.model, run.entry.Spec.Model = model, model
+	if hasNewURLs {
+		run.rebuildRoutes()
+	}
 	run.budgetNames = slices.Sorted(maps.Keys(model.GetBudget()))
 	run.ledger.selectCostSamples(run.budgetNames)
 }

@@ -181,7 +181,7 @@ func (speculation *speculation) startCalls(now time.Duration) {
 // rate limit and a part of the usage budgets that ordinary calls do not need.
 func (speculation *speculation) hasSpareCapacity(now time.Duration) bool {
 	run := speculation.run
-	return run.dispatcher.pool.peek() != nil && run.hasCapacity() && run.getStartTimeAfterCall(now) <= now &&
+	return run.hasOpenRoute(now, false) && run.hasCapacity() && run.getStartTimeAfterCall(now) <= now &&
 		run.hasBudgetSurplus()
 }
 
@@ -189,7 +189,7 @@ func (speculation *speculation) hasSpareCapacity(now time.Duration) bool {
 func (speculation *speculation) startCall(now time.Duration, agent world.AgentIndex, kind callKind) (*call, *Start) {
 	run := speculation.run
 	step := world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}
-	started, start := run.startCall(now, step, kind, run.dispatcher.pool.pop())
+	started, start := run.startCall(now, step, kind, run.placeInRotation(now, false))
 	speculation.calls = append(speculation.calls, started)
 	start.KeyVariant = uint64(started.id)
 	return started, start

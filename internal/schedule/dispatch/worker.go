@@ -35,6 +35,7 @@ const (
 type worker struct {
 	id            WorkerID
 	name          string
+	machine       *machine
 	sessionNumber uint64
 	state         sessionState
 	endTime       time.Duration
@@ -56,7 +57,7 @@ type worker struct {
 	consecutiveFailureCount int
 	lastSuccessTime         time.Duration
 	suspended               bool
-	pooled, pooledAsFull    bool
+	pooled, pooledAsFull    [scopeCount]bool
 }
 
 func (worker *worker) listCalls() []*call {
@@ -77,7 +78,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	slotCount := int(announcement.GetSlotCount())
 	added := &worker{
 		id: id, name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
-		slotCount: slotCount, announcedSlotCount: slotCount,
+		slotCount: slotCount, announcedSlotCount: slotCount, machine: dispatcher.joinMachine(announcement.GetMachine()),
 		roundTripTime: announcement.GetRoundTripTime().AsDuration(),
 		calls:         map[CallID]*call{}, callCounts: map[world.RunUID]int64{},
 	}
@@ -97,7 +98,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	for _, announced := range announcement.GetCalls() {
 		dispatcher.adoptCall(now, added, announced)
 	}
-	dispatcher.pool.add(added)
+	dispatcher.offerWorker(added)
 	return true
 }
 
@@ -166,7 +167,9 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 	}
 	dispatcher.DrainWorker(id)
 	delete(dispatcher.workers, id)
-	dispatcher.pool.full = slices.DeleteFunc(dispatcher.pool.full, func(other *worker) bool { return other == ended })
+	dispatcher.pool.remove(ended)
+	ended.machine.pool.remove(ended)
+	dispatcher.leaveMachine(now, ended.machine)
 	dispatcher.statistics.WorkerCount--
 	ended.state, ended.endTime = sessionEnded, now
 	if ended.busySlotCount > 0 {

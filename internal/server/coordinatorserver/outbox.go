@@ -122,7 +122,7 @@ func (encoder *taskEncoder) appendTask(message *pb.CoordinatorMessage, task *coo
 	message.Tasks = append(message.Tasks, &pb.Task{
 		CallId: uint64(task.Call), RunUid: uint64(task.Run), Agent: int32(task.Agent), Step: int32(task.Step),
 		KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted,
-		Recheck: task.Recheck, Generation: task.Generation,
+		Recheck: task.Recheck, Generation: task.Generation, UrlIndex: task.URLIndex,
 		Input: encoder.inputs.Encode(task.Run, task.IDs, task.AgentStep, input),
 	})
 }

@@ -49,6 +49,7 @@ type Task struct {
 	Shard              int
 	Generation         uint64
 	Predicted, Recheck bool
+	URLIndex           int32
 
 	// PublicStep and PrivateStep are the Value.Step of the agent's own values in the input.
 	PublicStep, PrivateStep world.Step

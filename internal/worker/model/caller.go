@@ -28,6 +28,8 @@ type Options struct {
 // Attempt describes one model call.
 type Attempt struct {
 	Request *world.Request
+	// URLIndex selects one of the model's URLs, modulo their number.
+	URLIndex int
 	// IdempotencyKey is the result of FormatIdempotencyKey. The header adds a digest of the body.
 	IdempotencyKey string
 	// Token is the Outstep-Attempt header.
@@ -73,7 +75,7 @@ type Caller struct {
 	// versionDigest covers the settings that can change answers without changing the body. Unlike
 	// pb.Model.ComputeAnswerDigest it is equal in all builds, as the keys of one step must be.
 	versionDigest uint64
-	balancer      *balancer
+	endpoints     []*endpoint
 	adapter       *openai.Adapter // nil unless the model's kind is openai
 }
 
@@ -100,7 +102,7 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 		stubParameters: settings.GetStub(),
 		budget:         settings.GetBudget(),
 		versionDigest:  world.ComputeDigest(fmt.Appendf(nil, "%x %x", settings.GetVersion(), settings.GetStub())),
-		balancer:       &balancer{endpoints: endpoints},
+		endpoints:      endpoints,
 	}
 	if settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
 		if caller.adapter, err = openai.NewAdapter(spec); err != nil {
@@ -142,7 +144,7 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 		attempt.ResultContext = ctx
 	}
 
-	target := caller.balancer.acquireEndpoint(startTime)
+	target := caller.endpoints[uint(attempt.URLIndex)%uint(len(caller.endpoints))]
 	var result Result
 	var failure *Error
 	if caller.adapter != nil {
@@ -150,13 +152,11 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 	} else {
 		result, failure = caller.callService(ctx, target, &attempt, *body, digest)
 	}
-	endTime := time.Now()
-	caller.balancer.releaseEndpoint(target, failure, endTime)
 	if failure != nil {
 		failure.sanitize(target.secrets)
 		return Result{}, failure
 	}
-	result.InputDigest, result.Latency = digest, endTime.Sub(startTime)-attempt.localTime
+	result.InputDigest, result.Latency = digest, time.Since(startTime)-attempt.localTime
 	return result, nil
 }
 

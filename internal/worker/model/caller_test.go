@@ -169,27 +169,14 @@ func TestCall_RefusesAnEndlessResponse(t *testing.T) {
 	require.Len(t, failure.Response, maxResponseSampleBytes)
 }
 
-func TestBalancer_AvoidsAFailingEndpointAndProbesItOnce(t *testing.T) {
-	endpoints := []*endpoint{{}, {}, {}}
-	balancer, now := &balancer{endpoints: endpoints}, time.Now()
-	acquireEndpoints := func(count int) []int {
-		for range count {
-			balancer.acquireEndpoint(now)
-		}
-		return []int{endpoints[0].runningCount, endpoints[1].runningCount, endpoints[2].runningCount}
+func TestCall_UsesTheURLThatTheAttemptNames(t *testing.T) {
+	spec := newTestSpec(startFixedService(t, 200, `{"output":0}`), startFixedService(t, 200, `{"output":1}`))
+	caller, attempt := newTestCaller(t, spec, nil), newTestAttempt()
+	for _, attempt.URLIndex = range []int{1, 1, 0, 3} {
+		result, err := caller.Call(t.Context(), attempt)
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(attempt.URLIndex%2), string(result.Output))
 	}
-	require.Equal(t, []int{1, 1, 1}, acquireEndpoints(3))
-	balancer.releaseEndpoint(endpoints[0], &Error{Outcome: pb.Outcome_OUTCOME_UNREACHABLE}, now)
-	require.Equal(t, []int{0, 4, 4}, acquireEndpoints(6))
-	now = now.Add(minAvoidance)
-	require.Equal(t, []int{1, 5, 5}, acquireEndpoints(3))
-	balancer.releaseEndpoint(endpoints[0], nil, now)
-	require.Equal(t, []int{5, 5, 5}, acquireEndpoints(5))
-
-	for index, delay := range []time.Duration{time.Hour, time.Minute, time.Hour} {
-		balancer.releaseEndpoint(endpoints[index], &Error{Outcome: pb.Outcome_OUTCOME_REJECTED, RetryAfter: delay}, now)
-	}
-	require.Equal(t, []int{4, 6, 4}, acquireEndpoints(2))
 }
 
 func FuzzErrorText(f *testing.F) {

@@ -47,7 +47,7 @@ func (caller *Caller) classifyConnectionError(target *endpoint, err error) *Erro
 	}
 	target.hasPermanentError.Store(isPlaintextPort || isUntrusted)
 	mayWork := func(candidate *endpoint) bool { return !candidate.hasPermanentError.Load() }
-	if !slices.ContainsFunc(caller.balancer.endpoints, mayWork) {
+	if !slices.ContainsFunc(caller.endpoints, mayWork) {
 		failure.Outcome, failure.Unbilled = pb.Outcome_OUTCOME_FATAL, true
 	}
 	return failure

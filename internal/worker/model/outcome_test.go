@@ -92,10 +92,7 @@ func TestCall_PermanentTLSErrorIsFatalUnlessAnotherURLMayWork(t *testing.T) {
 		require.False(t, failure.MayBeBilled())
 
 		caller := newTestCaller(t, newTestSpec(address, plaintext), nil)
-		var err error
-		for err == nil {
-			_, err = caller.Call(t.Context(), newTestAttempt())
-		}
+		_, err := caller.Call(t.Context(), newTestAttempt())
 		_ = requireOutcome(t, err, pb.Outcome_OUTCOME_UNREACHABLE)
 	}
 }

@@ -1,0 +1,191 @@
+package dispatch
+
+import (
+	"maps"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"outstep/internal/world"
+)
+
+// endpointKey identifies an endpoint. machine is empty unless url is a loopback
+// URL, which names another server on each machine.
+type endpointKey struct{ url, machine string }
+
+// endpoint is one model server. All workers and runs that call it share it.
+type endpoint struct {
+	endpointKey
+	// hash is equal in all dispatchers.
+	hash uint64
+	// pool has the workers that can reach the endpoint.
+	pool *workerPool
+	// callCount counts the calls that occupy a slot, prefetched ones included.
+	callCount int
+}
+
+// route is one of a run's endpoints.
+type route struct {
+	*endpoint
+	// urlIndex is an index of Model.Urls.
+	urlIndex int32
+}
+
+// placement says where a call runs.
+type placement struct {
+	route
+	worker *worker
+}
+
+// machine groups the workers that share a loopback interface.
+type machine struct {
+	name        string
+	pool        workerPool
+	workerCount int
+}
+
+func isLoopbackURL(address string) bool {
+	parsed, err := url.Parse(address)
+	if err != nil {
+		return false
+	}
+	ip, _ := netip.ParseAddr(parsed.Hostname()) // the zero value is neither
+	return ip.IsLoopback() || ip.IsUnspecified() || strings.EqualFold(parsed.Hostname(), "localhost")
+}
+
+func (dispatcher *Dispatcher) joinMachine(name string) *machine {
+	joined := dispatcher.machines[name]
+	if joined == nil {
+		joined = &machine{name: name, pool: workerPool{scope: scopeMachine}}
+		dispatcher.machines[name] = joined
+		for _, run := range dispatcher.runs {
+			run.addRoutes(joined)
+		}
+	}
+	joined.workerCount++
+	return joined
+}
+
+// machineRetention is how long the endpoints of a machine without workers are kept.
+const machineRetention = time.Minute
+
+func (dispatcher *Dispatcher) leaveMachine(now time.Duration, left *machine) {
+	if left.workerCount--; left.workerCount > 0 {
+		return
+	}
+	dispatcher.timers.schedule(now+machineRetention, func() {
+		if left.workerCount == 0 && dispatcher.machines[left.name] == left {
+			delete(dispatcher.machines, left.name)
+			for _, run := range dispatcher.runs {
+				run.routes = slices.DeleteFunc(run.routes, func(other route) bool { return other.pool == &left.pool })
+				run.routeVersion++
+			}
+			dispatcher.deleteUnusedEndpoints()
+		}
+	})
+}
+
+// rebuildRoutes follows a change of the run's URLs.
+func (run *Run) rebuildRoutes() {
+	run.routes = nil
+	run.addRoutes(nil)
+	for _, name := range slices.Sorted(maps.Keys(run.dispatcher.machines)) {
+		run.addRoutes(run.dispatcher.machines[name])
+	}
+	run.dispatcher.deleteUnusedEndpoints()
+}
+
+// addRoutes adds the run's loopback URLs on a machine, or its other URLs if host is nil.
+func (run *Run) addRoutes(host *machine) {
+	dispatcher, urls := run.dispatcher, run.model.GetUrls()
+	if len(urls) == 0 {
+		urls = []string{""} // a planned run has no URL
+	}
+	for index, address := range urls {
+		if isLoopbackURL(address) != (host != nil) || slices.Index(urls, address) < index {
+			continue
+		}
+		key, pool := endpointKey{url: address}, &dispatcher.pool
+		if host != nil {
+			key.machine, pool = host.name, &host.pool
+		}
+		if dispatcher.endpoints[key] == nil {
+			hash := world.ComputeDigest([]byte(key.machine + " " + key.url))
+			dispatcher.endpoints[key] = &endpoint{endpointKey: key, hash: hash, pool: pool}
+		}
+		run.routes = append(run.routes, route{dispatcher.endpoints[key], int32(index)})
+		run.routeVersion++
+	}
+}
+
+func (dispatcher *Dispatcher) deleteUnusedEndpoints() {
+	clear(dispatcher.endpoints)
+	for _, run := range dispatcher.runs {
+		for _, used := range run.routes {
+			dispatcher.endpoints[used.endpointKey] = used.endpoint
+		}
+	}
+}
+
+// isReachableFrom reports whether the endpoint's URL names it on the worker's machine.
+func (endpoint *endpoint) isReachableFrom(worker *worker) bool {
+	return endpoint.pool.scope == scopeCluster || endpoint.pool == &worker.machine.pool
+}
+
+// findEndpoint returns the endpoint that the worker calls for one of the run's URLs, or nil.
+func (run *Run) findEndpoint(urlIndex int32, worker *worker) *endpoint {
+	for _, candidate := range run.routes {
+		if candidate.urlIndex == urlIndex && candidate.isReachableFrom(worker) {
+			return candidate.endpoint
+		}
+	}
+	return nil
+}
+
+// admitsCall reports whether the endpoint's limits and health allow a call to start now.
+func (endpoint *endpoint) admitsCall(time.Duration) bool { return true }
+
+// admitsPrefetch is the same for a call that starts when another of its worker's calls ends.
+func (endpoint *endpoint) admitsPrefetch(now time.Duration) bool { return endpoint.admitsCall(now) }
+
+// isHealthy is false while the endpoint's agents should move to other endpoints, instead of waiting for it.
+func (route route) isHealthy() bool { return true }
+
+// isOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
+func (route route) isOpen(now time.Duration, isPrefetch bool) bool {
+	if isPrefetch {
+		return route.admitsPrefetch(now) && route.pool.peekFull() != nil
+	}
+	return route.admitsCall(now) && route.pool.peek() != nil
+}
+
+// findOpenRoute returns the first open route at or after the run's cursor, and moves the cursor there.
+func (run *Run) findOpenRoute(now time.Duration, isPrefetch bool) (route, bool) {
+	if pool := &run.dispatcher.pool; isPrefetch && pool.peekFull() == nil || !isPrefetch && pool.peek() == nil {
+		return route{}, false
+	}
+	for range run.routes {
+		if run.routeCursor >= len(run.routes) {
+			run.routeCursor = 0
+		}
+		if candidate := run.routes[run.routeCursor]; candidate.isOpen(now, isPrefetch) {
+			return candidate, true
+		}
+		run.routeCursor++
+	}
+	return route{}, false
+}
+
+func (run *Run) hasOpenRoute(now time.Duration, isPrefetch bool) bool {
+	_, ok := run.findOpenRoute(now, isPrefetch)
+	return ok
+}
+
+// placeInRotation takes the next open route, which must exist, and the next of its workers.
+func (run *Run) placeInRotation(now time.Duration, isPrefetch bool) placement {
+	selected, _ := run.findOpenRoute(now, isPrefetch)
+	run.routeCursor++
+	return placement{selected, selected.pool.take(isPrefetch)}
+}
