@@ -17,7 +17,7 @@ import (
 
 // isUsedByPlan reports whether a plan simulates the scenario key, or requires that it matches the pilot run.
 // A key that is not listed here is refused in --set, so a new setting cannot be ignored silently.
-func isUsedByPlan(key string, model *pb.Model, hasPilot bool) bool {
+func isUsedByPlan(key string, loaded *scenario.Scenario, hasPilot bool) bool {
 	isWithin := func(sections ...string) bool {
 		return slices.ContainsFunc(sections, func(section string) bool {
 			return strings.HasPrefix(key+".", section+".")
@@ -26,14 +26,16 @@ func isUsedByPlan(key string, model *pb.Model, hasPilot bool) bool {
 	switch {
 	case key == "model.stub.time_scale":
 		return !hasPilot
+	case key == "model.retry_timeout":
+		return !loaded.Backend.IsZero() // no call fails otherwise
 	case isWithin("model.stub"):
-		return isWithin("model.stub.redraw_share", "model.stub.backend") || model.GetStub() != ""
+		return isWithin("model.stub.redraw_share", "model.stub.backend") || loaded.Spec.Model.GetStub() != ""
 	case isWithin("model.version", "model.openai"):
 		return hasPilot
 	default:
 		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
 			"agents", "from.step", "model.kind", "model.timeout", "model.max_calls_per_second",
-			"model.max_concurrent_calls", "model.hedging", "model.prediction")
+			"model.max_concurrent_calls", "model.hedging", "model.prediction", "model.dispatch_order")
 	}
 }
 
@@ -41,7 +43,7 @@ func isUsedByPlan(key string, model *pb.Model, hasPilot bool) bool {
 func checkPlanKeys(command *cobra.Command, loaded *scenario.Scenario, hasPilot bool) error {
 	var unusedKeys []string
 	for _, key := range slices.Sorted(maps.Keys(loaded.IsOverriddenByKey)) {
-		if isUsedByPlan(key, loaded.Spec.Model, hasPilot) {
+		if isUsedByPlan(key, loaded, hasPilot) {
 			continue
 		}
 		// A scenario is invalid without a URL, so --set may have to supply one.

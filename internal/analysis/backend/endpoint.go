@@ -24,6 +24,11 @@ func (counters *Counters) Add(other Counters) {
 	counters.MissCount += other.MissCount
 }
 
+// GetHitShare returns 0 without a cache.
+func (counters *Counters) GetHitShare() float64 {
+	return float64(counters.HitCount) / float64(max(1, counters.HitCount+counters.MissCount))
+}
+
 // Endpoint is one server. It is not safe for concurrent use.
 //
 // All running calls advance at the same speed, which changes only at an event. So one integral of the speed,
@@ -147,12 +152,16 @@ func (endpoint *Endpoint) GetUsage(call *Call) map[string]float64 {
 func (endpoint *Endpoint) isAtLimit() bool {
 	limits := endpoint.settings.Limits
 	isExhausted := func(usedCalls, callsPerSecond float64) bool {
-		burst := cmp.Or(limits.Burst, max(1, callsPerSecond*endpoint.condition.CapacityFactor))
-		return callsPerSecond > 0 && usedCalls+1 > burst
+		return callsPerSecond > 0 && usedCalls+1 > endpoint.getBurst(callsPerSecond*endpoint.condition.CapacityFactor)
 	}
 	return isExhausted(endpoint.usedCalls, limits.CallsPerSecond) ||
 		isExhausted(endpoint.usedTokens/meanTokenCount, limits.TokensPerSecond/meanTokenCount) ||
 		float64(len(endpoint.running)+endpoint.queuedCount) >= endpoint.scaleCount(limits.ConcurrentCallCount)
+}
+
+// getBurst returns the size of a token bucket that refills at callsPerSecond.
+func (endpoint *Endpoint) getBurst(callsPerSecond float64) float64 {
+	return cmp.Or(endpoint.settings.Limits.Burst, max(1, callsPerSecond))
 }
 
 // scaleCount applies the capacity factor to a count for which 0 is unlimited.

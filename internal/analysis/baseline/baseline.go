@@ -1,5 +1,5 @@
 // Package baseline computes the wall times that a scheduler is compared with:
-// the lower bound, two forms of lockstep and the cluster rule. All of them
+// the lower bound, three forms of lockstep and the cluster rule. All of them
 // assume that only model calls take time.
 package baseline
 
@@ -10,54 +10,67 @@ import (
 	"sync"
 	"time"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/world"
 )
 
-// Times holds the computed wall times of a run on SlotCount slots.
+// Times holds the computed wall times of a run on SlotCount slots, at time scale 1 and with unlimited capacity.
 type Times struct {
-	SlotCount int
-	// TotalLatency is the sum over all calls.
+	SlotCount, AgentCount, StepCount int
+	// TotalLatency is the sum over all calls, without cache hits.
 	TotalLatency time.Duration
 	// CriticalPath is the longest chain of calls in which each reads the result of the previous one.
 	CriticalPath time.Duration
-	// LowerBound is the larger of TotalLatency / SlotCount and CriticalPath.
+	// LowerBound is the larger of the total latency / SlotCount and CriticalPath.
+	// With a cache of any size, both assume that only the first call of each agent misses.
 	LowerBound time.Duration
 	// PinnedLockstep has a barrier after each step, and runs agent i on slot i % SlotCount.
 	PinnedLockstep time.Duration
 	// SharedLockstep has a barrier after each step, and one queue in id order for all slots.
 	SharedLockstep time.Duration
+	// ReversingLockstep is SharedLockstep with a queue that reverses at each step, which is the best order for a cache.
+	ReversingLockstep time.Duration
 }
 
 // ComputeTimes returns the times for each of slotCounts, which are positive.
 // frames starts with the initial frame; only the latest is retained.
-func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], slotCounts ...int) []Times {
+func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache backend.Cache, slotCounts ...int) []Times {
 	results := make([]Times, len(slotCounts))
-	var totalLatency time.Duration
+	var totalLatency, minTotalLatency time.Duration
 	var previous *workload.Frame
 	var finishTimes []time.Duration
+	var warmCache backend.Cache // empty in the first step
 	for frame := range frames {
 		if previous == nil {
 			previous, finishTimes = frame, make([]time.Duration, len(frame.Positions))
 			continue
 		}
+		sweep := applyHits(frame, warmCache, countSweepHits(warmCache, len(frame.Positions)))
+		reversingSweep := orderReversingSweep(frame, warmCache)
 		var group sync.WaitGroup
 		for index, slotCount := range slotCounts {
+			times := &results[index]
+			times.StepCount++
+			group.Go(func() { times.ReversingLockstep += computeSharedStep(reversingSweep, slotCount) })
 			group.Go(func() {
-				results[index].PinnedLockstep += computePinnedStep(frame, slotCount)
-				results[index].SharedLockstep += computeSharedStep(frame, slotCount)
+				times.PinnedLockstep += computePinnedStep(sweep, slotCount)
+				times.SharedLockstep += computeSharedStep(sweep, slotCount)
 			})
 		}
+		allHits := applyHits(frame, warmCache, len(frame.Positions))
 		totalLatency += computePinnedStep(frame, 1)
-		finishTimes = extendCriticalPaths(lockstep.NewGrid(rules, previous.Positions), finishTimes, frame)
+		minTotalLatency += computePinnedStep(allHits, 1)
+		finishTimes = extendCriticalPaths(lockstep.NewGrid(rules, previous.Positions), finishTimes, allHits)
 		group.Wait()
-		previous = frame
+		previous, warmCache = frame, cache
 	}
 	for index, slotCount := range slotCounts {
 		times := &results[index]
-		times.SlotCount, times.TotalLatency, times.CriticalPath = slotCount, totalLatency, slices.Max(finishTimes)
-		times.LowerBound = max(totalLatency/time.Duration(slotCount), times.CriticalPath)
+		times.SlotCount, times.AgentCount = slotCount, len(finishTimes)
+		times.TotalLatency, times.CriticalPath = totalLatency, slices.Max(finishTimes)
+		times.LowerBound = max(minTotalLatency/time.Duration(slotCount), times.CriticalPath)
 	}
 	return results
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
@@ -31,10 +32,10 @@ func TestComputeTimesMatchesWorkedExample(t *testing.T) {
 	const unit = time.Microsecond
 	trace := newStationaryTrace(0, 10, 500)
 	require.Equal(t, []Times{
-		{1, 33 * unit, 19 * unit, 33 * unit, 33 * unit, 33 * unit},
-		{2, 33 * unit, 19 * unit, 19 * unit, (10 + 9 + 10) * unit, (9 + 9 + 10) * unit},
-		{5, 33 * unit, 19 * unit, 19 * unit, 27 * unit, 27 * unit},
-	}, ComputeTimes(trace.Rules, slices.Values(trace.Frames), 1, 2, 5))
+		{1, 3, 3, 33 * unit, 19 * unit, 33 * unit, 33 * unit, 33 * unit, 33 * unit},
+		{2, 3, 3, 33 * unit, 19 * unit, 19 * unit, (10 + 9 + 10) * unit, (9 + 9 + 10) * unit, (9 + 9 + 10) * unit},
+		{5, 3, 3, 33 * unit, 19 * unit, 19 * unit, 27 * unit, 27 * unit, 27 * unit},
+	}, ComputeTimes(trace.Rules, slices.Values(trace.Frames), backend.Cache{}, 1, 2, 5))
 }
 
 func TestClusterRuleCouplesAgentsWithinRadiusPlusSpeed(t *testing.T) {
@@ -49,7 +50,7 @@ func TestClusterRuleLiesBetweenBoundAndLockstep(t *testing.T) {
 	require.NoError(t, err)
 	trace, err := workload.GenerateTrace(loaded.Spec, loaded.Agents)
 	require.NoError(t, err)
-	for _, times := range ComputeTimes(trace.Rules, slices.Values(trace.Frames), 25, 500) {
+	for _, times := range ComputeTimes(trace.Rules, slices.Values(trace.Frames), backend.Cache{}, 25, 500) {
 		trace.Rules.MaxSkew = world.MaxSkew
 		require.IsIncreasing(t, []time.Duration{
 			times.LowerBound, SimulateClusterRule(trace, times.SlotCount), times.SharedLockstep,

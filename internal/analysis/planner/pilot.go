@@ -69,7 +69,7 @@ func CheckPilotTrace(trace *workload.Trace, initialAgents []world.Agent) error {
 	return nil
 }
 
-// CheckTimeout returns an error if a call of trace would time out, which Simulate does not model.
+// CheckTimeout returns an error if a call of trace would time out even on an idle endpoint.
 func CheckTimeout(trace *workload.Trace, config Config) error {
 	timeout := config.Model.GetTimeout().AsDuration()
 	for _, frame := range trace.Frames {

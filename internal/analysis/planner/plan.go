@@ -64,10 +64,11 @@ type Plan struct {
 type Forecast struct {
 	SlotCount int `json:"slots"`
 	Outcome
-	LowerBoundSeconds     float64 `json:"lower_bound_seconds"`
-	PinnedLockstepSeconds float64 `json:"pinned_lockstep_seconds"`
-	SharedLockstepSeconds float64 `json:"shared_lockstep_seconds"`
-	ClusterRuleSeconds    float64 `json:"cluster_rule_seconds"`
+	LowerBoundSeconds        float64 `json:"lower_bound_seconds"`
+	PinnedLockstepSeconds    float64 `json:"pinned_lockstep_seconds"`
+	SharedLockstepSeconds    float64 `json:"shared_lockstep_seconds"`
+	ReversingLockstepSeconds float64 `json:"reversing_lockstep_seconds"`
+	ClusterRuleSeconds       float64 `json:"cluster_rule_seconds"`
 }
 
 // Trial is the run at the highest slot count with one more speculation technique on.
@@ -112,14 +113,15 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 		plan.Forecasts[index].SlotCount = slotCount
 		startSimulation(options.Config, slotCount, &plan.Forecasts[index].Outcome)
 	}
-	plan.startBaselines(group, trace, options)
+	addBaselines := plan.startBaselines(group, trace, options)
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 
+	addBaselines()
+	largest := plan.Forecasts[len(plan.Forecasts)-1]
 	for index, trial := range plan.Trials {
-		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*plan.Forecasts[len(
-			plan.Forecasts)-1].WallSeconds
+		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*largest.WallSeconds
 	}
 	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
 	return plan, nil
@@ -131,7 +133,7 @@ func (plan *Plan) extrapolateTotals(stepCount int) {
 	scaleOutcome := func(outcome *Outcome) {
 		outcome.WallSeconds *= factor
 		scaleValues(factor, &outcome.CallCount, &outcome.HedgeCount, &outcome.HedgeWinCount, &outcome.PredictionCount,
-			&outcome.PredictionHitCount)
+			&outcome.PredictionHitCount, &outcome.RejectionCount, &outcome.HitCount, &outcome.MissCount)
 	}
 	plan.UnlimitedSeconds *= factor
 	scaleValues(factor, &plan.StoredBytes)
@@ -139,7 +141,7 @@ func (plan *Plan) extrapolateTotals(stepCount int) {
 		forecast := &plan.Forecasts[index]
 		scaleOutcome(&forecast.Outcome)
 		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds,
-			&forecast.SharedLockstepSeconds, &forecast.ClusterRuleSeconds)
+			&forecast.SharedLockstepSeconds, &forecast.ReversingLockstepSeconds, &forecast.ClusterRuleSeconds)
 	}
 	for index := range plan.Trials {
 		scaleOutcome(&plan.Trials[index].Outcome)
@@ -174,33 +176,33 @@ func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.T
 	}
 }
 
-// startBaselines holds the baselines to the model's limits, as the simulated run is.
-func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, options Options) {
-	rateLimitedSeconds := 0.0
-	if rate := options.Model.GetMaxCallsPerSecond(); rate > 0 {
-		rateLimitedSeconds = float64(plan.AgentCount*plan.SimulatedStepCount-1) / rate
-	}
-	getSeconds := func(duration time.Duration) float64 {
-		return max(rateLimitedSeconds, duration.Seconds()*options.TimeScale)
-	}
-	var slotCounts []int
-	for _, slotCount := range options.SlotCounts {
-		slotCounts = append(slotCounts, min(slotCount, cmp.Or(int(options.Model.GetMaxConcurrentCalls()), slotCount)))
-	}
-	group.Go(func() error {
-		for index, times := range baseline.ComputeTimes(trace.Rules, slices.Values(trace.Frames), slotCounts...) {
-			forecast := &plan.Forecasts[index]
-			forecast.LowerBoundSeconds = getSeconds(times.LowerBound)
-			forecast.PinnedLockstepSeconds = getSeconds(times.PinnedLockstep)
-			forecast.SharedLockstepSeconds = getSeconds(times.SharedLockstep)
-		}
-		return nil
-	})
-	for index, slotCount := range slotCounts {
+// startBaselines returns a function that completes the plan once group has finished.
+func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, options Options) (addBaselines func()) {
+	service := baseline.Service{Model: options.Model, Backend: options.Backend, TimeScale: options.TimeScale}
+	slotCounts, clusterRuleTimes := make([]int, len(plan.Forecasts)), make([]time.Duration, len(plan.Forecasts))
+	for index, slotCount := range options.SlotCounts {
+		slotCounts[index] = service.CountUsableSlots(slotCount)
 		group.Go(func() error {
-			plan.Forecasts[index].ClusterRuleSeconds = getSeconds(baseline.SimulateClusterRule(trace, slotCount))
+			clusterRuleTimes[index] = baseline.SimulateClusterRule(trace, slotCounts[index])
 			return nil
 		})
+	}
+	var times []baseline.Times
+	group.Go(func() error {
+		times = baseline.ComputeTimes(trace.Rules, slices.Values(trace.Frames), service.GetTotalCache(), slotCounts...)
+		return nil
+	})
+	return func() {
+		var comparison baseline.Comparison
+		for index := range plan.Forecasts {
+			comparison = service.CompareTimes(times[index])
+			forecast := &plan.Forecasts[index]
+			forecast.LowerBoundSeconds = comparison.LowerBound
+			forecast.PinnedLockstepSeconds = comparison.PinnedLockstep
+			forecast.SharedLockstepSeconds = comparison.SharedLockstep
+			forecast.ReversingLockstepSeconds = comparison.ReversingLockstep
+			forecast.ClusterRuleSeconds = comparison.ConvertClusterRule(clusterRuleTimes[index])
+		}
 	}
 }
 

@@ -52,12 +52,16 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if count := before.Backend.CountEndpoints(); !before.Backend.IsZero() && count != len(config.StubURLs) {
+		return nil, fmt.Errorf("the stub's backend has %d endpoints, but %d are listed", count, len(config.StubURLs))
+	}
 	report := &Report{
 		AgentCount: int(spec.AgentCount), StepCount: int(spec.Steps), MaxSkew: int(spec.MaxSkew),
 		Options:     before.Options,
 		HedgeBudget: spec.Model.HedgeBudget, PredictionBudget: spec.Model.PredictionBudget,
 		ServerCount: config.ServerCount, ShardCount: config.ShardCount,
 		WorkerCount: config.WorkerCount, SlotCount: config.SlotCount,
+		progressTracker: baseline.NewProgressTracker(int(spec.AgentCount)),
 	}
 	if config.MeasureDispatch {
 		if _, err := swapStubTimings(ctx, config.StubURLs, getLastTimedStep(spec)); err != nil {
@@ -112,18 +116,22 @@ func sumStubStatistics(ctx context.Context, urls []string) (total stub.Statistic
 // compareBaselines uses the stub's nominal latencies, so that oversleeping and
 // HTTP overhead count against the measured run only.
 func compareBaselines(_ context.Context, config Config, report *Report) error {
-	if report.TimeScale == 0 {
+	if !report.hasBaselines() {
 		return nil
 	}
 	generator, err := workload.NewGenerator(config.Scenario.Spec, config.Scenario.Agents)
 	if err != nil {
 		return err
 	}
-	times := baseline.ComputeTimes(config.Scenario.Spec.GetRules(), generator.GenerateFrames(), config.SlotCount)[0]
-	report.LowerBoundSeconds = times.LowerBound.Seconds() * report.TimeScale
-	report.CriticalPathSeconds = times.CriticalPath.Seconds() * report.TimeScale
-	report.PinnedLockstepSeconds = times.PinnedLockstep.Seconds() * report.TimeScale
-	report.SharedLockstepSeconds = times.SharedLockstep.Seconds() * report.TimeScale
+	spec := config.Scenario.Spec
+	service := baseline.Service{Model: spec.Model, Backend: report.Backend, TimeScale: report.TimeScale}
+	comparison := service.CompareTimes(baseline.ComputeTimes(spec.GetRules(), generator.GenerateFrames(),
+		service.GetTotalCache(), service.CountUsableSlots(config.SlotCount))[0])
+	report.Progress = report.progressTracker.ComputeProgress(comparison.Capacity)
+	report.LowerBoundSeconds, report.CriticalPathSeconds = comparison.LowerBound, comparison.CriticalPath
+	report.PinnedLockstepSeconds, report.SharedLockstepSeconds = comparison.PinnedLockstep, comparison.SharedLockstep
+	report.ReversingLockstepSeconds = comparison.ReversingLockstep
+	report.ReversingSpeedup = report.ReversingLockstepSeconds / report.WallSeconds
 	report.Efficiency = report.LowerBoundSeconds / report.WallSeconds
 	report.PinnedSpeedup = report.PinnedLockstepSeconds / report.WallSeconds
 	report.SharedSpeedup = report.SharedLockstepSeconds / report.WallSeconds

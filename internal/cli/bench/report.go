@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/go-json-experiment/json"
 
 	"outstep/internal/analysis/backend"
+	"outstep/internal/analysis/baseline"
 	"outstep/internal/analysis/stub"
 )
 
@@ -42,6 +44,13 @@ type Report struct {
 	PinnedSpeedup         float64 `json:"speedup_over_pinned_lockstep"`
 	SharedSpeedup         float64 `json:"speedup_over_shared_lockstep"`
 
+	ReversingLockstepSeconds float64 `json:"computed_reversing_lockstep_seconds"`
+	ReversingSpeedup         float64 `json:"speedup_over_reversing_lockstep"`
+
+	baseline.Progress
+	progressTracker *baseline.ProgressTracker
+
+	// CallCount excludes the rejected calls.
 	CallCount int64 `json:"calls"`
 	// DuplicateCallCount counts the calls beyond one per agent step, hedges and discarded predictions included.
 	DuplicateCallCount int64 `json:"duplicate_calls"`
@@ -60,6 +69,9 @@ type Report struct {
 	CheckedRecordCount     int64   `json:"records_equal_to_reference"`
 	CheckSeconds           float64 `json:"reference_check_seconds"`
 }
+
+// hasBaselines is false if nothing but outstep takes time.
+func (report *Report) hasBaselines() bool { return report.TimeScale > 0 || !report.Backend.IsZero() }
 
 // Distribution summarizes latency samples by nearest-rank percentiles.
 type Distribution struct {
@@ -103,11 +115,18 @@ func (report *Report) WriteText(output io.Writer) error {
 		writeRow("extra call budgets", "hedging %g, prediction %g, at redraw share %g; computed times assume neither",
 			report.HedgeBudget, report.PredictionBudget, report.RedrawShare)
 	}
+	if !report.Backend.IsZero() {
+		encoded, err := json.Marshal(report.Backend)
+		if err != nil {
+			return err
+		}
+		writeRow("backend", "%s", encoded)
+	}
 	writeRow("cluster", "servers %d, shards %d, workers %d, slots %d",
 		report.ServerCount, report.ShardCount, report.WorkerCount, report.SlotCount)
 	writeRow("wall time", "%.2f s, after %.2f s to submit", report.WallSeconds, report.SubmitSeconds)
 	writeRow("saved steps/s", "%.0f; by tenth %.0f", report.StepsPerSecond, report.TenthRates)
-	if report.TimeScale > 0 {
+	if report.hasBaselines() {
 		writeRow("lower bound (computed)", "%.2f s; critical path %.2f s",
 			report.LowerBoundSeconds, report.CriticalPathSeconds)
 		writeRow("efficiency", "%.3f", report.Efficiency)
@@ -115,9 +134,21 @@ func (report *Report) WriteText(output io.Writer) error {
 			report.PinnedLockstepSeconds, report.PinnedSpeedup)
 		writeRow("shared lockstep (computed)", "%.2f s; speedup %.2fx",
 			report.SharedLockstepSeconds, report.SharedSpeedup)
+		if report.Backend.Cache.AgentCount > 0 {
+			writeRow("reversing lockstep (computed)", "%.2f s; speedup %.2fx",
+				report.ReversingLockstepSeconds, report.ReversingSpeedup)
+			writeRow("cache hits", "%.1f%%", 100*report.GetHitShare())
+		}
+		writeRow("share of attainable rate", "%.1f%%; %s", 100*report.AttainedShare, report.FormatWindowShares())
+		writeRow("snapshot lag", "mean %.1f steps, max %.1f; at most %.1f s between snapshots",
+			report.MeanSnapshotLag, report.MaxSnapshotLag, report.MaxSnapshotInterval)
 	}
 	writeRow("model calls", "%d; %d duplicates (%.2f%%), %d canceled", report.CallCount, report.DuplicateCallCount,
 		100*float64(report.DuplicateCallCount)/float64(report.AgentCount*report.StepCount), report.CanceledCallCount)
+	if report.Backend.Limits != (backend.Limits{}) {
+		writeRow("rejections", "%d; %.3f for each accepted call",
+			report.RejectionCount, float64(report.RejectionCount)/float64(report.CallCount))
+	}
 	for _, usage := range report.Resources {
 		writeRow(usage.Role+" processes", "%d; CPU %.1f µs/step, %.2f cores, busiest %.2f; largest peak memory %s",
 			usage.ProcessCount, 1e6*usage.CPUSeconds/float64(report.AgentCount*report.StepCount),

@@ -1,0 +1,77 @@
+package baseline
+
+import (
+	"cmp"
+	"time"
+
+	"outstep/internal/analysis/backend"
+	"outstep/internal/pb"
+)
+
+// Service describes what limits a run's calls, apart from its slots.
+type Service struct {
+	Model     *pb.Model
+	Backend   backend.Settings
+	TimeScale float64
+}
+
+// CountUsableSlots applies model.max_concurrent_calls.
+func (service Service) CountUsableSlots(slotCount int) int {
+	return min(slotCount, cmp.Or(int(service.Model.GetMaxConcurrentCalls()), slotCount))
+}
+
+// GetTotalCache returns one cache as large as those of all endpoints, which is what perfect affinity makes of them.
+func (service Service) GetTotalCache() backend.Cache {
+	cache := service.Backend.Cache
+	cache.AgentCount *= service.Backend.CountEndpoints()
+	return cache
+}
+
+// Comparison holds Times in seconds, as the service allows them.
+//
+// Each is the larger of the time on an unlimited service and the time that the service's capacity requires. So a
+// baseline is never rejected, never times out and knows every endpoint's condition: no real one would be as fast.
+type Comparison struct {
+	LowerBound, CriticalPath                          float64
+	PinnedLockstep, SharedLockstep, ReversingLockstep float64
+	// Capacity, like LowerBound, assumes that with a cache of any size only an agent's first call misses.
+	Capacity backend.Capacity
+
+	// These apply to an order that visits every agent between two calls of one.
+	sweepLatencyFactor, minSweepSeconds float64
+}
+
+// CompareTimes takes times that were computed with CountUsableSlots and GetTotalCache.
+func (service Service) CompareTimes(times Times) Comparison {
+	cache, callCount := service.GetTotalCache(), float64(times.AgentCount*times.StepCount)
+	hitRatio := cmp.Or(cache.HitLatencyRatio, 1)
+	// hitCount is the number of hits in each step but the first.
+	getLatencyFactor := func(hitCount int) float64 {
+		return service.TimeScale * (1 - (1-hitRatio)*float64(hitCount*(times.StepCount-1))/callCount)
+	}
+	computeCapacity := func(hitCount int) backend.Capacity {
+		return backend.ComputeCapacity(service.Backend, backend.Demand{
+			MaxCallCount:      min(times.SlotCount, times.AgentCount),
+			MaxCallsPerSecond: service.Model.GetMaxCallsPerSecond(),
+			MeanLatency:       times.TotalLatency / time.Duration(callCount), LatencyFactor: getLatencyFactor(hitCount),
+		})
+	}
+	getSeconds := func(duration time.Duration, hitCount int) float64 {
+		return max(duration.Seconds()*service.TimeScale, computeCapacity(hitCount).GetMinSeconds(callCount))
+	}
+	sweepHitCount := countSweepHits(cache, times.AgentCount)
+	return Comparison{
+		LowerBound:         getSeconds(times.LowerBound, times.AgentCount),
+		CriticalPath:       times.CriticalPath.Seconds() * service.TimeScale,
+		PinnedLockstep:     getSeconds(times.PinnedLockstep, sweepHitCount),
+		SharedLockstep:     getSeconds(times.SharedLockstep, sweepHitCount),
+		ReversingLockstep:  getSeconds(times.ReversingLockstep, min(cache.AgentCount, times.AgentCount)),
+		Capacity:           computeCapacity(times.AgentCount),
+		sweepLatencyFactor: getLatencyFactor(sweepHitCount), minSweepSeconds: getSeconds(0, sweepHitCount),
+	}
+}
+
+// ConvertClusterRule returns the seconds for a result of SimulateClusterRule, which gets the hits of SharedLockstep.
+func (comparison Comparison) ConvertClusterRule(duration time.Duration) float64 {
+	return max(duration.Seconds()*comparison.sweepLatencyFactor, comparison.minSweepSeconds)
+}
