@@ -28,6 +28,9 @@ type scriptedReplica struct {
 	disk           *raftlog.Log
 	isDiskStalled  bool
 	unsyncedWrites []raftlog.Write
+
+	areReadsStalled bool
+	logReads        []LogRead
 }
 
 // startScriptedGroup returns a group that node 1 leads.
@@ -95,7 +98,9 @@ func (group *scriptedGroup) performOutput(replica *scriptedReplica) {
 		replica.HandleWritten(len(replica.unsyncedWrites))
 		replica.unsyncedWrites = nil
 	}
-	for _, read := range output.LogReads {
+	replica.logReads = append(replica.logReads, output.LogReads...)
+	for ; len(replica.logReads) > 0 && !replica.areReadsStalled; replica.logReads = replica.logReads[1:] {
+		read := replica.logReads[0]
 		entries, err := replica.disk.ReadEntries(read.Low, read.High)
 		require.NoError(group.t, err)
 		replica.HandleLogRead(read, entries)
