@@ -52,6 +52,15 @@ at each start, since `rsync` would skip an unchanged one. But `chown -R`, which 
 Overwriting truncates the file and frees those blocks, and a directory cannot be hard-linked. Without the blocks the identity is the old
 one, so a marker of the first release, an overwritten one and one on a limited file system all take the same conservative path.
 
+Real tools were then run on one and on all of three servers, with a live worker and a nondeterministic model. `chown -R`, `chmod -R`,
+`touch`, `mv` and being the source of `cp -al` were no copy, and two such servers served. Rollbacks by `cp -a`, `tar` and
+`rsync -a --delete` ended in a run that verified. Two cases did not behave:
+
+- A `cp -al` copy shared the log's segments, which are written in place, so it advanced with its source. The log now replaces a
+  segment that has other links before it writes to it. A link made to the open segment of a running server is still shared.
+- `cp -a` or `tar` over the existing directory leaves Pebble's newer manifest in force beside the older log. That is refused at
+  start, and the message now names this cause.
+
 ## Three guards beyond the library
 
 - With asynchronous writes, etcd's Raft sends a vote request before the candidate's own term is durable. From the source, a

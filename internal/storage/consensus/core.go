@@ -174,7 +174,7 @@ func New(config Config) (*Core, error) {
 	state := config.Log.State
 	if config.AppliedIndex < state.TruncatedIndex || config.AppliedIndex > state.LastIndex {
 		return nil, fmt.Errorf("the store is at index %d but the Raft log covers %d to %d, "+
-			"so the data directory is corrupt or was copied while in use; %s",
+			"so the data directory is corrupt, was copied while in use, or was restored over newer files; %s",
 			config.AppliedIndex, state.TruncatedIndex, state.LastIndex, RebuildAdvice)
 	}
 	c := &Core{

@@ -98,22 +98,8 @@ func (d *Directory) readFile(name string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, 1<<20))
 }
 
-func (d *Directory) createFile(path string, content []byte) error {
-	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// writeFile replaces a file atomically and durably.
 func (d *Directory) writeFile(name string, content []byte) error {
-	path := d.fs.PathJoin(d.path, name)
-	if err := d.createFile(path+".new", content); err != nil {
-		return err
-	}
-	return errors.Join(d.fs.Rename(path+".new", path), SyncDirectory(d.fs, d.path))
+	return ReplaceFile(d.fs, d.fs.PathJoin(d.path, name), content)
 }
 
 // LoadNodeRecord returns an empty record if none has been saved.
@@ -184,36 +170,4 @@ func (d *Directory) HasShards() (bool, error) {
 // RemoveShards deletes every shard's directory.
 func (d *Directory) RemoveShards() error {
 	return RemoveMatching(d.fs, d.path, isShardName)
-}
-
-// CreateDirectory durably creates path and its missing parents.
-func CreateDirectory(fileSystem vfs.FS, path string) error {
-	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := fileSystem.PathDir(path)
-	if err := CreateDirectory(fileSystem, parent); err != nil {
-		return err
-	}
-	return errors.Join(fileSystem.MkdirAll(path, 0o700), SyncDirectory(fileSystem, parent))
-}
-
-// SyncDirectory makes the list of files in path durable.
-func SyncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// RemoveMatching recursively deletes the children of path whose names match.
-func RemoveMatching(fileSystem vfs.FS, path string, matches func(name string) bool) error {
-	names, err := fileSystem.List(path)
-	for _, name := range names {
-		if matches(name) {
-			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(path, name)))
-		}
-	}
-	return err
 }

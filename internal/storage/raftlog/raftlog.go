@@ -10,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -213,14 +215,34 @@ func (l *Log) createSegment() error {
 }
 
 func (l *Log) openLastSegment() error {
-	if err := l.Close(); err != nil {
+	last := l.segments[len(l.segments)-1]
+	if err := errors.Join(l.Close(), l.unshareSegment(last)); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(l.segments[len(l.segments)-1].path, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(last.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		l.activeFile = file
 	}
 	return err
+}
+
+// unshareSegment gives a segment that has other hard links a file of its own. After cp -al,
+// a write to either directory would otherwise change the log of the other.
+func (l *Log) unshareSegment(segment *segment) error {
+	info, err := l.fs.Stat(segment.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if status, isOnDisk := info.Sys().(*syscall.Stat_t); !isOnDisk || status.Nlink == 1 {
+		return nil
+	}
+	frames := make([]byte, segment.size)
+	if err := l.readSegment(segment, frames, 0); err != nil {
+		return err
+	}
+	return datadir.ReplaceFile(l.fs, segment.path, frames)
 }
 
 func (l *Log) writeDurably(data []byte, offset int64) error {

@@ -210,3 +210,39 @@ func TestLog_KeepsOnlyOneSegmentOpen(t *testing.T) {
 	require.Len(t, entries, 100)
 	require.Equal(t, 1, disk.GetOpenCount())
 }
+
+func TestReadEntries_ReportsNoCorruptionIfItsSegmentIsReusedMeanwhile(t *testing.T) {
+	var log *Log
+	log = openLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		for index := uint64(2); op.Kind == errorfs.OpFileReadAt && index <= 12; index++ {
+			write := makeWrite(index, index-1)
+			write.Entries[0].Data[0] = 1
+			require.NoError(t, log.Save(write))
+		}
+		return nil
+	})))
+	saveEntry(t, log, 1, 0)
+	entries, err := log.ReadEntries(1, 2)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestSave_LeavesAHardLinkedCopyUnchanged(t *testing.T) {
+	source, copied := t.TempDir(), t.TempDir()
+	appendEntries := func(directory string, first, last uint64) {
+		log, err := Open(vfs.Default, directory, testSegmentBytes)
+		require.NoError(t, err)
+		require.Equal(t, first-1, log.GetContents().State.LastIndex)
+		for index := first; index <= last; index++ {
+			saveEntry(t, log, index, index-min(index, 2))
+		}
+		require.NoError(t, log.Close())
+	}
+	appendEntries(source, 1, 10)
+	_, err := vfs.Clone(vfs.Default, vfs.Default, source, copied, vfs.CloneTryLink)
+	require.NoError(t, err)
+	appendEntries(source, 11, 11) // Continues a shared segment.
+	appendEntries(source, 12, 30) // Reuses the others.
+	appendEntries(copied, 11, 20)
+	appendEntries(source, 31, 31)
+}
