@@ -53,6 +53,12 @@ so more shards raise the same limit. Random 8 KiB records ran at 84, 211 and 249
 | 16 memtables of 16 MiB instead of 4 of 64 MiB | Skiplist insertion is a third of the write CPU. Total CPU fell 6% and 12%, within the noise, for four times the files. | No |
 | Reuse the batch and feed buffers | They were 15% of the bytes that a leader allocated. The time saved was not measured. | Yes |
 
+## The cost of fencing
+
+Noisy trials suggested that generations had cut the apply rate by up to a fifth. Three alternating runs of `BenchmarkRun` (100 steps, tmpfs,
+a loaded machine) gave 319,000 to 359,000 records/s before and 319,000 to 349,000 after. In their profiles, applying commands took 0.30 µs a
+record before and 0.33 µs after, and Pebble's commit 2.3 and 2.4 µs. So the added checks cost about 1% of `Apply`.
+
 ## Full size
 
 20,000 agents, 5,000 steps, 300 B prose, one run: 202,000 records/s overall, 179,000 in the first tenth and 332,000 in the last. That difference

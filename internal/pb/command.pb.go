@@ -454,7 +454,7 @@ func (x *CreateRun) GetLastStep() int32 {
 	return 0
 }
 
-// StageAgents stores initial records. It is ignored if the run does not exist.
+// StageAgents stores initial records. It is ignored if the run does not exist or has a generation.
 type StageAgents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch *RecordBatch           `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`

@@ -90,14 +90,19 @@ func (update *update) createRun(definition *pb.CreateRun) error {
 	if err != nil || wasDropped {
 		return err
 	}
-	clock := definition.GetFirstStep() - 1
-	stored := &pb.StoredRun{Definition: definition, Progress: &pb.Progress{MinStep: clock, MaxStep: clock}}
-	found.run, found.isModified = newRun(update.store.config, stored, nil), true
-	return update.store.loadClocks(found.run)
+	run := newRun(update.store.config, &pb.StoredRun{Definition: definition}, nil)
+	run.clocksOnce.Do(func() { run.setClocks(newClockTable(run.layout, run.firstStep-1)) })
+	// A shard without agents begins at the last step. publishBatch must not count up to it.
+	run.published.progress = run.buildStoredRun().GetProgress()
+	found.run, found.isModified = run, true
+	return nil
 }
 
+// stageAgents carries no generation, so a delayed command would bypass the fence of a run that has one.
 func (update *update) stageAgents(stage *pb.StageAgents) error {
-	return update.modifyRun(stage.GetBatch().GetRunUid(), func(*run) bool { return true }, func(run *run) error {
+	return update.modifyRun(stage.GetBatch().GetRunUid(), func(run *run) bool {
+		return run.pending.getGeneration() == 0
+	}, func(run *run) error {
 		if len(stage.GetIds()) > 0 {
 			key := makeIDsKey(run.uid, world.AgentIndex(stage.GetFirstAgent()))
 			if err := writeMessage(update.batch, key, &pb.AgentIDs{Ids: stage.GetIds()}); err != nil {

@@ -202,3 +202,11 @@ func BenchmarkRun(b *testing.B) {
 		}), "drop-ms")
 	}
 }
+
+// BenchmarkCreateRunWithoutLocalAgents makes the shard's lowest clock jump to the last step.
+func BenchmarkCreateRunWithoutLocalAgents(b *testing.B) {
+	store := openStore(b, Config{Directory: b.TempDir(), Shard: 1, ShardCount: 2, Resources: NewResources(1, 1000)})
+	for uid := testUID; b.Loop(); uid++ {
+		applyCommands(b, store, makeCreate(uid, 1, 0, world.MaxStep))
+	}
+}

@@ -52,7 +52,8 @@ func TestCheckSave(t *testing.T) {
 		{"open", makeOpen(testUID, 0, generation, 0), [2]error{ErrWrongGeneration, nil}},
 		{"sealed", newTerm, [2]error{ErrWrongGeneration, ErrSealed}},
 		{"repeated first opening", makeOpen(testUID, 0, generation, 0), [2]error{ErrWrongGeneration, ErrSealed}},
-		{"complete", makeStage(testUID, 0, nil, makeSteps(1, 0, 1, 1)...), [2]error{}},
+		{"reopened", makeOpen(testUID, 1, generation, 0), [2]error{ErrWrongGeneration, nil}},
+		{"complete", makeFencedSave(testUID, 1, makeSteps(1, 0, 1, 1)...), [2]error{}},
 		{"rewound", makeRewind(testUID, 1, &pb.Generation{Id: 2}), [2]error{ErrWrongGeneration, ErrWrongGeneration}},
 		{"dropped", makeDrop(testUID), [2]error{}},
 	} {
@@ -145,4 +146,12 @@ func TestReferenceToAStepWithoutPrivateValueIsFollowed(t *testing.T) {
 	require.NoError(t, err)
 	records[1].Private.Bytes, records[2].Private.Bytes = initial, initial
 	require.Equal(t, encodeRecords(records...), scanned)
+}
+
+func TestDelayedStagingRestoresNoRewoundStep(t *testing.T) {
+	store, stage := openStore(t, makeConfig(vfs.NewMem())), makeStage(testUID, 0, nil, makeSteps(1, 0, 3, 1)...)
+	applyCommands(t, store,
+		makeCreate(testUID, 1, 0, 9), stage, makeRewind(testUID, 0, &pb.Generation{Id: 1, MinStep: 1}), stage)
+	_, err := store.GetRecord(testUID, world.AgentStep{Step: 2})
+	require.ErrorIs(t, err, ErrNotSaved)
 }

@@ -185,7 +185,10 @@ func (test *modelTest) startTerm(*rapid.T) {
 func (test *modelTest) saveRecords(t *rapid.T) {
 	uid, run, generation := test.drawRun(t)
 	isStaged := rapid.IntRange(0, 4).Draw(t, "command kind") == 4
-	isAccepted := isStaged || generation == run.getGeneration() && !run.isSealed
+	if isStaged {
+		generation = 0
+	}
+	isAccepted := generation == run.getGeneration() && !run.isSealed
 	var records []world.Record
 	for range rapid.IntRange(4, 12).Draw(t, "record count") {
 		agent := world.AgentIndex(rapid.IntRange(0, 6).Draw(t, "agent"))
@@ -205,7 +208,7 @@ func (test *modelTest) saveRecords(t *rapid.T) {
 		record.Public, record.Private = drawValue(previous.Public), drawValue(world.Value{Step: previous.Private.Step})
 		records = append(records, record)
 		if isAccepted && slices.Contains(run.agents, agent) && step == clock+1 && step <= run.last {
-			if run.records[record.AgentStep] = record; !isStaged && generation != 0 {
+			if run.records[record.AgentStep] = record; generation != 0 {
 				run.generations[len(run.generations)-1].HasRecords = true
 			}
 		}
