@@ -2,12 +2,9 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"outstep/internal/analysis/planner"
@@ -92,7 +89,7 @@ func newPlanCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), plan)
 		}
-		return printPlan(command.OutOrStdout(), plan)
+		return printPlan(command.OutOrStdout(), plan, !loaded.Backend.IsZero())
 	}
 	return command
 }
@@ -130,53 +127,4 @@ func buildPlanUntilCanceled(
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-}
-
-func printPlan(writer io.Writer, plan *planner.Plan) error {
-	fmt.Fprintf(writer, "%s agents, %s steps, %s of records on each of 3 replicas before compression\n\n",
-		formatCount(plan.AgentCount), formatCount(plan.StepCount), humanize.Bytes(uint64(plan.StoredBytes)))
-	if plan.SimulatedStepCount < plan.StepCount {
-		fmt.Fprintf(writer, "All totals are extrapolated from the first %s steps.\n\n",
-			formatCount(plan.SimulatedStepCount))
-	}
-	rows := [][]string{{
-		"SLOTS", "WALL TIME", "SLOT USE", "CALLS", "LOWER BOUND", "PINNED LOCKSTEP", "SHARED LOCKSTEP", "CLUSTER RULE",
-	}}
-	for _, forecast := range plan.Forecasts {
-		row := []string{
-			formatCount(forecast.SlotCount), formatSeconds(forecast.WallSeconds),
-			fmt.Sprintf("%.0f%%", 100*forecast.SlotUse),
-			formatCount(forecast.CallCount), formatSeconds(forecast.LowerBoundSeconds),
-		}
-		for _, seconds := range []float64{
-			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds, forecast.ClusterRuleSeconds,
-		} {
-			row = append(row,
-				fmt.Sprintf("%s (%.2fx)", formatSeconds(seconds), seconds/max(forecast.WallSeconds, 1e-9)))
-		}
-		rows = append(rows, row)
-	}
-	if err := printTable(writer, rows); err != nil {
-		return err
-	}
-
-	largest := plan.Forecasts[len(plan.Forecasts)-1]
-	fmt.Fprintf(writer,
-		"\nWith unlimited slots the run takes %s and uses %s on average. More than %s slots gain less than 5%%.\n",
-		formatSeconds(plan.UnlimitedSeconds), formatCount(plan.MeanParallelism), formatCount(plan.SufficientSlotCount))
-	for _, trial := range plan.Trials {
-		recommendation, assumption := "is not recommended", ""
-		if trial.IsRecommended {
-			recommendation = "is recommended"
-		}
-		if trial.RedrawShare > 0 {
-			assumption = fmt.Sprintf(", if a new attempt redraws %.0f%% of the log-latency variance",
-				100*trial.RedrawShare)
-		}
-		fmt.Fprintf(writer, "At %s slots, model.%s with budget %g %s: %s for %+.1f%% calls%s.\n",
-			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation,
-			formatSeconds(trial.WallSeconds),
-			100*(float64(trial.CallCount)/float64(largest.CallCount)-1), assumption)
-	}
-	return nil
 }

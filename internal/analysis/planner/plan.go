@@ -202,6 +202,10 @@ func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, o
 			forecast.SharedLockstepSeconds = comparison.SharedLockstep
 			forecast.ReversingLockstepSeconds = comparison.ReversingLockstep
 			forecast.ClusterRuleSeconds = comparison.ConvertClusterRule(clusterRuleTimes[index])
+			forecast.Progress = forecast.tracker.ComputeProgress(comparison.Capacity)
+		}
+		for index, trial := range plan.Trials {
+			plan.Trials[index].Progress = trial.tracker.ComputeProgress(comparison.Capacity)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/analysis/backend"
+	"outstep/internal/analysis/baseline"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/pb"
 	"outstep/internal/schedule/dispatch"
@@ -49,6 +50,9 @@ type Outcome struct {
 	PredictionCount    int64 `json:"predictions"`
 	PredictionHitCount int64 `json:"prediction_hits"`
 	backend.Counters
+	// Only BuildPlan, which knows the attainable rate, derives Progress from tracker.
+	baseline.Progress
+	tracker *baseline.ProgressTracker
 }
 
 type event struct {
@@ -71,6 +75,7 @@ type simulation struct {
 	requests          eventHeap
 	timeouts, commits []event // in time order
 	acceptedCallCount int64
+	savedStepCount    int64
 
 	// Reused to avoid allocations.
 	report   pb.CallReport
@@ -80,7 +85,7 @@ type simulation struct {
 // Simulate runs the whole trace. Equal arguments give equal outcomes.
 func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcome, error) {
 	simulation := newSimulation(trace, config)
-	busyTime := 0.0
+	busyTime, tracker := 0.0, baseline.NewProgressTracker(trace.AgentCount)
 	for eventCount := 0; simulation.board.GetLowestClock() < trace.LastStep; eventCount++ {
 		if eventCount%4096 == 0 && ctx.Err() != nil {
 			return Outcome{}, ctx.Err()
@@ -94,6 +99,8 @@ func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcom
 		}
 		busyTime += float64(simulation.dispatcher.GetStatistics().BusySlotCount) * float64(nextTime-simulation.now)
 		simulation.advanceTime(nextTime)
+		tracker.AddSample(nextTime.Seconds(), simulation.savedStepCount,
+			int(simulation.board.GetLowestClock()-trace.FirstStep))
 	}
 	statistics := simulation.run.GetStatistics()
 	var counters backend.Counters
@@ -101,7 +108,7 @@ func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcom
 		counters.Add(endpoint.Counters)
 	}
 	return Outcome{
-		Counters:    counters,
+		Counters: counters, tracker: tracker,
 		WallSeconds: simulation.now.Seconds(),
 		SlotUse:     busyTime / float64(config.SlotCount) / float64(max(simulation.now, 1)),
 		CallCount:   simulation.acceptedCallCount, HedgeCount: statistics.HedgeCount,
@@ -213,6 +220,7 @@ func (simulation *simulation) commitStep(saved world.AgentStep) {
 	if publicStep := frame.PublicSteps[saved.Agent]; publicStep == saved.Step {
 		state.Public = &world.Value{Step: publicStep}
 	}
+	simulation.savedStepCount++
 	simulation.run.Advance(saved.Agent, state)
 }
 

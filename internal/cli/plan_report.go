@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+
+	"outstep/internal/analysis/planner"
+)
+
+func printPlan(writer io.Writer, plan *planner.Plan, hasBackend bool) error {
+	fmt.Fprintf(writer, "%s agents, %s steps, %s of records on each of 3 replicas before compression\n\n",
+		formatCount(plan.AgentCount), formatCount(plan.StepCount), humanize.Bytes(uint64(plan.StoredBytes)))
+	if plan.SimulatedStepCount < plan.StepCount {
+		fmt.Fprintf(writer, "All totals are extrapolated from the first %s steps.\n\n",
+			formatCount(plan.SimulatedStepCount))
+	}
+	rows := [][]string{{
+		"SLOTS", "WALL TIME", "SLOT USE", "CALLS", "LOWER BOUND", "PINNED LOCKSTEP", "SHARED LOCKSTEP", "CLUSTER RULE",
+	}}
+	for _, forecast := range plan.Forecasts {
+		row := []string{
+			formatCount(forecast.SlotCount), formatSeconds(forecast.WallSeconds),
+			fmt.Sprintf("%.0f%%", 100*forecast.SlotUse),
+			formatCount(forecast.CallCount), formatSeconds(forecast.LowerBoundSeconds),
+		}
+		for _, seconds := range []float64{
+			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds, forecast.ClusterRuleSeconds,
+		} {
+			row = append(row, formatBaseline(seconds, forecast))
+		}
+		rows = append(rows, row)
+	}
+	if err := printTable(writer, rows); err != nil {
+		return err
+	}
+	if hasBackend {
+		if err := printBackendForecasts(writer, plan); err != nil {
+			return err
+		}
+	}
+
+	largest := plan.Forecasts[len(plan.Forecasts)-1]
+	fmt.Fprintf(writer,
+		"\nWith unlimited slots the run takes %s and uses %s on average. More than %s slots gain less than 5%%.\n",
+		formatSeconds(plan.UnlimitedSeconds), formatCount(plan.MeanParallelism), formatCount(plan.SufficientSlotCount))
+	for _, trial := range plan.Trials {
+		recommendation, assumption := "is not recommended", ""
+		if trial.IsRecommended {
+			recommendation = "is recommended"
+		}
+		if trial.RedrawShare > 0 {
+			assumption = fmt.Sprintf(", if a new attempt redraws %.0f%% of the log-latency variance",
+				100*trial.RedrawShare)
+		}
+		fmt.Fprintf(writer, "At %s slots, model.%s with budget %g %s: %s for %+.1f%% calls%s.\n",
+			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation,
+			formatSeconds(trial.WallSeconds),
+			100*(float64(trial.CallCount)/float64(largest.CallCount)-1), assumption)
+	}
+	return nil
+}
+
+func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
+	rows := [][]string{{
+		"SLOTS", "OF ATTAINABLE", "REPEATED", "429s PER CALL", "CACHE HITS", "SNAPSHOT LAG", "REVERSING LOCKSTEP",
+	}}
+	for _, forecast := range plan.Forecasts {
+		rows = append(rows, []string{
+			formatCount(forecast.SlotCount), fmt.Sprintf("%.1f%%", 100*forecast.AttainedShare),
+			fmt.Sprintf("%.2f%%", 100*(float64(forecast.CallCount)/float64(plan.AgentCount*plan.StepCount)-1)),
+			fmt.Sprintf("%.3f", float64(forecast.RejectionCount)/float64(forecast.CallCount)),
+			fmt.Sprintf("%.1f%%", 100*forecast.GetHitShare()), fmt.Sprintf("%.1f steps", forecast.MeanSnapshotLag),
+			formatBaseline(forecast.ReversingLockstepSeconds, forecast),
+		})
+	}
+	fmt.Fprintln(writer)
+	if err := printTable(writer, rows); err != nil {
+		return err
+	}
+	if largest := plan.Forecasts[len(plan.Forecasts)-1]; len(largest.WindowShares) > 0 {
+		fmt.Fprintf(writer, "\nPercent of the attainable rate at %s slots, %s\n",
+			formatCount(largest.SlotCount), largest.FormatWindowShares())
+	}
+	return nil
+}
+
+func formatBaseline(seconds float64, forecast planner.Forecast) string {
+	return fmt.Sprintf("%s (%.2fx)", formatSeconds(seconds), seconds/max(forecast.WallSeconds, 1e-9))
+}
