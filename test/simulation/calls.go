@@ -40,11 +40,6 @@ func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 	} else if t.isSpeculative() {
 		s.counts["hedge"]++
 	}
-	for _, r := range s.listReplicas() {
-		if c := r.getCoordinator(); c == t.session.coordinator {
-			c.expireLeases()
-		}
-	}
 	s.checkRepetition(t)
 	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {
 		s.calls[t.getKey()] = append(s.calls[t.getKey()], t)
@@ -108,7 +103,9 @@ func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
 	}
 	// The step may be saved only in a history that was rolled back, or depend on one.
 	for _, id := range controls.GetCanceledCallIds() {
-		if t := w.tasks[id]; w.openTimes[t.Generation] <= slices.Max(w.rollbackTimes) {
+		if t := w.tasks[id]; t == nil {
+			fail("misdirected cancel: worker %d never received call %d", w.id, id)
+		} else if w.openTimes[t.Generation] <= slices.Max(w.rollbackTimes) {
 			t.isRepeatable = true
 		}
 	}

@@ -17,13 +17,15 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
 	seedCount = flag.Uint64("seed-count", 200, "the number of seeds of TestSeeds")
 	keepGoing = flag.Bool("keep-going", false, "run the remaining seeds after a failure")
-	logEvents = flag.Bool("log-events", false, "write the faults and the replicas' logs to stderr")
+	logEvents = flag.Bool("log-events", false, "write the faults, the calls and the servers' logs to stderr")
+
+	repeatedSeedCount = flag.Uint64("repeated-seed-count", 8, "the number of seeds of TestRun_IsDeterministic")
 )
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The live heap is tiny, so collections would dominate.
 	if flag.Parse(); testing.Short() {
-		*seedCount = min(*seedCount, 10)
+		*seedCount, *repeatedSeedCount, *scenarioSeedCount = min(*seedCount, 5), 1, 1
 	}
 	os.Exit(m.Run())
 }
@@ -56,8 +58,13 @@ func TestSeeds(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d seeds from %d: %v", *seedCount, *firstSeed, counts)
-	if *seedCount >= 50 && !t.Failed() {
-		require.Positive(t, counts["installed checkpoint"])
+	if *seedCount >= 200 && !t.Failed() {
+		for _, name := range []string{
+			"installed checkpoint", "hedge", "confirmed prediction", "passed recheck", "failed recheck",
+			"raised budget", "coordinator restart", "refused run", "interrupted rewind", "reopening after a rollback",
+		} {
+			require.Positive(t, counts[name], "no seed reached the event %q", name)
+		}
 		for _, fault := range faults {
 			require.Positive(t, counts[fault.name], "no seed injected the fault %q", fault.name)
 		}
@@ -65,8 +72,10 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestRun_IsDeterministic(t *testing.T) {
+	t.Parallel()
 	traces := map[uint64]bool{}
-	for seed := range uint64(8) {
+	for seed := range *repeatedSeedCount {
+		seed += *firstSeed
 		first, err := Run(seed, nil)
 		require.NoError(t, err)
 		second, err := Run(seed, nil)
@@ -74,5 +83,5 @@ func TestRun_IsDeterministic(t *testing.T) {
 		require.Equal(t, first, second, "seed %d", seed)
 		traces[first.Trace] = true
 	}
-	require.Len(t, traces, 8)
+	require.Len(t, traces, int(*repeatedSeedCount))
 }
