@@ -96,8 +96,8 @@ func (c *Core) listSuccessors() []*peer {
 			successors = append(successors, peer)
 		}
 	})
-	if len(successors) == 2 &&
-		(successors[0].status.WasSlow || isMuchSlower(successors[0].getStorageDelay(), successors[1].getStorageDelay())) {
+	if len(successors) == 2 && (successors[0].status.WasSlow ||
+		isMuchSlower(successors[0].getStorageDelay(), successors[1].getStorageDelay())) {
 		slices.Reverse(successors)
 	}
 	return successors

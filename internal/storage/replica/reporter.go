@@ -144,9 +144,9 @@ func (r *reporter[M]) refresh() error {
 		r.table.Store(&routingTable{routing: routing, replaced: make(chan struct{})})
 		close(previous.replaced)
 	}
-	hearsEveryPeer := len(peerReports) == len(r.host.config.NodeIDs)-1
+	hasAllReports := len(peerReports) == len(r.host.config.NodeIDs)-1
 	for _, group := range r.host.localGroups {
-		isBootstrapAllowed := hearsEveryPeer && !slices.Contains(own.BootstrappedShards, int32(group.shard))
+		isBootstrapAllowed := hasAllReports && !slices.Contains(own.BootstrappedShards, int32(group.shard))
 		group.events.push(func(core *consensus.Core) { core.SetBootstrapAllowed(isBootstrapAllowed) })
 	}
 	if slices.Equal(r.record.BootstrappedShards, own.BootstrappedShards) {
@@ -178,7 +178,9 @@ func (r *reporter[M]) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 		}
 	}
 	slices.Sort(bootstrapped)
-	own := &pb.NodeReport{Routes: routes, HopCounts: map[int32]int32{}, BootstrappedShards: slices.Compact(bootstrapped)}
+	own := &pb.NodeReport{
+		Routes: routes, HopCounts: map[int32]int32{}, BootstrappedShards: slices.Compact(bootstrapped),
+	}
 	for _, report := range peerReports {
 		mergeRoutes(own, report)
 	}
