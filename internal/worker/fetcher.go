@@ -41,10 +41,16 @@ type pendingValue struct {
 	cacheable bool
 	// waiterCount is guarded by fetcher.mutex. At 0 the value is not requested again.
 	waiterCount int
+	// isIsolated is guarded likewise. Such a value has a request of its own.
+	isIsolated bool
 
 	done  chan struct{} // closed once bytes or err is set
 	bytes []byte
 	err   error
+}
+
+func (value *pendingValue) mayShareRequest(other *pendingValue) bool {
+	return value.key.history == other.key.history && !value.isIsolated && !other.isIsolated
 }
 
 // fetcher reads one session's values from the shard leaders through a cache. Each
@@ -199,7 +205,7 @@ func (queue *fetchQueue) takeBatch() (batch []*pendingValue) {
 		switch {
 		case value.waiterCount == 0:
 			delete(queue.pending, value.key)
-		case len(batch) == 0 || len(batch) < maxKeysPerFetch && value.key.history == batch[0].key.history:
+		case len(batch) == 0 || len(batch) < maxKeysPerFetch && value.mayShareRequest(batch[0]):
 			batch = append(batch, value)
 		default:
 			return false
@@ -243,15 +249,20 @@ func (queue *fetchQueue) fetchBatch(link *routing.Link, batch []*pendingValue) (
 }
 
 // finishBatch reports whether the link has failed, and then queues the remaining values
-// again, behind those of other runs. Any other error is the shard's answer, and fails them.
+// again, behind those of other runs. Any other error is the shard's refusal. That does not say which
+// value is at fault, so each is then requested alone: failing them all would discard unrelated rechecks.
 func (queue *fetchQueue) finishBatch(remaining []*pendingValue, err error) (linkFailed bool) {
 	code := status.Code(err)
 	linkFailed = code == codes.Unavailable || code == codes.Canceled || code == codes.ResourceExhausted
-	for ; !linkFailed && len(remaining) > 0; remaining = remaining[1:] {
+	if !linkFailed && len(remaining) == 1 {
 		queue.completeValue(remaining[0], nil, err)
+		remaining = nil
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	for _, value := range remaining {
+		value.isIsolated = value.isIsolated || !linkFailed
+	}
 	queue.values, queue.lastError = append(queue.values, remaining...), err
 	return linkFailed
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,16 +43,44 @@ func TestFetch_IsRetriedSharedAndCached(t *testing.T) {
 	require.Empty(t, cluster.fetches)
 }
 
+// sendTaskWithOneReference sends a task whose call id is privateStep.
+func sendTaskWithOneReference(session *fakeSession, privateStep world.Step) {
+	input := newTestInput()
+	input.Private = world.Value{Step: privateStep}
+	session.sendTask(&pb.Task{CallId: uint64(privateStep)}, input)
+}
+
 func TestFetch_FailureIsReportedWithItsCause(t *testing.T) {
 	cluster, session := startSession(t, calltable.Limits{})
 	for _, code := range []codes.Code{codes.NotFound, codes.FailedPrecondition, codes.Internal, codes.DataLoss} {
-		sendTaskWithReferences(session, uint64(code))
+		sendTaskWithOneReference(session, world.Step(code))
 		receive(t, cluster.fetches).result <- status.Error(code, "block 7 is corrupt")
 		report := session.requireReport(uint64(code), pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
 		require.Regexp(t, `agent "a", step 5: cannot fetch a value from shard 0: .*block 7 is corrupt`, report.Error)
 	}
 	requireNoEvent(t, cluster.fetches)
 	require.Empty(t, cluster.modelCalls)
+}
+
+func TestFetch_RefusedValueFailsOnlyTheTasksThatNeedIt(t *testing.T) {
+	cluster, session := startSession(t, calltable.Limits{})
+	sendTaskWithOneReference(session, 1)
+	first := receive(t, cluster.fetches)
+	sendTaskWithOneReference(session, 2)
+	sendTaskWithOneReference(session, 3)
+	requireNoEvent(t, cluster.fetches) // Meanwhile both values join the next request.
+	first.result <- nil
+	receive(t, cluster.modelCalls)
+	go func() {
+		for fetch := range cluster.fetches {
+			if slices.ContainsFunc(fetch.request.Keys, func(key *pb.ValueKey) bool { return key.Step == 2 }) {
+				fetch.result <- status.Error(codes.DataLoss, "block 7 is corrupt")
+			}
+			close(fetch.result)
+		}
+	}()
+	session.requireReport(2, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+	require.Contains(t, receive(t, cluster.modelCalls).body, `"private":[0,3,true]`)
 }
 
 func TestFetch_UnavailableShardIsReportedAndNoLongerAsked(t *testing.T) {

@@ -120,11 +120,16 @@ func TestRecheck_FetchesValuesAgainAndOutlastsARefusal(t *testing.T) {
 
 	second := receive(t, cluster.sessions)
 	second.sendTask(&pb.Task{CallId: 1, Recheck: true}, newInputWithReferences())
-	receive(t, cluster.fetches).result <- status.Error(codes.FailedPrecondition, "the generation is not open yet")
-	fetch := receive(t, cluster.fetches)
-	require.Equal(t, second.generation, fetch.request.Generation)
-	require.Len(t, fetch.request.Keys, 2)
-	fetch.result <- nil
+	refusal := status.Error(codes.FailedPrecondition, "the generation is not open yet")
+	var keyCounts []int
+	// The requests have both values, then each alone, and then the refused one again.
+	for _, result := range []error{refusal, nil, refusal, nil} {
+		fetch := receive(t, cluster.fetches)
+		require.Equal(t, second.generation, fetch.request.Generation)
+		keyCounts = append(keyCounts, len(fetch.request.Keys))
+		fetch.result <- result
+	}
+	require.Equal(t, []int{2, 1, 1, 1}, keyCounts)
 	require.Equal(t, second.generation, receive(t, cluster.saves).generation)
 }
 
