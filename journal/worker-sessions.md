@@ -77,6 +77,11 @@ Wrong guess: that the wait alone would do. Three of seven reset cases still repe
 their streams were reset and asked again after about 200 ms, which resets every 150 ms could prolong. It now keeps them, and
 reconnects at once on the same path.
 
+Two related faults still repeated all 20 calls of a worker. With resets every 30 ms, in one of two trials, no link lasted long enough to
+reset the backoff, whose limit exceeds the wait. Any response now resets it. And when only the link to the coordinator fell silent, in
+both trials, the worker looked for a relay only after the session had expired. A late heartbeat now starts the probe, as a late
+acknowledgment does. Five further trials of each repeated no call.
+
 ## Library behavior that cost calls
 
 - `net/http` resends a request with an `Idempotency-Key` when a reused connection is lost, even if the service had received it. The

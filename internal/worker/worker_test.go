@@ -164,6 +164,16 @@ func TestRelay_ReachesALeaderThatBecameSilent(t *testing.T) {
 	second.completeCall(&pb.Task{CallId: 2, Agent: 1})
 }
 
+func TestSession_LeavesASilentPathWithoutWaitingForItsTimeout(t *testing.T) {
+	cluster, first := startSession(t, calltable.Limits{})
+	first.startCall(&pb.Task{CallId: 1})
+	cluster.silentNode.Store(1)
+	silenceTime := time.Now()
+	require.Equal(t, map[uint64]bool{1: false}, receive(t, cluster.sessions).getAnnouncedCalls())
+	// After a timeout, finding the relay would take a further 600 ms.
+	require.Less(t, time.Since(silenceTime), sessionTimeout+500*time.Millisecond)
+}
+
 func TestSaver_FullQueueWithholdsTheSlot(t *testing.T) {
 	cluster, session := startSession(t, calltable.Limits{UnacknowledgedBytes: 1})
 	session.startCall(&pb.Task{CallId: 1}).response <- "{}"

@@ -97,6 +97,6 @@ func (stream *routedStream) RecvMsg(message any) error {
 	if err != nil || stream.hasOneResponse {
 		return stream.link.endCall(err)
 	}
-	stream.link.SetResponsePending(true)
+	stream.link.RecordResponse()
 	return nil
 }

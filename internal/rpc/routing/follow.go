@@ -36,9 +36,14 @@ func (router *Router) FollowLeader(ctx context.Context, shard int, description s
 func (router *Router) followNode(ctx context.Context, nodeID uint64, description string, serve func(*Link) error) {
 	backoff, log := NewBackoff(minRetryDelay, maxReconnectDelay), failureLog{description: description}
 	var current path
+	var err error
 	for failureCount, mayReuse := 1, false; ; failureCount++ {
-		var err error
-		if !mayReuse {
+		switch known, _ := router.getPath(nodeID); {
+		case mayReuse:
+			err = nil
+		case errors.Is(err, errSilent) && known.isRecent():
+			current, err = known.path, nil // The search that failed the link has found its replacement.
+		default:
 			current, err = router.findPath(ctx, nodeID)
 		}
 		if err == nil {
@@ -48,8 +53,11 @@ func (router *Router) followNode(ctx context.Context, nodeID uint64, description
 			}
 			link.Fail(serve(link))
 			err = context.Cause(link.ctx)
-			hasWorked := !mayReuse || time.Since(startTime) >= longAttempt
+			hasWorked := !mayReuse || link.hasResponse.Load() || time.Since(startTime) >= longAttempt
 			mayReuse = hasWorked && status.Code(err) == codes.Unavailable && !errors.Is(err, errSilent)
+			if mayReuse && link.hasResponse.Load() {
+				backoff.Reset() // Frequent resets must not add up to the coordinator's reconnect timeout.
+			}
 		}
 		if !backoff.Wait(ctx) {
 			return

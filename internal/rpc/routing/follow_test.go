@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
 )
@@ -38,6 +40,28 @@ func TestFollowLeader_NeedsNeitherATableNorAProbeAfterAReset(t *testing.T) {
 	defer cluster.nodes[1].tableGate.Unlock()
 	cluster.getProxy(workerID, 1).ResetConnections()
 	receiveLink(t, links, 1, false)
+}
+
+func TestFollowLeader_BacksOffOnlyFromLinksWithoutAResponse(t *testing.T) {
+	t.Parallel()
+	router := startCluster(t, 1).nodes[1].router
+	// countLinks stops at maxCount links or after timeout.
+	countLinks := func(hasResponse bool, maxCount int, timeout time.Duration) (linkCount int) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		router.FollowLeader(ctx, 0, "test", func(link *Link) error {
+			if hasResponse {
+				link.RecordResponse()
+			}
+			if linkCount++; linkCount == maxCount {
+				cancel()
+			}
+			return status.Error(codes.Unavailable, "connection reset")
+		})
+		return linkCount
+	}
+	require.Equal(t, 100, countLinks(true, 100, 10*time.Second))
+	require.Less(t, countLinks(false, 100, time.Second), 100)
 }
 
 func TestFollowLeader_RelaysAroundASilentPathAndStaysThere(t *testing.T) {

@@ -34,6 +34,7 @@ type Link struct {
 
 	probeTimer        *silence.Timer
 	isResponsePending atomic.Bool
+	hasResponse       atomic.Bool
 	// method is that of the latest call, or nil.
 	method atomic.Pointer[string]
 }
@@ -91,9 +92,14 @@ func (link *Link) SetResponsePending(isPending bool) {
 	}
 }
 
+// RecordResponse follows each message of a stream on which the next one is due at once, if only as a heartbeat.
+func (link *Link) RecordResponse() {
+	link.hasResponse.Store(true)
+	link.SetResponsePending(true)
+}
+
 func (link *Link) handleDelay() {
-	known, _ := link.router.getPath(link.NodeID)
-	if known.path != link.path || time.Since(known.answerTime) >= pathValidity {
+	if known, _ := link.router.getPath(link.NodeID); known.path != link.path || !known.isRecent() {
 		link.verifyPath()
 	}
 	if link.ctx.Err() != nil || !link.isResponsePending.Load() {

@@ -41,6 +41,8 @@ type knownPath struct {
 	answerTime time.Time
 }
 
+func (known knownPath) isRecent() bool { return time.Since(known.answerTime) < pathValidity }
+
 // getPath returns the path that last answered. On a server, that is the direct one until a search finds another.
 func (router *Router) getPath(nodeID uint64) (known knownPath, exists bool) {
 	value, _ := router.paths.Load(nodeID)
@@ -95,7 +97,7 @@ func (router *Router) startSearch(nodeID uint64) <-chan singleflight.Result {
 
 // refreshPath starts a search for the sake of later calls, unless the node has just answered.
 func (router *Router) refreshPath(nodeID uint64) {
-	if known, _ := router.getPath(nodeID); time.Since(known.answerTime) >= pathValidity {
+	if known, _ := router.getPath(nodeID); !known.isRecent() {
 		router.startSearch(nodeID)
 	}
 }
