@@ -50,4 +50,5 @@ three in the last column.
 ## Cost
 
 The commit with the pure call table, rechecks and these request limits raised a worker's CPU from 96.7, 97.4 and 104.7 µs a call to 99.3, 100.6
-and 107.4 (`town`, no latency, 4 x 125 slots, three pairs side by side on the loaded machine). The 3 µs were not profiled.
+and 107.4 (`town`, no latency, 4 x 125 slots, three pairs side by side on the loaded machine). A later profile showed as much in growing the stack
+of each task's new goroutine; see [worker-overhead.md](worker-overhead.md).

@@ -19,6 +19,8 @@ side by side. "Alone" means real worker processes against a minimal coordinator 
 | Heap ballast of 256 KiB per slot | `town`, 4 x 125 slots, no latency, 8 cores | 123-134 to 115-122, for 34 MiB more | yes |
 | A thread per 512 slots instead of per 64 | `town`, 4 x 500 slots, no latency, 8 cores | 131-140 to 103-106 | as 256, which leaves room for crowds |
 | Reuse request buffers once sent; sort integer keys | `crowd`, 150 x 20 slots, time scale 0.1, one run | 2,670 to 1,933 | yes |
+| Reuse the goroutines of tasks | `town`, 2 x 125 slots, no latency, loaded machine | 80.8-85.5 to 77.6-81.7 | yes |
+| Instead, grow each new stack once, at its start | The same | 80.8-85.5 to 78.5-82.5 | no |
 | Synchronous HTTP/1.1 client | Alone, 2 x 50 slots, `GOGC=400`; 150 x 1 slot | 69-89 to 55-67; 486-626 to 462-620 | no |
 | Raw socket system calls (commit a51815f) | The same two | 69-89 to 69-81; 486-626 to 413-519 | no |
 

@@ -67,7 +67,7 @@ type worker struct {
 	// ctx ends after the drain.
 	ctx        context.Context
 	stop       context.CancelFunc
-	goroutines sync.WaitGroup
+	goroutines *goroutinePool
 
 	// messageReady is notified when the table has something new for the coordinator.
 	messageReady contexts.Signal
@@ -118,6 +118,7 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 		messageReady: contexts.NewSignal(), table: calltable.New(limits),
 	}
 	worker.ctx, worker.stop = context.WithCancel(ctx)
+	worker.goroutines = newGoroutinePool(worker.ctx)
 	defer worker.goroutines.Wait()
 	defer worker.stop()
 	worker.startLeaderLoop(worker.ctx, 0, "schedule", worker.serveSession)

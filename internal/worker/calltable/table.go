@@ -194,6 +194,10 @@ type queue[Element any] []Element
 func (queue *queue[Element]) pop() Element {
 	first := (*queue)[0]
 	clear((*queue)[:1])
-	*queue = (*queue)[1:]
+	if len(*queue) == 1 {
+		*queue = (*queue)[:0] // Keeps the capacity, or each append to an empty queue would allocate.
+	} else {
+		*queue = (*queue)[1:]
+	}
 	return first
 }
