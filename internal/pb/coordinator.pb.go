@@ -671,6 +671,9 @@ type Activity struct {
 	// coordinator's count is too low, which shows in a ledger_version below the catalog's.
 	CallCount     int64  `protobuf:"varint,20,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
 	LedgerVersion uint64 `protobuf:"varint,21,opt,name=ledger_version,json=ledgerVersion,proto3" json:"ledger_version,omitempty"`
+	// What held the run back for most of the last seconds: slots, backend, limit,
+	// dependencies or outstep. Empty unless the run is running.
+	Bottleneck    string `protobuf:"bytes,26,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +811,13 @@ func (x *Activity) GetLedgerVersion() uint64 {
 		return x.LedgerVersion
 	}
 	return 0
+}
+
+func (x *Activity) GetBottleneck() string {
+	if x != nil {
+		return x.Bottleneck
+	}
+	return ""
 }
 
 // StepStatus describes an agent's next step.
@@ -1148,7 +1158,7 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x0fdiscarded_steps\x18\x03 \x01(\x03R\x0ediscardedSteps\"[\n" +
 	"\x12GetActivityRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12,\n" +
-	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\"\xf9\x04\n" +
+	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\"\x99\x05\n" +
 	"\bActivity\x12!\n" +
 	"\fworker_count\x18\x01 \x01(\x05R\vworkerCount\x12\x1d\n" +
 	"\n" +
@@ -1169,7 +1179,10 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x14prediction_hit_count\x18\r \x01(\x03R\x12predictionHitCount\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x14 \x01(\x03R\tcallCount\x12%\n" +
-	"\x0eledger_version\x18\x15 \x01(\x04R\rledgerVersion\"\xbb\x01\n" +
+	"\x0eledger_version\x18\x15 \x01(\x04R\rledgerVersion\x12\x1e\n" +
+	"\n" +
+	"bottleneck\x18\x1a \x01(\tR\n" +
+	"bottleneck\"\xbb\x01\n" +
 	"\n" +
 	"StepStatus\x12\x19\n" +
 	"\bagent_id\x18\x01 \x01(\tR\aagentId\x12\x12\n" +

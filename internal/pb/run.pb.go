@@ -501,9 +501,11 @@ type Ledger struct {
 	MeasuredUnsavedCalls int64 `protobuf:"varint,7,opt,name=measured_unsaved_calls,json=measuredUnsavedCalls,proto3" json:"measured_unsaved_calls,omitempty"`
 	UnmeasuredSavedCalls int64 `protobuf:"varint,8,opt,name=unmeasured_saved_calls,json=unmeasuredSavedCalls,proto3" json:"unmeasured_saved_calls,omitempty"`
 	// By usage name, since that name got a budget.
-	CostSamples   map[string]*CostSample `protobuf:"bytes,10,rep,name=cost_samples,json=costSamples,proto3" json:"cost_samples,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CostSamples map[string]*CostSample `protobuf:"bytes,10,rep,name=cost_samples,json=costSamples,proto3" json:"cost_samples,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// No part of the bound: what the next coordinator should know about the run's endpoints, by their hash.
+	EndpointLimits map[uint64]*EndpointLimits `protobuf:"bytes,14,rep,name=endpoint_limits,json=endpointLimits,proto3" json:"endpoint_limits,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
@@ -606,6 +608,111 @@ func (x *Ledger) GetCostSamples() map[string]*CostSample {
 	return nil
 }
 
+func (x *Ledger) GetEndpointLimits() map[uint64]*EndpointLimits {
+	if x != nil {
+		return x.EndpointLimits
+	}
+	return nil
+}
+
+// EndpointLimits is what admission control has learned about one endpoint.
+type EndpointLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The calls that may be in flight.
+	Window float32 `protobuf:"fixed32,1,opt,name=window,proto3" json:"window,omitempty"`
+	// Unless 0, a larger window is known to add no goodput, and this is the mean latency at this one.
+	SaturatedLatencySeconds float32 `protobuf:"fixed32,2,opt,name=saturated_latency_seconds,json=saturatedLatencySeconds,proto3" json:"saturated_latency_seconds,omitempty"`
+	// Unless 0, the limits above which the endpoint rejects calls. concurrent_calls takes precedence.
+	CallsPerSecond  float32 `protobuf:"fixed32,3,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	ConcurrentCalls float32 `protobuf:"fixed32,4,opt,name=concurrent_calls,json=concurrentCalls,proto3" json:"concurrent_calls,omitempty"`
+	// The share of calls that may be rejected without being a sign of overload.
+	RejectionTolerance float32 `protobuf:"fixed32,5,opt,name=rejection_tolerance,json=rejectionTolerance,proto3" json:"rejection_tolerance,omitempty"`
+	// The latest Retry-After, and what remained of it when the ledger was prepared.
+	PauseSeconds          float32 `protobuf:"fixed32,6,opt,name=pause_seconds,json=pauseSeconds,proto3" json:"pause_seconds,omitempty"`
+	RemainingPauseSeconds float32 `protobuf:"fixed32,7,opt,name=remaining_pause_seconds,json=remainingPauseSeconds,proto3" json:"remaining_pause_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *EndpointLimits) Reset() {
+	*x = EndpointLimits{}
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndpointLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndpointLimits) ProtoMessage() {}
+
+func (x *EndpointLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndpointLimits.ProtoReflect.Descriptor instead.
+func (*EndpointLimits) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EndpointLimits) GetWindow() float32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *EndpointLimits) GetSaturatedLatencySeconds() float32 {
+	if x != nil {
+		return x.SaturatedLatencySeconds
+	}
+	return 0
+}
+
+func (x *EndpointLimits) GetCallsPerSecond() float32 {
+	if x != nil {
+		return x.CallsPerSecond
+	}
+	return 0
+}
+
+func (x *EndpointLimits) GetConcurrentCalls() float32 {
+	if x != nil {
+		return x.ConcurrentCalls
+	}
+	return 0
+}
+
+func (x *EndpointLimits) GetRejectionTolerance() float32 {
+	if x != nil {
+		return x.RejectionTolerance
+	}
+	return 0
+}
+
+func (x *EndpointLimits) GetPauseSeconds() float32 {
+	if x != nil {
+		return x.PauseSeconds
+	}
+	return 0
+}
+
+func (x *EndpointLimits) GetRemainingPauseSeconds() float32 {
+	if x != nil {
+		return x.RemainingPauseSeconds
+	}
+	return 0
+}
+
 // CostSample describes the responses that may have cost something, so that free steps do not dilute its mean.
 type CostSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -622,7 +729,7 @@ type CostSample struct {
 
 func (x *CostSample) Reset() {
 	*x = CostSample{}
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +741,7 @@ func (x *CostSample) String() string {
 func (*CostSample) ProtoMessage() {}
 
 func (x *CostSample) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[4]
+	mi := &file_outstep_v1_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +754,7 @@ func (x *CostSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostSample.ProtoReflect.Descriptor instead.
 func (*CostSample) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CostSample) GetTotal() float64 {
@@ -694,7 +801,7 @@ type ModelChange struct {
 
 func (x *ModelChange) Reset() {
 	*x = ModelChange{}
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +813,7 @@ func (x *ModelChange) String() string {
 func (*ModelChange) ProtoMessage() {}
 
 func (x *ModelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[5]
+	mi := &file_outstep_v1_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +826,7 @@ func (x *ModelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelChange.ProtoReflect.Descriptor instead.
 func (*ModelChange) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ModelChange) GetMinStep() int32 {
@@ -773,7 +880,7 @@ type RunSpec struct {
 
 func (x *RunSpec) Reset() {
 	*x = RunSpec{}
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +892,7 @@ func (x *RunSpec) String() string {
 func (*RunSpec) ProtoMessage() {}
 
 func (x *RunSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[6]
+	mi := &file_outstep_v1_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +905,7 @@ func (x *RunSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSpec.ProtoReflect.Descriptor instead.
 func (*RunSpec) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RunSpec) GetSeed() uint64 {
@@ -901,16 +1008,17 @@ type Model struct {
 	MaxConcurrentCalls int32                `protobuf:"varint,9,opt,name=max_concurrent_calls,json=maxConcurrentCalls,proto3" json:"max_concurrent_calls,omitempty"`
 	Budget             map[string]float64   `protobuf:"bytes,10,rep,name=budget,proto3" json:"budget,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Extra calls allowed per ordinary call; 0 turns the feature off.
-	HedgeBudget      float64       `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
-	PredictionBudget float64       `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
-	DispatchOrder    DispatchOrder `protobuf:"varint,13,opt,name=dispatch_order,json=dispatchOrder,proto3,enum=outstep.v1.DispatchOrder" json:"dispatch_order,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	HedgeBudget       float64            `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
+	PredictionBudget  float64            `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
+	MaxUsagePerSecond map[string]float64 `protobuf:"bytes,16,rep,name=max_usage_per_second,json=maxUsagePerSecond,proto3" json:"max_usage_per_second,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	DispatchOrder     DispatchOrder      `protobuf:"varint,13,opt,name=dispatch_order,json=dispatchOrder,proto3,enum=outstep.v1.DispatchOrder" json:"dispatch_order,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1030,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[7]
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1043,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1022,6 +1130,13 @@ func (x *Model) GetPredictionBudget() float64 {
 	return 0
 }
 
+func (x *Model) GetMaxUsagePerSecond() map[string]float64 {
+	if x != nil {
+		return x.MaxUsagePerSecond
+	}
+	return nil
+}
+
 func (x *Model) GetDispatchOrder() DispatchOrder {
 	if x != nil {
 		return x.DispatchOrder
@@ -1075,7 +1190,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
 	"\x0eMeanCostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xef\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9f\x06\n" +
 	"\x06Ledger\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12%\n" +
@@ -1088,13 +1203,25 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x16measured_unsaved_calls\x18\a \x01(\x03R\x14measuredUnsavedCalls\x124\n" +
 	"\x16unmeasured_saved_calls\x18\b \x01(\x03R\x14unmeasuredSavedCalls\x12F\n" +
 	"\fcost_samples\x18\n" +
-	" \x03(\v2#.outstep.v1.Ledger.CostSamplesEntryR\vcostSamples\x1a?\n" +
+	" \x03(\v2#.outstep.v1.Ledger.CostSamplesEntryR\vcostSamples\x12O\n" +
+	"\x0fendpoint_limits\x18\x0e \x03(\v2&.outstep.v1.Ledger.EndpointLimitsEntryR\x0eendpointLimits\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aV\n" +
 	"\x10CostSamplesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.CostSampleR\x05value:\x028\x01\"\xa6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.CostSampleR\x05value:\x028\x01\x1a]\n" +
+	"\x13EndpointLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.outstep.v1.EndpointLimitsR\x05value:\x028\x01\"\xc7\x02\n" +
+	"\x0eEndpointLimits\x12\x16\n" +
+	"\x06window\x18\x01 \x01(\x02R\x06window\x12:\n" +
+	"\x19saturated_latency_seconds\x18\x02 \x01(\x02R\x17saturatedLatencySeconds\x12(\n" +
+	"\x10calls_per_second\x18\x03 \x01(\x02R\x0ecallsPerSecond\x12)\n" +
+	"\x10concurrent_calls\x18\x04 \x01(\x02R\x0fconcurrentCalls\x12/\n" +
+	"\x13rejection_tolerance\x18\x05 \x01(\x02R\x12rejectionTolerance\x12#\n" +
+	"\rpause_seconds\x18\x06 \x01(\x02R\fpauseSeconds\x126\n" +
+	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xa6\x01\n" +
 	"\n" +
 	"CostSample\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12%\n" +
@@ -1121,7 +1248,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\bmax_skew\x18\n" +
 	" \x01(\x05R\amaxSkew\x12#\n" +
 	"\rmax_neighbors\x18\v \x01(\x05R\fmaxNeighbors\x12'\n" +
-	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\"\xfc\x04\n" +
+	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\"\x9d\x06\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +
@@ -1135,9 +1262,13 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x06budget\x18\n" +
 	" \x03(\v2\x1d.outstep.v1.Model.BudgetEntryR\x06budget\x12!\n" +
 	"\fhedge_budget\x18\v \x01(\x01R\vhedgeBudget\x12+\n" +
-	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x12@\n" +
+	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x12Y\n" +
+	"\x14max_usage_per_second\x18\x10 \x03(\v2(.outstep.v1.Model.MaxUsagePerSecondEntryR\x11maxUsagePerSecond\x12@\n" +
 	"\x0edispatch_order\x18\r \x01(\x0e2\x19.outstep.v1.DispatchOrderR\rdispatchOrder\x1a9\n" +
 	"\vBudgetEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +
+	"\x16MaxUsagePerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x97\x01\n" +
 	"\bRunState\x12\x15\n" +
@@ -1171,7 +1302,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1181,49 +1312,55 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*Reruns)(nil),              // 5: outstep.v1.Reruns
 	(*Reservation)(nil),         // 6: outstep.v1.Reservation
 	(*Ledger)(nil),              // 7: outstep.v1.Ledger
-	(*CostSample)(nil),          // 8: outstep.v1.CostSample
-	(*ModelChange)(nil),         // 9: outstep.v1.ModelChange
-	(*RunSpec)(nil),             // 10: outstep.v1.RunSpec
-	(*Model)(nil),               // 11: outstep.v1.Model
-	nil,                         // 12: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 13: outstep.v1.Reruns.UsageEntry
-	nil,                         // 14: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 15: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 16: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 17: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 18: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 19: outstep.v1.Model.BudgetEntry
-	(*OpenAI)(nil),              // 20: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
+	(*EndpointLimits)(nil),      // 8: outstep.v1.EndpointLimits
+	(*CostSample)(nil),          // 9: outstep.v1.CostSample
+	(*ModelChange)(nil),         // 10: outstep.v1.ModelChange
+	(*RunSpec)(nil),             // 11: outstep.v1.RunSpec
+	(*Model)(nil),               // 12: outstep.v1.Model
+	nil,                         // 13: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 14: outstep.v1.Reruns.UsageEntry
+	nil,                         // 15: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 16: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 17: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 18: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 19: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 20: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 21: outstep.v1.Model.BudgetEntry
+	nil,                         // 22: outstep.v1.Model.MaxUsagePerSecondEntry
+	(*OpenAI)(nil),              // 23: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
-	10, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
+	11, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
-	9,  // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	12, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	10, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
+	13, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	7,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	5,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	13, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	14, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	15, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	16, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	17, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	18, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	1,  // 12: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	11, // 13: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	2,  // 14: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	20, // 15: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	21, // 16: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	21, // 17: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	19, // 18: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	3,  // 19: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	6,  // 20: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	8,  // 21: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	15, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	16, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	17, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	18, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	19, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	20, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	1,  // 13: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
+	12, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	2,  // 15: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	23, // 16: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	24, // 17: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	24, // 18: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	21, // 19: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	22, // 20: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	3,  // 21: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	6,  // 22: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	9,  // 23: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	8,  // 24: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1238,7 +1375,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

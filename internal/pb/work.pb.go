@@ -389,7 +389,13 @@ type CallReport struct {
 	// With OUTCOME_CANCELED or OUTCOME_FATAL: the request was not sent, or the service refused to execute it.
 	Unbilled bool `protobuf:"varint,7,opt,name=unbilled,proto3" json:"unbilled,omitempty"`
 	// With OUTCOME_SUCCEEDED: the response has an output, or changes public or private.
-	HasContent    bool `protobuf:"varint,12,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
+	HasContent bool `protobuf:"varint,12,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
+	// With OUTCOME_SUCCEEDED: the part of the task's time that the service took.
+	LatencyMicroseconds int64 `protobuf:"varint,13,opt,name=latency_microseconds,json=latencyMicroseconds,proto3" json:"latency_microseconds,omitempty"`
+	// The status of a failed attempt's response, or 0.
+	HttpStatus int32 `protobuf:"varint,16,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	// The service's machine acknowledged no packet for several seconds.
+	IsPathLost    bool `protobuf:"varint,17,opt,name=is_path_lost,json=isPathLost,proto3" json:"is_path_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +482,27 @@ func (x *CallReport) GetUnbilled() bool {
 func (x *CallReport) GetHasContent() bool {
 	if x != nil {
 		return x.HasContent
+	}
+	return false
+}
+
+func (x *CallReport) GetLatencyMicroseconds() int64 {
+	if x != nil {
+		return x.LatencyMicroseconds
+	}
+	return 0
+}
+
+func (x *CallReport) GetHttpStatus() int32 {
+	if x != nil {
+		return x.HttpStatus
+	}
+	return 0
+}
+
+func (x *CallReport) GetIsPathLost() bool {
+	if x != nil {
+		return x.IsPathLost
 	}
 	return false
 }
@@ -742,7 +769,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
-	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xf2\x02\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xe8\x03\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -754,7 +781,12 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05usage\x18\x06 \x03(\v2!.outstep.v1.CallReport.UsageEntryR\x05usage\x12\x1a\n" +
 	"\bunbilled\x18\a \x01(\bR\bunbilled\x12\x1f\n" +
 	"\vhas_content\x18\f \x01(\bR\n" +
-	"hasContent\x1a8\n" +
+	"hasContent\x121\n" +
+	"\x14latency_microseconds\x18\r \x01(\x03R\x13latencyMicroseconds\x12\x1f\n" +
+	"\vhttp_status\x18\x10 \x01(\x05R\n" +
+	"httpStatus\x12 \n" +
+	"\fis_path_lost\x18\x11 \x01(\bR\n" +
+	"isPathLost\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
