@@ -1,5 +1,5 @@
 # CONTRIBUTING.md describes these tasks.
-.PHONY: build test race lint lint-python generate check-generated faults simulate
+.PHONY: build test race lint lint-python generate check-generated llama faults simulate
 
 SEED_COUNT ?= 100000
 
@@ -28,6 +28,9 @@ check-generated:
 	before=$$(find internal -name '*.pb.go' | sort | xargs sha256sum) && go generate ./... && \
 	test "$$before" = "$$(find internal -name '*.pb.go' | sort | xargs sha256sum)" || \
 	{ echo "the generated code differs from proto/; run make generate and commit the result" >&2; exit 1; }
+
+llama:
+	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v
 
 faults:
 	OUTSTEP_FAULTS=full go test ./test/faults -timeout 2h

@@ -108,13 +108,13 @@ func fetchURL(t *testing.T, transport http.RoundTripper, url string, header http
 	return response.StatusCode, string(content)
 }
 
-func parseJSON[Value any](t *testing.T, text string) (value Value) {
+func parseJSON[Value any](t testing.TB, text string) (value Value) {
 	t.Helper()
 	require.NoError(t, json.Unmarshal([]byte(text), &value), "%.1000s", text)
 	return value
 }
 
-func parseJSONLines[Value any](t *testing.T, text string) (values []Value) {
+func parseJSONLines[Value any](t testing.TB, text string) (values []Value) {
 	t.Helper()
 	for line := range strings.Lines(text) {
 		values = append(values, parseJSON[Value](t, line))

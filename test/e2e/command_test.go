@@ -17,14 +17,14 @@ import (
 // hangTimeout only ends a test that hangs. No test asserts a speed.
 const hangTimeout = 3 * time.Minute
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
+func waitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(hangTimeout); !isDone(); time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
 	}
 }
 
-func writeFile(t *testing.T, directory, name, content string) string {
+func writeFile(t testing.TB, directory, name, content string) string {
 	t.Helper()
 	path := filepath.Join(directory, name)
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
@@ -50,13 +50,13 @@ func (buffer *synchronizedBuffer) String() string {
 
 // process is a child in its own process group, like a shell's job. The test's end kills it.
 type process struct {
-	t              *testing.T
+	t              testing.TB
 	command        *exec.Cmd
 	stdout, stderr synchronizedBuffer
 	exited         chan struct{}
 }
 
-func startProcess(t *testing.T, command *exec.Cmd) *process {
+func startProcess(t testing.TB, command *exec.Cmd) *process {
 	t.Helper()
 	started := &process{t: t, command: command, exited: make(chan struct{})}
 	command.Stdout, command.Stderr = &started.stdout, &started.stderr
@@ -76,7 +76,7 @@ func startProcess(t *testing.T, command *exec.Cmd) *process {
 	return started
 }
 
-func newOutstepCommand(t *testing.T, arguments ...string) *exec.Cmd {
+func newOutstepCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	binary, err := os.Executable()
 	require.NoError(t, err)
 	command := exec.Command(binary, arguments...)
@@ -84,13 +84,13 @@ func newOutstepCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	return command
 }
 
-func startOutstep(t *testing.T, arguments ...string) *process {
+func startOutstep(t testing.TB, arguments ...string) *process {
 	t.Helper()
 	return startProcess(t, newOutstepCommand(t, arguments...))
 }
 
 // runOutstep requires exit status 0 and returns stdout.
-func runOutstep(t *testing.T, arguments ...string) string {
+func runOutstep(t testing.TB, arguments ...string) string {
 	t.Helper()
 	return startOutstep(t, arguments...).requireExit(0)
 }

@@ -226,7 +226,9 @@ func (endpoint *Endpoint) getSpeed(runningCount int) float64 {
 	}
 	concurrency := endpoint.scaleCount(endpoint.settings.Concurrency)
 	batchSize := min(float64(runningCount), concurrency)
-	batchSlowdown := 1 + max(0, endpoint.settings.BatchSlowdown-1)*(batchSize-1)/max(1, concurrency-1)
+	// A slowdown above the concurrency, which a change can lower, would make throughput fall as the batch grows.
+	maxSlowdown := min(max(1, endpoint.settings.BatchSlowdown), concurrency)
+	batchSlowdown := 1 + (maxSlowdown-1)*(batchSize-1)/max(1, concurrency-1)
 	return batchSize / float64(runningCount) / batchSlowdown / endpoint.condition.Slowdown
 }
 

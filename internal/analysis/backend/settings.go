@@ -1,8 +1,10 @@
 package backend
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 )
 
 // Values of Settings.Overload.
@@ -120,7 +122,22 @@ func (settings Settings) Validate() (key string, err error) {
 				field.minimum, field.maximum, field.value)
 		}
 	}
+	return settings.validateCombination()
+}
+
+// validateCombination refuses keys that contradict others, or have no effect without them.
+func (settings Settings) validateCombination() (key string, err error) {
+	limits := settings.Limits
+	hasRateLimit := limits.CallsPerSecond > 0 || limits.TokensPerSecond > 0
+	hasCapacity := hasRateLimit || limits.ConcurrentCallCount > 0 || settings.Concurrency > 0
+	changesCapacity := slices.ContainsFunc(settings.Changes, func(change Change) bool {
+		return change.CapacityFactor > 0
+	})
 	switch {
+	case limits.Burst > 0 && !hasRateLimit:
+		return "limits.burst", errors.New("needs calls_per_second or tokens_per_second")
+	case changesCapacity && !hasCapacity:
+		return "changes.capacity_factor", errors.New("needs concurrency or a limit")
 	case len(settings.Changes) > maxChangeCount:
 		return "changes", fmt.Errorf("must have at most %d entries, got %d", maxChangeCount, len(settings.Changes))
 	case settings.Overload != "" && settings.Overload != OverloadQueue && settings.Overload != OverloadShare:

@@ -32,7 +32,7 @@ func loadTown(t testing.TB, overrides ...string) (*workload.Trace, Config) {
 	require.NoError(t, err)
 	return trace, Config{
 		SlotCount: 2 * trace.AgentCount, WorkerSlotCount: 20, Model: loaded.Spec.Model, GetLatency: trace.GetLatency,
-		TimeScale: 1, RedrawShare: loaded.RedrawShare,
+		TimeScale: 1, RedrawShare: loaded.RedrawShare, Backend: loaded.Backend,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/world"
 )
@@ -117,5 +119,41 @@ func BenchmarkCall(b *testing.B) {
 			})
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
 		})
+	}
+}
+
+func TestEachEndpointAppliesItsOwnBackendModel(t *testing.T) {
+	var stubs []Client
+	for _, handler := range NewHandlers(Options{TimeScale: 0.001, Backend: backend.Settings{
+		EndpointCount: 2, Limits: backend.Limits{ConcurrentCallCount: 1, RetryAfterSeconds: 7},
+		Cache:   backend.Cache{AgentCount: 1, HitLatencyRatio: 0.5},
+		Changes: []backend.Change{{EndpointNumber: 1, Hang: true}},
+	}}) {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		stubs = append(stubs, Client{server.URL})
+	}
+	hung, healthy := stubs[0], stubs[1]
+	waitForCounters := func(stub Client, expected backend.Counters, expectedOpenCount int64) {
+		require.Eventually(t, func() bool {
+			actual, err := stub.GetStatistics(t.Context())
+			return err == nil && actual.Counters == expected && actual.OpenCount == expectedOpenCount
+		}, time.Minute, time.Millisecond)
+	}
+	// The second round is accepted only if the disconnection has freed the endpoint.
+	for round := range int64(2) {
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _, _ = postCall(ctx, hung, http.Header{}, formatBody(1, 0)) }()
+		waitForCounters(hung, backend.Counters{RejectionCount: round, HitCount: round, MissCount: 1}, 1)
+		response, err := http.Post(hung.ModelURL, "application/json", strings.NewReader(formatBody(1, 0)))
+		require.NoError(t, err)
+		response.Body.Close()
+		require.Equal(t, "429 7", fmt.Sprint(response.StatusCode, " ", response.Header.Get("Retry-After")))
+
+		text, err := postCall(ctx, healthy, http.Header{}, formatBody(1, 0))
+		require.NoError(t, err)
+		require.Contains(t, text, fmt.Sprintf(`,"usage":{"cached_tokens":%d,`, 600*round))
+		cancel()
+		waitForCounters(hung, backend.Counters{RejectionCount: round + 1, HitCount: round, MissCount: 1}, 0)
 	}
 }

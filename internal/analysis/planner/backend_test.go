@@ -1,0 +1,46 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLowerBoundAccountsForTheBackend(t *testing.T) {
+	for settings, expectedRate := range map[string]float64{
+		"{concurrency: 8}": 8,
+		"{endpoints: 2, concurrency: 8, batch_slowdown: 2}":            12 / (1 + 5.0/7), // batches of 6
+		"{limits: {calls_per_second: 8}}":                              8,
+		"{limits: {tokens_per_second: 8000}}":                          8,
+		"{limits: {concurrent_calls: 8}}":                              8,
+		"{endpoints: 2, changes: [{endpoint: 1, slowdown: 5}]}":        12,
+		"{concurrency: 8, changes: [{at_seconds: 1000, slowdown: 2}]}": 6,
+	} {
+		trace, config := loadTown(t, "model.stub.backend="+settings)
+		plan, err := BuildPlan(t.Context(), trace, Options{Config: config, SlotCounts: []int{12}})
+		require.NoError(t, err, settings)
+		forecast := plan.Forecasts[0]
+		require.InEpsilon(t, expectedRate, float64(ordinaryCallCount)/forecast.LowerBoundSeconds, 0.04, settings)
+		require.Less(t, forecast.LowerBoundSeconds, forecast.WallSeconds, settings)
+		require.InEpsilon(t, forecast.LowerBoundSeconds/forecast.WallSeconds, forecast.AttainedShare, 1e-6, settings)
+	}
+}
+
+func TestSimulatedCallsTimeOutAreRejectedAndHit(t *testing.T) {
+	hung := simulateTown(t, "model.stub.backend.changes=[{at_seconds: 10, hang: true}, {at_seconds: 100}]")
+	require.Greater(t, hung.CallCount, ordinaryCallCount)
+
+	limited := simulateTown(t, "model.stub.backend.limits={concurrent_calls: 8, retry_after_seconds: 1}")
+	require.Equal(t, ordinaryCallCount, limited.CallCount)
+	require.Positive(t, limited.RejectionCount)
+
+	cached := simulateTown(t, "model.stub.backend.cache={agents: 200, hit_latency_ratio: 0.5}")
+	require.Equal(t, ordinaryCallCount-200, cached.HitCount)
+	require.InEpsilon(t, simulateTown(t).WallSeconds/2, cached.WallSeconds, 0.05)
+}
+
+func TestSimulationReportsAPause(t *testing.T) {
+	trace, config := loadTown(t, "model.stub.backend.changes=[{hang: true}]")
+	_, err := Simulate(t.Context(), trace, config)
+	require.ErrorContains(t, err, "the simulated run pauses")
+}
