@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 
 	"github.com/go-json-experiment/json"
 
@@ -48,11 +49,18 @@ func divideFiles(limit filelimit.Limit, nodeCount, localShardCount int) (fileBud
 	}}, nil
 }
 
+// streamingPaths matches the transfers that last for as long as a slow client takes.
+var streamingPaths = regexp.MustCompile(`^/v1/runs/[^/]+/(agents|backup|map|records|snapshots/.*)$`)
+
+func isBriefRequest(request *http.Request) bool {
+	return !request.URL.Query().Has("wait") && !streamingPaths.MatchString(request.URL.Path)
+}
+
 // limitConnections refuses the HTTP connections for which the budget has no socket. It exempts the health
 // probes, which return at once, so that a supervisor does not restart a server for being busy.
 func limitConnections(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		keepAlive, err := transport.AdmitHTTPRequest(request.Context(), !request.URL.Query().Has("wait"))
+		keepAlive, err := transport.AdmitHTTPRequest(request.Context(), isBriefRequest(request))
 		if !keepAlive {
 			writer.Header().Set("Connection", "close")
 		}

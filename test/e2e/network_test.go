@@ -165,6 +165,10 @@ func TestServersRefuseReadersBeyondTheFileLimitAndKeepWorking(t *testing.T) {
 		require.Contains(t, string(body), "the limit on open files is 1024")
 		status, _ := cluster.fetchPath(index, "/healthz")
 		require.Equal(t, http.StatusOK, status)
+		for _, path := range []string{"/snapshots/0", "/records", "/backup"} {
+			status, _ = cluster.fetchPath(index, endlessRunPath+path)
+			require.Equal(t, http.StatusServiceUnavailable, status, "%s took a socket reserved for commands", path)
+		}
 	}
 	cluster.startWorker()
 	for _, proxy := range slices.Concat(cluster.proxies...) {
