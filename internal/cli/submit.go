@@ -55,7 +55,7 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 		}
 	}
 	submitted, err := cluster.SubmitRun(ctx, submission.runID, submission.Spec, submission.Agents,
-		submission.allowModelChange, listExplicitKeys(submission.flags.overrides)...)
+		submission.allowModelChange, submission.ReplacedKeys...)
 	if err == nil {
 		for _, change := range submitted.RelaxedLimits {
 			submission.command.PrintErrf("The limit %s.\n", escapeText(change))
@@ -66,16 +66,6 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 	}
 	submission.Agents = nil // may be large, and `outstep run` lasts for hours
 	return submitted, err
-}
-
-// listExplicitKeys returns the keys whose whole value an override sets. A mapping with entries is merged instead.
-func listExplicitKeys(overrides []string) (keys []string) {
-	for _, override := range overrides {
-		if key, value, _ := strings.Cut(override, "="); !strings.Contains(value, ":") {
-			keys = append(keys, key)
-		}
-	}
-	return keys
 }
 
 func (submission *submission) copyOriginAgents(ctx context.Context, cluster *client.Client) error {

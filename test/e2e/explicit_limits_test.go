@@ -23,7 +23,7 @@ func TestRunningAgainWithoutALimitDoesNotRemoveIt(t *testing.T) {
 		requireExit(2, "to remove it, pass --set model.budget.calls=null --set model.max_concurrent_calls=0")
 	require.Len(t, model.getCalls(), 5)
 
-	startRun("--set", "model.budget.calls=null", "--set", "model.max_concurrent_calls=2").
+	startRun("--set", "model.budget={calls: null}", "--set", "model.max_concurrent_calls=2").
 		requireExit(0, "model.budget.calls is removed; it was 5", "model.max_concurrent_calls is raised from 1 to 2")
 	require.Len(t, model.getCalls(), 20)
 }

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -10,13 +9,11 @@ import (
 )
 
 var (
-	// namePattern matches the keys that need no quotes.
-	namePattern = regexp.MustCompile(`^[\pL_$][^\s:=]*$`)
 	// The tags of the JSON types, except for !!null, which discards the text after it.
 	allowedTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!map", "!!seq"}
-	// The values of singleWordKeys contain no space, so " #" cannot be a part of them.
-	singleWordKeys = []string{"metric", "from.run", "model.kind", "model.url", "model.urls"}
-	promptKeys     = []string{"model.openai.prompt", "model.openai.system_prompt"}
+	// labelKeys take arbitrary text, as do promptKeys and jsonValueKeys. No other value can contain " #".
+	labelKeys  = []string{"agents.file", "model.version"}
+	promptKeys = []string{"model.openai.prompt", "model.openai.system_prompt"}
 )
 
 // ambiguityChecker refuses valid YAML in which the parser would silently drop a part of what was
@@ -24,10 +21,12 @@ var (
 type ambiguityChecker struct {
 	*source
 	isAliased map[*yaml.Node]bool
+	// isScanned has the keys for which findIndentedComment has read the lines.
+	isScanned map[string]bool
 }
 
 func checkAmbiguities(source *source) error {
-	checker := ambiguityChecker{source, map[*yaml.Node]bool{}}
+	checker := ambiguityChecker{source, map[*yaml.Node]bool{}, map[string]bool{}}
 	walkNodes(source.root, func(node *yaml.Node) { checker.isAliased[node.Alias] = true })
 	return checker.checkValue("", nil, source.root)
 }
@@ -50,11 +49,11 @@ func (checker ambiguityChecker) checkValue(key string, keyNode, node *yaml.Node)
 }
 
 func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) error {
-	linesByName := map[string]int{}
+	linesByName, isFlow := map[string]int{}, mapping.Style&yaml.FlowStyle != 0
 	for pair := range slices.Chunk(mapping.Content, 2) {
 		name, line := pair[0].Value, pair[0].Line
 		// In a block mapping, an empty value selects the default. A budget has none.
-		lacksValue := isEmptyValue(pair[1]) && (mapping.Style&yaml.FlowStyle != 0 || key == "model.budget")
+		lacksValue := isEmptyValue(pair[1]) && (isFlow || key == "model.budget")
 		switch {
 		case pair[0].Kind != yaml.ScalarNode:
 			return checker.newError(line, key, "a key must be a name, got %s; "+
@@ -64,9 +63,11 @@ func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) err
 		case lacksValue:
 			return checker.newError(line, key, "key %.64q has no value; expected KEY: VALUE, "+
 				"with no ',' in a number or in an unquoted string", name)
-		case isPlainScalar(pair[0]) && !namePattern.MatchString(name):
-			return checker.newError(line, key, "key %.64q must be a name that starts with a letter "+
-				"and has no space, ':' or '=', or else be in quotes", name)
+		case isPlainScalar(pair[0]) && name == "<<":
+			return checker.newError(line, key, "merge keys are not supported")
+		case isPlainScalar(pair[0]) && isFlow && strings.Contains(name, " "):
+			return checker.newError(line, key, "key %.64q has a space; put it in quotes, "+
+				"or remove the ',' from the value before it", name)
 		case linesByName[name] != 0:
 			return checker.newError(line, key, "duplicate key %.64q, first defined on line %d", name, linesByName[name])
 		}
@@ -81,7 +82,7 @@ func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) err
 // findDroppedText returns the text next to a value that may be meant as a part of it, and its role in YAML.
 func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.Node) (text, role string) {
 	isPrompt := slices.Contains(promptKeys, key) && keyNode != nil
-	isPhrase := node.Tag == "!!str" && !slices.Contains(singleWordKeys, key)
+	isPhrase := node.Tag == "!!str" && takesText(key)
 	switch {
 	case node.Tag == "!" || node.Style&yaml.TaggedStyle != 0 && !slices.Contains(allowedTags, node.Tag):
 		return node.Tag, "a tag"
@@ -90,7 +91,7 @@ func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.
 	case isPhrase && node.Anchor != "" && !checker.isAliased[node]:
 		return "&" + node.Anchor, "an anchor"
 	case isPrompt:
-		return cmp.Or(node.LineComment, checker.findIndentedComment(keyNode)), "a comment"
+		return cmp.Or(node.LineComment, checker.findIndentedComment(key, keyNode)), "a comment"
 	case checker.isOverride, isPhrase && !strings.HasPrefix(strings.TrimLeft(node.LineComment, "#")+" ", " "):
 		// Outside a prompt, '#' and a space is a comment by convention, but "#7" is not.
 		return node.LineComment, "a comment"
@@ -99,8 +100,22 @@ func (checker ambiguityChecker) findDroppedText(key string, keyNode, node *yaml.
 	}
 }
 
+func takesText(key string) bool {
+	for section := range jsonValueKeys {
+		if strings.HasPrefix(key+".", section+".") {
+			return true
+		}
+	}
+	return slices.Contains(labelKeys, key) || slices.Contains(promptKeys, key)
+}
+
 // findIndentedComment returns the first comment line that is indented like a continuation of the key's value.
-func (checker ambiguityChecker) findIndentedComment(keyNode *yaml.Node) string {
+// It skips a repeated key, which the schema refuses, because a scan for each occurrence would take quadratic time.
+func (checker ambiguityChecker) findIndentedComment(key string, keyNode *yaml.Node) string {
+	if checker.isScanned[key] {
+		return ""
+	}
+	checker.isScanned[key] = true
 	for _, line := range checker.lines[min(keyNode.Line, len(checker.lines)):] {
 		text := strings.TrimSpace(line)
 		if text != "" && len(line)-len(strings.TrimLeft(line, " ")) < keyNode.Column {

@@ -40,18 +40,14 @@ func joinKey(section, name string) string {
 }
 
 // decodeDocument returns the scenario file with the overrides applied.
-func decodeDocument(path string, content []byte, overrides []string) (*document, keyLocations, error) {
+func decodeDocument(path string, content []byte, overrides []*source) (*document, keyLocations, error) {
 	file, err := parseFile(path, content)
 	if err != nil {
 		return nil, nil, err
 	}
 	decoder := nodeDecoder{keyLocations{"": file.formatLocation(1)}, file, map[*yaml.Node]*source{}}
 	root := file.root
-	for _, text := range overrides {
-		override, err := parseOverride(text)
-		if err != nil {
-			return nil, nil, err
-		}
+	for _, override := range overrides {
 		walkNodes(override.root, func(node *yaml.Node) { decoder.overridesByNode[node] = override })
 		root = mergeOverride(root, override.root)
 	}

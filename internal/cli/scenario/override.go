@@ -24,7 +24,7 @@ func parseOverride(text string) (*source, error) {
 		return nil, override.newError(0, "", "expected KEY=VALUE")
 	case !utf8.ValidString(text):
 		return nil, override.newError(0, "", "the text is not valid UTF-8")
-	case isString:
+	case isString && (value != "null" || !hasAlternative(key)):
 		override.root = newStringNode(value)
 	case strings.TrimSpace(value) != "":
 		if err := override.parseText([]byte(value)); err != nil {
@@ -38,6 +38,24 @@ func parseOverride(text string) (*source, error) {
 		override.root = &yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{newStringNode(name), override.root}}
 	}
 	return override, checkAmbiguities(override)
+}
+
+// hasAlternative reports whether another key can be set only once key is removed.
+func hasAlternative(key string) bool {
+	return slices.ContainsFunc(exclusiveKeys, func(pair [2]string) bool { return slices.Contains(pair[:], key) })
+}
+
+// listReplacedKeys returns the dotted path of each value that mergeOverride takes whole from an override's mapping.
+func listReplacedKeys(prefix string, mapping *yaml.Node) (keys []string) {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		key, value := prefix+pair[0].Value, resolveAlias(pair[1])
+		if value.Kind == yaml.MappingNode && len(value.Content) > 0 {
+			keys = append(keys, listReplacedKeys(joinKey("", key)+".", value)...)
+		} else {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // splitKey returns the names in a dotted path, of which a map's key is the last and may contain dots.

@@ -63,3 +63,11 @@ func TestOverrideRefusesValuesThatYAMLWouldTruncate(t *testing.T) {
 		assert.Regexp(t, `^--set `, err)
 	}
 }
+
+func TestOverrideCanReplaceAKeyWithItsAlternative(t *testing.T) {
+	loaded, err := loadFiles(t, minimalScenario, minimalAgents, "agents.file=null", "agents.generate.count=3",
+		"model.url=null", "model.urls=[http://127.0.0.1:1, http://127.0.0.1:2]")
+	require.NoError(t, err)
+	require.Len(t, loaded.Spec.Model.Urls, 2)
+	require.Len(t, loaded.Agents, 3)
+}

@@ -29,6 +29,8 @@ type Scenario struct {
 	Backend                backend.Settings
 	// IsOverriddenByKey has the dotted path of each given value, except for sections with keys.
 	IsOverriddenByKey map[string]bool
+	// ReplacedKeys has the dotted path of each value that an override sets or removes as a whole.
+	ReplacedKeys []string
 }
 
 // Origin names the snapshot of another run that provides the initial states.
@@ -54,7 +56,16 @@ func Load(path string, overrides ...string) (*Scenario, error) {
 
 // Parse is Load for content in memory. It uses path in errors and to locate agents.file.
 func Parse(path string, content []byte, overrides ...string) (*Scenario, error) {
-	document, keys, err := decodeDocument(path, content, overrides)
+	var sources []*source
+	var replacedKeys []string
+	for _, text := range overrides {
+		override, err := parseOverride(text)
+		if err != nil {
+			return nil, err
+		}
+		sources, replacedKeys = append(sources, override), append(replacedKeys, listReplacedKeys("", override.root)...)
+	}
+	document, keys, err := decodeDocument(path, content, sources)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +80,7 @@ func Parse(path string, content []byte, overrides ...string) (*Scenario, error) 
 	if err != nil {
 		return nil, err
 	}
-	scenario.IsOverriddenByKey = keys.classifyLeafKeys()
+	scenario.IsOverriddenByKey, scenario.ReplacedKeys = keys.classifyLeafKeys(), replacedKeys
 	return scenario, nil
 }
 

@@ -37,7 +37,7 @@ model:
 `
 )
 
-var compareScenarios = cmp.Options{protocmp.Transform(), cmpopts.IgnoreFields(Scenario{}, "IsOverriddenByKey")}
+var compareScenarios = cmp.Options{protocmp.Transform(), cmpopts.IgnoreFields(Scenario{}, "IsOverriddenByKey", "ReplacedKeys")}
 
 var minimalSpec = &pb.RunSpec{Width: 200, Height: 100}
 

@@ -18,7 +18,7 @@ func TestLoadRefusesValuesThatYAMLWouldTruncate(t *testing.T) {
 		"budget: {tokens: 500,000}":          `:11: model.budget: key "000" has no value`,
 		"budget: {tokens: 1,500}":            `:11: model.budget: key "500" has no value`,
 		"budget: {tokens: 500, 000}":         `:11: model.budget: key "000" has no value`,
-		"budget: {tokens: 500,000 calls: 9}": `:11: model.budget: key "000 calls" must be a name`,
+		"budget: {tokens: 500,000 calls: 9}": `:11: model.budget: key "000 calls" has a space`,
 		"budget: {tokens:5000}":              `:11: model.budget: key "tokens:5000" has no value; put a space`,
 		"budget: {tokens=5000}":              `:11: model.budget: key "tokens=5000" has no value`,
 		"budget:\n    tokens:":               `:12: model.budget: key "tokens" has no value`,
@@ -63,6 +63,35 @@ func TestLoadAcceptsUnambiguousCommentsAndAliases(t *testing.T) {
 	require.Equal(t, map[string]float64{"gpt-4.1 tokens": 500_000, "calls": 7}, loaded.Spec.Model.Budget)
 }
 
+func TestLoadAcceptsCommentsAndKeysThatCannotBePartOfAValue(t *testing.T) {
+	for _, text := range []string{
+		"timeout: 30s #seconds", "retry_timeout: &limit 5m", "dispatch_order: auto #default",
+		"budget: {4o_tokens: 5, openai:tokens: 6}", "budget:\n    input tokens: 5",
+	} {
+		_, err := loadFiles(t, minimalScenario+"  "+text, minimalAgents)
+		assert.NoError(t, err, text)
+	}
+	loaded, err := loadFiles(t, promptScenario+"    prompt: Hi\n    extra_body: {logit_bias: {502: -9}}", openAIAgent)
+	require.NoError(t, err)
+	require.Equal(t, `{"logit_bias":{"502":-9}}`, loaded.Spec.Model.Openai.ExtraBody)
+	_, err = loadFiles(t, promptScenario+"    extra_body:\n      stop:\n        - Step #2", openAIAgent)
+	require.ErrorContains(t, err, `"#2" as a comment`)
+}
+
+// BenchmarkRefuseRepeatedPrompts took a minute when each prompt's check scanned the lines after it.
+func BenchmarkRefuseRepeatedPrompts(b *testing.B) {
+	text := "model:\n  openai: [" + strings.Repeat("{prompt: a},", 40_000) + "]" + strings.Repeat("\n", 500_000)
+	for b.Loop() {
+		_, err := Parse("scenario.yaml", []byte(text))
+		require.ErrorContains(b, err, "expected a mapping")
+	}
+}
+
+func TestLoadScansTheLinesAfterAPromptOnce(t *testing.T) {
+	_, err := Parse("scenario.yaml", []byte("model:\n  openai:\n  - prompt: a\n  - prompt: b\n      # c"))
+	require.ErrorContains(t, err, "model.openai: expected a mapping")
+}
+
 func TestLoadBoundsExpansionAndDepth(t *testing.T) {
 	longURL := "http://127.0.0.1/" + strings.Repeat("a", 500_000)
 	nestedAliases := "[&a0 []"
@@ -78,7 +107,7 @@ func TestLoadBoundsExpansionAndDepth(t *testing.T) {
 		"repeated alias":       {prefix + "[&a " + longURL + strings.Repeat(",*a", 100_000) + "]", tooLarge},
 		"nested aliases":       {prefix + nestedAliases + "]", tooLarge},
 		"cyclic alias":         {prefix + "&a [*a]", tooDeep},
-		"merge key":            {"model: &a {}\nworld: {<<: [*a, *a]}", `key "<<" must be a name`},
+		"merge key":            {"model: &a {}\nworld: {<<: [*a, *a]}", "merge keys are not supported"},
 		"flow depth":           {prefix + strings.Repeat("[", 5000) + strings.Repeat("]", 5000), tooDeep},
 		"block depth":          {strings.Repeat("- ", 5000), tooDeep},
 		"tag prefix":           {tagPrefixes, "%TAG"},

@@ -16,7 +16,8 @@ import (
 const (
 	rateKey         = "model.max_calls_per_second"
 	concurrencyKey  = "model.max_concurrent_calls"
-	budgetKeyPrefix = "model.budget."
+	budgetKey       = "model.budget"
+	budgetKeyPrefix = budgetKey + "."
 )
 
 // listLimits returns the limits that model sets, by scenario key.
@@ -50,18 +51,18 @@ func reconcileLimits(run *pb.Run, submitted *pb.Model, explicitKeys []string) (r
 	var keepFlags, removeFlags string
 	for _, key := range slices.Sorted(maps.Keys(savedLimits)) {
 		before, after := savedLimits[key], submittedLimits[key]
-		coversKey := func(named string) bool { return named == key || strings.HasPrefix(key, named+".") }
+		isBudget := strings.HasPrefix(key, budgetKeyPrefix)
 		switch {
 		case after > before:
 			relaxed = append(relaxed, key+" is raised from "+formatAmount(before)+" to "+formatAmount(after))
 		case after > 0:
-		case slices.ContainsFunc(explicitKeys, coversKey):
+		case slices.Contains(explicitKeys, key), isBudget && slices.Contains(explicitKeys, budgetKey):
 			relaxed = append(relaxed, key+" is removed; it was "+formatAmount(before))
 		case !run.IsActive():
 			setLimit(submitted, key, before)
 		default:
 			noLimit := "0"
-			if strings.HasPrefix(key, budgetKeyPrefix) {
+			if isBudget {
 				noLimit = "null"
 			}
 			keepFlags += " --set " + key + "=" + formatAmount(before)

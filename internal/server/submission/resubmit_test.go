@@ -77,3 +77,11 @@ func TestALimitIsRemovedOnlyByName(t *testing.T) {
 		require.NotContains(t, listLimits(entry.GetSpec().GetModel()), key)
 	}
 }
+
+func TestNamingOneBudgetDoesNotRemoveAnotherWithThatPrefix(t *testing.T) {
+	run := &pb.Run{State: paused, Spec: &pb.RunSpec{Model: &pb.Model{Budget: map[string]float64{"tokens.input": 5}}}}
+	_, err := reconcileLimits(run, &pb.Model{}, []string{"model.budget.tokens"})
+	require.ErrorContains(t, err, "--set model.budget.tokens.input=5")
+	_, err = reconcileLimits(run, &pb.Model{}, []string{"model.budget"})
+	require.NoError(t, err)
+}

@@ -55,9 +55,6 @@ func Submit(
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	if len(header.GetSpec().GetModel().GetUrls()) == 0 {
-		return nil, status.Error(codes.InvalidArgument, "model.url is required")
-	}
 	return (&submission{catalog, header, receive}).execute(ctx)
 }
 
