@@ -13,13 +13,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
 	"outstep/internal/storage/backupfile"
 	"outstep/internal/world"
+	"outstep/test/fixtures/referencerun"
 )
 
 var backupStepCount = flag.Int("backup-steps", 250, "the steps of 20,000 agents in BenchmarkRestoreAndBackup")
@@ -44,7 +44,7 @@ func writeTownBackup(b *testing.B, path string) (recordCount float64) {
 	header := &pb.BackupHeader{Run: run, MinStep: loaded.Spec.GetSteps()}
 	require.NoError(b, writer.WriteBlock(&pb.BackupBlock{Kind: &pb.BackupBlock_Header{Header: header}}))
 	require.NoError(b, writer.WriteBlock(&pb.BackupBlock{Kind: &pb.BackupBlock_Ids{Ids: ids}}))
-	snapshot, block := lockstep.NewSnapshot(reference, 0, loaded.Agents), &pb.BackupBlock_Records{}
+	snapshot, block := referencerun.NewSnapshot(reference, 0, loaded.Agents), &pb.BackupBlock_Records{}
 	for records := snapshot.BuildInitialRecords(); int(snapshot.Step) <= *backupStepCount; {
 		for index, record := range records {
 			record.Latency = rand.N(2 * time.Second)

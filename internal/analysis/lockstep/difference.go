@@ -57,7 +57,7 @@ func checkTransition(rules world.Rules, input *Input, record *world.Record) stri
 
 // compareResult returns the cause of a Difference, or "".
 func compareResult(previous world.Agent, result Result, record *world.Record) string {
-	expected := result.applyTo(previous)
+	expected := result.ApplyTo(previous)
 	if record.Position != expected.Position {
 		return fmt.Sprintf("saved position is (%d, %d), but the model returns (%d, %d)",
 			record.Position.X, record.Position.Y, expected.Position.X, expected.Position.Y)

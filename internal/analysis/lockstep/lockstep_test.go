@@ -12,6 +12,7 @@ import (
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
+	"outstep/test/fixtures/referencerun"
 )
 
 func TestGridMatchesPairwiseScan(t *testing.T) {
@@ -61,7 +62,7 @@ func computeHistory(t testing.TB, example string, overrides ...string) *history 
 	require.NoError(t, err)
 	config, err := stub.NewReference("demo", loaded.Spec)
 	require.NoError(t, err)
-	snapshot := lockstep.NewSnapshot(config, 0, loaded.Agents)
+	snapshot := referencerun.NewSnapshot(config, 0, loaded.Agents)
 	result := &history{config: config, steps: [][]world.Record{snapshot.BuildInitialRecords()}}
 	for _, agent := range loaded.Agents {
 		result.ids = append(result.ids, agent.ID)

@@ -38,7 +38,8 @@ type Result struct {
 	Public, Private, Output []byte
 }
 
-func (result Result) applyTo(agent world.Agent) world.Agent {
+// ApplyTo returns the agent's state after the step.
+func (result Result) ApplyTo(agent world.Agent) world.Agent {
 	agent.Position = result.Position
 	if result.Public != nil {
 		agent.Public = result.Public
@@ -87,40 +88,5 @@ func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
 	input.Request = world.Request{
 		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1,
 		Agent: snapshot.Agents[agent], Neighbors: neighbors,
-	}
-}
-
-// ComputeNext calls the model for every agent. It returns the next snapshot and
-// its records in id order, in which every value counts as changed.
-func (snapshot *Snapshot) ComputeNext(ctx context.Context) (*Snapshot, []world.Record, error) {
-	agents, records := make([]world.Agent, len(snapshot.Agents)), make([]world.Record, len(snapshot.Agents))
-	err := ForEachAgent(len(agents), snapshot.config.Concurrency, func(input *Input, agent world.AgentIndex) error {
-		snapshot.BuildInput(input, agent)
-		result, err := snapshot.config.Model(ctx, agent, &input.Request)
-		agents[agent] = result.applyTo(snapshot.Agents[agent])
-		records[agent] = newRecord(world.AgentStep{Agent: agent, Step: snapshot.Step + 1}, agents[agent])
-		records[agent].Output, records[agent].InputDigest = result.Output, input.computeDigest()
-		return err
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return NewSnapshot(snapshot.config, snapshot.Step+1, agents), records, nil
-}
-
-// BuildInitialRecords returns the records of a run that starts at the snapshot.
-func (snapshot *Snapshot) BuildInitialRecords() []world.Record {
-	records := make([]world.Record, len(snapshot.Agents))
-	for index, agent := range snapshot.Agents {
-		records[index] = newRecord(world.AgentStep{Agent: world.AgentIndex(index), Step: snapshot.Step}, agent)
-	}
-	return records
-}
-
-func newRecord(key world.AgentStep, agent world.Agent) world.Record {
-	return world.Record{
-		AgentStep: key, Position: agent.Position,
-		Public:  world.Value{Step: key.Step, Bytes: agent.Public},
-		Private: world.Value{Step: key.Step, Bytes: agent.Private},
 	}
 }

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
+	"outstep/test/fixtures/referencerun"
 )
 
 func TestGeneratedTraceEqualsTraceOfLockstepRun(t *testing.T) {
@@ -22,7 +22,7 @@ func TestGeneratedTraceEqualsTraceOfLockstepRun(t *testing.T) {
 	require.NoError(t, err)
 
 	recorder := workload.NewRecorder(config.Rules, 0, len(loaded.Agents))
-	snapshot := lockstep.NewSnapshot(config, 0, loaded.Agents)
+	snapshot := referencerun.NewSnapshot(config, 0, loaded.Agents)
 	records := snapshot.BuildInitialRecords()
 	previous := records
 	for _, frame := range generated.Frames {

@@ -18,6 +18,7 @@ import (
 	"outstep/internal/cli/scenario"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
+	"outstep/test/fixtures/referencerun"
 )
 
 // memoryTarget runs the scenario in lockstep on submission, and sends each call of agent 0 twice.
@@ -39,7 +40,7 @@ func (target *memoryTarget) SubmitRun(ctx context.Context) error {
 		}
 		return reference.Model(ctx, agent, request)
 	}
-	snapshot := lockstep.NewSnapshot(config, 0, target.loaded.Agents)
+	snapshot := referencerun.NewSnapshot(config, 0, target.loaded.Agents)
 	target.records = snapshot.BuildInitialRecords()
 	for err == nil && snapshot.Step < world.Step(target.loaded.Spec.Steps) {
 		var records []world.Record

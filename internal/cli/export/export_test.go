@@ -15,10 +15,10 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
+	"outstep/test/fixtures/referencerun"
 )
 
 type writerConstructor = func(io.Writer, []string, []*Field) Writer
@@ -150,7 +150,7 @@ func BenchmarkWriteRecord(b *testing.B) {
 		ids = append(ids, agent.ID)
 	}
 	var records, stepRecords []world.Record
-	for snapshot := lockstep.NewSnapshot(config, 0, loaded.Agents); snapshot.Step < 25; {
+	for snapshot := referencerun.NewSnapshot(config, 0, loaded.Agents); snapshot.Step < 25; {
 		snapshot, stepRecords, err = snapshot.ComputeNext(b.Context())
 		require.NoError(b, err)
 		records = append(records, stepRecords...)

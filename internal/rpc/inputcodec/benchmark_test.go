@@ -14,6 +14,7 @@ import (
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
+	"outstep/test/fixtures/referencerun"
 )
 
 type worldStep struct {
@@ -31,7 +32,7 @@ func simulateExample(b *testing.B, name string, firstStep world.Step, stepCount 
 	for _, agent := range loaded.Agents {
 		ids, publics = append(ids, agent.ID), append(publics, &world.Value{Bytes: agent.Public})
 	}
-	for snapshot := lockstep.NewSnapshot(config, 0, loaded.Agents); len(steps) < stepCount; {
+	for snapshot := referencerun.NewSnapshot(config, 0, loaded.Agents); len(steps) < stepCount; {
 		snapshot, _, err = snapshot.ComputeNext(b.Context())
 		require.NoError(b, err)
 		states, positions := make([]world.State, len(ids)), make([]world.Position, len(ids))
