@@ -30,7 +30,9 @@ func (restorer *slowRestorer) RoundTrip(request *http.Request) (*http.Response, 
 		if time.Sleep(time.Second); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		_ = httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
+		if request.Header.Get("Prefer") == "processing" {
+			_ = httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
+		}
 	}
 	if len(restorer.restoreIDs) <= restorer.failureCount {
 		return nil, syscall.EPIPE

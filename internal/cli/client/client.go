@@ -141,6 +141,7 @@ func (client *Client) sendAttempt(
 	if err != nil {
 		return permanentError{err}
 	}
+	httpRequest.Header.Set("Prefer", "processing") // asks for the interim responses
 	if client.authorization != "" {
 		httpRequest.Header.Set("Authorization", client.authorization)
 	}

@@ -15,9 +15,6 @@ import (
 	"outstep/internal/storage/backupfile"
 )
 
-// interimInterval separates the interim responses of a restore. It is below a client's silence timeout.
-const interimInterval = time.Second
-
 func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
 	return handler.writeStream(writer, request, "application/octet-stream", func(output io.Writer) error {
 		return backup.WriteRun(request.Context(), handler.Cluster, run, output)
@@ -42,7 +39,7 @@ func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.R
 		if err != nil {
 			return err
 		}
-		return runWithInterimResponses(writer, func() (err error) {
+		return runWithInterimResponses(writer, request, func() (err error) {
 			response, err = forwardBackup(request.Context(), coordinator, first, file)
 			return err
 		})
@@ -72,21 +69,6 @@ func forwardBackup(
 		return nil, err
 	}
 	return stream.CloseAndRecv()
-}
-
-// runWithInterimResponses sends "102 Processing" while work runs. A client cannot take the flow of its request body as
-// a sign of life: a compressed body that fits in the network's buffers may expand to minutes of work.
-func runWithInterimResponses(writer http.ResponseWriter, work func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- work() }()
-	for ticks := time.Tick(interimInterval); ; {
-		select {
-		case err := <-result:
-			return err
-		case <-ticks:
-			writer.WriteHeader(http.StatusProcessing)
-		}
-	}
 }
 
 // deadlineReader fails when the client stops sending a request body.

@@ -103,8 +103,8 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	return handler.runWithWait(request, func(wait time.Duration) error {
-		record, err := handler.Cluster.GetRecord(request.Context(), run, world.AgentStep{Agent: agent, Step: step},
-			wait)
+		key := world.AgentStep{Agent: agent, Step: step}
+		record, err := handler.Cluster.GetRecord(request.Context(), run, key, wait)
 		if status.Code(err) == codes.FailedPrecondition {
 			return newError(api.CodeNotSavedYet, "step %d of agent %q is not saved yet", step, id)
 		}
@@ -158,8 +158,8 @@ func (handler *handler) streamRecords(
 	}
 	return handler.writeStream(writer, request, contentType, func(output io.Writer) error {
 		var buffer []byte
-		err := handler.Cluster.ScanRecords(request.Context(), run, firstStep,
-			lastStep, func(record *world.Record, encoded []byte) error {
+		err := handler.Cluster.ScanRecords(request.Context(), run, firstStep, lastStep,
+			func(record *world.Record, encoded []byte) error {
 				buffer = appendRecord(buffer[:0], record, encoded)
 				_, err := output.Write(buffer)
 				return err

@@ -131,8 +131,8 @@ type deadlineWriter struct {
 func (output *deadlineWriter) Write(data []byte) (int, error) {
 	output.hasWritten = true
 	for chunk := range slices.Chunk(data, streamBufferBytes) {
-		_ = http.NewResponseController(output.writer).SetWriteDeadline(
-			time.Now().Add(stallTimeout)) // Write reports a closed connection
+		// Write reports a closed connection.
+		_ = http.NewResponseController(output.writer).SetWriteDeadline(time.Now().Add(stallTimeout))
 		if _, err := output.writer.Write(chunk); err != nil {
 			return 0, err
 		}
@@ -147,8 +147,8 @@ type limiter struct {
 }
 
 func newLimiter(kind string, maxCount int64) *limiter {
-	return &limiter{semaphore.NewWeighted(maxCount), newError(api.CodeUnavailable,
-		"this server is at its limit of %d %s", maxCount, kind)}
+	refusal := newError(api.CodeUnavailable, "this server is at its limit of %d %s", maxCount, kind)
+	return &limiter{semaphore.NewWeighted(maxCount), refusal}
 }
 
 func (limiter *limiter) runLimited(request *http.Request, run func() error) error {

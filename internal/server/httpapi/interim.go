@@ -1,0 +1,29 @@
+package httpapi
+
+import (
+	"net/http"
+	"time"
+)
+
+// interimInterval separates interim responses. It is below a client's silence timeout.
+const interimInterval = time.Second
+
+// runWithInterimResponses sends "102 Processing" while work runs. A client cannot take the flow of its request body as
+// a sign of life: a compressed body that fits in the network's buffers may expand to minutes of work.
+//
+// The client must ask for them, because HTTP/1.0 proxies and Python's http.client take status 102 as final.
+func runWithInterimResponses(writer http.ResponseWriter, request *http.Request, work func() error) error {
+	if request.Header.Get("Prefer") != "processing" || !request.ProtoAtLeast(1, 1) {
+		return work()
+	}
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	for ticks := time.Tick(interimInterval); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-ticks:
+			writer.WriteHeader(http.StatusProcessing)
+		}
+	}
+}
