@@ -113,9 +113,11 @@ func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, cal
 	allowPlaintext, _ := check.command.Flags().GetBool("allow-plaintext")
 	modelCaller, err := model.NewCaller(spec, model.Options{AllowPlaintext: allowPlaintext})
 	if err != nil {
-		return err
+		return newInputError("--rerun calls the model itself, so it needs a worker's environment and flags: %w", err)
 	}
-	rerunID, reservation, err := run.ReserveRerun(ctx, run.RunReference, callCount, callCount*rerun.MaxAttemptCount)
+	// An interrupted request could leave a reservation that nobody settles.
+	rerunID, reservation, err := run.ReserveRerun(
+		getAbortContext(ctx), run.RunReference, callCount, callCount*rerun.MaxAttemptCount)
 	if err != nil {
 		return err
 	}

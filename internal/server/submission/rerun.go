@@ -53,6 +53,10 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 	reservation := &pb.Reservation{Allowances: map[string]float64{}, MeanCosts: map[string]float64{}}
 	for _, name := range slices.Sorted(maps.Keys(model.GetBudget())) {
 		spending := entry.ComputeSpending(name, progress)
+		if !spending.IsReported {
+			return status.Errorf(codes.FailedPrecondition,
+				"no response has reported %q, so its budget cannot limit the rerun; correct or remove it", name)
+		}
 		remaining, meanCost := max(0, spending.Limit-spending.EstimateTotal()), spending.GetMeanCost()
 		if remaining == 0 || remaining < meanCost*float64(request.GetCallCount()) {
 			return status.Errorf(codes.FailedPrecondition,
@@ -60,10 +64,12 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 					"select fewer with --sample or --steps, or submit a higher budget",
 				request.GetCallCount(), name, math.Floor(remaining/max(meanCost, math.SmallestNonzeroFloat64)))
 		}
-		if meanCost > 0 {
-			remaining = min(remaining, meanCost*float64(request.GetMaxCallCount()))
+		// The selected steps, and above all the calls in flight, may be the paid ones among many free steps.
+		paidCost := spending.GetUnknownCost()
+		if paidCost > 0 {
+			remaining = min(remaining, paidCost*float64(request.GetMaxCallCount()))
 		}
-		reservation.Allowances[name], reservation.MeanCosts[name] = remaining, meanCost
+		reservation.Allowances[name], reservation.MeanCosts[name] = remaining, paidCost
 	}
 	prepareReruns(entry).Reservations[request.GetRerunId()] = reservation
 	return nil

@@ -48,3 +48,21 @@ func TestARerunCountsAgainstTheBudgetsFromItsReservation(t *testing.T) {
 	_, err = reserveCalls(2, 1)
 	require.ErrorContains(t, err, "pause it first")
 }
+
+func TestARerunIsRefusedUnderABudgetThatNoResponseReports(t *testing.T) {
+	entry, progress := newOriginalRun(completed, 1), &pb.Progress{SavedSteps: 10, Usage: map[string]float64{"tokens": 5}}
+	entry.Spec.Model.Budget = map[string]float64{"total_tokens": 50}
+	err := addReservation(entry, progress, &pb.ReserveRerunRequest{CallCount: 10, MaxCallCount: 10})
+	require.ErrorContains(t, err, `no response has reported "total_tokens"`)
+}
+
+func TestARerunOfMostlyFreeStepsReservesForPaidOnes(t *testing.T) {
+	entry := newOriginalRun(completed, 1)
+	entry.Spec.Model.Budget = map[string]float64{"tokens": 1e6}
+	entry.Ledger = &pb.Ledger{CostSamples: map[string]*pb.CostSample{"tokens": {Total: 1000, ResponseCount: 10}}}
+	progress := &pb.Progress{SavedSteps: 1000, Usage: map[string]float64{"tokens": 1000}}
+	require.NoError(t, addReservation(entry, progress, &pb.ReserveRerunRequest{CallCount: 5, MaxCallCount: 30}))
+	reservation := entry.GetReruns().GetReservations()[0]
+	require.Equal(t, map[string]float64{"tokens": 100}, reservation.GetMeanCosts())
+	require.Equal(t, map[string]float64{"tokens": 3000}, reservation.GetAllowances())
+}
