@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -65,11 +63,7 @@ func resolveBackupPath(path string) (string, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() || path == "" || path == "-" {
 		return "", newInputError("--output: %q is not a regular file", path)
 	}
-	if _, err := os.Stat(filepath.Dir(path)); err != nil {
-		return "", newInputError("--output: %w", err)
-	}
-	target, _ := filepath.EvalSymlinks(path) // empty for a new file
-	return cmp.Or(target, path), nil
+	return resolveOutputPath(path)
 }
 
 func describeBackup(header *pb.BackupHeader) string {

@@ -123,11 +123,20 @@ func writeOutputFile(path string, write func(io.Writer) error) error {
 		}
 		return cmp.Or(write(file), file.Close())
 	}
-	if _, err := os.Stat(filepath.Dir(path)); err != nil {
-		return newInputError("--output: %w", err)
+	target, err := resolveOutputPath(path)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(target, func(file *os.File) error { return write(file) })
+}
+
+// resolveOutputPath follows symbolic links, and requires an existing directory.
+func resolveOutputPath(path string) (string, error) {
+	if _, err := os.Stat(filepath.Dir(path) + "/"); err != nil {
+		return "", newInputError("--output: %w", err)
 	}
 	target, _ := filepath.EvalSymlinks(path) // empty for a new file
-	return atomicfile.Write(cmp.Or(target, path), func(file *os.File) error { return write(file) })
+	return cmp.Or(target, path), nil
 }
 
 // stepRange is inclusive. A bound of lastCompleteStep stands for the run's lowest clock.

@@ -135,8 +135,8 @@ func (cluster *Cluster) startServers() error {
 		name := fmt.Sprint("server-", index+1)
 		server := cluster.newProcess(name, group, slices.Concat([]string{
 			"server", "--id", strconv.Itoa(index + 1), "--data-dir", filepath.Join(cluster.directory.path, name),
-			"--listen", endpoint.listenAddress, "--peers", strings.Join(peers, ","), "--shards",
-			strconv.Itoa(layout.ShardCount),
+			"--listen", endpoint.listenAddress, "--peers", strings.Join(peers, ","),
+			"--shards", strconv.Itoa(layout.ShardCount),
 		}, cluster.config.SecurityFlags))
 		server.Address = endpoint.dialAddress
 		// The directory stays locked until its last server has exited, even if this process is killed.
@@ -253,8 +253,8 @@ func (cluster *Cluster) StopWorkers(ctx context.Context) {
 func (cluster *Cluster) Stop(ctx context.Context) {
 	cluster.StopWorkers(ctx)
 	cluster.directory.withdrawServers(ctx, func() {
-		slog.Info("waiting for another outstep command that is reading the data directory", "directory",
-			cluster.directory.path)
+		slog.Info("waiting for another outstep command that is reading the data directory",
+			"directory", cluster.directory.path)
 	})
 	stopProcesses(ctx, slices.Concat(cluster.Servers, cluster.Stubs))
 	cluster.ports.release()

@@ -91,8 +91,7 @@ func waitForDirectory(ctx context.Context, path string) (*directory, error) {
 	lock, err := waitForLock(ctx, filepath.Join(path, ownerLockName))
 	if errors.Is(err, errLocked) {
 		err = fmt.Errorf("data directory %s is in use by another outstep command, such as run or dashboard; "+
-			"stop that command or choose another --data-dir",
-			path)
+			"stop that command or choose another --data-dir", path)
 	}
 	return &directory{path: path, ownerLock: lock}, err
 }
