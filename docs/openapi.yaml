@@ -61,7 +61,7 @@ paths:
   /v1/runs/{run}/rewind:
     post:
       summary: Return an inconsistent run to a step on which its shards agree
-      description: The run stays paused. Until it answers, the server sends "102 Processing" every second.
+      description: The run stays paused. If the Prefer header is "processing", the server sends status 102 every second until it answers.
       parameters:
         - *run
         - *uid
@@ -88,7 +88,7 @@ paths:
         default: *error
     put:
       summary: Create a run from a backup of a run with the same id
-      description: Until it answers, the server sends "102 Processing" every second.
+      description: If the Prefer header is "processing", the server sends status 102 every second until it answers.
       parameters:
         - *run
         - name: restore_id

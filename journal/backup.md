@@ -64,5 +64,6 @@ this bound, but needs a second replication path.
 The client ends a request after 5 s of silence, and took written bytes as a sign of life. A well-compressed file fits in the socket
 buffers while the servers still have minutes of work. Sending status 200 early would lose the error codes, so the server sends
 `102 Processing` every second. A random `restore_id` in the catalog lets a repeated request tell its own run from one that existed.
+At first every client got these responses. Python's `urllib` then failed with `HTTP Error 102`, so they now need `Prefer: processing`.
 
 By hand, a restore survived a frozen coordinator (10 s in all), and a backup the `kill -9` of its server.

@@ -29,3 +29,12 @@ its length plus 1, and stops at 1 MiB or 64 levels. The 800 KB file is refused i
 `%TAG` expands too, inside the parser, which copies the prefix into each node that uses it. It is refused before parsing.
 Twenty-one other inputs of up to 1 MiB (comments, keys, nesting, digits, blank lines) each took the parser at most 2.3 s on that
 machine. The slowest had 500,000 keys.
+
+## Corrections
+
+The first checks were too wide. They treated every string as free text apart from a list of exceptions, and every unquoted key as an
+identifier, so they refused `timeout: 30s #seconds` and `budget: {4o_tokens: 5}`, which the first release read correctly. They now list
+the free-text keys, and refuse a key only for a space inside `{...}`.
+
+The search for a comment below a prompt also undid the linear bound: 40,000 prompts in a list, followed by 500,000 blank lines, took 74 s
+to refuse. It now runs once for each key, and that file takes 0.2 s. Both times are from a loaded machine.
