@@ -52,3 +52,5 @@ Only the last was built. The others failed on paper, each with a counterexample.
   steps are what the check then finds.
 - A shard that is restored twice under one coordinator, first to a state with every step that the coordinator had seen and then to a
   later state of the abandoned branch, is caught only if its clocks give it away.
+- A completed run is checked when a coordinator starts, and by `resume` and `rewind`. A rollback that the coordinator outlives goes
+  unnoticed until then. A canceled run is never checked.

@@ -42,4 +42,45 @@ Half of the faults are now aimed at a random message of a provoked election. The
 
 The filler entries were first `DropRun` commands for unknown runs. When the store began to reclaim a dropped run's files in a
 goroutine that flushes, a crash no longer lost the same writes every time. The test that runs each seed twice failed at once. The
-filler is now a roster, so deleting a run is outside the simulation.
+simulation now waits for that goroutine, through `Store.ReclaimDisk`, after each drop or rewind.
+
+## Running the real coordinator
+
+The first simulation had its own coordinator, which polled the stores, and its own workers. It now drives `coordinator.Core` and
+`calltable.Table` over simulated streams. Sixty seeds took 7.0 CPU seconds before and take 11.3 now, on one core of a loaded machine.
+
+- **Feeds.** `Store.FollowRun` blocks. It runs as an `iter.Pull` coroutine that is resumed only when the run's progress has changed, so it
+  never waits. Submissions and the shard service use goroutines, so their steps are imitated.
+- **One shard's rollback.** Six servers would double the cost. Instead, each replica has its own file system and can restart alone.
+- **Leases.** The check for repeated calls must not ask the core which workers it gave up, or a core that gives up early would pass. The
+  driver derives that from when streams open and close.
+- **One limit is avoided, not checked.** Once a shard is reopened after a rollback, older snapshots are discarded; see history-integrity.md.
+
+Most findings came from reading the code while designing the checks, and were then reproduced.
+
+| Finding | Reproduced by | Fix |
+| --- | --- | --- |
+| After a connection reset, a worker did not announce acknowledged records. If their feed lagged, the steps were called again. | 5 of 600 seeds | Requeue a lost call only once the feed has caught up with a linearizable read. |
+| A closed session passed every barrier, so a call started after the pause was saved. | 4 of 600 seeds | Barriers wait for workers in the roster, not for sessions. |
+| A cancel for an ended session reached the next, which had adopted the call. | 3 of 600 seeds | Drop it. |
+| After a rollback of shard 0, the refund of a call that the ledger never counted made the count 1 too low. | 2 of 9,000 seeds | Count the unreported calls of a worker without an account. |
+| A shard lost only steps that it had acknowledged but its feed had not delivered. It was reopened, and the run stalled forever. | A scripted scenario | Recheck results that stay unsaved. |
+| A delayed announcement ended the wait for its worker. Lineages read at different times refused an intact run. A refusal skipped the barrier. A rewind that a cancel interrupted reported success. | Tests of the core | 74658c5 |
+
+For the stall, restarting the core or ending the workers' sessions after each election would also work. Both were rejected on paper: they
+make every election cost a load or a reconnection.
+
+Thirteen more planted bugs show that the new checks fire. These are the violations in one default test run:
+
+| Deleted safeguard | Violation | Count |
+| --- | --- | --- |
+| Roster wait | Repeated call | 139 |
+| Recheck | Wrong input | 61 |
+| Lineage check | Continued from an inconsistent cut | 11 |
+| Cut check | The same | 9 |
+| Pause barrier | Late call | 6 |
+| Wait for a current feed before a requeue | Repeated call | 1 |
+
+Without the reservation, the first call is underreported. Without the catch-up wait, the core panics on agents that it has not seen.
+Without the seal, a store saves a record that the oracle's model of the fence refuses. Two of the older replacements had stopped matching the
+source unnoticed, so the default test run now checks that each applies.

@@ -61,7 +61,8 @@ func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 func (s *Simulation) checkCallCount(entry *pb.Run, reportedCount int64) {
 	billedCount := s.history[0].billedCounts[world.RunUID(entry.Uid)]
 	if reportedCount < billedCount {
-		fail("underreported calls: run %d reports %d, but the model has billed %d", entry.Uid, reportedCount, billedCount)
+		fail("underreported calls: run %d reports %d, but the model has billed %d",
+			entry.Uid, reportedCount, billedCount)
 	}
 	if budget := entry.Spec.Model.Budget[pb.CallsUsage]; budget > 0 && float64(billedCount) > budget {
 		fail("exceeded budget: run %d allows %v calls, but the model has billed %d", entry.Uid, budget, billedCount)
@@ -73,7 +74,8 @@ func (c *coordinatorDriver) checkActivity() {
 	for _, t := range c.towns {
 		if entry := c.history[0].catalog[t.uid]; entry.GetLedger().GetVersion() > 0 && entry.IsActive() {
 			request := &pb.GetActivityRequest{RunUid: entry.Uid, MaxBlockingSteps: 3}
-			if activity := c.core.GetActivity(c.now-c.startTime, request); activity.LedgerVersion >= entry.Ledger.Version {
+			activity := c.core.GetActivity(c.now-c.startTime, request)
+			if activity.LedgerVersion >= entry.Ledger.Version {
 				c.checkCallCount(entry, activity.CallCount)
 			}
 		}

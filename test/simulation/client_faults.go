@@ -103,7 +103,8 @@ func (s *Simulation) pauseAndResume(*server) bool {
 	isSent := s.sendUserRequest(name, pb.RunState_RUN_STATE_PAUSED)
 	for s.drawBool(0.6) {
 		s.runFor(s.drawLogDuration(10*time.Microsecond, 100*time.Millisecond))
-		s.sendUserRequest(name, drawElement(s, []pb.RunState{pb.RunState_RUN_STATE_PAUSED, pb.RunState_RUN_STATE_RUNNING}))
+		state := drawElement(s, []pb.RunState{pb.RunState_RUN_STATE_PAUSED, pb.RunState_RUN_STATE_RUNNING})
+		s.sendUserRequest(name, state)
 	}
 	return isSent
 }

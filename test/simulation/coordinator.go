@@ -229,16 +229,15 @@ func (c *coordinatorDriver) followShard(operation coordinator.Operation, onEnd f
 	client := c.dial(leader.process)
 	client.onFailure = func() { onEnd(errUnavailable) }
 	client.watchSilence(feedTimeout, client.abort)
-	client.send(func() {
-		leader.serveFollow(client.peer, operation.Run, operation.FirstStep, func(message *pb.FollowResponse, err error) {
-			if err != nil {
-				onEnd(err)
-				return
-			}
-			steps := must(coordinator.DecodeSteps(message.Records))
-			c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: message.Progress})
-		})
-	})
+	onMessage := func(message *pb.FollowResponse, err error) {
+		if err != nil {
+			onEnd(err)
+			return
+		}
+		steps := must(coordinator.DecodeSteps(message.Records))
+		c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: message.Progress})
+	}
+	client.send(func() { leader.serveFollow(client.peer, operation.Run, operation.FirstStep, onMessage) })
 	return client.close
 }
 

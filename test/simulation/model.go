@@ -36,7 +36,8 @@ func (s *Simulation) drawRecord(t *task) *world.Record {
 	value := world.Value{Step: t.Step, Bytes: strconv.AppendUint(nil, s.random.Uint64(), 10)}
 	record := &world.Record{
 		AgentStep: t.AgentStep, Position: previous.Position, Output: value.Bytes, InputDigest: t.requestDigest,
-		Public: world.Value{Step: t.State.Public.Step, Bytes: previous.Public}, Private: world.Value{Step: t.Private.Step},
+		Public:  world.Value{Step: t.State.Public.Step, Bytes: previous.Public},
+		Private: world.Value{Step: t.Private.Step},
 	}
 	drawOffset := func() int32 { return int32(s.random.Int64N(2*rules.MaxSpeed+1) - rules.MaxSpeed) }
 	moved := world.Position{X: previous.Position.X + drawOffset(), Y: previous.Position.Y + drawOffset()}

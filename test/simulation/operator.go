@@ -156,7 +156,8 @@ func (c *coordinatorDriver) submitRun(t *town, onDone func(coordinator.Reply)) {
 	var proposals []coordinator.Operation
 	for shard := range c.shardCount {
 		for _, command := range t.buildStagingCommands(shard, c.shardCount) {
-			proposals = append(proposals, coordinator.Operation{Kind: coordinator.Propose, Shard: shard, Command: command})
+			proposal := coordinator.Operation{Kind: coordinator.Propose, Shard: shard, Command: command}
+			proposals = append(proposals, proposal)
 		}
 	}
 	putEntry(pb.RunState_RUN_STATE_STAGING, func() {

@@ -151,7 +151,8 @@ func (s *Simulation) checkFinalState(t *town) {
 			return nil
 		}))
 		if !bytes.Equal(stored, expected[r.shard]) {
-			fail("changed record: node %d does not store the first writes of run %d in shard %d", r.node, t.uid, r.shard)
+			fail("changed record: node %d does not store the first writes of run %d in shard %d",
+				r.node, t.uid, r.shard)
 		}
 	}
 }

@@ -89,7 +89,8 @@ func (s *Simulation) restoreShard(source *snapshot, shard int, isCopy bool) (las
 
 func (s *Simulation) restoreHistory(source *snapshot, shard int) {
 	restored := source.history[shard].clone()
-	s.logger.Info("rollback", "shard", shard, "from", s.history[shard].getAppliedIndex(), "to", restored.getAppliedIndex())
+	s.logger.Info("rollback", "shard", shard,
+		"from", s.history[shard].getAppliedIndex(), "to", restored.getAppliedIndex())
 	for _, t := range s.towns {
 		s.observeLoss(shard, t.uid, s.history[shard].runs[t.uid], restored.runs[t.uid])
 	}

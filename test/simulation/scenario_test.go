@@ -44,8 +44,12 @@ func TestCommitsResumeWithinTimeout(t *testing.T) {
 		inject  func(s *Simulation, leader, follower, other *server)
 		timeout time.Duration
 	}{
-		"leader crashes":   {func(s *Simulation, leader, _, _ *server) { s.crashServer(leader, true) }, 200 * time.Millisecond},
-		"leader is silent": {func(s *Simulation, leader, _, _ *server) { s.crashServer(leader, false) }, 1300 * time.Millisecond},
+		"leader crashes": {func(s *Simulation, leader, _, _ *server) {
+			s.crashServer(leader, true)
+		}, 200 * time.Millisecond},
+		"leader is silent": {func(s *Simulation, leader, _, _ *server) {
+			s.crashServer(leader, false)
+		}, 1300 * time.Millisecond},
 		"leader sends but cannot receive": {func(s *Simulation, leader, follower, other *server) {
 			s.isCut[follower.id][leader.id], s.isCut[other.id][leader.id] = true, true
 		}, 1500 * time.Millisecond},
@@ -59,7 +63,9 @@ func TestCommitsResumeWithinTimeout(t *testing.T) {
 			s.drainServer(leader)
 			s.crashServer(leader, true)
 		}, 20 * time.Millisecond},
-		"follower has a slow disk": {func(_ *Simulation, _, follower, _ *server) { follower.diskDelay = time.Second }, 20 * time.Millisecond},
+		"follower has a slow disk": {func(_ *Simulation, _, follower, _ *server) {
+			follower.diskDelay = time.Second
+		}, 20 * time.Millisecond},
 		"leader has had a slow disk for 2 s": {func(s *Simulation, leader, _, _ *server) {
 			leader.diskDelay = time.Second
 			s.runFor(2 * time.Second)
@@ -132,7 +138,7 @@ func TestUndetectedRollbackStopsTheShardWhenHistoriesMeet(t *testing.T) {
 			s.startServer(follower)
 			s.startServer(other)
 			s.runUntil(time.Minute, func() bool {
-				return !slices.ContainsFunc(s.listReplicas(), func(replica *replica) bool { return !replica.status.IsReady })
+				return !slices.ContainsFunc(s.listReplicas(), func(r *replica) bool { return !r.status.IsReady })
 			})
 		})
 		if isOracleReset {
@@ -185,7 +191,8 @@ func TestReplicationResumesAfterTheAcknowledgmentOfACheckpointIsLost(t *testing.
 		s.backgroundWriteRate = 0
 		s.wipeOne(follower)
 		s.isDropped = func(message *pb.ReplicaMessage) bool {
-			return message.From == follower.id && message.Raft.GetType() == int32(raftpb.MsgAppResp) && !message.Raft.Reject
+			return message.From == follower.id && message.Raft.GetType() == int32(raftpb.MsgAppResp) &&
+				!message.Raft.Reject
 		}
 		s.runFor(10 * time.Second)
 		require.Positive(t, s.counts["installed checkpoint"])
@@ -203,7 +210,8 @@ func TestReadsDoNotMultiplyAppendsToAStalledFollower(t *testing.T) {
 		s.startServer(follower)
 		s.runFor(500 * time.Millisecond)
 		s.isDropped = func(message *pb.ReplicaMessage) bool {
-			if message.To == follower.id && message.Raft.GetType() == int32(raftpb.MsgApp) && len(message.Raft.GetEntryData()) > 0 {
+			if message.To == follower.id && message.Raft.GetType() == int32(raftpb.MsgApp) &&
+				len(message.Raft.GetEntryData()) > 0 {
 				appendCount++
 			}
 			return false

@@ -25,7 +25,9 @@ type event struct {
 
 func (s *scheduler) schedule(delay time.Duration, run func()) {
 	at := s.now + delay
-	index, _ := slices.BinarySearchFunc(s.events, at, func(e event, at time.Duration) int { return cmp.Compare(at, e.at) })
+	index, _ := slices.BinarySearchFunc(s.events, at, func(e event, at time.Duration) int {
+		return cmp.Compare(at, e.at)
+	})
 	s.events = slices.Insert(s.events, index, event{at: at, run: run})
 }
 

@@ -37,7 +37,8 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	if !run.isPaused {
 		activity.Stalled = durationpb.New(now - run.lastSaveTime)
 	}
-	for _, step := range run.schedule.ListBlockingSteps(now, min(maxBlockingSteps, int(request.GetMaxBlockingSteps()))) {
+	stepLimit := min(maxBlockingSteps, int(request.GetMaxBlockingSteps()))
+	for _, step := range run.schedule.ListBlockingSteps(now, stepLimit) {
 		activity.BlockingSteps = append(activity.BlockingSteps, run.convertStepStatus(step))
 	}
 	return activity

@@ -46,7 +46,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	return &fixture{T: t, entry: &pb.Run{Uid: runUID, Name: "demo", State: pb.RunState_RUN_STATE_RUNNING, Spec: &pb.RunSpec{
+	return &fixture{T: t, entry: &pb.Run{Uid: runUID, Name: "demo", State: running, Spec: &pb.RunSpec{
 		Steps: lastStep, AgentCount: 2, Width: 4, Height: 4, Radius: 4, MaxSkew: world.MaxSkew, Model: &pb.Model{},
 	}}}
 }

@@ -70,7 +70,8 @@ func (core *Core) auditCompletedRun(uid world.RunUID, onDone func()) {
 		spec := entry.GetSpec()
 		isIntact := CheckLineages(spec, shards) == nil && pb.SumProgress(shards).GetMinStep() == spec.GetSteps()
 		if !isIntact && core.catalog.Get(uid).GetState() == pb.RunState_RUN_STATE_COMPLETED {
-			core.savePause(uid, "the run had completed, but a shard has lost steps; resume it to compute them again", nil)
+			const reason = "the run had completed, but a shard has lost steps; resume it to compute them again"
+			core.savePause(uid, reason, nil)
 			core.activateRun(core.catalog.Get(uid))
 		}
 		onDone()
@@ -118,10 +119,11 @@ func (core *Core) rewindRun(run *activeRun, reply Reply) {
 	}
 	core.proposeToAllShards(load, buildCommand, func() { core.startLoad(run) })
 	core.afterLoad(run.uid, func() {
-		if run.load.phase == phaseInconsistent {
+		switch run.load.phase {
+		case phaseInconsistent:
 			reply.Err = catalog.NewRefusal(catalog.WrongState, "a shard changed during the rewind: %s",
 				run.load.inconsistency.formatReason(run.description))
-		} else if run.load.phase == phaseEnded {
+		case phaseEnded:
 			reply.Err = catalog.NewRefusal(catalog.WrongState, "the run ended during the rewind")
 		}
 		core.sendReply(reply)
