@@ -9,9 +9,10 @@ build:
 test:
 	go test ./...
 
-# -short only lowers the number of simulation seeds.
+# -short only lowers the number of simulation seeds. The fault cases run separately built binaries,
+# in which the detector would see nothing.
 race:
-	go test -race -short ./...
+	go test -race -short -skip TestSelectedFaults ./...
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners ./...
@@ -32,8 +33,9 @@ check-generated:
 llama:
 	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v
 
+# A case is up to six servers with their workers and proxies, and gets two cores.
 faults:
-	OUTSTEP_FAULTS=full go test ./test/faults -timeout 2h
+	OUTSTEP_FAULTS=full go test ./test/faults -timeout 0 -parallel $$((($$(nproc) + 1) / 2))
 
 simulate:
 	go test ./test/simulation -run TestSeeds -timeout 0 -seed-count $(SEED_COUNT) -keep-going
