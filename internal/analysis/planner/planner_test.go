@@ -23,6 +23,8 @@ model:
   kind: stub
   stub: {venues: 10, gathering: {agents: 80, radius: 800, first_step: 0, steps: 60}}`
 	ordinaryCallCount = int64(200 * 60)
+	// The initial windows of these endpoints hold a call of every agent.
+	admitAllAtOnce = "model.stub.backend.endpoints=10"
 )
 
 func loadTown(t testing.TB, overrides ...string) (*workload.Trace, Config) {
@@ -71,7 +73,7 @@ func TestForecastLiesBetweenTheLowerBoundAndLockstep(t *testing.T) {
 }
 
 func TestSkewOfOneMatchesTheIndependentLockstepBaseline(t *testing.T) {
-	forecast := planTown(t, []int{200}, "max_skew=1").Forecasts[0]
+	forecast := planTown(t, []int{200}, "max_skew=1", admitAllAtOnce).Forecasts[0]
 	require.InEpsilon(t, forecast.SharedLockstepSeconds, forecast.WallSeconds, 1e-9)
 }
 
@@ -118,7 +120,7 @@ func TestRecordedLatenciesPredictTheGainOfHedging(t *testing.T) {
 }
 
 func TestOverheadsAddToEveryStepOfTheCriticalPath(t *testing.T) {
-	trace, config := loadTown(t)
+	trace, config := loadTown(t, admitAllAtOnce)
 	config.TimeScale, config.CallOverhead, config.CommitDelay = 0, time.Second, 2*time.Second
 	require.Equal(t, 180.0, simulateTrace(t, trace, config).WallSeconds)
 }

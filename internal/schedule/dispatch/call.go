@@ -64,6 +64,9 @@ type call struct {
 	// endpoint is nil for an announced call whose URL is unknown.
 	endpoint  *endpoint
 	startTime time.Duration
+	admission admission
+	// isWaiting is set while the call is in worker.waiting.
+	isWaiting bool
 	// Only setCallState and promoteCall change these two, since counters depend on them.
 	state callState
 	kind  callKind
@@ -88,7 +91,9 @@ func (run *Run) startCall(now time.Duration, step world.AgentStep, kind callKind
 		worker: worker, endpoint: target.endpoint,
 	}
 	if worker.busySlotCount >= worker.slotCount {
-		worker.waiting = append(worker.waiting, started)
+		worker.waiting, started.isWaiting = append(worker.waiting, started), true
+	} else {
+		dispatcher.admitCall(now, started)
 	}
 	dispatcher.setCallState(started, callRunning)
 	dispatcher.offerWorker(worker)
@@ -131,7 +136,9 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 		worker.busySlotCount += delta
 		dispatcher.statistics.BusySlotCount += min(worker.busySlotCount, worker.announcedSlotCount)
 		if call.endpoint != nil {
-			call.endpoint.callCount += delta
+			if call.endpoint.callCount += delta; !call.isWaiting {
+				call.endpoint.runningCount += delta
+			}
 		}
 	}
 	if call.run == nil {
@@ -193,17 +200,20 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	if call == nil || !call.state.occupiesSlot() {
 		return
 	}
-	dispatcher.updateWorkerHealth(now, call, report.GetOutcome())
-	call.worker.startWaitingCall(now, call)
+	if call.endpoint != nil && !call.isWaiting {
+		call.run.updateEndpoint(now, call, report)
+	}
+	dispatcher.updateWorkerHealth(now, call, report)
 	run := call.run
 	if run != nil {
 		run.recordCost(now, call, report)
+		run.settleUsage(report)
+		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
 	}
 	switch isAttached := call.state.isAttached(); {
 	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:
 		dispatcher.setCallState(call, callSucceeded)
-		run.consecutiveRejectionCount = 0
 		run.speculation.resolveCall(call)
 	case isAttached && !call.kind.isSpeculative():
 		dispatcher.setCallState(call, callEnded)
@@ -211,6 +221,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	default:
 		dispatcher.setCallState(call, callEnded)
 	}
+	dispatcher.startWaitingCall(now, call)
 	dispatcher.closeAccountsIfDrained(call.worker)
 }
 

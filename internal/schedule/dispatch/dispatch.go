@@ -87,7 +87,9 @@ type Dispatcher struct {
 
 	lastCallID      CallID
 	lastSuccessTime time.Duration
-	statistics      Statistics
+	// decisionTime is the time of the latest Decide.
+	decisionTime, nextReviewTime time.Duration
+	statistics                   Statistics
 	// reconnectionDeadline is minReconnectTimeout after a worker last returned with calls. Workers that are
 	// reset together queue for the server, so until then an absent one may be next.
 	reconnectionDeadline time.Duration
@@ -122,6 +124,7 @@ func (dispatcher *Dispatcher) GetStatistics() Statistics { return dispatcher.sta
 // Decide returns the consequences of the events since its last call. The result
 // is valid until its next call.
 func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
+	dispatcher.decisionTime = now
 	dispatcher.timers.fireExpired(now)
 	for _, run := range dispatcher.runs {
 		run.collectReadySteps()
@@ -132,6 +135,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	for _, run := range dispatcher.runs {
 		run.enforceBudgets()
 	}
+	dispatcher.reviewEndpoints(now)
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
@@ -141,6 +145,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	}
 	for _, run := range dispatcher.runs {
 		run.renewReservation(now)
+		run.bottleneckMeter.setBottleneck(now, run.findBottleneck(now))
 	}
 
 	spare := dispatcher.returned
@@ -168,7 +173,9 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	for _, run := range dispatcher.runs {
 		addDeadline(run.getLedgerDeadline())
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
-		addDeadline(run.nextStartTime, hasFreeSlot && run.hasStartableStep())
+		startTime := run.getNextStartTime()
+		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
+		addDeadline(dispatcher.nextReviewTime, run.needsReview())
 		addDeadline(run.speculation.nextScanTime, hasFreeSlot && run.speculation.needsScan())
 	}
 	return deadline, ok
@@ -184,6 +191,10 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		if run == nil {
 			return
 		}
+		if target, isProbe := run.takeProbe(now, isPrefetch); isProbe {
+			run.startCall(now, run.popReadyStep(), kindOrdinary, target)
+			continue
+		}
 		step, target := run.placeStep(now, isPrefetch)
 		run.startCall(now, step, kindOrdinary, target)
 	}
@@ -195,7 +206,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
 	var best *Run
 	for _, run := range dispatcher.runs {
-		if run.ready.count == 0 || run.nextStartTime > now || isPrefetch && !run.canPrefetch() ||
+		if run.ready.count == 0 || run.getNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
 			!run.hasOpenRoute(now, isPrefetch) || !run.hasCapacity() {
 			continue
 		}

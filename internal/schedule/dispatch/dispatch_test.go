@@ -113,7 +113,7 @@ func TestBlockingStepsAreOrderedByStepAndAge(t *testing.T) {
 func TestBlockingStepsIncludeBackoffsAndQueuedSteps(t *testing.T) {
 	fixture := newFixture(t, 1)
 	run := fixture.addIsolatedAgents(4, nil)
-	fixture.reportOutcome(fixture.takeOneStart(0), pb.Outcome_OUTCOME_REJECTED)
+	fixture.reportOutcome(fixture.takeOneStart(0), pb.Outcome_OUTCOME_FAILED)
 	fixture.takeOneStart(time.Millisecond)
 	var phases []Phase
 	for _, step := range run.ListBlockingSteps(fixture.now, 10) {

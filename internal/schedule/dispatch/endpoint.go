@@ -22,13 +22,18 @@ type endpoint struct {
 	hash uint64
 	// pool has the workers that can reach the endpoint.
 	pool *workerPool
-	// callCount counts the calls that occupy a slot, prefetched ones included.
-	callCount int
+	// callCount counts the calls that occupy a slot. runningCount leaves out those that wait at their worker.
+	callCount, runningCount int
+
+	window   window
+	throttle throttle
+	health
 }
 
 // route is one of a run's endpoints.
 type route struct {
 	*endpoint
+	run *Run
 	// urlIndex is an index of Model.Urls.
 	urlIndex int32
 }
@@ -89,7 +94,7 @@ func (dispatcher *Dispatcher) leaveMachine(now time.Duration, left *machine) {
 
 // rebuildRoutes follows a change of the run's URLs.
 func (run *Run) rebuildRoutes() {
-	run.routes = nil
+	run.routes, run.dueProbes, run.hasHealthyRoute = nil, nil, false
 	run.addRoutes(nil)
 	for _, name := range slices.Sorted(maps.Keys(run.dispatcher.machines)) {
 		run.addRoutes(run.dispatcher.machines[name])
@@ -113,9 +118,15 @@ func (run *Run) addRoutes(host *machine) {
 		}
 		if dispatcher.endpoints[key] == nil {
 			hash := world.ComputeDigest([]byte(key.machine + " " + key.url))
-			dispatcher.endpoints[key] = &endpoint{endpointKey: key, hash: hash, pool: pool}
+			dispatcher.endpoints[key] = &endpoint{
+				endpointKey: key, hash: hash, pool: pool, window: window{limit: getInitialWindow()},
+			}
 		}
-		run.routes = append(run.routes, route{dispatcher.endpoints[key], int32(index)})
+		if added := dispatcher.endpoints[key]; !added.hasLimits() {
+			// A user who limits the concurrency has stated what the service can take.
+			added.window.limit = max(added.window.limit, float64(run.model.GetMaxConcurrentCalls())/float64(len(urls)))
+		}
+		run.routes = append(run.routes, route{dispatcher.endpoints[key], run, int32(index)})
 		run.routeVersion++
 	}
 }
@@ -144,24 +155,8 @@ func (run *Run) findEndpoint(urlIndex int32, worker *worker) *endpoint {
 	return nil
 }
 
-// admitsCall reports whether the endpoint's limits and health allow a call to start now.
-func (endpoint *endpoint) admitsCall(time.Duration) bool { return true }
-
-// admitsPrefetch is the same for a call that starts when another of its worker's calls ends.
-func (endpoint *endpoint) admitsPrefetch(now time.Duration) bool { return endpoint.admitsCall(now) }
-
-// isHealthy is false while the endpoint's agents should move to other endpoints, instead of waiting for it.
-func (route route) isHealthy() bool { return true }
-
-// isOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
-func (route route) isOpen(now time.Duration, isPrefetch bool) bool {
-	if isPrefetch {
-		return route.admitsPrefetch(now) && route.pool.peekFull() != nil
-	}
-	return route.admitsCall(now) && route.pool.peek() != nil
-}
-
-// findOpenRoute returns the first open route at or after the run's cursor, and moves the cursor there.
+// findOpenRoute moves the run's cursor to an open route, and returns it. It skips a route whose successor is open and
+// less loaded, since strict rotation would gather all slots at the slowest endpoint.
 func (run *Run) findOpenRoute(now time.Duration, isPrefetch bool) (route, bool) {
 	if pool := &run.dispatcher.pool; isPrefetch && pool.peekFull() == nil || !isPrefetch && pool.peek() == nil {
 		return route{}, false
@@ -171,7 +166,10 @@ func (run *Run) findOpenRoute(now time.Duration, isPrefetch bool) (route, bool) 
 			run.routeCursor = 0
 		}
 		if candidate := run.routes[run.routeCursor]; candidate.isOpen(now, isPrefetch) {
-			return candidate, true
+			next := run.routes[(run.routeCursor+1)%len(run.routes)]
+			if next.callCount >= candidate.callCount || !next.isOpen(now, isPrefetch) {
+				return candidate, true
+			}
 		}
 		run.routeCursor++
 	}

@@ -75,6 +75,7 @@ func (fixture *fixture) failOver() *Run {
 	run.Load(board)
 	run.SetProgress(previous.progress)
 	run.Start()
+	setWindows(run, 1e6)
 	return run
 }
 
@@ -110,7 +111,15 @@ func startRun(dispatcher *Dispatcher, spec *pb.RunSpec, board *scoreboard.Scoreb
 	run := dispatcher.AddRun(&pb.Run{Uid: uint64(len(dispatcher.runs) + 1), Spec: spec})
 	run.Load(board)
 	run.Start()
+	setWindows(run, 1e6)
 	return run
+}
+
+// setWindows lets tests of other subjects begin with endpoints of proven capacity.
+func setWindows(run *Run, limit float64) {
+	for _, route := range run.routes {
+		route.window.limit = limit
+	}
 }
 
 func (fixture *fixture) addIsolatedAgents(agentCount int32, model *pb.Model) *Run {

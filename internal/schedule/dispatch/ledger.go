@@ -83,6 +83,7 @@ func copyTotals(source *pb.Ledger) *pb.Ledger {
 	totals := &pb.Ledger{UnsavedUsage: map[string]float64{}}
 	proto.Merge(totals, source)
 	totals.WorkerIds, totals.WorkerSessionNumbers, totals.WorkerCalls = nil, nil, nil
+	totals.EndpointLimits = nil
 	return totals
 }
 
@@ -138,7 +139,9 @@ func (run *Run) PrepareLedger() *pb.Ledger {
 	ledger.totals.Version++
 	ledger.hasChanges = false
 	next := copyTotals(ledger.totals)
+	next.EndpointLimits = run.inheritedLimits
 	if run.started {
+		next.EndpointLimits = run.exportLimits()
 		// The workers that have not announced by now are presumed lost.
 		next.Calls, next.ReservedCalls = next.Calls+next.ReservedCalls, reservedCount
 	}

@@ -51,6 +51,7 @@ func TestOvercountOfASteadyRunIsAQuarterOfItsSlots(t *testing.T) {
 	running := fixture.takeStarts(0)
 	for index := range 5000 {
 		fixture.saveSteps(running[0])
+		setWindows(run, 1e6) // responses in order of arrival look like a queue
 		running = append(running[1:], fixture.takeOneStart(time.Millisecond))
 		if index > 2000 {
 			require.LessOrEqual(t, fixture.getStoredCallCount()-run.countCalls(), int64(250))

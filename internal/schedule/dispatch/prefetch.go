@@ -27,15 +27,21 @@ func (worker *worker) canPrefetch() bool {
 func (run *Run) canPrefetch() bool {
 	return run.ready.count >= minReadyStepsPerSlot*run.dispatcher.statistics.SlotCount &&
 		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
-		run.consecutiveRejectionCount == 0 &&
+		len(run.usagePacers) == 0 && !run.hasSaturatedRoute &&
 		!slices.ContainsFunc(run.dispatcher.runs, func(other *Run) bool { return other != run && !other.paused })
 }
 
 // startWaitingCall mirrors what the worker did when a call ended, so that ages exclude the wait.
-func (worker *worker) startWaitingCall(now time.Duration, ended *call) {
-	if len(worker.waiting) > 0 {
-		index := max(0, slices.Index(worker.waiting, ended))
-		worker.waiting[index].startTime = now
-		worker.waiting = slices.Delete(worker.waiting, index, index+1)
+func (dispatcher *Dispatcher) startWaitingCall(now time.Duration, ended *call) {
+	worker := ended.worker
+	if len(worker.waiting) == 0 {
+		return
 	}
+	index := max(0, slices.Index(worker.waiting, ended))
+	if started := worker.waiting[index]; started != ended {
+		dispatcher.admitCall(now, started)
+		started.startTime, started.isWaiting = now, false
+		started.endpoint.runningCount++
+	}
+	worker.waiting = slices.Delete(worker.waiting, index, index+1)
 }

@@ -21,6 +21,9 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	if run != nil && adopted.Agent >= 0 && int(adopted.Agent) < len(run.agents) {
 		adopted.run, adopted.endpoint = run, run.findEndpoint(announced.GetUrlIndex(), worker)
 	}
+	if !announced.GetFinished() {
+		dispatcher.admitCall(now, adopted)
+	}
 	if adopted.run == nil || run.board != nil && adopted.Step <= run.board.GetClock(adopted.Agent) {
 		dispatcher.pending.Cancels = append(dispatcher.pending.Cancels, adopted.getAssignment())
 		if !announced.GetFinished() {

@@ -14,14 +14,11 @@ const (
 	initialBackoff = 50 * time.Millisecond
 	maxBackoff     = 5 * time.Second
 
-	// After each rejectionBurst consecutive rejections the whole run backs off, or
-	// else every ready step would take its turn at an overloaded service.
-	rejectionBurst = 64
-	maxRunBackoff  = time.Second
-
 	// A worker is suspended after this many consecutive failures.
 	workerFailureThreshold = 3
 	maxWorkerSuspension    = 10 * time.Minute
+	// recentResponseAge is less than the time in which a worker finds that a path is lost.
+	recentResponseAge = 3 * time.Second
 )
 
 // retryState holds the failures of one agent step.
@@ -72,11 +69,6 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 		run.lastBilledFailure = pause
 	}
 	switch report.GetOutcome() {
-	case pb.Outcome_OUTCOME_REJECTED:
-		if run.consecutiveRejectionCount++; run.consecutiveRejectionCount%rejectionBurst == 0 {
-			delay := min(maxRunBackoff, run.dispatcher.drawBackoff(run.consecutiveRejectionCount/rejectionBurst))
-			run.nextStartTime = max(run.nextStartTime, now+delay)
-		}
 	case pb.Outcome_OUTCOME_FAILED:
 		if retry.billedFailureCount++; retry.billedFailureCount == 1 {
 			retry.firstBilledFailureTime = now
@@ -100,14 +92,26 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 
 // updateWorkerHealth suspends a worker whose calls keep failing. Such a worker
 // always has a free slot, so it would otherwise attract and delay the lowest steps.
-func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, outcome pb.Outcome) {
-	worker := call.worker
+func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, report *pb.CallReport) {
+	worker, outcome := call.worker, report.GetOutcome()
+	if outcome != pb.Outcome_OUTCOME_CANCELED {
+		worker.silence = silence{startTime: now}
+	}
 	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {
 		worker.consecutiveFailureCount, worker.lastSuccessTime, dispatcher.lastSuccessTime = 0, now, now
 	}
 	// The failure of a speculative call must not take a worker from ordinary calls.
 	if call.kind.isSpeculative() || outcome != pb.Outcome_OUTCOME_UNREACHABLE && outcome != pb.Outcome_OUTCOME_FAILED {
 		return
+	}
+	if endpoint := call.endpoint; endpoint != nil {
+		if endpoint.condition == conditionDown && call.run.hasHealthyRoute {
+			return
+		}
+		// Other workers reach the endpoint, and each further attempt would stall a step for seconds.
+		if report.GetIsPathLost() && now-endpoint.silence.startTime < recentResponseAge {
+			dispatcher.suspendWorker(now, worker, getSuspensionAfter(min(now-call.startTime, minStallDuration)))
+		}
 	}
 	worker.consecutiveFailureCount++
 	// A step that has failed before is a likelier cause than the worker.
@@ -118,8 +122,20 @@ func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, 
 	}
 	suspension := dispatcher.drawBackoff(1 + worker.consecutiveFailureCount/max(1, worker.slotCount))
 	if dispatcher.lastSuccessTime > call.startTime && worker.lastSuccessTime < call.startTime {
-		// Only other workers succeeded meanwhile, so slow failures may cost a tenth of the time at most.
-		suspension += min(maxWorkerSuspension, 9*(now-call.startTime))
+		// Only other workers succeeded meanwhile.
+		suspension += getSuspensionAfter(now - call.startTime)
+	}
+	dispatcher.suspendWorker(now, worker, suspension)
+}
+
+// getSuspensionAfter returns the suspension with which failures that take duration cost a tenth of the time at most.
+func getSuspensionAfter(duration time.Duration) time.Duration {
+	return min(maxWorkerSuspension, 9*duration)
+}
+
+func (dispatcher *Dispatcher) suspendWorker(now time.Duration, worker *worker, suspension time.Duration) {
+	if worker.suspended {
+		return
 	}
 	worker.suspended = true
 	dispatcher.timers.schedule(now+suspension, func() {

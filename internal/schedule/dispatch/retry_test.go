@@ -39,16 +39,6 @@ func TestRetryAfterIsHonored(t *testing.T) {
 	fixture.takeOneStart(initialBackoff)
 }
 
-func TestBurstOfRejectionsSlowsTheWholeRun(t *testing.T) {
-	fixture := newFixture(t, 1)
-	fixture.addIsolatedAgents(1000, &pb.Model{MaxConcurrentCalls: 1})
-	for range rejectionBurst {
-		fixture.reportOutcome(fixture.takeOneStart(0), pb.Outcome_OUTCOME_REJECTED)
-	}
-	require.Empty(t, fixture.takeStarts(0))
-	fixture.takeOneStart(maxRunBackoff)
-}
-
 func TestBilledFailuresPauseAfterBothCountAndTimeout(t *testing.T) {
 	for retryTimeout, attemptCount := range map[time.Duration]int{time.Second: 10, 10 * time.Minute: 61} {
 		fixture := newFixture(t, 1)

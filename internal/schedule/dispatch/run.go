@@ -33,10 +33,15 @@ type Run struct {
 	// routes lists the run's endpoints. routeVersion increases whenever it changes.
 	routes                    []route
 	routeVersion, routeCursor int
+	// These are the result of the latest reviewRoutes.
+	hasHealthyRoute, hasSaturatedRoute bool
+	dueProbes                          []route
+	// inheritedLimits is from the ledger of an earlier dispatcher.
+	inheritedLimits map[uint64]*pb.EndpointLimits
 
-	callCounts                callCounts
-	consecutiveRejectionCount int
-	// nextStartTime is the earliest start that the rate limit and backoff allow.
+	callCounts  callCounts
+	usagePacers []*usagePacer
+	// nextStartTime is the earliest start that Model.MaxCallsPerSecond allows.
 	nextStartTime time.Duration
 	lastCallID    CallID
 
@@ -50,8 +55,9 @@ type Run struct {
 	// lastBilledFailure explains a pause that calls of unknown cost cause.
 	lastBilledFailure Pause
 
-	speculation speculation
-	statistics  RunStatistics
+	speculation     speculation
+	bottleneckMeter bottleneckMeter
+	statistics      RunStatistics
 }
 
 type callCounts struct {
@@ -67,10 +73,11 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	run := &Run{
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
-		agents:        make([]agentState, spec.GetAgentCount()),
-		ready:         newReadyQueue(int(spec.GetAgentCount())),
-		delayedAgents: map[world.AgentIndex]bool{},
-		ledger:        newLedger(entry.GetLedger()),
+		agents:          make([]agentState, spec.GetAgentCount()),
+		ready:           newReadyQueue(int(spec.GetAgentCount())),
+		delayedAgents:   map[world.AgentIndex]bool{},
+		ledger:          newLedger(entry.GetLedger()),
+		inheritedLimits: entry.GetLedger().GetEndpointLimits(),
 	}
 	run.entry = &pb.Run{Spec: &pb.RunSpec{}, UnsavedUsage: entry.GetUnsavedUsage(), Ledger: run.ledger.totals}
 	run.speculation = newSpeculation(run)
@@ -148,6 +155,7 @@ func (run *Run) SetModel(model *pb.Model) {
 	if hasNewURLs {
 		run.rebuildRoutes()
 	}
+	run.selectUsagePacers()
 	run.budgetNames = slices.Sorted(maps.Keys(model.GetBudget()))
 	run.ledger.selectCostSamples(run.budgetNames)
 }
@@ -167,6 +175,7 @@ func (run *Run) Resume() {
 		return
 	}
 	run.paused, run.lastBilledFailure = false, Pause{}
+	run.endPauses()
 	run.resetBudgetBaseline()
 	for agent := range run.agents {
 		if retry := run.agents[agent].retry; retry != nil {

@@ -177,12 +177,13 @@ func (speculation *speculation) startCalls(now time.Duration) {
 	}
 }
 
-// hasSpareCapacity reports whether a call would use only a slot, a share of the
-// rate limit and a part of the usage budgets that ordinary calls do not need.
+// hasSpareCapacity reports whether a call would use only a slot, capacity of an endpoint, a share of the
+// rate limits and a part of the usage budgets that ordinary calls do not need.
 func (speculation *speculation) hasSpareCapacity(now time.Duration) bool {
 	run := speculation.run
-	return run.hasOpenRoute(now, false) && run.hasCapacity() && run.getStartTimeAfterCall(now) <= now &&
-		run.hasBudgetSurplus()
+	next, isOpen := run.findOpenRoute(now, false)
+	return isOpen && next.hasSpareCapacity() && run.hasCapacity() && run.hasBudgetSurplus() &&
+		max(run.getStartTimeAfterCall(now), run.getNextStartTime()) <= now
 }
 
 // startCall starts a call of the agent's next step, with its own idempotency key, on the next free worker.
@@ -215,13 +216,13 @@ func (speculation *speculation) preemptCalls(count int) int {
 	return count
 }
 
-// reclaimSlots cancels one speculative call for each ready step that lacks a slot,
-// beyond the slots that earlier cancellations are about to free.
+// reclaimSlots cancels one speculative call for each ready step that lacks a slot or an
+// endpoint, beyond the slots that earlier cancellations are about to free.
 func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 	shortage := 0
 	for _, run := range dispatcher.runs {
 		demand, counts := run.ready.count, &run.callCounts
-		if !run.isRunning() || run.nextStartTime > now {
+		if !run.isRunning() || run.getNextStartTime() > now {
 			demand = 0
 		}
 		if limit := int(run.model.GetMaxConcurrentCalls()); limit > 0 {
@@ -230,7 +231,9 @@ func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 		}
 		shortage += demand - counts.canceled
 	}
-	if dispatcher.pool.peek() == nil {
+	isWaiting := func(run *Run) bool { return run.ready.count > 0 && !run.hasOpenRoute(now, false) }
+	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.callCounts.speculative > 0 }) &&
+		slices.ContainsFunc(dispatcher.runs, isWaiting) {
 		for _, run := range dispatcher.runs {
 			shortage -= run.speculation.preemptCalls(shortage)
 		}

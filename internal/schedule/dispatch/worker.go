@@ -54,6 +54,7 @@ type worker struct {
 	// unsavedLedgerCount is the number of ledgerWaiters for this session.
 	unsavedLedgerCount int
 
+	silence                 silence
 	consecutiveFailureCount int
 	lastSuccessTime         time.Duration
 	suspended               bool
@@ -93,6 +94,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	dispatcher.statistics.SlotCount += slotCount
 	for _, run := range dispatcher.runs {
 		run.ledger.reconcileAccount(added, added.callCounts[run.uid])
+		run.inheritLimits(now, added)
 	}
 	dispatcher.requireLedgerSaves(added)
 	for _, announced := range announcement.GetCalls() {

@@ -1,0 +1,271 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// journal/admission-control.md has the measurements behind these constants.
+const (
+	// An unthrottled endpoint may reject minRejectionTolerance of its calls, and rejectionBurst at once.
+	minRejectionTolerance, rejectionBurst = 0.025, 8
+
+	// Slow start doubles the rate, from at least minInitialRate, in periods of at least this many calls and seconds.
+	minInitialRate, slowStartCallCount, minSlowStartSeconds = 16, 8, 0.125
+	// A rejection lowers the rate by a share between these two.
+	minRateCut, maxRateCut = 0.03, 0.4
+	// A cycle takes at least cycleCallCount calls, minCycleSeconds, and pausesPerCycle times Retry-After.
+	cycleCallCount, minCycleSeconds, pausesPerCycle = 48, 0.5, 32
+	// A throttle ends after this many cycles in which it delayed no call and none was rejected.
+	idleCycleCount = 16
+
+	// This many rejections at the same, highest concurrency indicate a concurrency limit.
+	minEqualLevelCount = 2
+	// Rejections are independent of load if the accepted rate keeps falling, from
+	// one span of spanCycleCount cycles to the next, down to minAcceptedShare.
+	spanCycleCount, minAcceptedShare = 8, 0.4
+
+	maxOutageBackoff = time.Second
+)
+
+type throttleMode uint8
+
+const (
+	throttleOff throttleMode = iota
+	throttleSlowStart
+	throttleRate
+	throttleConcurrency
+)
+
+// throttle keeps an endpoint just below a limit at which it rejects calls.
+//
+// A rejection does not say which limit was reached. Limits on calls and on tokens both need evenly paced starts, since
+// their buckets may be small. A limit on concurrency needs the opposite, a start right after each response. Pacing
+// is tried first, and it exposes a concurrency limit: every rejection then meets the same, highest concurrency.
+//
+// Each rejection begins a cycle, in which the limit starts a little lower, returns to where it failed, and then
+// rises ever faster, as in TCP CUBIC. A cycle is long enough to make its rejection and its pause cheap.
+type throttle struct {
+	throttleLimits
+	// nextStartTime is the earliest start that pacing and Retry-After allow.
+	nextStartTime time.Duration
+	// pauseSeconds is the latest Retry-After.
+	pauseSeconds float64
+	// lastActiveTime is when a call was last delayed or rejected.
+	lastActiveTime time.Duration
+
+	// Calls of the previous cycle are still being rejected. If all are, then the endpoint
+	// is unavailable, which says nothing about its limits, and previousLimits is restored.
+	cycleNumber       uint32
+	current, previous throttleCycle
+	previousLimits    throttleLimits
+	outageCount       int
+
+	tolerance, toleranceCredit float64
+	trend                      rejectionTrend
+}
+
+type throttleLimits struct {
+	mode throttleMode
+	// progress is 1 when a cycle has returned from baseRate to rejectedRate.
+	progress, baseRate, rejectedRate float64
+	cut                              float64
+	// level is the number of calls in flight at the latest rejection, and equalLevelCount the number in a row there.
+	level           float64
+	equalLevelCount int
+	// lowerLevelCount counts those in a row below a presumed concurrency limit, and refutedCount the refuted limits.
+	lowerLevelCount, refutedCount int
+}
+
+type throttleCycle struct {
+	startTime                 time.Duration
+	callCount, rejectionCount float64
+	maxConcurrency            int
+}
+
+func (limits *throttleLimits) getRate() float64 {
+	if limits.mode == throttleSlowStart {
+		return limits.baseRate * math.Exp2(limits.progress)
+	}
+	recovered := limits.baseRate + (limits.rejectedRate-limits.baseRate)*limits.progress
+	return recovered + limits.rejectedRate*limits.getProbeShare()
+}
+
+// getProbeShare returns the share by which a cycle has raised a limit beyond the last one that failed.
+func (limits *throttleLimits) getProbeShare() float64 {
+	excess := max(0, limits.progress-1)
+	return excess * excess * (0.5 + 2*excess*excess)
+}
+
+func (limits *throttleLimits) getConcurrencyLimit() float64 {
+	return limits.level * (1 + limits.getProbeShare())
+}
+
+func (throttle *throttle) admitsCall(now time.Duration, callCount int) bool {
+	return now >= throttle.nextStartTime &&
+		(throttle.mode != throttleConcurrency || float64(callCount) < throttle.getConcurrencyLimit())
+}
+
+func (throttle *throttle) getCycleSeconds(rate float64) float64 {
+	return max(cycleCallCount/rate, minCycleSeconds, pausesPerCycle*throttle.pauseSeconds)
+}
+
+// observeStart processes a call that callCount includes.
+func (throttle *throttle) observeStart(now time.Duration, callCount int) {
+	current := &throttle.current
+	current.callCount++
+	current.maxConcurrency = max(current.maxConcurrency, callCount)
+	if throttle.mode == throttleOff || throttle.tolerance > 0 {
+		tolerance := max(throttle.tolerance, minRejectionTolerance)
+		maxCredit := rejectionBurst + tolerance*float64(max(callCount, cycleCallCount))
+		throttle.toleranceCredit = min(throttle.toleranceCredit+tolerance, maxCredit)
+	}
+	if throttle.mode == throttleOff {
+		return
+	}
+	// Only a limit that delays calls is being tested, so only then does it rise.
+	rate, elapsed := throttle.getRate(), (now - throttle.lastActiveTime).Seconds()
+	switch isDelayed := throttle.nextStartTime > now-rateBurst; {
+	case throttle.mode == throttleConcurrency && float64(callCount) >= throttle.getConcurrencyLimit():
+		throttle.progress += min(1.0/cycleCallCount, elapsed/throttle.getCycleSeconds(math.Inf(1)))
+		throttle.lastActiveTime = now
+	case throttle.mode == throttleSlowStart && isDelayed:
+		throttle.progress += 1 / max(slowStartCallCount, rate*min(max(minSlowStartSeconds, throttle.pauseSeconds/2), 1))
+		throttle.lastActiveTime = now
+	case throttle.mode == throttleRate && isDelayed:
+		// The deeper the cut, the more it costs to stay there.
+		speed := math.Sqrt(throttle.cut / minRateCut)
+		throttle.progress += speed / rate / throttle.getCycleSeconds(rate)
+		throttle.lastActiveTime = now
+	case elapsed > idleCycleCount*throttle.getCycleSeconds(rate):
+		throttle.mode = throttleOff
+	}
+	if throttle.mode == throttleSlowStart || throttle.mode == throttleRate {
+		throttle.nextStartTime = max(throttle.nextStartTime, now-rateBurst) + convertSeconds(1/rate)
+	}
+}
+
+// observeRejection processes a call that was rejected while the endpoint's goodput was as given.
+func (throttle *throttle) observeRejection(now time.Duration, call *call, retryAfter time.Duration, goodput float64) {
+	throttle.nextStartTime = max(throttle.nextStartTime, now+retryAfter)
+	throttle.lastActiveTime = now + retryAfter
+	// Without pacing, a pause would end in a burst.
+	if throttle.toleranceCredit >= 1 && (retryAfter == 0 || throttle.tolerance > 0) {
+		throttle.toleranceCredit--
+		return
+	}
+	throttle.trend.rejectionCount++
+	if call.admission.cycleNumber == throttle.cycleNumber {
+		throttle.pauseSeconds = retryAfter.Seconds()
+		throttle.beginCycle(now, float64(call.admission.concurrency-1), goodput)
+	}
+	previous := &throttle.previous
+	if call.admission.cycleNumber+1 != throttle.cycleNumber {
+		return
+	}
+	if previous.rejectionCount++; previous.rejectionCount == previous.callCount {
+		throttle.throttleLimits, throttle.trend = throttle.previousLimits, rejectionTrend{}
+		backoff := min(maxOutageBackoff, rateBurst<<min(throttle.outageCount, 16))
+		throttle.nextStartTime = max(throttle.nextStartTime, now+backoff)
+		throttle.outageCount++
+	}
+}
+
+// beginCycle responds to the rejection of a call that met level others in flight.
+func (throttle *throttle) beginCycle(now time.Duration, level, goodput float64) {
+	ended := throttle.current
+	if throttle.previous.rejectionCount < throttle.previous.callCount {
+		throttle.outageCount = 0
+	}
+	throttle.cycleNumber++
+	throttle.previous, throttle.current = ended, throttleCycle{startTime: now}
+	throttle.previousLimits, throttle.tolerance, throttle.toleranceCredit = throttle.throttleLimits, 0, 0
+	switch {
+	case throttle.mode == throttleOff:
+		throttle.throttleLimits = throttleLimits{mode: throttleSlowStart, baseRate: max(minInitialRate, goodput/2)}
+		throttle.previousLimits, throttle.trend = throttle.throttleLimits, rejectionTrend{}
+	case throttle.mode == throttleConcurrency:
+		throttle.checkConcurrencyLimit(level)
+	default:
+		seconds := max((now - ended.startTime).Seconds(), 1e-9)
+		throttle.cutRate((ended.callCount-1)/seconds, throttle.pauseSeconds > 0)
+		throttle.detectConcurrencyLimit(level, ended.maxConcurrency)
+		if share, ok := throttle.trend.addCycle(ended.callCount, seconds); ok {
+			throttle.mode, throttle.toleranceCredit = throttleSlowStart, rejectionBurst
+			throttle.tolerance = min(2*share, (1+share)/2)
+		}
+	}
+	throttle.progress, throttle.level = 0, level
+}
+
+// cutRate takes the mean rate that the endpoint accepted since its last rejection. A token
+// bucket was empty at both ends of that time, so its refill rate is at least as high.
+func (limits *throttleLimits) cutRate(acceptedRate float64, hasPause bool) {
+	rate := limits.getRate()
+	switch {
+	case limits.mode == throttleSlowStart:
+		limits.cut = maxRateCut
+	case limits.progress < 0.25 && hasPause: // Small steps would cost a pause each.
+		limits.cut = min(3*limits.cut, maxRateCut)
+	default:
+		probeShare := limits.getProbeShare()
+		limits.cut = min(minRateCut+probeShare/(1+probeShare), maxRateCut)
+	}
+	limits.baseRate = max(rate*(1-limits.cut), min(rate, acceptedRate)*(1-minRateCut))
+	// A bucket hides an excess for a while, so a rising rate is rejected only well above the limit.
+	limits.mode, limits.rejectedRate = throttleRate, max(limits.baseRate/(1-minRateCut), (limits.baseRate+rate)/2)
+}
+
+func (limits *throttleLimits) detectConcurrencyLimit(level float64, maxConcurrency int) {
+	// The dispatcher's count also includes the calls whose request or report is in transit.
+	const tolerance = 0.03
+	switch {
+	case level < 1 || level+1 < (1-tolerance)*float64(maxConcurrency):
+		limits.equalLevelCount = 0
+	case math.Abs(level-limits.level) > tolerance*level:
+		limits.equalLevelCount = 1
+	default:
+		if limits.equalLevelCount++; limits.equalLevelCount >= minEqualLevelCount+min(limits.refutedCount, 3) {
+			limits.mode, limits.lowerLevelCount = throttleConcurrency, 0
+		}
+	}
+}
+
+// checkConcurrencyLimit returns to pacing if calls are rejected below the presumed limit.
+func (limits *throttleLimits) checkConcurrencyLimit(level float64) {
+	if limits.lowerLevelCount++; level >= limits.level {
+		limits.lowerLevelCount = 0
+	}
+	if level < 0.95*limits.level || float64(limits.lowerLevelCount) > 1+limits.level/64 {
+		limits.mode, limits.equalLevelCount = throttleRate, 0
+		limits.refutedCount++
+	}
+}
+
+// rejectionTrend detects rejections that a lower rate does not prevent, such as those of an
+// overloaded provider. At a true limit, the accepted rate stays the same while the offered one falls.
+type rejectionTrend struct {
+	// These cover the current span.
+	cycleCount                         int
+	callCount, rejectionCount, seconds float64
+	// The accepted rates of the previous span, and of the first in a row of falling ones, or 0.
+	previousRate, firstRate float64
+}
+
+// addCycle returns the share of calls that is rejected, if that is independent of the rate.
+func (trend *rejectionTrend) addCycle(callCount, seconds float64) (share float64, isIndependent bool) {
+	trend.callCount += callCount
+	trend.seconds += seconds
+	if trend.cycleCount++; trend.cycleCount < spanCycleCount {
+		return 0, false
+	}
+	share = min(1, trend.rejectionCount/trend.callCount)
+	rate := (1 - share) * trend.callCount / trend.seconds
+	next := rejectionTrend{previousRate: rate}
+	if rate < trend.previousRate {
+		next.firstRate = cmp.Or(trend.firstRate, rate)
+	}
+	*trend = next
+	return share, rate < minAcceptedShare*next.firstRate
+}

@@ -1,0 +1,373 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+)
+
+// journal/admission-control.md has the measurements behind these constants.
+const (
+	// initialWindow calls end within the default timeout on a server that answers one call in 2 s.
+	initialWindow = 32
+	// The horizon is this share of model.timeout. A growing window holds what the endpoint answers in a horizon.
+	horizonShare = 0.25
+	// A queue is harmless while latency is below both of these.
+	maxNegligibleSeconds, negligibleHorizonShare = 0.25, 1.0 / 60
+
+	// A round has minRoundSize to fullRoundSize responses.
+	minRoundSize, fullRoundSize = 16, 512
+	minRoundSeconds             = 0.02
+	// An experiment ends early once its result is this many standard errors from its threshold.
+	decisiveLowScore, decisiveHighScore = 1.5, 2
+
+	// Half the window is sufficient if it keeps this share of the goodput.
+	sufficientGoodputShare = 0.9
+	// The first halving only has to tell a saturated endpoint, with a share of 1, from one with a share of 0.5.
+	saturatedGoodputShare = 0.7
+	// The window is held at windowMargin times the smallest sufficient one.
+	windowMargin = 1.5
+	// A larger window is useful if goodput grows by this power of its growth.
+	usefulElasticity = 0.12
+	// Increases are this far apart, plus two rounds.
+	increaseInterval = 10 * time.Second
+	// Decreases that lose goodput may cost this share of the time, or more while a queue may be causing timeouts.
+	decreaseCostShare, urgentDecreaseCostShare = 0.003, 0.03
+)
+
+type windowPhase uint8
+
+const (
+	// phaseGrowing has no evidence that the endpoint is saturated.
+	phaseGrowing windowPhase = iota
+	phaseDecreasing
+	phaseHolding
+	phaseIncreasing
+)
+
+// window limits the calls in flight at one endpoint to a small multiple of those that saturate it.
+//
+// Latency alone cannot show saturation: it also rises with useful batching, with cache misses and with the length of
+// prompts. So latency only suggests an experiment, which halves or doubles the window, and goodput decides. The errors
+// are not symmetric. A window that is too large loses nothing until calls time out, whereas one that is too small loses
+// goodput at once. So increases are tried often, decreases rarely, and an endpoint without a queue sees neither.
+type window struct {
+	limit float64
+	phase windowPhase
+	// timeout is model.timeout of the latest call, in seconds.
+	timeout float64
+
+	// current begins after settlingCount further responses. It is exact at updateTime.
+	current, reference round
+	settlingCount      float64
+	updateTime         time.Duration
+
+	delivery deliveryCounts
+	// baseLatency is about the lowest latency. It was first seen at firstBaseConcurrency, and up to maxBaseConcurrency.
+	baseLatency, firstBaseConcurrency, maxBaseConcurrency float64
+
+	// fallbackLimit applies if the experiment fails. A decrease ends at floorLimit.
+	fallbackLimit, floorLimit float64
+	// heldLatency is the latency at which the limit was chosen, or 0 before the first sufficient decrease.
+	heldLatency                        float64
+	nextIncreaseTime, nextDecreaseTime time.Duration
+}
+
+// deliveryCounts totals an endpoint's successes. A call keeps a copy, which gives the goodput during that call.
+type deliveryCounts struct {
+	successCount float64
+	// weightedCount discounts responses of negligible latency, which prove no capacity for model calls.
+	weightedCount float64
+}
+
+func convertSeconds(seconds float64) time.Duration {
+	return time.Duration(min(seconds*float64(time.Second), 1<<60))
+}
+
+func (window *window) getHorizon() float64 { return horizonShare * window.timeout }
+
+func (window *window) getNegligibleLatency() float64 {
+	return min(maxNegligibleSeconds, negligibleHorizonShare*window.getHorizon())
+}
+
+// advanceTime precedes every change of callCount.
+func (window *window) advanceTime(now time.Duration, callCount int) {
+	if now > window.updateTime && callCount > 0 {
+		elapsed := float64(now-window.updateTime) * 1e-9
+		window.current.activeTime += elapsed
+		window.current.slotTime += elapsed * float64(callCount)
+		window.current.wasFull = window.current.wasFull || float64(callCount) >= window.limit
+	}
+	window.updateTime = now
+}
+
+// observeSuccess processes a call that callCount still includes.
+func (window *window) observeSuccess(now time.Duration, call *call, callCount int) {
+	latency, negligibleLatency := (now - call.startTime).Seconds(), window.getNegligibleLatency()
+	weight := min(1, latency/negligibleLatency)
+	window.delivery.successCount++
+	window.delivery.weightedCount += weight * weight
+	if !call.admission.isKnown {
+		window.current.modelCallCount++
+		return
+	}
+	if window.phase == phaseGrowing && WindowRule == "" {
+		count := window.delivery.weightedCount - call.admission.delivery.weightedCount
+		window.limit = max(window.limit, count/max(latency, negligibleLatency)*window.getHorizon())
+	}
+	if latency < negligibleLatency/4 {
+		window.current.idleStepCount++
+		window.current.idleTime += latency
+	} else {
+		window.updateBaseLatency(latency, float64(call.admission.concurrency), float64(callCount))
+		window.current.addModelCall(latency)
+	}
+	if window.settlingCount > 0 {
+		if float64(callCount-1) < window.limit {
+			window.settlingCount--
+		}
+		window.current = round{}
+		return
+	}
+	if !window.hasMinimalRound() {
+		return
+	}
+	if WindowRule != "" {
+		window.applyAlternativeRule()
+		return
+	}
+	switch window.phase {
+	case phaseGrowing:
+		window.continueGrowing(now)
+	case phaseDecreasing:
+		window.continueDecreasing(now)
+	case phaseHolding:
+		window.continueHolding(now)
+	case phaseIncreasing:
+		window.continueIncreasing(now)
+	}
+}
+
+// observeTimeout shrinks the window to half of what the endpoint answered during the call. So a call that hangs among
+// many that succeed changes nothing, unless its step keeps timing out and all calls are slow enough to explain that.
+func (window *window) observeTimeout(call *call, callCount, previousFailureCount int) {
+	window.current.maxLatency = window.timeout
+	successCount := window.delivery.successCount - call.admission.delivery.successCount
+	concurrency := float64(call.admission.concurrency)
+	if limit := max(2, successCount/2); limit < min(window.limit, float64(callCount)) {
+		window.setLimit(phaseGrowing, limit)
+		window.nextDecreaseTime = 0
+	} else if previousFailureCount >= 2 && successCount < 16*concurrency && !window.lacksQueue() {
+		window.setLimit(phaseHolding, min(window.limit, max(2, concurrency/2)))
+	}
+}
+
+// A latency within baseLatencyTolerance of the base latency includes no queue.
+const baseLatencyTolerance = 1.3
+
+func (window *window) updateBaseLatency(latency, startConcurrency, endConcurrency float64) {
+	concurrency := min(startConcurrency, endConcurrency)
+	if window.baseLatency == 0 || latency*baseLatencyTolerance < window.baseLatency {
+		window.baseLatency, window.maxBaseConcurrency = latency, concurrency
+		window.firstBaseConcurrency = max(startConcurrency, endConcurrency)
+	} else if latency <= baseLatencyTolerance*window.baseLatency {
+		window.maxBaseConcurrency = max(window.maxBaseConcurrency, concurrency)
+	}
+}
+
+// hasQueue reports whether even the fastest call of the last round was slow, and concurrency can explain that.
+// A standing queue delays every call, whereas a heavy tail or a lower hit rate leaves the minimum alone.
+func (window *window) hasQueue() bool {
+	last := &window.reference
+	return last.minLatency > 2*window.baseLatency && last.hasTypicalMinimum() &&
+		last.getConcurrency() > 1.5*window.maxBaseConcurrency
+}
+
+// lacksQueue is the opposite evidence. Often there is neither.
+func (window *window) lacksQueue() bool {
+	last := &window.reference
+	return last.minLatency <= baseLatencyTolerance*window.baseLatency && last.hasTypicalMinimum() &&
+		last.getConcurrency() < 1.5*window.maxBaseConcurrency && window.maxBaseConcurrency >= 2*window.firstBaseConcurrency
+}
+
+// getSafeGrowth returns a factor up to 2 that would cause few timeouts even if latency grew by as much.
+func (window *window) getSafeGrowth() float64 {
+	growth := min(2, 0.75*window.timeout/window.reference.maxLatency)
+	if window.lacksQueue() {
+		return max(growth, 1.5)
+	}
+	return max(growth, 1)
+}
+
+// setLimit discards the responses of one window, which mix both limits.
+func (window *window) setLimit(phase windowPhase, limit float64) {
+	window.phase, window.limit, window.current, window.settlingCount = phase, limit, round{}, limit
+	if phase == phaseGrowing {
+		window.settlingCount, window.heldLatency = 0, 0
+	}
+}
+
+func (window *window) hasMinimalRound() bool {
+	current := &window.current
+	minCount := current.getConcurrency()
+	if window.phase != phaseGrowing {
+		minCount /= 4 // settling has replaced the calls in flight
+	}
+	return current.countResponses() >= minRoundSize && current.activeTime >= minRoundSeconds &&
+		(current.countResponses() >= minCount || current.activeTime >= window.getHorizon())
+}
+
+// hasFullRound trades accuracy for time on a slow endpoint.
+func (window *window) hasFullRound() bool {
+	current := &window.current
+	return current.countResponses() >= fullRoundSize && current.activeTime >= window.getNegligibleLatency() ||
+		current.countResponses() >= fullRoundSize/8 && current.activeTime >= window.getHorizon()
+}
+
+// finishRound reports whether goodput has grown by more than noise.
+func (window *window) finishRound() (hasGrown bool) {
+	hasGrown = window.current.getGoodput() > 1.25*window.reference.getGoodput()
+	window.reference, window.current = window.current, round{}
+	return hasGrown
+}
+
+func (window *window) continueGrowing(now time.Duration) {
+	if !window.current.isStationary() && window.current.activeTime < window.getHorizon() {
+		return
+	}
+	hasGrown, last := window.finishRound(), &window.reference
+	isNegligible := last.getLatency() < window.getNegligibleLatency()
+	isNearTimeout := last.maxLatency > 0.9*window.timeout || last.wasFull && last.getLatency() > window.getHorizon()/2
+	isSuspect := !isNegligible && (window.hasQueue() || isNearTimeout && !hasGrown && !window.lacksQueue())
+	switch {
+	case isSuspect && now >= window.nextDecreaseTime:
+		window.startDecreasing(1)
+	case !isSuspect && last.wasFull && last.isStationary():
+		window.limit = max(window.limit, min(window.limit, 2*last.getConcurrency())*window.getSafeGrowth())
+	}
+}
+
+func (window *window) startDecreasing(floorLimit float64) {
+	window.fallbackLimit, window.floorLimit = window.limit, floorLimit
+	window.setLimit(phaseDecreasing, max(floorLimit, min(window.limit, window.reference.getConcurrency())/2))
+}
+
+// testGoodput compares the current round with ratio times the reference.
+func (window *window) testGoodput(ratio float64) (isDecided, isHigher bool) {
+	score := window.current.compareGoodput(&window.reference, ratio)
+	isDecisive := (score < -decisiveLowScore || score > decisiveHighScore) &&
+		window.current.activeTime >= window.getNegligibleLatency()
+	return isDecisive || window.hasFullRound(), score > 0
+}
+
+func (window *window) continueDecreasing(now time.Duration) {
+	current, reference, share := window.current, &window.reference, sufficientGoodputShare
+	if window.heldLatency == 0 {
+		share = saturatedGoodputShare
+	}
+	isDecided, isSufficient := window.testGoodput(share)
+	// The long calls that a decrease leaves in flight, and the repeats of those
+	// that timed out, lower the count of responses. The minimum latency is not biased.
+	if reference.hasTypicalMinimum() && current.hasTypicalMinimum() &&
+		current.minLatency*sufficientGoodputShare < reference.minLatency/2 {
+		isDecided, isSufficient = true, true
+	}
+	if !isDecided {
+		return
+	}
+	if !isSufficient {
+		window.abandonDecrease(now)
+		return
+	}
+	// All sufficient windows measure the same capacity.
+	current.addCounts(reference)
+	window.reference = current
+	window.fallbackLimit = min(window.fallbackLimit, windowMargin*window.limit)
+	window.heldLatency = windowMargin * current.getLatency()
+	switch {
+	case window.limit <= window.floorLimit:
+		window.endDecrease(now, max(window.limit, 2))
+	case current.getLatency() < window.getNegligibleLatency(),
+		current.minLatency < 2*window.baseLatency && current.hasTypicalMinimum() && window.limit > window.firstBaseConcurrency:
+		window.endDecrease(now, window.fallbackLimit)
+	default:
+		window.setLimit(phaseDecreasing, max(window.floorLimit, window.limit/2))
+	}
+}
+
+// endDecrease delays the next decrease, which would probably lose about one latency.
+func (window *window) endDecrease(now time.Duration, limit float64) {
+	window.setLimit(phaseHolding, limit)
+	if window.floorLimit <= 1 {
+		window.nextDecreaseTime = now + convertSeconds(window.heldLatency/decreaseCostShare)
+	}
+}
+
+func (window *window) abandonDecrease(now time.Duration) {
+	current, reference := window.current, &window.reference
+	// Settling has lost about as much as the round itself.
+	lostSeconds := 2 * current.activeTime * (1 - current.getGoodput()/reference.getGoodput())
+	costShare := decreaseCostShare
+	if reference.maxLatency > window.timeout/2 && !window.lacksQueue() {
+		costShare = urgentDecreaseCostShare
+	}
+	window.nextDecreaseTime = now + convertSeconds(lostSeconds/costShare)
+	if window.heldLatency == 0 && !reference.wasFull {
+		// The latency has another cause than load.
+		window.baseLatency, window.maxBaseConcurrency = reference.minLatency, reference.getConcurrency()
+		window.setLimit(phaseGrowing, window.fallbackLimit)
+		return
+	}
+	window.heldLatency = window.fallbackLimit / reference.getGoodput()
+	window.setLimit(phaseHolding, window.fallbackLimit)
+}
+
+func (window *window) continueHolding(now time.Duration) {
+	if !window.hasFullRound() {
+		return
+	}
+	hasGrown, last := window.finishRound(), &window.reference
+	latency, negligibleLatency := last.getLatency(), window.getNegligibleLatency()
+	isDecreaseDue := latency > 1.75*window.heldLatency || now >= window.nextDecreaseTime && last.wasFull
+	switch {
+	case isDecreaseDue && !hasGrown && latency > 2*negligibleLatency && window.limit > 2:
+		window.startDecreasing(1)
+	case last.wasFull && (hasGrown || now >= window.nextIncreaseTime):
+		window.floorLimit = window.limit
+		window.tryIncrease(now)
+	}
+}
+
+func (window *window) tryIncrease(now time.Duration) {
+	window.nextIncreaseTime = now + increaseInterval + convertSeconds(2*window.reference.activeTime)
+	latency, growth := window.reference.getLatency(), window.getSafeGrowth()
+	if latency < window.timeout/2 && !(window.hasQueue() && window.reference.maxLatency >= window.timeout) {
+		growth = max(growth, 1.25)
+	}
+	// A window that grew during a period of idle steps would overload the endpoint when they end.
+	isIdlePeriod := 16*latency < min(window.heldLatency, 4*window.getNegligibleLatency())
+	if growth < 1.25 || isIdlePeriod && window.limit >= initialWindow {
+		window.setLimit(phaseHolding, window.limit)
+		return
+	}
+	window.fallbackLimit = window.limit
+	window.setLimit(phaseIncreasing, math.Ceil(window.limit)*growth)
+}
+
+func (window *window) continueIncreasing(now time.Duration) {
+	current := window.current
+	isDecided, isUseful := window.testGoodput(math.Pow(window.limit/window.fallbackLimit, usefulElasticity))
+	switch {
+	case !isDecided:
+	case !current.wasFull && (isUseful || current.getLatency() < 1.15*window.reference.getLatency()):
+		window.setLimit(phaseGrowing, window.limit)
+	case isUseful || current.getLatency() < window.getNegligibleLatency():
+		window.finishRound()
+		window.tryIncrease(now)
+	case window.fallbackLimit > window.floorLimit:
+		// Noise makes some increases look useful, so they are confirmed in the other direction.
+		window.limit = window.fallbackLimit
+		window.startDecreasing(window.floorLimit)
+	default:
+		window.setLimit(phaseHolding, window.fallbackLimit)
+	}
+}
