@@ -13,8 +13,9 @@ import (
 
 const (
 	llamaTownPath = "testdata/llama-town.yaml"
-	// A prompt's key-value cache takes about 16 MiB, so the server's 2 slots and its RAM hold llamaCachedAgentCount.
-	llamaCacheArguments   = "--parallel 2 --ctx-size 2048 --cache-ram 104"
+	// A prompt's key-value cache takes about 27 MiB, so the server's 2 slots and its RAM hold llamaCachedAgentCount.
+	// A build without AVX generates twice as fast with plain attention in float32; see journal/real-model.md.
+	llamaCacheArguments   = "--parallel 2 --ctx-size 2048 --cache-ram 175 --flash-attn off -ctk f32 -ctv f32"
 	llamaCachedAgentCount = 8
 	llamaAgentCount       = 4 * llamaCachedAgentCount
 )
@@ -93,7 +94,7 @@ func measureLlamaLatency(b *testing.B) {
 			"model.max_concurrent_calls=1", "model.dispatch_order=lowest_step")...)
 		return records
 	}
-	// Steps after the first are compared, whose prompts have memories and speech.
+	// Steps after the first are compared, whose prompts have the neighbors' speech.
 	hits := selectRecords(runSweeps(llamaCachedAgentCount, "steps=5")[llamaCachedAgentCount:], true)
 	first, second := runSweeps(llamaAgentCount, "steps=2"), runSweeps(llamaAgentCount, "steps=2")
 	misses := selectRecords(slices.Concat(first[llamaAgentCount:], second[llamaAgentCount:]), false)

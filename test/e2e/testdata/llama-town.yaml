@@ -9,30 +9,14 @@ model:
   kind: openai
   openai:
     model: smollm2
-    max_memories: 2
     system_prompt: You are {{.Agent.ID}}. {{.Agent.Private.persona}} Speak in one short sentence.
     prompt: |
-      {{range .Memories}}You remember: {{.Text}}
-      {{end}}It is step {{.Step}}. You are at ({{.Agent.X}}, {{.Agent.Y}}).
+      It is step {{.Step}}. You are at ({{.Agent.X}}, {{.Agent.Y}}).
       {{range .Neighbors}}{{.ID}} {{with .Says}}says {{json .}}{{else}}is here{{end}}.
       {{end}}What do you do next?
-    # The adapter's schema with bounded strings, which a model this small often fails to end.
+    # Under a JSON schema, this model writes 60 tokens or more. A grammar without white space
+    # keeps a reply near AI Metropolis's mean of 22 tokens.
+    structured_output: false
     extra_body:
-      response_format:
-        type: json_schema
-        json_schema:
-          name: action
-          schema:
-            type: object
-            properties:
-              say: {type: string, maxLength: 40}
-              destination:
-                type: object
-                properties:
-                  x: {type: integer, minimum: 0, maximum: 79}
-                  "y": {type: integer, minimum: 0, maximum: 39}
-                required: [x, "y"]
-                additionalProperties: false
-              remember: {type: string, maxLength: 30}
-            required: [say, destination, remember]
-            additionalProperties: false
+      grammar: |
+        root ::= "{\"say\":\"" [A-Za-z ,.?]{1,32} "\",\"destination\":{\"x\":" [1-7]? [0-9] ",\"y\":" [1-3]? [0-9] "}}"
