@@ -99,6 +99,18 @@ func (ledger *ledger) hasLaterSession(announcement *pb.Announcement) bool {
 	return account != nil && account.sessionNumber > announcement.GetSessionNumber()
 }
 
+// countUnknownCalls adds the unreported calls of a worker without an account. Their reports may
+// refund them, and a ledger that was rolled back never counted them.
+func (run *Run) countUnknownCalls(announcement *pb.Announcement) {
+	if ledger := &run.ledger; ledger.accountsByWorker[WorkerID(announcement.GetWorkerId())] == nil {
+		for _, announced := range announcement.GetCalls() {
+			if announced.GetRunUid() == uint64(run.uid) && !announced.GetFinished() {
+				ledger.totals.Calls, ledger.hasChanges = ledger.totals.Calls+1, true
+			}
+		}
+	}
+}
+
 // reconcileAccount replaces the ledger's count of a worker's calls with the worker's own.
 // Without an account, the earlier calls of the worker are already part of the total.
 func (ledger *ledger) reconcileAccount(session *worker, callCount int64) {

@@ -137,3 +137,13 @@ func TestRunWithoutALedgerBeginsWithItsRecordsAndUnsavedUsage(t *testing.T) {
 	run.Start()
 	require.Len(t, fixture.takeStarts(time.Minute), 3)
 }
+
+func TestRefundOfACallThatARolledBackLedgerLacksCancelsNoOtherCall(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, nil)
+	forgotten := fixture.takeOneStart(0)
+	forgotten.Assignment, forgotten.Step = Assignment{Worker: 2, Call: 1}, 9
+	fixture.addWorker(2, 1, forgotten)
+	fixture.sendReport(forgotten, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_REJECTED})
+	require.EqualValues(t, 1, run.GetStatistics().CallCount)
+}

@@ -93,6 +93,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	dispatcher.statistics.WorkerCount++
 	dispatcher.statistics.SlotCount += slotCount
 	for _, run := range dispatcher.runs {
+		run.countUnknownCalls(announcement)
 		run.ledger.reconcileAccount(added, added.callCounts[run.uid])
 		run.inheritLimits(now, added)
 	}
