@@ -53,7 +53,8 @@ The first simulation had its own coordinator, which polled the stores, and its o
   never waits. Submissions and the shard service use goroutines, so their steps are imitated.
 - **One shard's rollback.** Six servers would double the cost. Instead, each replica has its own file system and can restart alone.
 - **Leases.** The check for repeated calls must not ask the core which workers it gave up, or a core that gives up early would pass. The
-  driver derives that from when streams open and close.
+  driver derives that from when streams open and close. Wrong guess: that a rollback ends no lease. In 1 of 12,000 seeds, the restored
+  roster lacked a worker that had joined later and was slow to reconnect. Nothing can know to wait for it, so its earlier calls may be repeated.
 - **One limit is avoided, not checked.** Once a shard is reopened after a rollback, older snapshots are discarded; see history-integrity.md.
 
 Most findings came from reading the code while designing the checks, and were then reproduced.

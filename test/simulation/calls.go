@@ -147,6 +147,15 @@ type lease struct {
 	expiry  time.Duration
 }
 
+// observeRoster ends the leases that a rollback of shard 0 has forgotten: no coordinator can know to wait for them.
+func (c *coordinatorDriver) observeRoster(roster *pb.Roster) {
+	for _, w := range c.everyWorker {
+		if !slices.Contains(roster.WorkerIds, w.id) {
+			w.leaseLossTime = max(w.leaseLossTime, c.rollbackTimes[0])
+		}
+	}
+}
+
 func (c *coordinatorDriver) renewLease(opened *session) {
 	if c.expireLeases(); opened.worker.session == opened {
 		c.leases[opened.worker] = lease{opened, math.MaxInt64}

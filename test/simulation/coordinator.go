@@ -46,10 +46,12 @@ func (r *replica) startCoordinator() {
 	r.coordinator = c
 	c.proposeCommand(nil, func() {
 		c.logger.Info("coordinator started", "node", c.node)
+		roster := must(r.machine.GetRoster())
 		c.startTime = c.now
+		c.observeRoster(roster)
 		c.core = coordinator.New(coordinator.Config{
 			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: c.logger.With("node", c.node),
-			Runs: must(r.machine.ListRuns()), Roster: must(r.machine.GetRoster()),
+			Runs: must(r.machine.ListRuns()), Roster: roster,
 		})
 		c.scheduleDecision()
 		c.repeat(coordinatorHeartbeatInterval, func() bool {
