@@ -192,7 +192,9 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			return
 		}
 		if target, isProbe := run.takeProbe(now, isPrefetch); isProbe {
-			run.startCall(now, run.popReadyStep(), kindOrdinary, target)
+			step, _ := run.selectStep(now, target.route, isPrefetch)
+			run.dequeueStep(step.Agent)
+			run.startCall(now, step, kindOrdinary, target)
 			continue
 		}
 		step, target := run.placeStep(now, isPrefetch)

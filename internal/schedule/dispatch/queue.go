@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 
+	"outstep/internal/schedule/locality"
 	"outstep/internal/world"
 )
 
@@ -23,8 +24,12 @@ type readyQueue struct {
 	// The world is divided into gridSize * gridSize regions.
 	gridSize int64
 	// lowestStep is at most the step of every queued agent.
-	lowestStep world.Step
-	count      int
+	lowestStep   world.Step
+	count        int
+	blocks       locality.Queue
+	recentAgents []world.AgentIndex
+	probes       []world.AgentStep
+	parked       parkedSteps
 }
 
 type readyBucket struct {
@@ -52,11 +57,32 @@ func (run *Run) enqueueStep(agent world.AgentIndex) {
 		run.findLeaseHolder(agent) != nil {
 		return
 	}
-	step, position, queue := run.getNextStep(agent), run.board.GetState(agent).Position, &run.ready
+	state.queued = true
+	run.ready.count++
+	run.pushStep(world.AgentStep{Agent: agent, Step: run.getNextStep(agent)})
+}
+
+// pushStep adds an entry for a queued step.
+func (run *Run) pushStep(step world.AgentStep) {
+	switch queue := &run.ready; {
+	case step.Step <= queue.blocks.GetLastStep():
+		queue.blocks.Push(locality.Candidate{
+			AgentStep: step, Position: run.board.GetState(step.Agent).Position,
+			LastUse: run.affinities[step.Agent].lastUseTick, IsRepeated: run.agents[step.Agent].attempted,
+		})
+	case run.selectProbe(step):
+		queue.probes = append(queue.probes, step)
+	default:
+		run.pushToBucket(step.Agent, step.Step)
+	}
+}
+
+func (run *Run) pushToBucket(agent world.AgentIndex, step world.Step) {
+	position, queue := run.board.GetState(agent).Position, &run.ready
 	bucket := &queue.buckets[step%world.MaxSkew]
 	row := int64(position.Y) * queue.gridSize / run.rules.Height
 	region := row*queue.gridSize + int64(position.X)*queue.gridSize/run.rules.Width
-	if state.attempted && len(bucket.regions) > 0 {
+	if run.agents[agent].attempted && len(bucket.regions) > 0 {
 		// A repeated step is already late, so it displaces the first entry.
 		region = bucket.regions[0]
 		agent, bucket.agents[region][0] = bucket.agents[region][0], agent
@@ -65,11 +91,9 @@ func (run *Run) enqueueStep(agent world.AgentIndex) {
 		bucket.regions = append(bucket.regions, region)
 	}
 	bucket.agents[region] = append(bucket.agents[region], agent)
-	if queue.count == 0 || step < queue.lowestStep {
+	if queue.count == 1 || step < queue.lowestStep {
 		queue.lowestStep = step
 	}
-	state.queued = true
-	queue.count++
 }
 
 func (run *Run) dequeueStep(agent world.AgentIndex) {
@@ -83,11 +107,12 @@ func (run *Run) isQueued(step world.AgentStep) bool {
 	return run.agents[step.Agent].queued && run.getNextStep(step.Agent) == step.Step
 }
 
-// popReadyStep removes the first queued step, which must exist.
-func (run *Run) popReadyStep() world.AgentStep {
+// popLowestStep removes the first valid entry of the buckets, if its step is at most maxStep.
+func (run *Run) popLowestStep(maxStep world.Step) (first world.AgentStep, ok bool) {
 	// The bucket of a step that all agents have saved now belongs to the step world.MaxSkew later.
-	run.ready.lowestStep = max(run.ready.lowestStep, run.board.GetLowestClock()+1)
-	for queue := &run.ready; ; queue.lowestStep++ {
+	queue, lowestClock := &run.ready, run.board.GetLowestClock()
+	queue.lowestStep = max(queue.lowestStep, lowestClock+1)
+	for ; queue.lowestStep <= min(maxStep, lowestClock+world.MaxSkew); queue.lowestStep++ {
 		for bucket := &queue.buckets[queue.lowestStep%world.MaxSkew]; len(bucket.regions) > 0; {
 			agents := &bucket.agents[bucket.regions[0]]
 			step := world.AgentStep{Agent: (*agents)[0], Step: queue.lowestStep}
@@ -95,11 +120,11 @@ func (run *Run) popReadyStep() world.AgentStep {
 				*agents, bucket.regions = nil, bucket.regions[1:]
 			}
 			if run.isQueued(step) {
-				run.dequeueStep(step.Agent)
-				return step
+				return step, true
 			}
 		}
 	}
+	return world.AgentStep{}, false
 }
 
 // listReadySteps yields the queued steps in order, possibly with repetitions.

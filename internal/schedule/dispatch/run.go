@@ -27,6 +27,8 @@ type Run struct {
 	agents      []agentState
 	ready       readyQueue
 	readyBuffer []world.AgentIndex
+	affinities  []affinity // by agent
+	cacheProbe  cacheProbe
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
 
@@ -74,6 +76,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
 		agents:          make([]agentState, spec.GetAgentCount()),
+		affinities:      make([]affinity, spec.GetAgentCount()),
 		ready:           newReadyQueue(int(spec.GetAgentCount())),
 		delayedAgents:   map[world.AgentIndex]bool{},
 		ledger:          newLedger(entry.GetLedger()),
