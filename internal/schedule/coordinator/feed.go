@@ -97,6 +97,7 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (fi
 		switch state := load.values.addStep(saved); {
 		case load.phase == phaseLoaded:
 			run.schedule.Advance(saved.Agent, state)
+			run.schedule.SetFetchesPrivate(saved.Agent, load.values.agents[saved.Agent].private.Bytes == nil)
 			run.lastSaveTime = core.now
 		case saved.Step == load.firstStep:
 			load.initialStates[saved.Agent] = state

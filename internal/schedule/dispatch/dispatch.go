@@ -191,12 +191,6 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		if run == nil {
 			return
 		}
-		if target, isProbe := run.takeProbe(now, isPrefetch); isProbe {
-			step, _ := run.selectStep(now, target.route, isPrefetch)
-			run.dequeueStep(step.Agent)
-			run.startCall(now, step, kindOrdinary, target)
-			continue
-		}
 		step, target := run.placeStep(now, isPrefetch)
 		run.startCall(now, step, kindOrdinary, target)
 	}

@@ -1,12 +1,16 @@
 package dispatch
 
-import "outstep/internal/world"
+import (
+	"iter"
+
+	"outstep/internal/world"
+)
 
 // parkedStep is a queued step whose turn has come, but whose endpoint or worker is busy.
 type parkedStep struct {
 	world.AgentStep
 	tick int64
-	// Exactly one is set until the step leaves its list.
+	// resource is zero once the step has been removed.
 	resource resource
 }
 
@@ -18,7 +22,7 @@ type resource struct {
 
 // parkedSteps holds steps in arrival order, both in all and for each resource.
 type parkedSteps struct {
-	// all also has entries that were removed from byResource, which have no resource.
+	// all also has removed steps, but its first is never one.
 	all        []*parkedStep
 	byResource map[resource][]*parkedStep // without empty lists
 }
@@ -55,4 +59,16 @@ func (parked *parkedSteps) popOldest(maxTick int64) (step world.AgentStep, ok bo
 		return world.AgentStep{}, false
 	}
 	return parked.popFor(parked.all[0].resource)
+}
+
+func (parked *parkedSteps) countFor(busy resource) int { return len(parked.byResource[busy]) }
+
+func (parked *parkedSteps) listSteps() iter.Seq[world.AgentStep] {
+	return func(yield func(world.AgentStep) bool) {
+		for _, step := range parked.all {
+			if step.resource != (resource{}) && !yield(step.AgentStep) {
+				return
+			}
+		}
+	}
 }

@@ -7,92 +7,103 @@ import (
 	"outstep/internal/world"
 )
 
-// maxLoadRatio bounds the calls at a cold step's home, relative to those at the next endpoint in rotation.
-const maxLoadRatio = 2
+const (
+	// A parked step waits for at most maxParkedLatencies mean latencies, and then runs anywhere.
+	maxParkedLatencies = 4
+	// One step may wait for each slotsPerParkedStep slots of a worker, so it waits a fraction of a latency.
+	slotsPerParkedStep = 8
+)
 
-// placeStep removes a step from the ready queue, and selects its endpoint and worker.
-// It requires a queued step and run.hasOpenRoute(now, isPrefetch), and always starts a step, so affinity idles nothing.
+// placeStep removes a step from the ready queue, and selects its endpoint and worker. It requires a queued
+// step and run.hasOpenRoute(now, isPrefetch). It always returns a step, so affinity idles no slot or endpoint.
 func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, placement) {
+	if target, isProbe := run.takeProbe(now, isPrefetch); isProbe {
+		step, _ := run.takeStep(now, target.route, isPrefetch)
+		return step, target
+	}
 	next, _ := run.findOpenRoute(now, isPrefetch)
 	run.routeCursor++
-	step, isWarm := run.selectStep(now, next, isPrefetch)
+	step, isWarm := run.takeStep(now, next, isPrefetch)
 	affinity, target := run.getAffinity(step.Agent), placement{route: next}
+	affinity.pair = nil
 	// The endpoint or the worker of a repeated step may be why it is repeated.
 	if !run.agents[step.Agent].attempted {
-		if isWarm && affinity.route.isUsable(now, isPrefetch) {
-			target.route = affinity.route
-		} else if affinity.home.isUsable(now, isPrefetch) && affinity.home.callCount <= maxLoadRatio*next.callCount {
-			target.route = affinity.home
+		last, home := run.routes[affinity.lastIndex], run.routes[affinity.homeIndex]
+		if isWarm && last.isUsable(now, isPrefetch) {
+			target.route = last
+		} else if home.isUsable(now, isPrefetch) && isLoadBounded(home.callCount, next.callCount) {
+			target.route = home
 		}
-		if target.canUseWorker(affinity.worker) && affinity.worker.hasRoom(isPrefetch) {
-			target.worker = affinity.worker
+		if previous := affinity.worker; target.canUseWorker(previous) && previous.hasRoom(isPrefetch) {
+			other := target.pool.peekNext(isPrefetch)
+			if isLoadBounded(previous.busySlotCount, other.busySlotCount*previous.slotCount/other.slotCount) {
+				target.worker = previous
+			}
 		}
+		affinity.pair = run.pairCall(step, target.endpoint == last.endpoint)
 	}
 	if target.worker == nil {
 		target.worker = target.pool.take(isPrefetch)
 	}
-	run.dequeueStep(step.Agent)
-	run.traceStart(now, target.worker == affinity.worker)
-	affinity.pair = run.pairCall(step, target)
-	affinity.route, affinity.worker, affinity.lastUseTick = target.route, target.worker, run.getTick()
+	run.recordUse(step.Agent, target.endpoint, target.worker)
 	return step, target
 }
 
-// selectStep returns a queued step for a moment at which next is open.
-func (run *Run) selectStep(now time.Duration, next route, isPrefetch bool) (step world.AgentStep, isWarm bool) {
-	parked := &run.ready.parked
+// isLoadBounded reports whether chance explains the excess of a preferred server's calls over an alternative's.
+// Under hashing each count is Poisson, so 4 roots are 2.8 deviations of the difference. An idle alternative wins.
+func isLoadBounded(preferredCount, alternativeCount int) bool {
+	return float64(preferredCount-alternativeCount) <=
+		min(float64(alternativeCount), 4*math.Sqrt(float64(alternativeCount)))
+}
+
+// takeStep dequeues the step to start at a moment when next is open. A step must be queued.
+func (run *Run) takeStep(now time.Duration, next route, isPrefetch bool) (step world.AgentStep, isWarm bool) {
 	for {
-		step, ok := parked.popOldest(run.getTick() - variantWait*int64(run.callCounts.running))
-		if !ok {
-			step, ok = parked.popFor(resource{endpoint: next.endpoint})
-		}
-		if !ok {
-			free := next.pool.peek()
-			if isPrefetch {
-				free = next.pool.peekFull()
-			}
-			step, ok = parked.popFor(resource{worker: free})
-			if ok && run.isQueued(step) && run.parkStep(now, step, isPrefetch) {
-				continue
-			}
-		}
-		isWarm := true
-		if !ok && len(run.ready.probes) > 0 {
-			step, ok = run.ready.probes[0], true
-			run.ready.probes = run.ready.probes[1:]
-			if run.isQueued(step) && run.parkStep(now, step, isPrefetch) {
-				continue
-			}
-		}
-		if !ok {
-			if step, isWarm, ok = run.popReadyStep(); isWarm && run.parkStep(now, step, isPrefetch) {
-				continue
-			}
-		}
-		if !ok {
-			step, isWarm = parked.popOldest(math.MaxInt64)
-		}
-		if run.isQueued(step) {
+		step, isWarm, canWait := run.popEntry(next, isPrefetch)
+		if run.isQueued(step) && (!canWait || !run.parkStep(now, step, isPrefetch)) {
+			run.dequeueStep(step.Agent)
 			return step, isWarm
 		}
 	}
 }
 
-// parkStep parks a warm step if its endpoint or its worker is worth waiting for.
+// popEntry removes the first entry of the ready queue that next can serve, which may be stale.
+func (run *Run) popEntry(next route, isPrefetch bool) (step world.AgentStep, isWarm, canWait bool) {
+	queue := &run.ready
+	if len(queue.repeats) > 0 {
+		step, queue.repeats = queue.repeats[0], queue.repeats[1:]
+		return step, false, false
+	}
+	if step, ok := queue.parked.popOldest(run.getTick() - maxParkedLatencies*int64(run.callCounts.running)); ok {
+		return step, true, false
+	}
+	if step, ok := queue.parked.popFor(resource{endpoint: next.endpoint}); ok {
+		return step, true, false
+	}
+	if step, ok := queue.parked.popFor(resource{worker: next.pool.peekNext(isPrefetch)}); ok {
+		return step, true, true // it may now wait for its endpoint, but not for this worker
+	}
+	if step, isWarm, ok := run.popInOrder(); ok {
+		return step, isWarm, isWarm
+	}
+	step, _ = queue.parked.popOldest(math.MaxInt64)
+	return step, true, false
+}
+
+// parkStep parks a warm step if its endpoint or its worker is busy and worth waiting for.
 func (run *Run) parkStep(now time.Duration, step world.AgentStep, isPrefetch bool) bool {
-	var busy resource
-	switch affinity := run.getAffinity(step.Agent); {
-	case !affinity.route.isHealthy():
+	affinity, parked := run.getAffinity(step.Agent), &run.ready.parked
+	switch last, previous := run.routes[affinity.lastIndex], affinity.worker; {
+	case !last.isHealthy():
 		return false
-	case !affinity.route.isOpen(now, isPrefetch):
-		busy.endpoint = affinity.route.endpoint
-	case affinity.route.canUseWorker(affinity.worker) && !affinity.worker.hasRoom(isPrefetch) &&
-		affinity.worker.slotCount >= variantPark:
-		busy.worker = affinity.worker
+	case !last.isOpen(now, isPrefetch):
+		parked.add(step, run.getTick(), resource{endpoint: last.endpoint})
+	case affinity.fetchesPrivate && last.canUseWorker(previous) && !previous.hasRoom(isPrefetch) &&
+		parked.countFor(resource{worker: previous}) < previous.slotCount/slotsPerParkedStep:
+		parked.add(step, run.getTick(), resource{worker: previous})
 	default:
 		return false
 	}
-	run.ready.parked.add(step, run.getTick(), busy)
 	return true
 }
 
@@ -101,7 +112,8 @@ func (route route) isUsable(now time.Duration, isPrefetch bool) bool {
 }
 
 func (route route) canUseWorker(worker *worker) bool {
-	return worker != nil && worker.acceptsTasks() && worker.consecutiveFailureCount == 0 && route.isReachableFrom(worker)
+	return worker != nil && worker.acceptsTasks() && worker.consecutiveFailureCount == 0 &&
+		route.isReachableFrom(worker)
 }
 
 func (worker *worker) hasRoom(isPrefetch bool) bool {
@@ -109,4 +121,12 @@ func (worker *worker) hasRoom(isPrefetch bool) bool {
 		return worker.canPrefetch()
 	}
 	return worker.isAvailable()
+}
+
+// peekNext returns the worker that take would remove, or nil.
+func (pool *workerPool) peekNext(isPrefetch bool) *worker {
+	if isPrefetch {
+		return pool.peekFull()
+	}
+	return pool.peek()
 }

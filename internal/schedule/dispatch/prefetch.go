@@ -25,7 +25,7 @@ func (worker *worker) canPrefetch() bool {
 // canPrefetch is false if a limit or another run depends on when calls start. Budgets
 // do not, because they count a task from its assignment.
 func (run *Run) canPrefetch() bool {
-	return variantPrefetch == 1 && run.ready.count >= minReadyStepsPerSlot*run.dispatcher.statistics.SlotCount &&
+	return !run.reliesOnCache() && run.ready.count >= minReadyStepsPerSlot*run.dispatcher.statistics.SlotCount &&
 		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
 		len(run.usagePacers) == 0 && !run.hasSaturatedRoute &&
 		!slices.ContainsFunc(run.dispatcher.runs, func(other *Run) bool { return other != run && !other.paused })

@@ -2,52 +2,28 @@ package dispatch
 
 import (
 	"iter"
-	"math"
+	"slices"
 
 	"outstep/internal/schedule/locality"
 	"outstep/internal/world"
 )
 
-const (
-	// In a run of at least minRegionalAgentCount agents, the scoreboard exceeds the CPU
-	// caches. Its steps start region by region, so that nearby agents advance together;
-	// see journal/scoreboard.md.
-	minRegionalAgentCount = 50_000
-	agentsPerRegion       = 1000
-)
-
-// readyQueue orders steps by step number, then by region, then by arrival.
-// Released steps span at most world.MaxSkew numbers, so each has a bucket to
-// itself. An entry is stale unless its agent is queued for that bucket's step.
+// readyQueue holds the queued steps in five parts, listed in order of priority. Each queued step has at least
+// one entry. Entries are validated lazily: one is stale unless its agent is queued for that step.
 type readyQueue struct {
-	buckets [world.MaxSkew]readyBucket
-	// The world is divided into gridSize * gridSize regions.
-	gridSize int64
-	// lowestStep is at most the step of every queued agent.
-	lowestStep   world.Step
-	count        int
-	blocks       locality.Queue
-	recentAgents []world.AgentIndex
-	probes       []world.AgentStep
-	parked       parkedSteps
+	// repeats have had a call that failed or was lost, so they are already late.
+	repeats []world.AgentStep
+	parked  parkedSteps
+	// samples start out of turn for the gainSampler.
+	samples []world.AgentStep
+	// blocks has the other steps up to blocks.GetLastStep, and buckets those above it.
+	blocks  locality.Queue
+	buckets bucketQueue
+	// count is the number of queued steps.
+	count int
 }
 
-type readyBucket struct {
-	agents [][]world.AgentIndex // by region
-	// regions lists the regions that have entries, in order of their first arrival.
-	regions []int64
-}
-
-func newReadyQueue(agentCount int) readyQueue {
-	queue := readyQueue{gridSize: 1}
-	if agentCount >= minRegionalAgentCount {
-		queue.gridSize = int64(math.Sqrt(float64(agentCount / agentsPerRegion)))
-	}
-	for index := range queue.buckets {
-		queue.buckets[index].agents = make([][]world.AgentIndex, queue.gridSize*queue.gridSize)
-	}
-	return queue
-}
+func newReadyQueue(agentCount int) readyQueue { return readyQueue{buckets: newBucketQueue(agentCount)} }
 
 // enqueueStep restores the invariant of agentState after a change that may have
 // made the agent's next step startable.
@@ -57,42 +33,23 @@ func (run *Run) enqueueStep(agent world.AgentIndex) {
 		run.findLeaseHolder(agent) != nil {
 		return
 	}
+	switch step, queue := (world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}), &run.ready; {
+	case state.attempted:
+		queue.repeats = append(queue.repeats, step)
+	case run.selectSample(step):
+		queue.samples = append(queue.samples, step)
+	default:
+		run.pushInOrder(step)
+	}
 	state.queued = true
 	run.ready.count++
-	run.pushStep(world.AgentStep{Agent: agent, Step: run.getNextStep(agent)})
 }
 
-// pushStep adds an entry for a queued step.
-func (run *Run) pushStep(step world.AgentStep) {
-	switch queue := &run.ready; {
-	case step.Step <= queue.blocks.GetLastStep():
-		queue.blocks.Push(locality.Candidate{
-			AgentStep: step, Position: run.board.GetState(step.Agent).Position,
-			LastUse: run.affinities[step.Agent].lastUseTick, IsRepeated: run.agents[step.Agent].attempted,
-		})
-	case run.selectProbe(step):
-		queue.probes = append(queue.probes, step)
-	default:
-		run.pushToBucket(step.Agent, step.Step)
-	}
-}
-
-func (run *Run) pushToBucket(agent world.AgentIndex, step world.Step) {
-	position, queue := run.board.GetState(agent).Position, &run.ready
-	bucket := &queue.buckets[step%world.MaxSkew]
-	row := int64(position.Y) * queue.gridSize / run.rules.Height
-	region := row*queue.gridSize + int64(position.X)*queue.gridSize/run.rules.Width
-	if run.agents[agent].attempted && len(bucket.regions) > 0 {
-		// A repeated step is already late, so it displaces the first entry.
-		region = bucket.regions[0]
-		agent, bucket.agents[region][0] = bucket.agents[region][0], agent
-	}
-	if len(bucket.agents[region]) == 0 {
-		bucket.regions = append(bucket.regions, region)
-	}
-	bucket.agents[region] = append(bucket.agents[region], agent)
-	if queue.count == 1 || step < queue.lowestStep {
-		queue.lowestStep = step
+func (run *Run) pushInOrder(step world.AgentStep) {
+	if position := run.board.GetState(step.Agent).Position; step.Step <= run.ready.blocks.GetLastStep() {
+		run.ready.blocks.Push(step, position, run.affinities[step.Agent].lastUseTick)
+	} else {
+		run.ready.buckets.push(step, position, &run.rules)
 	}
 }
 
@@ -107,34 +64,38 @@ func (run *Run) isQueued(step world.AgentStep) bool {
 	return run.agents[step.Agent].queued && run.getNextStep(step.Agent) == step.Step
 }
 
-// popLowestStep removes the first valid entry of the buckets, if its step is at most maxStep.
-func (run *Run) popLowestStep(maxStep world.Step) (first world.AgentStep, ok bool) {
-	// The bucket of a step that all agents have saved now belongs to the step world.MaxSkew later.
-	queue, lowestClock := &run.ready, run.board.GetLowestClock()
-	queue.lowestStep = max(queue.lowestStep, lowestClock+1)
-	for ; queue.lowestStep <= min(maxStep, lowestClock+world.MaxSkew); queue.lowestStep++ {
-		for bucket := &queue.buckets[queue.lowestStep%world.MaxSkew]; len(bucket.regions) > 0; {
-			agents := &bucket.agents[bucket.regions[0]]
-			step := world.AgentStep{Agent: (*agents)[0], Step: queue.lowestStep}
-			if *agents = (*agents)[1:]; len(*agents) == 0 {
-				*agents, bucket.regions = nil, bucket.regions[1:]
-			}
-			if run.isQueued(step) {
-				return step, true
-			}
+// popInOrder removes the first entry of the samples, the blocks and the buckets, which may be stale.
+// isWarm says that the agent is probably still cached where it last ran.
+func (run *Run) popInOrder() (step world.AgentStep, isWarm, ok bool) {
+	queue := &run.ready
+	if len(queue.samples) > 0 {
+		step, queue.samples = queue.samples[0], queue.samples[1:]
+		return step, true, true
+	}
+	if !run.allowsBlocks() && queue.blocks.GetLastStep() > 0 {
+		run.removeBlocks()
+	}
+	if queue.blocks.IsEmpty() {
+		step, ok = queue.buckets.pop(run.board.GetLowestClock(), run.lastStep)
+		if !ok || !run.isQueued(step) || !run.startBlock(step) {
+			return step, false, ok
 		}
 	}
-	return world.AgentStep{}, false
+	step, isWarm = queue.blocks.Pop()
+	return step, isWarm, true
 }
 
-// listReadySteps yields the queued steps in order, possibly with repetitions.
+// listReadySteps yields the queued steps, possibly with repetitions. Those that hold back the lowest clock are first.
 func (run *Run) listReadySteps() iter.Seq[world.AgentStep] {
 	return func(yield func(world.AgentStep) bool) {
-		for number := run.board.GetLowestClock() + 1; number <= run.board.GetLowestClock()+world.MaxSkew; number++ {
-			bucket := &run.ready.buckets[number%world.MaxSkew]
-			for _, region := range bucket.regions {
-				for _, agent := range bucket.agents[region] {
-					if step := (world.AgentStep{Agent: agent, Step: number}); run.isQueued(step) && !yield(step) {
+		queue, lowestStep := &run.ready, run.board.GetLowestClock()+1
+		for _, steps := range [][2]world.Step{{lowestStep, lowestStep}, {lowestStep + 1, lowestStep + world.MaxSkew - 1}} {
+			for _, part := range []iter.Seq[world.AgentStep]{
+				slices.Values(queue.repeats), queue.parked.listSteps(), slices.Values(queue.samples),
+				queue.blocks.ListSteps(), queue.buckets.listSteps(steps[0], steps[1]),
+			} {
+				for step := range part {
+					if steps[0] <= step.Step && step.Step <= steps[1] && run.isQueued(step) && !yield(step) {
 						return
 					}
 				}

@@ -28,7 +28,7 @@ type Run struct {
 	ready       readyQueue
 	readyBuffer []world.AgentIndex
 	affinities  []affinity // by agent
-	cacheProbe  cacheProbe
+	sampler     gainSampler
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
 

@@ -6,34 +6,41 @@ import (
 	"outstep/internal/world"
 )
 
-// depthPerGain makes the misses that remain, one in each block, cost 3% to 6% of the time at any gain up to 0.5.
-const depthPerGain = 72
+const (
+	// Snapshots lag by about half the depth. Twice maxDepth would gain 2% at most.
+	maxDepth = 16
+	// A small gain gets shallow blocks: the one miss that each block leaves then costs about 3% of the time.
+	depthPerGain = 64
+	// A block may always take minRemainingShare of the remaining steps.
+	minRemainingShare = 0.25
+	// idleShare is the share of slot time that is lost while the last agents of a run finish their block.
+	idleShare = 0.25
+)
 
 // Conditions holds what the depth of a block depends on.
 type Conditions struct {
 	// Gain is the result of GainEstimator.GetGain.
 	Gain    float64
 	MaxSkew world.Step
-	// RemainingStepCount is the number of steps from the start of the block to the end of the run.
+	// RemainingStepCount is the number of steps from the start of the block until the run ends or pauses.
 	RemainingStepCount              world.Step
 	AgentCount, ConcurrentCallCount int
 }
 
 // ChooseDepth returns the number of steps in the next block. At 1, blocking is pointless.
 func ChooseDepth(conditions Conditions) world.Step {
+	// Both are in mean latencies. One step of the town takes townTime at full concurrency. One step of
+	// a group takes chainTime even with free slots, because each agent waits for its slowest neighbor.
+	townTime := float64(conditions.AgentCount) / float64(max(1, conditions.ConcurrentCallCount))
+	chainTime := 1 + math.Log(float64(conditions.AgentCount))/2
+
+	// If this is the last block, slots idle while its last agents finish. A further block costs each agent a miss.
+	// A hit takes 1 - Gain and a miss 1 + Gain.
+	limit := float64(conditions.RemainingStepCount)
+	if idleShare*limit*chainTime*(1-conditions.Gain) > 2*conditions.Gain*townTime {
+		// The steps after the block must keep the slots busy for as long as its last agents need to end the run.
+		limit *= max(1-chainTime/townTime, minRemainingShare)
+	}
 	// The other half of the skew lets a crowd finish one block while the rest of the town runs the next.
-	depth := min(depthPerGain*conditions.Gain, float64(conditions.MaxSkew)/2, 16)
-	if variantDepth > 0 {
-		depth = variantDepth
-	}
-	// The agents that enter the block last have all remaining steps before them, each as long as the slowest call
-	// among their neighbors. That chain must not outlast the work after the block, so blocks shrink toward the end.
-	chainLatencies := 1 + math.Log(float64(conditions.AgentCount))/2*Variant("chain", 1)
-	stepLatencies := float64(conditions.AgentCount) / float64(max(1, conditions.ConcurrentCallCount))
-	share := max(1-chainLatencies/stepLatencies, Variant("share", 0.25))
-	finalDepth := Variant("final", 1) * stepLatencies / chainLatencies * 2 * conditions.Gain / (1 - conditions.Gain)
-	if float64(conditions.RemainingStepCount) <= finalDepth {
-		share = 1
-	}
-	return max(1, world.Step(min(depth, share*float64(conditions.RemainingStepCount))))
+	return max(1, min(world.Step(limit), world.Step(depthPerGain*conditions.Gain), maxDepth, conditions.MaxSkew/2))
 }

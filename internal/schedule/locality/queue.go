@@ -9,60 +9,39 @@ package locality
 import (
 	"container/heap"
 	"iter"
+	"slices"
 
 	"outstep/internal/world"
 )
 
-// Class is the part of a step's priority that follows its block.
-type Class uint8
-
-// Classes in order of priority.
-const (
-	// Repeated is a step whose call failed or was lost, so it is already late.
-	Repeated Class = iota
-	// Warm is a step of an agent that the sweep has reached. The most recently used agent goes first, since
-	// under LRU it is cached if any is.
-	Warm
-	// Cold is a step of an agent that waits for the sweep. These follow the curve.
-	Cold
-)
-
-const classShift = 62
-
-// Entry is a queued step.
-type Entry struct {
+type entry struct {
 	world.AgentStep
-	// rank has the class above classShift, and the order within the class below.
-	rank     uint64
+	// rank is negative for a warm step, and positive for a cold one.
+	rank     int64
 	blockEnd world.Step
 }
 
-// GetClass returns the class with which the step was added.
-func (entry Entry) GetClass() Class { return Class(entry.rank >> classShift) }
-
 type block struct {
 	firstStep, lastStep world.Step
-	curve               *Sweep
-	reversed            bool
+	sweep               *Sweep
 }
 
-// Queue orders steps by block, then by class. Since a block has finitely many steps, and those of later blocks
-// never precede them, no step starves, and a region that falls behind gets every slot that it can use.
-// The zero value has no block.
+// Queue orders steps by block. Within a block, the warm steps go first: those of agents that the sweep has
+// reached. Of these the most recently used agent goes first, since under LRU it is cached if any is. A cold
+// step starts only if no warm one is ready, so no more agents are active than the slots need.
+//
+// A block has finitely many steps, and those of later blocks never precede them. So no step starves, and a
+// region that falls behind gets every slot that it can use. The zero value has no block.
 type Queue struct {
 	blocks  []block // ascending
 	entries entryHeap
-	count   int
 }
 
-// AddBlock begins the sweep of the steps from firstStep to lastStep, which follow all earlier blocks.
+// AddBlock begins the sweep of the steps from firstStep to lastStep, which exceed GetLastStep.
 // It forgets the blocks that end at or below lowestClock.
-func (queue *Queue) AddBlock(firstStep, lastStep, lowestClock world.Step, curve *Sweep) {
-	for len(queue.blocks) > 0 && queue.blocks[0].lastStep <= lowestClock {
-		queue.blocks = queue.blocks[1:]
-	}
-	queue.count++
-	queue.blocks = append(queue.blocks, block{firstStep, lastStep, curve, variantReverse == 1 && queue.count%2 == 0})
+func (queue *Queue) AddBlock(firstStep, lastStep, lowestClock world.Step, sweep *Sweep) {
+	queue.blocks = slices.DeleteFunc(queue.blocks, func(old block) bool { return old.lastStep <= lowestClock })
+	queue.blocks = append(queue.blocks, block{firstStep, lastStep, sweep})
 }
 
 // GetLastStep returns the last step of the latest block, or 0.
@@ -73,84 +52,45 @@ func (queue *Queue) GetLastStep() world.Step {
 	return queue.blocks[len(queue.blocks)-1].lastStep
 }
 
-// Candidate describes a ready step.
-type Candidate struct {
-	world.AgentStep
-	Position world.Position
-	// LastUse grows with the time of the agent's latest call, and is 0 if none is known.
-	LastUse    int64
-	IsRepeated bool
-}
-
-// Push adds a step that is at most GetLastStep.
-func (queue *Queue) Push(candidate Candidate) {
-	index := 0
-	for queue.blocks[index].lastStep < candidate.Step {
-		index++
+// Push adds a step that is at most GetLastStep. One that precedes a block belongs to it.
+// lastUse grows with the time of the agent's latest call, and is 0 if none is known.
+func (queue *Queue) Push(step world.AgentStep, position world.Position, lastUse int64) {
+	owner := queue.blocks[slices.IndexFunc(queue.blocks, func(other block) bool { return other.lastStep >= step.Step })]
+	rank := -lastUse
+	if step.Step <= owner.firstStep || lastUse == 0 {
+		rank = owner.sweep.getRank(position)
 	}
-	block := &queue.blocks[index]
-	entry := Entry{AgentStep: candidate.AgentStep, blockEnd: block.lastStep}
-	getCurveIndex := func() uint64 {
-		if block.reversed {
-			return 1<<55 - block.curve.GetRank(candidate.Position)
-		}
-		return block.curve.GetRank(candidate.Position)
-	}
-	switch {
-	case candidate.IsRepeated:
-		entry.rank = uint64(Repeated)<<classShift | uint64(candidate.Step)
-	case candidate.Step > block.firstStep && candidate.LastUse > 0:
-		entry.rank = uint64(Warm+1)<<classShift - uint64(candidate.LastUse)
-		switch variantWarm {
-		case 2:
-			entry.rank = uint64(Warm)<<classShift | getCurveIndex()
-		case 3:
-			entry.rank = uint64(Warm)<<classShift | uint64(candidate.LastUse)
-		case 4:
-			entry.rank = uint64(Warm)<<classShift | uint64(candidate.Step)
-		case 5:
-			entry.rank = uint64(Warm+1)<<classShift - uint64(candidate.Step)
-		}
-		if variantLeak == 1 {
-			entry.blockEnd = 0
-		}
-	default:
-		entry.rank = uint64(Cold)<<classShift | getCurveIndex()
-	}
-	queue.entries = append(queue.entries, entry)
+	queue.entries = append(queue.entries, entry{step, rank, owner.lastStep})
 	heap.Fix(&queue.entries, len(queue.entries)-1)
 }
 
-// IsNextCold reports whether Pop would return a cold step.
-func (queue *Queue) IsNextCold() bool {
-	return len(queue.entries) > 0 && queue.entries[0].GetClass() == Cold
-}
+// IsEmpty reports whether the queue has no step.
+func (queue *Queue) IsEmpty() bool { return len(queue.entries) == 0 }
 
-// Pop removes the first step.
-func (queue *Queue) Pop() (first Entry, ok bool) {
-	if len(queue.entries) == 0 {
-		return Entry{}, false
-	}
-	first = queue.entries[0]
+// Pop removes the first step, which must exist.
+func (queue *Queue) Pop() (step world.AgentStep, isWarm bool) {
+	first := queue.entries[0]
 	heap.Pop(&queue.entries)
-	return first, true
+	return first.AgentStep, first.rank < 0
 }
 
 // ListSteps yields the steps in no particular order.
 func (queue *Queue) ListSteps() iter.Seq[world.AgentStep] {
 	return func(yield func(world.AgentStep) bool) {
-		for index := 0; index < len(queue.entries) && yield(queue.entries[index].AgentStep); {
-			index++
+		for _, queued := range queue.entries {
+			if !yield(queued.AgentStep) {
+				return
+			}
 		}
 	}
 }
 
 // entryHeap passes no entry through the interface values of container/heap, which would allocate.
-type entryHeap []Entry
+type entryHeap []entry
 
 func (entries *entryHeap) Len() int       { return len(*entries) }
 func (entries *entryHeap) Swap(i, j int)  { (*entries)[i], (*entries)[j] = (*entries)[j], (*entries)[i] }
-func (entries *entryHeap) Push(value any) { *entries = append(*entries, value.(Entry)) }
+func (entries *entryHeap) Push(value any) { *entries = append(*entries, value.(entry)) }
 
 func (entries *entryHeap) Less(i, j int) bool {
 	first, second := &(*entries)[i], &(*entries)[j]

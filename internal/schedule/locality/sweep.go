@@ -1,42 +1,55 @@
 package locality
 
 import (
-	"iter"
 	"math"
+	"math/bits"
 
 	"outstep/internal/world"
 )
 
-const maxGridSize = 512
-
-var minCrowdSize = int32(Variant("mincrowd", 1e9))
+// A cell is a crowd if it has at least minCrowdSize agents, and crowdDensityRatio times the mean of inhabited cells.
+// Taking smaller groups out of the curve's order costs more hits at their edges than it gains.
+const (
+	minCrowdSize      = 128
+	crowdDensityRatio = 8
+)
 
 // Sweep is the order in which agents enter a block: the crowds, largest first, and then the rest along a curve.
 //
 // A crowd waits for its slowest call at each step, so it is the critical path and needs the most time for a
 // block. It advances only as far as the agents around it allow, so those go with it.
 type Sweep struct {
-	curve                 Curve
-	cellSide, columnCount int64
-	// crowdSizes has, for each cell, the agent count of the largest crowd in it or next to it, or 0.
-	crowdSizes []int32
+	worldSide, cellSide, columnCount int64
+	// crowdLevels has, for each cell, the bit length of the size of the largest crowd in it or next to it, or 0.
+	crowdLevels []uint8
 }
 
-// NewSweep plans a block of depth steps for agents at the given positions.
-func NewSweep(rules world.Rules, depth world.Step, positions iter.Seq[world.Position]) *Sweep {
-	sweep := &Sweep{curve: NewCurve(rules, positions)}
-	sweep.cellSide = max(rules.GetReach(depth), max(rules.Width, rules.Height)/maxGridSize+1)
+// NewSweep plans a block of depth steps. agentCount must be positive.
+func NewSweep(
+	rules world.Rules, depth world.Step, agentCount int, getState func(world.AgentIndex) world.State,
+) *Sweep {
+	sweep := &Sweep{worldSide: max(rules.Width, rules.Height)}
+	// The second term keeps the number of cells proportional to agentCount.
+	sweep.cellSide = max(rules.GetReach(depth), sweep.worldSide/int64(2*math.Sqrt(float64(agentCount)))+1)
 	// A margin of empty cells gives every inhabited cell eight neighbors.
 	sweep.columnCount = rules.Width/sweep.cellSide + 3
-	agentCounts := make([]int32, sweep.columnCount*(rules.Height/sweep.cellSide+3))
-	for position := range positions {
-		agentCounts[sweep.getCell(position)]++
+	cellSizes, inhabitedCount := make([]uint32, sweep.columnCount*(rules.Height/sweep.cellSide+3)), 0
+	for agent := range world.AgentIndex(agentCount) {
+		size := &cellSizes[sweep.getCell(getState(agent).Position)]
+		if *size++; *size == 1 {
+			inhabitedCount++
+		}
 	}
-	sweep.crowdSizes = make([]int32, len(agentCounts))
-	for cell, agentCount := range agentCounts {
-		for offset := int64(0); offset < 9 && agentCount >= minCrowdSize; offset++ {
-			size := &sweep.crowdSizes[int64(cell)+(offset/3-1)*sweep.columnCount+offset%3-1]
-			*size = max(*size, agentCount)
+
+	sweep.crowdLevels = make([]uint8, len(cellSizes))
+	minSize := uint32(max(minCrowdSize, crowdDensityRatio*agentCount/inhabitedCount))
+	for cell, size := range cellSizes {
+		if size < minSize {
+			continue
+		}
+		for offset := range int64(9) {
+			level := &sweep.crowdLevels[int64(cell)+(offset/3-1)*sweep.columnCount+offset%3-1]
+			*level = max(*level, uint8(bits.Len32(size)))
 		}
 	}
 	return sweep
@@ -46,8 +59,8 @@ func (sweep *Sweep) getCell(position world.Position) int64 {
 	return (int64(position.Y)/sweep.cellSide+1)*sweep.columnCount + int64(position.X)/sweep.cellSide + 1
 }
 
-// GetRank returns a number below 2^55 that is lower for positions that the sweep reaches earlier.
-func (sweep *Sweep) GetRank(position world.Position) uint64 {
-	return uint64(math.MaxInt32-sweep.crowdSizes[sweep.getCell(position)])<<(2*curveOrder) |
-		uint64(sweep.curve.GetIndex(position))
+// getRank returns a positive number that is lower for positions that the sweep reaches earlier.
+func (sweep *Sweep) getRank(position world.Position) int64 {
+	return int64(math.MaxUint8-sweep.crowdLevels[sweep.getCell(position)])<<(2*curveOrder) |
+		int64(computeCurveIndex(position, sweep.worldSide))
 }

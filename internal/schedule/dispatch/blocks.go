@@ -1,0 +1,64 @@
+package dispatch
+
+import (
+	"outstep/internal/pb"
+	"outstep/internal/schedule/locality"
+	"outstep/internal/world"
+)
+
+// From minCacheGain, where a hit takes 0.8 of a miss, keeping agents cached matters more than hiding round trips.
+const minCacheGain = 0.1
+
+func (run *Run) allowsBlocks() bool {
+	return run.model.GetDispatchOrder() == pb.DispatchOrder_DISPATCH_ORDER_AUTO
+}
+
+// reliesOnCache is true if a task must not wait at a full worker: its neighbors would age out of the cache meanwhile.
+func (run *Run) reliesOnCache() bool {
+	return run.allowsBlocks() && run.sampler.estimator.GetGain() >= minCacheGain
+}
+
+// startBlock begins a block with first, which was the lowest step in the buckets, unless that would gain nothing.
+func (run *Run) startBlock(first world.AgentStep) bool {
+	gain := run.sampler.estimator.GetGain()
+	if gain == 0 || !run.allowsBlocks() {
+		return false
+	}
+	depth := locality.ChooseDepth(locality.Conditions{
+		Gain: gain, MaxSkew: run.rules.MaxSkew, RemainingStepCount: run.estimateLastAffordableStep() - first.Step + 1,
+		AgentCount: len(run.agents), ConcurrentCallCount: run.callCounts.running,
+	})
+	if depth == 1 {
+		return false
+	}
+	queue, lowestClock, lastStep := &run.ready, run.board.GetLowestClock(), first.Step+depth-1
+	sweep := locality.NewSweep(run.rules, depth, len(run.agents), run.board.GetState)
+	queue.blocks.AddBlock(first.Step, lastStep, lowestClock, sweep)
+	for step, ok := first, true; ok; step, ok = queue.buckets.pop(lowestClock, lastStep) {
+		run.pushInOrder(step)
+	}
+	return true
+}
+
+// estimateLastAffordableStep returns the step that all agents can reach within the budgets. Blocks
+// end there, so that a run that a budget pauses has spent it on complete snapshots.
+func (run *Run) estimateLastAffordableStep() world.Step {
+	stepCount := float64(run.lastStep - run.firstStep)
+	startedStepCount := float64(run.savedStepCount+int64(run.callCounts.running+run.callCounts.saving)) /
+		float64(len(run.agents))
+	for _, name := range run.budgetNames {
+		if spending := run.entry.ComputeSpending(name, run.progress); spending.EstimateTotal() > 0 {
+			stepCount = min(stepCount, startedStepCount*spending.Limit/spending.EstimateTotal())
+		}
+	}
+	return run.firstStep + world.Step(stepCount)
+}
+
+// removeBlocks returns to lowest step first at once.
+func (run *Run) removeBlocks() {
+	removed := run.ready.blocks
+	run.ready.blocks = locality.Queue{}
+	for step := range removed.ListSteps() {
+		run.pushInOrder(step)
+	}
+}

@@ -1,0 +1,87 @@
+package dispatch
+
+import (
+	"iter"
+	"math"
+
+	"outstep/internal/world"
+)
+
+const (
+	// In a run of at least minRegionalAgentCount agents, the scoreboard exceeds the CPU
+	// caches. Its steps start region by region, so that nearby agents advance together;
+	// see journal/scoreboard.md.
+	minRegionalAgentCount = 50_000
+	agentsPerRegion       = 1000
+)
+
+// bucketQueue orders steps by step number, then by region, then by arrival.
+// Released steps span at most world.MaxSkew numbers, so each has a bucket to itself.
+type bucketQueue struct {
+	buckets [world.MaxSkew]stepBucket
+	// The world is divided into gridSize * gridSize regions.
+	gridSize int64
+	// lowestStep is at most the step of every valid entry.
+	lowestStep world.Step
+}
+
+type stepBucket struct {
+	agents [][]world.AgentIndex // by region
+	// regions lists the regions that have entries, in order of their first arrival.
+	regions []int64
+}
+
+func newBucketQueue(agentCount int) bucketQueue {
+	queue := bucketQueue{gridSize: 1}
+	if agentCount >= minRegionalAgentCount {
+		queue.gridSize = int64(math.Sqrt(float64(agentCount / agentsPerRegion)))
+	}
+	for index := range queue.buckets {
+		queue.buckets[index].agents = make([][]world.AgentIndex, queue.gridSize*queue.gridSize)
+	}
+	return queue
+}
+
+func (queue *bucketQueue) push(step world.AgentStep, position world.Position, rules *world.Rules) {
+	bucket := &queue.buckets[step.Step%world.MaxSkew]
+	row := int64(position.Y) * queue.gridSize / rules.Height
+	region := row*queue.gridSize + int64(position.X)*queue.gridSize/rules.Width
+	if len(bucket.agents[region]) == 0 {
+		bucket.regions = append(bucket.regions, region)
+	}
+	bucket.agents[region] = append(bucket.agents[region], step.Agent)
+	queue.lowestStep = min(queue.lowestStep, step.Step)
+}
+
+// pop removes the first entry, if its step is at most maxStep.
+func (queue *bucketQueue) pop(lowestClock, maxStep world.Step) (first world.AgentStep, ok bool) {
+	// The bucket of a step that all agents have saved now belongs to the step world.MaxSkew later.
+	queue.lowestStep = max(queue.lowestStep, lowestClock+1)
+	for ; queue.lowestStep <= min(maxStep, lowestClock+world.MaxSkew); queue.lowestStep++ {
+		if bucket := &queue.buckets[queue.lowestStep%world.MaxSkew]; len(bucket.regions) > 0 {
+			agents := &bucket.agents[bucket.regions[0]]
+			first = world.AgentStep{Agent: (*agents)[0], Step: queue.lowestStep}
+			if *agents = (*agents)[1:]; len(*agents) == 0 {
+				*agents, bucket.regions = nil, bucket.regions[1:]
+			}
+			return first, true
+		}
+	}
+	return world.AgentStep{}, false
+}
+
+// listSteps yields the entries from minStep to maxStep in order.
+func (queue *bucketQueue) listSteps(minStep, maxStep world.Step) iter.Seq[world.AgentStep] {
+	return func(yield func(world.AgentStep) bool) {
+		for step := minStep; step <= maxStep; step++ {
+			bucket := &queue.buckets[step%world.MaxSkew]
+			for _, region := range bucket.regions {
+				for _, agent := range bucket.agents[region] {
+					if !yield(world.AgentStep{Agent: agent, Step: step}) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

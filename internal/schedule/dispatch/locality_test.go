@@ -1,0 +1,153 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+var lowestStepFirst = &pb.Model{DispatchOrder: pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP}
+
+func TestOrder_KeepsACacheWarmThatLowestStepFirstNeverHits(t *testing.T) {
+	for _, urlCount := range []int{1, 4} {
+		cluster := newCachingCluster(t, 400, 4, 50, &pb.Model{Urls: buildURLs(urlCount)}, 8, 8)
+		cluster.runToEnd()
+		require.Greater(t, cluster.getHitShare(), 0.85, "%d URLs", urlCount)
+		require.Len(t, cluster.starts, 400*50)
+	}
+	cluster := newCachingCluster(t, 400, 4, 50, lowestStepFirst, 8, 8)
+	cluster.runToEnd()
+	require.Less(t, cluster.getHitShare(), 0.01)
+}
+
+func TestOrder_KeepsSnapshotsFreshWithoutACache(t *testing.T) {
+	cluster := newCachingCluster(t, 400, 4, 50, nil, 8, 8)
+	cluster.cacheSize = 0
+	cluster.runUntil(func() bool { return cluster.getSkew() > 3 })
+	require.EqualValues(t, 50, cluster.run.GetLowestClock())
+}
+
+func TestOrder_ReturnsToLowestStepWithinABlock(t *testing.T) {
+	cluster := newCachingCluster(t, 400, 1, 50, nil, 16)
+	cluster.runUntil(func() bool { return cluster.getSkew() == 16 })
+	cluster.run.SetModel(lowestStepFirst)
+	lowestClock := cluster.run.GetLowestClock()
+	cluster.starts = nil
+	cluster.runUntil(func() bool { return cluster.run.GetLowestClock() > lowestClock })
+	require.InDelta(t, 400, len(cluster.starts), 40)
+}
+
+func TestOrder_SpendsABudgetOnCompleteSnapshots(t *testing.T) {
+	cluster := newCachingCluster(t, 400, 4, 1000, &pb.Model{Budget: usageMap{pb.CallsUsage: 400 * 10.5}}, 16)
+	cluster.runToEnd()
+	require.EqualValues(t, 10, cluster.run.GetLowestClock())
+	require.Greater(t, cluster.getHitShare(), 0.5)
+}
+
+func TestOrder_StartsEveryRepeatedStepFirst(t *testing.T) {
+	fixture := newFixture(t, 4)
+	fixture.addIsolatedAgents(20, nil)
+	getSteps := func(starts []Start) (steps []world.AgentStep) {
+		for _, start := range starts {
+			steps = append(steps, start.AgentStep)
+		}
+		return steps
+	}
+	lost := fixture.takeStarts(0)
+	fixture.RemoveWorker(fixture.now, 1)
+	require.Empty(t, fixture.takeStarts(MaxReconnectTimeout))
+	fixture.addWorker(2, 4)
+	require.Equal(t, getSteps(lost), getSteps(fixture.takeStarts(0)))
+}
+
+func TestAffinity_GivesEachAgentAHomeThatSurvivesAFailoverAndOtherEndpoints(t *testing.T) {
+	getHomes := func(seed uint64, urls []string) (homes []string) {
+		spec, board := buildRow(1000, 1000, &pb.Model{Urls: urls})
+		run := startRun(New(seed), spec, board)
+		for agent := range world.AgentIndex(1000) {
+			homes = append(homes, run.routes[run.getAffinity(agent).homeIndex].url)
+		}
+		return homes
+	}
+	urls := buildURLs(5)
+	before := getHomes(1, urls)
+	after, movedCount := getHomes(2, []string{urls[3], urls[2], urls[1], urls[0]}), 0
+	for agent, home := range before {
+		if after[agent] != home {
+			require.Equal(t, urls[4], home)
+			movedCount++
+		}
+	}
+	require.InDelta(t, 200, movedCount, 40)
+}
+
+func TestAffinity_KeepsAnAgentOnItsWorker(t *testing.T) {
+	measureShare := func(agentCount int32, fetchesPrivate bool) float64 {
+		cluster := newCachingCluster(t, agentCount, 1, 40, nil, slices.Repeat([]int32{16}, 6)...)
+		for agent := range world.AgentIndex(agentCount) {
+			cluster.run.SetFetchesPrivate(agent, fetchesPrivate)
+		}
+		cluster.runToEnd()
+		workers, sameCount := map[world.AgentIndex]WorkerID{}, 0
+		for _, start := range cluster.starts {
+			if workers[start.Agent] == start.Worker {
+				sameCount++
+			}
+			workers[start.Agent] = start.Worker
+		}
+		return float64(sameCount) / float64(len(cluster.starts))
+	}
+	require.Greater(t, measureShare(48, false), 0.9, "with free slots")
+	require.Greater(t, measureShare(1000, true), 0.85, "with a private value that is fetched")
+}
+
+// checkQueue verifies, after a decision, that no queued step is lost and that none waits beside a usable slot.
+func (cluster *cachingCluster) checkQueue() {
+	run := cluster.run
+	listed := map[world.AgentStep]bool{}
+	for step := range run.listReadySteps() {
+		listed[step] = true
+	}
+	require.Len(cluster.t, listed, run.ready.count)
+	require.LessOrEqual(cluster.t, cluster.getSkew(), run.rules.MaxSkew)
+	require.Nil(cluster.t, cluster.selectRun(cluster.now, false))
+	for _, worker := range cluster.workers {
+		require.LessOrEqual(cluster.t, len(worker.waiting), 1+worker.slotCount/slotsPerWaitingTask)
+	}
+}
+
+func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
+	var blockCount, parkedCount int
+	rapid.Check(t, func(t *rapid.T) {
+		agentCount, urls := rapid.Int32Range(1, 120).Draw(t, "agent_count"), buildURLs(4)
+		model := &pb.Model{Urls: urls[:rapid.IntRange(1, 4).Draw(t, "url_count")]}
+		cluster := newCachingCluster(t, agentCount, rapid.Int32Range(1, 10).Draw(t, "group_size"), 24, model,
+			rapid.SliceOfN(rapid.SampledFrom([]int32{1, 2, 8}), 1, 3).Draw(t, "slot_counts")...)
+		cluster.random = rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		cluster.failureShare = rapid.SampledFrom([]float64{0, 0.02}).Draw(t, "failure_share")
+		run, random := cluster.run, cluster.random
+		cluster.runUntil(func() bool {
+			if random.IntN(8) == 0 {
+				cluster.checkQueue()
+			}
+			blockCount, parkedCount = blockCount+int(run.ready.blocks.GetLastStep()), parkedCount+len(run.ready.parked.all)
+			run.SetFetchesPrivate(world.AgentIndex(random.Int32N(agentCount)), true)
+			if random.IntN(500) == 0 {
+				run.SetModel(&pb.Model{Urls: urls[random.IntN(4):], DispatchOrder: pb.DispatchOrder(random.IntN(2))})
+			}
+			return false
+		})
+		require.EqualValues(t, 24, run.GetLowestClock())
+		require.Zero(t, run.ready.count)
+		if cluster.failureShare == 0 {
+			require.Len(t, cluster.starts, int(24*agentCount))
+		}
+	})
+	require.Positive(t, min(blockCount, parkedCount))
+}

@@ -1,0 +1,43 @@
+package locality
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// addPairs draws heavy-tailed latencies under a load that varies 100-fold between pairs.
+func addPairs(estimator *GainEstimator, random *rand.Rand, count int, hitRatio float64) {
+	for range count {
+		load := float64(time.Second) * (1 + 99*random.Float64())
+		drawLatency := func() float64 { return load * (0.3 + math.Exp(1.1*random.NormFloat64()-0.95)) }
+		estimator.AddPair(time.Duration(drawLatency()), time.Duration(hitRatio*drawLatency()))
+	}
+}
+
+func TestGainEstimator_RarelyMistakesNoiseForACache(t *testing.T) {
+	var estimator GainEstimator
+	random, mistakeCount := rand.New(rand.NewPCG(1, 1)), 0
+	for range 1_000_000 {
+		if addPairs(&estimator, random, 1, 1); estimator.GetGain() > 0 {
+			mistakeCount++
+		}
+	}
+	require.Less(t, mistakeCount, 10_000)
+}
+
+func TestGainEstimator_FollowsACacheThatComesAndGoes(t *testing.T) {
+	for seed := range uint64(20) {
+		var estimator GainEstimator
+		random := rand.New(rand.NewPCG(seed, 0))
+		addPairs(&estimator, random, 50, 0.35)
+		require.InDelta(t, 0.43, estimator.GetGain(), 0.15)
+		addPairs(&estimator, random, 8*pairWindow, 1.05)
+		require.Zero(t, estimator.GetGain())
+		addPairs(&estimator, random, 4*pairWindow, 0.85)
+		require.InDelta(t, 0.07, estimator.GetGain(), 0.03)
+	}
+}
