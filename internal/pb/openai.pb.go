@@ -46,9 +46,11 @@ type OpenAI struct {
 	// Request fields that are not sent.
 	OmitFields []string `protobuf:"bytes,10,rep,name=omit_fields,json=omitFields,proto3" json:"omit_fields,omitempty"`
 	// A JSON object whose members are added to each request; may be empty.
-	ExtraBody     string `protobuf:"bytes,11,opt,name=extra_body,json=extraBody,proto3" json:"extra_body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExtraBody string `protobuf:"bytes,11,opt,name=extra_body,json=extraBody,proto3" json:"extra_body,omitempty"`
+	// Whether a reply is accepted although its usage counts far fewer prompt tokens than were sent.
+	SkipTruncationCheck bool `protobuf:"varint,12,opt,name=skip_truncation_check,json=skipTruncationCheck,proto3" json:"skip_truncation_check,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OpenAI) Reset() {
@@ -158,12 +160,19 @@ func (x *OpenAI) GetExtraBody() string {
 	return ""
 }
 
+func (x *OpenAI) GetSkipTruncationCheck() bool {
+	if x != nil {
+		return x.SkipTruncationCheck
+	}
+	return false
+}
+
 var File_outstep_v1_openai_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/openai.proto\x12\n" +
-	"outstep.v1\"\x8c\x03\n" +
+	"outstep.v1\"\xc0\x03\n" +
 	"\x06OpenAI\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
 	"\x06prompt\x18\x02 \x01(\tR\x06prompt\x12#\n" +
@@ -180,7 +189,8 @@ const file_outstep_v1_openai_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"omitFields\x12\x1d\n" +
 	"\n" +
-	"extra_body\x18\v \x01(\tR\textraBodyB\x0e\n" +
+	"extra_body\x18\v \x01(\tR\textraBody\x122\n" +
+	"\x15skip_truncation_check\x18\f \x01(\bR\x13skipTruncationCheckB\x0e\n" +
 	"\f_temperatureB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (

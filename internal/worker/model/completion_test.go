@@ -291,6 +291,18 @@ func TestCompletion_TruncatedPromptIsFatal(t *testing.T) {
 	}
 }
 
+func TestCompletion_TruncationErrorNamesTheSettingThatAcceptsUncountedTokens(t *testing.T) {
+	body := formatCompletion(greeting, `"usage":{"completion_tokens":5,"prompt_tokens":2048}`)
+	spec := newCompletionSpec(startFixedService(t, 200, body))
+	spec.Model.Openai.Prompt = strings.Repeat("The baker walks to the market. ", 2000)
+	_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	require.ErrorContains(t, err, "--set model.openai.skip_truncation_check=true --allow-model-change")
+
+	spec.Model.Openai.SkipTruncationCheck = true
+	_, err = newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	require.NoError(t, err)
+}
+
 func TestCompletion_IgnoredTokenLimitIsFatal(t *testing.T) {
 	for _, body := range []string{
 		formatCompletion(greeting, `"usage":{"completion_tokens":5000}`),

@@ -157,11 +157,14 @@ func writeTexts(builder *strings.Builder, value any) {
 
 // checkPromptLength detects a server that silently shortened the prompt to fit its context.
 func (pending *PendingStep) checkPromptLength(tokens tokenCounts) error {
-	if tokens.Prompt < minContextTokens || int64(tokens.maxPrompt)+minContextTokens >= pending.minPromptTokenCount {
+	if pending.adapter.settings.GetSkipTruncationCheck() || tokens.Prompt < minContextTokens ||
+		int64(tokens.maxPrompt)+minContextTokens >= pending.minPromptTokenCount {
 		return nil
 	}
 	return fmt.Errorf("it truncated the prompt from at least %d tokens to %d (usage.prompt_tokens); "+
-		"raise its context length (Ollama: OLLAMA_CONTEXT_LENGTH), or shorten the prompt",
+		"raise its context length (Ollama: OLLAMA_CONTEXT_LENGTH), or shorten the prompt; "+
+		"if that count only omits cached tokens, submit again with "+
+		"--set model.openai.skip_truncation_check=true --allow-model-change",
 		pending.minPromptTokenCount, tokens.Prompt)
 }
 
