@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/grpc"
 
 	"outstep/internal/filelimit"
 	"outstep/internal/pb"
@@ -132,7 +131,7 @@ func openHost(
 	return replica.Open(replica.Config[*store.Store]{
 		NodeID: config.NodeID, NodeIDs: config.listNodeIDs(), ShardCount: config.ShardCount,
 		Directory: config.DataDirectory, FS: config.FS,
-		GetConnection: func(nodeID uint64) grpc.ClientConnInterface { return peers.GetConnection(nodeID) },
+		GetConnection: func(nodeID uint64) replica.Connection { return peers.GetConnection(nodeID) },
 		OpenStateMachine: func(shard int, directory string) (*store.Store, error) {
 			return store.Open(store.Config{
 				Directory: directory, FS: config.FS, Shard: shard, ShardCount: config.ShardCount,

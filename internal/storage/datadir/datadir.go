@@ -42,10 +42,11 @@ type Directory struct {
 	fs   vfs.FS
 	path string
 	lock io.Closer
+	// version is that of the FORMAT file, or 0 if there is none.
+	version int
 }
 
 // Open creates the directory if necessary, locks it and checks its format.
-// It upgrades the previous format before any other write, so that an older binary refuses whatever follows.
 func Open(fileSystem vfs.FS, path string) (*Directory, error) {
 	if err := CreateDirectory(fileSystem, path); err != nil {
 		return nil, err
@@ -68,14 +69,26 @@ func (d *Directory) Close() error {
 
 func (d *Directory) checkFormat() error {
 	content, err := d.readFile("FORMAT")
-	version := 0
-	if err == nil {
-		version, err = parseFormat(string(content))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.UpgradeFormat()
 	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && version < formatVersion {
-		return d.writeFile("FORMAT", fmt.Appendf(nil, formatLine+formatHint, formatVersion))
+	if err == nil {
+		d.version, err = parseFormat(string(content))
 	}
 	return err
+}
+
+// UpgradeFormat makes an older binary refuse the directory. That is irreversible, so it must follow every
+// check of the server's configuration, and precede the first write that such a binary could misread.
+func (d *Directory) UpgradeFormat() error {
+	if d.version == formatVersion {
+		return nil
+	}
+	if err := d.writeFile("FORMAT", fmt.Appendf(nil, formatLine+formatHint, formatVersion)); err != nil {
+		return err
+	}
+	d.version = formatVersion
+	return nil
 }
 
 func parseFormat(content string) (version int, err error) {

@@ -23,8 +23,9 @@ func TestOpen_DurablyUpgradesThePreviousFormatAndRefusesOthers(t *testing.T) {
 		require.NoError(t, CreateDirectory(disk, "/data"))
 		expected := fmt.Sprintf("outstep data directory, format %d\n", version)
 		require.NoError(t, (&Directory{fs: disk, path: "/data"}).writeFile("FORMAT", []byte(expected)))
-		if _, err := Open(disk, "/data"); version == 2 || version == 3 {
+		if directory, err := Open(disk, "/data"); version == 2 || version == 3 {
 			require.NoError(t, err)
+			require.NoError(t, directory.UpgradeFormat())
 			expected = "outstep data directory, format 3\n"
 		} else {
 			require.ErrorContains(t, err, "opens only 2 to 3")

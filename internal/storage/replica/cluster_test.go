@@ -23,6 +23,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
@@ -165,7 +167,41 @@ func startCluster(t testing.TB, nodeCount, shardCount int) *testCluster {
 	return c
 }
 
-func (c *testCluster) dial(id uint64) *grpc.ClientConn {
+// testConnection discards the requests of DeliverEntries from the time that isEntrySocketDead is set until a check.
+type testConnection struct {
+	*grpc.ClientConn
+	isEntrySocketDead atomic.Bool
+}
+
+func (connection *testConnection) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	stream, err := connection.ClientConn.NewStream(ctx, description, method, options...)
+	if err == nil && method == rpc.ReplicationService_DeliverEntries_FullMethodName {
+		stream = lossyStream{stream, &connection.isEntrySocketDead}
+	}
+	return stream, err
+}
+
+func (connection *testConnection) CheckSocket(method string) {
+	if method == rpc.ReplicationService_DeliverEntries_FullMethodName {
+		connection.isEntrySocketDead.Store(false)
+	}
+}
+
+type lossyStream struct {
+	grpc.ClientStream
+	isDead *atomic.Bool
+}
+
+func (stream lossyStream) SendMsg(message any) error {
+	if stream.isDead.Load() && message.(*pb.DeliverRequest).GetHeader() == nil {
+		return nil
+	}
+	return stream.ClientStream.SendMsg(message)
+}
+
+func (c *testCluster) dial(id uint64) *testConnection {
 	connection, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(8<<20), grpc.WithStaticConnWindowSize(16<<20),
 		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: testTimeout, Backoff: backoff.Config{
@@ -180,13 +216,13 @@ func (c *testCluster) dial(id uint64) *grpc.ClientConn {
 			return nil, errors.New("the node is stopped")
 		}))
 	require.NoError(c.t, err)
-	return connection
+	return &testConnection{ClientConn: connection}
 }
 
 func (c *testCluster) tryStart(id uint64) error {
 	node := c.nodes[id]
-	config, connections := node.config, map[uint64]*grpc.ClientConn{}
-	config.GetConnection = func(id uint64) grpc.ClientConnInterface { return connections[id] }
+	config, connections := node.config, map[uint64]*testConnection{}
+	config.GetConnection = func(id uint64) Connection { return connections[id] }
 	config.OpenStateMachine = func(_ int, directory string) (*digestMachine, error) {
 		return openDigestMachine(config.FS, directory)
 	}

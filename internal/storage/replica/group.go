@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/raftlog"
@@ -68,7 +69,9 @@ func newGroup[M statemachine.StateMachine](host *Host[M], shard int) *Group[M] {
 	}
 	for _, id := range host.placement[shard] {
 		if id != host.config.NodeID {
-			g.outboxes[id] = newOutbox()
+			g.outboxes[id] = newOutbox(func() {
+				host.config.GetConnection(id).CheckSocket(rpc.ReplicationService_DeliverEntries_FullMethodName)
+			})
 		}
 	}
 	g.view.Store(&groupView{replaced: make(chan struct{}), leadershipChanged: make(chan struct{})})

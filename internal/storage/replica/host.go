@@ -48,7 +48,7 @@ type Config[M statemachine.StateMachine] struct {
 	Directory  string
 	// FS defaults to the operating system's.
 	FS               vfs.FS
-	GetConnection    func(nodeID uint64) grpc.ClientConnInterface
+	GetConnection    func(nodeID uint64) Connection
 	OpenStateMachine func(shard int, directory string) (M, error)
 	// Limits applies to each local replica. By default they share a fixed budget.
 	Limits consensus.Limits
@@ -174,6 +174,9 @@ func (h *Host[M]) load(shards []int) (err error) {
 	}
 	record, isCopy, err := h.checkIdentity()
 	if err != nil {
+		return err
+	}
+	if err := h.directory.UpgradeFormat(); err != nil {
 		return err
 	}
 	h.reporter = newReporter(h, record)

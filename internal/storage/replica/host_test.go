@@ -145,6 +145,41 @@ func TestOpen_RefusesMismatchedDirectory(t *testing.T) {
 	}
 }
 
+func TestOpen_UpgradesTheFormatOnlyAfterItAcceptsTheDirectory(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.stopAll()
+	const previousFormat = "outstep data directory, format 2\n"
+	config := &c.nodes[1].config
+	path := filepath.Join(config.Directory, "FORMAT")
+	require.NoError(t, os.WriteFile(path, []byte(previousFormat), 0o600))
+	readFormat := func() string {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return string(content)
+	}
+	config.ShardCount = 2
+	require.ErrorContains(t, c.tryStart(1), "these settings cannot change")
+	require.Equal(t, previousFormat, readFormat())
+	config.ShardCount = 1
+	c.start(1)
+	require.Contains(t, readFormat(), "format 3\n")
+}
+
+func TestHost_LeaderReplacesADeadSocketForEntriesWithinItsTerm(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.write(0, 1)
+	leader, term := c.waitForLeader(0)
+	host := c.nodes[leader].host
+	for id := range c.nodes {
+		host.config.GetConnection(id).(*testConnection).isEntrySocketDead.Store(true)
+	}
+	results := make(chan error, 1)
+	host.GetGroup(0).Propose(term, []byte("entry"), func(err error) { results <- err })
+	require.NoError(t, <-results)
+}
+
 func TestHost_EmptyNodeWithWrongShardCountStopsAndCanBeCorrected(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)

@@ -36,12 +36,19 @@ const (
 
 var errRefusedByMajority = errors.New("a majority of the cluster refuses this server")
 
+// Connection reaches one peer.
+type Connection interface {
+	grpc.ClientConnInterface
+	// CheckSocket replaces the TCP connection that carries method unless it answers soon. It does not block.
+	CheckSocket(method string)
+}
+
 // peerLinks opens the streams on which one node sends to the others. They are never relayed: a replica takes the
 // end of a stream for the loss of its sender.
 type peerLinks struct {
 	nodeID        uint64
 	layout        *pb.ClusterLayout
-	getConnection func(nodeID uint64) grpc.ClientConnInterface
+	getConnection func(nodeID uint64) Connection
 
 	mutex sync.Mutex
 	// refusals has the time at which each peer last refused this node's configuration.

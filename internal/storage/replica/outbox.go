@@ -16,6 +16,8 @@ const (
 	requestBytes = 256 << 10
 	// appendTimeout is how long heartbeats may overtake entries that the peer does not acknowledge.
 	appendTimeout = 5 * time.Second
+	// socketCheckDelay is how long a peer may send other messages, but answer no append, before a check of the socket.
+	socketCheckDelay = 500 * time.Millisecond
 )
 
 // outbox holds one shard's messages for one peer. It may drop and reorder them, as Raft permits.
@@ -25,13 +27,19 @@ const (
 // after appendTimeout without an answer, heartbeats queue behind the appends again.
 type outbox struct {
 	control, appends *messageQueue
+	// checkAppendSocket is Connection.CheckSocket for the appends. A peer with a slow disk passes it.
+	checkAppendSocket func()
+
+	// The fields below belong to the goroutine of runCore.
+
 	// unansweredSince is the time of the first append with entries since the peer's last answer, or zero.
-	// It belongs to the goroutine of runCore.
 	unansweredSince time.Time
+	// uncheckedSince is the time of the first append of any size since the last answer or check, or zero.
+	uncheckedSince time.Time
 }
 
-func newOutbox() *outbox {
-	return &outbox{control: newMessageQueue(), appends: newMessageQueue()}
+func newOutbox(checkAppendSocket func()) *outbox {
+	return &outbox{control: newMessageQueue(), appends: newMessageQueue(), checkAppendSocket: checkAppendSocket}
 }
 
 func (o *outbox) enqueueMessage(message *pb.ReplicaMessage) {
@@ -39,6 +47,9 @@ func (o *outbox) enqueueMessage(message *pb.ReplicaMessage) {
 	switch raftpb.MessageType(message.Raft.GetType()) {
 	case raftpb.MsgApp:
 		destination = o.appends
+		if o.uncheckedSince.IsZero() {
+			o.uncheckedSince = time.Now()
+		}
 		if o.unansweredSince.IsZero() && len(message.Raft.EntryData) > 0 {
 			o.unansweredSince = time.Now()
 		}
@@ -56,7 +67,12 @@ func (o *outbox) enqueueMessage(message *pb.ReplicaMessage) {
 func (o *outbox) observeMessage(message *pb.ReplicaMessage) {
 	switch raftpb.MessageType(message.Raft.GetType()) {
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp: // The appends of an earlier term need no answer.
-		o.unansweredSince = time.Time{}
+		o.unansweredSince, o.uncheckedSince = time.Time{}, time.Time{}
+	default:
+		if !o.uncheckedSince.IsZero() && time.Since(o.uncheckedSince) > socketCheckDelay {
+			o.uncheckedSince = time.Time{}
+			o.checkAppendSocket()
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 func TestOutbox_HeartbeatsOvertakeAppendsUnlessThoseGoUnanswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		outbox := newOutbox()
+		outbox := newOutbox(func() {})
 		newMessage := func(kind raftpb.MessageType, entries ...[]byte) *pb.ReplicaMessage {
 			return &pb.ReplicaMessage{Raft: &pb.RaftMessage{Type: int32(kind), EntryData: entries}}
 		}
