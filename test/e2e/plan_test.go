@@ -53,9 +53,9 @@ func TestPlanFromASavedRunUsesOrRefusesEverySetting(t *testing.T) {
 		return pilot.cluster.startCommand(t, "plan", path, "--run-id", pilot.id, "--slots", "2", "--json",
 			"--call-overhead", "0", "--commit-delay", "0", "--set", setting)
 	}
-	getForecast := func(setting string) map[string]float64 {
+	getForecast := func(setting string) map[string]any {
 		output := startPlan(setting).requireExit(0, "does not use model.url.")
-		return parseJSON[struct{ Forecasts []map[string]float64 }](t, output).Forecasts[0]
+		return parseJSON[struct{ Forecasts []map[string]any }](t, output).Forecasts[0]
 	}
 	// At this speed either agent could reach the other in one step, which is lockstep.
 	require.Equal(t, getForecast("max_skew=1")["wall_seconds"], getForecast("max_speed=1000")["wall_seconds"])

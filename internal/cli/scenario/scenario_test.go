@@ -37,7 +37,9 @@ model:
 `
 )
 
-var compareScenarios = cmp.Options{protocmp.Transform(), cmpopts.IgnoreFields(Scenario{}, "IsOverriddenByKey", "ReplacedKeys")}
+var compareScenarios = cmp.Options{
+	protocmp.Transform(), cmpopts.IgnoreFields(Scenario{}, "IsOverriddenByKey", "ReplacedKeys"),
+}
 
 var minimalSpec = &pb.RunSpec{Width: 200, Height: 100}
 

@@ -50,7 +50,8 @@ func TestARerunCountsAgainstTheBudgetsFromItsReservation(t *testing.T) {
 }
 
 func TestARerunIsRefusedUnderABudgetThatNoResponseReports(t *testing.T) {
-	entry, progress := newOriginalRun(completed, 1), &pb.Progress{SavedSteps: 10, Usage: map[string]float64{"tokens": 5}}
+	entry := newOriginalRun(completed, 1)
+	progress := &pb.Progress{SavedSteps: 10, Usage: map[string]float64{"tokens": 5}}
 	entry.Spec.Model.Budget = map[string]float64{"total_tokens": 50}
 	err := addReservation(entry, progress, &pb.ReserveRerunRequest{CallCount: 10, MaxCallCount: 10})
 	require.ErrorContains(t, err, `no response has reported "total_tokens"`)
