@@ -31,6 +31,8 @@ type Config struct {
 	Runs       []*pb.Run
 	Roster     *pb.Roster
 	Logger     *slog.Logger
+	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
+	GetNeighborBuffer func() []world.Neighbor
 }
 
 // Core coordinates for at most one term. Its time begins at 0. It is not safe for concurrent use.
@@ -40,6 +42,8 @@ type Core struct {
 	random     *rand.Rand
 	now        time.Duration
 	output     Output
+
+	getNeighborBuffer func() []world.Neighbor
 
 	catalog    *catalog.Catalog
 	dispatcher *dispatch.Dispatcher
@@ -56,7 +60,8 @@ type Core struct {
 // New returns a Core that continues what earlier coordinators left half done.
 func New(config Config) *Core {
 	core := &Core{
-		shardCount: config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
+		getNeighborBuffer: config.GetNeighborBuffer,
+		shardCount:        config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
 		runs:         map[world.RunUID]*activeRun{},
 		valueBudgets: valueBudgets{public: publicByteBudget, private: privateByteBudget},
@@ -117,7 +122,11 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 	core.output.Tasks = slices.Grow(core.output.Tasks, len(decisions.Starts))
 	for _, start := range decisions.Starts {
-		task := core.runs[start.Run].buildTask(core.workerSessions[start.Worker].id, start)
+		var neighbors []world.Neighbor
+		if core.getNeighborBuffer != nil {
+			neighbors = core.getNeighborBuffer()
+		}
+		task := core.runs[start.Run].buildTask(core.workerSessions[start.Worker].id, start, neighbors)
 		core.output.Tasks = append(core.output.Tasks, task)
 	}
 	core.output.Confirms = core.addressCalls(decisions.Confirms)

@@ -27,7 +27,7 @@ type Output struct {
 	Err error
 }
 
-// Task is a call or a recheck, with its input. It refers only to immutable data.
+// Task is a call or a recheck, with its input. The driver owns Neighbors, and the other data is immutable.
 type Task struct {
 	dispatch.Start
 	Session SessionID

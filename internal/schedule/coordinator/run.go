@@ -22,10 +22,9 @@ type activeRun struct {
 	loadCallbacks []func()
 
 	// holdCount is the number of unfinished state changes. No call starts during one.
-	holdCount      int
-	isPaused       bool
-	lastSaveTime   time.Duration
-	neighborBuffer []world.Neighbor
+	holdCount    int
+	isPaused     bool
+	lastSaveTime time.Duration
 }
 
 func describeRun(entry *pb.Run) *pb.Run {
@@ -71,11 +70,11 @@ func (core *Core) startRunIfReady(run *activeRun) {
 	}
 }
 
-func (run *activeRun) buildTask(session SessionID, start dispatch.Start) Task {
-	neighbors := start.PredictedNeighbors
-	if !start.Predicted {
-		run.neighborBuffer = run.schedule.AppendNeighbors(run.neighborBuffer[:0], start.Agent)
-		neighbors = slices.Clone(run.neighborBuffer)
+func (run *activeRun) buildTask(session SessionID, start dispatch.Start, neighbors []world.Neighbor) Task {
+	if start.Predicted {
+		neighbors = append(neighbors, start.PredictedNeighbors...)
+	} else {
+		neighbors = run.schedule.AppendNeighbors(neighbors, start.Agent)
 	}
 	return Task{
 		Start: start, Session: session, Description: run.description, Generation: run.load.generation.GetId(),

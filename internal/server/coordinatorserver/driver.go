@@ -74,6 +74,7 @@ func newDriver(
 	}
 	driver.core = coordinator.New(coordinator.Config{
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
+		GetNeighborBuffer: getNeighborBuffer,
 	})
 	return driver, nil
 }

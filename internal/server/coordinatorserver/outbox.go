@@ -17,6 +17,11 @@ import (
 // message renews a worker's lease, so a large one on a slow link would end the session.
 const messageTargetBytes = 256 << 10
 
+// neighborBufferPool recycles Task.Neighbors, which dominates allocation in a crowd (journal/optimizations.md).
+var neighborBufferPool = sync.Pool{New: func() any { return new([]world.Neighbor) }}
+
+func getNeighborBuffer() []world.Neighbor { return *neighborBufferPool.Get().(*[]world.Neighbor) }
+
 // outbox queues a session's messages, so that a slow worker never blocks the
 // loop. Its size is bounded by the worker's slot count.
 type outbox struct {
@@ -93,6 +98,7 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 				last.Runs, last.Tasks, inputBytes = nil, nil, 0
 			}
 			encoder.appendTask(last, task)
+			neighborBufferPool.Put(new(task.Neighbors[:0]))
 			inputBytes += len(last.Tasks[len(last.Tasks)-1].GetInput().GetStates())
 		}
 		clear(tasks)
