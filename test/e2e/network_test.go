@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -25,11 +26,18 @@ func startWithFileLimit(t *testing.T, fileLimit int, arguments ...string) *proce
 	return startProcess(t, exec.Command("sh", append([]string{"-c", script}, command.Args...)...))
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// reserveAddress holds a socket that is bound with SO_REUSEADDR and never listens. A child can listen on
+// its address, but the kernel does not assign the port to another test in the meantime.
+func reserveAddress(t *testing.T) string {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	syscall.CloseOnExec(socket)
+	t.Cleanup(func() { syscall.Close(socket) })
+	require.NoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	require.NoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	bound, err := syscall.Getsockname(socket)
+	require.NoError(t, err)
+	return fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port)
 }
 
 // proxiedCluster has a proxy between each two servers, one worker, and a run that does not end.
@@ -49,12 +57,8 @@ const (
 
 func startProxiedCluster(t *testing.T, serverCount, shardCount int) *proxiedCluster {
 	cluster := &proxiedCluster{t: t, proxies: make([][]*tcpproxy.Proxy, serverCount)}
-	var reservations []net.Listener
 	for range serverCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		reservations = append(reservations, listener)
-		cluster.addresses = append(cluster.addresses, listener.Addr().String())
+		cluster.addresses = append(cluster.addresses, reserveAddress(t))
 	}
 	for index, address := range cluster.addresses {
 		var peers []string
@@ -63,7 +67,6 @@ func startProxiedCluster(t *testing.T, serverCount, shardCount int) *proxiedClus
 			cluster.proxies[index] = append(cluster.proxies[index], proxy)
 			peers = append(peers, fmt.Sprintf("%d=%s", peerIndex+1, proxy.Address))
 		}
-		reservations[index].Close()
 		cluster.servers = append(cluster.servers, startWithFileLimit(t, testFileLimit, "server",
 			"--id", fmt.Sprint(index+1), "--data-dir", t.TempDir(), "--listen", address,
 			"--peers", strings.Join(peers, ","), "--shards", fmt.Sprint(shardCount)))
@@ -180,10 +183,10 @@ func TestServersRefuseReadersBeyondTheFileLimitAndKeepWorking(t *testing.T) {
 
 func TestAFileLimitThatCannotSufficeIsRefusedAtStartup(t *testing.T) {
 	t.Parallel()
-	address := findFreeAddress(t)
+	address := reserveAddress(t)
 	startWithFileLimit(t, 256, "worker", "--servers", address, "--slots", "250").
 		requireExit(1, "250 slots", "the limit on open files is 256")
-	peers := fmt.Sprintf("1=%s,2=%s,3=%s", address, findFreeAddress(t), findFreeAddress(t))
+	peers := fmt.Sprintf("1=%s,2=%s,3=%s", address, reserveAddress(t), reserveAddress(t))
 	startWithFileLimit(t, 256, "server", "--id", "1", "--data-dir", t.TempDir(), "--listen", address,
 		"--peers", peers, "--shards", "64").requireExit(1, "64 replicas", "the limit on open files is 256")
 }

@@ -67,7 +67,7 @@ func TestAWorkerOpensNoSessionWithTheFirstRelease(t *testing.T) {
 
 func TestAServerStopsAmongAMajorityOfTheFirstRelease(t *testing.T) {
 	t.Parallel()
-	second, third, address := startFirstReleaseServer(t), startFirstReleaseServer(t), findFreeAddress(t)
+	second, third, address := startFirstReleaseServer(t), startFirstReleaseServer(t), reserveAddress(t)
 	startOutstep(t, "server", "--id", "1", "--data-dir", t.TempDir(), "--listen", address,
 		"--peers", fmt.Sprintf("1=%s,2=%s,3=%s", address, second.address, third.address)).
 		requireExit(1, "a majority of the cluster refuses this server", "replication protocol 1, not 2")
