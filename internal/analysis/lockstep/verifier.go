@@ -52,13 +52,14 @@ type Verifier struct {
 	failedAgent world.AgentIndex
 }
 
-// batch holds consecutive records of one step. Their values are reused beyond len(records).
+// batch holds consecutive records of one step.
 type batch struct {
 	// ctx is that of the latest record.
-	ctx       context.Context
-	records   []world.Record
-	byteCount int
-	input     Input
+	ctx     context.Context
+	records []world.Record
+	// values holds the bytes of records contiguously, which spares AddRecord a cache miss for each value.
+	values []byte
+	input  Input
 }
 
 // NewVerifier returns a verifier for the agents with ids, which are in id order.
@@ -91,11 +92,10 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 	step, states := record.Step, verifier.states[record.Step%2]
 	verifier.expected.Agent++
 	endsStep := int(verifier.expected.Agent) == len(states)
-	state := &states[record.Agent]
-	state.Position, state.Public = record.Position, overwriteValue(state.Public, record.Public.Bytes)
+	states[record.Agent].Position = record.Position
 	if step == verifier.config.FirstStep {
-		verifier.storePrivate(record)
-	} else if isFull := verifier.appendToBatch(ctx, record, state.Public); isFull || endsStep {
+		verifier.storeValues(record)
+	} else if isFull := verifier.appendToBatch(ctx, record); isFull || endsStep {
 		if verifier.getFailure() != nil || ctx.Err() != nil {
 			return cmp.Or(verifier.WaitForChecks(), ctx.Err())
 		}
@@ -136,20 +136,25 @@ func (verifier *Verifier) reportMissingRecord(detail string) error {
 }
 
 // appendToBatch reports whether the batch is full. A model call that mostly waits gets its own batch.
-func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Record, storedPublic []byte) (isFull bool) {
+func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Record) (isFull bool) {
 	if verifier.current == nil {
 		verifier.current = <-verifier.idleBatches
 	}
 	batch := verifier.current
-	batch.ctx, batch.records = ctx, batch.records[:len(batch.records)+1]
-	stored := &batch.records[len(batch.records)-1]
-	stored.AgentStep, stored.Position, stored.InputDigest = record.AgentStep, record.Position, record.InputDigest
-	stored.Public.Bytes = storedPublic
-	stored.Private.Bytes = overwriteValue(stored.Private.Bytes, record.Private.Bytes)
-	stored.Output = overwriteValue(stored.Output, record.Output)
-	batch.byteCount += len(record.Public.Bytes) + len(record.Private.Bytes) + len(record.Output)
-	return len(batch.records) >= verifier.batchRecordCount || batch.byteCount >= maxBatchBytes ||
+	batch.ctx, batch.records = ctx, append(batch.records, world.Record{
+		AgentStep: record.AgentStep, Position: record.Position, InputDigest: record.InputDigest,
+		Public:  world.Value{Bytes: batch.copyValue(record.Public.Bytes)},
+		Private: world.Value{Bytes: batch.copyValue(record.Private.Bytes)},
+		Output:  batch.copyValue(record.Output),
+	})
+	return len(batch.records) >= verifier.batchRecordCount || len(batch.values) >= maxBatchBytes ||
 		verifier.config.Concurrency > 0 && verifier.config.callsModel(record.AgentStep)
+}
+
+func (batch *batch) copyValue(value []byte) []byte {
+	offset := len(batch.values)
+	batch.values = append(batch.values, getValueOrNull(value)...)
+	return batch.values[offset:]
 }
 
 func (verifier *Verifier) startCheck() {
@@ -164,16 +169,17 @@ func (verifier *Verifier) startCheck() {
 				verifier.recordFailure(record.Agent, err)
 				break
 			}
-			verifier.storePrivate(record)
+			verifier.storeValues(record)
 		}
-		batch.records, batch.byteCount = batch.records[:0], 0
+		clear(batch.records) // They may refer to arrays that values has outgrown.
+		batch.records, batch.values = batch.records[:0], batch.values[:0]
 		verifier.idleBatches <- batch
 	})
 }
 
-func (verifier *Verifier) storePrivate(record *world.Record) {
-	private := &verifier.privateValues[record.Agent]
-	*private = overwriteValue(*private, record.Private.Bytes)
+func (verifier *Verifier) storeValues(record *world.Record) {
+	public, private := &verifier.states[record.Step%2][record.Agent].Public, &verifier.privateValues[record.Agent]
+	*public, *private = overwriteValue(*public, record.Public.Bytes), overwriteValue(*private, record.Private.Bytes)
 }
 
 func (verifier *Verifier) recordFailure(agent world.AgentIndex, err error) {
