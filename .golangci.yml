@@ -18,6 +18,7 @@ linters:
             - "**/internal/schedule/**"
             - "**/internal/storage/consensus/**"
             - "**/internal/worker/calltable/**"
+            - "**/internal/analysis/backend/**"
             - "!$test"
           deny:
             - {pkg: context, desc: &pure "a pure package has no goroutine, clock or I/O"}
@@ -82,7 +83,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path-except: "^internal/(world|pb|schedule|storage/consensus|worker/calltable)/"}
+      - {linters: [forbidigo], path-except: "^internal/(world|pb|schedule|storage/consensus|worker/calltable|analysis/backend)/"}
       - {linters: [forbidigo], path: _test\.go$}
 issues: {max-issues-per-linter: 0, max-same-issues: 0}
 formatters:
