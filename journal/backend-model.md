@@ -38,6 +38,8 @@ load average of 25 to 70, and was stopped after the stated time.
 | `slow-endpoint`, 60 workers | 60/s | 28/s | not run |
 
 Both show each collapse, but these runs do not establish the planner's accuracy: the cluster's cover only the start of a run.
+One whole run was compared: 12 steps of `quickstart` at time scale 0.1 on 40 slots, with a queue, a cache and a capacity that halves for
+10 s. It took 29.17 s, and the plan 29.1 s.
 
 ## Baselines
 

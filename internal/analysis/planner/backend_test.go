@@ -44,3 +44,7 @@ func TestSimulationReportsAPause(t *testing.T) {
 	_, err := Simulate(t.Context(), trace, config)
 	require.ErrorContains(t, err, "the simulated run pauses")
 }
+
+func TestSufficientSlotCountExcludesCallsThatWaitInTheBackend(t *testing.T) {
+	require.InDelta(t, 8, planTown(t, []int{100}, "model.stub.backend.concurrency=8").SufficientSlotCount, 2)
+}

@@ -166,7 +166,12 @@ func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.T
 	}
 	plan.UnlimitedSeconds = unlimited.WallSeconds
 	plan.MeanParallelism = int(unlimited.SlotUse*float64(unlimitedSlotCount) + 0.5)
-	for config.SlotCount = plan.MeanParallelism; ; {
+	config.SlotCount = plan.MeanParallelism
+	if !config.Backend.IsZero() {
+		// MeanParallelism includes the calls that wait in the backend, which need no slot.
+		config.SlotCount = int(sumMinLatencySeconds(trace, config) / max(unlimited.WallSeconds, 1e-9))
+	}
+	for {
 		config.SlotCount = min(unlimitedSlotCount, config.SlotCount+config.SlotCount/5+1)
 		plan.SufficientSlotCount = config.SlotCount
 		outcome, err := Simulate(ctx, trace, config)
@@ -174,6 +179,16 @@ func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.T
 			return err
 		}
 	}
+}
+
+// sumMinLatencySeconds returns the total latency if every call hits the cache of an idle endpoint.
+func sumMinLatencySeconds(trace *workload.Trace, config Config) (seconds float64) {
+	for _, frame := range trace.Frames[1:] {
+		for _, microseconds := range frame.LatencyMicroseconds {
+			seconds += float64(microseconds) / 1e6
+		}
+	}
+	return seconds * config.TimeScale * cmp.Or(config.Backend.Cache.HitLatencyRatio, 1)
 }
 
 // startBaselines returns a function that completes the plan once group has finished.
