@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ const (
 	llamaCachedAgentCount = 8
 	llamaAgentCount       = 4 * llamaCachedAgentCount
 )
+
+var llamaStepCount = flag.Int("llama-steps", 8, "steps of each town in BenchmarkLlama")
 
 // writeVillagers returns the override for agentCount agents in households of 4, which stand 20 m apart.
 // Each has a biography of its own, which makes a prompt about as long as AI Metropolis's mean of 642 tokens.
@@ -78,7 +81,8 @@ func BenchmarkLlama(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			url := "model.url=" + startLlamaServer(b, strings.Fields(llamaCacheArguments)...)
-			records, duration := runAndVerify(b, llamaTownPath, url, writeVillagers(b, llamaAgentCount), override)
+			records, duration := runAndVerify(b, llamaTownPath, url, writeVillagers(b, llamaAgentCount), override,
+				fmt.Sprint("steps=", *llamaStepCount))
 			b.ReportMetric(duration.Seconds(), "wall_seconds")
 			b.ReportMetric(float64(len(selectRecords(records, true)))/float64(len(records)), "hit_share")
 			reportTokens(b, records)

@@ -1,6 +1,5 @@
-# The town of BenchmarkLlama, which supplies the agents and the URL.
+# The town of BenchmarkLlama, which supplies the agents, the step count and the URL.
 seed: 1
-steps: 8
 world: {width: 80, height: 40} # meters
 radius: 6
 max_speed: 1
