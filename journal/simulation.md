@@ -80,7 +80,7 @@ Thirteen more planted bugs show that the new checks fire. These are the violatio
 | Lineage check | Continued from an inconsistent cut | 11 |
 | Cut check | The same | 9 |
 | Pause barrier | Late call | 6 |
-| Wait for a current feed before a requeue | Repeated call | 1 |
+| Wait for a current feed before a requeue | Repeated call | 1, and 0 after a change of the dispatcher, so it got a scripted scenario |
 
 Without the reservation, the first call is underreported. Without the catch-up wait, the core panics on agents that it has not seen.
 Without the seal, a store saves a record that the oracle's model of the fence refuses. Two of the older replacements had stopped matching the

@@ -202,7 +202,9 @@ func TestReplicationResumesAfterTheAcknowledgmentOfACheckpointIsLost(t *testing.
 
 func TestReadsDoNotMultiplyAppendsToAStalledFollower(t *testing.T) {
 	t.Parallel()
-	appendCount, seed := 0, findSeed(func(s *Simulation) bool { return s.shardCount == 1 })
+	// The limit is for one shard. After a flush, the leader may offer a checkpoint instead of entries.
+	seed := findSeed(func(s *Simulation) bool { return s.shardCount == 1 && s.limits.UnflushedBytes >= 128<<10 })
+	appendCount := 0
 	require.NoError(t, runScenario(seed, func(s *Simulation, leader, follower, _ *server) {
 		s.crashServer(follower, true)
 		s.runFor(200 * time.Millisecond)
@@ -222,4 +224,20 @@ func TestReadsDoNotMultiplyAppendsToAStalledFollower(t *testing.T) {
 	}))
 	require.Positive(t, appendCount)
 	require.LessOrEqual(t, appendCount, 12, "one probe for each periodic heartbeat")
+}
+
+func TestResetConnectionsRepeatNoCallWhileAFeedLags(t *testing.T) {
+	t.Parallel()
+	result, err := runScript(1, getLog(), func(s *Simulation) {
+		s.runFor(time.Second)
+		for _, feed := range s.findLeader(0).machine.feeds {
+			feed.peer.stalledUntil = s.now + time.Hour
+		}
+		s.runFor(maxAcknowledgmentDelay + 200*time.Millisecond)
+		for _, w := range s.workers {
+			s.resetStream(w.session.workerEnd)
+		}
+	})
+	require.NoError(t, err)
+	require.Zero(t, result.Counts["repeated call"])
 }
