@@ -66,4 +66,4 @@ buffers while the servers still have minutes of work. Sending status 200 early w
 `102 Processing` every second. A random `restore_id` in the catalog lets a repeated request tell its own run from one that existed.
 At first every client got these responses. Python's `urllib` then failed with `HTTP Error 102`, so they now need `Prefer: processing`.
 
-By hand, a restore survived a frozen coordinator (10 s in all), and a backup the `kill -9` of its server.
+In single trials, a restore survived a frozen coordinator (10 s in all), and a backup the `kill -9` of its server.

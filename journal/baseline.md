@@ -3,7 +3,7 @@
 Commit 9aa39af, tagged `baseline`, is the first that does the whole job: scenario file, three servers, workers, verified
 export and `outstep bench`. Later versions are measured against it.
 
-It is not a naive system. Its parts were written side by side against one wire protocol, so it already had shards, group
+It is not a naive system. It already had shards, group
 commit, unchanged `private` values by reference, the k-th-distance cut, hedging and prediction. Those therefore have no
 gain "against the baseline"; their own entries measure them by removal or in virtual time. Nothing in it had been
 profiled on a running cluster.
@@ -15,7 +15,7 @@ each; every machine is an 8-core AMD EPYC virtual machine, with a round trip of 
 
 | Workers x slots | Time scale | Wall time | Efficiency | Speedup over pinned / shared lockstep (computed) | Records equal to lockstep |
 | --- | --- | --- | --- | --- | --- |
-| 1,000 x 1 | 0.1 | 1,275 s | 0.937 | 1.83 / 1.26 | Check interrupted by mistake; a 15-step run passed |
+| 1,000 x 1 | 0.1 | 1,275 s | 0.937 | 1.83 / 1.26 | Not checked; a 15-step run passed |
 | 1,000 x 4 | 0.25 | 910 s | 0.925 | 3.10 / 1.97 | All 12,020,000 |
 | 1,000 x 20 | 0.25 | 911 s | 0.924 | 1.32 / 1.32 | All 12,020,000 |
 

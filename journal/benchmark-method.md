@@ -3,7 +3,7 @@
 ## Problem
 
 A speedup means little if the baseline is weak, the records are wrong, or the observer slows the run. The benchmark must also handle 10^8
-records. All figures below come from one 32-core machine that other jobs kept at a load average of 100 to 500.
+records. All figures below come from one 32-core machine at a load average of 100 to 500.
 
 ## Computed baselines, checked against a real run
 

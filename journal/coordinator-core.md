@@ -8,7 +8,7 @@ of a run's state, so a barrier that waited for one run's request held up `cancel
 
 ## Options
 
-| Option | Verdict |
+| Option | Result |
 | --- | --- |
 | Keep the goroutines and test them under `testing/synctest` | Virtual time, but the order of goroutines is not seeded, so a failure cannot be replayed. Not built. |
 | One coroutine (`iter.Pull`) for each request, resumed by events | Reads like blocking code and is deterministic, but every abandoned core must stop its coroutines, and they hide the state from a test. Not built. |

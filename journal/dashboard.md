@@ -21,7 +21,7 @@ The live view thus takes about 13 ms of CPU per second, and playback up to half 
 snapshot of the same agents is 6 MB. The map's interval grows with the agent count, so its cost does not.
 
 Wall time of `town.yaml` on 1,000 slots with 300 B records, with the live view and one selected agent in headless Chromium on the same machine.
-Other jobs kept the 32 cores at a load average of 120 to 510, so the two runs of each pair ran at the same time.
+The 32 cores had a load average of 120 to 510, so the two runs of each pair ran at the same time.
 
 | Time scale, steps | Closed | Open | Change |
 | --- | --- | --- | --- |

@@ -105,4 +105,5 @@ The same faults with `--speculative` gave no violation in 620,500 records, 49,93
 Until de8214a, the 100 ms target for a crashed worker was missed when the machine was saturated (worst 193 ms) and met at a quarter of the load (worst
 49 ms). At full load on a shared 32-core machine, five of the six settings met it, and the worst was 131 ms.
 25 ms of each time was a deliberate delay, in which results that were already sent commit. The rest was not broken down, and includes
-the harness's own proxies and model. That delay is now 500 ms, so that a reset connection repeats no call.
+the harness's own proxies and model. That delay is now 200 to 500 ms, so that a reset connection repeats no call
+([worker-sessions.md](worker-sessions.md)).

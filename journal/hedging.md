@@ -19,7 +19,8 @@ Add a call whenever a step has run for another delay, while the budget lasts.
 | Same under `max_skew: 1` | 8.00 | 7.91 | 7.87 | 7.94 | 7.99 | not run | 7.32 |
 
 A fixed delay just meets the goal, but the budgeted policy beats it with a fifth of the calls. Most slow calls belong to
-agents that are far ahead or alone, and the few that hold up a crowd deserve many attempts at once.
+agents that are far ahead or alone, and the few that hold up a crowd deserve many attempts at once. With independent attempts
+(redraw share 1), the best fixed delay gave 2.68 for 24% more calls, and the budgeted policy 1.91.
 
 ## The budgeted policy
 
@@ -54,7 +55,7 @@ count already carries that information. At full size with another seed, lead sca
 The first version switched to probing when fewer than 5% of the last 256 hedged steps were won by a hedge. Under
 `max_skew: 1` it spent only 9.4% of its 25% and gave 7.93, which would have flattered our speedup over lockstep. Lockstep
 starts thousands of hedges together, and the first outcomes of such a burst are all losses, since no hedge has had time to
-finish. The rate is now judged over at least 16 mean latencies, which gives 7.32. Where hedges never win, the waste rose
+finish. The rate is now measured over at least 16 mean latencies, which gives 7.32. Where hedges never win, the waste rose
 from 0.2% to 0.4% of calls.
 
 To be fair to lockstep we also retuned the policy for it: dividing by `calls` instead of `calls^1.5` gives 6.89, and 64

@@ -51,6 +51,6 @@ Only the last was built. The others failed on paper, each with a counterexample.
 - Between a shard's rollback and its return, other shards can save steps that depend on what it lost. Nothing can know that in time. Those
   steps are what the check then finds.
 - A shard that is restored twice under one coordinator, first to a state with every step that the coordinator had seen and then to a
-  later state of the abandoned branch, is caught only if its clocks give it away.
+  later state of the abandoned branch, is caught only if its clocks are inconsistent.
 - A completed run is checked when a coordinator starts, and by `resume` and `rewind`. A rollback that the coordinator outlives goes
   unnoticed until then. A canceled run is never checked.

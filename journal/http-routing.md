@@ -8,5 +8,6 @@ Browsers resolve even `%2E%2E` before they send a request, so `?by=index` addres
 
 Without a token, the only remote party that can reach a loopback server is a web page in the user's browser. Omitting CORS headers would stop it
 from reading, but not from sending `POST .../delete`, and not from rebinding its own name to 127.0.0.1. A random token in the printed URL would stop
-both, but plain `curl` has to work on loopback. So the server checks `Origin`, `Sec-Fetch-Site` and `Host`. With a token these checks are skipped:
+both, but plain `curl` has to work with hand-started servers; only [local clusters](local-token.md) generate one.
+So the server checks `Origin`, `Sec-Fetch-Site` and `Host`. With a token these checks are skipped:
 there is no cookie for a page to use, and a proxy may rewrite `Host`.

@@ -80,6 +80,6 @@ Real tools were then run on one and on all of three servers, with a live worker 
 
 A worker keeps its calls through any outage. After a restore of all servers, such a call may have been computed from a discarded
 step, and a shard accepts any record that is its agent's next step. The simulation had hidden this by replacing its workers at a
-restore, and the manual only said to stop them. Now `Schedule` and `Save` streams carry the epoch of shard 0, and a worker that sees a
-new one starts afresh. Tagging each call would keep nothing more, since every call that it holds is from the old epoch. The price is that
-copying all directories under live workers also repeats the calls in flight.
+restore, and the manual only said to stop them. In the first release, `Schedule` and `Save` streams carried the epoch of shard 0, and a
+worker that saw a new one discarded its calls. Tagging each call would have kept nothing more, since all were from the old epoch. Copying
+all directories under live workers then also repeated the calls in flight. [Generations and rechecks](history-integrity.md) have replaced this.

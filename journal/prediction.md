@@ -12,13 +12,13 @@ for 9.7% more calls, 29% on `town` for 5.5%, and 25% on `plaza` for 18%. At 4,00
 
 ## Design
 
-- **Guess.** A laggard keeps its `public`, and either its position or its velocity. A table indexed by the agent's last two
-  steps (moved, changed velocity, changed `public`) learns how often each guess holds, like a two-level branch predictor.
+- **Predict.** A laggard keeps its `public`, and either its position or its velocity. A table indexed by the agent's last two
+  steps (moved, changed velocity, changed `public`) learns how often each prediction holds, like a two-level branch predictor.
 - **Choose.** The product over all laggards in reach is the probability p of a hit. A hit is free and a miss costs a call,
   so the benefit is `p / (1 - p)` times the criticality of [hedging.md](hedging.md), against the same kind of threshold.
   In effect a crowd waits until only a few of its calls remain, and then moves on without them.
 - **Check.** When the scoreboard releases the step, the true neighbors must be as many as predicted and include every
-  guessed state. Public values are compared by version, so no hash is involved. Only the guesses are retained; whole inputs
+  predicted state. Public values are compared by version, so no hash is involved. Only the predicted states are retained; whole inputs
   would take 216 MB for 3,000 agents that all see each other. Under `max_neighbors` that check is unsound, because an
   unforeseen arrival can displace a known neighbor without changing the count, so there all k entries are retained.
 - **Depth 1.** A predicted response stays with its worker and feeds no further prediction. That caps the gain at 2x, and

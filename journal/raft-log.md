@@ -15,7 +15,7 @@ hold 128 MiB of memtables, and had a p99 of over 200 ms under bulk load.
    by the serial numbers inside them, so the steady state creates, renames and extends no file.
 
 `go test ./internal/storage/replica -run XXX -bench Replication -benchtime 3s`: three hosts in one process on one virtual disk, 8 of 32
-AMD EPYC cores, a trivial state machine, other jobs on the machine. Three alternating runs; CPU is the total of all three hosts.
+AMD EPYC cores, a trivial state machine, a loaded machine. Three alternating runs; CPU is the total of all three hosts.
 
 | Entry size, in flight | Log | MB/s | CPU µs per entry | p99 ms | Bytes written per byte |
 | --- | --- | --- | --- | --- | --- |

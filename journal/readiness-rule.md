@@ -11,7 +11,7 @@ few agents near it. We need a rule that starts a step as soon as its lockstep in
 | --- | --- | --- |
 | The CDC 6600 scoreboard [1, 2] | One central table that holds an operation until its operands are written (a read-after-write hazard). | It also delays a write until earlier readers are done (write-after-read). We keep one version of each state per step, which is register renaming, so an agent that is ahead never waits for a reader. |
 | Conservative parallel discrete-event simulation [3] | Run an event only when no earlier one can still affect it. `max_speed` provides the lookahead, and `max_skew` is a conservative time window. | Null messages and deadlock recovery. One scoreboard sees every clock, so neither is needed. |
-| Optimistic simulation, Time Warp [3] | Guess, then check: see [prediction.md](prediction.md). | Rollback. Saved steps are immutable and each one is paid for, so a guess is checked before it is saved. |
+| Optimistic simulation, Time Warp [3] | Predict, then check: see [prediction.md](prediction.md). | Rollback. Saved steps are immutable and each one is paid for, so a prediction is checked before it is saved. |
 | AI Metropolis [4] | Most of lockstep's dependencies are false, and distance and speed identify the true ones. | Clusters of coupled agents that advance together. With versioned states they are unnecessary, and a connected crowd would move at the pace of its slowest call. |
 
 Unlike an instruction, a step does not name its operands. They are the agents that turn out to be near, so the rule has
@@ -20,7 +20,7 @@ to wait for every agent that *could* be.
 ## The rule
 
 Let `p(A, t)` be A's position at step t, `d` the metric, R the radius and v the maximum speed. Let A have clock t. A
-*laggard* is an agent B with clock c < t, and its *approach* is
+*laggard* is an agent B with clock c < t, and its *distance bound* is
 
     a(B) = d(p(A, t), p(B, c)) - (t - c) * v
 
@@ -35,14 +35,14 @@ A's *known neighbors* are the agents with a clock of at least t that were within
 **Lemma.** `a(B)` never decreases as B advances, and `d(p(A, t), p(B, t)) >= a(B)`.
 One step moves B by at most v, because a longer move is an invalid response and is never saved. Both metrics obey the
 triangle inequality, so the distance falls by at most v while the subtracted term falls by exactly v. At c = t the
-approach is the true distance.
+bound is the true distance.
 
 **Safety.** *A ready agent's known neighbors, cut to the k nearest, are its lockstep neighbors.* By the lemma, every
 laggard will be strictly farther than the cutoff at step t. If the cutoff is R, the laggard is out of sight. Otherwise k
 known agents are strictly nearer, so no tie-break can admit it. By induction on t, every saved state was computed from
 the lockstep input, whatever the order of completion.
 
-**Readiness is stable.** The lowest clock and all approaches only rise, and the cutoff only falls. A released step
+**Readiness is stable.** The lowest clock and all distance bounds only rise, and the cutoff only falls. A released step
 never has to be withdrawn. A stale view shows lower clocks, so it blocks more and never less.
 
 **No deadlock.** An agent at the lowest clock has no laggard, and `1 <= max_skew`, so it is ready unless it has finished.
@@ -51,7 +51,7 @@ each step number has finitely many agents, so none starves. If calls end, the lo
 
 **Waiting for one blocker loses nothing.** Without `max_neighbors`, whether B blocks A depends only on A and B, so A need
 not be checked again until B advances. With it, a third agent's arrival can lower the cutoff. A therefore waits for the
-laggard B with the least approach. By the lemma every later arrival is at least `a(B)` away, so the cutoff stays at or
+laggard B with the least distance bound. By the lemma every later arrival is at least `a(B)` away, so the cutoff stays at or
 above `a(B)`, and B keeps blocking until it advances. Any laggard with `a(B) <= 0` serves equally, since no cutoff is negative.
 
 **Exact arithmetic.** The test `sqrt(D) <= sqrt(K) + m` is `D - K - m^2 <= 0` or `(D - K - m^2)^2 <= 4 m^2 K`. Squared
@@ -61,7 +61,7 @@ distances are below 2^61, and a margin m of 2^31 or more decides the test at onc
 
 `TestReleasesExactlyWhatThePairwiseRuleReleases` draws worlds from 1 to 2^30 wide, radii and speeds from 0 to 2^30, both
 metrics and random completion orders, including steps that arrive unreleased as after a failover. After each batch it
-compares every agent's verdict with a pairwise check in arbitrary precision, and each neighbor list with lockstep.
+compares every agent's readiness with a pairwise check in arbitrary precision, and each neighbor list with lockstep.
 
 We planted seven bugs. Six failed at once: an exclusive reach, an off-by-one skew limit, no k-th-distance cut, waiting
 for an arbitrary blocker under the cut, a reversed tie-break and a fixed blocker order. The seventh, a wrong index bound

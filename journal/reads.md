@@ -24,7 +24,7 @@ from an idle machine.
 
 ## One change at a time
 
-Single runs on a machine that other jobs overloaded. Only differences of about 2x mean anything. Each row includes those above.
+Single runs on an overloaded machine. Only differences of about 2x mean anything. Each row includes those above.
 
 | Version | Load average | Point read p50 / p99, ms | Snapshot p50, ms | Export, records/s | Verify, records/s |
 | --- | --- | --- | --- | --- | --- |

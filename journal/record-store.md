@@ -4,7 +4,7 @@ A run saves 10^8 immutable records, in nearly ascending (step, agent) order. Eac
 write 8 KiB records at close to its disk's rate, and not slow down as it fills.
 
 All figures are from `BenchmarkRun` in `internal/storage/store`: one store, `GOMAXPROCS=6`, batches of 500, shuffled agents spread over 10 steps,
-on a 32-core AMD EPYC virtual machine. "Prose" is random excerpts of Newton's *Opticks*. Other jobs kept the load average between 10 and 560,
+on a 32-core AMD EPYC virtual machine. "Prose" is random excerpts of Newton's *Opticks*. The load average was between 10 and 560,
 so **rates varied up to threefold between repeats**. Sizes repeated to within 1%, and CPU time, which includes generating the records, to about 30%.
 
 ## Design

@@ -7,7 +7,7 @@ records into one entry, so it is not the limit for small records. Its cost is pe
 entry takes 0.65 ms and 1.3 ms of CPU over three hosts.
 
 In a follower's profile at 14,000 steps/s (0.3 cores), the store's apply is 29%, the log write 21%, gRPC's reader and decoder 21%,
-Go's scheduler 11%, and the protocol itself 6%. So the lever is fewer messages, not a faster core.
+Go's scheduler 11%, and the protocol itself 6%. So fewer messages gain more than faster protocol code.
 
 ## Deferring commit notices
 
@@ -16,7 +16,7 @@ with entries follows within a millisecond and carries the same index. The leader
 to that follower, or the next 25 ms tick.
 
 `outstep bench examples/town.yaml --steps 5 --time-scale 0.1 --workers 8 --slots 200`: 296 B records, about 12,500 steps/s, on a
-32-core AMD EPYC machine that other jobs had saturated. Three alternating runs.
+saturated 32-core AMD EPYC machine. Three alternating runs.
 
 | | Server CPU µs per step | Efficiency |
 | --- | --- | --- |
@@ -47,4 +47,5 @@ one disk. The copy is not rate-limited.
 ## Reconnecting sooner: removed
 
 A server called gRPC's `ResetConnectBackoff` when a restarted peer connected, so that the way back would not wait up to 500 ms. The
-race detector showed that grpc-go 1.85 iterates a map there without its lock, which can crash the process. The call is gone.
+race detector showed that grpc-go 1.85 iterates a map there without its lock, which can crash the process. That call was removed;
+[routing.md](routing.md) has the one state in which it is safe.

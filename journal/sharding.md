@@ -52,7 +52,7 @@ The objection to one coordinator was its egress, and it failed twice:
   ([crowd-inputs.md](crowd-inputs.md)). That is 8.5 MB/s at real latency, and the coordinator's server used 0.9 cores.
 
 Its real limit is CPU, which we had underestimated. From a scoreboard of 3 µs a step we expected 300,000 steps/s. The whole loop
-takes 7 to 9 µs on a busy virtual machine, so 1,000,000 agents reach 112,000 steps/s and miss the stretch goal of 200,000. In a
+takes 7 to 9 µs on a busy virtual machine, so 1,000,000 agents reach 112,000 steps/s and miss the goal of 200,000. In a
 profile of that run, taking in saved steps was 32% of the loop. Every shard would repeat that part, so a scoreboard per shard
 could be at most 3.1 times as fast, and 2.3 times with six shards.
 
@@ -62,12 +62,12 @@ ceiling ever matters, building tasks (26% of the loop) only reads the scoreboard
 ## Consequences
 
 - Shards do not check that a step was released. Any coordinator, even a deposed one, sends only true inputs, and workers hold
-  predictions until they are confirmed. A restore from backup breaks that argument, so results carry an epoch
-  ([lost-disks.md](lost-disks.md)).
-- A result that is acknowledged just before its worker announces appears in no announcement. A new coordinator therefore reads
-  each shard's progress after the announcements, and waits for its feeds to reach it.
+  predictions until they are confirmed. A restore from backup breaks that argument, so results carry a generation
+  ([history-integrity.md](history-integrity.md)).
+- A result that is acknowledged just before its worker announces appears in no announcement. A new coordinator therefore waits
+  for its feeds to catch up ([coordinator-core.md](coordinator-core.md)).
 - The scoreboard is rebuilt after a failover instead of being kept warm on followers. The scan of 65 steps of 20,000 agents takes
-  0.5 to 1.3 s, results commit meanwhile, and real calls last longer than that.
+  0.5 to 1.3 s, and real calls last longer than that.
 - Under a partial partition, the feed first tried the direct link, then each replica as a relay, including the leader and itself.
   That paused saving for up to 5.5 s. With only the third server as a relay, the longest pause in three such partitions was 1.3 s.
 - A deferred wait for the coordinator's goroutines turned a panic into a leader that sent heartbeats and scheduled nothing. A panic

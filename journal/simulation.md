@@ -31,7 +31,7 @@ The first 200 seeds passed at once, which proved nothing. Of 16 planted bugs, 2,
 | --- | --- |
 | Acknowledgment before fsync (seed 471) | Check each acknowledgment against the disk when it is sent, without waiting for data loss. Now caught at the first election. |
 | Recovery that ignores the peers' terms | A scripted scenario. It needs a deposed leader that has not noticed. |
-| No rollback detection | A scripted scenario. The floor rule at startup hides the bug unless the informed peer fails right after it. |
+| No rollback detection | A scripted scenario. The recovery target at startup hides the bug unless the informed peer fails right after it. |
 | The lost checkpoint acknowledgment above | A scripted scenario. |
 | Vote request before fsync | Dropped from the list. A direct test of the core catches it; see lost-disks.md. |
 

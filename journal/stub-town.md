@@ -29,10 +29,10 @@ With 2,000 open calls at time scale 1, responses arrived 0.7 ms after their nomi
 
 ## Calibration
 
-The examples follow the description that the project started from: 20,000 agents, 600 steps, a 2 km square, R = 10 m, v = 2 m, 1,000
+The dimensions of the examples were fixed in advance: 20,000 agents, 600 steps, a 2 km square, R = 10 m, v = 2 m, 1,000
 Zipf-weighted venues, and 3,000 agents in a 40 m plaza for 120 steps. That leaves three constants open: the routine's length (600 to
 1,200 steps), how a venue is chosen (the nearest of 8 draws, since an agent covers only 1.2 km in a whole run) and venue size.
-They were set once, before any scheduler ran. The first result was within about 3% of the starting design's estimates, so nothing was tuned.
+They were set once, before any scheduler ran. The first result was within about 3% of the prior estimates, so nothing was tuned.
 
 | Seconds per world step, computed | Starting estimate | These examples |
 | --- | --- | --- |

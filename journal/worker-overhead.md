@@ -3,10 +3,10 @@
 ## Problem
 
 With 1,000 one-slot workers and 100 ms calls, each millisecond between calls costs 1% of the run. Workers that share a machine also
-compete with the servers for CPU. The floor for one call is two wakeups and four socket transfers; the system calls alone took about
+compete with the servers for CPU. The minimum for one call is two wakeups and four socket transfers; the system calls alone took about
 24 µs of a saturated worker's 105 µs in the first profile.
 
-The machines are virtual: a 32-core AMD EPYC shared with other jobs, or 8 cores where stated. Ranges are three runs, alternating or
+The machines are virtual: a loaded 32-core AMD EPYC, or 8 cores where stated. Ranges are three runs, alternating or
 side by side. "Alone" means real worker processes against a minimal coordinator and model service, with 5 neighbors and 300 B records.
 
 ## Changes, each by itself

@@ -1,0 +1,65 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. Its figures belong to the
+commit and machine that it names. [The manual](../README.md#documentation) describes the current product.
+
+## Scheduling
+
+- [readiness-rule](readiness-rule.md): when a step may start, with proofs of safety and progress.
+- [scoreboard](scoreboard.md): the spatial index that applies the rule, and its cost per step.
+- [coordinator-core](coordinator-core.md): one pure coordinator for the server and the simulation.
+- [sharding](sharding.md): why storage is sharded by id order, and scheduling is not sharded.
+- [prefetch](prefetch.md): hiding the round trip between two calls of a slot.
+- [hedging](hedging.md): which slow calls to duplicate within a budget.
+- [prediction](prediction.md): starting a blocked step on a predicted input.
+
+## Models and spending
+
+- [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
+- [model-attempts](model-attempts.md): idempotency keys that follow the body, and which failures count as billed.
+- [openai-adapter](openai-adapter.md): refusing ambiguous replies and detecting truncated prompts.
+
+## Workers and the network
+
+- [worker-sessions](worker-sessions.md): changing leaders, reconnecting and draining without repeating calls.
+- [worker-memory](worker-memory.md): bounding the memory of large requests, prompts and responses.
+- [worker-overhead](worker-overhead.md): the time and CPU between a response and the next call.
+- [crowd-inputs](crowd-inputs.md): sending long neighbor lists as references into a table.
+- [routing](routing.md): one client for leaders and relays; traffic classes and descriptor limits.
+
+## Replication and recovery
+
+- [raft-log](raft-log.md): segment files instead of a database, and recovery from a failed fsync.
+- [log-reads](log-reads.md): reading old entries without delaying heartbeats.
+- [replication-path](replication-path.md): the cost of a commit, and copying checkpoints under load.
+- [lost-disks](lost-disks.md): recovering a replica whose disk is empty, copied or rolled back.
+- [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.
+- [backup](backup.md): copying a run consistently while it advances.
+
+## Storing and reading records
+
+- [record-store](record-store.md): key layout, compression and write amplification.
+- [many-runs](many-runs.md): making finished and deleted runs cost nothing.
+- [record-reads](record-reads.md): parallel scans, and summaries that shorten a failover.
+- [reads](reads.md): the latency of linearizable reads, and choosing a replica.
+- [export](export.md): one record stream for JSON Lines and Parquet.
+- [verification](verification.md): the memory of `verify`, and charging a rerun to the budget.
+
+## Interfaces and security
+
+- [local-processes](local-processes.md): supervising the children of `outstep run`.
+- [scenario-syntax](scenario-syntax.md): refusing YAML that truncates a value or expands without bound.
+- [dashboard](dashboard.md): the cost of polling, and showing untrusted text.
+- [http-routing](http-routing.md): arbitrary ids in paths, and refusing cross-origin requests.
+- [local-token](local-token.md): protecting a loopback cluster from other users of the machine.
+- [model-credentials](model-credentials.md): keeping secrets out of the servers.
+
+## Testing and measuring
+
+- [fault-harness](fault-harness.md): checking the promises on real processes, and the bugs found.
+- [simulation](simulation.md): replayable faults in virtual time, and the bugs found.
+- [stub-town](stub-town.md): a workload that exposes wrong inputs and has computable bounds.
+- [backend-model](backend-model.md): modeling a server's capacity, limits and cache, with fair baselines.
+- [benchmark-method](benchmark-method.md): computed baselines, checked records and the observer's cost.
+- [planner-accuracy](planner-accuracy.md): planned against measured wall times.
+- [baseline](baseline.md): the first complete version, its profiles and the gain from tuning.
