@@ -52,7 +52,7 @@ func divideFiles(limit filelimit.Limit, nodeCount, localShardCount int) (fileBud
 // streamingPaths matches the transfers that last for as long as a slow client takes.
 var streamingPaths = regexp.MustCompile(`^/v1/runs/[^/]+/(agents|backup|map|records|snapshots/.*)$`)
 
-func isBriefRequest(request *http.Request) bool {
+func isShortLivedRequest(request *http.Request) bool {
 	return !request.URL.Query().Has("wait") && !streamingPaths.MatchString(request.URL.Path)
 }
 
@@ -60,7 +60,7 @@ func isBriefRequest(request *http.Request) bool {
 // probes, which return at once, so that a supervisor does not restart a server for being busy.
 func limitConnections(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		keepAlive, err := transport.AdmitHTTPRequest(request.Context(), isBriefRequest(request))
+		keepAlive, err := transport.AdmitHTTPRequest(request.Context(), isShortLivedRequest(request))
 		if !keepAlive {
 			writer.Header().Set("Connection", "close")
 		}

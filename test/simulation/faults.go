@@ -49,8 +49,8 @@ var faults = []fault{
 type faultState struct {
 	// backups has old images of each server's disk from the current history.
 	backups [serverCount + 1][]disk
-	// No fault begins before calmUntil.
-	calmUntil time.Duration
+	// No fault begins before earliestFaultTime.
+	earliestFaultTime time.Duration
 }
 
 // injectFaults draws a subset of the faults and a rate, since a few kinds at a
@@ -60,7 +60,7 @@ func (s *Simulation) injectFaults(duration time.Duration) {
 	enabled = append(enabled, drawElement(s, faults))
 	maxGap := s.drawLogDuration(300*time.Millisecond, 3*time.Second)
 	for end := s.now + duration; s.now < end; {
-		s.runFor(max(s.drawDuration(0, maxGap), s.calmUntil-s.now))
+		s.runFor(max(s.drawDuration(0, maxGap), s.earliestFaultTime-s.now))
 		target := drawElement(s, s.servers)
 		s.backups[target.id] = append(s.backups[target.id], s.takeSnapshot().disks[target.id-1])
 		if s.drawBool(0.5) {
@@ -226,7 +226,7 @@ func (s *Simulation) rollBackSilently(target *server) bool {
 		return false
 	}
 	s.heal()
-	s.calmUntil = s.now + 5*time.Second
+	s.earliestFaultTime = s.now + 5*time.Second
 	return true
 }
 

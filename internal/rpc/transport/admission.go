@@ -204,8 +204,8 @@ func WithSocket(ctx context.Context, connection net.Conn) context.Context {
 
 // AdmitHTTPRequest decides whether the request with context ctx may be served, and whether its connection may stay
 // open afterwards. HTTP clients keep at most half of MaxClientCount, so that they cannot lock out the workers. Beyond
-// that, a few requests are still served if isBrief.
-func AdmitHTTPRequest(ctx context.Context, isBrief bool) (keepAlive bool, err error) {
+// that, a few requests are still served if isShortLived.
+func AdmitHTTPRequest(ctx context.Context, isShortLived bool) (keepAlive bool, err error) {
 	socket := ctx.Value(socketKey{}).(*acceptedSocket)
 	table := socket.table
 	table.mutex.Lock()
@@ -214,7 +214,7 @@ func AdmitHTTPRequest(ctx context.Context, isBrief bool) (keepAlive bool, err er
 	case socket.state != unclassified:
 	case table.countAvailable() > 0 && table.counts[heldByHTTPClient] < table.limits.MaxClientCount/2:
 		socket.setState(heldByHTTPClient)
-	case isBrief && table.counts[heldForOneRequest] < table.getSingleRequestLimit():
+	case isShortLived && table.counts[heldForOneRequest] < table.getSingleRequestLimit():
 		socket.setState(heldForOneRequest)
 	default:
 		err = table.refuseSocket()

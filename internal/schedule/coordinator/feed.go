@@ -60,7 +60,7 @@ func (core *Core) followShard(run *activeRun, shard int) {
 		feed := &run.load.feeds[shard]
 		previousCount := feed.savedStepCount
 		if finding := core.applySteps(run, shard, event); finding != "" {
-			core.distrustHistory(run, shard, finding)
+			core.handleRollback(run, shard, finding)
 		} else if event.Progress != nil {
 			core.finishLossChecks(run, shard, feed.savedStepCount == previousCount)
 			core.applyProgress(run, shard, event.Progress)
@@ -68,7 +68,7 @@ func (core *Core) followShard(run *activeRun, shard int) {
 	}
 	following.onEnd = func(result OperationEnded) {
 		if errors.Is(result.Err, ErrAbsent) {
-			core.distrustHistory(run, shard, fmt.Sprintf("has lost step %d", following.FirstStep))
+			core.handleRollback(run, shard, fmt.Sprintf("has lost step %d", following.FirstStep))
 			return
 		}
 		following.FirstStep = run.getLowestKnownClock()

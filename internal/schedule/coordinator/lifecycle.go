@@ -110,13 +110,13 @@ func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
 			return
 		}
 		run := core.runs[uid]
-		obstacle := core.catalog.Get(uid).CheckBudgets(run.load.sumProgress())
+		resumeErr := core.catalog.Get(uid).CheckBudgets(run.load.sumProgress())
 		if found != nil {
-			obstacle = errors.New(found.formatReason(run.description))
+			resumeErr = errors.New(found.formatReason(run.description))
 		}
-		if obstacle != nil {
+		if resumeErr != nil {
 			name := run.description.GetName()
-			onDone(catalog.NewRefusal(catalog.WrongState, "run %q cannot resume: %s", name, obstacle))
+			onDone(catalog.NewRefusal(catalog.WrongState, "run %q cannot resume: %s", name, resumeErr))
 			return
 		}
 		// Calls wait for the commit, since readers see the run paused until then.

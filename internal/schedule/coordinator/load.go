@@ -105,7 +105,7 @@ func (core *Core) endLoad(ended *load) {
 func (core *Core) readIDs(run *activeRun) {
 	core.repeatUntilAnswered(run.load, Operation{Kind: ReadIDs, Run: run.uid}, func(result OperationEnded) {
 		if result.Err != nil {
-			core.distrustHistory(run, 0, "has lost the agent ids")
+			core.handleRollback(run, 0, "has lost the agent ids")
 			return
 		}
 		run.load.ids = result.IDs
@@ -193,8 +193,8 @@ func checkCut(board *scoreboard.Scoreboard, ids []string, shardCount int) *Incon
 		dependent.Step, ids[dependent.Agent], board.GetClock(laggard)+1, ids[laggard], laggard.GetShard(shardCount))}
 }
 
-// distrustHistory handles a shard that does not continue what the load has seen of it.
-func (core *Core) distrustHistory(run *activeRun, shard int, finding string) {
+// handleRollback handles a shard that does not continue what the load has seen of it.
+func (core *Core) handleRollback(run *activeRun, shard int, finding string) {
 	if run.load.phase != phaseLoaded {
 		core.startLoad(run)
 		return

@@ -102,7 +102,7 @@ func (event RewindRequested) applyTo(core *Core) {
 	})
 }
 
-// rewindRun needs no transaction: if it is interrupted, the next load judges the shards afresh.
+// rewindRun needs no transaction: if it is interrupted, the next load checks the shards again.
 func (core *Core) rewindRun(run *activeRun, reply Reply) {
 	load, step := run.load, world.Step(reply.Rewind.GetStep())
 	core.logger.Warn("rewinding run", "run", run.description.GetName(), "step", step,

@@ -55,8 +55,8 @@ const (
 	// startupTicks is how long a restarted voter waits for an unreachable peer,
 	// which might know that its disk was rolled back, before it votes.
 	startupTicks = 3 * ticksPerSecond / 2
-	// reminderTicks separates the log messages of a recovering replica that cannot proceed.
-	reminderTicks = 5 * ticksPerSecond
+	// logIntervalTicks separates the log messages of a recovering replica that cannot proceed.
+	logIntervalTicks = 5 * ticksPerSecond
 )
 
 type recoveryState struct {
@@ -175,7 +175,7 @@ func (c *Core) mayVoteFor(last position) bool {
 }
 
 func (c *Core) tickRecovery() {
-	if c.role != roleRecovering || c.tick%reminderTicks != 0 {
+	if c.role != roleRecovering || c.tick%logIntervalTicks != 0 {
 		return
 	}
 	for _, peer := range c.peers {
