@@ -25,6 +25,9 @@ func (worker *worker) canPrefetch() bool {
 // canPrefetch is false if a limit or another run depends on when calls start. Budgets
 // do not, because they count a task from its assignment.
 func (run *Run) canPrefetch() bool {
+	if run.paused { // Otherwise each of many paused runs would search all the others.
+		return false
+	}
 	return !run.reliesOnCache() && run.ready.count >= minReadyStepsPerSlot*run.dispatcher.statistics.SlotCount &&
 		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
 		len(run.usagePacers) == 0 && !run.hasSaturatedRoute &&
