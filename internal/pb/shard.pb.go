@@ -77,10 +77,12 @@ func (x *ProposeRequest) GetCommand() *Command {
 type SaveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same in every request of a stream.
-	Shard         int32          `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Batches       []*RecordBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard   int32          `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Batches []*RecordBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	// If positive, this message is no request. It announces the size of a large one, which follows its grant.
+	AnnouncedBytes uint32 `protobuf:"varint,4,opt,name=announced_bytes,json=announcedBytes,proto3" json:"announced_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SaveRequest) Reset() {
@@ -127,13 +129,22 @@ func (x *SaveRequest) GetBatches() []*RecordBatch {
 	return nil
 }
 
-// SaveResponse only frees the worker's memory, so it is delayed by up to 250 ms to save messages.
+func (x *SaveRequest) GetAnnouncedBytes() uint32 {
+	if x != nil {
+		return x.AnnouncedBytes
+	}
+	return 0
+}
+
+// An acknowledgment only frees the worker's memory, so it is delayed by up to 250 ms to save messages.
 type SaveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of leading requests of the stream that have been applied.
 	AppliedRequestCount uint64 `protobuf:"varint,1,opt,name=applied_request_count,json=appliedRequestCount,proto3" json:"applied_request_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, this message is no acknowledgment. The server has memory for the announced request.
+	Grant         bool `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SaveResponse) Reset() {
@@ -171,6 +182,13 @@ func (x *SaveResponse) GetAppliedRequestCount() uint64 {
 		return x.AppliedRequestCount
 	}
 	return 0
+}
+
+func (x *SaveResponse) GetGrant() bool {
+	if x != nil {
+		return x.Grant
+	}
+	return false
 }
 
 type GetRunRequest struct {
@@ -543,11 +561,13 @@ func (x *Progress) GetLineage() *Lineage {
 }
 
 type GetRecordRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Agent         int32                  `protobuf:"varint,2,opt,name=agent,proto3" json:"agent,omitempty"`
-	Step          int32                  `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
-	Wait          *durationpb.Duration   `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Agent int32                  `protobuf:"varint,2,opt,name=agent,proto3" json:"agent,omitempty"`
+	Step  int32                  `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	Wait  *durationpb.Duration   `protobuf:"bytes,4,opt,name=wait,proto3" json:"wait,omitempty"`
+	// If positive, a larger record is refused with OUT_OF_RANGE.
+	MaxBytes      int32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +628,13 @@ func (x *GetRecordRequest) GetWait() *durationpb.Duration {
 		return x.Wait
 	}
 	return nil
+}
+
+func (x *GetRecordRequest) GetMaxBytes() int32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type ScanRecordsRequest struct {
@@ -1160,12 +1187,14 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
-	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"c\n" +
+	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\x8c\x01\n" +
 	"\vSaveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x121\n" +
-	"\abatches\x18\x02 \x03(\v2\x17.outstep.v1.RecordBatchR\abatchesJ\x04\b\x03\x10\x04R\x05epoch\"B\n" +
+	"\abatches\x18\x02 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\x12'\n" +
+	"\x0fannounced_bytes\x18\x04 \x01(\rR\x0eannouncedBytesJ\x04\b\x03\x10\x04R\x05epoch\"X\n" +
 	"\fSaveResponse\x122\n" +
-	"\x15applied_request_count\x18\x01 \x01(\x04R\x13appliedRequestCount\"#\n" +
+	"\x15applied_request_count\x18\x01 \x01(\x04R\x13appliedRequestCount\x12\x14\n" +
+	"\x05grant\x18\x02 \x01(\bR\x05grant\"#\n" +
 	"\rGetRunRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
@@ -1196,12 +1225,13 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb0\x01\n" +
 	"\x10GetRecordRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x05R\x04step\x12-\n" +
-	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x95\x01\n" +
+	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\x05R\bmaxBytes\"\x95\x01\n" +
 	"\x12ScanRecordsRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +

@@ -229,6 +229,10 @@ type fakeSave struct {
 func (node *fakeNode) Save(stream rpc.ShardService_SaveServer) error {
 	for requestCount := uint64(1); ; requestCount++ {
 		request, err := stream.Recv()
+		if request.GetAnnouncedBytes() > 0 {
+			_ = stream.Send(&pb.SaveResponse{Grant: true}) // Recv reports a broken stream.
+			request, err = stream.Recv()
+		}
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -14,6 +16,9 @@ import (
 
 // A SaveRequest takes no further record once it has this many bytes.
 const saveRequestTargetBytes = 1 << 20
+
+// A larger SaveRequest waits for the server's grant, which costs a round trip.
+const maxUnannouncedBytes = 256 << 10
 
 // saver sends one session's records to one shard.
 type saver struct {
@@ -25,8 +30,9 @@ type saver struct {
 // saveStream is one Save stream.
 type saveStream struct {
 	*saver
-	link   *routing.Link
-	client rpc.ShardService_SaveClient
+	link    *routing.Link
+	client  rpc.ShardService_SaveClient
+	granted contexts.Signal
 
 	mutex sync.Mutex
 	// requests holds the records of each unacknowledged request, oldest first.
@@ -40,7 +46,7 @@ func (saver *saver) serveLink(link *routing.Link) error {
 	if err != nil {
 		return err
 	}
-	stream := &saveStream{saver: saver, link: link, client: client}
+	stream := &saveStream{saver: saver, link: link, client: client, granted: contexts.NewSignal()}
 	var sender sync.WaitGroup
 	sender.Go(stream.sendRequests)
 	err = stream.receiveResponses()
@@ -67,10 +73,20 @@ func (stream *saveStream) sendRequests() {
 		}
 		stream.addRequest(records)
 		request := &pb.SaveRequest{Shard: int32(stream.shard), Batches: calltable.BuildBatches(records)}
-		if !stream.session.isAlive() || stream.client.Send(request) != nil {
+		if !stream.waitForGrant(request) || !stream.session.isAlive() || stream.client.Send(request) != nil {
 			return
 		}
 	}
+}
+
+// waitForGrant reports whether request may be sent.
+func (stream *saveStream) waitForGrant(request *pb.SaveRequest) bool {
+	size := proto.Size(request)
+	if size <= maxUnannouncedBytes {
+		return true
+	}
+	announcement := &pb.SaveRequest{Shard: request.GetShard(), AnnouncedBytes: uint32(size)}
+	return stream.client.Send(announcement) == nil && contexts.Receive(stream.link.Context(), stream.granted)
 }
 
 func (stream *saveStream) receiveResponses() error {
@@ -78,6 +94,10 @@ func (stream *saveStream) receiveResponses() error {
 		response, err := stream.client.Recv()
 		if err != nil {
 			return err
+		}
+		if response.GetGrant() {
+			stream.granted.Notify()
+			continue
 		}
 		saved, err := stream.removeAppliedRequests(response.GetAppliedRequestCount())
 		if err != nil {

@@ -20,6 +20,12 @@ const (
 	MaxSeed         = 1<<53 - 1
 )
 
+// MaxRecordValueBytes is the largest total size of a record's values.
+const MaxRecordValueBytes = MaxPublicBytes + MaxPrivateBytes + MaxOutputBytes
+
+// MaxBatchBytes bounds each batch of a scan that has more than one record.
+const MaxBatchBytes = 512 << 10
+
 // MaxInlineBytes is the size of the largest value that passes through the
 // coordinator. Workers fetch larger values from the shard that stores them.
 const MaxInlineBytes = 1 << 10

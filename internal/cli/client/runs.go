@@ -68,6 +68,7 @@ func (client *Client) SubmitRun(
 ) (*api.Submission, error) {
 	return requestJSON[api.Submission](ctx, client, request{
 		method: http.MethodPut, path: buildRunPath(api.RunReference{ID: id}, ""),
+		maxRestartCount: maxTransferRestartCount,
 		writeBody: func(body io.Writer) error {
 			frame := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange, ExplicitKeys: explicitKeys}
 			frameBytes := proto.Size(frame)

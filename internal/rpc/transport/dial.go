@@ -19,9 +19,10 @@ import (
 const (
 	maxMessageBytes = 256 << 20
 
-	// Windows are static, because gRPC's bandwidth estimator costs a ping for almost every
-	// message on a quiet connection. A server's is smaller, since it has thousands of streams.
-	clientStreamWindowBytes = 4 << 20
+	// ClientStreamWindowBytes bounds the unread responses of one call. Windows are static, because gRPC's bandwidth
+	// estimator costs a ping for almost every message on a quiet connection. A server's is smaller, since it has
+	// thousands of streams.
+	ClientStreamWindowBytes = 4 << 20
 	serverStreamWindowBytes = 1 << 20
 	connectionWindowBytes   = 16 << 20
 
@@ -91,7 +92,7 @@ func newChannel(
 		grpc.WithContextDialer(dialSocket), // also bypasses proxies, which are meant for model calls
 		grpc.WithIdleTimeout(0),
 		grpc.WithConnectParams(connectParameters),
-		grpc.WithStaticStreamWindowSize(clientStreamWindowBytes),
+		grpc.WithStaticStreamWindowSize(ClientStreamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
 	)

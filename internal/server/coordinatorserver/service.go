@@ -15,6 +15,7 @@ import (
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/server/query"
+	"outstep/internal/server/submission"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
 )
@@ -30,6 +31,7 @@ type Service struct {
 	rpc.UnimplementedCoordinatorServiceServer
 	group   *replica.Group[*store.Store]
 	cluster *query.Cluster
+	uploads submission.Admission
 
 	mutex   sync.Mutex
 	current *driver       // nil unless this server coordinates
@@ -39,7 +41,7 @@ type Service struct {
 // New returns a service that refuses requests until Run gains leadership. group is
 // this server's replica of shard 0, or nil.
 func New(group *replica.Group[*store.Store], cluster *query.Cluster) *Service {
-	return &Service{group: group, cluster: cluster, changed: make(chan struct{})}
+	return &Service{group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{})}
 }
 
 // Run coordinates whenever this server leads shard 0, until ctx is canceled.

@@ -17,7 +17,7 @@ import (
 // Submit creates a run, or updates the settings of an existing one.
 func (service *Service) Submit(stream rpc.CoordinatorService_SubmitServer) error {
 	return service.useCatalog(stream.Context(), func(ctx context.Context, catalog submission.Catalog) error {
-		response, err := submission.Submit(ctx, catalog, stream.Recv)
+		response, err := submission.Submit(ctx, catalog, submission.LimitUpload(ctx, service.uploads, stream.Recv))
 		if err != nil {
 			return err
 		}
@@ -28,7 +28,7 @@ func (service *Service) Submit(stream rpc.CoordinatorService_SubmitServer) error
 // Restore creates a run from a backup.
 func (service *Service) Restore(stream rpc.CoordinatorService_RestoreServer) error {
 	return service.useCatalog(stream.Context(), func(ctx context.Context, catalog submission.Catalog) error {
-		response, err := submission.Restore(ctx, catalog, stream.Recv)
+		response, err := submission.Restore(ctx, catalog, submission.LimitUpload(ctx, service.uploads, stream.Recv))
 		if err != nil {
 			return err
 		}

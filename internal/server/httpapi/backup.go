@@ -15,10 +15,14 @@ import (
 	"outstep/internal/storage/backupfile"
 )
 
+// backupBufferBytes covers the blocks and the compressors of a backupfile.Writer.
+const backupBufferBytes = 48 << 20
+
 func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	return handler.writeStream(writer, request, "application/octet-stream", func(output io.Writer) error {
-		return backup.WriteRun(request.Context(), handler.Cluster, run, output)
-	})
+	return handler.writeStream(writer, request, run, backupBufferBytes, "application/octet-stream",
+		func(ctx context.Context, output io.Writer) error {
+			return backup.WriteRun(ctx, handler.Cluster, run, output)
+		})
 }
 
 func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -39,7 +43,7 @@ func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.R
 		if err != nil {
 			return err
 		}
-		return runWithInterimResponses(writer, request, func() (err error) {
+		return runWithInterimResponses(writer, request, nil, func() (err error) {
 			response, err = forwardBackup(request.Context(), coordinator, first, file)
 			return err
 		})

@@ -34,15 +34,17 @@ type route struct {
 
 type handler struct {
 	Config
-	routes                      []route
-	waits, streams, submissions *limiter
+	routes             []route
+	waits, submissions *limiter
+	streams, records   *memoryBudget
 }
 
 // NewHandler returns the handler of one server.
 func NewHandler(config Config) http.Handler {
 	handler := &handler{
 		Config: config, waits: newLimiter("waiting reads", maxWaitingReadCount),
-		streams:     newLimiter("bulk transfers", maxStreamCount),
+		streams:     newMemoryBudget("bulk transfers", streamBudgetBytes),
+		records:     newMemoryBudget("large records", recordBudgetBytes),
 		submissions: newLimiter("submissions", maxSubmissionCount),
 	}
 	handler.routes = []route{

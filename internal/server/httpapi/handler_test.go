@@ -25,13 +25,15 @@ import (
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/query"
 	"outstep/internal/world"
+	"outstep/test/fixtures/fakeshards"
 )
 
 // newTestHandler returns a handler that serves only routes which read no shard. Package e2e tests the others.
 func newTestHandler(t *testing.T, token string) *handler {
 	t.Helper()
 	return NewHandler(Config{
-		Cluster: query.New(query.Config{}), Security: transport.Security{Token: token}, IsReady: func() bool {
+		Cluster:  query.New(query.Config{GetRouting: fakeshards.NewRouting(0, 1)}),
+		Security: transport.Security{Token: token}, IsReady: func() bool {
 			return false
 		},
 	}).(*handler)
@@ -152,10 +154,11 @@ func TestAStreamThatFailsNeverLooksComplete(t *testing.T) {
 		err    error
 	}{1: {http.StatusServiceUnavailable, nil}, 3 * streamBufferBytes: {http.StatusOK, io.ErrUnexpectedEOF}} {
 		handler.routes = []route{{"GET", "/", func(writer http.ResponseWriter, request *http.Request) error {
-			return handler.writeStream(writer, request, "text/plain", func(output io.Writer) error {
-				_, err := output.Write(make([]byte, byteCount))
-				return errors.Join(err, errors.New("replica lost"))
-			})
+			return handler.writeStream(writer, request, &pb.Run{}, 0, "text/plain",
+				func(_ context.Context, output io.Writer) error {
+					_, err := output.Write(make([]byte, byteCount))
+					return errors.Join(err, errors.New("replica lost"))
+				})
 		}}}
 		server := httptest.NewServer(handler)
 		response, err := server.Client().Get(server.URL)

@@ -12,7 +12,10 @@ const interimInterval = time.Second
 // a sign of life: a compressed body that fits in the network's buffers may expand to minutes of work.
 //
 // The client must ask for them, because HTTP/1.0 proxies and Python's http.client take status 102 as final.
-func runWithInterimResponses(writer http.ResponseWriter, request *http.Request, work func() error) error {
+// isEnabled, unless nil, is asked before each one.
+func runWithInterimResponses(
+	writer http.ResponseWriter, request *http.Request, isEnabled func() bool, work func() error,
+) error {
 	if request.Header.Get("Prefer") != "processing" || !request.ProtoAtLeast(1, 1) {
 		return work()
 	}
@@ -23,7 +26,9 @@ func runWithInterimResponses(writer http.ResponseWriter, request *http.Request, 
 		case err := <-result:
 			return err
 		case <-ticks:
-			writer.WriteHeader(http.StatusProcessing)
+			if isEnabled == nil || isEnabled() {
+				writer.WriteHeader(http.StatusProcessing)
+			}
 		}
 	}
 }

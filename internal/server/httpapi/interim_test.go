@@ -15,7 +15,7 @@ func TestInterimResponsesGoOnlyToAClientThatAsks(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			request, response := httptest.NewRequest(http.MethodPut, "/", nil), httptest.NewRecorder()
 			request.Header.Set("Prefer", preference)
-			require.NoError(t, runWithInterimResponses(response, request, func() error {
+			require.NoError(t, runWithInterimResponses(response, request, nil, func() error {
 				time.Sleep(2 * interimInterval)
 				return nil
 			}))

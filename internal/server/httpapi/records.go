@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/query"
 	"outstep/internal/world"
 )
 
@@ -88,7 +90,7 @@ func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return handler.writeStream(writer, request, jsonContentType, func(output io.Writer) error {
+	return handler.writeStream(writer, request, run, 0, jsonContentType, func(_ context.Context, output io.Writer) error {
 		return encodeJSON(output, api.AgentList{IDs: ids})
 	})
 }
@@ -104,14 +106,17 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 	}
 	return handler.runWithWait(request, func(wait time.Duration) error {
 		key := world.AgentStep{Agent: agent, Step: step}
-		record, err := handler.Cluster.GetRecord(request.Context(), run, key, wait)
+		response := newBudgetedResponse(writer, request, handler.records)
+		defer response.releaseBytes()
+		ctx := query.WithReserveFunc(request.Context(), response.reserveMemory)
+		record, err := handler.Cluster.GetRecord(ctx, run, key, wait)
 		if status.Code(err) == codes.FailedPrecondition {
 			return newError(api.CodeNotSavedYet, "step %d of agent %q is not saved yet", step, id)
 		}
 		if err != nil {
 			return err
 		}
-		return writeEncodedJSON(writer, world.AppendRecordJSON(nil, id, record))
+		return writeEncodedJSON(response, world.AppendRecordJSON(nil, id, record))
 	})
 }
 
@@ -156,9 +161,9 @@ func (handler *handler) streamRecords(
 	if err := handler.waitForStep(request, run, lastStep); err != nil {
 		return err
 	}
-	return handler.writeStream(writer, request, contentType, func(output io.Writer) error {
+	return handler.writeStream(writer, request, run, 0, contentType, func(ctx context.Context, output io.Writer) error {
 		var buffer []byte
-		err := handler.Cluster.ScanRecords(request.Context(), run, firstStep, lastStep,
+		err := handler.Cluster.ScanRecords(ctx, run, firstStep, lastStep,
 			func(record *world.Record, encoded []byte) error {
 				buffer = appendRecord(buffer[:0], record, encoded)
 				_, err := output.Write(buffer)
@@ -171,20 +176,24 @@ func (handler *handler) streamRecords(
 	})
 }
 
+// mapBytesPerAgent covers an agent's position and clock, before and after decoding.
+const mapBytesPerAgent = 24
+
 func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	return handler.writeStream(writer, request, jsonContentType, func(output io.Writer) error {
-		positions, err := handler.readMap(request, run)
+	writeMap := func(ctx context.Context, output io.Writer) error {
+		positions, err := handler.readMap(ctx, run, request.URL.Query().Get("step"))
 		if err != nil {
 			return err
 		}
 		return encodeJSON(output, positions)
-	})
+	}
+	bufferBytes := mapBytesPerAgent * int(run.GetSpec().GetAgentCount())
+	return handler.writeStream(writer, request, run, bufferBytes, jsonContentType, writeMap)
 }
 
 // readMap returns the positions at ?step. Without it, it returns the latest
 // positions of an active run, and those at the lowest clock of an ended one.
-func (handler *handler) readMap(request *http.Request, run *pb.Run) (*api.Map, error) {
-	ctx, stepText := request.Context(), request.URL.Query().Get("step")
+func (handler *handler) readMap(ctx context.Context, run *pb.Run, stepText string) (*api.Map, error) {
 	if stepText == "" && run.IsActive() {
 		live, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetLiveMap,
 			&pb.GetLiveMapRequest{RunUid: run.GetUid()}, inspectTimeout)

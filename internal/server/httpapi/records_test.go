@@ -145,43 +145,6 @@ func TestRecordStreamsRequireAProtocolThatCanAbort(t *testing.T) {
 	}
 }
 
-// stalledResponse belongs to a client that reads nothing.
-type stalledResponse struct {
-	http.ResponseWriter
-	deadline time.Time
-}
-
-func (response *stalledResponse) SetWriteDeadline(deadline time.Time) error {
-	response.deadline = deadline
-	return nil
-}
-
-func (response *stalledResponse) Write([]byte) (int, error) {
-	time.Sleep(time.Until(response.deadline))
-	return 0, context.DeadlineExceeded
-}
-
-func TestStalledReadersAreLimitedAndThenDisconnected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		handler, _ := newReadingHandler(4)
-		panics := make(chan any, maxStreamCount)
-		for range maxStreamCount {
-			go func() {
-				defer func() { panics <- recover() }()
-				handler.ServeHTTP(&stalledResponse{ResponseWriter: httptest.NewRecorder()},
-					newGetRequest(runPath+"/snapshots/1"))
-			}()
-		}
-		synctest.Wait()
-		require.Equal(t, api.CodeUnavailable, getOutcome(t, handler, newGetRequest(runPath+"/snapshots/1")))
-		require.Equal(t, formatRecord(2, 1), getOutcome(t, handler, newGetRequest(runPath+"/agents/000002/steps/1")))
-		for range maxStreamCount {
-			require.Equal(t, http.ErrAbortHandler, <-panics)
-		}
-		require.Equal(t, formatSnapshot(4, 1), getOutcome(t, handler, newGetRequest(runPath+"/snapshots/1")))
-	})
-}
-
 func FuzzReadParameters(f *testing.F) {
 	f.Add("000001", "5", "", "0")
 	f.Add("1", "+0", "index", "-1")

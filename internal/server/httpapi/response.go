@@ -17,15 +17,20 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/query"
 )
 
 // The limits of one server.
 const (
 	maxWait             = time.Hour
 	maxWaitingReadCount = 4096
-	// A bulk transfer holds up to a flow control window of each shard in memory.
+	streamBudgetBytes   = 256 << 20
+	// Each bulk transfer reserves at least its share of streamBudgetBytes, which bounds their CPU time too.
 	maxStreamCount = 32
+	// Point reads of large records are counted apart, so that bulk transfers cannot block them.
+	recordBudgetBytes = 128 << 20
 	// Submissions are counted apart, so that slow readers cannot block them.
 	maxSubmissionCount = 16
 	// queueTimeout is how long a request waits for one of those to end.
@@ -107,20 +112,61 @@ func writeBody(writer http.ResponseWriter, contentType string, produce func(io.W
 	return err
 }
 
-// writeStream is writeBody for a response whose size grows with the run.
+// writeStream is writeBody for a response whose size grows with the run. produce may
+// scan the run with the context that it gets, and hold bufferBytes besides.
 func (handler *handler) writeStream(
-	writer http.ResponseWriter, request *http.Request, contentType string, produce func(io.Writer) error,
+	writer http.ResponseWriter, request *http.Request, run *pb.Run, bufferBytes int,
+	contentType string, produce func(context.Context, io.Writer) error,
 ) error {
-	return handler.streams.runLimited(request, func() error {
-		return writeBody(writer, contentType, func(output io.Writer) error {
-			buffered := bufio.NewWriterSize(output, streamBufferBytes)
-			if err := produce(buffered); err != nil {
-				return err
-			}
-			return buffered.Flush()
-		})
+	response := newBudgetedResponse(writer, request, handler.streams)
+	defer response.releaseBytes()
+	reserve := func(scanBytes int) error {
+		return response.reserveMemory(max(bufferBytes+scanBytes, streamBudgetBytes/maxStreamCount))
+	}
+	if err := reserve(handler.Cluster.GetInitialScanBytes(run)); err != nil {
+		return err
+	}
+	return writeBody(response, contentType, func(output io.Writer) error {
+		buffered := bufio.NewWriterSize(output, streamBufferBytes)
+		if err := produce(query.WithReserveFunc(request.Context(), reserve), buffered); err != nil {
+			return err
+		}
+		return buffered.Flush()
 	})
 }
+
+// budgetedResponse is a response that its budget can evict. Its owner must call releaseBytes.
+type budgetedResponse struct {
+	http.ResponseWriter
+	*reservation
+	request *http.Request
+}
+
+func newBudgetedResponse(writer http.ResponseWriter, request *http.Request, budget *memoryBudget) budgetedResponse {
+	// This fails only on a closed connection, where no write blocks.
+	interruptWrite := func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Now()) }
+	return budgetedResponse{writer, &reservation{budget: budget, interruptWrite: interruptWrite}, request}
+}
+
+// reserveMemory closes the connection after a refusal, so that pipelined requests do not fill the queue again.
+func (response budgetedResponse) reserveMemory(bytes int) error {
+	err := response.reserveBytes(response.request.Context(), bytes)
+	if err != nil {
+		response.Header().Set("Connection", "close")
+	}
+	return err
+}
+
+func (response budgetedResponse) Write(data []byte) (size int, err error) {
+	err = response.runWrite(func() error {
+		size, err = response.ResponseWriter.Write(data)
+		return err
+	})
+	return size, err
+}
+
+// Unwrap is for http.ResponseController.
+func (response budgetedResponse) Unwrap() http.ResponseWriter { return response.ResponseWriter }
 
 // deadlineWriter fails when the client stops reading. net/http clears the deadline after the response.
 type deadlineWriter struct {

@@ -17,7 +17,7 @@ func (handler *handler) serveRewind(writer http.ResponseWriter, request *http.Re
 	}
 	var response *pb.RewindResponse
 	// The coordinator loads the run before it answers.
-	err := runWithInterimResponses(writer, request, func() (err error) {
+	err := runWithInterimResponses(writer, request, nil, func() (err error) {
 		response, err = callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.Rewind,
 			&pb.RewindRequest{RunUid: run.GetUid(), DryRun: dryRun == "true"}, controlTimeout)
 		return err

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -14,6 +15,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
+	"outstep/internal/server/submission"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
@@ -77,13 +79,22 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel() // discards an incomplete submission
 		stream, err := coordinator.Submit(ctx)
-		if err == nil {
-			err = forwardFrames(http.NewResponseController(writer), request, stream.Send)
-		}
 		if err != nil {
 			return err
 		}
-		response, err := stream.CloseAndRecv()
+		var response *pb.SubmitResponse
+		var frameCount atomic.Int64
+		mayBeQueued := func() bool { return frameCount.Load() > submission.MaxSmallRequestCount }
+		err = runWithInterimResponses(writer, request, mayBeQueued, func() error {
+			err := forwardFrames(http.NewResponseController(writer), request, func(frame *pb.SubmitRequest) error {
+				frameCount.Add(1)
+				return stream.Send(frame)
+			})
+			if err == nil {
+				response, err = stream.CloseAndRecv()
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}

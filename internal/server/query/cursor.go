@@ -38,7 +38,9 @@ type scanCursor struct {
 	lastStep world.Step
 	// asStored is pb.ScanRecordsRequest.AsStored: the stream may skip records, and may end early.
 	asStored bool
-	stream   *scanStream
+	// maxBatchBytes is the size above which a batch ends the stream with errBatchTooLarge.
+	maxBatchBytes int
+	stream        *scanStream
 }
 
 // readRecord returns nil without an error if cursor.asStored is set and the expected record is not saved.
@@ -92,24 +94,20 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, step world.Step, ca
 		return newUnavailableError(cursor.shard, cause)
 	}
 	cursor.cluster.avoidReplica(cursor.shard, cursor.stream.reader)
-	previous := cursor.stream
-	err := cursor.openStream(ctx, step)
-	if err == nil && cursor.stream.rewindGeneration != previous.rewindGeneration {
-		return errScanRewound
-	}
-	return err
+	return cursor.openStream(ctx, step)
 }
 
 // openStream starts at the beginning of step, on the replica that is first to send
 // a batch. A replica sends one only if every clock of its shard is at least lastStep.
-func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) (err error) {
+func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) error {
 	request := &pb.ScanRecordsRequest{
 		Run:       cursor.source,
 		FirstStep: int32(step), LastStep: int32(cursor.lastStep), AsStored: cursor.asStored,
 	}
 	var hasAnswer atomic.Bool
+	maxBatchBytes := cursor.maxBatchBytes // An attempt may outlive this call.
 	open := func(attemptCtx context.Context, reader shardReader) (*scanStream, error) {
-		stream := startScanStream(ctx, reader, request)
+		stream := startScanStream(ctx, reader, request, maxBatchBytes)
 		err := stream.receiveBatch(attemptCtx, unavailableTimeout)
 		if cursor.isComplete(err) {
 			err = nil
@@ -122,8 +120,22 @@ func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) (err 
 		}
 		return stream, err
 	}
-	cursor.stream, err = readShard(ctx, cursor.cluster, cursor.shard, 0, open)
-	return err
+	stream, err := readShard(ctx, cursor.cluster, cursor.shard, 0, open)
+	if err != nil {
+		return err
+	}
+	if cursor.stream != nil && cursor.stream.rewindGeneration != stream.rewindGeneration {
+		return errScanRewound
+	}
+	cursor.stream = stream
+	return nil
+}
+
+// dropBatches frees the memory of a canceled stream, and keeps its history for openStream.
+func (cursor *scanCursor) dropBatches() {
+	if cursor.stream != nil {
+		cursor.stream = &scanStream{rewindGeneration: cursor.stream.rewindGeneration}
+	}
 }
 
 // scanStream is one scan of one replica.
@@ -139,12 +151,17 @@ type scanStream struct {
 	rewindGeneration uint64
 }
 
-func startScanStream(ctx context.Context, reader shardReader, request *pb.ScanRecordsRequest) *scanStream {
+func startScanStream(
+	ctx context.Context, reader shardReader, request *pb.ScanRecordsRequest, maxBatchBytes int,
+) *scanStream {
 	ctx, cancel := context.WithCancel(ctx)
-	stream := &scanStream{reader: reader, cancel: cancel, batches: make(chan *pb.RecordBatch, 1)}
+	stream := &scanStream{reader: reader, cancel: cancel, batches: make(chan *pb.RecordBatch)}
 	go func() {
 		defer close(stream.batches)
 		stream.err = cmp.Or(reader.ScanRecords(request, newCallbackStream(ctx, func(batch *pb.RecordBatch) error {
+			if len(batch.GetRecords()) > maxBatchBytes {
+				return errBatchTooLarge
+			}
 			select {
 			case stream.batches <- batch:
 			case <-ctx.Done():

@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,10 +19,24 @@ import (
 func (cluster *Cluster) GetRecord(
 	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration,
 ) (*world.Record, error) {
+	record, err := cluster.readRecord(ctx, run, key, wait, smallRecordBytes)
+	if status.Code(err) != codes.OutOfRange {
+		return record, err
+	}
+	if err := reserveMemory(ctx, 2*world.MaxRecordValueBytes); err != nil { // The caller makes a copy.
+		return nil, err
+	}
+	return cluster.readRecord(ctx, run, key, 0, 0)
+}
+
+func (cluster *Cluster) readRecord(
+	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration, maxBytes int32,
+) (*world.Record, error) {
 	shard := key.Agent.GetShard(cluster.getShardCount())
 	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*world.Record, error) {
 		batch, err := reader.GetRecord(ctx, &pb.GetRecordRequest{
 			Run: newRecordSource(shard, run), Agent: int32(key.Agent), Step: int32(key.Step), Wait: wait,
+			MaxBytes: maxBytes,
 		})
 		if err != nil {
 			return nil, err
@@ -39,7 +55,7 @@ type RecordVisitor = func(record *world.Record, encoded []byte) error
 
 // ScanRecords calls visit with every resolved record from firstStep to lastStep
 // inclusive, by step and then agent. The arguments of visit are valid only until
-// it returns. The scan survives the loss of a replica, and holds three batches a shard.
+// it returns. The scan survives the loss of a replica.
 //
 // Unless every clock is at least lastStep, it returns FailedPrecondition before the first visit.
 func (cluster *Cluster) ScanRecords(
@@ -59,32 +75,53 @@ func (cluster *Cluster) ScanStoredRecords(
 func (cluster *Cluster) scanShards(
 	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, asStored bool, visit RecordVisitor,
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	agentCount, shardCount := run.GetSpec().GetAgentCount(), cluster.getShardCount()
-	cursors := make([]scanCursor, min(shardCount, int(agentCount)))
-	var group errgroup.Group
+	cursors := make([]scanCursor, cluster.countUsedShards(run))
 	for shard := range cursors {
 		cursors[shard] = scanCursor{
 			cluster: cluster, shard: shard, source: newRecordSource(shard, run), lastStep: lastStep, asStored: asStored,
+			maxBatchBytes: world.MaxBatchBytes,
 		}
-		group.Go(func() error { return cursors[shard].openStream(ctx, firstStep) })
 	}
-	if err := group.Wait(); err != nil {
+	next, err := cluster.mergeShards(ctx, run, cursors, world.AgentStep{Step: firstStep}, lastStep, visit)
+	if !errors.Is(err, errBatchTooLarge) {
 		return err
 	}
+	for shard := range cursors {
+		cursors[shard].dropBatches()
+		cursors[shard].maxBatchBytes = math.MaxInt
+	}
+	if err = reserveMemory(ctx, cluster.computeScanBytes(run, world.MaxRecordValueBytes)); err == nil {
+		_, err = cluster.mergeShards(ctx, run, cursors, next, lastStep, visit)
+	}
+	return err
+}
+
+// mergeShards opens the cursors and visits the records from next on. It returns the first that it did not visit.
+func (cluster *Cluster) mergeShards(
+	ctx context.Context, run *pb.Run, cursors []scanCursor, next world.AgentStep, lastStep world.Step,
+	visit RecordVisitor,
+) (world.AgentStep, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group errgroup.Group
+	for shard := range cursors {
+		group.Go(func() error { return cursors[shard].openStream(ctx, next.Step) })
+	}
+	if err := group.Wait(); err != nil {
+		return next, err
+	}
 	var record world.Record
-	for step := firstStep; step <= lastStep; step++ {
-		for agent := range world.AgentIndex(agentCount) {
-			key := world.AgentStep{Agent: agent, Step: step}
-			encoded, err := cursors[agent.GetShard(shardCount)].readRecord(ctx, key, &record)
+	agentCount, shardCount := world.AgentIndex(run.GetSpec().GetAgentCount()), cluster.getShardCount()
+	for ; next.Step <= lastStep; next = (world.AgentStep{Step: next.Step + 1}) {
+		for ; next.Agent < agentCount; next.Agent++ {
+			encoded, err := cursors[next.Agent.GetShard(shardCount)].readRecord(ctx, next, &record)
 			if encoded != nil {
 				err = visit(&record, encoded)
 			}
 			if err != nil {
-				return err
+				return next, err
 			}
 		}
 	}
-	return nil
+	return next, nil
 }

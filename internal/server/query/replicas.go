@@ -58,7 +58,7 @@ func (cluster *Cluster) avoidReplica(shard int, reader shardReader) {
 func isConclusive(err error) bool {
 	code := status.Code(err)
 	return code == codes.OK || code == codes.NotFound ||
-		code == codes.FailedPrecondition || code == codes.InvalidArgument
+		code == codes.FailedPrecondition || code == codes.InvalidArgument || code == codes.OutOfRange
 }
 
 func newUnavailableError(shard int, cause error) error {

@@ -114,9 +114,9 @@ func startService(t *testing.T) (rpc.ShardServiceClient, *fakeGroup) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	grpcServer := grpc.NewServer()
-	rpc.RegisterShardServiceServer(grpcServer, &server{shards: map[int32]*localShard{
-		0: {group: group, committer: newCommitter(group, proposalBudgetBytes)},
-	}})
+	service := newServer()
+	service.shards[0] = newLocalShard(0, group, 1)
+	rpc.RegisterShardServiceServer(grpcServer, service)
 	go func() { _ = grpcServer.Serve(listener) }()
 	t.Cleanup(grpcServer.Stop)
 	plaintext := grpc.WithTransportCredentials(insecure.NewCredentials())

@@ -1,11 +1,13 @@
 package shardserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/pb"
@@ -16,6 +18,10 @@ import (
 
 // catalogShard stores the catalog.
 const catalogShard = 0
+
+// maxStoreReadCount bounds the concurrent point reads of one server, and separately its value fetches,
+// because each decompresses a whole record. Neither holds its permit while it waits for a client or a quorum.
+const maxStoreReadCount = 16
 
 func (shard *localShard) useStore(use func(*store.Store) error) error {
 	local, isCaughtUp := shard.group.GetStateMachine()
@@ -130,10 +136,18 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 		return nil, err
 	}
 	response := &pb.RecordBatch{RunUid: run.GetRunUid()}
-	return response, server.readImmutable(ctx, run, func(local *store.Store) (err error) {
+	err := server.readImmutable(ctx, run, func(local *store.Store) (err error) {
+		if err := server.recordReads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer server.recordReads.Release(1)
 		response.Records, err = local.GetRecord(getUID(run), step)
 		return err
 	})
+	if size, limit := len(response.GetRecords()), int(request.GetMaxBytes()); err == nil && limit > 0 && size > limit {
+		return nil, status.Errorf(codes.OutOfRange, "the record has %d bytes, but max_bytes is %d", size, limit)
+	}
+	return response, err
 }
 
 func (server *server) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.ShardService_ScanRecordsServer) error {
@@ -152,7 +166,15 @@ func (server *server) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.Sha
 func (server *server) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) error {
 	run := request.GetRun()
 	return server.readImmutable(stream.Context(), run, func(local *store.Store) error {
-		return local.FetchValues(getUID(run), request.GetGeneration(), request.GetKeys(), stream.Send)
+		if err := server.valueReads.Acquire(stream.Context(), 1); err != nil {
+			return err
+		}
+		defer server.valueReads.Release(1)
+		send := func(response *pb.FetchValuesResponse) error {
+			server.valueReads.Release(1)
+			return cmp.Or(stream.Send(response), server.valueReads.Acquire(context.Background(), 1))
+		}
+		return local.FetchValues(getUID(run), request.GetGeneration(), request.GetKeys(), send)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -30,6 +31,18 @@ type localShard struct {
 	id        int
 	group     raftGroup
 	committer *committer
+	// grants has grantBytes.
+	grants     *semaphore.Weighted
+	grantBytes int64
+}
+
+// newLocalShard gives each of shardCount shards its own budgets, so that a stalled one does not block the others.
+func newLocalShard(id int, group raftGroup, shardCount int) *localShard {
+	grantBytes := int64(grantBudgetBytes / shardCount)
+	return &localShard{
+		id: id, group: group, committer: newCommitter(group, int64(proposalBudgetBytes/shardCount)),
+		grants: semaphore.NewWeighted(grantBytes), grantBytes: grantBytes,
+	}
 }
 
 type server struct {
@@ -38,6 +51,15 @@ type server struct {
 	fs            vfs.FS
 	dataDirectory string
 	shards        map[int32]*localShard
+
+	recordReads, valueReads *semaphore.Weighted
+}
+
+func newServer() *server {
+	return &server{
+		shards:      map[int32]*localShard{},
+		recordReads: semaphore.NewWeighted(maxStoreReadCount), valueReads: semaphore.NewWeighted(maxStoreReadCount),
+	}
 }
 
 // New returns the service for host, whose state machines must be of type
@@ -46,16 +68,17 @@ func New(host *replica.Host[*store.Store], fs vfs.FS, dataDirectory string) rpc.
 	if fs == nil {
 		fs = vfs.Default
 	}
-	server := &server{host: host, fs: fs, dataDirectory: dataDirectory, shards: map[int32]*localShard{}}
+	server := newServer()
+	server.host, server.fs, server.dataDirectory = host, fs, dataDirectory
 	routing, _ := host.GetRouting()
+	groups := map[int]raftGroup{}
 	for id := range routing.GetShards() {
 		if group := host.GetGroup(id); group != nil {
-			server.shards[int32(id)] = &localShard{id: id, group: group}
+			groups[id] = group
 		}
 	}
-	for _, shard := range server.shards {
-		// Separate budgets keep a stalled shard from blocking the others.
-		shard.committer = newCommitter(shard.group, int64(proposalBudgetBytes/len(server.shards)))
+	for id, group := range groups {
+		server.shards[int32(id)] = newLocalShard(id, group, len(groups))
 	}
 	return server
 }

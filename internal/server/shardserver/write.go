@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/storage/replica"
@@ -45,7 +46,8 @@ type saveStream struct {
 	// cancel ends the call: with io.EOF once the client has finished and every request is applied.
 	cancel context.CancelCauseFunc
 	// timer fires when an acknowledgment is due.
-	timer *time.Timer
+	timer    *time.Timer
+	grantDue contexts.Signal
 
 	// mutex guards the fields below.
 	mutex                           sync.Mutex
@@ -73,7 +75,7 @@ func (server *server) Save(call rpc.ShardService_SaveServer) error {
 	ctx, cancel := context.WithCancelCause(call.Context())
 	defer cancel(nil)
 	stream := &saveStream{
-		ShardService_SaveServer: call, shard: shard, term: term, cancel: cancel,
+		ShardService_SaveServer: call, shard: shard, term: term, cancel: cancel, grantDue: contexts.NewSignal(),
 		timer: time.NewTimer(acknowledgmentDelay), unacknowledgedRuns: map[runGeneration]struct{}{},
 	}
 	defer stream.timer.Stop()
@@ -81,6 +83,10 @@ func (server *server) Save(call rpc.ShardService_SaveServer) error {
 
 	for isOpen := true; isOpen; {
 		select {
+		case <-stream.grantDue:
+			if err := stream.Send(&pb.SaveResponse{Grant: true}); err != nil {
+				return err
+			}
 		case <-stream.timer.C:
 		case <-leadershipEnded:
 			cancel(replica.ErrNotLeader)
@@ -100,26 +106,40 @@ func (server *server) Save(call rpc.ShardService_SaveServer) error {
 func (stream *saveStream) receiveRequests(ctx context.Context, request *pb.SaveRequest) (err error) {
 	var unapplied sync.WaitGroup
 	for ; err == nil; request, err = stream.Recv() {
-		if int(request.GetShard()) != stream.shard.id {
-			return status.Errorf(codes.InvalidArgument, "shard changed from %d to %d within a stream",
-				stream.shard.id, request.GetShard())
-		}
-		runs, err := stream.admitRequest(ctx, request)
-		if err != nil {
-			unapplied.Wait() // The earlier requests are still acknowledged.
-			return err
-		}
-		size := proto.Size(request)
-		unapplied.Add(1)
-		err = stream.shard.submitCommand(ctx, stream.term, makeSaveCommand(request.GetBatches()), func(err error) {
-			stream.finishRequest(runs, size, err)
-			unapplied.Done()
-		})
-		if err != nil {
-			return err
+		if err = stream.submitRequest(ctx, request, &unapplied); err != nil {
+			break
 		}
 	}
-	unapplied.Wait()
+	unapplied.Wait() // The earlier requests are still acknowledged.
+	return err
+}
+
+func (stream *saveStream) submitRequest(ctx context.Context, request *pb.SaveRequest, unapplied *sync.WaitGroup) error {
+	if request.GetAnnouncedBytes() > 0 {
+		announced, release, err := stream.receiveAnnounced(ctx, request)
+		if err != nil {
+			return err
+		}
+		defer release()
+		request = announced
+	}
+	if int(request.GetShard()) != stream.shard.id {
+		return status.Errorf(codes.InvalidArgument, "shard changed from %d to %d within a stream",
+			stream.shard.id, request.GetShard())
+	}
+	runs, err := stream.admitRequest(ctx, request)
+	if err != nil {
+		return err
+	}
+	size := proto.Size(request)
+	unapplied.Add(1)
+	err = stream.shard.submitCommand(ctx, stream.term, makeSaveCommand(request.GetBatches()), func(err error) {
+		stream.finishRequest(runs, size, err)
+		unapplied.Done()
+	})
+	if err != nil {
+		unapplied.Done()
+	}
 	return err
 }
 

@@ -50,6 +50,30 @@ func TestSaveKeepsOrderAndAcknowledgesEverythingBeforeEOF(t *testing.T) {
 	require.EqualValues(t, 500, appliedCount)
 }
 
+func TestSaveGrantsLargeRequestsWithinItsBudgetDespiteAFrozenWorker(t *testing.T) {
+	client, group := startService(t)
+	require.NoError(t, group.WaitReadBarrier(t.Context()))
+	waitForGrant := func() rpc.ShardService_SaveClient {
+		stream := sendSteps(t, client, 0)
+		require.NoError(t, stream.Send(&pb.SaveRequest{AnnouncedBytes: grantBudgetBytes}))
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.True(t, response.GetGrant())
+		return stream
+	}
+	startTime := time.Now()
+	waitForGrant()
+	stream := waitForGrant()
+	require.GreaterOrEqual(t, time.Since(startTime), grantTimeout)
+
+	require.NoError(t, stream.Send(&pb.SaveRequest{Batches: makeBatches(1)}))
+	require.NoError(t, stream.CloseSend())
+	group.finishEntry(<-group.proposed)
+	appliedCount, err := receiveAcknowledgments(stream)
+	require.ErrorIs(t, err, io.EOF)
+	require.EqualValues(t, 1, appliedCount, "an announcement is no request")
+}
+
 func TestSaveAcknowledgesOnlyAppliedRequests(t *testing.T) {
 	for name, interrupt := range map[string]func(*fakeGroup){
 		"proposal fails":  func(group *fakeGroup) { (<-group.proposed).done(replica.ErrNotLeader) },

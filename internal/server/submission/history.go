@@ -22,7 +22,7 @@ const (
 	maxBufferedBytes    = 32 << 20
 	// maxStripeAgents consecutive agents of a shard share a partition, because a store inserts adjacent keys faster.
 	maxStripeAgents = 256
-	// proposalTimeout ends a restore when a shard is unavailable. It outlasts an election and a write stall.
+	// proposalTimeout ends an upload when a shard is unavailable. It outlasts an election and a write stall.
 	proposalTimeout = 30 * time.Second
 )
 

@@ -40,7 +40,7 @@ func createOnShards(ctx context.Context, catalog Catalog, entry *pb.Run) error {
 
 // stageRun writes the stream's agents to the shards and returns their digest.
 func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]byte, error) {
-	catalog, shardCount := submission.catalog, submission.catalog.GetShardCount()
+	catalog, shardCount := timeoutCatalog{submission.catalog}, submission.catalog.GetShardCount()
 	if err := createOnShards(ctx, catalog, entry); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -26,6 +27,8 @@ type Resources struct {
 	memtableBytes uint64
 	privateValues privateCache
 	lastStoreID   atomic.Uint64
+	// readAhead has readAheadBudgetBytes.
+	readAhead *semaphore.Weighted
 }
 
 // NewResources returns the budget for localShardCount stores. Memory is allocated on demand.
@@ -34,6 +37,7 @@ func NewResources(localShardCount, cachedFileCount int) *Resources {
 	resources := &Resources{
 		cache:         pebble.NewCache(memoryBudgetBytes),
 		fileCache:     pebble.NewFileCache(1, cachedFileCount),
+		readAhead:     semaphore.NewWeighted(readAheadBudgetBytes),
 		memtableBytes: uint64(max(memtableBudgetBytes/memtablesPerStore/max(localShardCount, 1), minMemtableBytes)),
 	}
 	// Each open store holds its own references to the caches.

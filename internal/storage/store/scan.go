@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -12,8 +11,10 @@ import (
 
 const (
 	// readAheadSegments is the number of segments that one scan reads in parallel.
-	readAheadSegments     = 6
-	initialSegmentRecords = 64
+	readAheadSegments = 6
+	// readAheadBudgetBytes bounds the segments that the scans of one server hold beyond one each.
+	readAheadBudgetBytes  = 64 << 20
+	initialSegmentRecords = 4
 	maxSegmentRecords     = 8192
 )
 
@@ -90,21 +91,44 @@ func (run *run) buildBatch(records []byte) *pb.RecordBatch {
 	return &pb.RecordBatch{RunUid: uint64(run.uid), Records: records, Generation: run.rewindGeneration}
 }
 
-// sendChunks sizes each segment from the last one read, to yield about chunkBytes.
+// pendingSegment is being read, or waits to be sent.
+type pendingSegment struct {
+	result chan *segment
+	// reservedBytes is its share of Resources.readAhead.
+	reservedBytes int64
+}
+
+// sendChunks sizes each segment from the last one read, to yield about chunkBytes. It never waits for
+// the read-ahead budget, so stalled consumers cost the others only their parallelism.
 func (scan *scan) sendChunks(send func([]byte) error) error {
-	var readers sync.WaitGroup
-	defer readers.Wait() // The run must stay pinned while it is read.
+	var pending []pendingSegment
+	budget := scan.store.config.Resources.readAhead
+	takeSegment := func() *segment {
+		first := pending[0]
+		pending = pending[1:]
+		defer budget.Release(first.reservedBytes)
+		return <-first.result
+	}
+	defer func() {
+		for len(pending) > 0 { // The run must stay pinned while it is read.
+			takeSegment()
+		}
+	}()
 	agentCount := int64(scan.run.getLocalAgentCount())
 	next, end := int64(scan.firstStep)*agentCount, int64(scan.lastStep+1)*agentCount
-	recordCount := int64(initialSegmentRecords)
-	for pending := []chan *segment(nil); next < end || len(pending) > 0; pending = pending[1:] {
+	for recordCount := int64(initialSegmentRecords); next < end || len(pending) > 0; {
 		for ; next < end && len(pending) < readAheadSegments; next += recordCount {
-			result := make(chan *segment, 1)
-			pending = append(pending, result)
+			added := pendingSegment{result: make(chan *segment, 1)}
+			if len(pending) > 0 {
+				if added.reservedBytes = getMaxSegmentBytes(recordCount); !budget.TryAcquire(added.reservedBytes) {
+					break
+				}
+			}
+			pending = append(pending, added)
 			start, limit := next, min(next+recordCount, end)
-			readers.Go(func() { result <- scan.readSegment(start, limit) })
+			go func() { added.result <- scan.readSegment(start, limit) }()
 		}
-		segment := <-pending[0]
+		segment := takeSegment()
 		size, err := scan.sendSegment(segment, send)
 		if err != nil {
 			return err
@@ -112,6 +136,13 @@ func (scan *scan) sendChunks(send func([]byte) error) error {
 		recordCount = min(1+(segment.end-segment.start)*chunkBytes/int64(size+1), maxSegmentRecords)
 	}
 	return nil
+}
+
+func getMaxSegmentBytes(recordCount int64) int64 {
+	if recordCount == 1 {
+		return world.MaxRecordValueBytes
+	}
+	return maxSegmentBytes
 }
 
 // sendSegment returns the number of bytes sent. It bisects a segment that was too large.

@@ -13,7 +13,7 @@ import (
 )
 
 // maxSegmentBytes bounds a segment of more than one record, to within one record.
-const maxSegmentBytes = 4 * chunkBytes
+const maxSegmentBytes = world.MaxBatchBytes
 
 var errSegmentTooLarge = errors.New("segment exceeds maxSegmentBytes")
 
@@ -49,7 +49,9 @@ func (scan *scan) readSegment(start, end int64) *segment {
 			})
 		})
 	})
-	segment.err = cmp.Or(err, segment.err)
+	if segment.err = cmp.Or(err, segment.err); segment.err != nil {
+		segment.chunk, segment.unresolved = nil, nil
+	}
 	return segment
 }
 

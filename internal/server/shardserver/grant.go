@@ -1,0 +1,36 @@
+package shardserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"outstep/internal/pb"
+)
+
+const (
+	// grantBudgetBytes bounds the announced requests that one server has granted and not yet queued for the log.
+	// Flow control cannot: it admits a whole message and a further window on each of a thousand streams.
+	grantBudgetBytes = 64 << 20
+	// grantTimeout is how long a request that has not arrived counts, so that a frozen worker blocks no other.
+	grantTimeout = time.Second
+)
+
+// receiveAnnounced grants and receives the request that announcement describes. Unless it
+// fails, the caller must call release once the request counts against the committer's budget.
+func (stream *saveStream) receiveAnnounced(
+	ctx context.Context, announcement *pb.SaveRequest,
+) (request *pb.SaveRequest, release func(), err error) {
+	shard := stream.shard
+	size := min(int64(announcement.GetAnnouncedBytes()), shard.grantBytes)
+	if err := shard.grants.Acquire(ctx, size); err != nil {
+		return nil, nil, err
+	}
+	release = sync.OnceFunc(func() { shard.grants.Release(size) })
+	defer time.AfterFunc(grantTimeout, release).Stop()
+	stream.grantDue.Notify()
+	if request, err = stream.Recv(); err != nil {
+		release()
+	}
+	return request, release, err
+}
