@@ -26,7 +26,8 @@ The experiment chose 100 ports, and then opened 2,000 unrelated listeners on por
 | Option | Chosen ports taken by others |
 | --- | --- |
 | Bind port 0, close, pass the number on | 29 |
-| **Keep the socket bound with `SO_REUSEADDR`, never listening** | 0 |
+| Keep the socket bound with `SO_REUSEADDR`, never listening | 0, but any server that names the port can listen on it. One did, and `outstep run` submitted to that cluster. |
+| **The same with `SO_REUSEPORT` instead, which only the children set too** | Not counted. A server that names the port is refused too. |
 | Pass a listening socket to the child | Not built. While the child is down, connections would queue instead of being refused, so a crash would look like silence. |
 
 ## One read path for `--data-dir`

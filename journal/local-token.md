@@ -28,4 +28,5 @@ discard paid results because of one wrong restart.
 
 ## Limits
 
-Without TLS, a client does not authenticate a server. A local user who binds a server's port while it is down receives the token.
+Without TLS, a client does not authenticate a server. So the ports of a local cluster stay reserved while a server is down
+([local-processes.md](local-processes.md#ports)). A browser tab that outlives the cluster still sends the token to whoever listens next.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"outstep/internal/cli/localcluster"
 	"outstep/internal/server"
 	"outstep/internal/storage/replica"
 )
@@ -26,7 +27,7 @@ SIGTERM hands over leadership and stops.`,
 		GroupID: groupCluster,
 		Args:    cobra.NoArgs,
 	}
-	var config server.Config
+	config := server.Config{ListenConfig: localcluster.GetListenConfig()}
 	var security securityFlags
 	security.register(command)
 	flags := command.Flags()

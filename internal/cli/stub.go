@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"outstep/internal/analysis/stub"
+	"outstep/internal/cli/localcluster"
 )
 
 func init() { registerCommand(newStubCommand) }
@@ -45,8 +46,9 @@ func newStubCommand() *cobra.Command {
 			return err
 		}
 		var listeners []net.Listener
+		listenConfig := localcluster.GetListenConfig()
 		for _, address := range *addresses {
-			listener, err := net.Listen("tcp", address)
+			listener, err := listenConfig.Listen(command.Context(), "tcp", address)
 			if err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"syscall"
@@ -33,6 +34,7 @@ type Config struct {
 	NodeID        uint64
 	DataDirectory string
 	Listen        string
+	ListenConfig  net.ListenConfig
 	// Peers maps the id of every node, this one included, to its address.
 	Peers      map[uint64]string
 	ShardCount int
@@ -54,7 +56,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := transport.Listen(config.Listen, config.Security)
+	listener, err := transport.ListenWithConfig(config.ListenConfig, config.Listen, config.Security)
 	if err != nil {
 		return err
 	}

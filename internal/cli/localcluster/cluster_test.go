@@ -29,7 +29,12 @@ func TestMain(m *testing.M) {
 	if strings.Contains(os.Getenv(brokenIDsVariable), getFlag("--id")) {
 		log.Fatal("checksum mismatch")
 	}
-	log.Fatal(http.ListenAndServe(getFlag("--listen"), nil))
+	listenConfig := GetListenConfig()
+	listener, err := listenConfig.Listen(context.Background(), "tcp", getFlag("--listen"))
+	if err == nil {
+		err = http.Serve(listener, nil)
+	}
+	log.Fatal(err)
 }
 
 func startTestCluster(t *testing.T, config Config) *Cluster {
@@ -53,6 +58,27 @@ func TestACrashedProcessRestartsOnItsPortButAKilledOneStaysDown(t *testing.T) {
 	require.NoError(t, servers[0].Restart())
 	require.NoError(t, pollUntil(t.Context(), servers[0].isListening))
 	require.Zero(t, servers[0].consecutiveCrashCount)
+}
+
+func TestNoOtherServerCanTakeThePortOfAStoppedChild(t *testing.T) {
+	for _, listenAddress := range []string{"", "localhost:0"} {
+		server := startTestCluster(t, Config{Directory: t.TempDir(), Listen: listenAddress}).Servers[0]
+		server.Kill()
+		_, err := net.Listen("tcp", server.Address)
+		require.ErrorIs(t, err, syscall.EADDRINUSE)
+		_, err = Start(t.Context(), Config{Directory: t.TempDir(), Listen: server.Address})
+		require.ErrorIs(t, err, syscall.EADDRINUSE)
+	}
+}
+
+func TestAPortIsFreeAtOnceAfterItsClusterStops(t *testing.T) {
+	first := startTestCluster(t, Config{Directory: t.TempDir()})
+	connection, err := net.Dial("tcp", first.Servers[0].Address)
+	require.NoError(t, err)
+	defer connection.Close()
+	first.Kill()
+	second := startTestCluster(t, Config{Directory: t.TempDir(), Listen: first.Servers[0].Address})
+	require.True(t, second.Servers[0].isListening())
 }
 
 func TestStartToleratesOneBrokenServerButNotTwo(t *testing.T) {

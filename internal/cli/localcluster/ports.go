@@ -1,34 +1,59 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"net"
+	"os"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const freeLoopbackAddress = "127.0.0.1:0"
 
 type endpoint struct{ listenAddress, dialAddress string }
 
-// portReservations holds sockets that are bound with SO_REUSEADDR and never
-// listen. The kernel does not assign their ports to anyone else, yet a child can
-// listen on them, so a port cannot be taken before a start or during a restart.
+// portReservations holds sockets that are bound with SO_REUSEPORT, without SO_REUSEADDR, and never listen. Only
+// a socket of the same user that has SO_REUSEPORT too can listen on their ports. A child's has, and no other
+// outstep server's does, so nothing else answers in a child's stead before its start or during a restart.
 type portReservations []int
 
-// reserve checks that address can be listened on, and replaces port 0 with a reserved port.
+// GetListenConfig returns the options with which this process, if it is a child, can use its reserved ports.
+func GetListenConfig() (config net.ListenConfig) {
+	if os.Getenv(childVariable) != "" {
+		config.Control = func(_, _ string, socket syscall.RawConn) error { return controlSocket(socket, sharePort) }
+	}
+	return config
+}
+
+func sharePort(socket int) error {
+	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+}
+
+func controlSocket(socket syscall.RawConn, use func(socket int) error) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) { err = use(int(descriptor)) })
+	return cmp.Or(controlErr, err)
+}
+
+// reserve reserves address, or a free port of its host if its port is 0.
 func (reservations *portReservations) reserve(address string) (endpoint, error) {
+	// This listener fails on another cluster's reservation, and excludes others until this one exists.
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return endpoint{}, err
 	}
-	listener.Close()
-	host, port, _ := net.SplitHostPort(address) // validated by Listen
-	if port == "0" || port == "" {
-		if port, err = reservations.bindFreePort(); err != nil {
-			return endpoint{}, fmt.Errorf("reserve a port: %w", err)
-		}
+	defer listener.Close()
+	socket, err := listener.(*net.TCPListener).SyscallConn()
+	if err == nil {
+		err = controlSocket(socket, reservations.bindAddressOf)
 	}
+	if err != nil {
+		return endpoint{}, fmt.Errorf("reserve %s: %w", listener.Addr(), err)
+	}
+	host, _, _ := net.SplitHostPort(address) // validated by Listen
+	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
 	dialHost := host
 	if listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
 		dialHost = "127.0.0.1"
@@ -36,24 +61,27 @@ func (reservations *portReservations) reserve(address string) (endpoint, error) 
 	return endpoint{net.JoinHostPort(host, port), net.JoinHostPort(dialHost, port)}, nil
 }
 
-func (reservations *portReservations) bindFreePort() (string, error) {
-	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+func (reservations *portReservations) bindAddressOf(listener int) error {
+	address, err := unix.Getsockname(listener)
 	if err != nil {
-		return "", err
+		return err
 	}
-	syscall.CloseOnExec(socket)
+	family := unix.AF_INET
+	if _, isIPv6 := address.(*unix.SockaddrInet6); isIPv6 {
+		family = unix.AF_INET6
+	}
+	socket, err := unix.Socket(family, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	unix.CloseOnExec(socket)
 	*reservations = append(*reservations, socket)
-	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
-		return "", err
+	// SO_REUSEADDR is needed only to bind despite an earlier server's connections in TIME_WAIT.
+	setAddressReuse := func(value int) error {
+		return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, value)
 	}
-	if err := syscall.Bind(socket, &syscall.SockaddrInet4{}); err != nil {
-		return "", err
-	}
-	bound, err := syscall.Getsockname(socket)
-	if err != nil {
-		return "", err
-	}
-	return strconv.Itoa(bound.(*syscall.SockaddrInet4).Port), nil
+	return cmp.Or(sharePort(listener), sharePort(socket),
+		setAddressReuse(1), unix.Bind(socket, address), setAddressReuse(0))
 }
 
 func (reservations *portReservations) release() {

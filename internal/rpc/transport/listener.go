@@ -33,11 +33,16 @@ type Listener struct {
 
 // Listen refuses an address off loopback unless security has a token, and TLS or AllowPlaintext.
 func Listen(address string, security Security) (*Listener, error) {
+	return ListenWithConfig(net.ListenConfig{}, address, security)
+}
+
+// ListenWithConfig is Listen with socket options.
+func ListenWithConfig(config net.ListenConfig, address string, security Security) (*Listener, error) {
 	tlsConfig, err := security.getServerTLS(address)
 	if err != nil {
 		return nil, err
 	}
-	socket, err := net.Listen("tcp", address)
+	socket, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
