@@ -136,6 +136,7 @@ func (task *task) runCall(ctx context.Context) {
 	var record []byte
 	result, err := task.callModel(ctx, request)
 	report := task.buildReport(result.Usage, err)
+	report.LatencyMicroseconds = result.Latency.Microseconds()
 	if err == nil {
 		record, report.HasContent = task.encodeRecord(&request.Agent, &result)
 	}
@@ -194,7 +195,8 @@ func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {
 	report := &pb.CallReport{CallId: task.CallID}
 	if failure, ok := errors.AsType[*model.Error](err); ok {
 		report.Outcome, report.Error, usage = failure.Outcome, failure.Message, failure.Usage
-		report.Unbilled = failure.Unbilled
+		report.Unbilled, report.IsPathLost = failure.Unbilled, failure.IsPathLost
+		report.HttpStatus = int32(failure.Status)
 		if failure.RetryAfter > 0 {
 			report.RetryAfter = durationpb.New(failure.RetryAfter)
 		}

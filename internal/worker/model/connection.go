@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -15,6 +17,11 @@ const (
 	// idleTimeout is below the times after which servers close an idle connection: Gunicorn 2 s, uvicorn 5 s.
 	// A request that crosses such a close can be indistinguishable from one lost in mid-call.
 	idleTimeout = 1500 * time.Millisecond
+
+	// The path to a service is lost once its machine has acknowledged nothing for pathTimeout. A kernel
+	// acknowledges data and keepalive probes however slow the service is, so this never ends a slow call.
+	pathTimeout                    = 7 * time.Second
+	keepaliveIdle, pathProbePeriod = 2 * time.Second, time.Second
 )
 
 // httpTransport is shared by all callers, so that connections outlive sessions
@@ -44,14 +51,41 @@ type connection struct {
 	// mutex orders each write before or after the inspection of the send queue.
 	mutex                   sync.Mutex
 	hasEnded, isUndelivered bool
+	isPathLost              atomic.Bool
 }
 
 func dialConnection(ctx context.Context, network, address string) (net.Conn, error) {
-	dialed, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{
+		Enable: true, Idle: keepaliveIdle, Interval: pathProbePeriod,
+		Count: int((pathTimeout - keepaliveIdle) / pathProbePeriod),
+	}}
+	dialed, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: dialed}, nil
+	opened := &connection{Conn: dialed}
+	time.AfterFunc(pathProbePeriod, opened.checkPath)
+	return opened, nil
+}
+
+// checkPath covers unacknowledged data, which suspends keepalive probes. It repeats until the connection is closed.
+// TCP_USER_TIMEOUT would also end a large request that a busy service has not begun to read.
+func (connection *connection) checkPath() {
+	switch age, isOpen := getRetransmissionAge(connection.Conn); {
+	case age > pathTimeout-pathProbePeriod:
+		connection.isPathLost.Store(true)
+		connection.Close()
+	case isOpen:
+		time.AfterFunc(pathProbePeriod, connection.checkPath)
+	}
+}
+
+// explainError reports a close by checkPath as the kernel reports failed keepalive probes.
+func (connection *connection) explainError(err error) error {
+	if err != nil && connection.isPathLost.Load() {
+		return syscall.ETIMEDOUT
+	}
+	return err
 }
 
 func (connection *connection) Read(buffer []byte) (int, error) {
@@ -62,7 +96,7 @@ func (connection *connection) Read(buffer []byte) (int, error) {
 		connection.hasEnded = true
 		connection.isUndelivered = connection.isUndelivered || hasUnacknowledgedBytes(connection.Conn)
 	}
-	return byteCount, err
+	return byteCount, connection.explainError(err)
 }
 
 func (connection *connection) Write(buffer []byte) (int, error) {
@@ -70,7 +104,7 @@ func (connection *connection) Write(buffer []byte) (int, error) {
 	defer connection.mutex.Unlock()
 	byteCount, err := connection.Conn.Write(buffer)
 	connection.isUndelivered = connection.isUndelivered || connection.hasEnded || err != nil
-	return byteCount, err
+	return byteCount, connection.explainError(err)
 }
 
 // isRequestUndelivered is false for nil, and for a TLS connection, whose last write may be an alert.

@@ -2,6 +2,11 @@
 
 package model
 
-import "net"
+import (
+	"net"
+	"time"
+)
+
+func getRetransmissionAge(net.Conn) (age time.Duration, isOpen bool) { return 0, false }
 
 func hasUnacknowledgedBytes(net.Conn) bool { return false }

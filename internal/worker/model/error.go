@@ -32,6 +32,8 @@ type Error struct {
 	Usage []world.Usage
 	// Unbilled marks an OUTCOME_CANCELED or OUTCOME_FATAL attempt that the service certainly did not execute.
 	Unbilled bool
+	// IsPathLost is set if the service's machine stopped acknowledging packets.
+	IsPathLost bool
 }
 
 func (failure *Error) Error() string { return failure.Message }

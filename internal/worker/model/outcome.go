@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,18 +23,21 @@ const maxRetryAfter = 24 * time.Hour
 // classifyTransportError classifies an attempt that got no complete response.
 func (caller *Caller) classifyTransportError(
 	ctx context.Context, target *endpoint, err error, mayBeBilled bool,
-) *Error {
+) (failure *Error) {
 	switch {
 	case errors.Is(ctx.Err(), context.Canceled):
 		return newCanceledError(mayBeBilled)
 	case !mayBeBilled:
-		return caller.classifyConnectionError(target, err)
+		failure = caller.classifyConnectionError(target, err)
 	case ctx.Err() != nil:
 		return newError(pb.Outcome_OUTCOME_FAILED,
 			"no complete response from %s within model.timeout (%v)", target.name, caller.timeout)
 	default:
-		return newError(pb.Outcome_OUTCOME_FAILED, "connection to %s lost during the call: %v", target.name, err)
+		failure = newError(pb.Outcome_OUTCOME_FAILED, "connection to %s lost during the call: %v", target.name, err)
 	}
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	failure.IsPathLost = ctx.Err() == nil && isNetworkError && networkError.Timeout()
+	return failure
 }
 
 // classifyConnectionError classifies an attempt whose request did not reach the service.
