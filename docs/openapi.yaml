@@ -322,6 +322,10 @@ components:
         worker_count: {type: integer}
         slot_count: {type: integer}
         busy_slot_count: {type: integer}
+        bottleneck:
+          description: What held the run back for most of the last seconds. Empty unless the run is running.
+          type: string
+          enum: ["", slots, backend, limit, dependencies, outstep]
         running_call_count: {type: integer}
         ready_step_count: {type: integer}
         blocking_steps: &steps {type: array, items: {$ref: "#/components/schemas/StepStatus"}}

@@ -67,7 +67,7 @@ func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 		return &api.RunStatus{
 			State: api.StateRunning, AgentCount: 1000, FirstStep: 100, Steps: 1100, MinStep: 600, MaxStep: 620,
 			SavedSteps: savedSteps,
-			Activity:   &api.Activity{Capacity: api.Capacity{SlotCount: 200, BusySlotCount: 150}},
+			Activity:   &api.Activity{Bottleneck: api.BottleneckLimit, Capacity: api.Capacity{SlotCount: 200, BusySlotCount: 150}},
 		}
 	}
 	start := time.Unix(0, 0)
@@ -78,7 +78,10 @@ func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 	meter.addSample(start.Add(2*time.Minute), buildStatus(620_000))
 	require.Empty(t, meter.describeStall())
 	require.Equal(t, " 62%  ETA 3m10s  2,000 steps/s  clocks 600-620  slots 150/200", meter.formatLine())
-	require.Equal(t, [][]string{{"Wall time", "2m0s, at 1,000 steps/s"}, {"Slot use", "75%"}},
+	require.Equal(t, [][]string{
+		{"Wall time", "2m0s, at 1,000 steps/s"}, {"Slot use", "75%"},
+		{"Bottleneck", "limit (a limit or budget of the scenario delays calls), 100% of the time"},
+	},
 		meter.buildSummaryRows(&pb.Model{}))
 }
 

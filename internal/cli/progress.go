@@ -21,7 +21,6 @@ const (
 	noticeInterval    = 30 * time.Second
 	barWidth          = 12
 	eraseLine         = "\r\x1b[K"
-	saturatedSlotUse  = 0.9
 	// maxEstimate keeps an ETA within the range of time.Duration.
 	maxEstimate = 10_000 * time.Hour
 )
@@ -38,12 +37,16 @@ type progressMeter struct {
 	window     []progressSample // covers at least the last rateWindow; never empty
 	latest     *api.RunStatus
 	// The sums over all samples.
-	busySlotSum, slotSum, readyStepSum int64
+	busySlotSum, slotSum int64
+	bottlenecks          bottleneckCounts
 }
 
 func newProgressMeter(now time.Time, status *api.RunStatus) progressMeter {
 	first := progressSample{now, status.SavedSteps}
-	return progressMeter{first: first, lastChange: first, window: []progressSample{first}, latest: status}
+	return progressMeter{
+		first: first, lastChange: first, window: []progressSample{first}, latest: status,
+		bottlenecks: bottleneckCounts{},
+	}
 }
 
 func (meter *progressMeter) addSample(now time.Time, status *api.RunStatus) {
@@ -57,7 +60,7 @@ func (meter *progressMeter) addSample(now time.Time, status *api.RunStatus) {
 	if status.Activity != nil && status.State == api.StateRunning {
 		meter.busySlotSum += int64(status.Activity.BusySlotCount)
 		meter.slotSum += int64(status.Activity.SlotCount)
-		meter.readyStepSum += int64(status.Activity.ReadyStepCount)
+		meter.bottlenecks[status.Activity.Bottleneck]++
 	}
 }
 
@@ -106,8 +109,14 @@ func (meter *progressMeter) buildSummaryRows(model *pb.Model) [][]string {
 	}
 	slotUse := float64(meter.busySlotSum) / float64(meter.slotSum)
 	rows = append(rows, []string{"Slot use", fmt.Sprintf("%.0f%%", 100*slotUse)})
-	advice := planner.SuggestSpeculation(model, slotUse)
-	if slotUse >= saturatedSlotUse && meter.readyStepSum > meter.slotSum {
+	bottleneck, share := meter.bottlenecks.findMostFrequent()
+	rows = append(rows,
+		[]string{"Bottleneck", fmt.Sprintf("%s, %.0f%% of the time", bottleneckDescriptions[bottleneck], 100*share)})
+	var advice string
+	switch bottleneck {
+	case api.BottleneckDependencies:
+		advice = planner.SuggestSpeculation(model, slotUse)
+	case api.BottleneckSlots:
 		advice = "Ready steps waited for slots; raise --slots if the model service can take more concurrent calls."
 	}
 	if advice != "" && meter.latest.State == api.StateCompleted && elapsed >= minAdviceDuration {

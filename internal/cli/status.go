@@ -51,6 +51,7 @@ func printStatus(output io.Writer, run openRun) error {
 			formatCount(activity.WorkerCount), formatCount(activity.BusySlotCount), formatCount(activity.SlotCount))},
 		[]string{"Calls", fmt.Sprintf("%s running, %s ready to start",
 			formatCount(activity.RunningCallCount), formatCount(activity.ReadyStepCount))},
+		[]string{"Bottleneck", bottleneckDescriptions[activity.Bottleneck]},
 		[]string{"Last save", formatSeconds(run.StalledSeconds) + " ago"}))
 	if err != nil || len(activity.BlockingSteps) == 0 {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/workload"
@@ -74,4 +75,89 @@ func (test backendCase) simulate(t testing.TB) (result backendResult) {
 	result.share, result.repeats = result.AttainedShare, float64(result.CallCount)/stepCount-1
 	result.rejections = float64(result.RejectionCount) / stepCount
 	return result
+}
+
+func TestTooManySlotsSaturateAFiniteBackendWithoutTimeouts(t *testing.T) {
+	const server, slowServer = "concurrency: 32, finish_abandoned: true", "concurrency: 4, finish_abandoned: true"
+	for name, test := range map[string]backendCase{
+		"queue":      {backend: server, slotCount: 4000, callCount: 12_000},
+		"share":      {backend: server + ", overload: share", slotCount: 4000, callCount: 12_000},
+		"slow queue": {backend: slowServer, slotCount: 400, timeScale: 6},
+		"slow share": {backend: slowServer + ", overload: share", slotCount: 400, timeScale: 2.4},
+		"mostly idle steps": {
+			backend: server + ", overload: share", slotCount: 4000, callCount: 80_000,
+			overrides: []string{"model.stub.idle_share=0.9"},
+		},
+		"periods of idle steps": {
+			backend: server + ", overload: share", slotCount: 4000, callCount: 24_000,
+			scaleLatency: func(step world.Step) float64 { return []float64{1, 0.001}[(step-1)/2%2] },
+		},
+	} {
+		result := test.simulate(t)
+		assert.Greater(t, result.share, 0.95, name)
+		assert.Less(t, result.repeats, 0.01, name)
+	}
+}
+
+func TestUnconfiguredLimitsAreFoundWithFewRejections(t *testing.T) {
+	for _, limits := range []string{
+		"calls_per_second: 200, burst: 10", "tokens_per_second: 200000, retry_after_seconds: 1",
+		"concurrent_calls: 200", "calls_per_second: 40, burst: 400, retry_after_seconds: 10",
+	} {
+		result := backendCase{backend: "limits: {" + limits + "}", slotCount: 4000, callCount: 40_000}.simulate(t)
+		assert.Greater(t, result.share, 0.92, limits)
+		assert.Less(t, result.rejections, 0.05, limits)
+	}
+}
+
+func TestAChangeOfCapacityIsFollowedWithinAMinute(t *testing.T) {
+	for _, settings := range []string{
+		"concurrency: 128, finish_abandoned: true", "concurrency: 128, finish_abandoned: true, overload: share",
+		"limits: {calls_per_second: 128, burst: 10}", "limits: {concurrent_calls: 128}",
+		"limits: {tokens_per_second: 128000, retry_after_seconds: 1}",
+	} {
+		result := backendCase{
+			backend:   settings + ", changes: [{at_seconds: 90, capacity_factor: 0.5}, {at_seconds: 180}]",
+			slotCount: 4000, callCount: 36_000,
+		}.simulate(t)
+		require.EqualValues(t, 10, result.WindowSeconds)
+		for _, shares := range [][]float64{result.WindowShares[15:], result.WindowShares[24:]} {
+			assert.Greater(t, (shares[0]+shares[1]+shares[2])/3, 0.9, result)
+		}
+		assert.Less(t, result.repeats, 0.01, result)
+	}
+}
+
+func TestOneSlotWorkersAvoidAHungOrSlowEndpoint(t *testing.T) {
+	for _, change := range []string{"hang: true", "slowdown: 5"} {
+		for _, seconds := range []int{0, 30} {
+			settings := fmt.Sprintf("endpoints: 4, changes: [{endpoint: 4, at_seconds: %d, %s}]", seconds, change)
+			result := backendCase{backend: settings, slotCount: 60, callCount: 10_000}.simulate(t)
+			assert.Greater(t, result.share, 0.9, result)
+			assert.Equal(t, change == "hang: true", result.repeats > 0, result)
+		}
+	}
+}
+
+func TestProbesOfAHungEndpointDoNotStallACrowd(t *testing.T) {
+	result := backendCase{
+		backend: "endpoints: 2, changes: [{endpoint: 1, hang: true}]", slotCount: 12,
+		overrides: []string{"agents.generate.count=200", "steps=60", "world={width: 8000, height: 8000}"},
+	}.simulate(t)
+	require.Greater(t, result.share, 0.9, result)
+}
+
+func TestAnUnlimitedBackendPaysOnlyForTheStart(t *testing.T) {
+	for name, test := range map[string]backendCase{
+		"constant latency":  {},
+		"mostly idle steps": {overrides: []string{"model.stub.idle_share=0.9"}},
+		"shifting latency":  {scaleLatency: func(step world.Step) float64 { return []float64{1, 4, 0.3}[step/5%3] }},
+		"bursts":            {overrides: []string{"max_skew=1"}},
+	} {
+		test.slotCount, test.callCount = 1000, 50_000
+		admitted := test.simulate(t)
+		// With this timeout and limit, the window is wide open from the start and no latency comes near the timeout.
+		test.overrides = append(test.overrides, "model.max_concurrent_calls=1000000", "model.timeout=1000h")
+		assert.Less(t, admitted.WallSeconds, test.simulate(t).WallSeconds+1, name)
+	}
 }

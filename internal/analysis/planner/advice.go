@@ -17,7 +17,8 @@ const (
 // SuggestSpeculation returns advice for a run whose slots were busy for the share
 // slotUse of its time, or "" if no further speculation technique is likely to help.
 func SuggestSpeculation(model *pb.Model, slotUse float64) string {
-	isLimited := model.GetMaxCallsPerSecond() > 0 || model.GetMaxConcurrentCalls() > 0
+	isLimited := model.GetMaxCallsPerSecond() > 0 || model.GetMaxConcurrentCalls() > 0 ||
+		len(model.GetMaxUsagePerSecond()) > 0
 	trials := Options{Config: Config{Model: model}, IncludeTrials: true}.listTrials()
 	if isLimited || slotUse > maxSlotUseForSpeculation || len(trials) == 0 {
 		return ""

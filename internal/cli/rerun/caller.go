@@ -2,7 +2,6 @@
 package rerun
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cenkalti/backoff/v5"
-	"golang.org/x/time/rate"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
@@ -26,16 +24,16 @@ const MaxAttemptCount = 6
 type Caller struct {
 	caller *model.Caller
 	// uid is not the run's, so that no cache answers with the saved response.
-	uid     world.RunUID
-	limiter *rate.Limiter
-	meter   *meter
+	uid   world.RunUID
+	pacer *pacer
+	meter *meter
 	// hasFreeResponses is true if a valid response without usage costs nothing. No completion is free.
 	hasFreeResponses bool
 	// urlIndexes has the URL of each agent index modulo its length. A failure moves those agents to the next URL.
 	urlIndexes []atomic.Int32
 }
 
-// NewCaller returns a caller that spends at most reservation, and obeys the rate limit in settings.
+// NewCaller returns a caller that spends at most reservation, and obeys the rate limits in settings.
 func NewCaller(caller *model.Caller, settings *pb.Model, reservation *pb.Reservation) *Caller {
 	urlIndexes := make([]atomic.Int32, max(len(settings.GetUrls()), 1))
 	for index := range urlIndexes {
@@ -43,7 +41,7 @@ func NewCaller(caller *model.Caller, settings *pb.Model, reservation *pb.Reserva
 	}
 	return &Caller{
 		caller: caller, uid: world.RunUID(mathrand.Uint64()), meter: newMeter(reservation),
-		limiter:          rate.NewLimiter(cmp.Or(rate.Limit(settings.GetMaxCallsPerSecond()), rate.Inf), 1),
+		pacer:            newPacer(settings),
 		hasFreeResponses: settings.GetKind() != pb.ModelKind_MODEL_KIND_OPENAI,
 		urlIndexes:       urlIndexes,
 	}
@@ -91,7 +89,7 @@ func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (mo
 	if err := rerun.meter.startCall(); err != nil {
 		return model.Result{}, err
 	}
-	if err := rerun.limiter.Wait(ctx); err != nil {
+	if err := rerun.pacer.waitForStart(ctx); err != nil {
 		rerun.meter.endCall(cost{isUnbilled: true})
 		return model.Result{}, err
 	}
@@ -100,6 +98,7 @@ func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (mo
 	if failure, ok := errors.AsType[*model.Error](err); ok {
 		spent = cost{usage: failure.Usage, isUnbilled: !failure.MayBeBilled()}
 	}
+	rerun.pacer.addUsage(spent.usage)
 	spent.isMeasured = spent.isMeasured || len(spent.usage) > 0
 	rerun.meter.endCall(spent)
 	return result, err

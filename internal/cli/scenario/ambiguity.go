@@ -52,8 +52,8 @@ func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) err
 	linesByName, isFlow := map[string]int{}, mapping.Style&yaml.FlowStyle != 0
 	for pair := range slices.Chunk(mapping.Content, 2) {
 		name, line := pair[0].Value, pair[0].Line
-		// In a block mapping, an empty value selects the default. A budget has none.
-		lacksValue := isEmptyValue(pair[1]) && (isFlow || key == "model.budget")
+		// In a block mapping, an empty value selects the default. A limit on usage has none.
+		lacksValue := isEmptyValue(pair[1]) && (isFlow || key == "model.budget" || key == "model.max_usage_per_second")
 		switch {
 		case pair[0].Kind != yaml.ScalarNode:
 			return checker.newError(line, key, "a key must be a name, got %s; "+

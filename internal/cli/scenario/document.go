@@ -44,6 +44,7 @@ type modelSection struct {
 	Version            string             `json:"version"`
 	MaxCallsPerSecond  float64            `json:"max_calls_per_second"`
 	MaxConcurrentCalls int32              `json:"max_concurrent_calls"`
+	MaxUsagePerSecond  map[string]float64 `json:"max_usage_per_second"`
 	DispatchOrder      string             `json:"dispatch_order"`
 	Budget             map[string]float64 `json:"budget"`
 	Hedging            struct {
@@ -181,7 +182,8 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		Kind: kind, Version: section.Version, Urls: section.URLs, DispatchOrder: dispatchOrder,
 		Timeout: durationpb.New(section.Timeout), RetryTimeout: durationpb.New(section.RetryTimeout),
 		MaxCallsPerSecond: section.MaxCallsPerSecond, MaxConcurrentCalls: section.MaxConcurrentCalls,
-		Budget: section.Budget, HedgeBudget: section.Hedging.Budget, PredictionBudget: section.Prediction.Budget,
+		MaxUsagePerSecond: section.MaxUsagePerSecond,
+		Budget:            section.Budget, HedgeBudget: section.Hedging.Budget, PredictionBudget: section.Prediction.Budget,
 	}
 	if section.URL != "" {
 		model.Urls = []string{section.URL}

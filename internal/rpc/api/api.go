@@ -11,6 +11,15 @@ const (
 	StateCanceled  = "canceled"
 )
 
+// The values of Activity.Bottleneck, which is empty unless the run is running.
+const (
+	BottleneckSlots        = "slots"
+	BottleneckBackend      = "backend"
+	BottleneckLimit        = "limit"
+	BottleneckDependencies = "dependencies"
+	BottleneckOutstep      = "outstep"
+)
+
 // The values of Error.Code.
 const (
 	CodeInvalidArgument  = "invalid_argument"
@@ -100,6 +109,7 @@ type Capacity struct {
 // Activity is the coordinator's soft state. Its counters restart after a failover.
 type Activity struct {
 	Capacity
+	Bottleneck         string       `json:"bottleneck"`
 	RunningCallCount   int          `json:"running_call_count"`
 	ReadyStepCount     int          `json:"ready_step_count"`
 	BlockingSteps      []StepStatus `json:"blocking_steps"`

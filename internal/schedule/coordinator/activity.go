@@ -35,6 +35,7 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	activity.PredictionCount, activity.PredictionHitCount = statistics.PredictionCount, statistics.PredictionHitCount
 	activity.CallCount, activity.LedgerVersion = statistics.CallCount, statistics.LedgerVersion
 	if !run.isPaused {
+		activity.Bottleneck = run.schedule.GetBottleneck(now).String()
 		activity.Stalled = durationpb.New(now - run.lastSaveTime)
 	}
 	stepLimit := min(maxBlockingSteps, int(request.GetMaxBlockingSteps()))

@@ -119,7 +119,7 @@ func (run *Run) addRoutes(host *machine) {
 		if dispatcher.endpoints[key] == nil {
 			hash := world.ComputeDigest([]byte(key.machine + " " + key.url))
 			dispatcher.endpoints[key] = &endpoint{
-				endpointKey: key, hash: hash, pool: pool, window: window{limit: getInitialWindow()},
+				endpointKey: key, hash: hash, pool: pool, window: window{limit: initialWindow},
 			}
 		}
 		if added := dispatcher.endpoints[key]; !added.hasLimits() {

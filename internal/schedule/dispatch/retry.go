@@ -109,7 +109,8 @@ func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, 
 			return
 		}
 		// Other workers reach the endpoint, and each further attempt would stall a step for seconds.
-		if report.GetIsPathLost() && now-endpoint.silence.startTime < recentResponseAge {
+		if report.GetIsPathLost() && endpoint.silence.startTime > now-recentResponseAge &&
+			worker.lastSuccessTime < now-recentResponseAge {
 			dispatcher.suspendWorker(now, worker, getSuspensionAfter(min(now-call.startTime, minStallDuration)))
 		}
 	}

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -22,8 +21,7 @@ const (
 
 	// This many rejections at the same, highest concurrency indicate a concurrency limit.
 	minEqualLevelCount = 2
-	// Rejections are independent of load if the accepted rate keeps falling, from
-	// one span of spanCycleCount cycles to the next, down to minAcceptedShare.
+	// Rejections seem independent of load once the rate accepted in spanCycleCount cycles has fallen to this share.
 	spanCycleCount, minAcceptedShare = 8, 0.4
 
 	maxOutageBackoff = time.Second
@@ -165,10 +163,12 @@ func (throttle *throttle) observeRejection(now time.Duration, call *call, retryA
 		return
 	}
 	if previous.rejectionCount++; previous.rejectionCount == previous.callCount {
-		throttle.throttleLimits, throttle.trend = throttle.previousLimits, rejectionTrend{}
+		throttle.throttleLimits = throttle.previousLimits
 		backoff := min(maxOutageBackoff, rateBurst<<min(throttle.outageCount, 16))
 		throttle.nextStartTime = max(throttle.nextStartTime, now+backoff)
-		throttle.outageCount++
+		if throttle.outageCount++; throttle.outageCount >= spanCycleCount/2 {
+			throttle.trend = rejectionTrend{}
+		}
 	}
 }
 
@@ -193,7 +193,7 @@ func (throttle *throttle) beginCycle(now time.Duration, level, goodput float64) 
 		throttle.detectConcurrencyLimit(level, ended.maxConcurrency)
 		if share, ok := throttle.trend.addCycle(ended.callCount, seconds); ok {
 			throttle.mode, throttle.toleranceCredit = throttleSlowStart, rejectionBurst
-			throttle.tolerance = min(2*share, (1+share)/2)
+			throttle.tolerance = min(3*share, (1+share)/2)
 		}
 	}
 	throttle.progress, throttle.level = 0, level
@@ -245,12 +245,13 @@ func (limits *throttleLimits) checkConcurrencyLimit(level float64) {
 
 // rejectionTrend detects rejections that a lower rate does not prevent, such as those of an
 // overloaded provider. At a true limit, the accepted rate stays the same while the offered one falls.
+// A limit that has fallen far looks the same, but then slow start soon exceeds any tolerance, which resets it.
 type rejectionTrend struct {
 	// These cover the current span.
 	cycleCount                         int
 	callCount, rejectionCount, seconds float64
-	// The accepted rates of the previous span, and of the first in a row of falling ones, or 0.
-	previousRate, firstRate float64
+	// maxRate is the highest accepted rate of a span.
+	maxRate float64
 }
 
 // addCycle returns the share of calls that is rejected, if that is independent of the rate.
@@ -262,10 +263,9 @@ func (trend *rejectionTrend) addCycle(callCount, seconds float64) (share float64
 	}
 	share = min(1, trend.rejectionCount/trend.callCount)
 	rate := (1 - share) * trend.callCount / trend.seconds
-	next := rejectionTrend{previousRate: rate}
-	if rate < trend.previousRate {
-		next.firstRate = cmp.Or(trend.firstRate, rate)
+	isIndependent = rate < minAcceptedShare*trend.maxRate
+	if *trend = (rejectionTrend{maxRate: max(trend.maxRate, rate)}); isIndependent {
+		trend.maxRate = 0
 	}
-	*trend = next
-	return share, rate < minAcceptedShare*next.firstRate
+	return share, isIndependent
 }

@@ -110,7 +110,7 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 		window.current.modelCallCount++
 		return
 	}
-	if window.phase == phaseGrowing && WindowRule == "" {
+	if window.phase == phaseGrowing {
 		count := window.delivery.weightedCount - call.admission.delivery.weightedCount
 		window.limit = max(window.limit, count/max(latency, negligibleLatency)*window.getHorizon())
 	}
@@ -129,10 +129,6 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 		return
 	}
 	if !window.hasMinimalRound() {
-		return
-	}
-	if WindowRule != "" {
-		window.applyAlternativeRule()
 		return
 	}
 	switch window.phase {

@@ -100,8 +100,8 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		result.Activity = &api.Activity{
 			Capacity: convertCapacity(activity), BlockingSteps: convertSteps(activity.GetBlockingSteps()),
 			RunningCallCount: int(activity.GetRunningCallCount()), ReadyStepCount: int(activity.GetReadyStepCount()),
-			StartedCallCount: activity.GetStartedCallCount(),
-			HedgeCount:       activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
+			StartedCallCount: activity.GetStartedCallCount(), Bottleneck: activity.GetBottleneck(),
+			HedgeCount: activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
 			PredictionCount: activity.GetPredictionCount(), PredictionHitCount: activity.GetPredictionHitCount(),
 		}
 	}

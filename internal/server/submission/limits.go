@@ -14,10 +14,12 @@ import (
 
 // The scenario keys of the settings that bound spending.
 const (
-	rateKey         = "model.max_calls_per_second"
-	concurrencyKey  = "model.max_concurrent_calls"
-	budgetKey       = "model.budget"
-	budgetKeyPrefix = budgetKey + "."
+	rateKey            = "model.max_calls_per_second"
+	concurrencyKey     = "model.max_concurrent_calls"
+	budgetKey          = "model.budget"
+	budgetKeyPrefix    = budgetKey + "."
+	usageRateKey       = "model.max_usage_per_second"
+	usageRateKeyPrefix = usageRateKey + "."
 )
 
 // listLimits returns the limits that model sets, by scenario key.
@@ -28,16 +30,21 @@ func listLimits(model *pb.Model) map[string]float64 {
 	for name, limit := range model.GetBudget() {
 		limits[budgetKeyPrefix+name] = limit
 	}
+	for name, limit := range model.GetMaxUsagePerSecond() {
+		limits[usageRateKeyPrefix+name] = limit
+	}
 	maps.DeleteFunc(limits, func(_ string, limit float64) bool { return limit == 0 })
 	return limits
 }
 
 func setLimit(model *pb.Model, key string, limit float64) {
-	switch key {
-	case rateKey:
+	switch name, isUsageRate := strings.CutPrefix(key, usageRateKeyPrefix); {
+	case key == rateKey:
 		model.MaxCallsPerSecond = limit
-	case concurrencyKey:
+	case key == concurrencyKey:
 		model.MaxConcurrentCalls = int32(limit)
+	case isUsageRate:
+		proto.Merge(model, &pb.Model{MaxUsagePerSecond: map[string]float64{name: limit}})
 	default:
 		proto.Merge(model, &pb.Model{Budget: map[string]float64{strings.TrimPrefix(key, budgetKeyPrefix): limit}})
 	}
@@ -51,18 +58,19 @@ func reconcileLimits(run *pb.Run, submitted *pb.Model, explicitKeys []string) (r
 	var keepFlags, removeFlags string
 	for _, key := range slices.Sorted(maps.Keys(savedLimits)) {
 		before, after := savedLimits[key], submittedLimits[key]
-		isBudget := strings.HasPrefix(key, budgetKeyPrefix)
+		isBudget, isUsageRate := strings.HasPrefix(key, budgetKeyPrefix), strings.HasPrefix(key, usageRateKeyPrefix)
 		switch {
 		case after > before:
 			relaxed = append(relaxed, key+" is raised from "+formatAmount(before)+" to "+formatAmount(after))
 		case after > 0:
-		case slices.Contains(explicitKeys, key), isBudget && slices.Contains(explicitKeys, budgetKey):
+		case slices.Contains(explicitKeys, key), isBudget && slices.Contains(explicitKeys, budgetKey),
+			isUsageRate && slices.Contains(explicitKeys, usageRateKey):
 			relaxed = append(relaxed, key+" is removed; it was "+formatAmount(before))
 		case !run.IsActive():
 			setLimit(submitted, key, before)
 		default:
 			noLimit := "0"
-			if isBudget {
+			if isBudget || isUsageRate {
 				noLimit = "null"
 			}
 			keepFlags += " --set " + key + "=" + formatAmount(before)

@@ -64,7 +64,8 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		CheckRange("model.dispatch_order", model.GetDispatchOrder(),
 			pb.DispatchOrder_DISPATCH_ORDER_AUTO, pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP),
 		validateTimeouts(model),
-		validateBudget(model.GetBudget()),
+		validateUsageLimits("model.budget", model.GetBudget()),
+		validateUsageLimits("model.max_usage_per_second", model.GetMaxUsagePerSecond()),
 		validateURLs(model),
 	)
 }
@@ -79,10 +80,10 @@ func validateTimeouts(model *pb.Model) error {
 	return nil
 }
 
-func validateBudget(budget map[string]float64) error {
-	for name, limit := range budget {
+func validateUsageLimits(key string, limits map[string]float64) error {
+	for name, limit := range limits {
 		if limit <= 0 || math.IsNaN(limit) || math.IsInf(limit, 0) {
-			return NewKeyError("model.budget",
+			return NewKeyError(key,
 				"limit %.64q must be positive and finite, got %v; omit the key for no limit", name, limit)
 		}
 	}

@@ -5,6 +5,13 @@ import { formatCount, formatDuration, formatPercent, getLeadColor } from "./form
 
 const stallNoticeSeconds = 15;
 const classesByState = { running: "healthy", completed: "healthy", paused: "degraded", canceled: "failed" };
+const bottleneckDetails = {
+  slots: "steps wait for a worker",
+  backend: "the model service is full",
+  limit: "set in the scenario",
+  dependencies: "agents wait for each other",
+  outstep: "scheduling or saving",
+};
 const absent = "–";
 
 export function renderRunList(runs, selectedID) {
@@ -40,6 +47,7 @@ function renderFigures(run, stepsPerSecond, remainingSteps) {
     ["Saved steps/s", hasRate ? formatCount(stepsPerSecond) : absent, `${formatCount(run.agent_count)} agents`],
     ["Slot use", slotCount ? formatPercent(busyCount / slotCount) : absent,
       `${formatCount(busyCount)} of ${formatCount(slotCount)}; workers: ${formatCount(workerCount)}`],
+    ["Bottleneck", run.activity?.bottleneck || absent, bottleneckDetails[run.activity?.bottleneck] ?? ""],
     ["World step", formatCount(run.min_step), `of ${formatCount(run.steps)}`],
     ["Clock skew", formatCount(run.max_step - run.min_step), `of at most ${run.max_skew}`],
     ["Time left", hasRate && stepsPerSecond > 0 ? formatDuration(remainingSteps / stepsPerSecond) : absent, "at the current rate"],
