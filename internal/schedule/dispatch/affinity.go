@@ -2,9 +2,7 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
-	"outstep/internal/pb"
 	"outstep/internal/schedule/locality"
 	"outstep/internal/world"
 )
@@ -18,20 +16,18 @@ type affinity struct {
 	fetchesPrivate bool
 	// worker made the latest call, or is nil.
 	worker *worker
-	// pair is set while the latest call is being measured.
-	pair *callPair
-	// lastUseTick is the tick at which the latest call started or succeeded, or 0.
+	// lastUseTick is the tick at which the latest call started or its result was saved, or 0.
 	lastUseTick int64
 }
 
 // SetFetchesPrivate says whether the agent's tasks carry only a reference to its private value.
 func (run *Run) SetFetchesPrivate(agent world.AgentIndex, fetchesPrivate bool) {
-	run.affinities[agent].fetchesPrivate = fetchesPrivate
+	run.agents[agent].affinity.fetchesPrivate = fetchesPrivate
 }
 
 // getAffinity returns the agent's affinity for the run's current routes, of which there must be at least one.
 func (run *Run) getAffinity(agent world.AgentIndex) *affinity {
-	affinity := &run.affinities[agent]
+	affinity := &run.agents[agent].affinity
 	if affinity.routeVersion != int32(run.routeVersion) {
 		var maxWeight uint64
 		for index := range run.routes {
@@ -44,27 +40,15 @@ func (run *Run) getAffinity(agent world.AgentIndex) *affinity {
 	return affinity
 }
 
-// recordUse notes that the agent's data is now cached at an endpoint and a worker.
-func (run *Run) recordUse(agent world.AgentIndex, used *endpoint, worker *worker) {
-	affinity := run.getAffinity(agent)
-	affinity.worker, affinity.lastUseTick = worker, run.getTick()
-	if run.routes[affinity.lastIndex].endpoint == used {
+// updateAffinity processes any new call, so it also learns from those that an earlier coordinator started.
+func (run *Run) updateAffinity(started *call) {
+	if started.kind == kindHedge || started.endpoint == nil {
 		return
 	}
-	if index := slices.IndexFunc(run.routes, func(other route) bool { return other.endpoint == used }); index >= 0 {
-		affinity.lastIndex = int32(index)
+	affinity := run.getAffinity(started.Agent)
+	affinity.worker, affinity.lastUseTick = started.worker, run.getTick()
+	isUsed := func(other route) bool { return other.endpoint == started.endpoint }
+	if !isUsed(run.routes[affinity.lastIndex]) {
+		affinity.lastIndex = int32(max(0, slices.IndexFunc(run.routes, isUsed)))
 	}
-}
-
-// updateAffinity processes the report of any call, so it also learns from those of an earlier coordinator.
-func (run *Run) updateAffinity(now time.Duration, ended *call, outcome pb.Outcome) {
-	if outcome != pb.Outcome_OUTCOME_SUCCEEDED || len(run.routes) == 0 {
-		return
-	}
-	affinity := &run.affinities[ended.Agent]
-	if affinity.pair != nil && ended.kind == kindOrdinary {
-		run.sampler.addLatency(affinity.pair, ended.AgentStep, now-ended.startTime)
-	}
-	affinity.pair = nil
-	run.recordUse(ended.Agent, ended.endpoint, ended.worker)
 }

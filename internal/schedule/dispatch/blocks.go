@@ -6,14 +6,14 @@ import (
 	"outstep/internal/world"
 )
 
-// From minCacheGain, where a hit takes 0.8 of a miss, keeping agents cached matters more than hiding round trips.
+// From minCacheGain, where a hit takes 0.8 of a miss, a cache is worth giving up other optimizations for.
 const minCacheGain = 0.1
 
 func (run *Run) allowsBlocks() bool {
 	return run.model.GetDispatchOrder() == pb.DispatchOrder_DISPATCH_ORDER_AUTO
 }
 
-// reliesOnCache is true if a task must not wait at a full worker: its neighbors would age out of the cache meanwhile.
+// reliesOnCache is true if a task that waits at a worker or an endpoint does harm: its neighbors age out of the cache.
 func (run *Run) reliesOnCache() bool {
 	return run.allowsBlocks() && run.sampler.estimator.GetGain() >= minCacheGain
 }

@@ -76,6 +76,8 @@ type call struct {
 	prediction *prediction
 	// usage is nil while the call's cost is unknown.
 	usage map[string]float64
+	// pair is set if the gainSampler measures the call.
+	pair *callPair
 	// next links the attached calls of one agent.
 	next *call
 }
@@ -95,6 +97,7 @@ func (run *Run) startCall(now time.Duration, step world.AgentStep, kind callKind
 	} else {
 		dispatcher.admitCall(now, started)
 	}
+	started.pair = run.pairCall(started, target.route)
 	dispatcher.setCallState(started, callRunning)
 	dispatcher.offerWorker(worker)
 	run.recordStart(now, started)
@@ -210,7 +213,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.settleUsage(report)
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
-		run.updateAffinity(now, call, report.GetOutcome())
+		run.sampler.observeOutcome(now, call, report.GetOutcome())
 	}
 	switch isAttached := call.state.isAttached(); {
 	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:

@@ -87,6 +87,26 @@ func TestAffinity_GivesEachAgentAHomeThatSurvivesAFailoverAndOtherEndpoints(t *t
 	require.InDelta(t, 200, movedCount, 40)
 }
 
+func TestAffinity_IsLearnedFromAnnouncedCalls(t *testing.T) {
+	fixture := newFixture(t, 4, 4)
+	run := fixture.addIsolatedAgents(1, &pb.Model{Urls: buildURLs(5)})
+	announced := announceCall(Start{Assignment: Assignment{Call: 1}, Run: run.uid}, false)
+	announced.Step, announced.UrlIndex = 1, (run.getAffinity(0).homeIndex+1)%5
+	fixture.AddWorker(fixture.now, &pb.Announcement{WorkerId: 3, SlotCount: 4, Calls: []*pb.AnnouncedCall{announced}})
+	require.Equal(t, announced.UrlIndex, run.routes[run.getAffinity(0).lastIndex].urlIndex)
+	fixture.saveSteps(Start{Assignment: Assignment{3, 1}, Run: run.uid})
+	require.EqualValues(t, 3, fixture.takeOneStart(0).Worker)
+}
+
+func TestAffinity_FindsCachesThatHoldTheTownOnlyTogether(t *testing.T) {
+	for _, slotCount := range []int32{40, 400} {
+		cluster := newCachingCluster(t, 400, 4, 60, &pb.Model{Urls: buildURLs(4)}, slotCount)
+		cluster.cacheSize = 150
+		cluster.runToEnd()
+		require.Greater(t, cluster.getHitShare(), 0.85, "%d slots", slotCount)
+	}
+}
+
 func TestAffinity_KeepsAnAgentOnItsWorker(t *testing.T) {
 	measureShare := func(agentCount int32, fetchesPrivate bool) float64 {
 		cluster := newCachingCluster(t, agentCount, 1, 40, nil, slices.Repeat([]int32{16}, 6)...)
@@ -136,7 +156,8 @@ func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
 			if random.IntN(8) == 0 {
 				cluster.checkQueue()
 			}
-			blockCount, parkedCount = blockCount+int(run.ready.blocks.GetLastStep()), parkedCount+len(run.ready.parked.all)
+			blockCount += int(run.ready.blocks.GetLastStep())
+			parkedCount += len(run.ready.parked.all)
 			run.SetFetchesPrivate(world.AgentIndex(random.Int32N(agentCount)), true)
 			if random.IntN(500) == 0 {
 				run.SetModel(&pb.Model{Urls: urls[random.IntN(4):], DispatchOrder: pb.DispatchOrder(random.IntN(2))})

@@ -25,13 +25,13 @@ func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, 
 	run.routeCursor++
 	step, isWarm := run.takeStep(now, next, isPrefetch)
 	affinity, target := run.getAffinity(step.Agent), placement{route: next}
-	affinity.pair = nil
 	// The endpoint or the worker of a repeated step may be why it is repeated.
 	if !run.agents[step.Agent].attempted {
 		last, home := run.routes[affinity.lastIndex], run.routes[affinity.homeIndex]
 		if isWarm && last.isUsable(now, isPrefetch) {
 			target.route = last
-		} else if home.isUsable(now, isPrefetch) && isLoadBounded(home.callCount, next.callCount) {
+		} else if run.prefersHomes() && home.isUsable(now, isPrefetch) &&
+			isLoadBounded(home.callCount, next.callCount) {
 			target.route = home
 		}
 		if previous := affinity.worker; target.canUseWorker(previous) && previous.hasRoom(isPrefetch) {
@@ -40,13 +40,17 @@ func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, 
 				target.worker = previous
 			}
 		}
-		affinity.pair = run.pairCall(step, target.endpoint == last.endpoint)
 	}
 	if target.worker == nil {
 		target.worker = target.pool.take(isPrefetch)
 	}
-	run.recordUse(step.Agent, target.endpoint, target.worker)
 	return step, target
+}
+
+// prefersHomes is false without a cache, because hashing balances less evenly than rotation.
+// Lowest step first takes no samples, so it assumes a cache.
+func (run *Run) prefersHomes() bool {
+	return !run.allowsBlocks() || run.sampler.hasFoundCache || run.sampler.estimator.GetGain() > 0
 }
 
 // isLoadBounded reports whether chance explains the excess of a preferred server's calls over an alternative's.

@@ -14,6 +14,9 @@ const (
 	// A waiting task cannot move to a worker that becomes free sooner. That costs nothing
 	// while the queue outlasts the slowest call, taken as this many mean latencies.
 	minReadyStepsPerSlot = 8
+	// Under a cache, waiting tasks cost up to 2% through misses, and 30% on one-slot workers.
+	// A round trip of 2 ms costs more than 2% only below this mean latency.
+	maxCachedPrefetchLatency = 100 * time.Millisecond
 )
 
 func (worker *worker) canPrefetch() bool {
@@ -28,7 +31,12 @@ func (run *Run) canPrefetch() bool {
 	if run.paused { // Otherwise each of many paused runs would search all the others.
 		return false
 	}
-	return !run.reliesOnCache() && run.ready.count >= minReadyStepsPerSlot*run.dispatcher.statistics.SlotCount &&
+	cluster := &run.dispatcher.statistics
+	if run.reliesOnCache() && (cluster.SlotCount < slotsPerWaitingTask*cluster.WorkerCount ||
+		run.speculation.meanLatency.value > float64(maxCachedPrefetchLatency)) {
+		return false
+	}
+	return run.ready.count >= minReadyStepsPerSlot*cluster.SlotCount &&
 		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
 		len(run.usagePacers) == 0 && !run.hasSaturatedRoute &&
 		!slices.ContainsFunc(run.dispatcher.runs, func(other *Run) bool { return other != run && !other.paused })

@@ -47,7 +47,7 @@ func (run *Run) enqueueStep(agent world.AgentIndex) {
 
 func (run *Run) pushInOrder(step world.AgentStep) {
 	if position := run.board.GetState(step.Agent).Position; step.Step <= run.ready.blocks.GetLastStep() {
-		run.ready.blocks.Push(step, position, run.affinities[step.Agent].lastUseTick)
+		run.ready.blocks.Push(step, position, run.agents[step.Agent].affinity.lastUseTick)
 	} else {
 		run.ready.buckets.push(step, position, &run.rules)
 	}
@@ -89,7 +89,8 @@ func (run *Run) popInOrder() (step world.AgentStep, isWarm, ok bool) {
 func (run *Run) listReadySteps() iter.Seq[world.AgentStep] {
 	return func(yield func(world.AgentStep) bool) {
 		queue, lowestStep := &run.ready, run.board.GetLowestClock()+1
-		for _, steps := range [][2]world.Step{{lowestStep, lowestStep}, {lowestStep + 1, lowestStep + world.MaxSkew - 1}} {
+		highestStep := lowestStep + world.MaxSkew - 1
+		for _, steps := range [][2]world.Step{{lowestStep, lowestStep}, {lowestStep + 1, highestStep}} {
 			for _, part := range []iter.Seq[world.AgentStep]{
 				slices.Values(queue.repeats), queue.parked.listSteps(), slices.Values(queue.samples),
 				queue.blocks.ListSteps(), queue.buckets.listSteps(steps[0], steps[1]),

@@ -27,7 +27,6 @@ type Run struct {
 	agents      []agentState
 	ready       readyQueue
 	readyBuffer []world.AgentIndex
-	affinities  []affinity // by agent
 	sampler     gainSampler
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
@@ -76,7 +75,6 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
 		agents:          make([]agentState, spec.GetAgentCount()),
-		affinities:      make([]affinity, spec.GetAgentCount()),
 		ready:           newReadyQueue(int(spec.GetAgentCount())),
 		delayedAgents:   map[world.AgentIndex]bool{},
 		ledger:          newLedger(entry.GetLedger()),
@@ -202,6 +200,10 @@ func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 	run.board.Advance(agent, state)
 	run.savedStepCount++
 	delete(run.delayedAgents, agent)
-	run.agents[agent] = agentState{calls: run.agents[agent].calls}
+	previous := &run.agents[agent]
+	if previous.calls != nil {
+		previous.affinity.lastUseTick = run.getTick()
+	}
+	run.agents[agent] = agentState{calls: previous.calls, affinity: previous.affinity}
 	run.settleCalls(agent)
 }

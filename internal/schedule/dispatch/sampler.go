@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/schedule/locality"
 	"outstep/internal/world"
 )
@@ -12,6 +13,8 @@ const (
 	pairsPerIntervalTick = 16
 	// A newer cold call replaces an unmatched one at most maxPairsPerLatency times in a mean latency.
 	maxPairsPerLatency = 64
+	// With conclusivePairCount pairs, minCacheGain is more than 4 standard errors.
+	conclusivePairCount = 256
 )
 
 // gainSampler finds out whether anything on the path of a call caches agents. Lowest step first makes no
@@ -22,12 +25,14 @@ type gainSampler struct {
 	// unmatched has a recent cold call that no warm call has joined, or is nil.
 	unmatched      *callPair
 	lastSampleTick int64
+	// hasFoundCache outlasts the gain, which returns to 0 if the homes together cache the whole town.
+	hasFoundCache bool
 }
 
 // callPair is a cold call and a warm call that started soon after it. Both are chosen regardless of their latencies.
 type callPair struct {
-	cold, warm world.AgentStep
-	startTick  int64
+	warm      world.AgentStep
+	startTick int64
 	// A latency is 0 until its call succeeds.
 	coldLatency, warmLatency time.Duration
 }
@@ -38,7 +43,7 @@ func (run *Run) getTick() int64 { return run.statistics.StartedCallCount + 1 }
 
 // isRecentlyUsed reports whether the agent is still in any cache that is large enough to be of use.
 func (run *Run) isRecentlyUsed(agent world.AgentIndex) bool {
-	lastUseTick := run.affinities[agent].lastUseTick
+	lastUseTick := run.agents[agent].affinity.lastUseTick
 	return lastUseTick > 0 && run.getTick()-lastUseTick <= int64(min(run.callCounts.running/2+1, len(run.agents)/8))
 }
 
@@ -54,30 +59,42 @@ func (run *Run) selectSample(step world.AgentStep) bool {
 	return true
 }
 
-// pairCall precedes the first call of a step, and returns its pair or nil.
-func (run *Run) pairCall(step world.AgentStep, keepsEndpoint bool) *callPair {
-	sampler, tick, lastUseTick := &run.sampler, run.getTick(), run.affinities[step.Agent].lastUseTick
+// pairCall returns the pair of a call that is not attached yet, or nil.
+func (run *Run) pairCall(started *call, target route) *callPair {
+	step := started.AgentStep
+	if started.kind != kindOrdinary || run.agents[step.Agent].attempted || !target.isHealthy() {
+		return nil
+	}
+	keepsEndpoint := target.endpoint == run.routes[run.getAffinity(step.Agent).lastIndex].endpoint
+	sampler, tick, lastUseTick := &run.sampler, run.getTick(), run.agents[step.Agent].affinity.lastUseTick
 	pair, latencyTicks := sampler.unmatched, int64(run.callCounts.running+1)
-	if isCold := lastUseTick == 0 || tick-lastUseTick > int64(len(run.agents)/2); isCold {
+	if isCold := !keepsEndpoint || lastUseTick == 0 || tick-lastUseTick > int64(len(run.agents)/2); isCold {
 		if pair == nil || tick-pair.startTick > latencyTicks/maxPairsPerLatency {
-			sampler.unmatched = &callPair{cold: step, startTick: tick}
+			sampler.unmatched = &callPair{startTick: tick}
 			return sampler.unmatched
 		}
-	} else if pair != nil && tick-pair.startTick <= latencyTicks && keepsEndpoint && run.isRecentlyUsed(step.Agent) {
+	} else if pair != nil && tick-pair.startTick <= latencyTicks && run.isRecentlyUsed(step.Agent) {
 		pair.warm, sampler.unmatched = step, nil
 		return pair
 	}
 	return nil
 }
 
-func (sampler *gainSampler) addLatency(pair *callPair, step world.AgentStep, latency time.Duration) {
-	switch step {
-	case pair.cold:
-		pair.coldLatency = latency
-	case pair.warm:
-		pair.warmLatency = latency
+func (sampler *gainSampler) observeOutcome(now time.Duration, ended *call, outcome pb.Outcome) {
+	pair := ended.pair
+	if pair == nil || outcome != pb.Outcome_OUTCOME_SUCCEEDED {
+		return
+	}
+	if ended.AgentStep == pair.warm {
+		pair.warmLatency = now - ended.startTime
+	} else {
+		pair.coldLatency = now - ended.startTime
 	}
 	if pair.coldLatency > 0 && pair.warmLatency > 0 {
-		sampler.estimator.AddPair(pair.coldLatency, pair.warmLatency)
+		estimator := &sampler.estimator
+		estimator.AddPair(pair.coldLatency, pair.warmLatency)
+		if estimator.GetGain() >= minCacheGain && estimator.CountPairs() >= conclusivePairCount {
+			sampler.hasFoundCache = true
+		}
 	}
 }

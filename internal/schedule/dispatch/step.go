@@ -17,6 +17,8 @@ type agentState struct {
 	released  bool // by the scoreboard
 	queued    bool
 	attempted bool
+	// affinity outlasts the step. It is here to share a CPU cache line.
+	affinity affinity
 }
 
 func (run *Run) getNextStep(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) + 1 }
@@ -67,6 +69,7 @@ func (run *Run) attachCall(call *call) {
 	state := &run.agents[call.Agent]
 	call.next, state.calls = state.calls, call
 	state.attempted = true
+	run.updateAffinity(call)
 	if state.queued && call.Step == run.getNextStep(call.Agent) {
 		run.dequeueStep(call.Agent)
 	}

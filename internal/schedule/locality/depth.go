@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Snapshots lag by about half the depth. Twice maxDepth would gain 2% at most.
+	// Snapshots lag by about half the depth. Twice maxDepth would gain 3%.
 	maxDepth = 16
 	// A small gain gets shallow blocks: the one miss that each block leaves then costs about 3% of the time.
 	depthPerGain = 64

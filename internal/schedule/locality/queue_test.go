@@ -44,7 +44,7 @@ func TestQueue_MatchesASortedList(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"add_block": func(t *rapid.T) {
 				if len(expected) == 0 {
-					lowestClock = world.Step(rapid.IntRange(int(lowestClock), int(queue.GetLastStep())).Draw(t, "clock"))
+					lowestClock += world.Step(rapid.IntRange(0, int(queue.GetLastStep()-lowestClock)).Draw(t, "steps"))
 				}
 				firstStep := queue.GetLastStep() + world.Step(rapid.IntRange(1, 3).Draw(t, "gap"))
 				lastStep := firstStep + world.Step(rapid.IntRange(1, 4).Draw(t, "depth"))

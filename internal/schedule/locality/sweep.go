@@ -7,7 +7,7 @@ import (
 	"outstep/internal/world"
 )
 
-// A cell is a crowd if it has at least minCrowdSize agents, and crowdDensityRatio times the mean of inhabited cells.
+// A cell is a crowd if it has at least minCrowdSize agents, and crowdDensityRatio times the mean of nonempty cells.
 // Taking smaller groups out of the curve's order costs more hits at their edges than it gains.
 const (
 	minCrowdSize      = 128
@@ -31,18 +31,18 @@ func NewSweep(
 	sweep := &Sweep{worldSide: max(rules.Width, rules.Height)}
 	// The second term keeps the number of cells proportional to agentCount.
 	sweep.cellSide = max(rules.GetReach(depth), sweep.worldSide/int64(2*math.Sqrt(float64(agentCount)))+1)
-	// A margin of empty cells gives every inhabited cell eight neighbors.
+	// A margin of empty cells gives every nonempty cell eight neighbors.
 	sweep.columnCount = rules.Width/sweep.cellSide + 3
-	cellSizes, inhabitedCount := make([]uint32, sweep.columnCount*(rules.Height/sweep.cellSide+3)), 0
+	cellSizes, nonemptyCount := make([]uint32, sweep.columnCount*(rules.Height/sweep.cellSide+3)), 0
 	for agent := range world.AgentIndex(agentCount) {
 		size := &cellSizes[sweep.getCell(getState(agent).Position)]
 		if *size++; *size == 1 {
-			inhabitedCount++
+			nonemptyCount++
 		}
 	}
 
 	sweep.crowdLevels = make([]uint8, len(cellSizes))
-	minSize := uint32(max(minCrowdSize, crowdDensityRatio*agentCount/inhabitedCount))
+	minSize := uint32(max(minCrowdSize, crowdDensityRatio*agentCount/nonemptyCount))
 	for cell, size := range cellSizes {
 		if size < minSize {
 			continue
