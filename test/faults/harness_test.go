@@ -81,6 +81,7 @@ type options struct {
 	binary, serverBinary                                       *binary
 	agentCount, stepCount, workerCount, slotCount, outputBytes int
 	latency, modelTimeout                                      time.Duration
+	cacheSize                                                  int
 	hasLargeValues                                             bool
 }
 
@@ -89,6 +90,8 @@ type harness struct {
 	*cluster.Cluster
 	setting
 	options
+	countCacheHits func() int64
+
 	t         testing.TB
 	directory string
 	recorder  *history.Recorder
@@ -180,8 +183,9 @@ func (h *harness) startModel() observer.Scenario {
 	town := &modelservice.Town{
 		Workload: h.workload, AgentCount: h.agentCount, StepCount: h.stepCount,
 		Varying: h.model == varyingModel || h.model == cachingModel, Latency: cmp.Or(h.latency, 40*time.Millisecond),
-		OutputBytes: h.outputBytes, HasLargeValues: h.hasLargeValues,
+		OutputBytes: h.outputBytes, HasLargeValues: h.hasLargeValues, CacheSize: h.cacheSize,
 	}
+	h.countCacheHits = town.HitCount.Load
 	scenario, model := observer.NewTownScenario(town), modelservice.Model(town)
 	if h.model == stubModel {
 		var err error

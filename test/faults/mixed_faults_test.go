@@ -25,6 +25,29 @@ var mixedCases = []targetedFault{
 		append(listPlazas(cachingModel, oneOnThree, fiveOnFive), getSpeculativePlaza(threeOnThree))},
 	{fault{"crashes_during_recovery", crashDuringRecovery, withFaultyDisks},
 		listPlazas(varyingModel, threeOnThree, fiveOnFive)},
+	{fault{"temporal_blocks", interruptTemporalBlocks, withPrefixCache}, listPlazas(varyingModel, threeOnThree)},
+}
+
+var withPrefixCache = options{
+	serverBinary: faultyServerBinary, agentCount: 160, workerCount: 2, slotCount: 8, cacheSize: 50,
+	hasLargeValues: true,
+}
+
+// interruptTemporalBlocks requires cache hits to resume after each fault. Lowest step first has almost none.
+func interruptTemporalBlocks(h *harness) {
+	for _, injectFault := range []func(){
+		func() {},
+		func() { killServer(h, h.findLeader()) },
+		func() { crashAllServers(h, cluster.CutPower) },
+	} {
+		injectFault()
+		h.WaitUntilReady()
+		hitCount, callCount := h.countCacheHits(), h.recorder.GetFrontier().CallCount
+		h.WaitUntil("a quarter of 2,000 or more calls hit the cache", func() bool {
+			newCallCount := h.recorder.GetFrontier().CallCount - callCount
+			return newCallCount >= 2000 && 4*int(h.countCacheHits()-hitCount) >= newCallCount
+		})
+	}
 }
 
 // In a large town, workers fetch nearly every value of an input from its shard.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,8 +54,13 @@ type Town struct {
 	OutputBytes int
 	// HasLargeValues puts every public and private value above 1 KiB, except those that are null.
 	HasLargeValues bool
+	// CacheSize, if positive, divides the latency by 4 when the agent had one of the last CacheSize calls.
+	CacheSize int
+	// HitCount counts the calls that this shortened.
+	HitCount atomic.Int64
 
 	stragglerReleased atomic.Bool
+	lastCallIndexes   sync.Map // by agent id
 }
 
 // ReleaseStraggler lets the straggler catch up with the other agents.
@@ -136,6 +142,13 @@ func (town *Town) delayResponse(ctx context.Context, request *Request, random *r
 	latency := time.Duration(float64(town.Latency) * (0.5 + random.Float64()))
 	if random.IntN(25) == 0 {
 		latency *= 4
+	}
+	if town.CacheSize > 0 {
+		previous, ok := town.lastCallIndexes.Swap(request.Agent.ID, request.callIndex)
+		if ok && request.callIndex-previous.(int) <= town.CacheSize {
+			latency /= 4
+			town.HitCount.Add(1)
+		}
 	}
 	if request.Agent.ID != stragglerID {
 		if town.Workload == Straggler && request.Step < TownRules.MaxSkew {
