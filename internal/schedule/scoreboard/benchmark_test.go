@@ -26,11 +26,13 @@ func BenchmarkStep(b *testing.B) {
 	for _, town := range []benchmarkTown{
 		{name: "sparse", agentCount: 20_000, maxSpeed: 200, warmupSteps: 30},
 		{name: "plaza", agentCount: 20_000, crowdCount: 3000, crowdRadius: 4000, maxSpeed: 200, warmupSteps: 30},
-		{name: "plaza_nearest_8", agentCount: 20_000, crowdCount: 3000, crowdRadius: 4000, maxSpeed: 200, maxNeighbors: 8, warmupSteps: 30},
+		{name: "plaza_nearest_8", agentCount: 20_000, crowdCount: 3000, crowdRadius: 4000, maxSpeed: 200,
+			maxNeighbors: 8, warmupSteps: 30},
 		{name: "skew_64", agentCount: 20_000, maxSpeed: 200, stragglerCount: 20, warmupSteps: 80},
 		{name: "skew_64_speed_equals_radius", agentCount: 20_000, maxSpeed: 1000, stragglerCount: 1, warmupSteps: 80},
 		{name: "all_visible", agentCount: 3000, crowdCount: 3000, crowdRadius: 400, maxSpeed: 200, warmupSteps: 2},
-		{name: "all_visible_nearest_8", agentCount: 3000, crowdCount: 3000, crowdRadius: 400, maxSpeed: 200, maxNeighbors: 8, warmupSteps: 2},
+		{name: "all_visible_nearest_8", agentCount: 3000, crowdCount: 3000, crowdRadius: 400, maxSpeed: 200,
+			maxNeighbors: 8, warmupSteps: 2},
 		{name: "one_point_nearest_8", agentCount: 20_000, crowdCount: 20_000, maxNeighbors: 8, warmupSteps: 2},
 		{name: "million", agentCount: 1_000_000, maxSpeed: 200, warmupSteps: 3},
 	} {
@@ -41,7 +43,10 @@ func BenchmarkStep(b *testing.B) {
 func (town benchmarkTown) run(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 2))
 	side := int64(math.Sqrt(float64(town.agentCount) * 2e6))
-	rules := world.Rules{Width: side + 1000, Height: side, Radius: 1000, MaxSpeed: town.maxSpeed, MaxSkew: world.MaxSkew, MaxNeighbors: town.maxNeighbors}
+	rules := world.Rules{
+		Width: side + 1000, Height: side, Radius: 1000, MaxSpeed: town.maxSpeed,
+		MaxSkew: world.MaxSkew, MaxNeighbors: town.maxNeighbors,
+	}
 	states := make([]world.State, town.agentCount)
 	for agent := range states {
 		x, y := random.Int64N(side), random.Int64N(side)

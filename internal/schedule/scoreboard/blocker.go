@@ -23,10 +23,12 @@ func (a distanceBound) isAtMost(b distanceBound) bool {
 	squaredMargin := margin * margin
 	if margin >= 0 {
 		excess := a.squaredDistance - b.squaredDistance - squaredMargin
-		return excess <= 0 || isProductAtMost(uint64(excess), uint64(excess), 4*uint64(squaredMargin), uint64(b.squaredDistance))
+		return excess <= 0 ||
+			isProductAtMost(uint64(excess), uint64(excess), 4*uint64(squaredMargin), uint64(b.squaredDistance))
 	}
 	slack := b.squaredDistance - a.squaredDistance - squaredMargin
-	return slack >= 0 && isProductAtMost(4*uint64(squaredMargin), uint64(a.squaredDistance), uint64(slack), uint64(slack))
+	return slack >= 0 &&
+		isProductAtMost(4*uint64(squaredMargin), uint64(a.squaredDistance), uint64(slack), uint64(slack))
 }
 
 // isProductAtMost reports whether a*b <= c*d.
@@ -135,7 +137,8 @@ func (search *blockerSearch) visit(current *node, area square) bool {
 	for ; pending != 0; pending &= pending - 1 {
 		quadrant := (first ^ bits.TrailingZeros(uint(pending))) & 3
 		child := &children[quadrant]
-		if search.isImprovement(squaredDistances[quadrant], child.lowestStep) && search.visit(child, area.getChild(quadrant)) {
+		if search.isImprovement(squaredDistances[quadrant], child.lowestStep) &&
+			search.visit(child, area.getChild(quadrant)) {
 			return true
 		}
 	}
@@ -147,7 +150,8 @@ func (search *blockerSearch) scan(entries []entry) bool {
 	for index := range entries {
 		laggard := &entries[index]
 		squaredDistance := metric.GetSquaredDistance(center, laggard.Position)
-		if search.testReach(squaredDistance, laggard.step) == 0 || !search.isImprovement(squaredDistance, laggard.step) {
+		if search.testReach(squaredDistance, laggard.step) == 0 ||
+			!search.isImprovement(squaredDistance, laggard.step) {
 			continue
 		}
 		if search.visitLaggard != nil {

@@ -87,7 +87,8 @@ func (search *neighborSearch) visit(current *node, area square, firstAgent world
 }
 
 func (search *neighborSearch) isWithinCutoff(squaredDistance int64, agent world.AgentIndex) bool {
-	return squaredDistance <= search.squaredCutoff && (squaredDistance < search.squaredCutoff || agent < search.cutoffAgent)
+	return squaredDistance <= search.squaredCutoff &&
+		(squaredDistance < search.squaredCutoff || agent < search.cutoffAgent)
 }
 
 func (search *neighborSearch) scanAll(entries []entry) {

@@ -94,7 +94,8 @@ func (tree *quadtree) replace(previous world.Position, added entry) {
 func (current *node) replaceInLeaf(previous world.Position, added *entry, level int32) (replaced bool) {
 	if children := current.children; children != nil {
 		replaced = children[getQuadrant(previous, added.agent, level)].replaceInLeaf(previous, added, level-1)
-		current.lowestStep = min(children[0].lowestStep, children[1].lowestStep, children[2].lowestStep, children[3].lowestStep)
+		current.lowestStep = min(children[0].lowestStep, children[1].lowestStep,
+			children[2].lowestStep, children[3].lowestStep)
 		if !replaced {
 			current.mergeSparseChildren()
 		}
@@ -134,7 +135,8 @@ func (current *node) mergeSparseChildren() {
 func (current *node) findLowest() world.AgentIndex {
 	step := current.lowestStep
 	for current.children != nil {
-		current = &current.children[slices.IndexFunc(current.children[:], func(child node) bool { return child.lowestStep == step })]
+		quadrant := slices.IndexFunc(current.children[:], func(child node) bool { return child.lowestStep == step })
+		current = &current.children[quadrant]
 	}
 	return current.entries[slices.IndexFunc(current.entries, func(held entry) bool { return held.step == step })].agent
 }
@@ -186,7 +188,8 @@ func (area square) measureChildren(metric world.Metric, squaredDistances *[4]int
 		gap := clampToZero(first) + clampToZero(-first-last)
 		return gap * gap
 	}
-	x0, x1, y0, y1 := getSquaredGap(area.x), getSquaredGap(area.x+half), getSquaredGap(area.y), getSquaredGap(area.y+half)
+	x0, x1 := getSquaredGap(area.x), getSquaredGap(area.x+half)
+	y0, y1 := getSquaredGap(area.y), getSquaredGap(area.y+half)
 	if metric == world.Chebyshev {
 		*squaredDistances = [4]int64{max(x0, y0), max(x1, y0), max(x0, y1), max(x1, y1)}
 	} else {

@@ -29,12 +29,14 @@ func (reference *pairwiseReference) listNeighbors(agent int, minClock world.Step
 	rules, step := reference.config.Rules, reference.clocks[agent]
 	center := reference.getState(agent, step).Position
 	for other, clock := range reference.clocks {
-		if state := reference.getState(other, step); other != agent && clock >= minClock && rules.Metric.IsWithin(center, state.Position, rules.Radius) {
+		state := reference.getState(other, step)
+		if other != agent && clock >= minClock && rules.Metric.IsWithin(center, state.Position, rules.Radius) {
 			neighbors = append(neighbors, world.Neighbor{Agent: world.AgentIndex(other), State: state})
 		}
 	}
 	slices.SortStableFunc(neighbors, func(a, b world.Neighbor) int {
-		return cmp.Compare(rules.Metric.GetSquaredDistance(center, a.Position), rules.Metric.GetSquaredDistance(center, b.Position))
+		return cmp.Compare(rules.Metric.GetSquaredDistance(center, a.Position),
+			rules.Metric.GetSquaredDistance(center, b.Position))
 	})
 	if rules.MaxNeighbors > 0 {
 		return neighbors[:min(len(neighbors), rules.MaxNeighbors)]
@@ -109,11 +111,13 @@ func drawReference(t *rapid.T, random *rand.Rand) *pairwiseReference {
 		config: Config{rules, firstStep, firstStep + world.Step(stepCount)},
 		clocks: slices.Repeat([]world.Step{firstStep}, agentCount),
 	}
-	states := slices.Repeat([]world.State{{Position: world.Position{X: int32(rules.Width / 2), Y: int32(rules.Height / 2)}}}, agentCount)
+	center := world.Position{X: int32(rules.Width / 2), Y: int32(rules.Height / 2)}
+	states := slices.Repeat([]world.State{{Position: center}}, agentCount)
 	for step, limit := firstStep, spread; step <= reference.config.LastStep; step, limit = step+1, rules.MaxSpeed {
 		states = slices.Clone(states)
 		for agent, state := range states {
-			states[agent] = world.State{Position: moveRandomly(random, rules, state.Position, limit), Public: &world.Value{Step: step}}
+			position := moveRandomly(random, rules, state.Position, limit)
+			states[agent] = world.State{Position: position, Public: &world.Value{Step: step}}
 		}
 		reference.history = append(reference.history, states)
 	}
@@ -134,16 +138,19 @@ func checkAgainstReference(t *rapid.T, board *Scoreboard, reference *pairwiseRef
 		if clock == reference.config.LastStep {
 			require.False(t, released[agent] || waiting, "agent %d is complete", agent)
 		} else if clock+1-lowestClock > reference.config.Rules.MaxSkew {
-			require.True(t, !released[agent] && throttled && reference.clocks[blocker] == lowestClock, "agent %d is throttled", agent)
+			require.True(t, !released[agent] && throttled && reference.clocks[blocker] == lowestClock,
+				"agent %d is throttled", agent)
 		} else if blockers := reference.listBlockers(agent); len(blockers) > 0 {
-			require.True(t, !released[agent] && !throttled && slices.Contains(blockers, blocker), "agent %d is blocked by %v", agent, blockers)
+			require.True(t, !released[agent] && !throttled && slices.Contains(blockers, blocker),
+				"agent %d is blocked by %v", agent, blockers)
 		} else {
 			require.True(t, released[agent] && !waiting, "agent %d is ready", agent)
 			expected, actual := reference.listNeighbors(agent, 0), board.AppendNeighbors(nil, world.AgentIndex(agent))
 			for _, neighbors := range [][]world.Neighbor{expected, actual} {
 				slices.SortFunc(neighbors, func(a, b world.Neighbor) int { return cmp.Compare(a.Agent, b.Agent) })
 			}
-			require.True(t, slices.Equal(expected, actual), "agent %d has neighbors %v, expected %v", agent, actual, expected)
+			require.True(t, slices.Equal(expected, actual),
+				"agent %d has neighbors %v, expected %v", agent, actual, expected)
 		}
 	}
 }
@@ -162,7 +169,8 @@ func TestReleasesExactlyWhatThePairwiseRuleReleases(t *testing.T) {
 			// Agent 0 comes last, so it straggles and the clocks spread.
 			for _, index := range append(random.Perm(len(released)-1), -1) {
 				agent := index + 1
-				if remaining > 0 && reference.clocks[agent] < reference.config.LastStep && (released[agent] || random.Float64() < unreleasedShare) {
+				if remaining > 0 && reference.clocks[agent] < reference.config.LastStep &&
+					(released[agent] || random.Float64() < unreleasedShare) {
 					remaining--
 					released[agent] = false
 					reference.clocks[agent]++
@@ -195,7 +203,8 @@ func TestTiesBetweenCrowdedPointsGoToTheLowestIndexes(t *testing.T) {
 		states[agent].Position.X = int32(10 * (agent % 2))
 	}
 	states[0].Position.X = 5
-	reference := pairwiseReference{Config{Rules: rules, LastStep: 1}, [][]world.State{states}, make([]world.Step, len(states))}
+	config := Config{Rules: rules, LastStep: 1}
+	reference := pairwiseReference{config, [][]world.State{states}, make([]world.Step, len(states))}
 	require.ElementsMatch(t, reference.listNeighbors(0, 0), New(reference.config, states).AppendNeighbors(nil, 0))
 }
 
@@ -211,6 +220,7 @@ func TestCrowdIsNotRecheckedAfterEveryCall(t *testing.T) {
 			ready = board.DrainReady(ready)
 		}
 		require.Len(t, ready, agentCount)
-		require.Less(t, board.searchCount, uint64(30*agentCount), "waiting for the lowest index takes agentCount/2 searches a step")
+		require.Less(t, board.searchCount, uint64(30*agentCount),
+			"waiting for the lowest index takes agentCount/2 searches a step")
 	}
 }
