@@ -1,0 +1,101 @@
+# Temporal blocking
+
+## Problem
+
+With an LRU prefix cache of a quarter of the town, lowest step first has no hits: 20,000 other calls separate two calls
+of an agent. The scheduler is free to reorder, but it knows neither the cache's size nor whether there is one.
+
+**Roofline.** With a hit at 0.35 of a miss, a world step of `festival` on 1,000 slots takes 19.9 s × (0.35 + 0.65 × misses).
+The skew limit forces about one miss in 64 steps, so the bound is 2.8x. Blocks of 16 allow 2.55x. The rest is the
+working set: an agent waits for its slowest neighbor, so 1,000 slots need some 3,000 to 5,000 active agents.
+
+## Orders
+
+Commit de38a81 has all of them behind `ORDER_*` variables. The figures are from the planner, before admission control:
+`festival`, 300 steps, seed 42, 50 workers of 20 slots, 20 endpoints. Each row changes one thing in the bold one.
+Lag is the mean clock minus `min_step`, and rest the longest time without a new snapshot, both with 5,000 cached agents.
+
+| Order | s/step, 5,000 cached | 2,500 cached | Lag, mean / max | Rest, s | Rebuild at max lag, ms |
+| --- | --- | --- | --- | --- | --- |
+| Lowest step | 19.94 | 19.94 | 0.8 / 1.4 | 26 | 13 |
+| Blocks of 4 | 11.12 | 13.56 | 2.8 / 4.5 | 47 | 28 |
+| Blocks of 8 | 9.44 | 12.56 | 5.0 / 8.4 | 73 | 54 |
+| **Blocks of 16; warm steps by MRU, cold ones along a Hilbert curve** | **8.54** | **12.35** | 8.9 / 16 | 125 | 109 |
+| Blocks of 32 | 8.30 | 12.49 | 16.5 / 30 | 229 | 182 |
+| Blocks of 64 | 8.28 | 12.91 | 29.4 / 60 | 447 | 357 |
+| Warm steps along the curve | 8.57 | 12.41 | 9.0 / 16 | 125 | 109 |
+| Warm steps by LRU | 8.52 | 12.42 | 8.9 / 16 | 125 | 109 |
+| Warm steps before older blocks | 8.51 | 12.30 | 9.1 / 16 | 125 | 109 |
+| A straight wavefront instead of the curve | 8.57 | 12.41 | 8.4 / 16 | 129 | 109 |
+| A curve that reverses at each block | 8.44 | 12.37 | 9.0 / 16 | 125 | 109 |
+| Cold steps that block a warm agent first | 9.12 | 13.30 | 9.0 / 16 | 132 | 109 |
+| Crowds first (kept) | 8.57 | 12.30 | 8.7 / 16 | 133 | 109 |
+| No prefetch (kept) | 8.52 | 12.12 | 8.9 / 16 | 125 | 109 |
+| Every warm step waits for its worker | 8.84 | 14.14 | 8.9 / 16 | 125 | 109 |
+
+Rebuild is the CPU time to load a scoreboard of 20,000 agents with that lag, measured once for each depth on a loaded
+machine. A failover also reads those 20,000 × lag records from the shards, which is not included. Blocks of 32 gain 3%
+in one column, lose 1% in the other, and double both costs, so 16 is the limit.
+
+Tiles need no explicit shape. The readiness rule stops each agent at the edge of its dependency cone, so the curve yields
+trapezoids and the wavefront a skewed tile.
+
+- **MRU matters only when the cache is tight.** With 48 agents, 4 slots, a cache of 12 and 30 steps, over three seeds:
+  MRU 7.3 to 8.2 s/step, the curve 8.7 to 9.8, deepest step 9.0 to 10.1, LRU 9.9 to 11.4, no blocks 11.7 to 12.3.
+- **Wrong guess: follow the blockers.** Starting the cold agent that a warm one waits for seemed ideal, and lost 7%.
+  Probably the active region grows along chains of neighbors and loses its compact shape.
+- **Wrong guess: start the curve at the crowd.** The plaza is at the world's center, which the curve passes three times,
+  far apart. So crowds and the cells around them are taken out of the curve. On `plaza` with 2,000 slots and 8,000 cached
+  agents that gives 5.98 s instead of 6.13. Counting 32 agents as a crowd, not 128, costs 4% on `festival`.
+- **Reversing** gains 1%, but would put the crowds last in every other block.
+- **Idling slots** to shrink the working set loses: 700 slots hit 75% instead of 59% with 2,500 cached, and take 14.55 s.
+- **Prefetch** delays a task, and its neighbors age meanwhile. On one-slot workers `town` takes 10.69 s with it and 8.32
+  without. It stays on only for workers of 16 slots and calls below 100 ms, where a round trip costs more.
+- **The last block** leaves slots idle. Without a cache, forced blocks of 16 lose 2.8% on 80 steps of `town`, and nothing if
+  they shrink toward the end. But each further block costs a miss for each agent: on 28 steps with a cache, always
+  shrinking takes 9.69 s, and weighing the two costs 8.89.
+
+## Blocking only when it pays
+
+Without a cache, blocks make the main job's snapshots rest for 304 s instead of 26 s, for nothing. So the dispatcher
+measures the gain from latencies, which every server provides. Two plain means would mislead, because fast calls report
+first and load varies. It therefore pairs a warm call with a cold one that started just before. Without a cache the two are
+exchangeable, whatever the distribution. A few dozen pairs find a ratio of 0.35, and in the town of 48 agents `auto` was
+exactly as fast as forced blocks.
+
+On the plain stub, `auto` was within 0.5% of `lowest_step` on `festival`, `town` and `plaza` at 1,000, 4,000 and 20,000
+slots with 5 and 60 steps, and on `quickstart`. With hedging and prediction on `plaza` at 20,000 slots, four seeds ranged
+from 1.8% faster to 0.8% slower than the previous commit.
+
+## Affinity
+
+Rendezvous hashing gives each agent a home that needs no stored state. A warm step whose endpoint is full is parked, and an
+open endpoint takes a cold step meanwhile, so slow endpoints end up with fewer agents. With 1, 4, 20 and 250 endpoints that
+cache 5,000 agents in all, 64 steps of `town` take 8.27, 8.27, 8.27 and 8.34 s each.
+
+Hashing was first unconditional. With finite endpoints, no cache and as many slots as capacity, it lost 2% to 7% against
+rotation, despite its load bound. Now it starts when a cache is measured. It stays on after that, because caches that
+together hold the whole town show no gain once affinity works; that case takes 7.27 s.
+
+Waiting for the last worker raises its share of an agent's calls from 2% to 93%, but costs up to 14%, as the table shows.
+So only agents whose `private` must be fetched wait, one for each 8 slots, which costs 0.9% at most.
+
+A separate array of affinities cost two CPU cache misses a step, 5% of the planner's profile. It is now part of `agentState`.
+
+## Other towns
+
+Speedup over lowest step first on 64 steps of `town`, with 1,000 slots and 5,000 cached agents unless stated:
+
+| Change | Speedup | Change | Speedup |
+| --- | --- | --- | --- |
+| None | 2.42 | A quarter of the density | 2.45 |
+| 1,000 cached | 1.17 | 4 times the density | 1.72 |
+| 1,500 cached | 1.35 | The same, 2,500 cached | 1.21 |
+| 2,500 cached | 1.69 | 16 times the density | 1.24 |
+| 10,000 cached | 2.45 | `max_speed` equal to `radius` | 1.78 |
+| A hit takes 0.6 | 1.53 | `max_skew: 8` | 1.86 |
+| A hit takes 0.9 | 1.05 | 80% idle steps | 1.48 |
+| `plaza` | 2.06 | `plaza`, 2,500 cached | 1.57 |
+
+On real processes, a festival of 2,000 agents, 64 steps, 100 slots and time scale 0.1 took 69.8 s instead of 132.1 s, with 85%
+hits and all records equal to lockstep. That is one run each, on a machine so loaded that a call had about 10 ms of overhead.
