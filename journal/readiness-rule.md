@@ -46,8 +46,8 @@ the lockstep input, whatever the order of completion.
 never has to be withdrawn. A stale view shows lower clocks, so it blocks more and never less.
 
 **No deadlock.** An agent at the lowest clock has no laggard, and `1 <= max_skew`, so it is ready unless it has finished.
-Every wait points to a strictly lower clock, so waits form no cycle. The dispatcher serves the lowest step first, and
-each step number has finitely many agents, so none starves. If calls end, the lowest clock rises.
+Every wait points to a strictly lower clock, so waits form no cycle. The dispatcher serves the lowest step first, or the oldest
+[block of steps](temporal-blocking.md), and each has finitely many calls, so none starves. If calls end, the lowest clock rises.
 
 **Waiting for one blocker loses nothing.** Without `max_neighbors`, whether B blocks A depends only on A and B, so A need
 not be checked again until B advances. With it, a third agent's arrival can lower the cutoff. A therefore waits for the
