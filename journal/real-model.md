@@ -1,0 +1,48 @@
+# Measuring a real model server
+
+The planner's figures assume that a cache hit takes 0.35 of a miss, and that a hedge redraws half of the log-latency variance.
+`tools/llama/benchmark` measures both on llama.cpp 9222 with the trained weights of SmolLM2-135M-Instruct. Every time below is from one run
+with 6 threads, on a 32-core machine with a load average of 15 to 145, so only the token counts and hit shares are reliable.
+
+## The server
+
+llama.cpp's converter needs PyTorch, so `tools/llama/convert.py` converts this one architecture. The whole installation takes 14 s from a
+nearby mirror. conda-forge's build uses SSE3 only, which made the obvious settings the slow ones:
+
+| Weights | Flash attention | Prompt tokens/s | Generated tokens/s |
+| --- | --- | --- | --- |
+| float16 | off | 232 | 43 |
+| Q8_0 | off / on | 281 / 589 | 89 / 113 |
+| float32 (chosen) | off / on | 298 / 755 | 71 / 92 |
+
+That table, from `llama-bench`, wrongly suggests flash attention, because it generates from an empty context. Behind a prompt of 586 tokens:
+
+| Attention | Prompt of a miss | The 58 new tokens of a hit | Each generated token |
+| --- | --- | --- | --- |
+| Flash, float16 cache (the default) | 0.94 s | 0.68 s | 28 ms |
+| Plain, float32 cache (chosen) | 1.39 s | 0.20 s | 15 ms |
+
+A whole miss took 1.93 s with either, but a hit took 1.5 s and 0.7 s. So the hit ratio is a property of the server's settings: 0.78 with
+this build's defaults, where no order could gain more than 1.3x, and 0.38 with the benchmark's.
+
+## The town
+
+The first version used a JSON schema with bounded strings. Replies then had 61 tokens, much of it white space, which is a tenth of the
+prompt and too slow for a short benchmark. A compact grammar gives 25 tokens for 586, near AI Metropolis's 22 for 642. Shorter replies also
+favor the cache.
+
+The server has 2 slots and RAM for 6 more prompts. A sweep over 8 agents hit in 32 of 32 calls after the first step.
+
+## Results
+
+| Figure | Value |
+| --- | --- |
+| Hit and miss latency, one call at a time | 0.81 s and 2.6 s; the misses ran under more load |
+| Redraw share, 63 requests sent twice | 1.28; 0.74 with the longer replies |
+| Hit share of `auto` with default slots, 8 steps, commit ea1aaed | 16% |
+
+The redraw share is 1 minus a correlation, so a value above 1 is noise. Here it measures the machine's changing load and says nothing about
+hedging. A hedge has the same `seed`, and these replies vary little in length, so even an idle machine's value applies to this town only.
+
+With 32 slots, the whole town waits in the server's queue at first, where the dispatcher cannot order it. Admission control lowers the
+number of open calls only after much of this short run has passed. At a hit ratio of 0.38, 16% of hits are worth 1.1x.
