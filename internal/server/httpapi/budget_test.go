@@ -78,12 +78,13 @@ func startStalledReaders(t *testing.T, handler http.Handler, path string, reader
 }
 
 func TestStalledReadersAreBoundedAndStarveNoOtherReader(t *testing.T) {
+	largeSnapshot := strings.Replace(formatSnapshot(12, 1), formatRecord(7, 1), formatLargeRecord(), 1)
 	for path, test := range map[string]struct {
 		maxBlockedCount int64
 		expected        string
 	}{
-		"/snapshots/2":           {16, formatSnapshot(12, 2)},
-		"/snapshots/1":           {9, strings.Replace(formatSnapshot(12, 1), formatRecord(7, 1), formatLargeRecord(), 1)},
+		"/snapshots/2":           {15, formatSnapshot(12, 2)},
+		"/snapshots/1":           {7, largeSnapshot},
 		"/agents/000007/steps/1": {31, formatLargeRecord()},
 	} {
 		t.Run(path, func(t *testing.T) {
@@ -92,7 +93,8 @@ func TestStalledReadersAreBoundedAndStarveNoOtherReader(t *testing.T) {
 				blockedCount := startStalledReaders(t, handler, path, 100)
 				assert.Equal(t, test.maxBlockedCount, blockedCount.Load())
 				startTime := time.Now()
-				require.Equal(t, formatRecord(2, 1), getOutcome(t, handler, newGetRequest(runPath+"/agents/000002/steps/1")))
+				smallRecord := getOutcome(t, handler, newGetRequest(runPath+"/agents/000002/steps/1"))
+				require.Equal(t, formatRecord(2, 1), smallRecord)
 				require.Zero(t, time.Since(startTime), "a small record needs no reservation")
 				outcome := getOutcome(t, handler, newGetRequest(runPath+path))
 				require.True(t, outcome == test.expected, "%.100s", outcome)

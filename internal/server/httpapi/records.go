@@ -90,9 +90,8 @@ func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	return handler.writeStream(writer, request, run, 0, jsonContentType, func(_ context.Context, output io.Writer) error {
-		return encodeJSON(output, api.AgentList{IDs: ids})
-	})
+	writeIDs := func(_ context.Context, output io.Writer) error { return encodeJSON(output, api.AgentList{IDs: ids}) }
+	return handler.writeStream(writer, request, run, 0, jsonContentType, writeIDs)
 }
 
 func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {

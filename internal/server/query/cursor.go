@@ -155,7 +155,7 @@ func startScanStream(
 	ctx context.Context, reader shardReader, request *pb.ScanRecordsRequest, maxBatchBytes int,
 ) *scanStream {
 	ctx, cancel := context.WithCancel(ctx)
-	stream := &scanStream{reader: reader, cancel: cancel, batches: make(chan *pb.RecordBatch)}
+	stream := &scanStream{reader: reader, cancel: cancel, batches: make(chan *pb.RecordBatch, 1)}
 	go func() {
 		defer close(stream.batches)
 		stream.err = cmp.Or(reader.ScanRecords(request, newCallbackStream(ctx, func(batch *pb.RecordBatch) error {

@@ -41,10 +41,10 @@ func (cluster *Cluster) GetInitialScanBytes(run *pb.Run) int {
 	return cluster.computeScanBytes(run, world.MaxBatchBytes)
 }
 
-// computeScanBytes counts the current and the next batch of each shard, and the visitor's copy of a record.
+// computeScanBytes counts each shard's current, queued and next batch, and the visitor's copy of a record.
 // It counts a flow control window for a local shard too, because a scan may move to another replica.
 func (cluster *Cluster) computeScanBytes(run *pb.Run, batchBytes int) int {
-	return cluster.countUsedShards(run)*(2*batchBytes+transport.ClientStreamWindowBytes) + batchBytes
+	return cluster.countUsedShards(run)*(3*batchBytes+transport.ClientStreamWindowBytes) + batchBytes
 }
 
 func (cluster *Cluster) countUsedShards(run *pb.Run) int {

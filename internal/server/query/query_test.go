@@ -241,14 +241,14 @@ func TestScansFinishWhenEveryReplicaIsSlow(t *testing.T) {
 	})
 }
 
-func TestAStalledConsumerHoldsTwoBatchesOfEachShard(t *testing.T) {
+func TestAStalledConsumerHoldsThreeBatchesOfEachShard(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		errStalled := errors.New("stalled")
 		require.Equal(t, errStalled, f.ScanRecords(t.Context(), f.run, 0, testClock, func(*world.Record, []byte) error {
 			time.Sleep(time.Hour)
 			return errStalled
 		}))
-		require.EqualValues(t, 2*fakeshards.ShardCount, f.local.MessageCount.Load())
+		require.EqualValues(t, 3*fakeshards.ShardCount, f.local.MessageCount.Load())
 	})
 }
 
