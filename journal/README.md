@@ -61,6 +61,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [simulation](simulation.md): replayable faults in virtual time, and the bugs found.
 - [stub-town](stub-town.md): a workload that exposes wrong inputs and has computable bounds.
 - [backend-model](backend-model.md): modeling a server's capacity, limits and cache, with fair baselines.
+- [real-model](real-model.md): hit and miss latency on llama.cpp, and the server settings that decide them.
 - [benchmark-method](benchmark-method.md): computed baselines, checked records and the observer's cost.
 - [planner-accuracy](planner-accuracy.md): planned against measured wall times.
 - [baseline](baseline.md): the first complete version, its profiles and the gain from tuning.
