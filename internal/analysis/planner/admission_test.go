@@ -155,6 +155,7 @@ func TestAnUnlimitedBackendPaysOnlyForTheStart(t *testing.T) {
 		"bursts":            {overrides: []string{"max_skew=1"}},
 	} {
 		test.slotCount, test.callCount = 1000, 50_000
+		test.overrides = append(test.overrides, "model.dispatch_order=lowest_step") // equal in both runs
 		admitted := test.simulate(t)
 		// With this timeout and limit, the window is wide open from the start and no latency comes near the timeout.
 		test.overrides = append(test.overrides, "model.max_concurrent_calls=1000000", "model.timeout=1000h")

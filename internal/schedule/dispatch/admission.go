@@ -48,12 +48,13 @@ func (endpoint *endpoint) canStartCall(now time.Duration, isPrefetch bool) bool 
 }
 
 // isSaturated reports whether a further call would probably delay another. A window is held
-// at up to 2 * windowMargin times the calls that saturate the endpoint.
+// at up to margin / decrease times the calls that saturate the endpoint.
 func (endpoint *endpoint) isSaturated() bool {
 	if endpoint.window.phase == phaseGrowing {
 		return endpoint.window.hasQueue()
 	}
-	return float64(endpoint.runningCount) >= endpoint.window.limit/(2*windowMargin) && !endpoint.window.lacksQueue()
+	saturatingCount := endpoint.window.limit * coarseSteps.decrease / coarseSteps.margin
+	return float64(endpoint.runningCount) >= saturatingCount && !endpoint.window.lacksQueue()
 }
 
 // hasSpareCapacity reports whether a speculative call would take nothing from ordinary ones.
@@ -93,6 +94,9 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	window := &endpoint.window
 	window.advanceTime(now, endpoint.runningCount)
 	window.timeout = timeout.Seconds()
+	if run.reliesOnCache() {
+		window.observeCache()
+	}
 	window.current.endedSlotTime += (now - call.startTime).Seconds()
 	// The start of a prefetched call is known only to within the delay of a report.
 	hasTimedOut := report.GetOutcome() == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= timeout-timeout/16
@@ -114,7 +118,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		run.dispatcher.scheduleDecision(now, endpoint.throttle.nextStartTime)
 	}
 	if endpoint.observeOutcome(now, call, report, hasTimedOut) {
-		run.dispatcher.nextReviewTime = now
+		run.dispatcher.nextHealthCheckTime = now
 	}
 }
 

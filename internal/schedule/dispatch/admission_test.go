@@ -1,7 +1,9 @@
 package dispatch
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,12 +159,12 @@ func TestFailoverKeepsTheWindowAndTheRate(t *testing.T) {
 		expectedCount := service.serveCalls(3 * time.Second)
 		setWindows(service.failOver(), initialWindow)
 		var running []Start
-		for _, start := range service.open {
-			running = append(running, start)
+		for _, id := range slices.Sorted(maps.Keys(service.open)) {
+			running = append(running, service.open[id])
 		}
 		service.addWorker(1, 1000, running...)
 		assert.InEpsilon(t, expectedCount, service.serveCalls(3*time.Second), 0.07, kind)
-		assert.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], 10, kind)
+		assert.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], expectedCount/20, kind)
 		assert.Equal(t, kind == "unlimited", service.maxOpenCount > 600, kind)
 	}
 }
@@ -286,7 +288,11 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 			report := &pb.CallReport{Outcome: pb.Outcome(random.IntN(int(pb.Outcome_OUTCOME_INVALID)))}
 			if report.Outcome == pb.Outcome_OUTCOME_REJECTED && random.IntN(2) == 0 {
 				report.RetryAfter = durationpb.New(time.Second)
-				service.responses.schedule(service.now+latency, func() { *resumeTime = service.now + time.Second })
+				service.responses.schedule(service.now+latency, func() {
+					if _, isOpen := service.open[start.Call]; isOpen {
+						*resumeTime = service.now + time.Second
+					}
+				})
 			}
 			return latency, report
 		}

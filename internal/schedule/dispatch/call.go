@@ -203,6 +203,12 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	if call == nil || !call.state.occupiesSlot() {
 		return
 	}
+	if call.isWaiting && report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
+		// Its report has overtaken that of the call whose slot it took, so its latency is unknown.
+		startTime := call.startTime
+		dispatcher.endWait(now, call)
+		call.startTime, call.admission.isKnown = startTime, false
+	}
 	if call.endpoint != nil && !call.isWaiting {
 		call.run.updateEndpoint(now, call, report)
 	}

@@ -88,8 +88,8 @@ type Dispatcher struct {
 	lastCallID      CallID
 	lastSuccessTime time.Duration
 	// decisionTime is the time of the latest Decide.
-	decisionTime, nextReviewTime time.Duration
-	statistics                   Statistics
+	decisionTime, nextHealthCheckTime time.Duration
+	statistics                        Statistics
 	// reconnectionDeadline is minReconnectTimeout after a worker last returned with calls. Workers that are
 	// reset together queue for the server, so until then an absent one may be next.
 	reconnectionDeadline time.Duration
@@ -135,7 +135,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	for _, run := range dispatcher.runs {
 		run.enforceBudgets()
 	}
-	dispatcher.reviewEndpoints(now)
+	dispatcher.checkEndpoints(now)
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
@@ -175,7 +175,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
 		startTime := run.getNextStartTime()
 		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
-		addDeadline(dispatcher.nextReviewTime, run.needsReview())
+		addDeadline(dispatcher.nextHealthCheckTime, run.needsHealthCheck())
 		addDeadline(run.speculation.nextScanTime, hasFreeSlot && run.speculation.needsScan())
 	}
 	return deadline, ok

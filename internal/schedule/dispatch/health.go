@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	reviewInterval = 100 * time.Millisecond
+	healthCheckInterval = 100 * time.Millisecond
 
 	// An endpoint is failing after this many failures without a response in between.
 	endpointFailureThreshold = 3
@@ -45,6 +45,8 @@ type health struct {
 	meanLatency    runningMean
 	longestLatency time.Duration
 	nextProbeTime  time.Duration
+	// lastAnsweredID is that of the newest call that succeeded.
+	lastAnsweredID CallID
 }
 
 // observeOutcome reports whether the endpoint's condition may have changed.
@@ -60,6 +62,7 @@ func (health *health) observeOutcome(now time.Duration, call *call, report *pb.C
 		return health.consecutiveFailureCount == endpointFailureThreshold
 	case pb.Outcome_OUTCOME_SUCCEEDED:
 		if call.admission.isKnown {
+			health.lastAnsweredID = max(health.lastAnsweredID, call.id)
 			health.addLatency(now - call.startTime)
 		}
 	}
@@ -98,23 +101,23 @@ func (slow route) hasBetterRoute(now time.Duration) bool {
 	})
 }
 
-// reviewEndpoints updates the conditions of all endpoints, and repeats stalled calls.
-func (dispatcher *Dispatcher) reviewEndpoints(now time.Duration) {
-	if now < dispatcher.nextReviewTime {
+// checkEndpoints updates the conditions of all endpoints, and repeats stalled calls.
+func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
+	if now < dispatcher.nextHealthCheckTime {
 		return
 	}
-	dispatcher.nextReviewTime = now + reviewInterval
+	dispatcher.nextHealthCheckTime = now + healthCheckInterval
 	for _, run := range dispatcher.runs {
 		if run.isRunning() {
 			typicalLatency := run.getTypicalLatency()
-			run.reviewRoutes(now, typicalLatency)
+			run.checkRoutes(now, typicalLatency)
 			run.repeatStalledCalls(now, typicalLatency)
 		}
 	}
 }
 
-// needsReview reports whether nextReviewTime is a deadline.
-func (run *Run) needsReview() bool {
+// needsHealthCheck reports whether nextHealthCheckTime is a deadline.
+func (run *Run) needsHealthCheck() bool {
 	return run.isRunning() && (len(run.routes) > 1 && run.ready.count > 0 ||
 		run.callCounts.running > 0 && max(len(run.routes), len(run.dispatcher.workers)) > 1)
 }
@@ -134,7 +137,7 @@ func (run *Run) getTypicalLatency() time.Duration {
 	return latencies[(len(latencies)-1)/2]
 }
 
-func (run *Run) reviewRoutes(now, typicalLatency time.Duration) {
+func (run *Run) checkRoutes(now, typicalLatency time.Duration) {
 	run.hasHealthyRoute, run.dueProbes = false, run.dueProbes[:0]
 	run.hasSaturatedRoute = slices.ContainsFunc(run.routes, route.isSaturated)
 	if len(run.routes) < 2 {

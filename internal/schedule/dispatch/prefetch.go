@@ -50,9 +50,13 @@ func (dispatcher *Dispatcher) startWaitingCall(now time.Duration, ended *call) {
 	}
 	index := max(0, slices.Index(worker.waiting, ended))
 	if started := worker.waiting[index]; started != ended {
-		dispatcher.admitCall(now, started)
-		started.startTime, started.isWaiting = now, false
-		started.endpoint.runningCount++
+		dispatcher.endWait(now, started)
 	}
 	worker.waiting = slices.Delete(worker.waiting, index, index+1)
+}
+
+func (dispatcher *Dispatcher) endWait(now time.Duration, started *call) {
+	dispatcher.admitCall(now, started)
+	started.startTime, started.isWaiting = now, false
+	started.endpoint.runningCount++
 }

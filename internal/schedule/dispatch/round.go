@@ -19,6 +19,11 @@ type round struct {
 	wasFull bool
 }
 
+func (round *round) addTime(elapsed float64, callCount int) {
+	round.activeTime += elapsed
+	round.slotTime += elapsed * float64(callCount)
+}
+
 func (round *round) addModelCall(latency float64) {
 	round.modelCallCount++
 	round.minLatency, round.maxLatency = min(cmp.Or(round.minLatency, latency), latency), max(round.maxLatency, latency)

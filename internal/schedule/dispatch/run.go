@@ -34,7 +34,7 @@ type Run struct {
 	// routes lists the run's endpoints. routeVersion increases whenever it changes.
 	routes                    []route
 	routeVersion, routeCursor int
-	// These are the result of the latest reviewRoutes.
+	// These are the result of the latest checkRoutes.
 	hasHealthyRoute, hasSaturatedRoute bool
 	dueProbes                          []route
 	// inheritedLimits is from the ledger of an earlier dispatcher.

@@ -48,14 +48,14 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	for _, route := range run.routes {
 		longestLatency = max(longestLatency, route.longestLatency)
 	}
-	threshold, hasSuspect := max(minStallDuration, longestLatency+longestLatency/8), false
+	threshold, hasSilentPath := max(minStallDuration, longestLatency+longestLatency/8), false
 	for _, route := range run.routes {
-		hasSuspect = hasSuspect || route.silence.exceeds(now, route.runningCount, threshold)
+		hasSilentPath = hasSilentPath || route.silence.exceeds(now, route.runningCount, threshold)
 	}
 	for _, worker := range run.dispatcher.workers {
-		hasSuspect = hasSuspect || worker.silence.exceeds(now, worker.busySlotCount, threshold)
+		hasSilentPath = hasSilentPath || worker.silence.exceeds(now, worker.busySlotCount, threshold)
 	}
-	if !hasSuspect || typicalLatency == 0 {
+	if !hasSilentPath || typicalLatency == 0 {
 		return
 	}
 	// An age below the threshold also counts the holders of slow calls that began a little later.
@@ -63,13 +63,15 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	calls, endpointCount, workerCount := run.listOverdueCalls(now, silentLatencies*typicalLatency, unusualAge)
 	for _, call := range calls {
 		endpoint, worker := call.endpoint, call.worker
+		mayBeQueued := endpoint.lastAnsweredID < call.id || endpoint.window.hasQueue()
 		if endpoint.silence.exceeds(now, endpoint.runningCount, threshold) && len(run.routes) > 1 &&
 			(endpoint.silence.isStalled || 2*endpointCount <= len(run.routes)) && run.hasHealthyRoute {
 			endpoint.silence.isStalled = true
 			endpoint.silence.abandonedCount++
 			run.repeatCall(call)
 		} else if worker.silence.exceeds(now, worker.busySlotCount, threshold) &&
-			2*workerCount <= len(run.dispatcher.workers) {
+			(worker.silence.isStalled || 2*workerCount <= len(run.dispatcher.workers) && !mayBeQueued) {
+			worker.silence.isStalled = true
 			run.dispatcher.suspendWorker(now, worker, getSuspensionAfter(threshold))
 			run.repeatCall(call)
 		}

@@ -9,6 +9,8 @@ import (
 const (
 	// An unthrottled endpoint may reject minRejectionTolerance of its calls, and rejectionBurst at once.
 	minRejectionTolerance, rejectionBurst = 0.025, 8
+	// Slow start exceeds this tolerance at twice a true limit.
+	maxRejectionTolerance = 0.5
 
 	// Slow start doubles the rate, from at least minInitialRate, in periods of at least this many calls and seconds.
 	minInitialRate, slowStartCallCount, minSlowStartSeconds = 16, 8, 0.125
@@ -22,7 +24,7 @@ const (
 	// This many rejections at the same, highest concurrency indicate a concurrency limit.
 	minEqualLevelCount = 2
 	// Rejections seem independent of load once the rate accepted in spanCycleCount cycles has fallen to this share.
-	spanCycleCount, minAcceptedShare = 8, 0.4
+	spanCycleCount, minAcceptedShare = 8, 0.65
 
 	maxOutageBackoff = time.Second
 )
@@ -174,7 +176,9 @@ func (throttle *throttle) observeRejection(now time.Duration, call *call, retryA
 
 // beginCycle responds to the rejection of a call that met level others in flight.
 func (throttle *throttle) beginCycle(now time.Duration, level, goodput float64) {
-	ended := throttle.current
+	ended, hasPause := throttle.current, throttle.pauseSeconds > 0
+	seconds := max((now - ended.startTime).Seconds(), 1e-9)
+	share, isIndependent := throttle.trend.addCycle(ended.callCount, seconds, hasPause)
 	if throttle.previous.rejectionCount < throttle.previous.callCount {
 		throttle.outageCount = 0
 	}
@@ -185,16 +189,14 @@ func (throttle *throttle) beginCycle(now time.Duration, level, goodput float64) 
 	case throttle.mode == throttleOff:
 		throttle.throttleLimits = throttleLimits{mode: throttleSlowStart, baseRate: max(minInitialRate, goodput/2)}
 		throttle.previousLimits, throttle.trend = throttle.throttleLimits, rejectionTrend{}
+	case isIndependent && share < maxRejectionTolerance:
+		throttle.mode, throttle.toleranceCredit = throttleSlowStart, rejectionBurst
+		throttle.tolerance = min(3*share, maxRejectionTolerance)
 	case throttle.mode == throttleConcurrency:
 		throttle.checkConcurrencyLimit(level)
 	default:
-		seconds := max((now - ended.startTime).Seconds(), 1e-9)
-		throttle.cutRate((ended.callCount-1)/seconds, throttle.pauseSeconds > 0)
+		throttle.cutRate((ended.callCount-1)/seconds, hasPause)
 		throttle.detectConcurrencyLimit(level, ended.maxConcurrency)
-		if share, ok := throttle.trend.addCycle(ended.callCount, seconds); ok {
-			throttle.mode, throttle.toleranceCredit = throttleSlowStart, rejectionBurst
-			throttle.tolerance = min(3*share, (1+share)/2)
-		}
 	}
 	throttle.progress, throttle.level = 0, level
 }
@@ -252,10 +254,12 @@ type rejectionTrend struct {
 	callCount, rejectionCount, seconds float64
 	// maxRate is the highest accepted rate of a span.
 	maxRate float64
+	// excessCount counts the spans with more rejections than a true limit causes, less those with fewer.
+	excessCount, guessCount int
 }
 
 // addCycle returns the share of calls that is rejected, if that is independent of the rate.
-func (trend *rejectionTrend) addCycle(callCount, seconds float64) (share float64, isIndependent bool) {
+func (trend *rejectionTrend) addCycle(callCount, seconds float64, hasPause bool) (share float64, isIndependent bool) {
 	trend.callCount += callCount
 	trend.seconds += seconds
 	if trend.cycleCount++; trend.cycleCount < spanCycleCount {
@@ -263,9 +267,20 @@ func (trend *rejectionTrend) addCycle(callCount, seconds float64) (share float64
 	}
 	share = min(1, trend.rejectionCount/trend.callCount)
 	rate := (1 - share) * trend.callCount / trend.seconds
-	isIndependent = rate < minAcceptedShare*trend.maxRate
-	if *trend = (rejectionTrend{maxRate: max(trend.maxRate, rate)}); isIndependent {
-		trend.maxRate = 0
+	minRate := minAcceptedShare * trend.maxRate
+	switch {
+	case hasPause: // a wrong guess would cost many pauses
+		minRate /= 2
+	case share > 1.25*minRejectionTolerance:
+		trend.excessCount++
+	default:
+		trend.excessCount = max(0, trend.excessCount-1)
+	}
+	*trend = rejectionTrend{
+		maxRate: max(trend.maxRate, rate), excessCount: trend.excessCount, guessCount: trend.guessCount,
+	}
+	if isIndependent = rate < minRate || trend.excessCount >= 3<<min(trend.guessCount, 6); isIndependent {
+		*trend = rejectionTrend{guessCount: trend.guessCount + 1}
 	}
 	return share, isIndependent
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -20,18 +21,25 @@ const (
 	// An experiment ends early once its result is this many standard errors from its threshold.
 	decisiveLowScore, decisiveHighScore = 1.5, 2
 
-	// Half the window is sufficient if it keeps this share of the goodput.
+	// A smaller window is sufficient if it keeps this share of the goodput.
 	sufficientGoodputShare = 0.9
 	// The first halving only has to tell a saturated endpoint, with a share of 1, from one with a share of 0.5.
 	saturatedGoodputShare = 0.7
-	// The window is held at windowMargin times the smallest sufficient one.
-	windowMargin = 1.5
 	// A larger window is useful if goodput grows by this power of its growth.
 	usefulElasticity = 0.12
 	// Increases are this far apart, plus two rounds.
 	increaseInterval = 10 * time.Second
 	// Decreases that lose goodput may cost this share of the time, or more while a queue may be causing timeouts.
 	decreaseCostShare, urgentDecreaseCostShare = 0.003, 0.03
+)
+
+// windowSteps holds the factors by which experiments change the window. It is held at margin times the smallest
+// sufficient one. With a prefix cache, every queued call enlarges the working set, so the steps are finer.
+type windowSteps struct{ decrease, increase, margin float64 }
+
+var (
+	coarseSteps = windowSteps{decrease: 0.5, increase: 2, margin: 1.5}
+	fineSteps   = windowSteps{decrease: 0.75, increase: 1.3, margin: 1.1}
 )
 
 type windowPhase uint8
@@ -55,18 +63,26 @@ type window struct {
 	phase windowPhase
 	// timeout is model.timeout of the latest call, in seconds.
 	timeout float64
+	// hasCache is set once a run has measured a prefix cache.
+	hasCache bool
 
 	// current begins after settlingCount further responses. It is exact at updateTime.
 	current, reference round
 	settlingCount      float64
 	updateTime         time.Duration
+	// delayed covers the time since the last response that had no queue.
+	delayed round
 
 	delivery deliveryCounts
 	// baseLatency is about the lowest latency. It was first seen at firstBaseConcurrency, and up to maxBaseConcurrency.
 	baseLatency, firstBaseConcurrency, maxBaseConcurrency float64
+	// firstLatency is that of the first model call, which was no cache hit.
+	firstLatency float64
 
-	// fallbackLimit applies if the experiment fails. A decrease ends at floorLimit.
-	fallbackLimit, floorLimit float64
+	// fallbackLimit applies if the experiment fails. A decrease ends at minLimit.
+	fallbackLimit, minLimit float64
+	// isJump is set if the decrease skips steps.
+	isJump bool
 	// heldLatency is the latency at which the limit was chosen, or 0 before the first sufficient decrease.
 	heldLatency                        float64
 	nextIncreaseTime, nextDecreaseTime time.Duration
@@ -83,6 +99,20 @@ func convertSeconds(seconds float64) time.Duration {
 	return time.Duration(min(seconds*float64(time.Second), 1<<60))
 }
 
+func (window *window) observeCache() {
+	if !window.hasCache && window.phase == phaseHolding {
+		window.nextDecreaseTime = 0
+	}
+	window.hasCache = true
+}
+
+func (window *window) getSteps() windowSteps {
+	if window.hasCache {
+		return fineSteps
+	}
+	return coarseSteps
+}
+
 func (window *window) getHorizon() float64 { return horizonShare * window.timeout }
 
 func (window *window) getNegligibleLatency() float64 {
@@ -93,8 +123,8 @@ func (window *window) getNegligibleLatency() float64 {
 func (window *window) advanceTime(now time.Duration, callCount int) {
 	if now > window.updateTime && callCount > 0 {
 		elapsed := float64(now-window.updateTime) * 1e-9
-		window.current.activeTime += elapsed
-		window.current.slotTime += elapsed * float64(callCount)
+		window.current.addTime(elapsed, callCount)
+		window.delayed.addTime(elapsed, callCount)
 		window.current.wasFull = window.current.wasFull || float64(callCount) >= window.limit
 	}
 	window.updateTime = now
@@ -120,6 +150,7 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 	} else {
 		window.updateBaseLatency(latency, float64(call.admission.concurrency), float64(callCount))
 		window.current.addModelCall(latency)
+		window.detectQueue(now, latency)
 	}
 	if window.settlingCount > 0 {
 		if float64(callCount-1) < window.limit {
@@ -162,20 +193,51 @@ const baseLatencyTolerance = 1.3
 
 func (window *window) updateBaseLatency(latency, startConcurrency, endConcurrency float64) {
 	concurrency := min(startConcurrency, endConcurrency)
+	window.firstLatency = cmp.Or(window.firstLatency, latency)
 	if window.baseLatency == 0 || latency*baseLatencyTolerance < window.baseLatency {
-		window.baseLatency, window.maxBaseConcurrency = latency, concurrency
-		window.firstBaseConcurrency = max(startConcurrency, endConcurrency)
-	} else if latency <= baseLatencyTolerance*window.baseLatency {
+		window.baseLatency, window.firstBaseConcurrency = latency, max(startConcurrency, endConcurrency)
+	}
+	// Faster calls, such as cache hits, leave the earlier evidence valid.
+	if latency <= baseLatencyTolerance*window.baseLatency {
 		window.maxBaseConcurrency = max(window.maxBaseConcurrency, concurrency)
 	}
 }
 
 // hasQueue reports whether even the fastest call of the last round was slow, and concurrency can explain that.
 // A standing queue delays every call, whereas a heavy tail or a lower hit rate leaves the minimum alone.
-func (window *window) hasQueue() bool {
-	last := &window.reference
-	return last.minLatency > 2*window.baseLatency && last.hasTypicalMinimum() &&
+func (window *window) hasQueue() bool { return window.showsQueue(&window.reference) }
+
+func (window *window) showsQueue(last *round) bool {
+	return last.minLatency > 2*max(window.baseLatency, window.firstLatency) && last.hasTypicalMinimum() &&
 		last.getConcurrency() > 1.5*window.maxBaseConcurrency
+}
+
+// detectQueue ends growth without waiting for the end of a round, which lasts as long as the queue.
+func (window *window) detectQueue(now time.Duration, latency float64) {
+	delayed := &window.delayed
+	if window.phase != phaseGrowing || latency <= 2*window.baseLatency {
+		*delayed = round{}
+		return
+	}
+	delayed.addModelCall(latency)
+	if delayed.modelCallCount < minRoundSize+delayed.getConcurrency()/8 {
+		return
+	}
+	if now >= window.nextDecreaseTime && delayed.getLatency() > window.getNegligibleLatency() &&
+		window.showsQueue(delayed) {
+		window.reference = *delayed
+		window.endGrowth()
+	}
+	*delayed = round{}
+}
+
+func (window *window) endGrowth() {
+	window.startDecreasing(1)
+	// The highest concurrency without a queue saturates the endpoint, unless latency grows with useful batching.
+	if limit := max(2*window.maxBaseConcurrency, window.limit/4); limit < window.limit && window.hasQueue() {
+		window.setLimit(phaseDecreasing, limit)
+		window.isJump = true
+	}
 }
 
 // lacksQueue is the opposite evidence. Often there is neither.
@@ -187,7 +249,7 @@ func (window *window) lacksQueue() bool {
 
 // getSafeGrowth returns a factor up to 2 that would cause few timeouts even if latency grew by as much.
 func (window *window) getSafeGrowth() float64 {
-	growth := min(2, 0.75*window.timeout/window.reference.maxLatency)
+	growth := min(coarseSteps.increase, 0.75*window.timeout/window.reference.maxLatency)
 	if window.lacksQueue() {
 		return max(growth, 1.5)
 	}
@@ -197,7 +259,7 @@ func (window *window) getSafeGrowth() float64 {
 // setLimit discards the responses of one window, which mix both limits.
 func (window *window) setLimit(phase windowPhase, limit float64) {
 	window.phase, window.limit, window.current, window.settlingCount = phase, limit, round{}, limit
-	if phase == phaseGrowing {
+	if window.isJump = false; phase == phaseGrowing {
 		window.settlingCount, window.heldLatency = 0, 0
 	}
 }
@@ -233,18 +295,19 @@ func (window *window) continueGrowing(now time.Duration) {
 	hasGrown, last := window.finishRound(), &window.reference
 	isNegligible := last.getLatency() < window.getNegligibleLatency()
 	isNearTimeout := last.maxLatency > 0.9*window.timeout || last.wasFull && last.getLatency() > window.getHorizon()/2
-	isSuspect := !isNegligible && (window.hasQueue() || isNearTimeout && !hasGrown && !window.lacksQueue())
+	isCongested := !isNegligible && (window.hasQueue() || isNearTimeout && !hasGrown && !window.lacksQueue())
 	switch {
-	case isSuspect && now >= window.nextDecreaseTime:
-		window.startDecreasing(1)
-	case !isSuspect && last.wasFull && last.isStationary():
+	case isCongested && now >= window.nextDecreaseTime:
+		window.endGrowth()
+	case !isCongested && last.wasFull && last.isStationary():
 		window.limit = max(window.limit, min(window.limit, 2*last.getConcurrency())*window.getSafeGrowth())
 	}
 }
 
-func (window *window) startDecreasing(floorLimit float64) {
-	window.fallbackLimit, window.floorLimit = window.limit, floorLimit
-	window.setLimit(phaseDecreasing, max(floorLimit, min(window.limit, window.reference.getConcurrency())/2))
+func (window *window) startDecreasing(minLimit float64) {
+	window.fallbackLimit, window.minLimit = window.limit, minLimit
+	limit := min(window.limit, window.reference.getConcurrency()) * window.getSteps().decrease
+	window.setLimit(phaseDecreasing, max(minLimit, limit))
 }
 
 // testGoodput compares the current round with ratio times the reference.
@@ -257,17 +320,23 @@ func (window *window) testGoodput(ratio float64) (isDecided, isHigher bool) {
 
 func (window *window) continueDecreasing(now time.Duration) {
 	current, reference, share := window.current, &window.reference, sufficientGoodputShare
-	if window.heldLatency == 0 {
+	if window.heldLatency == 0 && !window.isJump && !window.hasCache {
 		share = saturatedGoodputShare
 	}
 	isDecided, isSufficient := window.testGoodput(share)
 	// The long calls that a decrease leaves in flight, and the repeats of those
 	// that timed out, lower the count of responses. The minimum latency is not biased.
 	if reference.hasTypicalMinimum() && current.hasTypicalMinimum() &&
-		current.minLatency*sufficientGoodputShare < reference.minLatency/2 {
+		current.minLatency/current.getConcurrency()*sufficientGoodputShare <
+			reference.minLatency/reference.getConcurrency() {
 		isDecided, isSufficient = true, true
 	}
 	if !isDecided {
+		return
+	}
+	if !isSufficient && window.isJump {
+		window.limit = window.fallbackLimit
+		window.startDecreasing(1)
 		return
 	}
 	if !isSufficient {
@@ -277,23 +346,23 @@ func (window *window) continueDecreasing(now time.Duration) {
 	// All sufficient windows measure the same capacity.
 	current.addCounts(reference)
 	window.reference = current
-	window.fallbackLimit = min(window.fallbackLimit, windowMargin*window.limit)
-	window.heldLatency = windowMargin * current.getLatency()
+	window.fallbackLimit = min(window.fallbackLimit, window.getSteps().margin*window.limit)
+	window.heldLatency = window.getSteps().margin * current.getLatency()
 	switch {
-	case window.limit <= window.floorLimit:
+	case window.limit <= window.minLimit:
 		window.endDecrease(now, max(window.limit, 2))
 	case current.getLatency() < window.getNegligibleLatency(),
 		current.minLatency < 2*window.baseLatency && current.hasTypicalMinimum() && window.limit > window.firstBaseConcurrency:
 		window.endDecrease(now, window.fallbackLimit)
 	default:
-		window.setLimit(phaseDecreasing, max(window.floorLimit, window.limit/2))
+		window.setLimit(phaseDecreasing, max(window.minLimit, window.limit*window.getSteps().decrease))
 	}
 }
 
 // endDecrease delays the next decrease, which would probably lose about one latency.
 func (window *window) endDecrease(now time.Duration, limit float64) {
 	window.setLimit(phaseHolding, limit)
-	if window.floorLimit <= 1 {
+	if window.minLimit <= 1 {
 		window.nextDecreaseTime = now + convertSeconds(window.heldLatency/decreaseCostShare)
 	}
 }
@@ -307,7 +376,7 @@ func (window *window) abandonDecrease(now time.Duration) {
 		costShare = urgentDecreaseCostShare
 	}
 	window.nextDecreaseTime = now + convertSeconds(lostSeconds/costShare)
-	if window.heldLatency == 0 && !reference.wasFull {
+	if window.heldLatency == 0 && !reference.wasFull && current.minLatency*baseLatencyTolerance > reference.minLatency {
 		// The latency has another cause than load.
 		window.baseLatency, window.maxBaseConcurrency = reference.minLatency, reference.getConcurrency()
 		window.setLimit(phaseGrowing, window.fallbackLimit)
@@ -328,14 +397,14 @@ func (window *window) continueHolding(now time.Duration) {
 	case isDecreaseDue && !hasGrown && latency > 2*negligibleLatency && window.limit > 2:
 		window.startDecreasing(1)
 	case last.wasFull && (hasGrown || now >= window.nextIncreaseTime):
-		window.floorLimit = window.limit
+		window.minLimit = window.limit
 		window.tryIncrease(now)
 	}
 }
 
 func (window *window) tryIncrease(now time.Duration) {
 	window.nextIncreaseTime = now + increaseInterval + convertSeconds(2*window.reference.activeTime)
-	latency, growth := window.reference.getLatency(), window.getSafeGrowth()
+	latency, growth := window.reference.getLatency(), min(window.getSafeGrowth(), window.getSteps().increase)
 	if latency < window.timeout/2 && !(window.hasQueue() && window.reference.maxLatency >= window.timeout) {
 		growth = max(growth, 1.25)
 	}
@@ -359,10 +428,10 @@ func (window *window) continueIncreasing(now time.Duration) {
 	case isUseful || current.getLatency() < window.getNegligibleLatency():
 		window.finishRound()
 		window.tryIncrease(now)
-	case window.fallbackLimit > window.floorLimit:
+	case window.fallbackLimit > window.minLimit:
 		// Noise makes some increases look useful, so they are confirmed in the other direction.
 		window.limit = window.fallbackLimit
-		window.startDecreasing(window.floorLimit)
+		window.startDecreasing(window.minLimit)
 	default:
 		window.setLimit(phaseHolding, window.fallbackLimit)
 	}
