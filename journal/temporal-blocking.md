@@ -97,5 +97,22 @@ Speedup over lowest step first on 64 steps of `town`, with 1,000 slots and 5,000
 | A hit takes 0.9 | 1.05 | 80% idle steps | 1.48 |
 | `plaza` | 2.06 | `plaza`, 2,500 cached | 1.57 |
 
+The whole `festival` with seeds 42, 1 and 2 takes 8.47, 8.51 and 8.53 s a step with 5,000 cached agents, and 12.08, 12.12 and
+12.20 with 2,500.
+
+When the backend is the limit, each call that queues there enlarges the working set. With the admission window of be8ecb1:
+
+| Town and backend | Mean calls in flight | Speedup |
+| --- | --- | --- |
+| `town`; one endpoint runs 256 calls | 530 | 2.32 |
+| `town`; 20 endpoints run 16 each | 800 | 2.12 |
+| `town`; 20 endpoints run 50 each | 2,940 | 1.40 |
+| 32 agents, 8 cached, 2 calls run, a hit takes 0.4; 8 steps | 13 | 1.10 |
+| The same with 24 steps | 8 | 1.55 |
+| The same with 24 steps and 4 slots | 4 | 1.99 |
+
+At time scale 0, four simultaneous pairs of real clusters on a loaded machine, with and without sampling and affinity,
+differed by at most 1% in either direction, and no block began.
+
 On real processes, a festival of 2,000 agents, 64 steps, 100 slots and time scale 0.1 took 69.8 s instead of 132.1 s, with 85%
 hits and all records equal to lockstep. That is one run each, on a machine so loaded that a call had about 10 ms of overhead.
