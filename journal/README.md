@@ -43,6 +43,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [many-runs](many-runs.md): making finished and deleted runs cost nothing.
 - [record-reads](record-reads.md): parallel scans, and summaries that shorten a failover.
 - [reads](reads.md): the latency of linearizable reads, and choosing a replica.
+- [server-memory](server-memory.md): bounding the bytes of reads, saves and uploads in flight.
 - [export](export.md): one record stream for JSON Lines and Parquet.
 - [verification](verification.md): the memory of `verify`, and charging a rerun to the budget.
 

@@ -6,8 +6,8 @@ with 6 threads, on a 32-core machine with a load average of 15 to 145, so only t
 
 ## The server
 
-llama.cpp's converter needs PyTorch, so `tools/llama/convert.py` converts this one architecture. The whole installation takes 14 s from a
-nearby mirror. conda-forge's build uses SSE3 only, which made the obvious settings the slow ones:
+llama.cpp's converter needs PyTorch, so `tools/llama/convert.py` converts this one architecture.
+conda-forge's build uses SSE3 only, which made the obvious settings the slow ones:
 
 | Weights | Flash attention | Prompt tokens/s | Generated tokens/s |
 | --- | --- | --- | --- |

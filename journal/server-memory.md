@@ -3,7 +3,7 @@
 ## Problem
 
 The limits counted requests, not bytes, and a record may have 2 MiB. Every figure is from real processes on one 32-core machine, with
-data in tmpfs, at load averages of 50 to 250 from other jobs. Each is one run. Memory is the peak resident size of the largest server;
+data in tmpfs, at load averages of 50 to 250. Each is one run. Memory is the peak resident size of the largest server;
 times are only indications.
 
 ## Reads
