@@ -52,5 +52,5 @@ Only the last was built. The others failed on paper, each with a counterexample.
   steps are what the check then finds.
 - A shard that is restored twice under one coordinator, first to a state with every step that the coordinator had seen and then to a
   later state of the abandoned branch, is caught only if its clocks are inconsistent.
-- A completed run is checked when a coordinator starts, and by `resume` and `rewind`. A rollback that the coordinator outlives goes
-  unnoticed until then. A canceled run is never checked.
+- A completed run is checked when a coordinator starts, by `resume` and `rewind`, and when a status request finds a step missing. A shard
+  that is replaced under a live coordinator by a complete one of another branch goes unnoticed until then. A canceled run is never checked.

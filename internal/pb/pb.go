@@ -41,6 +41,14 @@ func (run *Run) IsActive() bool {
 	return run.GetState() == RunState_RUN_STATE_RUNNING || run.GetState() == RunState_RUN_STATE_PAUSED
 }
 
+// LostCompletionReason is the reason of a run that is paused because it is no longer complete.
+const LostCompletionReason = "the run had completed, but a shard has lost steps; resume it to compute them again"
+
+// HasLostCompletion reports whether a completed run lacks steps. progress must have been read after run.
+func (run *Run) HasLostCompletion(progress *Progress) bool {
+	return run.GetState() == RunState_RUN_STATE_COMPLETED && progress.GetMinStep() < run.GetSpec().GetSteps()
+}
+
 // SumProgress combines the progress of a run's shards.
 func SumProgress(shards []*Progress) *Progress {
 	total := &Progress{MinStep: world.MaxStep, Usage: map[string]float64{}}

@@ -95,6 +95,7 @@ func killEverythingWithHeldCalls(h *harness) {
 // killLeaderWithWorker leaves no process that knows of the worker's calls.
 func killLeaderWithWorker(h *harness) {
 	h.maxDuplicateCount = h.slotCount
+	h.recordWorkerLoss(1, 0, true)
 	processes := []*cluster.Process{h.findLeader(), h.findBusiestWorker()}
 	cluster.Kill(processes...)
 	startProcesses(processes...)

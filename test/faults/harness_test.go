@@ -242,8 +242,22 @@ func (h *harness) requireProgress() {
 	})
 }
 
-// allowDuplicates lifts the limit for a fault that has no promise about duplicate calls.
-func (h *harness) allowDuplicates() { h.maxDuplicateCount = history.Unlimited }
+// allowDuplicates lifts the limit for a fault that has no promise about duplicate
+// calls. Every worker may count as crashed once, together with the coordinator.
+func (h *harness) allowDuplicates() {
+	h.maxDuplicateCount = history.Unlimited
+	h.recordWorkerLoss(h.workerCount, 0, true)
+}
+
+// recordWorkerLoss declares the loss of workerCount workers, each with at least heldCallCount calls at the model.
+func (h *harness) recordWorkerLoss(workerCount, heldCallCount int, includesCoordinator bool) {
+	slotCount := h.getSlotsPerWorker()
+	prefetchedCount := 1 + slotCount/16
+	h.recorder.RecordWorkerLoss(history.WorkerLoss{
+		UnsentCallCount:     workerCount * (slotCount + prefetchedCount - heldCallCount),
+		IncludesCoordinator: includesCoordinator, SlotCount: h.workerCount * slotCount,
+	})
+}
 
 func (h *harness) findLeader() *cluster.Process {
 	leader, _ := h.FindReplicas(0)

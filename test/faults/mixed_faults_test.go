@@ -103,12 +103,12 @@ func crashDuringRecovery(h *harness) {
 // is required only after each round. One server per round may lose its disk.
 func injectRandomFaults(h *harness) {
 	const roundCount, faultsPerRound = 3, 16
-	h.allowDuplicates()
 	random := rand.New(rand.NewPCG(*mixedSeed, xxhash.Sum64String(h.String())))
 	for range roundCount {
 		erasable := h.Servers[random.IntN(h.serverCount)]
 		h.recorder.RecordOutage(func() {
 			for range faultsPerRound {
+				h.allowDuplicates()
 				injectRandomFault(h, random, erasable)
 				time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
 			}

@@ -164,6 +164,7 @@ func (h *harness) findBusiestWorker() *cluster.Process {
 func killWorkers(h *harness, workers []*cluster.Process) {
 	h.fillSlots(workers)
 	h.maxDuplicateCount = len(workers) * h.slotCount
+	h.recordWorkerLoss(len(workers), h.slotCount, false)
 	cluster.Kill(workers...)
 	h.service.ClearFault()
 	h.requireProgress()
@@ -174,6 +175,7 @@ func killWorkers(h *harness, workers []*cluster.Process) {
 func pauseWorkers(h *harness, workers []*cluster.Process) {
 	h.fillSlots(workers)
 	h.maxDuplicateCount = len(workers) * h.slotCount
+	h.recordWorkerLoss(len(workers), h.slotCount, false)
 	pauseDuring(func() {
 		h.service.ClearFault()
 		sleepThroughTimeouts()

@@ -37,6 +37,8 @@ var rollbackCases = []targetedFault{
 		listPlazas(varyingModel, fiveOnFive)},
 	{fault{"restored_shards_of_completed_run", restoreCompletedRun, options{stepCount: 50}},
 		listPlazas(varyingModel, fiveOnFive)},
+	{fault{"rolled_back_shards_of_completed_run", rollBackCompletedRun, options{stepCount: 50}},
+		listPlazas(varyingModel, sixOnSix)},
 	{fault{"two_empty_disks", func(h *harness) { eraseTwoDisks(h, 3) }, options{}},
 		listPlazas(varyingModel, threeOnThree, fiveOnFive, sixOnSix)},
 	{fault{"two_empty_disks_beyond_skew", func(h *harness) { eraseTwoDisks(h, modelservice.TownRules.MaxSkew+3) },
@@ -154,6 +156,15 @@ func restoreCompletedRun(h *harness) {
 	keptStep := backUpStoppedCluster(h)
 	h.controlRun("wait")
 	rollBackDisks(h, keptStep, h.Servers, h.Servers[1:], (*cluster.Process).RestoreDisk)
+	repairCut(h, keptStep, rewindRun)
+}
+
+// rollBackCompletedRun does the same while the coordinator keeps running.
+func rollBackCompletedRun(h *harness) {
+	replicas := h.Servers[3:]
+	keptStep := takeSnapshots(h, replicas)
+	h.controlRun("wait")
+	rollBackDisks(h, keptStep, replicas, replicas, (*cluster.Process).RollBackDisk)
 	repairCut(h, keptStep, rewindRun)
 }
 

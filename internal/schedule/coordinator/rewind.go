@@ -67,11 +67,9 @@ func (core *Core) auditCompletedRun(uid world.RunUID, onDone func()) {
 		return
 	}
 	core.readLineages(nil, uid, func(shards []*pb.Progress) {
-		spec := entry.GetSpec()
-		isIntact := CheckLineages(spec, shards) == nil && pb.SumProgress(shards).GetMinStep() == spec.GetSteps()
+		isIntact := CheckLineages(entry.GetSpec(), shards) == nil && !entry.HasLostCompletion(pb.SumProgress(shards))
 		if !isIntact && core.catalog.Get(uid).GetState() == pb.RunState_RUN_STATE_COMPLETED {
-			const reason = "the run had completed, but a shard has lost steps; resume it to compute them again"
-			core.savePause(uid, reason, nil)
+			core.savePause(uid, pb.LostCompletionReason, nil)
 			core.activateRun(core.catalog.Get(uid))
 		}
 		onDone()

@@ -60,11 +60,17 @@ func getReference(run *pb.Run) api.RunReference {
 	return api.RunReference{ID: run.GetName(), UID: getUID(run).String()}
 }
 
-// getStatus reads the progress after run was read, so a completed run always has all its steps.
+// getStatus reads the progress after run was read, so a completed run lacks steps only after a rollback.
 func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunStatus, error) {
 	progress, err := handler.Cluster.GetProgress(ctx, run)
 	if err != nil {
 		return nil, err
+	}
+	if run.HasLostCompletion(progress) {
+		// No feed follows a completed run, so the coordinator may not know. A dry run makes it check the shards and
+		// save the pause. If it fails, the next status request repeats it.
+		_, _ = callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.Rewind,
+			&pb.RewindRequest{RunUid: run.GetUid(), DryRun: true}, softStateTimeout)
 	}
 	return buildStatus(run, progress, handler.getActivity(ctx, run.GetUid())), nil
 }
@@ -80,6 +86,9 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		SavedSteps: progress.GetSavedSteps(),
 		LastError:  activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
+	}
+	if run.HasLostCompletion(progress) {
+		result.State, result.Reason = api.StatePaused, pb.LostCompletionReason
 	}
 	for name := range spec.GetModel().GetBudget() {
 		if total := run.GetReruns().ComputeTotal(name); total > 0 {

@@ -52,6 +52,7 @@ func Check(history History, limits Limits) *Report {
 	checker.checkServedReads()
 	checker.checkRefusedReads()
 	checker.checkStatusOrder()
+	checker.checkCompletion()
 	checker.checkSkew()
 	checker.checkProgress(limits.MaxStall)
 	checker.checkHeaders()

@@ -98,6 +98,15 @@ func (checker *checker) checkStatusOrder() {
 	}
 }
 
+func (checker *checker) checkCompletion() {
+	for _, status := range checker.Statuses {
+		if status.State == "completed" && status.MinStep < status.StepCount {
+			checker.addViolation(ExactReads, "%s reported completion with min_step %d of %d at %v",
+				status.Server, status.MinStep, status.StepCount, status.End)
+		}
+	}
+}
+
 type observation struct {
 	time  Time
 	value int

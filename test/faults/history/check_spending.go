@@ -1,6 +1,9 @@
 package history
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // mustBeCounted is true for a billed call, unless a rollback may have erased all trace of it.
 func (history *History) mustBeCounted(call *Call) bool {
@@ -22,14 +25,38 @@ func (history *History) countCalls(limit Time) (billedCount, validCount int) {
 	return billedCount, validCount
 }
 
-// ValidateUsage compares the usage in an idle status with the calls that the model had received.
-// The usage may be higher after a cancellation or a rollback, or if isExact is false.
+// computeMaxOvercount applies the table in docs/budgets.md to each lost worker.
+func (history *History) computeMaxOvercount() (callCount int) {
+	const minReservation, slotsPerReservedCall, maxHorizon = 16, 4, 2 * time.Second
+	horizonCallCount, firstIndex := 0, 0
+	for index := range history.Calls {
+		for history.Calls[index].Start-history.Calls[firstIndex].Start > maxHorizon {
+			firstIndex++
+		}
+		horizonCallCount = max(horizonCallCount, index-firstIndex+1)
+	}
+	for _, loss := range history.WorkerLosses {
+		if callCount += loss.UnsentCallCount; loss.IncludesCoordinator {
+			callCount += max(minReservation, loss.SlotCount/slotsPerReservedCall, horizonCallCount)
+		}
+	}
+	return callCount
+}
+
+// ValidateUsage compares the usage in an idle status with the calls that the model had received. Unless isExact,
+// the lost workers' calls may be counted too. Nothing bounds the count after a rollback, or once calls
+// have been canceled on their way to the model, as happens to hedges and predictions.
 func (history *History) ValidateUsage(status Status, isExact bool) error {
-	isExact = isExact && status.State != "canceled" && history.Rollback == Rollback{}
+	isBounded := status.State != "canceled" && history.Rollback == Rollback{}
+	isExact = isExact && isBounded
 	billedCount, validCount := history.countCalls(status.Start)
 	calls, tokens := status.Usage.Calls, status.Usage.Tokens
 	if calls < float64(billedCount) || isExact && calls != float64(billedCount) {
 		return fmt.Errorf("usage.calls is %v, but the model had billed %d calls", calls, billedCount)
+	}
+	if limit := history.computeMaxOvercount(); isBounded && !history.Speculative && calls > float64(billedCount+limit) {
+		return fmt.Errorf("usage.calls is %v, but the model had billed %d calls and lost workers explain %d more",
+			calls, billedCount, limit)
 	}
 	if !isExact {
 		// The usage of an unsaved response is unknown if its worker was lost or aborted the call.

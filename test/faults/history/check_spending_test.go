@@ -35,7 +35,6 @@ func TestCheckRequiresExactUsageWithoutALostWorker(t *testing.T) {
 
 func TestCheckNeverAcceptsAnUndercount(t *testing.T) {
 	requireViolations(t, defaultLimits, mutations{
-		"overcount":     reportUsage("paused", 5, 0, Aborted),
 		"running run":   func(h *History) { h.Statuses[1].Usage.Calls = 6 },
 		"lost response": reportUsage("paused", 1, 0, Answered),
 	})
@@ -45,6 +44,26 @@ func TestCheckNeverAcceptsAnUndercount(t *testing.T) {
 		"saved step lacks tokens":  reportUsage("paused", 0, -1),
 		"tokens without a call":    reportUsage("paused", 0, 1),
 	}, Accounting)
+}
+
+func TestCheckBoundsTheOvercountOfLostWorkers(t *testing.T) {
+	reportOvercount := func(callCount float64, losses ...WorkerLoss) func(*History) {
+		return func(h *History) {
+			reportUsage("paused", callCount, 0)(h)
+			h.WorkerLosses = losses
+		}
+	}
+	alone := WorkerLoss{UnsentCallCount: 2}
+	withCoordinator := WorkerLoss{UnsentCallCount: 2, IncludesCoordinator: true, SlotCount: 100}
+	buildMutations := func(excessCount float64) mutations {
+		return mutations{
+			"no lost worker":       reportOvercount(excessCount),
+			"two workers":          reportOvercount(4+excessCount, alone, alone),
+			"with the coordinator": reportOvercount(27+excessCount, withCoordinator),
+		}
+	}
+	requireViolations(t, defaultLimits, buildMutations(0))
+	requireViolations(t, defaultLimits, buildMutations(1), Accounting)
 }
 
 func TestCheckEnforcesEachBudgetUntilTheNext(t *testing.T) {

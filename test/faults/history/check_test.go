@@ -148,6 +148,7 @@ func TestCheckFindsLostSteps(t *testing.T) {
 func TestCheckFindsWrongReads(t *testing.T) {
 	requireViolations(t, defaultLimits, mutations{
 		"wrong record":       func(h *History) { h.Reads[0].BodyHash++ },
+		"early completion":   func(h *History) { h.Statuses[2].State, h.Statuses[2].StepCount = "completed", 4 },
 		"wrong snapshot":     func(h *History) { h.Reads[1].BodyHash++ },
 		"early snapshot":     func(h *History) { h.Reads[1].End = 22 },
 		"409 after record":   func(h *History) { h.Reads[2].Start = 23 },

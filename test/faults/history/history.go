@@ -72,6 +72,7 @@ type Status struct {
 	State      string `json:"state"`
 	Reason     string `json:"reason"`
 	LastError  string `json:"last_error"`
+	StepCount  int    `json:"steps"`
 	MinStep    int    `json:"min_step"`
 	MaxStep    int    `json:"max_step"`
 	SavedSteps int    `json:"saved_steps"`
@@ -95,6 +96,15 @@ type Budget struct {
 type Rollback struct {
 	Time     Time
 	KeptStep int
+}
+
+// WorkerLoss declares that workers crashed, or may have counted as crashed.
+type WorkerLoss struct {
+	// UnsentCallCount bounds the calls that they had been assigned, and that the model had not received.
+	UnsentCallCount int
+	// IncludesCoordinator is true if the coordinator may have been lost with them. SlotCount is then the cluster's.
+	IncludesCoordinator bool
+	SlotCount           int
 }
 
 // Interval is a period of the recording.
@@ -128,6 +138,7 @@ type History struct {
 	IdleStatuses []Status
 	Budgets      []Budget // ordered by Start
 	Rollback     Rollback
+	WorkerLosses []WorkerLoss
 
 	// Export is the saved history. Events at later steps are not compared with it.
 	Export *Export

@@ -100,6 +100,13 @@ func (recorder *Recorder) RecordRollback(keptStep int) {
 	recorder.history.Rollback, recorder.frontier.Status = Rollback{recorder.GetTime(), keptStep}, Status{}
 }
 
+// RecordWorkerLoss raises the number of calls by which the run's count may be too high.
+func (recorder *Recorder) RecordWorkerLoss(loss WorkerLoss) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.history.WorkerLosses = append(recorder.history.WorkerLosses, loss)
+}
+
 // RecordOutage runs action and exempts its duration from the promise of progress.
 func (recorder *Recorder) RecordOutage(action func()) {
 	start := recorder.GetTime()

@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -95,6 +96,8 @@ func observeRun() error {
 	defer os.RemoveAll(directory)
 
 	recorder := history.NewRecorder()
+	// The faults are unknown, so only --max-duplicates=0 limits the overcount.
+	recorder.RecordWorkerLoss(history.WorkerLoss{UnsentCallCount: math.MaxInt32})
 	fmt.Printf("recording began at Unix time %.3f\n", float64(time.Now().UnixMilli())/1000)
 	go func() { log.Fatal(http.Serve(listener, modelservice.New(recorder, model).NewHandler("a worker"))) }()
 	run, err := observer.Start(context.Background(), recorder, observer.Config{
