@@ -55,6 +55,10 @@ The first simulation had its own coordinator, which polled the stores, and its o
 - **Leases.** The check for repeated calls must not ask the core which workers it gave up, or a core that gives up early would pass. The
   driver derives that from when streams open and close. Wrong guess: that a rollback ends no lease. In 1 of 12,000 seeds, the restored
   roster lacked a worker that had joined later and was slow to reconnect. Nothing can know to wait for it, so its earlier calls may be repeated.
+- **Whose lease.** At first a lost lease of either worker since the earlier call excused a repetition. So a worker that had merely
+  reconnected, or joined after a rollback, could repeat another's live call. Now a call is excused only by a loss since its own assignment.
+- **An operator hides losses.** It submits a missing run again, so a run that the coordinator deleted by itself went unnoticed. Deletions
+  and rewinds now need a cause.
 - **One limit is avoided, not checked.** Once a shard is reopened after a rollback, older snapshots are discarded; see history-integrity.md.
 
 Most findings came from reading the code while designing the checks, and were then reproduced.

@@ -33,6 +33,11 @@ func (t *task) getKey() callKey {
 	return callKey{runStep{t.Run, t.AgentStep}, t.requestDigest, t.State.Public.Step, t.Private.Step}
 }
 
+// hasLostLease reports whether the task's worker has counted as crashed since the task was assigned.
+func (t *task) hasLostLease() bool {
+	return t.worker.leaseLossTime >= t.assignTime
+}
+
 func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 	s.logger.Debug("call", "worker", t.worker.id, "uid", t.Run, "agent", t.Agent, "step", t.Step, "outcome", outcome)
 	if s.counts["model call"]++; t.Predicted {
@@ -48,7 +53,7 @@ func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 		return // The catalog is not the one under which the task was assigned.
 	}
 	entry := s.history[0].catalog[t.Run]
-	if entry.GetState() != pb.RunState_RUN_STATE_RUNNING && t.worker.leaseLossTime < t.assignTime {
+	if entry.GetState() != pb.RunState_RUN_STATE_RUNNING && !t.hasLostLease() {
 		fail("late call: worker %d started step %d of agent %d in state %v",
 			t.worker.id, t.Step, t.Agent, entry.GetState())
 	}
@@ -89,8 +94,8 @@ func (s *Simulation) checkRepetition(t *task) {
 			continue
 		}
 		s.counts["repeated call"]++
-		reasonTime := max(t.worker.leaseLossTime, earlier.worker.leaseLossTime, s.lossTimes[t.getKey().runStep])
-		if reasonTime < min(t.assignTime, earlier.assignTime) {
+		wasRecordLost := s.lossTimes[t.getKey().runStep] >= min(t.assignTime, earlier.assignTime)
+		if !wasRecordLost && !t.hasLostLease() && !earlier.hasLostLease() {
 			fail("repeated call: worker %d called step %d of agent %d, which worker %d was given at %v",
 				t.worker.id, t.Step, t.Agent, earlier.worker.id, earlier.assignTime)
 		}

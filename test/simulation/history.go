@@ -144,13 +144,16 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	case *pb.Command_RewindRun:
 		rewind, uid := kind.RewindRun, world.RunUID(kind.RewindRun.RunUid)
 		if run := h.runs[uid]; run != nil && run.generation == rewind.PreviousGeneration {
-			s.counts["rewound shard"]++
+			if s.counts["rewound shard"]++; s.getPartialRollbackTime() == 0 {
+				fail("false rewind: no shard was rolled back alone, but shard %d discards steps of run %d", shard, uid)
+			}
 			rewound := run.copyUpTo(world.Step(rewind.Generation.MinStep))
 			rewound.generation, rewound.openTerm = rewind.Generation.Id, 0
 			h.runs[uid] = rewound
 			s.observeLoss(shard, uid, run, rewound)
 		}
 	case *pb.Command_DropRun:
+		s.checkDeletion(shard, world.RunUID(kind.DropRun))
 		h.runs[world.RunUID(kind.DropRun)] = nil
 		delete(h.catalog, world.RunUID(kind.DropRun))
 	case *pb.Command_PutRun:

@@ -127,6 +127,7 @@ func (o *operator) raiseBudget(c *coordinatorDriver, uid world.RunUID, onDone fu
 
 func (c *coordinatorDriver) requestState(uid world.RunUID, state pb.RunState, onReply func(coordinator.Reply)) {
 	c.logger.Info("request", "node", c.node, "uid", uid, "state", state)
+	c.getTown(uid).requestedStates[state] = true
 	c.sendRequest(func(id coordinator.RequestID) coordinator.Event {
 		return coordinator.StateRequested{Request: id, Run: uid, State: state}
 	}, onReply)

@@ -121,10 +121,22 @@ func (t *town) getLockstepConfig() lockstep.Config {
 
 func (s *Simulation) checkCatalogEntry(entry *pb.Run) {
 	s.checkCallCount(entry, entry.CountCalls(nil))
+	isEnded := entry.State == pb.RunState_RUN_STATE_CANCELED || entry.State == pb.RunState_RUN_STATE_DELETING
+	if isEnded && !s.getTown(world.RunUID(entry.Uid)).requestedStates[entry.State] {
+		fail("false deletion: nobody requested state %v for run %d", entry.State, entry.Uid)
+	}
 	if strings.Contains(entry.Reason, " lost ") {
 		if s.counts["refused run"]++; s.getPartialRollbackTime() == 0 {
 			fail("false refusal: no shard was rolled back alone, but the run is paused: %s", entry.Reason)
 		}
+	}
+}
+
+// checkDeletion is needed because the operator submits a missing run again, which would hide its loss.
+// A command for another shard may have been decided under a catalog that was rolled back since.
+func (s *Simulation) checkDeletion(shard int, uid world.RunUID) {
+	if entry := s.history[0].catalog[uid]; entry.IsVisible() && (shard == 0 || s.rollbackTimes[0] == 0) {
+		fail("false deletion: shard %d drops run %d in state %v", shard, uid, entry.State)
 	}
 }
 

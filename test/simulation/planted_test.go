@@ -115,6 +115,10 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"generation.GetHasRecords()", "true", "false refusal",
 	},
 	{
+		"deletion of ended runs at a failover", "schedule/coordinator/core.go",
+		"case !entry.IsVisible():", "case !entry.IsActive():", "false deletion",
+	},
+	{
 		"lost reply", "schedule/coordinator/lifecycle.go",
 		"if !isChange {", "if err != nil {", "no progress: a request has no reply",
 	},

@@ -19,6 +19,8 @@ type town struct {
 	positions []world.Position
 	// checkTime is when the oracle last checked every saved record.
 	checkTime time.Duration
+	// requestedStates has every state that a user has asked for.
+	requestedStates map[pb.RunState]bool
 }
 
 func (s *Simulation) getTown(uid world.RunUID) *town {
@@ -38,6 +40,7 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 		Radius: s.random.Int64N(8), MaxSpeed: s.random.Int64N(4), Metric: pb.Metric(s.random.IntN(2)),
 		MaxSkew: drawElement(s, []int32{1, 2, 5, world.MaxSkew}), MaxNeighbors: s.random.Int32N(3),
 	}}
+	t.requestedStates = map[pb.RunState]bool{}
 	for agent := range s.agentCount {
 		t.ids = append(t.ids, fmt.Sprintf("agent-%02d", agent))
 		t.positions = append(t.positions, world.Position{X: s.random.Int32N(size), Y: s.random.Int32N(size)})
