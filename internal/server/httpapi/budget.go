@@ -21,9 +21,13 @@ var errEvicted = errors.New("the client is not reading, and another request need
 
 // memoryBudget bounds the bytes that the responses of one kind hold.
 //
+// Up to maxStreamCount requests are all served, however few of them fit at once: they wait in arrival order without
+// a timeout, and none is evicted. The kernel wakes a writer only when much of the socket's buffer is free, so the
+// writes to a client that reads 1 MB/s can block for longer than evictionDelay too.
+//
 // A client that reads nothing cannot be told from another before it is admitted. Two rules keep such clients from
-// starving the rest. A blocked response is evicted when a request waits for its memory. And the newest request is
-// admitted first, so it waits for one eviction, not for one per earlier request.
+// starving the rest. Above maxStreamCount requests, a blocked response is evicted for one that waits. And after
+// a blocked write has failed, the newest request is admitted first, so it does not wait for each earlier one to fail.
 type memoryBudget struct {
 	limitBytes int
 	refusal    error
@@ -32,8 +36,10 @@ type memoryBudget struct {
 	mutex     sync.Mutex
 	usedBytes int
 	holders   []*reservation
-	// waiters is admitted from its end, where those with wasAdmitted are.
+	// waiters has those with wasAdmitted first, and is otherwise in arrival order.
 	waiters []*reservation
+	// Until lifoDeadline, the newest waiter precedes the others without wasAdmitted.
+	lifoDeadline time.Time
 }
 
 // reservation is one response's share of a memoryBudget.
@@ -54,32 +60,37 @@ func newMemoryBudget(kind string, limitBytes int) *memoryBudget {
 	return &memoryBudget{limitBytes: limitBytes, refusal: refusal}
 }
 
-// reserveBytes replaces the reservation by one of the given size, within queueTimeout. It holds nothing while it
-// waits, or responses that grow would deadlock. It takes at most half of the budget, so that none excludes all others.
+// reserveBytes replaces the reservation by one of the given size. It holds nothing while it waits, or responses
+// that grow would deadlock. It takes at most half of the budget, so that none excludes all others.
 func (share *reservation) reserveBytes(ctx context.Context, bytes int) error {
 	budget, granted := share.budget, make(chan struct{})
 	budget.updateQueue(func() {
 		budget.removeReservation(share)
 		share.bytes, share.granted = min(bytes, budget.limitBytes/2), granted
 		index := len(budget.waiters)
-		for index > 0 && budget.waiters[index-1].wasAdmitted {
+		for share.wasAdmitted && index > 0 && !budget.waiters[index-1].wasAdmitted {
 			index--
 		}
 		budget.waiters = slices.Insert(budget.waiters, index, share)
 	})
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	for ticks := time.Tick(evictionInterval); ; {
+	ticks, timeout := time.Tick(evictionInterval), time.After(queueTimeout)
+	for isRefused := false; !isRefused; {
 		select {
 		case <-granted:
 			return nil
 		case <-ticks:
 			budget.updateQueue(func() {})
+		case <-timeout:
+			budget.updateQueue(func() {
+				index := slices.Index(budget.waiters, share)
+				isRefused = index >= 0 && len(budget.holders)+index >= maxStreamCount
+			})
 		case <-ctx.Done():
-			share.releaseBytes()
-			return budget.refusal
+			isRefused = true
 		}
 	}
+	share.releaseBytes()
+	return budget.refusal
 }
 
 func (share *reservation) releaseBytes() {
@@ -95,6 +106,9 @@ func (share *reservation) runWrite(write func() error) error {
 	err := write()
 	mutex.Lock()
 	defer mutex.Unlock()
+	if share.isEvicted || err != nil && time.Since(share.writeStart) >= evictionDelay {
+		share.budget.lifoDeadline = time.Now().Add(queueTimeout)
+	}
 	if share.writeStart = (time.Time{}); share.isEvicted {
 		return errEvicted
 	}
@@ -115,13 +129,19 @@ func (budget *memoryBudget) updateQueue(change func()) {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
 	change()
-	for last := len(budget.waiters) - 1; last >= 0; last-- {
-		next := budget.waiters[last]
+	for len(budget.waiters) > 0 {
+		index := 0
+		if !budget.waiters[0].wasAdmitted && time.Now().Before(budget.lifoDeadline) {
+			index = len(budget.waiters) - 1
+		}
+		next := budget.waiters[index]
 		if missingBytes := budget.usedBytes + next.bytes - budget.limitBytes; missingBytes > 0 {
-			budget.evictBlocked(missingBytes)
+			if len(budget.holders)+len(budget.waiters) > maxStreamCount {
+				budget.evictBlocked(missingBytes)
+			}
 			return
 		}
-		budget.waiters, budget.holders = slices.Delete(budget.waiters, last, last+1), append(budget.holders, next)
+		budget.waiters, budget.holders = slices.Delete(budget.waiters, index, index+1), append(budget.holders, next)
 		budget.usedBytes += next.bytes
 		next.wasAdmitted = true
 		close(next.granted)

@@ -35,6 +35,10 @@ func formatLargeRecord() string {
 	return strings.TrimSuffix(formatRecord(7, 1), "null}") + largeOutput + "}"
 }
 
+func formatLargeSnapshot() string {
+	return strings.Replace(formatSnapshot(12, 1), formatRecord(7, 1), formatLargeRecord(), 1)
+}
+
 // stalledResponse belongs to a client that reads nothing.
 type stalledResponse struct {
 	*httptest.ResponseRecorder
@@ -78,13 +82,12 @@ func startStalledReaders(t *testing.T, handler http.Handler, path string, reader
 }
 
 func TestStalledReadersAreBoundedAndStarveNoOtherReader(t *testing.T) {
-	largeSnapshot := strings.Replace(formatSnapshot(12, 1), formatRecord(7, 1), formatLargeRecord(), 1)
 	for path, test := range map[string]struct {
 		maxBlockedCount int64
 		expected        string
 	}{
 		"/snapshots/2":           {15, formatSnapshot(12, 2)},
-		"/snapshots/1":           {7, largeSnapshot},
+		"/snapshots/1":           {7, formatLargeSnapshot()},
 		"/agents/000007/steps/1": {31, formatLargeRecord()},
 	} {
 		t.Run(path, func(t *testing.T) {
@@ -98,7 +101,8 @@ func TestStalledReadersAreBoundedAndStarveNoOtherReader(t *testing.T) {
 				require.Zero(t, time.Since(startTime), "a small record needs no reservation")
 				outcome := getOutcome(t, handler, newGetRequest(runPath+path))
 				require.True(t, outcome == test.expected, "%.100s", outcome)
-				time.Sleep(queueTimeout + stallTimeout + time.Second)
+				require.Less(t, time.Since(startTime), queueTimeout)
+				time.Sleep(maxStreamCount * stallTimeout)
 				require.Zero(t, blockedCount.Load())
 			})
 		})
@@ -116,14 +120,106 @@ func TestASlowReaderIsNotEvictedWhileMemorySuffices(t *testing.T) {
 	})
 }
 
-func TestAReservationIsRefusedWhileResponsesThatProgressHoldTheBudget(t *testing.T) {
+// slowResponse belongs to a client that reads, but for which each write blocks for half of stallTimeout.
+type slowResponse struct {
+	*httptest.ResponseRecorder
+	interimCount *atomic.Int64
+}
+
+func (response slowResponse) WriteHeader(code int) {
+	if code == http.StatusProcessing {
+		response.interimCount.Add(1)
+		return
+	}
+	response.ResponseRecorder.WriteHeader(code)
+}
+
+func (response slowResponse) Write(data []byte) (int, error) {
+	time.Sleep(stallTimeout / 2)
+	return response.ResponseRecorder.Write(data)
+}
+
+func TestSlowReadersUpToTheStreamLimitAreAllServed(t *testing.T) {
+	for path, expected := range map[string]string{
+		"/snapshots/2": formatSnapshot(12, 2),
+		"/snapshots/1": formatLargeSnapshot(),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			handler := newLargeRecordHandler()
+			var readers sync.WaitGroup
+			var interimCount atomic.Int64
+			for range maxStreamCount {
+				readers.Go(func() {
+					response := slowResponse{httptest.NewRecorder(), &interimCount}
+					request := newGetRequest(runPath + path)
+					request.Header.Set("Prefer", "processing")
+					assert.NotPanics(t, func() { handler.ServeHTTP(response, request) })
+					assert.True(t, response.Body.String() == expected, "%s: %.100s", path, response.Body)
+				})
+			}
+			readers.Wait()
+			require.Positive(t, interimCount.Load(), "a queued client must not reach its silence timeout")
+		})
+	}
+}
+
+func TestFewStalledReadersDelayAnotherByOneStallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newLargeRecordHandler()
+		startStalledReaders(t, handler, "/snapshots/2", maxStreamCount-1)
+		startTime := time.Now()
+		require.Equal(t, formatSnapshot(12, 2), getOutcome(t, handler, newGetRequest(runPath+"/snapshots/2")))
+		require.LessOrEqual(t, time.Since(startTime), stallTimeout)
+	})
+}
+
+func TestReadersThatRepeatTheLargestReservationAreServedInArrivalOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newMemoryBudget("tests", 100)
-		first, second, third := &reservation{budget: budget}, &reservation{budget: budget}, &reservation{budget: budget}
-		require.NoError(t, first.reserveBytes(t.Context(), 1000))
-		require.NoError(t, second.reserveBytes(t.Context(), 50))
-		require.ErrorContains(t, third.reserveBytes(t.Context(), 1), "at its limit")
-		first.releaseBytes()
-		require.NoError(t, third.reserveBytes(t.Context(), 50))
+		var readers sync.WaitGroup
+		var holderCount atomic.Int64
+		for range maxStreamCount {
+			readers.Go(func() {
+				for range 3 {
+					share, startTime := &reservation{budget: budget}, time.Now()
+					assert.NoError(t, share.reserveBytes(t.Context(), 1000))
+					assert.LessOrEqual(t, time.Since(startTime), maxStreamCount/2*time.Second)
+					assert.LessOrEqual(t, holderCount.Add(1), int64(2))
+					time.Sleep(time.Second)
+					holderCount.Add(-1)
+					share.releaseBytes()
+				}
+			})
+		}
+		readers.Wait()
+	})
+}
+
+func TestOnlyARequestAboveTheStreamLimitIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newMemoryBudget("tests", 100)
+		var readers sync.WaitGroup
+		for range maxStreamCount {
+			readers.Go(func() {
+				share := &reservation{budget: budget}
+				assert.NoError(t, share.reserveBytes(t.Context(), 50))
+				time.Sleep(2 * queueTimeout)
+				share.releaseBytes()
+			})
+		}
+		synctest.Wait()
+		assert.ErrorContains(t, (&reservation{budget: budget}).reserveBytes(t.Context(), 1), "at its limit")
+		readers.Wait()
+		require.Zero(t, budget.usedBytes)
+	})
+}
+
+func TestAnIDListDoesNotWaitForScans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := newLargeRecordHandler()
+		startStalledReaders(t, handler, "/snapshots/2", maxStreamCount-1)
+		startTime := time.Now()
+		require.Contains(t, getOutcome(t, handler, newGetRequest(runPath+"/agents")), `"000011"`)
+		require.Zero(t, time.Since(startTime))
 	})
 }

@@ -36,7 +36,7 @@ type handler struct {
 	Config
 	routes             []route
 	waits, submissions *limiter
-	streams, records   *memoryBudget
+	streams, lookups   *memoryBudget
 }
 
 // NewHandler returns the handler of one server.
@@ -44,7 +44,7 @@ func NewHandler(config Config) http.Handler {
 	handler := &handler{
 		Config: config, waits: newLimiter("waiting reads", maxWaitingReadCount),
 		streams:     newMemoryBudget("bulk transfers", streamBudgetBytes),
-		records:     newMemoryBudget("large records", recordBudgetBytes),
+		lookups:     newMemoryBudget("large records, id lists and live maps", lookupBudgetBytes),
 		submissions: newLimiter("submissions", maxSubmissionCount),
 	}
 	handler.routes = []route{

@@ -91,7 +91,7 @@ func (handler *handler) serveAgentIDs(writer http.ResponseWriter, request *http.
 		return err
 	}
 	writeIDs := func(_ context.Context, output io.Writer) error { return encodeJSON(output, api.AgentList{IDs: ids}) }
-	return handler.writeStream(writer, request, run, 0, jsonContentType, writeIDs)
+	return writeWithinBudget(writer, request, handler.lookups, 0, 0, jsonContentType, writeIDs)
 }
 
 func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
@@ -105,7 +105,7 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 	}
 	return handler.runWithWait(request, func(wait time.Duration) error {
 		key := world.AgentStep{Agent: agent, Step: step}
-		response := newBudgetedResponse(writer, request, handler.records)
+		response := newBudgetedResponse(writer, request, handler.lookups)
 		defer response.releaseBytes()
 		ctx := query.WithReserveFunc(request.Context(), response.reserveMemory)
 		record, err := handler.Cluster.GetRecord(ctx, run, key, wait)
@@ -178,28 +178,38 @@ func (handler *handler) streamRecords(
 // mapBytesPerAgent covers an agent's position and clock, before and after decoding.
 const mapBytesPerAgent = 24
 
+// serveMap writes the positions at ?step. Without it, it writes the latest
+// positions of an active run, and those at the lowest clock of an ended one.
 func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	stepText, bufferBytes := request.URL.Query().Get("step"), mapBytesPerAgent*int(run.GetSpec().GetAgentCount())
+	if stepText == "" && run.IsActive() {
+		err := writeWithinBudget(writer, request, handler.lookups, bufferBytes, 0, jsonContentType,
+			func(ctx context.Context, output io.Writer) error { return handler.writeLiveMap(ctx, run, output) })
+		if status.Code(err) != codes.FailedPrecondition {
+			return err
+		}
+	}
 	writeMap := func(ctx context.Context, output io.Writer) error {
-		positions, err := handler.readMap(ctx, run, request.URL.Query().Get("step"))
+		positions, err := handler.readSavedMap(ctx, run, stepText)
 		if err != nil {
 			return err
 		}
 		return encodeJSON(output, positions)
 	}
-	bufferBytes := mapBytesPerAgent * int(run.GetSpec().GetAgentCount())
 	return handler.writeStream(writer, request, run, bufferBytes, jsonContentType, writeMap)
 }
 
-// readMap returns the positions at ?step. Without it, it returns the latest
-// positions of an active run, and those at the lowest clock of an ended one.
-func (handler *handler) readMap(ctx context.Context, run *pb.Run, stepText string) (*api.Map, error) {
-	if stepText == "" && run.IsActive() {
-		live, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetLiveMap,
-			&pb.GetLiveMapRequest{RunUid: run.GetUid()}, inspectTimeout)
-		if status.Code(err) != codes.FailedPrecondition {
-			return &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks()}, err
-		}
+func (handler *handler) writeLiveMap(ctx context.Context, run *pb.Run, output io.Writer) error {
+	live, err := callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetLiveMap,
+		&pb.GetLiveMapRequest{RunUid: run.GetUid()}, inspectTimeout)
+	if err != nil {
+		return err
 	}
+	return encodeJSON(output, &api.Map{X: live.GetX(), Y: live.GetY(), Clocks: live.GetClocks()})
+}
+
+// readSavedMap takes an empty stepText for the lowest clock.
+func (handler *handler) readSavedMap(ctx context.Context, run *pb.Run, stepText string) (*api.Map, error) {
 	progress, err := handler.Cluster.GetProgress(ctx, run)
 	if err != nil {
 		return nil, err

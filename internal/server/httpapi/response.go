@@ -29,11 +29,11 @@ const (
 	streamBudgetBytes   = 256 << 20
 	// Each bulk transfer reserves at least its share of streamBudgetBytes, which bounds their CPU time too.
 	maxStreamCount = 32
-	// Point reads of large records are counted apart, so that bulk transfers cannot block them.
-	recordBudgetBytes = 128 << 20
+	// Large records, id lists and live maps need no scan. They are counted apart, so that scans cannot block them.
+	lookupBudgetBytes = 128 << 20
 	// Submissions are counted apart, so that slow readers cannot block them.
 	maxSubmissionCount = 16
-	// queueTimeout is how long a request waits for one of those to end.
+	// queueTimeout is how long a request above those counts waits for another to end.
 	queueTimeout = 2 * time.Second
 	// stallTimeout is how long a client may take to transfer streamBufferBytes or one frame.
 	stallTimeout      = 10 * time.Second
@@ -118,12 +118,20 @@ func (handler *handler) writeStream(
 	writer http.ResponseWriter, request *http.Request, run *pb.Run, bufferBytes int,
 	contentType string, produce func(context.Context, io.Writer) error,
 ) error {
-	response := newBudgetedResponse(writer, request, handler.streams)
+	scanBytes := handler.Cluster.GetInitialScanBytes(run)
+	return writeWithinBudget(writer, request, handler.streams, bufferBytes, scanBytes, contentType, produce)
+}
+
+func writeWithinBudget(
+	writer http.ResponseWriter, request *http.Request, budget *memoryBudget, bufferBytes, initialScanBytes int,
+	contentType string, produce func(context.Context, io.Writer) error,
+) error {
+	response := newBudgetedResponse(writer, request, budget)
 	defer response.releaseBytes()
 	reserve := func(scanBytes int) error {
-		return response.reserveMemory(max(bufferBytes+scanBytes, streamBudgetBytes/maxStreamCount))
+		return response.reserveMemory(max(bufferBytes+scanBytes, budget.limitBytes/maxStreamCount))
 	}
-	if err := reserve(handler.Cluster.GetInitialScanBytes(run)); err != nil {
+	if err := reserve(initialScanBytes); err != nil {
 		return err
 	}
 	return writeBody(response, contentType, func(output io.Writer) error {
@@ -139,25 +147,31 @@ func (handler *handler) writeStream(
 type budgetedResponse struct {
 	http.ResponseWriter
 	*reservation
-	request *http.Request
+	request    *http.Request
+	hasWritten bool
 }
 
-func newBudgetedResponse(writer http.ResponseWriter, request *http.Request, budget *memoryBudget) budgetedResponse {
+func newBudgetedResponse(writer http.ResponseWriter, request *http.Request, budget *memoryBudget) *budgetedResponse {
 	// This fails only on a closed connection, where no write blocks.
 	interruptWrite := func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Now()) }
-	return budgetedResponse{writer, &reservation{budget: budget, interruptWrite: interruptWrite}, request}
+	share := &reservation{budget: budget, interruptWrite: interruptWrite}
+	return &budgetedResponse{ResponseWriter: writer, reservation: share, request: request}
 }
 
 // reserveMemory closes the connection after a refusal, so that pipelined requests do not fill the queue again.
-func (response budgetedResponse) reserveMemory(bytes int) error {
-	err := response.reserveBytes(response.request.Context(), bytes)
+func (response *budgetedResponse) reserveMemory(bytes int) error {
+	precedesBody := func() bool { return !response.hasWritten }
+	err := runWithInterimResponses(response, response.request, precedesBody, func() error {
+		return response.reserveBytes(response.request.Context(), bytes)
+	})
 	if err != nil {
 		response.Header().Set("Connection", "close")
 	}
 	return err
 }
 
-func (response budgetedResponse) Write(data []byte) (size int, err error) {
+func (response *budgetedResponse) Write(data []byte) (size int, err error) {
+	response.hasWritten = true
 	err = response.runWrite(func() error {
 		size, err = response.ResponseWriter.Write(data)
 		return err
@@ -166,7 +180,7 @@ func (response budgetedResponse) Write(data []byte) (size int, err error) {
 }
 
 // Unwrap is for http.ResponseController.
-func (response budgetedResponse) Unwrap() http.ResponseWriter { return response.ResponseWriter }
+func (response *budgetedResponse) Unwrap() http.ResponseWriter { return response.ResponseWriter }
 
 // deadlineWriter fails when the client stops reading. net/http clears the deadline after the response.
 type deadlineWriter struct {
