@@ -52,8 +52,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if count := before.Backend.CountEndpoints(); !before.Backend.IsZero() && count != len(config.StubURLs) {
-		return nil, fmt.Errorf("the stub's backend has %d endpoints, but %d are listed", count, len(config.StubURLs))
+	if err := checkBackend(before, len(config.StubURLs)); err != nil {
+		return nil, err
 	}
 	report := &Report{
 		AgentCount: int(spec.AgentCount), StepCount: int(spec.Steps), MaxSkew: int(spec.MaxSkew),
@@ -94,6 +94,19 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 	}
 	return report, nil
+}
+
+// checkBackend refuses a stub whose backend is not the one that the computed times assume.
+func checkBackend(statistics stub.Statistics, urlCount int) error {
+	settings := statistics.Backend
+	if count := settings.CountEndpoints(); !settings.IsZero() && count != urlCount {
+		return fmt.Errorf("the stub's backend has %d endpoints, but %d are listed", count, urlCount)
+	}
+	if statistics.CallCount > 0 && (settings.Cache.AgentCount > 0 || len(settings.Changes) > 0) {
+		return fmt.Errorf("the stub has already received %d calls, but backend.cache must start empty "+
+			"and backend.changes count from the first call; restart the stub", statistics.CallCount)
+	}
+	return nil
 }
 
 func sumStubStatistics(ctx context.Context, urls []string) (total stub.Statistics, err error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/workload"
@@ -64,7 +65,10 @@ func (target *memoryTarget) ScanRecords(_ context.Context, _ world.Step, visit f
 }
 
 func runInMemory(t *testing.T, corrupt func([]world.Record) []world.Record) (*Report, error) {
-	service := stub.NewHandlers(stub.Options{TimeScale: 0.0001})[0]
+	return runOnStub(t, stub.NewHandlers(stub.Options{TimeScale: 0.0001})[0], corrupt)
+}
+
+func runOnStub(t *testing.T, service http.Handler, corrupt func([]world.Record) []world.Record) (*Report, error) {
 	server := httptest.NewServer(service)
 	defer server.Close()
 	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "steps=5", "agents.generate.count=20")
@@ -87,6 +91,20 @@ func TestRunReportsCallsAndBaselines(t *testing.T) {
 	require.Contains(t, text.String(), "time scale 0.0001")
 	require.InDelta(t, 300, report.RecordBytes, 10)
 	require.Contains(t, text.String(), "all 120 records equal lockstep")
+}
+
+func TestRunRefusesABackendThatRetainsStateFromAnEarlierRun(t *testing.T) {
+	keepRecords := func(records []world.Record) []world.Record { return records }
+	for _, settings := range []backend.Settings{
+		{Cache: backend.Cache{AgentCount: 20, HitLatencyRatio: 0.35}},
+		{Changes: []backend.Change{{Slowdown: 2}}},
+	} {
+		service := stub.NewHandlers(stub.Options{TimeScale: 0.0001, Backend: settings})[0]
+		_, err := runOnStub(t, service, keepRecords)
+		require.NoError(t, err)
+		_, err = runOnStub(t, service, keepRecords)
+		require.ErrorContains(t, err, "restart the stub")
+	}
 }
 
 func TestRunRefusesWrongRecords(t *testing.T) {
