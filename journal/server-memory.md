@@ -24,12 +24,23 @@ The changes were measured only together:
   after the fact is no bound. So a read reserves for small records, and at the first large one drops everything, reserves again and resumes.
   It holds nothing while it waits, since scans that grow in place would wait for each other.
 - **A budget alone lets unread responses starve the rest** for the 10 s of the write timeout. So a write that has blocked for 500 ms is
-  aborted when a request waits, and the newest request is admitted first. A refusal closes the connection, which discards its pipeline.
+  aborted when over 32 requests compete, and the newest is then admitted first. A refusal closes the connection, which discards its pipeline.
 - **Read-ahead in the stores** shares 64 MiB and never waits for it, so a feed or scan loses only parallelism. Nothing that a worker or the
   coordinator needs is held by an HTTP client. No scan holds a file or memtable while it waits for its consumer.
 
 Each shard is charged a 4 MiB flow control window even if it is local, because a slow local replica makes a scan move. That is the largest
 cost: a server now runs 15 scans at once with 3 shards, and 4 with 10. Pulling one batch at a time would remove it, and was not built.
+
+The table was measured with a budget that refused every waiter after 2 s, evicted for any waiter, and always admitted the newest. That
+failed readers within the first release's limit. With 10 shards, 32 clients each read 24 MB, and paused for 1 s after each of the first 3 MiB:
+
+| Queue | Complete | 503 | Aborted |
+| --- | --- | --- | --- |
+| Newest first, 2 s, eviction for any waiter | 4 | 16 | 12 |
+| **Up to 32 requests: arrival order, no timeout, no eviction** | 32, in 25 s | 0 | 0 |
+
+The cost is that up to 31 clients that read nothing delay another by the write timeout, instead of 500 ms. Id lists and live maps need no
+scan, so they moved to the budget of large records, where long exports do not delay a dashboard.
 
 The first version also dropped the batch that a cursor queues, since the store reads ahead anyway. That was wrong. In 41 alternating reads of
 220,000 records, the quartiles were 197, 211 and 229 ms before; 222, 236 and 251 ms without that batch; and 182, 204 and 216 ms with it.
