@@ -67,7 +67,9 @@ func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 		return &api.RunStatus{
 			State: api.StateRunning, AgentCount: 1000, FirstStep: 100, Steps: 1100, MinStep: 600, MaxStep: 620,
 			SavedSteps: savedSteps,
-			Activity:   &api.Activity{Bottleneck: api.BottleneckLimit, Capacity: api.Capacity{SlotCount: 200, BusySlotCount: 150}},
+			Activity: &api.Activity{
+				Bottleneck: api.BottleneckLimit, Capacity: api.Capacity{SlotCount: 200, BusySlotCount: 150},
+			},
 		}
 	}
 	start := time.Unix(0, 0)

@@ -146,7 +146,8 @@ func (run *Run) exportLimits() map[uint64]*pb.EndpointLimits {
 			limits.Window = float32(window.fallbackLimit)
 		}
 		if throttle.mode != throttleOff {
-			limits.CallsPerSecond = float32(throttle.getRate())
+			// The present rate may be a probe far above the limit.
+			limits.CallsPerSecond = float32(max(throttle.baseRate, throttle.getRate()/2))
 		}
 		if throttle.mode == throttleConcurrency {
 			limits.ConcurrentCalls = float32(throttle.level)
@@ -177,7 +178,7 @@ func (run *Run) inheritLimits(now time.Duration, worker *worker) {
 		}
 		if rate := float64(limits.GetCallsPerSecond()); rate > 0 {
 			throttle.throttleLimits = throttleLimits{
-				mode: throttleRate, baseRate: rate * (1 - minRateCut), rejectedRate: rate, cut: minRateCut,
+				mode: throttleRate, baseRate: rate, rejectedRate: rate / (1 - minRateCut), cut: minRateCut,
 			}
 			if throttle.level = float64(limits.GetConcurrentCalls()); throttle.level >= 1 {
 				throttle.mode = throttleConcurrency

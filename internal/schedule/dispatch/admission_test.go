@@ -130,6 +130,19 @@ func TestRejectionsThatDoNotDependOnLoadCostLittle(t *testing.T) {
 	}
 }
 
+func TestCallsThatHangAmongFastOnesDoNotShrinkTheWindow(t *testing.T) {
+	service, callCount := newService(t, &pb.Model{Timeout: durationpb.New(2 * time.Second)}, 100), 0
+	service.respond = func(Start) (time.Duration, *pb.CallReport) {
+		if callCount++; callCount%10 == 0 {
+			return 2 * time.Second, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FAILED}
+		}
+		return time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(10 * time.Second)
+	service.serveCalls(10 * time.Second)
+	require.Equal(t, 100, service.maxOpenCount)
+}
+
 func TestAnOutageIsPolledAndThenForgotten(t *testing.T) {
 	service := newService(t, nil, 500)
 	service.serveCalls(10 * time.Second)

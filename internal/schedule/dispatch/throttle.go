@@ -23,8 +23,6 @@ const (
 
 	// This many rejections at the same, highest concurrency indicate a concurrency limit.
 	minEqualLevelCount = 2
-	// Rejections seem independent of load once the rate accepted in spanCycleCount cycles has fallen to this share.
-	spanCycleCount, minAcceptedShare = 8, 0.65
 
 	maxOutageBackoff = time.Second
 )
@@ -155,7 +153,7 @@ func (throttle *throttle) observeRejection(now time.Duration, call *call, retryA
 		throttle.toleranceCredit--
 		return
 	}
-	throttle.trend.rejectionCount++
+	throttle.trend.span.rejectionCount++
 	if call.admission.cycleNumber == throttle.cycleNumber {
 		throttle.pauseSeconds = retryAfter.Seconds()
 		throttle.beginCycle(now, float64(call.admission.concurrency-1), goodput)
@@ -169,7 +167,7 @@ func (throttle *throttle) observeRejection(now time.Duration, call *call, retryA
 		backoff := min(maxOutageBackoff, rateBurst<<min(throttle.outageCount, 16))
 		throttle.nextStartTime = max(throttle.nextStartTime, now+backoff)
 		if throttle.outageCount++; throttle.outageCount >= spanCycleCount/2 {
-			throttle.trend = rejectionTrend{}
+			throttle.trend = rejectionTrend{guessCount: throttle.trend.guessCount}
 		}
 	}
 }
@@ -193,7 +191,8 @@ func (throttle *throttle) beginCycle(now time.Duration, level, goodput float64) 
 		throttle.mode, throttle.toleranceCredit = throttleSlowStart, rejectionBurst
 		throttle.tolerance = min(3*share, maxRejectionTolerance)
 	case throttle.mode == throttleConcurrency:
-		throttle.checkConcurrencyLimit(level)
+		isSlower := ended.callCount >= cycleCallCount && ended.callCount/seconds < 0.75*throttle.baseRate
+		throttle.checkConcurrencyLimit(level, isSlower && !hasPause)
 	default:
 		throttle.cutRate((ended.callCount-1)/seconds, hasPause)
 		throttle.detectConcurrencyLimit(level, ended.maxConcurrency)
@@ -234,53 +233,16 @@ func (limits *throttleLimits) detectConcurrencyLimit(level float64, maxConcurren
 	}
 }
 
-// checkConcurrencyLimit returns to pacing if calls are rejected below the presumed limit.
-func (limits *throttleLimits) checkConcurrencyLimit(level float64) {
+// checkConcurrencyLimit returns to pacing if calls are rejected below the presumed limit, or pacing was faster.
+func (limits *throttleLimits) checkConcurrencyLimit(level float64, isSlower bool) {
 	if limits.lowerLevelCount++; level >= limits.level {
 		limits.lowerLevelCount = 0
 	}
-	if level < 0.95*limits.level || float64(limits.lowerLevelCount) > 1+limits.level/64 {
+	if isSlower { // Under a true concurrency limit, this makes the rate converge.
+		limits.baseRate, limits.rejectedRate = 0.75*limits.baseRate, 0.75*limits.rejectedRate
+	}
+	if isSlower || level < 0.95*limits.level || float64(limits.lowerLevelCount) > 1+limits.level/64 {
 		limits.mode, limits.equalLevelCount = throttleRate, 0
 		limits.refutedCount++
 	}
-}
-
-// rejectionTrend detects rejections that a lower rate does not prevent, such as those of an
-// overloaded provider. At a true limit, the accepted rate stays the same while the offered one falls.
-// A limit that has fallen far looks the same, but then slow start soon exceeds any tolerance, which resets it.
-type rejectionTrend struct {
-	// These cover the current span.
-	cycleCount                         int
-	callCount, rejectionCount, seconds float64
-	// maxRate is the highest accepted rate of a span.
-	maxRate float64
-	// excessCount counts the spans with more rejections than a true limit causes, less those with fewer.
-	excessCount, guessCount int
-}
-
-// addCycle returns the share of calls that is rejected, if that is independent of the rate.
-func (trend *rejectionTrend) addCycle(callCount, seconds float64, hasPause bool) (share float64, isIndependent bool) {
-	trend.callCount += callCount
-	trend.seconds += seconds
-	if trend.cycleCount++; trend.cycleCount < spanCycleCount {
-		return 0, false
-	}
-	share = min(1, trend.rejectionCount/trend.callCount)
-	rate := (1 - share) * trend.callCount / trend.seconds
-	minRate := minAcceptedShare * trend.maxRate
-	switch {
-	case hasPause: // a wrong guess would cost many pauses
-		minRate /= 2
-	case share > 1.25*minRejectionTolerance:
-		trend.excessCount++
-	default:
-		trend.excessCount = max(0, trend.excessCount-1)
-	}
-	*trend = rejectionTrend{
-		maxRate: max(trend.maxRate, rate), excessCount: trend.excessCount, guessCount: trend.guessCount,
-	}
-	if isIndependent = rate < minRate || trend.excessCount >= 3<<min(trend.guessCount, 6); isIndependent {
-		*trend = rejectionTrend{guessCount: trend.guessCount + 1}
-	}
-	return share, isIndependent
 }

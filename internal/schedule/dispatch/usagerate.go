@@ -14,7 +14,7 @@ const (
 	usageCostWindow = 64
 	// usageBurst is the idle time for which a run may catch up, or else that of one call. It keeps refunds usable.
 	usageBurst = 250 * time.Millisecond
-	// Until a response reports a cost, one call may be in flight, and one more for each responsesPerTrialCall responses.
+	// Until a cost is known, one call may be in flight, and one more for each responsesPerTrialCall responses.
 	responsesPerTrialCall = 16
 )
 

@@ -74,6 +74,9 @@ type window struct {
 	delayed round
 
 	delivery deliveryCounts
+	// A success is fast if it takes less than the horizon. These describe the latest of each kind.
+	fastSuccessTime, slowSuccessTime time.Duration
+	fastSuccessConcurrency           int32
 	// baseLatency is about the lowest latency. It was first seen at firstBaseConcurrency, and up to maxBaseConcurrency.
 	baseLatency, firstBaseConcurrency, maxBaseConcurrency float64
 	// firstLatency is that of the first model call, which was no cache hit.
@@ -140,6 +143,11 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 		window.current.modelCallCount++
 		return
 	}
+	if latency < window.getHorizon() {
+		window.fastSuccessTime, window.fastSuccessConcurrency = now, call.admission.concurrency
+	} else {
+		window.slowSuccessTime = now
+	}
 	if window.phase == phaseGrowing {
 		count := window.delivery.weightedCount - call.admission.delivery.weightedCount
 		window.limit = max(window.limit, count/max(latency, negligibleLatency)*window.getHorizon())
@@ -177,6 +185,14 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 // observeTimeout shrinks the window to half of what the endpoint answered during the call. So a call that hangs among
 // many that succeed changes nothing, unless its step keeps timing out and all calls are slow enough to explain that.
 func (window *window) observeTimeout(call *call, callCount, previousFailureCount int) {
+	// Load makes calls slow before it makes them time out. Calls that hang among fast ones only fill the window.
+	if window.slowSuccessTime <= call.startTime && window.fastSuccessConcurrency > call.admission.concurrency/2 &&
+		window.fastSuccessTime >= call.startTime-convertSeconds(window.getHorizon()) {
+		if window.phase == phaseGrowing {
+			window.limit = max(window.limit, 2*float64(min(call.admission.concurrency, window.fastSuccessConcurrency)))
+		}
+		return
+	}
 	window.current.maxLatency = window.timeout
 	successCount := window.delivery.successCount - call.admission.delivery.successCount
 	concurrency := float64(call.admission.concurrency)
@@ -244,7 +260,8 @@ func (window *window) endGrowth() {
 func (window *window) lacksQueue() bool {
 	last := &window.reference
 	return last.minLatency <= baseLatencyTolerance*window.baseLatency && last.hasTypicalMinimum() &&
-		last.getConcurrency() < 1.5*window.maxBaseConcurrency && window.maxBaseConcurrency >= 2*window.firstBaseConcurrency
+		last.getConcurrency() < 1.5*window.maxBaseConcurrency &&
+		window.maxBaseConcurrency >= 2*window.firstBaseConcurrency
 }
 
 // getSafeGrowth returns a factor up to 2 that would cause few timeouts even if latency grew by as much.
@@ -352,7 +369,8 @@ func (window *window) continueDecreasing(now time.Duration) {
 	case window.limit <= window.minLimit:
 		window.endDecrease(now, max(window.limit, 2))
 	case current.getLatency() < window.getNegligibleLatency(),
-		current.minLatency < 2*window.baseLatency && current.hasTypicalMinimum() && window.limit > window.firstBaseConcurrency:
+		current.minLatency < 2*window.baseLatency && current.hasTypicalMinimum() &&
+			window.limit > window.firstBaseConcurrency:
 		window.endDecrease(now, window.fallbackLimit)
 	default:
 		window.setLimit(phaseDecreasing, max(window.minLimit, window.limit*window.getSteps().decrease))

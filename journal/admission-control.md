@@ -1,0 +1,117 @@
+# Admission control
+
+## The problem
+
+Every slot was filled whenever a step was ready. With 4,000 slots on a server that answers 32 calls/s, each call waited longer than
+`model.timeout`, and the server worked on abandoned calls. A limit of 200 calls/s with a burst of 10 gave 27 steps/s and 95 rejections a
+call. Each worker balanced URLs alone, so 60 one-slot workers each lost their slot to a hung URL.
+
+Endpoints are now objects of the pure dispatcher, with three controllers: a window, a throttle and health. Unless marked otherwise, the
+figures are from the planner in virtual time, one deterministic run each, with the stub's latency (mean 1 s, at most 8 s). "Share" is that
+of the attainable rate over the whole run. It includes the last calls, so a run of 100 s cannot exceed about 94%.
+
+## The window: four rules
+
+Commit 83fc9d4 has all four, selected by `dispatch.WindowRule`. All start with 32 calls. AIMD doubles until a call takes half the timeout,
+then halves and adds one call a round. The gradient rules multiply the window by 2 x reference latency / latency, where the reference is the
+lowest mean of a round or an average over 100 rounds. The three alternatives were not tuned.
+
+Share, and percent of calls repeated:
+
+| Backend, slots | None | AIMD | Gradient, lowest | Gradient, average | Goodput probing |
+| --- | --- | --- | --- | --- | --- |
+| FIFO, 32 at once; 4,000 | 7%, 27 | 95%, 5.0 | 100%, 0 | 100%, 0 | 99%, 0 |
+| Shared, 32; 4,000 | 79%, 27 | 98%, 0.5 | 99%, 0 | 99%, 0 | 99%, 0 |
+| The same, 8 times as long | 97%, 3.2 | 100%, 0.1 | 100%, 0 | 98%, 2.4 | 100%, 0 |
+| Batch of 128 at 4x latency; 4,000 | 78%, 27 | 90%, 0.5 | 96%, 0 | 98%, 0 | 95%, 0.1 |
+| FIFO, 4 calls of 6 s; 256 | 47%, 13 | 86%, 2.3 | 97%, 2.8 | 89%, 11 | 98%, 0.4 |
+| Shared, 4 calls of 2.4 s; 256 | 89%, 12 | 97%, 1.7 | 80%, 25 | 80%, 24 | 99%, 0.4 |
+| Shared, 32; 90% idle steps | 97%, 2.2 | 95%, 0.7 | 11%, 0 | 93%, 0.2 | 99%, 0 |
+
+The attainable rate here uses the mean latency of all attempts, which flatters a rule that repeats long calls.
+
+Seconds on the unlimited stub, 20,000 agents, 4,000 slots unless noted:
+
+| Case | None | AIMD | Gradient, lowest | Gradient, average | Goodput probing |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 slots | 205.7 | 210.0 | 210.0 | 209.9 | 206.2 |
+| 4,000 slots | 169.9 | 176.1 | 176.4 | 176.2 | 170.6 |
+| 20,000 slots | 165.4 | 171.8 | 172.1 | 172.0 | 166.3 |
+| Time scale 5 | 849 | 235,749 | 881 | 881 | 857 |
+| Time scale 0.01 | 1.82 | 1.95 | 1.95 | 1.95 | 1.95 |
+| 90% idle steps | 88.5 | 88.6 | 18,703 | 221 | 89.2 |
+| Latency x1, x4, x0.3 by step | 338.3 | 25,679 | 343,447 | 648 | 339.1 |
+| A crowd of 3,000 among 4,000 agents | 774.9 | 781.2 | 830.8 | 781.2 | 775.8 |
+
+Any rule handles a steady finite server. The rules that act on latency fail where latency changes for another reason. So latency only
+suggests an experiment, and goodput decides it.
+
+**The start has a price.** Before the first response, an unlimited service and a laptop look alike. Doubling each round costs 4 to 6
+latencies. Instead each success sets the window to the goodput during that call times a quarter of the timeout, which costs 0.4 to 0.9 s,
+or 0.12 s at time scale 0. That is over 1% of a run shorter than about 90 latencies. Responses faster than 250 ms count by the square of
+their latency, or else idle steps would open the window for model calls.
+
+What went wrong on the way, and what each fix gained:
+
+- **Counting responses is biased.** Under processor sharing, timeouts remove the long calls, so overload seemed to raise goodput, to 130%
+  of capacity, and halving seemed to lose it. 4.9% of calls were repeated, and 4 of 40 random servers paused the run. Accepting a decrease
+  when the *minimum* latency falls in proportion gave 0.03%.
+- **Idle steps arrive in clusters.** With them in the count, 1.7% of calls were repeated. Without them, none.
+- **Prefetched tasks are no load.** Counting them made one-slot workers' endpoints look twice as busy. No task is now prefetched while an
+  endpoint is saturated, and a slow endpoint gets no more calls than a saturated one: together 75% to 94% on four small servers, one slow.
+- **With a prefix cache, a queue is not free**, since each queued call enlarges the working set. On 20 servers with 20,000 slots a step
+  took 15.2 s, against 9.5 s with exactly enough slots. Finer steps gave 12.0 s. Leaving the growth phase after the first streak of delayed
+  responses, with a jump toward the highest concurrency that had no queue, gave 10.1 s.
+- **A miss after a hit looks like a queue.** So the minimum must also exceed twice the first response's latency.
+- **Calls that hang at random are no overload.** A fault case in which every tenth call hangs shrank the window to 2 and stalled for 20 s.
+  A timeout among only fast responses now enlarges the window: 72 to 341 calls/s in a unit test of that case.
+
+## The throttle
+
+Small token buckets need even pacing, and a concurrency limit needs a start right after each response. The throttle paces first, and
+switches when rejections repeat at the same, highest concurrency. The rate follows a curve like CUBIC's, over a cycle of at least 48 calls
+or 32 times `Retry-After`.
+
+- Doubling the cut after each early rejection, with a steeper probe, gave 46% at a burst of 1 and 88% at a burst of 10, in runs of 100 s.
+  A constant 3% gives 91% for both. Only rejections that cost a pause still deepen the cut.
+- Tolerating an isolated rejection while honoring its `Retry-After` released 3,200 calls at once after the pause.
+- Rejections that do not depend on load drove the rate to 2% of the possible at a share of 10%. The throttle now guesses at such a share
+  and tolerates it. The first version let that tolerance reach 100%, which gave 220 rejections a call on one random backend. It is now at
+  most 50%, and guesses back off.
+
+## Health
+
+Least-loaded balancing would give a 5x slower URL a quarter of the slots, or 80% of the attainable rate, so a slow URL gets only overflow.
+A hung URL holds its first 15 of 60 slots until they are canceled. Letting those calls run beside their repeats was built first, but the
+repeat's save cancels them a second later anyway. The same rule for a silent worker repeated 9% of calls in a long FIFO queue, so it now
+needs later calls to have overtaken the worker's. A lost network path is the worker's to find, by TCP keepalive and `TCP_INFO`.
+
+## Unseen backends
+
+`go test ./internal/analysis/planner -run '^$' -bench Admission -benchtime 1x -sweep-seed 31337` draws 40 backends of each family, for 2
+to 400 calls at once and 100 times as many slots, up to 10,000. Seed 1 was used for tuning. Seeds 777, 4242 and 9001 each exposed a fault
+of the throttle, which was then fixed. Seed 31337 was run once, last:
+
+| Family | Median share | Worst share | Worst repeats or rejections |
+| --- | --- | --- | --- |
+| FIFO | 99.2% | 96.6% | 0 |
+| Shared | 99.4% | 95.9% | 0.47% repeated |
+| Batch | 98.5% | 88.1%, in a run of 113 s | 0 |
+| Call limit | 98.1% | 90.2% | 0.065 a call |
+| Token limit | 98.2% | 60.0% | 0.17 a call |
+| Concurrency limit | 97.8% | 91.8% | 0.048 a call |
+
+The other seeds' worst finite servers had 93%. The worst limits combine a bucket of a few calls with a `Retry-After` of seconds: one long
+response overdraws the bucket at any useful rate, and every rejection stops the endpoint. The most rejections occur at a few calls a second.
+
+## Real processes
+
+`outstep bench` on `examples/backend`, shortly before 3ea88d4, one run of about 150 s each on a heavily loaded 32-core machine:
+
+| Scenario | Share | Rejections a call |
+| --- | --- | --- |
+| `queue`, `share` | 98.6%, 98.7% | |
+| `call-limit`, `token-limit`, `concurrency-limit` | 93.3%, 93.7%, 94.7% | 0.013, 0.001, 0.011 |
+| `retry-after` | 95.3% | 0.010 |
+| `capacity-change`, at 20 s and 85 s | 95.3%; at least 96% in each 10 s but the last | |
+| `hung-endpoint`, `slow-endpoint` | 93.6%, 93.4% | |
