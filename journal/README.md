@@ -16,6 +16,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 ## Models and spending
 
+- [admission-control](admission-control.md): finding each endpoint's capacity, rate limits and health.
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
 - [model-attempts](model-attempts.md): idempotency keys that follow the body, and which failures count as billed.
 - [openai-adapter](openai-adapter.md): refusing ambiguous replies and detecting truncated prompts.
