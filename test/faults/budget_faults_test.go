@@ -14,8 +14,12 @@ import (
 	"outstep/test/faults/modelservice"
 )
 
-// remainingCallCount is what is left of a budget when its fault begins.
-const remainingCallCount = 400
+const (
+	// remainingCallCount is what is left of a budget when its fault begins.
+	remainingCallCount = 400
+	// remainingTimeoutCount fits in the first calls, since a model that answers nothing then gets very few.
+	remainingTimeoutCount = 16
+)
 
 // withSlowCalls makes a budget last through several crashes.
 var withSlowCalls = options{serverBinary: faultyServerBinary, latency: 200 * time.Millisecond}
@@ -33,7 +37,8 @@ var budgetCases = []targetedFault{
 		listPlazas(varyingModel, threeOnThree)},
 	{fault{"token_budget_power_losses", spendTokens(cutPowerRepeatedly), withSlowCalls},
 		listPlazas(varyingModel, oneOnThree)},
-	{fault{"token_budget_timeouts", spendTokens(failCalls(modelservice.Hang, 1)),
+	{fault{"token_budget_timeouts",
+		buildBudgetFault(limitTokens, remainingTimeoutCount, failCalls(modelservice.Hang, 1)),
 		options{modelTimeout: shortModelTimeout}},
 		listPlazas(varyingModel, oneOnThree)},
 	{fault{"token_budget_server_errors", spendTokens(failCalls(modelservice.InternalError, 1)), options{}},
@@ -47,16 +52,23 @@ func limitTokens(callCount float64) history.Usage {
 	return history.Usage{Tokens: callCount * history.TokensPerCall}
 }
 
-func spendCalls(inject func(*harness)) func(*harness)  { return buildBudgetFault(limitCalls, inject) }
-func spendTokens(inject func(*harness)) func(*harness) { return buildBudgetFault(limitTokens, inject) }
+func spendCalls(inject func(*harness)) func(*harness) {
+	return buildBudgetFault(limitCalls, remainingCallCount, inject)
+}
+
+func spendTokens(inject func(*harness)) func(*harness) {
+	return buildBudgetFault(limitTokens, remainingCallCount, inject)
+}
 
 // buildBudgetFault calls inject while the model holds the first calls under a budget, and then requires that
 // the run stays paused until the budget is raised. getLimit returns the budget that pays for callCount calls.
-func buildBudgetFault(getLimit func(callCount float64) history.Usage, inject func(*harness)) func(*harness) {
+func buildBudgetFault(
+	getLimit func(callCount float64) history.Usage, remainingCount float64, inject func(*harness),
+) func(*harness) {
 	return func(h *harness) {
 		h.recorder.RecordOutage(func() {
 			h.controlRun("pause")
-			h.setBudget(getLimit(h.sampleUsage().Calls + remainingCallCount))
+			h.setBudget(getLimit(h.sampleUsage().Calls + remainingCount))
 			h.service.SetFault(modelservice.Hold, 1)
 			h.controlRun("resume")
 			h.waitForHeldCalls()
