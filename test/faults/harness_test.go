@@ -249,6 +249,15 @@ func (h *harness) allowDuplicates() {
 	h.recordWorkerLoss(h.workerCount, 0, true)
 }
 
+// allowOneDuplicatePerAgent is for a fault in which each worker loses its coordinator
+// at most once. The calls that all workers hold at that time are for different agents.
+func (h *harness) allowOneDuplicatePerAgent() {
+	if h.maxDuplicateCount != history.Unlimited {
+		h.maxDuplicateCount += h.agentCount
+	}
+	h.recordWorkerLoss(h.workerCount, 0, true)
+}
+
 // recordWorkerLoss declares the loss of workerCount workers, each with at least heldCallCount calls at the model.
 func (h *harness) recordWorkerLoss(workerCount, heldCallCount int, includesCoordinator bool) {
 	slotCount := h.getSlotsPerWorker()

@@ -91,7 +91,7 @@ func buildNetworkFault(name string, overrides options, partition func(*harness))
 
 // requireProgressThenHeal requires progress after every timeout has had its effect.
 func requireProgressThenHeal(h *harness) {
-	h.allowDuplicates()
+	h.allowOneDuplicatePerAgent()
 	sleepThroughTimeouts()
 	h.requireProgress()
 	h.HealNetwork()

@@ -57,7 +57,7 @@ func restartProcess(_ *harness, process *cluster.Process) {
 }
 
 func pauseServer(h *harness, server *cluster.Process) {
-	h.allowDuplicates()
+	h.allowOneDuplicatePerAgent()
 	pauseDuring(h.requireProgress, server)
 }
 
@@ -76,7 +76,7 @@ func crashAllServers(h *harness, crash func(...*cluster.Process)) {
 }
 
 func pauseAllServers(h *harness) {
-	h.allowDuplicates()
+	h.allowOneDuplicatePerAgent()
 	h.recorder.RecordOutage(func() { pauseDuring(sleepThroughTimeouts, h.Servers...) })
 }
 
