@@ -26,6 +26,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [worker-sessions](worker-sessions.md): changing leaders, reconnecting and draining without repeating calls.
 - [worker-memory](worker-memory.md): bounding the memory of large requests, prompts and responses.
 - [worker-overhead](worker-overhead.md): the time and CPU between a response and the next call.
+- [optimizations](optimizations.md): what each optimization gains by itself, and the rate against de8214a.
 - [crowd-inputs](crowd-inputs.md): sending long neighbor lists as references into a table.
 - [routing](routing.md): one client for leaders and relays; traffic classes and descriptor limits.
 

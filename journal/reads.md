@@ -35,6 +35,7 @@ Single runs on an overloaded machine. Only differences of about 2x mean anything
 
 A later pair of runs did not repeat the gain of direct calls: export did 2,630,000 records/s without them and 2,200,000 with them.
 They save two copies of each record, but their effect on the rate is not established.
+They stay because they nearly halve the time of a point read ([optimizations.md](optimizations.md)).
 
 ## What limits a point read
 
