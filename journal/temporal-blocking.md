@@ -63,6 +63,9 @@ first and load varies. It therefore pairs a warm call with a cold one that start
 exchangeable, whatever the distribution. A few dozen pairs find a ratio of 0.35, and in the town of 48 agents `auto` was
 exactly as fast as forced blocks.
 
+The first pairs could be a whole block apart, so steps that get faster with the time of day looked like a cache, and
+deeper blocks amplified that. A pair is now at most one step apart. What remains is a brief false gain after a sharp drop.
+
 On the plain stub, `auto` was within 0.5% of `lowest_step` on `festival`, `town` and `plaza` at 1,000, 4,000 and 20,000
 slots with 5 and 60 steps, and on `quickstart`. With hedging and prediction on `plaza` at 20,000 slots, four seeds ranged
 from 1.8% faster to 0.8% slower than the previous commit.
@@ -79,6 +82,9 @@ together hold the whole town show no gain once affinity works; that case takes 7
 
 Waiting for the last worker raises its share of an agent's calls from 2% to 93%, but costs up to 14%, as the table shows.
 So only agents whose `private` must be fetched wait, one for each 8 slots, which costs 0.9% at most.
+
+Exempting every recently called agent from the load bound, to protect the critical path at the end of a run, changed
+short runs by -10% to +6% depending on the seed, and was dropped.
 
 A separate array of affinities cost two CPU cache misses a step, 5% of the planner's profile. It is now part of `agentState`.
 
@@ -97,19 +103,19 @@ Speedup over lowest step first on 64 steps of `town`, with 1,000 slots and 5,000
 | A hit takes 0.9 | 1.05 | 80% idle steps | 1.48 |
 | `plaza` | 2.06 | `plaza`, 2,500 cached | 1.57 |
 
-The whole `festival` with seeds 42, 1 and 2 takes 8.47, 8.51 and 8.53 s a step with 5,000 cached agents, and 12.08, 12.12 and
+The whole `festival` with seeds 42, 1 and 2 takes 8.45, 8.50 and 8.48 s a step with 5,000 cached agents, and 12.08, 12.12 and
 12.20 with 2,500.
 
-When the backend is the limit, each call that queues there enlarges the working set. With the admission window of be8ecb1:
+When the backend is the limit, each call that queues there enlarges the working set. So admission control now keeps a
+tighter window once a cache is found. Speedups with the window of be8ecb1, and with that one:
 
-| Town and backend | Mean calls in flight | Speedup |
+| Town and backend | Before | After |
 | --- | --- | --- |
-| `town`; one endpoint runs 256 calls | 530 | 2.32 |
-| `town`; 20 endpoints run 16 each | 800 | 2.12 |
-| `town`; 20 endpoints run 50 each | 2,940 | 1.40 |
-| 32 agents, 8 cached, 2 calls run, a hit takes 0.4; 8 steps | 13 | 1.10 |
-| The same with 24 steps | 8 | 1.55 |
-| The same with 24 steps and 4 slots | 4 | 1.99 |
+| `town`; one endpoint runs 256 calls | 2.32 | 2.41 |
+| `town`; 20 endpoints run 16 each | 2.12 | 2.19 |
+| `town`; 20 endpoints run 50 each | 1.40 | 2.16 |
+| 32 agents, 8 cached, 2 calls run, a hit takes 0.4; 8 steps | 1.10 | 1.29 |
+| The same with 24 steps | 1.55 | 1.62 |
 
 At time scale 0, four simultaneous pairs of real clusters on a loaded machine, with and without sampling and affinity,
 differed by at most 1% in either direction, and no block began.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ type cachingCluster struct {
 	// caches has each URL's agents, least recently used first.
 	caches    map[int32][]world.AgentIndex
 	cacheSize int
+	// Latency falls by the share latencyDecay at each step.
+	latencyDecay float64
 	// failureShare of the calls fail.
 	failureShare float64
 	starts       []Start
@@ -75,6 +78,7 @@ func (cluster *cachingCluster) executeDecisions() bool {
 func (cluster *cachingCluster) startCall(start Start) {
 	cluster.starts = append(cluster.starts, start)
 	latency := time.Duration((0.5 + cluster.random.Float64()) * float64(time.Second))
+	latency = time.Duration(float64(latency) * math.Pow(1-cluster.latencyDecay, float64(start.Step)))
 	cache := cluster.caches[start.URLIndex]
 	if index := slices.Index(cache, start.Agent); index >= 0 {
 		cache, latency = slices.Delete(cache, index, index+1), latency/3

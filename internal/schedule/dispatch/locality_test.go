@@ -33,6 +33,15 @@ func TestOrder_KeepsSnapshotsFreshWithoutACache(t *testing.T) {
 	require.EqualValues(t, 50, cluster.run.GetLowestClock())
 }
 
+func TestOrder_DoesNotMistakeFasterLaterStepsForACache(t *testing.T) {
+	cluster := newCachingCluster(t, 1000, 4, 50, nil, 16)
+	cluster.cacheSize, cluster.latencyDecay = 0, 0.1
+	cluster.runToEnd()
+	// One step's decay looks like a gain of 0.05. Blocks must not multiply it by their depth.
+	require.Less(t, cluster.run.sampler.estimator.GetGain(), 0.08)
+	require.False(t, cluster.run.sampler.hasFoundCache)
+}
+
 func TestOrder_ReturnsToLowestStepWithinABlock(t *testing.T) {
 	cluster := newCachingCluster(t, 400, 1, 50, nil, 16)
 	cluster.runUntil(func() bool { return cluster.getSkew() == 16 })

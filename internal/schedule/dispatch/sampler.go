@@ -30,9 +30,10 @@ type gainSampler struct {
 }
 
 // callPair is a cold call and a warm call that started soon after it. Both are chosen regardless of their latencies.
+// They are at most one step apart, because latency changes with the time of day in the town.
 type callPair struct {
-	warm      world.AgentStep
-	startTick int64
+	cold, warm world.AgentStep
+	startTick  int64
 	// A latency is 0 until its call succeeds.
 	coldLatency, warmLatency time.Duration
 }
@@ -70,10 +71,11 @@ func (run *Run) pairCall(started *call, target route) *callPair {
 	pair, latencyTicks := sampler.unmatched, int64(run.callCounts.running+1)
 	if isCold := !keepsEndpoint || lastUseTick == 0 || tick-lastUseTick > int64(len(run.agents)/2); isCold {
 		if pair == nil || tick-pair.startTick > latencyTicks/maxPairsPerLatency {
-			sampler.unmatched = &callPair{startTick: tick}
+			sampler.unmatched = &callPair{cold: step, startTick: tick}
 			return sampler.unmatched
 		}
-	} else if pair != nil && tick-pair.startTick <= latencyTicks && run.isRecentlyUsed(step.Agent) {
+	} else if pair != nil && tick-pair.startTick <= latencyTicks && run.isRecentlyUsed(step.Agent) &&
+		max(step.Step-pair.cold.Step, pair.cold.Step-step.Step) <= 1 {
 		pair.warm, sampler.unmatched = step, nil
 		return pair
 	}

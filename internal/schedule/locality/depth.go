@@ -9,8 +9,8 @@ import (
 const (
 	// Snapshots lag by about half the depth. Twice maxDepth would gain 3%.
 	maxDepth = 16
-	// A small gain gets shallow blocks: the one miss that each block leaves then costs about 3% of the time.
-	depthPerGain = 64
+	// A small gain gets shallow blocks: the one miss that each block leaves then costs about 2% of the time.
+	depthPerGain = 96
 	// A block may always take minRemainingShare of the remaining steps.
 	minRemainingShare = 0.25
 	// idleShare is the share of slot time that is lost while the last agents of a run finish their block.

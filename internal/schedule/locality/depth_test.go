@@ -14,7 +14,7 @@ func TestChooseDepth(t *testing.T) {
 		expected world.Step
 	}{
 		"large gain":         {func(*Conditions) {}, 16},
-		"small gain":         {func(c *Conditions) { c.Gain = 0.05 }, 3},
+		"small gain":         {func(c *Conditions) { c.Gain = 0.05 }, 4},
 		"no gain":            {func(c *Conditions) { c.Gain = 0 }, 1},
 		"small skew":         {func(c *Conditions) { c.MaxSkew = 8 }, 4},
 		"lockstep":           {func(c *Conditions) { c.MaxSkew = 1 }, 1},

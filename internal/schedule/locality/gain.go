@@ -14,7 +14,7 @@ const (
 )
 
 // GainEstimator measures whether a call is faster if its agent was called recently. It compares pairs of a
-// warm and a cold call that started together, so load and the time of day in the town cancel out. Without a
+// warm and a cold call that started together, so the load on the service cancels out. Without a
 // cache the two are exchangeable, so each sample is symmetric about 0 under any latency distribution, and a
 // sum of such samples exceeds startScore times their norm with probability below exp(-startScore^2 / 2).
 type GainEstimator struct {
