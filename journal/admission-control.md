@@ -66,6 +66,26 @@ What went wrong on the way, and what each fix gained:
 - **Calls that hang at random are no overload.** A fault case in which every tenth call hangs shrank the window to 2 and stalled for 20 s.
   A timeout among only fast responses now enlarges the window: 72 to 341 calls/s in a unit test of that case.
 
+### Calls that take much of the timeout
+
+The rules above were tuned on calls of at most an eighth of the timeout. On an unlimited service with slower calls, the horizon allowed no
+growth, and calls of similar latency ended in bursts, so a halving seemed to keep the goodput. After an outage the window was 2, where one
+round takes minutes. Calls answered in 20 latencies, of a possible 10,000, beginning 60 s and 12 latencies after the start or the outage:
+
+| Latency | After the start | After 5 minutes without responses |
+| --- | --- | --- |
+| 10 s | over 9,500 | 40 |
+| 20 s | 6,414 | 4,483 |
+| 30 s | 1,269 | 1,211 |
+| 45 s | 478 | 20 |
+
+All are now over 9,500. The window keeps growing while latency stays that of the first round, and returns to its earlier size after an
+outage. Requiring every decrease to lower the mean latency doubled the repeated calls under processor sharing, so that applies only to
+calls of similar latency.
+
+Two cases remain. With a mean of half the timeout and 3% of calls timing out, the window still falls below 20. And a shared server whose
+longest calls take 80% of the timeout without any load paused 10 of 96 runs, against 8 before these changes.
+
 ## The throttle
 
 Small token buckets need even pacing, and a concurrency limit needs a start right after each response. The throttle paces first, and
@@ -78,6 +98,11 @@ or 32 times `Retry-After`.
 - Rejections that do not depend on load drove the rate to 2% of the possible at a share of 10%. The throttle now guesses at such a share
   and tolerates it. The first version let that tolerance reach 100%, which gave 220 rejections a call on one random backend. It is now at
   most 50%, and guesses back off.
+- Calls that started in one decision counted as delayed at any rate. So one rejection left the throttle on, and prefetching and speculation
+  off, for good. A call now counts only if pacing has recently admitted none.
+- An hour in which 70% of calls were rejected drove the rate so low that 3 calls a minute started 5 minutes later. The 48 calls of a cycle,
+  and `Retry-After`, now count for at most 60 s each.
+- A limit with fixed windows of 10 s or more is used fully, but without an accurate `Retry-After` it costs up to 2.4 rejections a call.
 
 ## Health
 

@@ -203,7 +203,7 @@ func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run
 	var best *Run
 	for _, run := range dispatcher.runs {
 		if run.ready.count == 0 || run.getNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
-			!run.hasOpenRoute(now, isPrefetch) || !run.hasCapacity() {
+			!run.hasOpenRoute(now, isPrefetch) && run.findProbe(now, isPrefetch) < 0 || !run.hasCapacity() {
 			continue
 		}
 		if best == nil || run.callCounts.running < best.callCounts.running ||

@@ -187,14 +187,19 @@ func (endpoint *endpoint) scheduleProbe(now time.Duration) {
 	endpoint.nextProbeTime = now + min(max(interval, minProbeInterval), maxProbeInterval)
 }
 
+// findProbe returns the index in dueProbes of an endpoint that can start a call, or -1.
+func (run *Run) findProbe(now time.Duration, isPrefetch bool) int {
+	return slices.IndexFunc(run.dueProbes, func(due route) bool { return due.canStartCall(now, isPrefetch) })
+}
+
 // takeProbe returns a free slot at an avoided endpoint that is due for a call.
 func (run *Run) takeProbe(now time.Duration, isPrefetch bool) (placement, bool) {
-	for index, route := range run.dueProbes {
-		if route.canStartCall(now, isPrefetch) {
-			run.dueProbes = slices.Delete(run.dueProbes, index, index+1)
-			route.scheduleProbe(now)
-			return placement{route, route.pool.take(isPrefetch)}, true
-		}
+	index := run.findProbe(now, isPrefetch)
+	if index < 0 {
+		return placement{}, false
 	}
-	return placement{}, false
+	route := run.dueProbes[index]
+	run.dueProbes = slices.Delete(run.dueProbes, index, index+1)
+	route.scheduleProbe(now)
+	return placement{route, route.pool.take(isPrefetch)}, true
 }

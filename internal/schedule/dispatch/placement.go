@@ -15,7 +15,7 @@ const (
 )
 
 // placeStep removes a step from the ready queue, and selects its endpoint and worker. It requires a queued
-// step and run.hasOpenRoute(now, isPrefetch). It always returns a step, so affinity idles no slot or endpoint.
+// step, and an open route or a due probe. It always returns a step, so affinity idles no slot or endpoint.
 func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, placement) {
 	if target, isProbe := run.takeProbe(now, isPrefetch); isProbe {
 		step, _ := run.takeStep(now, target.route, isPrefetch)

@@ -54,6 +54,9 @@ func (round *round) getConcurrency() float64 { return round.slotTime / max(round
 // getLatency applies Little's law. Unlike a mean over responses, it includes the calls that have not ended.
 func (round *round) getLatency() float64 { return round.slotTime / round.countResponses() }
 
+// getEndedLatency covers only the calls that ended, so it lags behind a change of concurrency.
+func (round *round) getEndedLatency() float64 { return round.endedSlotTime / round.countResponses() }
+
 // isStationary is false while the calls that end are much faster than those that accumulate,
 // as when idle steps pass through a window that is filling with model calls.
 func (round *round) isStationary() bool { return round.endedSlotTime >= 0.75*round.slotTime }

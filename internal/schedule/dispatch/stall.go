@@ -13,6 +13,8 @@ import (
 const (
 	minStalledCallCount = 6
 	minStallDuration    = 8 * time.Second
+	// An endpoint may be this many times slower than the typical one, even before its first response.
+	maxSlowLatencyRatio = 6
 )
 
 // silence is the time since an endpoint or worker last answered, without the time in which it had nothing to answer.
@@ -49,8 +51,9 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 		longestLatency = max(longestLatency, route.longestLatency)
 	}
 	threshold, hasSilentPath := max(minStallDuration, longestLatency+longestLatency/8), false
+	endpointThreshold := max(threshold, maxSlowLatencyRatio*typicalLatency)
 	for _, route := range run.routes {
-		hasSilentPath = hasSilentPath || route.silence.exceeds(now, route.runningCount, threshold)
+		hasSilentPath = hasSilentPath || route.silence.exceeds(now, route.runningCount, endpointThreshold)
 	}
 	for _, worker := range run.dispatcher.workers {
 		hasSilentPath = hasSilentPath || worker.silence.exceeds(now, worker.busySlotCount, threshold)
@@ -64,7 +67,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	for _, call := range calls {
 		endpoint, worker := call.endpoint, call.worker
 		mayBeQueued := endpoint.lastAnsweredID < call.id || endpoint.window.hasQueue()
-		if endpoint.silence.exceeds(now, endpoint.runningCount, threshold) && len(run.routes) > 1 &&
+		if endpoint.silence.exceeds(now, endpoint.runningCount, endpointThreshold) && len(run.routes) > 1 &&
 			(endpoint.silence.isStalled || 2*endpointCount <= len(run.routes)) && run.hasHealthyRoute {
 			endpoint.silence.isStalled = true
 			endpoint.silence.abandonedCount++
@@ -88,7 +91,8 @@ func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []
 			if call.run != run || call.endpoint == nil || call.state != callRunning || age < max(minAge, minSilence) {
 				continue
 			}
-			if call.kind == kindOrdinary {
+			// A probe must have time to succeed at the latency of its own endpoint.
+			if call.kind == kindOrdinary && float64(age) >= silentLatencies*call.endpoint.meanLatency.value {
 				calls = append(calls, call)
 			}
 			if age > threshold && !call.isWaiting {

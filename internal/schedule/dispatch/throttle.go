@@ -18,6 +18,8 @@ const (
 	minRateCut, maxRateCut = 0.03, 0.4
 	// A cycle takes at least cycleCallCount calls, minCycleSeconds, and pausesPerCycle times Retry-After.
 	cycleCallCount, minCycleSeconds, pausesPerCycle = 48, 0.5, 32
+	// The calls and Retry-After each count for at most this long, which bounds the recovery from any rate or pause.
+	maxCycleTermSeconds = 60
 	// A throttle ends after this many cycles in which it delayed no call and none was rejected.
 	idleCycleCount = 16
 
@@ -52,6 +54,8 @@ type throttle struct {
 	pauseSeconds float64
 	// lastActiveTime is when a call was last delayed or rejected.
 	lastActiveTime time.Duration
+	// lastWaitEndTime ends the latest interval in which pacing admitted no call.
+	lastWaitEndTime time.Duration
 
 	// Calls of the previous cycle are still being rejected. If all are, then the endpoint
 	// is unavailable, which says nothing about its limits, and previousLimits is restored.
@@ -106,7 +110,8 @@ func (throttle *throttle) admitsCall(now time.Duration, callCount int) bool {
 }
 
 func (throttle *throttle) getCycleSeconds(rate float64) float64 {
-	return max(cycleCallCount/rate, minCycleSeconds, pausesPerCycle*throttle.pauseSeconds)
+	return max(min(cycleCallCount/rate, maxCycleTermSeconds), minCycleSeconds,
+		pausesPerCycle*min(throttle.pauseSeconds, maxCycleTermSeconds))
 }
 
 // observeStart processes a call that callCount includes.
@@ -124,7 +129,9 @@ func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 	}
 	// Only a limit that delays calls is being tested, so only then does it rise.
 	rate, elapsed := throttle.getRate(), (now - throttle.lastActiveTime).Seconds()
-	switch isDelayed := throttle.nextStartTime > now-rateBurst; {
+	// Calls that start together follow each other closely at any rate, so the burst must also have been exhausted.
+	isDelayed := throttle.nextStartTime > now-rateBurst && (now-throttle.lastWaitEndTime).Seconds() < minCycleSeconds
+	switch {
 	case throttle.mode == throttleConcurrency && float64(callCount) >= throttle.getConcurrencyLimit():
 		throttle.progress += min(1.0/cycleCallCount, elapsed/throttle.getCycleSeconds(math.Inf(1)))
 		throttle.lastActiveTime = now
@@ -141,6 +148,9 @@ func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 	}
 	if throttle.mode == throttleSlowStart || throttle.mode == throttleRate {
 		throttle.nextStartTime = max(throttle.nextStartTime, now-rateBurst) + convertSeconds(1/rate)
+		if throttle.nextStartTime > now {
+			throttle.lastWaitEndTime = throttle.nextStartTime
+		}
 	}
 }
 

@@ -81,6 +81,8 @@ type window struct {
 	baseLatency, firstBaseConcurrency, maxBaseConcurrency float64
 	// firstLatency is that of the first model call, which was no cache hit.
 	firstLatency float64
+	// slowFirstRound is the first round, if its calls were too slow for the horizon to enlarge the window.
+	slowFirstRound *round
 
 	// fallbackLimit applies if the experiment fails. A decrease ends at minLimit.
 	fallbackLimit, minLimit float64
@@ -89,6 +91,8 @@ type window struct {
 	// heldLatency is the latency at which the limit was chosen, or 0 before the first sufficient decrease.
 	heldLatency                        float64
 	nextIncreaseTime, nextDecreaseTime time.Duration
+
+	recovery outageRecovery
 }
 
 // deliveryCounts totals an endpoint's successes. A call keeps a copy, which gives the goodput during that call.
@@ -151,6 +155,7 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 	if window.phase == phaseGrowing {
 		count := window.delivery.weightedCount - call.admission.delivery.weightedCount
 		window.limit = max(window.limit, count/max(latency, negligibleLatency)*window.getHorizon())
+		window.limit = window.recovery.raiseLimit(window.limit, latency, weight*weight)
 	}
 	if latency < negligibleLatency/4 {
 		window.current.idleStepCount++
@@ -196,10 +201,14 @@ func (window *window) observeTimeout(call *call, callCount, previousFailureCount
 	window.current.maxLatency = window.timeout
 	successCount := window.delivery.successCount - call.admission.delivery.successCount
 	concurrency := float64(call.admission.concurrency)
+	isOutage := window.recovery.observeTimeout(&call.admission, window.delivery.successCount)
 	if limit := max(2, successCount/2); limit < min(window.limit, float64(callCount)) {
 		window.setLimit(phaseGrowing, limit)
 		window.nextDecreaseTime = 0
-	} else if previousFailureCount >= 2 && successCount < 16*concurrency && !window.lacksQueue() {
+		if !window.lacksQueue() {
+			window.slowFirstRound = nil // The endpoint may have been overloaded in that round too.
+		}
+	} else if previousFailureCount >= 2 && successCount < 16*concurrency && !window.lacksQueue() && !isOutage {
 		window.setLimit(phaseHolding, min(window.limit, max(2, concurrency/2)))
 	}
 }
@@ -259,9 +268,34 @@ func (window *window) endGrowth() {
 // lacksQueue is the opposite evidence. Often there is neither.
 func (window *window) lacksQueue() bool {
 	last := &window.reference
+	if window.hasFirstLatency() && last.isStationary() &&
+		last.getConcurrency() > 2*window.slowFirstRound.getConcurrency() {
+		return true
+	}
 	return last.minLatency <= baseLatencyTolerance*window.baseLatency && last.hasTypicalMinimum() &&
 		last.getConcurrency() < 1.5*window.maxBaseConcurrency &&
 		window.maxBaseConcurrency >= 2*window.firstBaseConcurrency
+}
+
+// hasSimilarLatencies reports whether no call of the round timed out or took much longer than the base latency.
+func (window *window) hasSimilarLatencies(round *round) bool {
+	return round.maxLatency < min(window.timeout, 4*window.baseLatency)
+}
+
+// recordSlowFirstRound precedes finishRound.
+func (window *window) recordSlowFirstRound() {
+	first := window.current
+	isFirst := window.reference.activeTime == 0 && window.limit >= initialWindow
+	if isFirst && first.getConcurrency() < 2*initialWindow && first.maxLatency < window.timeout &&
+		first.minLatency > max(window.getHorizon(), first.getLatency())/4 {
+		window.slowFirstRound = &first
+	}
+}
+
+// hasFirstLatency reports whether calls that were slow from the start have become no slower.
+func (window *window) hasFirstLatency() bool {
+	first := window.slowFirstRound
+	return first != nil && !window.hasQueue() && window.reference.getEndedLatency() < 1.1*first.getLatency()
 }
 
 // getSafeGrowth returns a factor up to 2 that would cause few timeouts even if latency grew by as much.
@@ -269,6 +303,9 @@ func (window *window) getSafeGrowth() float64 {
 	growth := min(coarseSteps.increase, 0.75*window.timeout/window.reference.maxLatency)
 	if window.lacksQueue() {
 		return max(growth, 1.5)
+	}
+	if window.hasFirstLatency() && window.reference.maxLatency < window.timeout {
+		return max(growth, 1.25)
 	}
 	return max(growth, 1)
 }
@@ -278,6 +315,8 @@ func (window *window) setLimit(phase windowPhase, limit float64) {
 	window.phase, window.limit, window.current, window.settlingCount = phase, limit, round{}, limit
 	if window.isJump = false; phase == phaseGrowing {
 		window.settlingCount, window.heldLatency = 0, 0
+	} else {
+		window.recovery.isActive = false
 	}
 }
 
@@ -302,16 +341,28 @@ func (window *window) hasFullRound() bool {
 func (window *window) finishRound() (hasGrown bool) {
 	hasGrown = window.current.getGoodput() > 1.25*window.reference.getGoodput()
 	window.reference, window.current = window.current, round{}
+	window.recovery.observeRound(&window.reference, window.limit, window.timeout)
 	return hasGrown
 }
 
 func (window *window) continueGrowing(now time.Duration) {
-	if !window.current.isStationary() && window.current.activeTime < window.getHorizon() {
+	maxRoundSeconds := window.getHorizon()
+	if window.hasSimilarLatencies(&window.current) { // A round that ended within a burst would understate goodput.
+		maxRoundSeconds = max(maxRoundSeconds, 3*window.baseLatency)
+	}
+	if !window.current.isStationary() && window.current.activeTime < maxRoundSeconds {
 		return
 	}
+	window.recordSlowFirstRound()
 	hasGrown, last := window.finishRound(), &window.reference
+	if window.recovery.isActive {
+		return
+	}
 	isNegligible := last.getLatency() < window.getNegligibleLatency()
 	isNearTimeout := last.maxLatency > 0.9*window.timeout || last.wasFull && last.getLatency() > window.getHorizon()/2
+	if window.hasFirstLatency() {
+		isNearTimeout = last.maxLatency >= window.timeout
+	}
 	isCongested := !isNegligible && (window.hasQueue() || isNearTimeout && !hasGrown && !window.lacksQueue())
 	switch {
 	case isCongested && now >= window.nextDecreaseTime:
@@ -351,6 +402,13 @@ func (window *window) continueDecreasing(now time.Duration) {
 	if !isDecided {
 		return
 	}
+	// Calls of similar latency end in bursts, which distort the counts of a short round. By Little's
+	// law, fewer calls keep the goodput only if they are faster, here by a third of what it predicts.
+	if isSufficient && window.hasSimilarLatencies(reference) && window.hasSimilarLatencies(&current) {
+		maxLatencyRatio := (2 + current.getConcurrency()/reference.getConcurrency()) / 3
+		referenceLatency := max(reference.getLatency(), reference.getEndedLatency())
+		isSufficient = current.getEndedLatency() < maxLatencyRatio*referenceLatency
+	}
 	if !isSufficient && window.isJump {
 		window.limit = window.fallbackLimit
 		window.startDecreasing(1)
@@ -362,7 +420,7 @@ func (window *window) continueDecreasing(now time.Duration) {
 	}
 	// All sufficient windows measure the same capacity.
 	current.addCounts(reference)
-	window.reference = current
+	window.reference, window.slowFirstRound = current, nil
 	window.fallbackLimit = min(window.fallbackLimit, window.getSteps().margin*window.limit)
 	window.heldLatency = window.getSteps().margin * current.getLatency()
 	switch {
@@ -398,6 +456,10 @@ func (window *window) abandonDecrease(now time.Duration) {
 		// The latency has another cause than load.
 		window.baseLatency, window.maxBaseConcurrency = reference.minLatency, reference.getConcurrency()
 		window.setLimit(phaseGrowing, window.fallbackLimit)
+		if costShare == urgentDecreaseCostShare {
+			// So calls near the timeout need no further experiment, which would lose about one latency.
+			window.nextDecreaseTime = now + convertSeconds(reference.getLatency()/decreaseCostShare)
+		}
 		return
 	}
 	window.heldLatency = window.fallbackLimit / reference.getGoodput()
@@ -423,7 +485,8 @@ func (window *window) continueHolding(now time.Duration) {
 func (window *window) tryIncrease(now time.Duration) {
 	window.nextIncreaseTime = now + increaseInterval + convertSeconds(2*window.reference.activeTime)
 	latency, growth := window.reference.getLatency(), min(window.getSafeGrowth(), window.getSteps().increase)
-	if latency < window.timeout/2 && !(window.hasQueue() && window.reference.maxLatency >= window.timeout) {
+	if latency < window.timeout/2 && !(window.hasQueue() && window.reference.maxLatency >= window.timeout) ||
+		window.hasSimilarLatencies(&window.reference) && !window.hasQueue() {
 		growth = max(growth, 1.25)
 	}
 	// A window that grew during a period of idle steps would overload the endpoint when they end.
