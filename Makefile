@@ -34,8 +34,9 @@ llama:
 	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v
 
 # A case is up to six servers with their workers and proxies, and gets two cores.
+# The matrix takes about 3 core-hours. The timeout is twice that, plus an hour for builds and slow disks.
 faults:
-	OUTSTEP_FAULTS=full go test ./test/faults -timeout 0 -parallel $$((($$(nproc) + 1) / 2))
+	OUTSTEP_FAULTS=full go test ./test/faults -timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
 
 simulate:
 	go test ./test/simulation -run TestSeeds -timeout 0 -seed-count $(SEED_COUNT) -keep-going

@@ -112,7 +112,7 @@ func copyAgent(ids []string, record *world.Record) world.Agent {
 
 func newSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "submit SCENARIO --servers HOST:PORT,...",
+		Use:     "submit SCENARIO",
 		Short:   "Start a run on a cluster, or update the settings of an existing run",
 		GroupID: groupControl,
 	}
