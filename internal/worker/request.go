@@ -34,7 +34,12 @@ func (request *request) releaseNeighbors() {
 	neighborBufferPool.Put(request.buffers)
 }
 
-// computeMaxRequestBytes returns an upper bound of computeBytes before any value is fetched.
+func hasAllValues(input *inputcodec.Decoded) bool {
+	lacksValue := func(state *inputcodec.AgentState) bool { return state.Public.Bytes == nil }
+	return input.Private.Bytes != nil && !lacksValue(input.State) && !slices.ContainsFunc(input.Neighbors, lacksValue)
+}
+
+// computeMaxRequestBytes returns an upper bound of computeBytes, which is exact if no value must be fetched.
 func computeMaxRequestBytes(input *inputcodec.Decoded) int {
 	computeStateBytes := func(state *inputcodec.AgentState) int {
 		return agentOverheadBytes + len(state.ID) + cmp.Or(len(state.Public.Bytes), world.MaxPublicBytes)
@@ -54,8 +59,14 @@ func (request *request) computeBytes() int {
 	return size
 }
 
-// loadRequest sorts the neighbors into id order and fetches the values that the task lacks.
+// loadRequest builds the request and fetches the values that the task lacks.
 func (task *task) loadRequest(ctx context.Context) (*request, error) {
+	request, references := task.buildRequest()
+	return request, task.session.fetcher.resolveReferences(ctx, references)
+}
+
+// buildRequest sorts the neighbors into id order. The request is complete once the references are resolved.
+func (task *task) buildRequest() (*request, []valueReference) {
 	input, buffers := &task.input, neighborBufferPool.Get().(*neighborBuffers)
 	buffers.sortKeys = buffers.sortKeys[:0]
 	for index, neighbor := range input.Neighbors {
@@ -92,5 +103,5 @@ func (task *task) loadRequest(ctx context.Context) (*request, error) {
 			cacheable: task.PrivateStep < task.Step-1,
 		})
 	}
-	return loaded, task.session.fetcher.resolveReferences(ctx, references)
+	return loaded, references
 }

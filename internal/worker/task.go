@@ -39,9 +39,12 @@ type task struct {
 	keyVariant    uint64
 	previousError string
 
-	// Set by start.
-	cancel      context.CancelFunc
-	slotGranted contexts.Signal
+	// isInline is true if input holds every value.
+	isInline bool
+	// request is set before FinishLoad, unless isInline.
+	request *request
+	// cancel, guarded by worker.mutex, ends the fetch or the attempt that began last. It may be nil.
+	cancel context.CancelFunc
 }
 
 func (session *session) decodeTask(message *pb.Task) (*task, error) {
@@ -62,7 +65,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	}
 	step := world.AgentStep{Agent: world.AgentIndex(message.GetAgent()), Step: world.Step(message.GetStep())}
 	task := &task{
-		session: session, settings: settings, input: input,
+		session: session, settings: settings, input: input, isInline: hasAllValues(&input),
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
 	}
 	task.Task = &calltable.Task{
@@ -75,16 +78,21 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	return task, nil
 }
 
-// start requires worker.mutex.
-func (task *task) start() {
+// startLoad requires worker.mutex. A call with nothing to fetch has no goroutine or context until it has a slot.
+func (task *task) startLoad() {
 	worker := task.session.worker
+	if task.isInline && !task.Recheck {
+		worker.table.FinishLoad(task.Task, task.RequestBytes)
+		return
+	}
 	ctx, cancel := context.WithCancel(worker.ctx)
-	task.cancel, task.slotGranted = cancel, contexts.NewSignal()
+	task.cancel = cancel
 	worker.goroutines.Go(func() {
+		defer cancel()
 		if task.Recheck {
 			task.runRecheck(ctx)
 		} else {
-			task.runCall(ctx)
+			task.runLoad(ctx)
 		}
 	})
 }
@@ -117,24 +125,25 @@ func (task *task) failLoad(err error) {
 	task.session.worker.updateTable(func(table *calltable.Table) { table.FailLoad(task.Task, message) })
 }
 
-func (task *task) runCall(ctx context.Context) {
-	worker := task.session.worker
+func (task *task) runLoad(ctx context.Context) {
 	request, err := task.loadRequest(ctx)
 	if err != nil {
 		task.failLoad(err)
 		return
 	}
-	task.input = inputcodec.Decoded{}
+	task.request, task.input = request, inputcodec.Decoded{}
 	requestBytes := request.computeBytes()
-	worker.updateTable(func(table *calltable.Table) { table.FinishLoad(task.Task, requestBytes) })
-	select {
-	case <-task.slotGranted:
-	case <-ctx.Done():
-		return
-	}
+	task.session.worker.updateTable(func(table *calltable.Table) { table.FinishLoad(task.Task, requestBytes) })
+}
 
+func (task *task) runCall() {
+	worker, request := task.session.worker, task.request
+	if task.isInline {
+		request, _ = task.buildRequest()
+		task.input = inputcodec.Decoded{}
+	}
 	var record []byte
-	result, err := task.callModel(ctx, request)
+	result, err := task.callModel(request)
 	report := task.buildReport(result.Usage, err)
 	report.LatencyMicroseconds = result.Latency.Microseconds()
 	if err == nil {
@@ -144,21 +153,24 @@ func (task *task) runCall(ctx context.Context) {
 }
 
 // callModel makes the attempt. Every error that it returns is a *model.Error.
-func (task *task) callModel(ctx context.Context, request *request) (model.Result, error) {
+func (task *task) callModel(request *request) (model.Result, error) {
 	if err := task.settings.err; err != nil {
 		return model.Result{}, &model.Error{Outcome: pb.Outcome_OUTCOME_FATAL, Message: fmt.Sprintf("%.250s", err)}
 	}
 	worker := task.session.worker
-	return task.settings.caller.Call(ctx, model.Attempt{
+	return task.settings.caller.Call(worker.ctx, model.Attempt{
 		Request:        &request.Request,
 		URLIndex:       int(task.URLIndex),
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
 		PreviousError:  task.previousError,
-		ResultContext:  ctx, // it ends once the record is within Limits.UnacknowledgedBytes
-		BeforeSend: func(digest uint64) (maySend bool) {
+		BeforeSend: func(digest uint64, cancel context.CancelFunc) (maySend bool) {
 			if task.session.mayStartCall() {
-				worker.updateTable(func(table *calltable.Table) { maySend = table.BeginCall(task.Task, digest) })
+				// BeginCall refuses after ActionRelease, which otherwise follows
+				// at the latest when the record is within Limits.UnacknowledgedBytes.
+				worker.updateTable(func(table *calltable.Table) {
+					task.cancel, maySend = cancel, table.BeginCall(task.Task, digest)
+				})
 			}
 			return maySend
 		},

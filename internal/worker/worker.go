@@ -142,23 +142,31 @@ func (worker *worker) updateTable(applyEvents func(table *calltable.Table)) {
 	worker.mutex.Lock()
 	defer worker.mutex.Unlock()
 	applyEvents(worker.table)
-	worker.actions = worker.table.TakeActions(worker.actions)
-	for _, action := range worker.actions {
-		switch action.Kind {
-		case calltable.ActionLoad:
-			action.Task.Payload.(*task).start()
-		case calltable.ActionCall:
-			action.Task.Payload.(*task).slotGranted.Notify()
-		case calltable.ActionRelease:
-			if task, ok := action.Task.Payload.(*task); ok && task.cancel != nil {
-				task.cancel()
-			}
-			action.Task.Payload = nil
-		case calltable.ActionSave:
-			worker.session.savers.get(action.Shard).recordsReady.Notify()
-		case calltable.ActionSendMessage:
-			worker.messageReady.Notify()
+	for { // An action can apply a further event.
+		if worker.actions = worker.table.TakeActions(worker.actions); len(worker.actions) == 0 {
+			return
 		}
+		for _, action := range worker.actions {
+			worker.performAction(action)
+		}
+	}
+}
+
+func (worker *worker) performAction(action calltable.Action) {
+	switch action.Kind {
+	case calltable.ActionLoad:
+		action.Task.Payload.(*task).startLoad()
+	case calltable.ActionCall:
+		worker.goroutines.Go(action.Task.Payload.(*task).runCall)
+	case calltable.ActionRelease:
+		if task, ok := action.Task.Payload.(*task); ok && task.cancel != nil {
+			task.cancel()
+		}
+		action.Task.Payload = nil
+	case calltable.ActionSave:
+		worker.session.savers.get(action.Shard).recordsReady.Notify()
+	case calltable.ActionSendMessage:
+		worker.messageReady.Notify()
 	}
 }
 

@@ -38,7 +38,9 @@ type Attempt struct {
 	PreviousError string
 	// BeforeSend, unless nil, is called with Result.InputDigest before any connection is
 	// used. If it returns false, nothing is sent and the outcome is OUTCOME_CANCELED.
-	BeforeSend func(inputDigest uint64) bool
+	// If it returns true, its owner must call cancel: to abort the attempt, or when
+	// the result no longer counts against the process's limit on response memory.
+	BeforeSend func(inputDigest uint64, cancel context.CancelFunc) bool
 	// OnConnected, unless nil, is called when the call has a connection.
 	// If the call's context has ended when it returns, nothing is sent.
 	OnConnected func()
@@ -47,9 +49,6 @@ type Attempt struct {
 	// OnSent, unless nil, is called at most once, from any goroutine, when the request
 	// has been written. Request.Neighbors is not used after that.
 	OnSent func()
-	// ResultContext, unless nil, ends when the result no longer counts against the
-	// process's limit on response memory. By default that is when the call returns.
-	ResultContext context.Context
 
 	// localTime is the time spent on this process's limits, which is no part of Result.Latency.
 	localTime time.Duration
@@ -134,14 +133,13 @@ func (caller *Caller) Call(ctx context.Context, attempt Attempt) (Result, error)
 			onSent()
 		}
 	})
-	if attempt.BeforeSend != nil && !attempt.BeforeSend(digest) {
-		return Result{}, newCanceledError(false)
-	}
 	startTime := time.Now()
 	ctx, cancel := context.WithDeadline(ctx, startTime.Add(caller.timeout))
-	defer cancel()
-	if attempt.ResultContext == nil {
-		attempt.ResultContext = ctx
+	if attempt.BeforeSend == nil {
+		defer cancel()
+	} else if !attempt.BeforeSend(digest, cancel) {
+		cancel()
+		return Result{}, newCanceledError(false)
 	}
 
 	target := caller.endpoints[uint(attempt.URLIndex)%uint(len(caller.endpoints))]

@@ -36,7 +36,7 @@ type responseTier struct {
 // reservingReader reserves memory for a response body as it grows.
 type reservingReader struct {
 	io.Reader
-	ctx     context.Context // of the call; it has a deadline
+	ctx     context.Context // of the call and its result; it has a deadline
 	attempt *Attempt
 	// maxBytes is an upper bound of the body's size, of which readBytes have been read.
 	maxBytes, readBytes int64
@@ -63,7 +63,7 @@ func (reader *reservingReader) reserveMemory(tier responseTier) {
 	ctx, cancel := context.WithTimeout(reader.ctx, deadline.Sub(startTime)/2)
 	defer cancel()
 	if tier.memory.Acquire(ctx, size) == nil {
-		reservation, stopTimer := context.WithTimeout(reader.attempt.ResultContext, maxReservationTime)
+		reservation, stopTimer := context.WithTimeout(reader.ctx, maxReservationTime)
 		context.AfterFunc(reservation, func() {
 			stopTimer()
 			tier.memory.Release(size)

@@ -60,9 +60,9 @@ func TestCall_PaidResponseIsReadBeforeItsTimeoutEvenWithoutMemory(t *testing.T) 
 	require.Greater(t, time.Since(startTime)-result.Latency, 500*time.Millisecond, "the wait is not model latency")
 }
 
-func TestCall_ResponseMemoryIsHeldUntilResultContextEndsOrExpires(t *testing.T) {
+func TestCall_ResponseMemoryIsHeldUntilCanceledOrExpired(t *testing.T) {
 	attempt := newTestAttempt()
-	attempt.ResultContext = context.Background()
+	attempt.BeforeSend = func(uint64, context.CancelFunc) bool { return true }
 	startTime := time.Now()
 	_, err := newPaddingCaller(t, freeResponseBytes, time.Hour).Call(t.Context(), attempt)
 	require.NoError(t, err)
