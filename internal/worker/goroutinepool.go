@@ -9,34 +9,60 @@ import (
 // (journal/worker-overhead.md). It keeps as many as have ever run at once, until ctx ends.
 type goroutinePool struct {
 	ctx        context.Context
-	jobs       chan func() // unbuffered; each idle goroutine receives from it
 	goroutines sync.WaitGroup
+
+	mutex sync.Mutex
+	// idle has the channel of each idle goroutine. The last one's stack is the most likely to be in the CPU's cache.
+	idle []chan func()
 }
 
 func newGoroutinePool(ctx context.Context) *goroutinePool {
-	return &goroutinePool{ctx: ctx, jobs: make(chan func())}
+	pool := &goroutinePool{ctx: ctx}
+	context.AfterFunc(ctx, func() {
+		for jobs := pool.popIdle(); jobs != nil; jobs = pool.popIdle() {
+			close(jobs)
+		}
+	})
+	return pool
 }
 
 // Go runs job concurrently. It never blocks.
 func (pool *goroutinePool) Go(job func()) {
-	select {
-	case pool.jobs <- job:
-	default:
-		pool.goroutines.Add(1)
-		go pool.runJobs(job)
+	if jobs := pool.popIdle(); jobs != nil {
+		jobs <- job
+		return
 	}
+	pool.goroutines.Add(1)
+	go pool.runJobs(job)
 }
 
 func (pool *goroutinePool) runJobs(job func()) {
 	defer pool.goroutines.Done()
-	for {
-		job()
-		select {
-		case job = <-pool.jobs:
-		case <-pool.ctx.Done():
+	for jobs := make(chan func(), 1); job != nil; job = <-jobs {
+		if job(); !pool.pushIdle(jobs) {
 			return
 		}
 	}
+}
+
+// pushIdle refuses once ctx has ended, because the idle channels may already have been closed.
+func (pool *goroutinePool) pushIdle(jobs chan func()) bool {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.ctx.Err() != nil {
+		return false
+	}
+	pool.idle = append(pool.idle, jobs)
+	return true
+}
+
+func (pool *goroutinePool) popIdle() (jobs chan func()) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if last := len(pool.idle) - 1; last >= 0 {
+		jobs, pool.idle = pool.idle[last], pool.idle[:last]
+	}
+	return jobs
 }
 
 // Wait returns once ctx has ended and every job has returned.
