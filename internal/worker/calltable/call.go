@@ -37,14 +37,6 @@ func (call *call) isRunning() bool {
 	return phaseConnecting <= call.phase && call.phase <= phaseRunning
 }
 
-// findCall returns the call of task, or nil if it has left the table.
-func (table *Table) findCall(task *Task) *call {
-	if call := table.calls[task.CallID]; call != nil && call.Task == task {
-		return call
-	}
-	return nil
-}
-
 // AddTask handles a task of the current session.
 func (table *Table) AddTask(task *Task) {
 	switch {
@@ -63,7 +55,7 @@ func (table *Table) addCall(task *Task) {
 	if task.Predicted {
 		added.validity = validityPredicted
 	}
-	table.calls[task.CallID] = added
+	table.calls[task.CallID], task.call = added, added
 	table.counts.addCall(task.Run)
 	if table.draining {
 		table.abortCall(added)
@@ -97,7 +89,7 @@ func (table *Table) callIfReady(call *call) {
 
 // FinishLoad reports that the task's values are in memory, and that its request has requestBytes.
 func (table *Table) FinishLoad(task *Task, requestBytes int) {
-	if call := table.findCall(task); call != nil && task.phase == phaseLoading {
+	if call := task.call; call != nil && task.phase == phaseLoading {
 		table.accountTask(task, -1)
 		task.phase, task.RequestBytes = phaseLoaded, requestBytes
 		table.accountTask(task, 1)
@@ -124,7 +116,7 @@ func (table *Table) BeginCall(task *Task, requestDigest uint64) bool {
 	if task.phase != phaseEncoding {
 		return false
 	}
-	call := table.findCall(task)
+	call := task.call
 	call.requestDigest, call.hasBegun = requestDigest, true
 	table.setPhase(task, phaseConnecting)
 	return true
@@ -142,7 +134,7 @@ func (table *Table) MarkSent(task *Task) { table.advanceRunningCall(task, phaseR
 func (table *Table) advanceRunningCall(task *Task, next phase) {
 	if phaseConnecting <= task.phase && task.phase < next {
 		table.setPhase(task, next)
-		table.updateBarrier(table.findCall(task))
+		table.updateBarrier(task.call)
 	}
 }
 
@@ -151,7 +143,7 @@ func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte)
 	if task.phase < phaseEncoding || task.phase > phaseRunning {
 		return
 	}
-	call := table.findCall(task)
+	call := task.call
 	call.report = report
 	if call.validity != validityAborted {
 		call.record = record
@@ -222,5 +214,6 @@ func (table *Table) removeIfComplete(call *call) {
 	if call.phase == phaseReported && call.record == nil {
 		table.endRecheck(call)
 		delete(table.calls, call.CallID)
+		call.call = nil
 	}
 }

@@ -85,7 +85,7 @@ func (table *Table) admitLane(lane *lane) {
 func (table *Table) returnRefusedTasks(lane *lane, maxCount int) {
 	for maxCount > 0 && len(lane.refused) > 0 {
 		if task := lane.refused.pop(); task.phase == phaseRefused {
-			table.abortCall(table.findCall(task))
+			table.abortCall(task.call)
 			maxCount--
 		}
 	}

@@ -66,6 +66,7 @@ type Task struct {
 
 	phase phase
 	lane  *lane
+	call  *call // while it is in Table.calls
 }
 
 // phase only advances, possibly skipping phases. A recheck goes from phaseLoading to phaseReported.

@@ -115,17 +115,20 @@ func readBody(ctx context.Context, attempt *Attempt, answer *http.Response, maxB
 }
 
 func (caller *Caller) buildHeader(target *endpoint, attempt *Attempt, bodyDigest uint64) http.Header {
-	header := make(http.Header, 8)
-	header.Set("Content-Type", "application/json")
-	header.Set("User-Agent", "outstep")
-	header.Set("Idempotency-Key", caller.formatKeyHeader(attempt, bodyDigest))
-	header.Set("Outstep-Agent", url.PathEscape(attempt.Request.Agent.ID))
-	header.Set("Outstep-Attempt", attempt.Token)
-	if attempt.PreviousError != "" {
-		header.Set("Outstep-Previous-Error", escapeHeaderValue(attempt.PreviousError))
+	// One array holds the values, and the names are canonical already.
+	values := [...]string{
+		"application/json", "outstep", caller.formatKeyHeader(attempt, bodyDigest),
+		url.PathEscape(attempt.Request.Agent.ID), attempt.Token, caller.stubParameters,
+	}
+	header := http.Header{
+		"Content-Type": values[0:1], "User-Agent": values[1:2], "Idempotency-Key": values[2:3],
+		"Outstep-Agent": values[3:4], "Outstep-Attempt": values[4:5],
 	}
 	if caller.stubParameters != "" {
-		header.Set("Outstep-Stub", caller.stubParameters)
+		header["Outstep-Stub"] = values[5:6]
+	}
+	if attempt.PreviousError != "" {
+		header.Set("Outstep-Previous-Error", escapeHeaderValue(attempt.PreviousError))
 	}
 	if caller.adapter != nil {
 		header.Set("Accept-Encoding", "gzip") // without the header, a gateway may choose any encoding
@@ -141,7 +144,8 @@ func (caller *Caller) buildHeader(target *endpoint, attempt *Attempt, bodyDigest
 // cases apart, since it would be restored or copied too, so the key includes a digest of what is sent.
 // Only the few bodies of one step and variant could collide, each pair with probability 2^-64.
 func (caller *Caller) formatKeyHeader(attempt *Attempt, bodyDigest uint64) string {
-	return strconv.FormatUint(bodyDigest^caller.versionDigest, 16) + "-" + attempt.IdempotencyKey
+	prefix := strconv.AppendUint(make([]byte, 0, 16), bodyDigest^caller.versionDigest, 16)
+	return string(prefix) + "-" + attempt.IdempotencyKey
 }
 
 // escapeHeaderValue returns at most maxMessageBytes of printable ASCII, with

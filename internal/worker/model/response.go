@@ -25,6 +25,8 @@ const (
 	maxUsageAmount    = 1e18
 )
 
+const jsonWhitespace = " \t\r\n"
+
 // Opaque values may hold duplicate keys and escapes of lone surrogates.
 var decoderOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
 
@@ -90,7 +92,7 @@ func visitMembers(object []byte, visit func(name string, value jsontext.Value) e
 	if _, err := decoder.ReadToken(); err != nil {
 		return describeSyntaxError(err)
 	}
-	if end := decoder.InputOffset(); len(bytes.TrimLeft(object[end:], " \t\r\n")) > 0 {
+	if end := decoder.InputOffset(); len(bytes.TrimLeft(object[end:], jsonWhitespace)) > 0 {
 		return fmt.Errorf("malformed JSON: text follows the object that ends at offset %d", end)
 	}
 	return visitError
@@ -156,9 +158,13 @@ func (parser *responseParser) parseUsageMember(name string, value jsontext.Value
 	return nil
 }
 
-// copyValue returns a compact copy of value.
-func copyValue(value []byte, maxBytes int) ([]byte, error) {
-	compact, err := world.CompactValue(slices.Clone(value))
+// copyValue returns a compact copy of value, whose syntax has been validated.
+func copyValue(value []byte, maxBytes int) (compact []byte, err error) {
+	compact = slices.Clone(value)
+	containsByte := func(character byte) bool { return bytes.IndexByte(value, character) >= 0 }
+	if slices.ContainsFunc([]byte(jsonWhitespace), containsByte) || !utf8.Valid(value) {
+		compact, err = world.CompactValue(compact)
+	}
 	if err == nil && len(compact) > maxBytes {
 		err = fmt.Errorf("size of %d bytes exceeds the limit of %d bytes", len(compact), maxBytes)
 	}
