@@ -76,6 +76,12 @@ then took 8 s in one run, and 43 s in another, which failed; every other case of
 
 `reset_connections` had no limit on duplicates and now allows none; de8214a repeats 138 to 233 calls.
 
+5c403e3 cut the budget of `token_budget_timeouts` from 400 calls to 16, because admission control gives an endpoint that only hangs two
+calls at a time. That was looser: the check allows one further call for each of 80 slots, so it accepted 6 times the budget instead of
+1.2 times. The case has its 400 calls and 30 s again, on 40 URLs, which keep every slot busy. `max_concurrent_calls` would not, since it
+sets only the initial window. The short case remains as `token_budget_first_timeouts`. With a planted bug that charges a timeout
+half its cost, the short case passes, and the restored one fails with 800 calls.
+
 ## Mistakes in the harness
 
 - The straggler was released when step s + 63 was called, which let the saved skew stay at 63. It now waits until that step is saved.

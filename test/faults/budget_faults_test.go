@@ -19,6 +19,8 @@ const (
 	remainingCallCount = 400
 	// remainingTimeoutCount fits in the first calls, since a model that answers nothing then gets very few.
 	remainingTimeoutCount = 16
+	// An endpoint that answers nothing keeps two calls in flight, so hangingURLCount of them fill all 80 slots.
+	hangingURLCount = 40
 )
 
 // withSlowCalls makes a budget last through several crashes.
@@ -37,7 +39,10 @@ var budgetCases = []targetedFault{
 		listPlazas(varyingModel, threeOnThree)},
 	{fault{"token_budget_power_losses", spendTokens(cutPowerRepeatedly), withSlowCalls},
 		listPlazas(varyingModel, oneOnThree)},
-	{fault{"token_budget_timeouts",
+	{fault{"token_budget_timeouts", spendTokens(failCalls(modelservice.Hang, 1)),
+		options{modelTimeout: shortModelTimeout, urlCount: hangingURLCount}},
+		listPlazas(varyingModel, oneOnThree)},
+	{fault{"token_budget_first_timeouts",
 		buildBudgetFault(limitTokens, remainingTimeoutCount, failCalls(modelservice.Hang, 1)),
 		options{modelTimeout: shortModelTimeout}},
 		listPlazas(varyingModel, oneOnThree)},

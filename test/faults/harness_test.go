@@ -81,7 +81,7 @@ type options struct {
 	binary, serverBinary                                       *binary
 	agentCount, stepCount, workerCount, slotCount, outputBytes int
 	latency, modelTimeout                                      time.Duration
-	cacheSize                                                  int
+	cacheSize, urlCount                                        int
 	hasLargeValues                                             bool
 }
 
@@ -195,7 +195,7 @@ func (h *harness) startModel() observer.Scenario {
 	}
 	h.service = modelservice.New(h.recorder, model)
 	h.service.CachesByKey = h.model == cachingModel
-	scenario.ModelURL, scenario.Speculative = cluster.ModelURL, h.speculative
+	scenario.ModelURL, scenario.URLCount, scenario.Speculative = cluster.ModelURL, h.urlCount, h.speculative
 	scenario.ModelTimeout = cmp.Or(h.modelTimeout, scenario.ModelTimeout)
 	return scenario
 }

@@ -21,6 +21,8 @@ type Scenario struct {
 	// ModelURL is the address at which workers reach the recording model service.
 	ModelURL     string
 	ModelTimeout time.Duration
+	// A positive URLCount lists the service in model.urls that many times, each as an endpoint of its own.
+	URLCount int
 	// Speculative turns on hedging and prediction.
 	Speculative bool
 
@@ -58,6 +60,14 @@ func (scenario Scenario) WriteFiles(directory string) (string, error) {
 	}
 	scenario.document["steps"] = scenario.StepCount
 	model["url"], model["timeout"] = scenario.ModelURL, scenario.ModelTimeout.String()
+	if scenario.URLCount > 0 {
+		urls := make([]string, scenario.URLCount)
+		for index := range urls {
+			urls[index] = fmt.Sprint(scenario.ModelURL, "?endpoint=", index)
+		}
+		model["urls"] = urls
+		delete(model, "url")
+	}
 	if scenario.budget != (history.Usage{}) {
 		model["budget"] = scenario.budget
 	}
