@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
+
+// From firstCachingSeed, the model has a prefix cache and the town suits temporal blocks.
+const firstCachingSeed = 1_000_000_000
 
 // modelSettings describes the model service.
 type modelSettings struct {
@@ -15,6 +19,8 @@ type modelSettings struct {
 	failureRate     float64
 	maxLatency      time.Duration
 	maxConnectDelay time.Duration
+	// cachedAgents is nil if the model has no prefix cache. Otherwise it has the agents of the latest calls.
+	cachedAgents []world.AgentIndex
 }
 
 var failureOutcomes = []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_INVALID}
@@ -28,7 +34,17 @@ func (s *Simulation) callModel(t *task) (latency time.Duration, outcome pb.Outco
 		record = world.AppendRecord(nil, s.drawRecord(t))
 	}
 	s.observeCall(t, outcome)
-	return s.drawLogDuration(time.Millisecond, s.maxLatency), outcome, record
+	latency = s.drawLogDuration(time.Millisecond, s.maxLatency)
+	if s.cachedAgents != nil {
+		// A coordinator makes few calls before the next fault, so only an extreme gain starts a temporal block.
+		if slices.Contains(s.cachedAgents, t.Agent) {
+			latency /= 100
+		} else {
+			latency = max(latency, s.maxLatency/4)
+		}
+		s.cachedAgents = append(s.cachedAgents[1:], t.Agent)
+	}
+	return latency, outcome, record
 }
 
 func (s *Simulation) drawRecord(t *task) *world.Record {

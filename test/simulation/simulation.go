@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"outstep/internal/storage/consensus"
+	"outstep/internal/world"
 )
 
 const (
@@ -129,6 +130,10 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 	if s.slotCount == 1 {
 		// A long queue makes the dispatcher prefetch.
 		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
+	}
+	if seed >= firstCachingSeed {
+		s.agentCount += 24
+		s.cachedAgents = make([]world.AgentIndex, s.agentCount/3)
 	}
 	s.history, s.openTimes = newHistory(s.shardCount), map[uint64]time.Duration{}
 	s.rollbackTimes, s.partialRollbackTimes = make([]time.Duration, s.shardCount), make([]time.Duration, s.shardCount)

@@ -71,6 +71,14 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithAPrefixCache(t *testing.T) {
+	t.Parallel()
+	for offset := range (*seedCount + 5) / 10 {
+		_, err := Run(firstCachingSeed+*firstSeed+offset, getLog())
+		require.NoError(t, err)
+	}
+}
+
 func TestRun_IsDeterministic(t *testing.T) {
 	t.Parallel()
 	traces := map[uint64]bool{}

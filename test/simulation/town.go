@@ -28,7 +28,10 @@ func (s *Simulation) getTown(uid world.RunUID) *town {
 }
 
 func (s *Simulation) drawTown(name string, stepCount int32) *town {
-	size := 10 + s.random.Int32N(30)
+	size, maxSkews := 10+s.random.Int32N(30), []int32{1, 2, 5, world.MaxSkew}
+	if s.cachedAgents != nil {
+		size, maxSkews = 3*size, maxSkews[2:]
+	}
 	model := &pb.Model{
 		HedgeBudget: drawElement(s, []float64{0, 0.5}), PredictionBudget: drawElement(s, []float64{0, 0.5}),
 	}
@@ -38,7 +41,7 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 	t := &town{uid: world.RunUID(firstRunUID + len(s.towns)), name: name, spec: &pb.RunSpec{
 		Steps: stepCount, AgentCount: s.agentCount, Width: int64(size), Height: int64(size), Model: model,
 		Radius: s.random.Int64N(8), MaxSpeed: s.random.Int64N(4), Metric: pb.Metric(s.random.IntN(2)),
-		MaxSkew: drawElement(s, []int32{1, 2, 5, world.MaxSkew}), MaxNeighbors: s.random.Int32N(3),
+		MaxSkew: drawElement(s, maxSkews), MaxNeighbors: s.random.Int32N(3),
 	}}
 	t.requestedStates = map[pb.RunState]bool{}
 	for agent := range s.agentCount {
