@@ -66,6 +66,10 @@ exactly as fast as forced blocks.
 The first pairs could be a whole block apart, so steps that get faster with the time of day looked like a cache, and
 deeper blocks amplified that. A pair is now at most one step apart. What remains is a brief false gain after a sharp drop.
 
+The two calls are not quite exchangeable either: an agent without neighbors is ready sooner, so it is more often the warm one.
+With half of 1,000 agents isolated and twice as fast, 64 slots and no cache, the false gain is 0.02 to 0.04, or blocks of 2 or 3 steps.
+Accepting only cold calls that had been ready in time to be warm left about 0.02. That did not justify the state, and was dropped.
+
 On the plain stub, `auto` was within 0.5% of `lowest_step` on `festival`, `town` and `plaza` at 1,000, 4,000 and 20,000
 slots with 5 and 60 steps, and on `quickstart`. With hedging and prediction on `plaza` at 20,000 slots, four seeds ranged
 from 1.8% faster to 0.8% slower than the previous commit.

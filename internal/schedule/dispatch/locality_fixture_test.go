@@ -26,6 +26,8 @@ type cachingCluster struct {
 	cacheSize int
 	// Latency falls by the share latencyDecay at each step.
 	latencyDecay float64
+	// Agents below isolatedCount have no neighbor, and so a prompt that takes half the time.
+	isolatedCount world.AgentIndex
 	// failureShare of the calls fail.
 	failureShare float64
 	starts       []Start
@@ -62,6 +64,21 @@ func newCachingCluster(
 	return cluster
 }
 
+// isolateAgents takes the first count agents out of their groups, before the first call.
+func (cluster *cachingCluster) isolateAgents(count world.AgentIndex) {
+	run := cluster.run
+	spec, _ := buildRow(int32(len(run.agents)), 0, run.model)
+	spec.Steps = int32(run.lastStep)
+	states := make([]world.State, len(run.agents))
+	for agent := range world.AgentIndex(len(states)) {
+		if states[agent] = run.GetState(agent); agent < count {
+			states[agent].Position.X = (spec.AgentCount - 1 - int32(agent)) * 1000
+		}
+	}
+	cluster.RemoveRun(run)
+	cluster.run, cluster.isolatedCount = startRun(cluster.Dispatcher, spec, buildBoard(spec, states)), count
+}
+
 // executeDecisions reports whether the dispatcher had nothing more to decide at this time.
 func (cluster *cachingCluster) executeDecisions() bool {
 	decisions := cluster.Decide(cluster.now)
@@ -79,6 +96,9 @@ func (cluster *cachingCluster) startCall(start Start) {
 	cluster.starts = append(cluster.starts, start)
 	latency := time.Duration((0.5 + cluster.random.Float64()) * float64(time.Second))
 	latency = time.Duration(float64(latency) * math.Pow(1-cluster.latencyDecay, float64(start.Step)))
+	if start.Agent < cluster.isolatedCount {
+		latency /= 2
+	}
 	cache := cluster.caches[start.URLIndex]
 	if index := slices.Index(cache, start.Agent); index >= 0 {
 		cache, latency = slices.Delete(cache, index, index+1), latency/3

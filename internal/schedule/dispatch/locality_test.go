@@ -42,6 +42,16 @@ func TestOrder_DoesNotMistakeFasterLaterStepsForACache(t *testing.T) {
 	require.False(t, cluster.run.sampler.hasFoundCache)
 }
 
+func TestOrder_DoesNotMistakeFasterIsolatedAgentsForACache(t *testing.T) {
+	cluster := newCachingCluster(t, 1000, 200, 50, nil, 64)
+	cluster.isolateAgents(500)
+	cluster.cacheSize = 0
+	cluster.runToEnd()
+	// Isolated agents are ready sooner, so more warm calls than cold ones are theirs. Blocks must not amplify that.
+	require.Less(t, cluster.run.sampler.estimator.GetGain(), minCacheGain/2)
+	require.False(t, cluster.run.sampler.hasFoundCache)
+}
+
 func TestOrder_ReturnsToLowestStepWithinABlock(t *testing.T) {
 	cluster := newCachingCluster(t, 400, 1, 50, nil, 16)
 	cluster.runUntil(func() bool { return cluster.getSkew() == 16 })

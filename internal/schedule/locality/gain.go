@@ -17,6 +17,7 @@ const (
 // warm and a cold call that started together, so the load on the service cancels out. Without a
 // cache the two are exchangeable, so each sample is symmetric about 0 under any latency distribution, and a
 // sum of such samples exceeds startScore times their norm with probability below exp(-startScore^2 / 2).
+// That bounds one test, and each pair repeats it, so a long run has a few brief periods with a small false gain.
 type GainEstimator struct {
 	// Weighted sums. squareSum has the squares of the weighted samples.
 	weight, sum, squareSum float64
