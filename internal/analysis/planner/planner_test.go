@@ -75,6 +75,10 @@ func TestForecastLiesBetweenTheLowerBoundAndLockstep(t *testing.T) {
 func TestSkewOfOneMatchesTheIndependentLockstepBaseline(t *testing.T) {
 	forecast := planTown(t, []int{200}, "max_skew=1", admitAllAtOnce).Forecasts[0]
 	require.InEpsilon(t, forecast.SharedLockstepSeconds, forecast.WallSeconds, 1e-9)
+
+	// With the default window, only the first of the 60 steps is slower.
+	forecast = planTown(t, []int{200}, "max_skew=1").Forecasts[0]
+	require.InEpsilon(t, forecast.SharedLockstepSeconds, forecast.WallSeconds, 1.0/60)
 }
 
 func TestSpeculationDoesNotSlowARunThatLacksCapacity(t *testing.T) {

@@ -177,7 +177,7 @@ func TestFailoverKeepsTheWindowAndTheRate(t *testing.T) {
 		}
 		service.addWorker(1, 1000, running...)
 		assert.InEpsilon(t, expectedCount, service.serveCalls(3*time.Second), 0.07, kind)
-		assert.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], expectedCount/20, kind)
+		assert.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], 10, kind)
 		assert.Equal(t, kind == "unlimited", service.maxOpenCount > 600, kind)
 	}
 }

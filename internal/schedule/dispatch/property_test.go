@@ -18,6 +18,8 @@ import (
 // response is the lockstep history, which is valid by induction as long as
 // every result that may be saved was computed from its lockstep input.
 type faultyCluster struct {
+	initialWindow float64
+
 	t          *rapid.T
 	random     *rand.Rand
 	spec       *pb.RunSpec
@@ -104,6 +106,7 @@ func (cluster *faultyCluster) failOver() {
 	cluster.term++
 	cluster.dispatcher = New(cluster.term)
 	cluster.run = startRun(cluster.dispatcher, cluster.spec, buildBoard(cluster.spec, cluster.history[0]))
+	setWindows(cluster.run, cluster.initialWindow)
 	for worker := range cluster.slotCounts {
 		cluster.reconnectWorker(WorkerID(worker), false)
 	}
@@ -209,6 +212,7 @@ func TestSpeculationAndFaultsPreserveLockstepInputs(t *testing.T) {
 	var total RunStatistics
 	rapid.Check(t, func(t *rapid.T) {
 		cluster, failureShare := drawCluster(t), rapid.SampledFrom([]float64{0, 0.1}).Draw(t, "failure_share")
+		cluster.initialWindow = rapid.SampledFrom([]float64{1e6, initialWindow, 2}).Draw(t, "initial_window")
 		random, stepCount := cluster.random, int(cluster.spec.Steps*cluster.spec.AgentCount)
 		cluster.failOver()
 		for ; len(cluster.saved) < stepCount || len(cluster.calls) > 0; cluster.now += 10 * time.Millisecond {

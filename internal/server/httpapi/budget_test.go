@@ -44,6 +44,7 @@ type stalledResponse struct {
 	*httptest.ResponseRecorder
 	deadline     *time.Timer
 	blockedCount *atomic.Int64
+	t            *testing.T
 }
 
 func (response stalledResponse) SetWriteDeadline(deadline time.Time) error {
@@ -57,7 +58,9 @@ func (response stalledResponse) Write(data []byte) (int, error) {
 	}
 	response.blockedCount.Add(1)
 	defer response.blockedCount.Add(-1)
+	startTime := time.Now()
 	<-response.deadline.C
+	assert.LessOrEqual(response.t, time.Since(startTime), stallTimeout)
 	return 0, context.DeadlineExceeded
 }
 
@@ -68,7 +71,7 @@ func startStalledReaders(t *testing.T, handler http.Handler, path string, reader
 	blockedCount := new(atomic.Int64)
 	for range readerCount {
 		readers.Go(func() {
-			response := stalledResponse{httptest.NewRecorder(), time.NewTimer(time.Hour), blockedCount}
+			response := stalledResponse{httptest.NewRecorder(), time.NewTimer(time.Hour), blockedCount, t}
 			defer func() {
 				if cause := recover(); response.Code == http.StatusOK {
 					assert.Equal(t, http.ErrAbortHandler, cause)
@@ -102,7 +105,9 @@ func TestStalledReadersAreBoundedAndStarveNoOtherReader(t *testing.T) {
 				outcome := getOutcome(t, handler, newGetRequest(runPath+path))
 				require.True(t, outcome == test.expected, "%.100s", outcome)
 				require.Less(t, time.Since(startTime), queueTimeout)
-				time.Sleep(maxStreamCount * stallTimeout)
+				// The readers that wait for memory stall in turn, maxBlockedCount at a time.
+				roundCount := 1 + (maxStreamCount+test.maxBlockedCount-1)/test.maxBlockedCount
+				time.Sleep(time.Duration(roundCount)*stallTimeout + time.Second)
 				require.Zero(t, blockedCount.Load())
 			})
 		})
