@@ -53,7 +53,9 @@ func (service *replayService) getState(step, agent int) visibleState {
 }
 
 func (service *replayService) scanNeighbors(step, agent int) []visibleState {
-	getDistance := func(x, y int) int { return getSquaredDistance(service.metric, service.trace[step][agent], point{x, y}) }
+	getDistance := func(x, y int) int {
+		return getSquaredDistance(service.metric, service.trace[step][agent], point{x, y})
+	}
 	neighbors := []visibleState{}
 	for other, position := range service.trace[step] {
 		if other != agent && getDistance(position.x, position.y) <= service.radius*service.radius {
@@ -80,7 +82,8 @@ func (service *replayService) ServeHTTP(writer http.ResponseWriter, request *htt
 	agent, idError := strconv.Atoi(input.Agent.ID)
 	if !assert.NoError(service.t, cmp.Or(decodeError, idError)) ||
 		!assert.Equal(service.t, service.getState(input.Step-1, agent), input.Agent) ||
-		!assert.Equal(service.t, service.scanNeighbors(input.Step-1, agent), input.Neighbors, "agent %d step %d", agent, input.Step) {
+		!assert.Equal(service.t, service.scanNeighbors(input.Step-1, agent), input.Neighbors,
+			"agent %d step %d", agent, input.Step) {
 		http.Error(writer, "wrong input", http.StatusBadRequest)
 		return
 	}
@@ -114,7 +117,8 @@ func replayTrace(t *testing.T, binary string, trace movementTrace, metric string
 		line, _ := json.Marshal(service.getState(0, agent))
 		agents = append(append(agents, line...), '\n')
 	}
-	scenario := fmt.Appendf(nil, `{seed: 1, steps: %d, world: {width: %d, height: %d}, radius: %d, max_speed: %d, metric: %s,
+	scenario := fmt.Appendf(nil, `{seed: 1, steps: %d, world: {width: %d, height: %d},
+		radius: %d, max_speed: %d, metric: %s,
 		max_neighbors: %d, agents: {file: agents.jsonl}, model: {kind: http, url: %q}}`,
 		len(trace)-1, width, height, service.radius, maxSpeed, metric, maxNeighbors, server.URL)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "agents.jsonl"), agents, 0o600))
@@ -127,8 +131,9 @@ func replayTrace(t *testing.T, binary string, trace movementTrace, metric string
 	server.Close()
 	require.Equal(t, len(trace)-1, slices.Min(service.calledSteps))
 	require.Greater(t, service.maxSkew, 1, "the run never left lockstep")
-	t.Logf("radius %d, max_speed %d: %d calls, %.1f neighbors on average and at most %d, largest skew %d", service.radius, maxSpeed,
-		service.callCount, float64(service.neighborCount)/float64(service.callCount), service.maxNeighborCount, service.maxSkew)
+	t.Logf("radius %d, max_speed %d: %d calls, %.1f neighbors on average and at most %d, largest skew %d",
+		service.radius, maxSpeed, service.callCount,
+		float64(service.neighborCount)/float64(service.callCount), service.maxNeighborCount, service.maxSkew)
 }
 
 func TestReplayedTracesHaveBruteForceNeighbors(t *testing.T) {

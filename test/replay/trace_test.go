@@ -75,7 +75,8 @@ func (trace movementTrace) computeLimits(metric string) (width, height, maxSpeed
 	for step, positions := range trace {
 		for agent, position := range positions {
 			distance := math.Sqrt(float64(getSquaredDistance(metric, trace[max(0, step-1)][agent], position)))
-			width, height, maxSpeed = max(width, position.x+1), max(height, position.y+1), max(maxSpeed, int(math.Ceil(distance)))
+			width, height = max(width, position.x+1), max(height, position.y+1)
+			maxSpeed = max(maxSpeed, int(math.Ceil(distance)))
 		}
 	}
 	return width, height, maxSpeed

@@ -183,7 +183,8 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		Timeout: durationpb.New(section.Timeout), RetryTimeout: durationpb.New(section.RetryTimeout),
 		MaxCallsPerSecond: section.MaxCallsPerSecond, MaxConcurrentCalls: section.MaxConcurrentCalls,
 		MaxUsagePerSecond: section.MaxUsagePerSecond,
-		Budget:            section.Budget, HedgeBudget: section.Hedging.Budget, PredictionBudget: section.Prediction.Budget,
+		Budget:            section.Budget, HedgeBudget: section.Hedging.Budget,
+		PredictionBudget: section.Prediction.Budget,
 	}
 	if section.URL != "" {
 		model.Urls = []string{section.URL}
