@@ -27,6 +27,19 @@ The price is a barrier after each step. The first version built the next grid be
 slower than the old one on 8 cores. The grid is now built while the last checks run. Five alternating runs of `BenchmarkVerifier/town` on
 4 cores, in 1,000 records/s: 1,159, 1,123, 1,041, 1,092, 889 before, and 1,301, 1,107, 1,157, 988, 1,096 now. On 8 cores the noise exceeded the difference.
 
+On 32 cores the goroutine that reads the stream sets the rate, and it started a goroutine for every 39 records and built each grid.
+Batches are now 4 times as large, and the grid is built in the background. Three alternating runs each, at a load average near 30, of
+`bench examples/town.yaml --steps 20`, in million records/s:
+
+| Variant | Verify | Kept |
+| --- | --- | --- |
+| Before | 1.34, 1.31, 1.51 | |
+| Both changes | 1.49, 1.49, 1.51 | yes |
+| Also 40-byte entries in a batch instead of `world.Record` | 1.38, 1.46, 1.41 | no |
+
+By themselves, the larger batches cut the reader's CPU time in `BenchmarkVerifier/town` from 1,670-1,840 ms to 1,700-1,760 ms, which is
+within the noise.
+
 ## Reruns and budgets
 
 `verify --rerun` calls the model from the client, where no budget applied.

@@ -16,7 +16,7 @@ const (
 	maxBatchBytes   = 64 << 10
 )
 
-// batchesPerCore keeps the cores busy while the caller waits for one, or indexes a step.
+// batchesPerCore keeps the cores busy while the caller waits for one, and the caller while a step is indexed.
 const batchesPerCore = 4
 
 // GCPercent is the garbage collection target of a process that verifies. The default would double the memory of the
@@ -33,9 +33,11 @@ const GCPercent = 25
 type Verifier struct {
 	config   Config
 	expected world.AgentStep
-	// While states[s % 2] is filled, the checks of step s read the other one through previous.
-	states   [2][]world.Agent
-	previous *Snapshot
+	// While states[s % 2] is filled, the checks of step s read the other one through getPrevious.
+	states      [2][]world.Agent
+	getPrevious func() *Snapshot
+	// positions belongs to the expected step, and lets it be indexed before its checks have filled states.
+	positions []world.Position
 	// privateValues holds each agent's latest checked value, which states omits.
 	privateValues [][]byte
 
@@ -67,7 +69,7 @@ func NewVerifier(config Config, ids []string) *Verifier {
 	batchCount := min(cmp.Or(config.Concurrency, batchesPerCore*runtime.GOMAXPROCS(0)), len(ids))
 	verifier := &Verifier{
 		config: config, expected: world.AgentStep{Step: config.FirstStep}, privateValues: make([][]byte, len(ids)),
-		idleBatches: make(chan *batch, batchCount), batchRecordCount: min(len(ids)/(4*batchCount), maxBatchRecords),
+		idleBatches: make(chan *batch, batchCount), batchRecordCount: min(len(ids)/batchCount, maxBatchRecords),
 	}
 	for range batchCount {
 		verifier.idleBatches <- &batch{records: make([]world.Record, 0, max(verifier.batchRecordCount, 1))}
@@ -92,9 +94,12 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 	step, states := record.Step, verifier.states[record.Step%2]
 	verifier.expected.Agent++
 	endsStep := int(verifier.expected.Agent) == len(states)
-	states[record.Agent].Position = record.Position
+	if record.Agent == 0 {
+		verifier.positions = make([]world.Position, len(states))
+	}
+	verifier.positions[record.Agent] = record.Position
 	if step == verifier.config.FirstStep {
-		verifier.storeValues(record)
+		verifier.storeState(record)
 	} else if isFull := verifier.appendToBatch(ctx, record); isFull || endsStep {
 		if verifier.getFailure() != nil || ctx.Err() != nil {
 			return cmp.Or(verifier.WaitForChecks(), ctx.Err())
@@ -104,9 +109,13 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 	if !endsStep {
 		return nil
 	}
-	snapshot := NewSnapshot(verifier.config, step, states)
+	positions := verifier.positions
+	getSnapshot := sync.OnceValue(func() *Snapshot {
+		return &Snapshot{step, states, verifier.config, NewGrid(verifier.config.Rules, positions)}
+	})
+	go getSnapshot() // The caller reads on meanwhile.
 	err := verifier.WaitForChecks()
-	verifier.expected, verifier.previous = world.AgentStep{Step: step + 1}, snapshot
+	verifier.expected, verifier.getPrevious = world.AgentStep{Step: step + 1}, getSnapshot
 	return err
 }
 
@@ -161,15 +170,16 @@ func (verifier *Verifier) startCheck() {
 	batch := verifier.current
 	verifier.current = nil
 	verifier.checks.Go(func() {
+		previous := verifier.getPrevious()
 		for index := range batch.records {
 			record := &batch.records[index]
-			verifier.previous.BuildInput(&batch.input, record.Agent)
+			previous.BuildInput(&batch.input, record.Agent)
 			batch.input.Request.Agent.Private = verifier.privateValues[record.Agent]
 			if err := checkRecord(batch.ctx, &verifier.config, &batch.input, record); err != nil {
 				verifier.recordFailure(record.Agent, err)
 				break
 			}
-			verifier.storeValues(record)
+			verifier.storeState(record)
 		}
 		clear(batch.records) // They may refer to arrays that values has outgrown.
 		batch.records, batch.values = batch.records[:0], batch.values[:0]
@@ -177,9 +187,10 @@ func (verifier *Verifier) startCheck() {
 	})
 }
 
-func (verifier *Verifier) storeValues(record *world.Record) {
-	public, private := &verifier.states[record.Step%2][record.Agent].Public, &verifier.privateValues[record.Agent]
-	*public, *private = overwriteValue(*public, record.Public.Bytes), overwriteValue(*private, record.Private.Bytes)
+func (verifier *Verifier) storeState(record *world.Record) {
+	state, private := &verifier.states[record.Step%2][record.Agent], &verifier.privateValues[record.Agent]
+	state.Position, state.Public = record.Position, overwriteValue(state.Public, record.Public.Bytes)
+	*private = overwriteValue(*private, record.Private.Bytes)
 }
 
 func (verifier *Verifier) recordFailure(agent world.AgentIndex, err error) {
