@@ -37,6 +37,28 @@ call of a second does not justify writing those again.
 - Alone, three groups of 4 x 50 slots side by side made **181,000 calls/s** in total, at 62 µs each.
 - An idle 1-slot worker has 4.9 MB of private memory and 9 threads, and uses 0.16% of a core.
 
+## A second pass, at the highest rate
+
+The goal was 15% less CPU per call, and **the result is about 5%**. `outstep bench examples/town.yaml --steps 20 --time-scale 0
+--workers 8 --slots 256`, in shuffled order. Every run equals lockstep. Each row of the first series includes those above it.
+
+| Change | Worker CPU per call, µs | Thousand steps/s | Kept |
+| --- | --- | --- | --- |
+| *Load average 28 to 37:* none | 98.2, 100.2, 100.2, 98.0 | 109, 105, 106, 104 | |
+| One context per call, and no goroutine before its slot (0be7a32) | 96.9, 96.3, 96.2, 90.6 | 106, 107, 109, 115 | yes |
+| Idle goroutines in a stack, each with its own channel (5e2ac82) | 94.5, 95.5, 97.0, 96.2 | 109, 109, 105, 101 | yes |
+| One array of header values, no second JSON pass without whitespace, a pointer from task to call (004a2a2) | 93.5, 95.7, 95.9, 89.8 | 109, 108, 107, 116 | yes |
+| *Load average 34 to 53:* all three | 95.6, 98.8, 98.5 | 86, 70, 68 | |
+| One lock for a message's tasks, one array for an input's neighbors | 98.0, 101.5, 95.1 | 89, 85, 74 | no |
+| Ballast of 16 MiB instead of 64 MiB | 100.8, 102.9, 102.1 | 103, 91, 56 | no |
+| 1 thread instead of 2 | 77.0, 80.1, 85.2 | 98, 92, 55 | no |
+
+Only the first change exceeds the noise by itself. The next two each address 1% to 3% of the profile. One thread saves 17%, but limits 8 workers to
+104,000 steps/s, and the stub's CPU rose by as much in two of the runs. Profile-guided optimization from a worker's profile, with one
+worker on an overloaded machine, gave 95.5, 96.7, 100.2 against 96.7, 98.9, 93.7, and was rejected too.
+
+About 55% of what remains is in `net/http`'s three goroutines and their system calls.
+
 ## Where a dependent call waits
 
 Timestamps at each stage, in `town` with 12,000 agents, 30 steps, time scale 0.2 and 14 x 1,000 slots, all processes on one machine. The
