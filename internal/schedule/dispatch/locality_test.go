@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -52,14 +53,37 @@ func TestOrder_DoesNotMistakeFasterIsolatedAgentsForACache(t *testing.T) {
 	require.False(t, cluster.run.sampler.hasFoundCache)
 }
 
+func TestOrder_DoesNotMistakeTheFirstCallsOfABatchForACache(t *testing.T) {
+	const batchSize = 50
+	fixture := newFixture(t, 1000)
+	run := fixture.addRun(5000, 200, nil)
+	for running := fixture.takeStarts(0); run.GetLowestClock() < 10; {
+		// The latency of a call depends only on its index in the batch.
+		for _, start := range running[:batchSize] {
+			fixture.now += time.Millisecond
+			fixture.saveSteps(start)
+		}
+		running = append(running[batchSize:], fixture.takeStarts(0)...)
+		require.Zero(t, run.sampler.estimator.GetGain())
+	}
+	require.Greater(t, run.sampler.estimator.CountPairs(), 100)
+}
+
 func TestOrder_ReturnsToLowestStepWithinABlock(t *testing.T) {
 	cluster := newCachingCluster(t, 400, 1, 50, nil, 16)
 	cluster.runUntil(func() bool { return cluster.getSkew() == 16 })
 	cluster.run.SetModel(lowestStepFirst)
-	lowestClock := cluster.run.GetLowestClock()
+	lowestClock, lowestAgentCount := cluster.run.GetLowestClock(), 0
+	for agent := range world.AgentIndex(400) {
+		if cluster.run.GetClock(agent) == lowestClock {
+			lowestAgentCount++
+		}
+	}
+	require.Greater(t, lowestAgentCount, 300)
 	cluster.starts = nil
 	cluster.runUntil(func() bool { return cluster.run.GetLowestClock() > lowestClock })
-	require.InDelta(t, 400, len(cluster.starts), 40)
+	// Each of the 16 slots starts at most 2 higher steps during the last call of the lowest.
+	require.InDelta(t, lowestAgentCount+16, len(cluster.starts), 16)
 }
 
 func TestOrder_SpendsABudgetOnCompleteSnapshots(t *testing.T) {

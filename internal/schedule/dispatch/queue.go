@@ -68,10 +68,17 @@ func (run *Run) isQueued(step world.AgentStep) bool {
 // isWarm says that the agent is probably still cached where it last ran.
 func (run *Run) popInOrder() (step world.AgentStep, isWarm, ok bool) {
 	queue := &run.ready
-	if len(queue.samples) > 0 {
-		step, queue.samples = queue.samples[0], queue.samples[1:]
-		return step, true, true
+	if len(queue.samples) == 0 || !run.isSampleDue() {
+		if step, isWarm, ok = run.popUnsampled(); ok || len(queue.samples) == 0 {
+			return step, isWarm, ok
+		}
 	}
+	step, queue.samples = queue.samples[0], queue.samples[1:]
+	return step, true, true
+}
+
+func (run *Run) popUnsampled() (step world.AgentStep, isWarm, ok bool) {
+	queue := &run.ready
 	if !run.allowsBlocks() && queue.blocks.GetLastStep() > 0 {
 		run.removeBlocks()
 	}

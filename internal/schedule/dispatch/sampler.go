@@ -13,6 +13,8 @@ const (
 	pairsPerIntervalTick = 16
 	// A newer cold call replaces an unmatched one at most maxPairsPerLatency times in a mean latency.
 	maxPairsPerLatency = 64
+	// A sample waits for up to a mean latency divided by sampleDelaysPerLatency.
+	sampleDelaysPerLatency = 4
 	// With conclusivePairCount pairs, minCacheGain is more than 4 standard errors.
 	conclusivePairCount = 256
 )
@@ -25,6 +27,8 @@ type gainSampler struct {
 	// unmatched has a recent cold call that no warm call has joined, or is nil.
 	unmatched      *callPair
 	lastSampleTick int64
+	// The queued samples start from dueTick on.
+	dueTick int64
 	// hasFoundCache outlasts the gain, which returns to 0 if the homes together cache the whole town.
 	hasFoundCache bool
 }
@@ -57,8 +61,16 @@ func (run *Run) selectSample(step world.AgentStep) bool {
 		return false
 	}
 	sampler.lastSampleTick = run.getTick()
+	if len(queue.samples) == 0 {
+		// Calls start in batches, and the first of a batch is the fastest even without a cache. A sample
+		// that started at once would always be first, whereas a multiple of period is at any index.
+		period := int64(min(run.callCounts.running, len(run.agents)/4)/sampleDelaysPerLatency + 1)
+		sampler.dueTick = (run.getTick() + period - 1) / period * period
+	}
 	return true
 }
+
+func (run *Run) isSampleDue() bool { return run.getTick() >= run.sampler.dueTick }
 
 // pairCall returns the pair of a call that is not attached yet, or nil.
 func (run *Run) pairCall(started *call, target route) *callPair {
