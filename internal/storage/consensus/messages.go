@@ -137,8 +137,24 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 
 // sendLoadedMessage sends a message that has no placeholders.
 func (c *Core) sendLoadedMessage(message *raftpb.Message) {
-	if encoded := c.encodeRaftMessage(message); encoded != nil {
+	encoded, peer := c.encodeRaftMessage(message), c.findPeer(message.GetTo())
+	switch {
+	case encoded == nil:
+	case message.GetType() != raftpb.MsgApp:
+		c.sendCommitNotice(peer)
 		c.send(encoded)
+	case message.GetIndex() == c.log.lastIndex:
+		peer.commitNotice = encoded
+	default:
+		peer.commitNotice = nil
+		c.send(encoded)
+	}
+}
+
+func (c *Core) sendCommitNotice(peer *peer) {
+	if peer.commitNotice != nil {
+		c.send(peer.commitNotice)
+		peer.commitNotice = nil
 	}
 }
 

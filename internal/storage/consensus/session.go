@@ -68,6 +68,9 @@ type peer struct {
 	// not recent, heldResponse keeps its latest heartbeat response from Raft.
 	acknowledgedIndex uint64
 	heldResponse      *pb.RaftMessage
+	// commitNotice is an append without entries. It waits for the next tick or
+	// message, since under load the next append makes it and its response redundant.
+	commitNotice *pb.ReplicaMessage
 	// loadingAppend, unless nil, waits for a LogRead, and queuedAppends follow it in order of index.
 	loadingAppend *raftpb.Message
 	queuedAppends []*raftpb.Message
@@ -220,6 +223,9 @@ func (c *Core) halt(err error) {
 }
 
 func (c *Core) tickSessions() {
+	for _, peer := range c.peers {
+		c.sendCommitNotice(peer)
+	}
 	if c.tick%heartbeatTicks == 0 {
 		c.announceStatus()
 	}
