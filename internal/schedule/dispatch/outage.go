@@ -13,11 +13,12 @@ type outageRecovery struct {
 // observeRound ends the recovery if limit has reached the target, or the endpoint has become slower than it was.
 func (recovery *outageRecovery) observeRound(last *round, limit, timeout float64) {
 	target, hasTimeouts := &recovery.target, last.maxLatency >= timeout
-	// The mean latency of the first round includes the timeouts of the outage.
-	recovery.isActive = recovery.isActive && limit < target.getConcurrency() &&
-		last.minLatency < baseLatencyTolerance*target.getLatency() &&
-		(hasTimeouts || last.getEndedLatency() < 2*target.getLatency())
-	if !recovery.isActive && last.isStationary() && (!hasTimeouts || last.getLatency() < timeout/2) {
+	if recovery.isActive {
+		// The mean latency of the first round includes the timeouts of the outage.
+		recovery.isActive = limit < target.getConcurrency() &&
+			last.minLatency < baseLatencyTolerance*target.getLatency() &&
+			(hasTimeouts || last.getEndedLatency() < 2*target.getLatency())
+	} else if last.isStationary() && (!hasTimeouts || last.getLatency() < timeout/2) {
 		recovery.target = *last
 	}
 }

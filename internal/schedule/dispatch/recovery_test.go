@@ -44,6 +44,17 @@ func TestSlowCallsFillAllSlotsOfAnUnlimitedBackendBeforeAndAfterAnOutage(t *test
 	}
 }
 
+func TestFastCallsFillAllSlotsSoonAfterAnOutage(t *testing.T) {
+	service := newService(t, nil, 100)
+	service.respond = respondAfter(200 * time.Millisecond)
+	service.serveCalls(40 * time.Second)
+	service.respond = timeOutCall
+	service.serveCalls(3 * defaultTimeout)
+	service.respond = respondAfter(200 * time.Millisecond)
+	service.serveCalls(5 * time.Second)
+	require.Greater(t, service.serveCalls(10*time.Second), 4750)
+}
+
 func TestAThrottleEndsAlthoughCallsStartInBatches(t *testing.T) {
 	service := newService(t, nil, 500)
 	respondInBatches := func(start Start) (time.Duration, *pb.CallReport) {

@@ -190,6 +190,7 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 // observeTimeout shrinks the window to half of what the endpoint answered during the call. So a call that hangs among
 // many that succeed changes nothing, unless its step keeps timing out and all calls are slow enough to explain that.
 func (window *window) observeTimeout(call *call, callCount, previousFailureCount int) {
+	isOutage := window.recovery.observeTimeout(&call.admission, window.delivery.successCount)
 	// Load makes calls slow before it makes them time out. Calls that hang among fast ones only fill the window.
 	if window.slowSuccessTime <= call.startTime && window.fastSuccessConcurrency > call.admission.concurrency/2 &&
 		window.fastSuccessTime >= call.startTime-convertSeconds(window.getHorizon()) {
@@ -201,7 +202,6 @@ func (window *window) observeTimeout(call *call, callCount, previousFailureCount
 	window.current.maxLatency = window.timeout
 	successCount := window.delivery.successCount - call.admission.delivery.successCount
 	concurrency := float64(call.admission.concurrency)
-	isOutage := window.recovery.observeTimeout(&call.admission, window.delivery.successCount)
 	if limit := max(2, successCount/2); limit < min(window.limit, float64(callCount)) {
 		window.setLimit(phaseGrowing, limit)
 		window.nextDecreaseTime = 0
@@ -354,10 +354,9 @@ func (window *window) continueGrowing(now time.Duration) {
 		return
 	}
 	window.recordSlowFirstRound()
+	// A round of a recovery may include the outage, so it is no reference for a decrease.
+	wasRecovering := window.recovery.isActive
 	hasGrown, last := window.finishRound(), &window.reference
-	if window.recovery.isActive {
-		return
-	}
 	isNegligible := last.getLatency() < window.getNegligibleLatency()
 	isNearTimeout := last.maxLatency > 0.9*window.timeout || last.wasFull && last.getLatency() > window.getHorizon()/2
 	if window.hasFirstLatency() {
@@ -365,7 +364,7 @@ func (window *window) continueGrowing(now time.Duration) {
 	}
 	isCongested := !isNegligible && (window.hasQueue() || isNearTimeout && !hasGrown && !window.lacksQueue())
 	switch {
-	case isCongested && now >= window.nextDecreaseTime:
+	case isCongested && now >= window.nextDecreaseTime && !wasRecovering:
 		window.endGrowth()
 	case !isCongested && last.wasFull && last.isStationary():
 		window.limit = max(window.limit, min(window.limit, 2*last.getConcurrency())*window.getSafeGrowth())
