@@ -19,7 +19,7 @@ const (
 	targetEntryBytes = 512 << 10
 	// maxPartialEntries is the number of unapplied entries at which commands wait
 	// to fill an entry. Below it, a command is proposed without delay.
-	maxPartialEntries = 4
+	maxPartialEntries = 2
 )
 
 // proposal is a command on its way into the log of one term.
