@@ -220,6 +220,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
 		run.sampler.observeOutcome(now, call, report.GetOutcome())
+		call.worker.needsDeepPrefetch = run.needsDeepPrefetch()
 	}
 	switch isAttached := call.state.isAttached(); {
 	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:

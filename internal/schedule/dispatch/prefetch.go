@@ -17,12 +17,28 @@ const (
 	// Under a cache, waiting tasks cost up to 2% through misses, and 30% on one-slot workers.
 	// A round trip of 2 ms costs more than 2% only below this mean latency.
 	maxCachedPrefetchLatency = 100 * time.Millisecond
+
+	// Below maxShortLatency, a round trip under load takes about half a call, so more tasks wait. On a worker of
+	// minLargeSlotCount slots they wait for half a mean latency whatever the tail, so a shorter queue suffices.
+	maxShortLatency           = 50 * time.Millisecond
+	minLargeSlotCount         = 64
+	slotsPerShortWaitingTask  = 2
+	minShortReadyStepsPerSlot = 2
 )
 
 func (worker *worker) canPrefetch() bool {
-	waitingCount := worker.busySlotCount - worker.slotCount
+	waitingCount, maxWaitingCount := worker.busySlotCount-worker.slotCount, worker.slotCount/slotsPerWaitingTask
+	if worker.needsDeepPrefetch {
+		maxWaitingCount = worker.slotCount / slotsPerShortWaitingTask
+	}
 	return worker.acceptsTasks() && worker.consecutiveFailureCount == 0 &&
-		0 <= waitingCount && waitingCount <= worker.slotCount/slotsPerWaitingTask
+		0 <= waitingCount && waitingCount <= maxWaitingCount
+}
+
+func (run *Run) needsDeepPrefetch() bool {
+	cluster, latency := &run.dispatcher.statistics, run.speculation.meanLatency.value
+	return cluster.SlotCount >= minLargeSlotCount*cluster.WorkerCount &&
+		0 < latency && latency < float64(maxShortLatency) && !run.reliesOnCache()
 }
 
 // canPrefetch is false if a limit or another run depends on when calls start. Budgets
@@ -36,7 +52,11 @@ func (run *Run) canPrefetch() bool {
 		run.speculation.meanLatency.value > float64(maxCachedPrefetchLatency)) {
 		return false
 	}
-	return run.ready.count >= minReadyStepsPerSlot*cluster.SlotCount &&
+	minReadyCount := minReadyStepsPerSlot * cluster.SlotCount
+	if run.needsDeepPrefetch() {
+		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
+	}
+	return run.ready.count >= minReadyCount &&
 		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
 		len(run.usagePacers) == 0 && !run.hasSaturatedRoute &&
 		!slices.ContainsFunc(run.dispatcher.runs, func(other *Run) bool { return other != run && !other.paused })

@@ -44,6 +44,8 @@ type worker struct {
 	// busySlotCount counts unreported calls. It includes waiting, the prefetched ones.
 	busySlotCount int
 	waiting       []*call
+	// needsDeepPrefetch is that of the run of the latest report.
+	needsDeepPrefetch bool
 	// slotCount is announcedSlotCount while the session is active, and then 0.
 	slotCount, announcedSlotCount int
 	// calls has those whose state isHeld.
