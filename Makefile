@@ -36,7 +36,7 @@ llama:
 # A case is up to six servers with their workers and proxies, and gets two cores.
 # The matrix takes about 3 core-hours. The timeout is twice that, plus an hour for builds and slow disks.
 faults:
-	OUTSTEP_FAULTS=full go test ./test/faults -timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
+	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
 
 simulate:
 	go test ./test/simulation -run TestSeeds -timeout 0 -seed-count $(SEED_COUNT) -keep-going
