@@ -28,13 +28,13 @@ Equal runs differ by about 5%. CPU is in µs a step, summed over a role's proces
 | Worker's heap ballast | 6% of worker CPU and no rate, for 70 to 130 MiB | 1 | Kept |
 | Direct local reads | 45% of a point read's median; nothing for export | 1, 2 | Kept |
 | Pooled neighbor slices (`taskPool`) | 17% of server CPU in a crowd | 1 | Restored, in the driver |
-| Finer gRPC buffer pool | Nothing; 1% of a server's profile | 1, 3 | Deleted |
-| Deferred commit notices | 2% of server CPU | 1, 3 | Deleted; 3067b6e has them |
+| Finer gRPC buffer pool | Nothing; 1% of a server's profile | 1, 3 | Deleted, then restored after [later measurements](peak-rate.md) |
+| Deferred commit notices | 2% of server CPU | 1, 3 | Deleted, then restored after [later measurements](peak-rate.md) |
 | `prefetchSets` | Nothing | 1 | Stays deleted |
 | New: a reused 256 KiB buffer for writing large requests | 5% of a crowd's rate | 2 | Kept |
 | New: yielding before a worker sends reports or records | At most 2% of worker CPU | 2, 4 | Rejected |
 | New: request headers as a map literal | 1% of worker CPU | 2, 4 | Rejected |
-| New: a thread locked to the scheduling goroutine; 2 partial log entries instead of 4 | Within the noise | 4 | Rejected |
+| New: a thread locked to the scheduling goroutine; 2 partial log entries instead of 4 | Within the noise | 4 | Rejected; 2 entries adopted after [later measurements](peak-rate.md) |
 
 ## Series 1: 9f58aa9, and de8214a for the crowd and the plaza
 
@@ -122,7 +122,8 @@ nor more worker threads raise it.
 
 Profiles of both versions, side by side on a loaded machine, show no single cause. The scheduling goroutine went from 5.9 to 7.2 µs
 a step, mostly in placing calls, affinity and handling reports. A worker spends half of its time in `net/http` and its system calls,
-12% in allocation and 7% in the call table. The servers' extra CPU with one-slot workers has not been profiled.
+12% in allocation and 7% in the call table. The servers' extra CPU with one-slot workers had not been profiled.
+[Recovering the highest rate](peak-rate.md) continues from here.
 
 ## Wrong guesses
 

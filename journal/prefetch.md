@@ -8,6 +8,7 @@ is then idle for 2% of the time, which by itself uses up the margin of a 0.98 ef
 ## Change
 
 The dispatcher sends a full worker one more task, plus one for each 16 slots. The worker starts it the moment a call ends.
+Large workers with short calls [get more](peak-rate.md).
 The risk is a task that waits behind an 8 s call while other slots are free, or while a crowd waits for it.
 
 In virtual time, with a round trip of 2% of the mean latency, `festival` and `plaza` on 1,000 workers of one slot both go
