@@ -38,6 +38,17 @@ func (t *task) hasLostLease() bool {
 	return t.worker.leaseLossTime >= t.assignTime
 }
 
+// precedesRollback reports whether the step may be saved only in a history that was rolled back, or depend on one.
+func (t *task) precedesRollback() bool {
+	return t.worker.openTimes[t.Generation] <= slices.Max(t.worker.rollbackTimes)
+}
+
+// hasCrashedWithCancel covers a cancel that observeControls never sees because its receiver has crashed.
+// The cancel ends the call's lease, so the step can be called again before the worker's lease expires.
+func (t *task) hasCrashedWithCancel() bool {
+	return t.isCanceledAfterRollback && t.worker.isDead
+}
+
 func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 	s.logger.Debug("call", "worker", t.worker.id, "uid", t.Run, "agent", t.Agent, "step", t.Step, "outcome", outcome)
 	if s.counts["model call"]++; t.Predicted {
@@ -90,7 +101,7 @@ func (c *coordinatorDriver) checkActivity() {
 // checkRepetition requires a reason for each earlier successful call with the same input.
 func (s *Simulation) checkRepetition(t *task) {
 	for _, earlier := range s.calls[t.getKey()] {
-		if t.isRepeatable || t.isSpeculative() || earlier.isRepeatable {
+		if t.isRepeatable || t.isSpeculative() || earlier.isRepeatable || earlier.hasCrashedWithCancel() {
 			continue
 		}
 		s.counts["repeated call"]++
@@ -102,17 +113,24 @@ func (s *Simulation) checkRepetition(t *task) {
 	}
 }
 
+func (w *worker) observeSentCancels(callIDs []uint64) {
+	for _, id := range callIDs {
+		if t := w.tasks[id]; t != nil && t.precedesRollback() {
+			t.isCanceledAfterRollback = true
+		}
+	}
+}
+
 // observeControls notes which calls the coordinator has a right to repeat.
 func (w *worker) observeControls(controls *pb.CoordinatorMessage) {
 	for _, id := range controls.GetConfirmedCallIds() {
 		w.counts["confirmed prediction"]++
 		w.tasks[id].isRepeatable = false
 	}
-	// The step may be saved only in a history that was rolled back, or depend on one.
 	for _, id := range controls.GetCanceledCallIds() {
 		if t := w.tasks[id]; t == nil {
 			fail("misdirected cancel: worker %d never received call %d", w.id, id)
-		} else if w.openTimes[t.Generation] <= slices.Max(w.rollbackTimes) {
+		} else if t.precedesRollback() {
 			t.isRepeatable = true
 		}
 	}

@@ -65,6 +65,7 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 			}
 		}
 		confirmedIDs, canceledIDs := receiver.selectCalls(output.Confirms), receiver.selectCalls(output.Cancels)
+		receiver.worker.observeSentCancels(canceledIDs)
 		if len(tasks)+len(confirmedIDs)+len(canceledIDs)+len(output.EndedRuns) > 0 || output.Barrier != 0 {
 			controls := &pb.CoordinatorMessage{
 				ConfirmedCallIds: confirmedIDs, CanceledCallIds: canceledIDs, Barrier: output.Barrier,

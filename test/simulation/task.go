@@ -33,6 +33,8 @@ type task struct {
 	isRunning, isSent, isReleased bool
 	// isRepeatable holds if the call gives no reason not to call its step again.
 	isRepeatable bool
+	// isCanceledAfterRollback is set when the coordinator sends the cancel, whether or not it is delivered.
+	isCanceledAfterRollback bool
 }
 
 type valueReference struct {
