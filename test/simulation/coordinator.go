@@ -31,6 +31,8 @@ type coordinatorDriver struct {
 	timerDeadline     time.Duration
 	idleDecisionCount int
 
+	unappliedCommandCount int
+
 	lastID     uint64
 	sessions   []*session
 	operations map[coordinator.OperationID]func()
@@ -88,11 +90,18 @@ func (r *replica) stopCoordinator() {
 
 // proposeCommand ignores a failure, since the end of the term stops the driver anyway.
 func (c *coordinatorDriver) proposeCommand(command *pb.Command, onApplied func()) {
+	c.unappliedCommandCount++
 	c.replica.propose(c.term, encodeCommand(command), func(err error) {
+		c.unappliedCommandCount--
 		if err == nil && !c.isStopped {
 			onApplied()
 		}
 	})
+}
+
+// isIdle is false from the coordinator's start until its check of completed runs has taken effect in the catalog.
+func (c *coordinatorDriver) isIdle() bool {
+	return !c.isDecisionDue && len(c.operations) == 0 && c.unappliedCommandCount == 0
 }
 
 func (c *coordinatorDriver) postEvent(event coordinator.Event) {

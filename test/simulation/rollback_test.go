@@ -32,3 +32,22 @@ func TestRunCompletesAfterAShardLosesOnlyStepsThatItsFeedNeverDelivered(t *testi
 	require.Positive(t, result.Counts["repeated call"])
 	require.Zero(t, result.Counts["coordinator restart"])
 }
+
+// The operator has already had the run checked, so only the check at the coordinator's start finds the loss.
+func TestRunCompletesAgainAfterItsRepairIsRolledBack(t *testing.T) {
+	t.Parallel()
+	seed := findSeed(func(s *Simulation) bool { return s.shardCount == 2 && s.slotCount == 6 })
+	_, err := runScript(seed, getLog(), func(s *Simulation) {
+		waitForCompletion := func() {
+			require.True(t, s.runUntil(recoveryTimeout, func() bool { return s.findUnfinishedWork() == "" }))
+		}
+		s.runFor(time.Second)
+		incomplete := s.takeSnapshot()
+		waitForCompletion()
+		s.rollBackShard(incomplete, 1, 0)
+		unrepaired := s.takeSnapshot()
+		waitForCompletion()
+		s.rollBackCluster(unrepaired, false)
+	})
+	require.NoError(t, err)
+}

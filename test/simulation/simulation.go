@@ -173,6 +173,8 @@ func (s *Simulation) findUnfinishedWork() string {
 		return "a worker is still draining"
 	case !s.areReplicasCurrent():
 		return "a replica is behind"
+	case !c.isIdle():
+		return "the coordinator has a pending decision, operation or command"
 	}
 	return ""
 }
