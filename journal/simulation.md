@@ -60,6 +60,10 @@ The first simulation had its own coordinator, which polled the stores, and its o
 - **An operator hides losses.** It submits a missing run again, so a run that the coordinator deleted by itself went unnoticed. Deletions
   and rewinds now need a cause.
 - **One limit is avoided, not checked.** Once a shard is reopened after a rollback, older snapshots are discarded; see history-integrity.md.
+- **A refund can lower a restored count.** In seed 60014, the restored ledger had 26 calls and 2 reserved, both used by a worker that then
+  crashed. Two others announced one call each from the forgotten history, and one of those was refused, so the count fell from 28 to 27.
+  Without a rollback, the same counts and reports mean that these two used the reservation, and 27 is exact. Keeping 28 would overcount in
+  ordinary crashes, so the oracle subtracts such refunds, only for workers that share the restored reservation.
 
 Most findings came from reading the code while designing the checks, and were then reproduced.
 

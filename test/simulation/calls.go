@@ -85,6 +85,34 @@ func (s *Simulation) checkCallCount(entry *pb.Run, reportedCount int64) {
 	}
 }
 
+// observeCatalogRollback marks the unreported calls of a forgotten history that the next coordinator will deduct from
+// a restored reservation. It cannot tell them from calls of that reservation, which another worker may have used up.
+func (s *Simulation) observeCatalogRollback() {
+	restored := s.history[0]
+	for _, w := range s.workers {
+		for _, t := range w.tasks {
+			ledger, lastIndex := restored.catalog[t.Run].GetLedger(), len(t.catalogEntries)-1
+			isForgotten := lastIndex >= len(restored.entries) ||
+				restored.entries[lastIndex] != t.catalogEntries[lastIndex]
+			sharesReservation := ledger.GetReservedCalls() > 0 && len(ledger.WorkerIds) > 1 &&
+				slices.Contains(ledger.WorkerIds, w.id)
+			t.usesRestoredReservation = isForgotten && sharesReservation && !t.isReported
+		}
+	}
+}
+
+// observeReports lowers the required count by the refund of each call that observeCatalogRollback has marked.
+func (w *worker) observeReports(reports []*pb.CallReport) {
+	for _, report := range reports {
+		t := w.tasks[report.CallId]
+		if t.usesRestoredReservation && !t.isReported && !report.MayBeBilled() {
+			w.counts["refund of a forgotten call"]++
+			w.history[0].billedCounts[t.Run]--
+		}
+		t.isReported = true
+	}
+}
+
 // checkActivity checks the live count under the condition on which the HTTP API prefers it to the catalog's.
 func (c *coordinatorDriver) checkActivity() {
 	for _, t := range c.towns {

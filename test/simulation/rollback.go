@@ -95,6 +95,9 @@ func (s *Simulation) restoreHistory(source *snapshot, shard int) {
 		s.observeLoss(shard, t.uid, s.history[shard].runs[t.uid], restored.runs[t.uid])
 	}
 	s.history[shard], s.rollbackTimes[shard] = restored, s.now
+	if shard == 0 {
+		s.observeCatalogRollback()
+	}
 }
 
 // rollBackCluster discards what was saved since source, and must keep all that was saved before.

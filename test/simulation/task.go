@@ -30,11 +30,15 @@ type task struct {
 	// missingValues are the values of request that are still to be fetched.
 	missingValues []valueReference
 	// isRunning holds from BeginCall to FinishCall, and isSent once the model has the request.
-	isRunning, isSent, isReleased bool
+	isRunning, isSent, isReleased, isReported bool
 	// isRepeatable holds if the call gives no reason not to call its step again.
 	isRepeatable bool
 	// isCanceledAfterRollback is set when the coordinator sends the cancel, whether or not it is delivered.
 	isCanceledAfterRollback bool
+	// catalogEntries is the log of shard 0 at assignTime.
+	catalogEntries []appliedEntry
+	// usesRestoredReservation is set by observeCatalogRollback.
+	usesRestoredReservation bool
 }
 
 type valueReference struct {
@@ -45,7 +49,7 @@ type valueReference struct {
 func newTask(receiver *session, assigned coordinator.Task) *task {
 	w := receiver.worker
 	t := &task{Task: assigned, worker: w, session: receiver, assignTime: w.now}
-	t.isRepeatable = t.isSpeculative()
+	t.isRepeatable, t.catalogEntries = t.isSpeculative(), w.history[0].entries
 	t.handle = &calltable.Task{
 		CallID: uint64(t.Call), Run: t.Run, AgentStep: t.AgentStep, Shard: t.Agent.GetShard(w.shardCount),
 		Generation: t.Generation, Predicted: t.Predicted, Recheck: t.Recheck,
