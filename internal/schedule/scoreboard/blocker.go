@@ -58,7 +58,7 @@ func (board *Scoreboard) findBlocker(agent world.AgentIndex) world.AgentIndex {
 // findBlockerOfState returns a laggard that could be a neighbor of a saved state, or noAgent.
 func (board *Scoreboard) findBlockerOfState(state entry) world.AgentIndex {
 	search, rules := board.newBlockerSearch(state), &board.rules
-	search.visit(&board.frontier.root, board.frontier.getRootSquare(search.center))
+	search.visit(board.frontier.findEnclosingNode(search.center, rules.GetReach(state.step-board.lowestClock)))
 	if rules.MaxNeighbors == 0 || search.blocker == noAgent || search.least.isAtMost(distanceBound{}) {
 		return search.blocker
 	}

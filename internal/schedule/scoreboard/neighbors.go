@@ -54,8 +54,8 @@ type neighborSearch struct {
 func (search *neighborSearch) run(board *Scoreboard, state entry) {
 	search.rules, search.agent, search.center = &board.rules, state.agent, state.Position
 	search.squaredCutoff, search.cutoffAgent = board.rules.Radius*board.rules.Radius, world.MaxAgentCount
-	states := &board.getLayer(state.step).states
-	search.visit(&states.root, states.getRootSquare(search.center), 0)
+	enclosing, area := board.getLayer(state.step).states.findEnclosingNode(search.center, board.rules.Radius)
+	search.visit(enclosing, area, 0)
 }
 
 // visit searches a node whose agent indexes are all at least firstAgent.

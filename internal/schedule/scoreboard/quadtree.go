@@ -166,6 +166,19 @@ func (tree *quadtree) getRootSquare(center world.Position) square {
 	return square{-int64(center.X), -int64(center.Y), tree.level}
 }
 
+// findEnclosingNode returns a node that holds every entry within reach of center on both axes, and its area.
+// It follows the high bits that all those positions share, which is cheaper than measuring each level's children.
+func (tree *quadtree) findEnclosingNode(center world.Position, reach int64) (*node, square) {
+	x, y := int64(center.X), int64(center.Y)
+	differingBits := (max(x-reach, 0) ^ (x + reach)) | (max(y-reach, 0) ^ (y + reach))
+	current, level := &tree.root, tree.level
+	for minLevel := int32(bits.Len64(uint64(differingBits))); level > minLevel && current.children != nil; level-- {
+		current = &current.children[getQuadrant(center, noAgent, level)]
+	}
+	mask := int64(1)<<level - 1
+	return current, square{-(x & mask), -(y & mask), level}
+}
+
 // getHalfSide returns the offset between the children's corners, which is 0 for a point.
 func (area square) getHalfSide() int64 { return 1 << (max(area.level, 0) & 63) >> 1 }
 
