@@ -85,6 +85,13 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (fi
 	if event.Progress != nil && event.Progress.GetGeneration() != load.generation.GetId() {
 		return "is in another generation"
 	}
+	if load.phase == phaseLoaded {
+		for index := range event.Steps {
+			if saved := &event.Steps[index]; saved.Step > load.values.agents[saved.Agent].clock {
+				run.schedule.PreloadAgent(saved.Agent)
+			}
+		}
+	}
 	for index := range event.Steps {
 		saved := &event.Steps[index]
 		clock := load.values.agents[saved.Agent].clock
