@@ -69,3 +69,4 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [benchmark-method](benchmark-method.md): computed baselines, checked records and the observer's cost.
 - [planner-accuracy](planner-accuracy.md): planned against measured wall times.
 - [baseline](baseline.md): the first complete version, its profiles and the gain from tuning.
+- [first-release-figures](first-release-figures.md): every run, target and miss of the first release, and its roofline.

@@ -113,3 +113,9 @@ Until de8214a, the 100 ms target for a crashed worker was missed when the machin
 25 ms of each time was a deliberate delay, in which results that were already sent commit. The rest was not broken down, and includes
 the harness's own proxies and model. That delay is now 200 to 500 ms, so that a reset connection repeats no call
 ([worker-sessions.md](worker-sessions.md)).
+
+## Cores for each case
+
+The straggler's warm-up must save 10,000 steps within the 20 s progress bound, so it also measures the machine. With 8 six-server
+straggler cases at once on 8 cores, 30 of 41 failed that bound. Of 7 at once, 6 failed with the first release's binary and 3 with the new one. With 4 at
+once none failed. The bound stays, and `make faults` gives each case two cores.

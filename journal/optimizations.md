@@ -28,7 +28,7 @@ Equal runs differ by about 5%. CPU is in µs a step, summed over a role's proces
 | Worker's heap ballast | 6% of worker CPU and no rate, for 70 to 130 MiB | 1 | Kept |
 | Direct local reads | 45% of a point read's median; nothing for export | 1, 2 | Kept |
 | Pooled neighbor slices (`taskPool`) | 17% of server CPU in a crowd | 1 | Restored, in the driver |
-| Finer gRPC buffer pool | Nothing; 1% of a server's profile | 1, 3 | Deleted, then restored after [later measurements](peak-rate.md) |
+| Finer gRPC buffer pool | Nothing; 1% of a server's profile | 1, 3 | Deleted, also after [later measurements](peak-rate.md) |
 | Deferred commit notices | 2% of server CPU | 1, 3 | Deleted, then restored after [later measurements](peak-rate.md) |
 | `prefetchSets` | Nothing | 1 | Stays deleted |
 | New: a reused 256 KiB buffer for writing large requests | 5% of a crowd's rate | 2 | Kept |

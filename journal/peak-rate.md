@@ -30,7 +30,7 @@ f4bf92b with switches, in shuffled order. The town has 20 steps, and 2 with one-
 | Samples first in their batch | 96.8, 93.5, 90.7 | 52.4, 52.5, 52.6 | | Rejected: false blocks delay snapshots |
 
 Deeper prefetching applies below a mean latency of 50 ms, from a mean of 64 slots a worker, and without a cache. It does nothing for
-slower models. The pool was not timed alone: it is 2% of a server's profile and gains no rate. The effect of 2 partial entries on
+slower models. The pool was not timed alone: it is 2% of a server's profile and gains no rate, so it was deleted again. The effect of 2 partial entries on
 commit latency was not measured.
 
 ## Result: 8ba663b against de8214a

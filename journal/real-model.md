@@ -28,7 +28,7 @@ this build's defaults, where no order could gain more than 1.3x, and 0.38 with t
 ## The town
 
 The first version used a JSON schema with bounded strings. Replies then had 61 tokens, much of it white space, which is a tenth of the
-prompt and too slow for a short benchmark. A compact grammar gives 25 tokens for 586, near AI Metropolis's 22 for 642. Shorter replies also
+prompt and too slow for a short benchmark. A compact grammar gives 25 tokens for 586, near AI Metropolis's 22 for 642. The town also keeps no memories, so its prompts change less. Shorter replies also
 favor the cache.
 
 The server has 2 slots and RAM for 6 more prompts. A sweep over 8 agents hit in 32 of 32 calls after the first step.

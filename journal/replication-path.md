@@ -9,9 +9,9 @@ entry takes 0.65 ms and 1.3 ms of CPU over three hosts.
 In a follower's profile at 14,000 steps/s (0.3 cores), the store's apply is 29%, the log write 21%, gRPC's reader and decoder 21%,
 Go's scheduler 11%, and the protocol itself 6%. So fewer messages gain more than faster protocol code.
 
-## Deferring commit notices: removed
+## Deferring commit notices
 
-On an idle machine this saved only 2% of CPU ([optimizations.md](optimizations.md)).
+On an idle machine this saves 2% of CPU with 8 workers, and 5% with 1,000 ([peak-rate.md](peak-rate.md)).
 
 After each commit, Raft sends both followers an empty append with the new commit index, and each answers. Under load an append
 with entries follows within a millisecond and carries the same index. The leader now holds the empty one until its next message
