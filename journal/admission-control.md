@@ -140,3 +140,8 @@ response overdraws the bucket at any useful rate, and every rejection stops the 
 | `retry-after` | 95.3% | 0.010 |
 | `capacity-change`, at 20 s and 85 s | 95.3%; at least 96% in each 10 s but the last | |
 | `hung-endpoint`, `slow-endpoint` | 93.6%, 93.4% | |
+
+## After the recovery rules
+
+The sweep above predates the rules for outages and slow calls (5e8a698). With them, the medians moved by at most 0.4 points, the worst
+token limit fell from 60% to 57.5%, and `examples/backend/batch.yaml` on real processes fell from 97.0% to 95.0% (one run each).

@@ -57,3 +57,16 @@ The first two are single runs on a host that withheld CPU time.
   spatial locality, and the total fell by only 3% on a loaded machine.
 - On that contended host, `lowest_step` beat `auto` in three rounds of three, so false blocks seemed to cost rate. The table refutes that.
 - The scheduling goroutine was the first suspect. It is 14% of the servers' profile, mostly in the scoreboard, and was left unchanged.
+
+## Across machines
+
+One machine hid a loss. On three 8-core servers with 16 x 512 slots on four more machines, the rate was still about 5% below de8214a.
+Cutting the scheduling goroutine's time ([coordinator-core.md](coordinator-core.md)) followed. Thousands of steps/s, in alternating pairs:
+
+| Commit | de8214a → that commit |
+| --- | --- |
+| 8cc0b8a | 138.6 → 134.7, 130.3 → 128.8, 136.3 → 125.0 |
+| 4d543ab, first set of machines | 126.9 → 166.4, 166.6 → 160.3 |
+| 4d543ab, second set | 100.0 → 93.6, 100.5 → 100.4 |
+
+The machines' own speed changed by 30% between the later runs, so those show neither a gain nor the absence of a small loss.
