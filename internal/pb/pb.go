@@ -55,6 +55,7 @@ func SumProgress(shards []*Progress) *Progress {
 	for _, shard := range shards {
 		total.MinStep, total.MaxStep = min(total.MinStep, shard.GetMinStep()), max(total.MaxStep, shard.GetMaxStep())
 		total.SavedSteps += shard.GetSavedSteps()
+		total.IdleSteps += shard.GetIdleSteps()
 		total.RewoundSteps += shard.GetRewoundSteps()
 		for name, amount := range shard.GetUsage() {
 			total.Usage[name] += amount

@@ -466,10 +466,12 @@ type Progress struct {
 	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The shard accepts no record until the next OpenRun.
 	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	// Steps that RewindRun has deleted. Their calls were paid for.
+	// Steps that RewindRun has deleted, except idle ones. Their calls were paid for.
 	RewoundSteps int64 `protobuf:"varint,7,opt,name=rewound_steps,json=rewoundSteps,proto3" json:"rewound_steps,omitempty"`
 	// Only if GetProgressRequest.include_lineage is set.
-	Lineage       *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The part of saved_steps that is idle.
+	IdleSteps     int64 `protobuf:"varint,9,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +560,13 @@ func (x *Progress) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Progress) GetIdleSteps() int64 {
+	if x != nil {
+		return x.IdleSteps
+	}
+	return 0
 }
 
 type GetRecordRequest struct {
@@ -931,7 +940,8 @@ type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated records without output, usage, digest and latency. A public or private value is
 	// present only if it has at most world.MaxInlineBytes and either changed in
-	// that record or the record is at first_step.
+	// that record or the record is at first_step. An idle step at first_step is a span of its own, whose
+	// path is all that remains of its period.
 	Records []byte `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
 	// The shard's progress up to and including these records. Absent while stored
 	// records remain to be sent; present in the message that ends them and in
@@ -1209,7 +1219,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\"\n" +
 	"\rwait_for_step\x18\x03 \x01(\x05R\vwaitForStep\x12'\n" +
-	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\"\xde\x02\n" +
+	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\"\xfd\x02\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -1221,7 +1231,9 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12#\n" +
 	"\rrewound_steps\x18\a \x01(\x03R\frewoundSteps\x12-\n" +
-	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x1a8\n" +
+	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x12\x1d\n" +
+	"\n" +
+	"idle_steps\x18\t \x01(\x03R\tidleSteps\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -41,16 +41,21 @@ func (run *Run) listUsageParts(progress *Progress) [3]map[string]float64 {
 	return [...]map[string]float64{progress.GetUsage(), run.GetUnsavedUsage(), run.GetLedger().GetUnsavedUsage()}
 }
 
+// CountRecordedCalls returns the calls whose record is saved, or was until a rewind.
+func (progress *Progress) CountRecordedCalls() int64 {
+	return progress.GetSavedSteps() - progress.GetIdleSteps() + progress.GetRewoundSteps()
+}
+
 // CountCalls returns the CallsUsage of ComputeUsage.
 func (run *Run) CountCalls(progress *Progress) int64 {
 	// Each record proves a call, even if the ledger is absent or was rolled back.
-	provenCount := progress.GetSavedSteps() + progress.GetRewoundSteps() + int64(run.GetUnsavedUsage()[CallsUsage])
+	provenCount := progress.CountRecordedCalls() + int64(run.GetUnsavedUsage()[CallsUsage])
 	return max(provenCount, run.GetLedger().GetCalls()+run.GetLedger().GetReservedCalls())
 }
 
 // CountUnmeasuredCalls returns the calls that are in flight, or ended without reporting their cost.
 func (run *Run) CountUnmeasuredCalls(progress *Progress) int64 {
-	measuredCount := progress.GetSavedSteps() + progress.GetRewoundSteps() +
+	measuredCount := progress.CountRecordedCalls() +
 		run.GetLedger().GetMeasuredUnsavedCalls() - run.GetLedger().GetUnmeasuredSavedCalls()
 	return max(0, run.CountCalls(progress)-max(0, measuredCount))
 }

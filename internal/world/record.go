@@ -7,24 +7,44 @@ import (
 	"time"
 )
 
-// Record is the immutable result of one agent step. A worker encodes it once,
-// and the same bytes are replicated and stored.
+// Record is the immutable result of one call, or a span: consecutive idle steps of one agent. A worker or
+// the coordinator encodes it once, and the same bytes are replicated and stored.
 type Record struct {
 	AgentStep
 	Position Position
-	// Public.Bytes is present in every stored record.
+	// Public.Bytes is present in every stored record but a span, whose value is in the record at Idle.SourceStep.
 	Public Value
 	// Private.Bytes is stored only where Private.Step == Step. A record whose
 	// Private.Bytes was filled in from that step is called resolved.
 	Private Value
 	// Output is compact JSON; nil stands for null.
 	Output []byte
-	// InputDigest is ComputeDigest of the request body that the worker sent; 0 in an initial record.
+	// InputDigest is ComputeDigest of the request body that the worker sent; 0 in an initial record or a span.
 	InputDigest uint64
 	// Latency is the duration of the model call, in whole microseconds.
 	Latency time.Duration
 	Usage   []Usage
+	// IdleStepCount is positive in a span, whose Step and Position are those of its first step.
+	IdleStepCount Step
+	// Idle is the period that the record declares, or that the span belongs to. The Path of a stored span
+	// ends with the span.
+	Idle IdlePeriod
 }
+
+// IsSpan reports whether the record consists of idle steps.
+func (record *Record) IsSpan() bool { return record.IdleStepCount > 0 }
+
+// GetLastStep returns the agent's clock once the record is saved.
+func (record *Record) GetLastStep() Step { return record.Step + max(record.IdleStepCount-1, 0) }
+
+// The bits above the agent index version the encoding: each adds a section, and a decoder refuses unknown ones.
+// A record without any is encoded as in record store 1.
+const (
+	sectionIdle = 1 << (agentIndexBits + iota)
+	sectionLimit
+
+	agentIndexBits = 24
+)
 
 // Usage is one named number that the model reported for a call.
 type Usage struct {
@@ -38,18 +58,22 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 // AppendRecord appends the encoding of record, which is part of the on-disk
 // format. It is self-delimiting, so a batch of records is their concatenation.
 //
-//	uvarint   agent, step, x, y, step - public step, step - private step, latency in µs
+//	uvarint   agent | sections, step, x, y, step - public step, step - private step, latency in µs
 //	8 bytes   input digest, little endian
 //	field     public, private, output (uvarint length, then bytes; length 0 is absent)
 //	uvarint   usage count, then for each entry a name field and a little-endian float64
+//
+// With sectionIdle:
+//
+//	uvarint   idle step count, step - source step, last step - step, 1 if the period never wakes or else 0
+//	field     path
 func AppendRecord(buffer []byte, record *Record) []byte {
-	for _, number := range [...]int64{
-		int64(record.Agent), int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
-		int64(record.Step - record.Public.Step), int64(record.Step - record.Private.Step),
-		record.Latency.Microseconds(),
-	} {
-		buffer = binary.AppendUvarint(buffer, uint64(number))
+	header := int64(record.Agent)
+	if record.Idle.IsDeclared() {
+		header |= sectionIdle
 	}
+	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
+		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
 	buffer = binary.LittleEndian.AppendUint64(buffer, record.InputDigest)
 	buffer = appendField(buffer, record.Public.Bytes)
 	buffer = appendField(buffer, record.Private.Bytes)
@@ -59,10 +83,26 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 		buffer = appendField(buffer, usage.Name)
 		buffer = binary.LittleEndian.AppendUint64(buffer, math.Float64bits(usage.Amount))
 	}
+	if idle := &record.Idle; idle.IsDeclared() {
+		var neverWakes int64
+		if idle.NeverWakes {
+			neverWakes = 1
+		}
+		buffer = appendNumbers(buffer, int64(record.IdleStepCount), int64(record.Step-idle.SourceStep),
+			int64(idle.LastStep-record.Step), neverWakes)
+		buffer = appendField(buffer, idle.Path)
+	}
 	return buffer
 }
 
-func appendField[Bytes string | []byte](buffer []byte, field Bytes) []byte {
+func appendNumbers(buffer []byte, numbers ...int64) []byte {
+	for _, number := range numbers {
+		buffer = binary.AppendUvarint(buffer, uint64(number))
+	}
+	return buffer
+}
+
+func appendField[Bytes string | ~[]byte](buffer []byte, field Bytes) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 }
 
@@ -71,7 +111,8 @@ func appendField[Bytes string | []byte](buffer []byte, field Bytes) []byte {
 // of record.Usage is reused.
 func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	decoder := recordDecoder{remaining: batch}
-	record.Agent = AgentIndex(decoder.readNumber(MaxAgentCount - 1))
+	header := decoder.readNumber(sectionLimit - 1)
+	record.Agent = AgentIndex(header % (1 << agentIndexBits))
 	record.Step = Step(decoder.readNumber(MaxStep))
 	record.Position.X = int32(decoder.readNumber(MaxCoordinate - 1))
 	record.Position.Y = int32(decoder.readNumber(MaxCoordinate - 1))
@@ -87,7 +128,11 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 		name := string(decoder.readField())
 		record.Usage = append(record.Usage, Usage{name, math.Float64frombits(decoder.readFixed64())})
 	}
-	if decoder.failed {
+	record.IdleStepCount, record.Idle = 0, IdlePeriod{}
+	if header&sectionIdle != 0 {
+		decoder.readIdleSection(record)
+	}
+	if decoder.failed || record.Agent >= MaxAgentCount {
 		return nil, ErrMalformedRecord
 	}
 	return decoder.remaining, nil
@@ -97,6 +142,19 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 type recordDecoder struct {
 	remaining []byte
 	failed    bool
+}
+
+func (decoder *recordDecoder) readIdleSection(record *Record) {
+	idle := &record.Idle
+	record.IdleStepCount = Step(decoder.readNumber(uint64(record.Step.GetBlockStart() + SpanBlockSteps - record.Step)))
+	idle.SourceStep = record.Step - Step(decoder.readNumber(uint64(min(record.Step, MaxIdleSteps))))
+	idle.LastStep = record.Step + Step(decoder.readNumber(uint64(idle.SourceStep+MaxIdleSteps-record.Step)))
+	idle.NeverWakes = decoder.readNumber(1) == 1
+	idle.Path = decoder.readField()
+	if record.IsSpan() != idle.Covers(record.GetLastStep()) || record.IsSpan() == (idle.SourceStep == record.Step) ||
+		idle.LastStep == idle.SourceStep || !idle.Path.isValid(record.Position) {
+		*decoder = recordDecoder{failed: true}
+	}
 }
 
 func (decoder *recordDecoder) readNumber(limit uint64) uint64 {
