@@ -136,6 +136,11 @@ func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 			core.pauseRun(pause.Run, run.formatPauseReason(pause), pause.Response, ignoreResult)
 		}
 	}
+	for _, save := range decisions.IdleSaves {
+		if run := core.runs[save.Run]; run != nil {
+			core.saveIdleSteps(run, save.Steps)
+		}
+	}
 	core.confirmLosses(decisions.LostCalls)
 	for _, uid := range decisions.LedgerSaves {
 		if run := core.runs[uid]; run != nil {

@@ -14,7 +14,11 @@ type SavedStep struct {
 	world.AgentStep
 	Position        world.Position
 	Public, Private world.Value
+	IdleStepCount   world.Step
+	Idle            world.IdlePeriod
 }
+
+func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved.IdleStepCount-1, 0) }
 
 // DecodeSteps decodes the records of a pb.FollowResponse. It needs no Core, so feeds can call it concurrently.
 func DecodeSteps(batch []byte) (steps []SavedStep, err error) {
@@ -25,9 +29,41 @@ func DecodeSteps(batch []byte) (steps []SavedStep, err error) {
 		// The copies keep one small value from pinning the whole batch.
 		public, private := record.Public, record.Private
 		public.Bytes, private.Bytes = bytes.Clone(public.Bytes), bytes.Clone(private.Bytes)
-		steps = append(steps, SavedStep{record.AgentStep, record.Position, public, private})
+		record.Idle.Path = bytes.Clone(record.Idle.Path)
+		steps = append(steps,
+			SavedStep{record.AgentStep, record.Position, public, private, record.IdleStepCount, record.Idle})
 	}
 	return steps, nil
+}
+
+// boardUpdate is what a scoreboard needs of a saved record. AgentStep is its last step.
+type boardUpdate struct {
+	world.AgentStep
+	state  world.State
+	isSpan bool
+	idle   *world.IdlePeriod
+}
+
+// board is a scoreboard, or the dispatch.Run that owns one.
+type board interface {
+	GetClock(agent world.AgentIndex) world.Step
+	Advance(agent world.AgentIndex, state world.State)
+	AdvanceIdle(saved world.AgentStep) bool
+	SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod)
+}
+
+// applyTo describes any contradiction with the steps that target has derived.
+func (update *boardUpdate) applyTo(target board) (finding string) {
+	switch {
+	case update.isSpan && target.AdvanceIdle(update.AgentStep):
+	case !update.isSpan && target.GetClock(update.Agent) < update.Step:
+		if target.Advance(update.Agent, update.state); update.idle != nil {
+			target.SetIdlePeriod(update.Agent, *update.idle)
+		}
+	default:
+		return fmt.Sprintf("disagrees on whether step %d of agent %d is idle", update.Step, update.Agent)
+	}
+	return ""
 }
 
 // feed is what a load has seen of one shard. A lagging feed only makes agents look slower,
@@ -40,11 +76,12 @@ type feed struct {
 	isCaughtUp bool
 	reopening  OperationID
 	lossChecks []*lossCheck
+	spans      spanQueue
 }
 
 func (run *activeRun) getLowestKnownClock() world.Step {
 	if run.load.phase == phaseLoaded {
-		return run.schedule.GetLowestClock()
+		return run.schedule.GetLowestSavedClock()
 	}
 	return run.load.firstStep
 }
@@ -95,22 +132,29 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (fi
 	for index := range event.Steps {
 		saved := &event.Steps[index]
 		clock := load.values.agents[saved.Agent].clock
-		if saved.Step <= clock {
+		last := world.AgentStep{Agent: saved.Agent, Step: saved.getLastStep()}
+		if last.Step <= clock {
 			continue
 		} else if saved.Step > clock+1 {
 			return fmt.Sprintf("skipped from step %d to step %d of agent %d", clock, saved.Step, saved.Agent)
 		}
-		feed.savedStepCount++
-		switch state := load.values.addStep(saved); {
+		feed.savedStepCount += int64(last.Step - clock)
+		update := boardUpdate{last, load.values.addStep(saved), saved.IdleStepCount > 0, nil}
+		if saved.Idle.IsDeclared() && (!update.isSpan || saved.Step == load.firstStep) {
+			update.idle = new(saved.Idle)
+		}
+		switch {
 		case load.phase == phaseLoaded:
-			run.schedule.Advance(saved.Agent, state)
+			if finding := update.applyTo(run.schedule); finding != "" {
+				return finding
+			}
 			run.schedule.SetFetchesPrivate(saved.Agent, load.values.agents[saved.Agent].private.Bytes == nil)
 			run.lastSaveTime = core.now
 		case saved.Step == load.firstStep:
-			load.initialStates[saved.Agent] = state
+			load.initialUpdates[saved.Agent] = update
 			feed.savedStepCount += int64(saved.Step) - int64(run.description.GetSpec().GetFirstStep()) - 1
 		default:
-			load.laterStates = append(load.laterStates, world.Neighbor{Agent: saved.Agent, State: state})
+			load.laterUpdates = append(load.laterUpdates, update)
 		}
 	}
 	if event.Progress != nil && event.Progress.GetSavedSteps() != feed.savedStepCount {
@@ -121,9 +165,12 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (fi
 
 func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress) {
 	feed := &run.load.feeds[shard]
+	wasSealed := feed.progress.GetSealed()
 	feed.progress, feed.isCaughtUp = progress, true
 	if progress.GetSealed() {
 		core.reopenShard(run, shard, 0)
+	} else {
+		core.continueSpans(run, shard, wasSealed)
 	}
 	if run.load.phase == phaseLoaded {
 		core.observeProgress(run)
@@ -151,7 +198,7 @@ func (core *Core) reopenShard(run *activeRun, shard, failureCount int) {
 }
 
 func (core *Core) observeProgress(run *activeRun) {
-	lowestClock := run.schedule.GetLowestClock()
+	lowestClock := run.schedule.GetLowestSavedClock()
 	run.load.values.releaseReplaced(lowestClock)
 	run.schedule.SetProgress(run.load.sumProgress())
 	if lowestClock == world.Step(run.description.GetSpec().GetSteps()) {

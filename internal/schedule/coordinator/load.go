@@ -52,8 +52,7 @@ type load struct {
 	values *valueTable
 
 	// The steps that arrive in phaseCatchingUp.
-	initialStates []world.State
-	laterStates   []world.Neighbor
+	initialUpdates, laterUpdates []boardUpdate
 
 	// inconsistency is set in phaseInconsistent.
 	inconsistency *Inconsistency
@@ -99,7 +98,7 @@ func (core *Core) endLoad(ended *load) {
 	if ended.values != nil {
 		ended.values.releaseAll()
 	}
-	ended.phase, ended.values, ended.initialStates, ended.laterStates = phaseEnded, nil, nil, nil
+	ended.phase, ended.values, ended.initialUpdates, ended.laterUpdates = phaseEnded, nil, nil, nil
 }
 
 func (core *Core) readIDs(run *activeRun) {
@@ -115,15 +114,17 @@ func (core *Core) readIDs(run *activeRun) {
 
 func (core *Core) openShards(run *activeRun) {
 	load := run.load
-	load.firstStep = world.Step(load.sumProgress().GetMinStep())
-	load.generation = core.drawGeneration(load.firstStep)
+	minStep := world.Step(load.sumProgress().GetMinStep())
+	// Whether an agent at minStep wakes depends on its neighbors one step earlier.
+	load.firstStep = max(minStep-1, world.Step(run.description.GetSpec().GetFirstStep()))
+	load.generation = core.drawGeneration(minStep)
 	buildCommand := func(shard int) *pb.Command {
 		progress := load.feeds[shard].progress
 		return run.buildOpenCommand(progress.GetGeneration(), progress.GetSavedSteps())
 	}
 	core.proposeToAllShards(load, buildCommand, func() {
 		agentCount := int(run.description.GetSpec().GetAgentCount())
-		load.phase, load.initialStates = phaseCatchingUp, make([]world.State, agentCount)
+		load.phase, load.initialUpdates = phaseCatchingUp, make([]boardUpdate, agentCount)
 		load.values = newValueTable(&core.valueBudgets, agentCount, load.firstStep)
 		for shard := range load.feeds {
 			core.followShard(run, shard)
@@ -160,11 +161,26 @@ func (core *Core) finishLoadIfCaughtUp(run *activeRun) {
 	if load.phase != phaseCatchingUp || load.ids == nil || !load.isCaughtUp() {
 		return
 	}
+	states := make([]world.State, len(load.initialUpdates))
+	for agent, update := range load.initialUpdates {
+		states[agent] = update.state
+	}
 	board := scoreboard.New(scoreboard.Config{
 		Rules: spec.GetRules(), FirstStep: load.firstStep, LastStep: world.Step(spec.GetSteps()),
-	}, load.initialStates)
-	for _, saved := range load.laterStates {
-		board.Advance(saved.Agent, saved.State)
+	}, states)
+	for _, update := range load.initialUpdates {
+		if update.idle != nil {
+			board.SetIdlePeriod(update.Agent, *update.idle)
+		}
+	}
+	for _, update := range load.laterUpdates {
+		if finding := update.applyTo(board); finding != "" {
+			core.refuseHistory(run, &Inconsistency{
+				commonStep: load.firstStep,
+				Cause:      fmt.Sprintf("shard %d %s", update.Agent.GetShard(core.shardCount), finding),
+			})
+			return
+		}
 	}
 	if found := checkCut(board, load.ids, core.shardCount); found != nil {
 		core.refuseHistory(run, found)
@@ -172,7 +188,7 @@ func (core *Core) finishLoadIfCaughtUp(run *activeRun) {
 	}
 	core.logger.Info("run loaded", "run", run.description.GetName(),
 		"min_step", board.GetLowestClock(), "max_step", board.GetHighestClock())
-	load.phase, load.initialStates, load.laterStates = phaseLoaded, nil, nil
+	load.phase, load.initialUpdates, load.laterUpdates = phaseLoaded, nil, nil
 	run.schedule.Load(board)
 	core.observeProgress(run)
 	core.startRunIfReady(run)

@@ -42,6 +42,8 @@ type agentValues struct {
 	clock   world.Step
 	public  *world.Value
 	private world.Value
+	// cursor is nil unless the agent's latest call has declared an idle period.
+	cursor *spanCursor
 }
 
 func newValueTable(budgets *valueBudgets, agentCount int, firstStep world.Step) *valueTable {
@@ -52,8 +54,16 @@ func newValueTable(budgets *valueBudgets, agentCount int, firstStep world.Step) 
 // addStep takes over the values that changed in saved, and returns the visible state.
 func (table *valueTable) addStep(saved *SavedStep) world.State {
 	values := &table.agents[saved.Agent]
-	values.clock = saved.Step
+	values.clock = saved.getLastStep()
 	isFirst := values.public == nil
+	switch {
+	case saved.IdleStepCount > 0 && values.cursor != nil:
+		values.cursor.advanceTo(values.clock)
+	case saved.Idle.IsDeclared():
+		values.cursor = &spanCursor{saved.Step, saved.Position, saved.Idle}
+	default:
+		values.cursor = nil
+	}
 	if isFirst || values.private.Step != saved.Private.Step {
 		table.budgets.private += byteBudget(len(values.private.Bytes))
 		values.private = saved.Private

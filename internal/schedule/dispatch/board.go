@@ -4,7 +4,7 @@ import "outstep/internal/world"
 
 // The methods of this file read the run's scoreboard, so they require Load.
 
-// GetClock returns the agent's highest saved step.
+// GetClock returns the agent's highest step that is saved or derived.
 func (run *Run) GetClock(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) }
 
 // GetState returns the agent's state at its clock.
@@ -17,6 +17,9 @@ func (run *Run) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex)
 
 // GetLowestClock returns the lowest clock of any agent.
 func (run *Run) GetLowestClock() world.Step { return run.board.GetLowestClock() }
+
+// GetLowestSavedClock returns the highest step that is saved for every agent.
+func (run *Run) GetLowestSavedClock() world.Step { return run.board.GetLowestSavedClock() }
 
 // GetHighestClock returns the highest clock of any agent.
 func (run *Run) GetHighestClock() world.Step { return run.board.GetHighestClock() }

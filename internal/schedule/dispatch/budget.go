@@ -39,7 +39,7 @@ const (
 
 // budgetBaseline holds the counts at the latest start or resume. Only later calls
 // are charged the margin, so that a resume tries a repaired service again.
-type budgetBaseline struct{ callCount, unmeasuredCallCount, savedStepCount int64 }
+type budgetBaseline struct{ callCount, unmeasuredCallCount, responseCount int64 }
 
 // SetProgress reports the sum of the shards' progress: before Start, and then whenever it changes.
 func (run *Run) SetProgress(progress *pb.Progress) { run.progress = progress }
@@ -49,7 +49,7 @@ func (run *Run) countCalls() int64 { return run.entry.CountCalls(run.progress) }
 
 func (run *Run) resetBudgetBaseline() {
 	run.budgetBaseline = budgetBaseline{
-		callCount: run.countCalls(), savedStepCount: run.progress.GetSavedSteps(),
+		callCount: run.countCalls(), responseCount: run.progress.CountRecordedCalls(),
 		unmeasuredCallCount: run.entry.CountUnmeasuredCalls(run.progress),
 	}
 }
@@ -104,11 +104,11 @@ func (run *Run) getTrialState(spending pb.Spending) budgetState {
 		// The first responses may be free steps. Or the name is misspelled, and another total has the cost.
 		responseCost := float64(typicalCost)
 		for _, total := range run.progress.GetUsage() {
-			responseCost = max(responseCost, total/float64(max(run.progress.GetSavedSteps(), 1)))
+			responseCost = max(responseCost, total/float64(max(run.progress.CountRecordedCalls(), 1)))
 		}
 		responseLimit = min(max(math.Floor(spending.Limit/responseCost), minTrialCalls), maxTrialCalls)
 	}
-	responseCount := run.progress.GetSavedSteps() - run.budgetBaseline.savedStepCount
+	responseCount := run.progress.CountRecordedCalls() - run.budgetBaseline.responseCount
 	unansweredCount := max(0, run.countCalls()-run.budgetBaseline.callCount-responseCount)
 	remainder := spending.Limit * (1 - float64(responseCount)/responseLimit)
 	switch {
@@ -123,7 +123,9 @@ func (run *Run) getTrialState(spending pb.Spending) budgetState {
 
 // enforceBudgets pauses an unfinished run that a budget blocks for good.
 func (run *Run) enforceBudgets() {
-	if !run.isRunning() || run.getRemainingStepCount() == 0 {
+	// Without a call in flight or waiting, the remaining steps may all be idle.
+	if !run.isRunning() || run.getRemainingStepCount() == 0 ||
+		run.callCounts.running+run.callCounts.saving+run.ready.count+len(run.delayedAgents) == 0 {
 		return
 	}
 	spending, state := run.findBlockingBudget()

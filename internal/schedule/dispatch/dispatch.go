@@ -30,6 +30,7 @@ type Decisions struct {
 	LedgerSaves []world.RunUID
 	// The caller passes each of LostCalls to RequeueCall, once it has reported every step that is saved by now.
 	LostCalls []LostCall
+	IdleSaves []IdleSave
 }
 
 // Assignment names a call and the worker that holds it.
@@ -130,6 +131,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.timers.fireExpired(now)
 	for _, run := range dispatcher.runs {
 		run.collectReadySteps()
+		run.requestIdleSave(now)
 	}
 	dispatcher.cancelBlockedRechecks()
 	dispatcher.recheckUnsavedResults(now)
@@ -154,7 +156,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.returned = dispatcher.pending
 	dispatcher.pending = Decisions{
 		spare.Starts[:0], spare.Confirms[:0], spare.Cancels[:0], spare.Pauses[:0], spare.LedgerSaves[:0],
-		spare.LostCalls[:0],
+		spare.LostCalls[:0], spare.IdleSaves[:0],
 	}
 	return &dispatcher.returned
 }
@@ -174,6 +176,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	hasFreeSlot := dispatcher.pool.peek() != nil
 	for _, run := range dispatcher.runs {
 		addDeadline(run.getLedgerDeadline())
+		addDeadline(run.nextIdleSaveTime, run.hasDeferredIdleSteps())
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
 		startTime := run.getNextStartTime()
 		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())

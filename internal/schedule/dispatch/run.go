@@ -31,6 +31,9 @@ type Run struct {
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
 
+	idleBuffer       []world.AgentStep
+	nextIdleSaveTime time.Duration
+
 	// routes lists the run's endpoints. routeVersion increases whenever it changes.
 	routes                    []route
 	routeVersion, routeCursor int

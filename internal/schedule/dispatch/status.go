@@ -75,6 +75,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 	case run.delayedAgents[agent]:
 		status.Phase = PhaseBackoff
 	case !state.released:
+		status.Phase = PhaseSaving // idle steps that it waits for
 		if blocker, throttled, ok := run.board.GetBlocker(agent); ok {
 			status.Phase, status.Blocker = PhaseBlocked, blocker
 			if throttled {

@@ -10,12 +10,16 @@ import (
 // among the agents that have reached that step. For a ready agent, these are
 // its lockstep neighbors.
 func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
+	return board.appendNeighborsOfState(buffer, board.getLatestEntry(agent))
+}
+
+func (board *Scoreboard) appendNeighborsOfState(buffer []world.Neighbor, state entry) []world.Neighbor {
 	if board.rules.MaxNeighbors == 0 {
 		search := neighborSearch{all: buffer}
-		search.run(board, board.getLatestEntry(agent))
+		search.run(board, state)
 		return search.all
 	}
-	for _, found := range board.findNearest(board.getLatestEntry(agent)) {
+	for _, found := range board.findNearest(state) {
 		buffer = append(buffer, found.Neighbor)
 	}
 	return buffer

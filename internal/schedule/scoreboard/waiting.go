@@ -7,14 +7,14 @@ import (
 )
 
 // GetBlocker reports what kept the agent from being ready at the last
-// DrainReady; ok is false if nothing did. The blocker of a throttled agent is
-// one of the agents at the lowest clock.
+// DrainReady; ok is false if nothing did, or only the save of idle steps. The blocker of a
+// throttled agent is one of the agents at the lowest clock.
 func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.AgentIndex, throttled, ok bool) {
 	switch status := &board.agents[agent]; status.phase {
 	case phaseBlocked:
 		return status.blocker, false, true
 	case phaseThrottled:
-		return board.frontier.root.findLowest(), true, true
+		return board.frontier.root.findLowest(), true, status.clock > board.lowestClock
 	default:
 		return noAgent, false, false
 	}
@@ -25,8 +25,9 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 func (board *Scoreboard) CountWaiters(agent world.AgentIndex) float64 {
 	status := &board.agents[agent]
 	count := float64(status.waiterCount)
-	if status.clock == board.lowestClock && int(board.rules.MaxSkew) < len(board.layers) {
-		count += float64(len(board.layers[board.rules.MaxSkew].throttled)) / float64(board.layers[0].clockCount)
+	if limit := board.lowestClock + board.rules.MaxSkew; status.clock == board.lowestClock &&
+		limit <= board.GetHighestClock() {
+		count += float64(len(board.getLayer(limit).throttled)) / float64(board.getLayer(status.clock).clockCount)
 	}
 	return count
 }

@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+const (
+	maxSpanBatchBytes = 256 << 10
+	// spanResendInterval is below the interval at which an idle feed repeats its progress.
+	spanResendInterval = 400 * time.Millisecond
+)
+
+// spanQueue holds one shard's spans until its feed shows them saved. An applied proposal proves nothing: a sealed
+// shard ignores it, and a rollback can lose it. Only the first batch is in flight, because a shard also ignores a
+// span that overtakes its predecessor.
+type spanQueue struct {
+	batches []spanBatch
+	// proposal is 0 until the first batch has been proposed. From then on the batch is immutable.
+	proposal  OperationID
+	isApplied bool
+	applyTime time.Duration
+}
+
+// spanBatch is applied atomically, so it is saved once lastStep is.
+type spanBatch struct {
+	records  []byte
+	lastStep world.AgentStep
+}
+
+// spanCursor is an agent's state at the last step that is saved or in a spanQueue.
+type spanCursor struct {
+	step     world.Step
+	position world.Position
+	period   world.IdlePeriod
+}
+
+func (cursor *spanCursor) advanceTo(step world.Step) {
+	if step > cursor.step {
+		cursor.position, cursor.period.Path = cursor.period.Path.Follow(cursor.position, step-cursor.step)
+		cursor.step = step
+	}
+}
+
+// appendSpans appends the records of the agent's idle steps after its cursor, up to last.Step.
+func (table *valueTable) appendSpans(buffer []byte, last world.AgentStep) []byte {
+	values := &table.agents[last.Agent]
+	for cursor := values.cursor; cursor.step < last.Step; {
+		cursor.advanceTo(cursor.step + 1)
+		span := world.Record{
+			AgentStep: world.AgentStep{Agent: last.Agent, Step: cursor.step}, Position: cursor.position,
+			Public: world.Value{Step: values.public.Step}, Private: world.Value{Step: values.private.Step},
+			Idle: cursor.period,
+		}
+		cursor.advanceTo(min(last.Step, span.Step.GetBlockStart()+world.SpanBlockSteps-1))
+		span.IdleStepCount = cursor.step - span.Step + 1
+		span.Idle.Path = span.Idle.Path[:len(span.Idle.Path)-len(cursor.period.Path)]
+		buffer = world.AppendRecord(buffer, &span)
+	}
+	return buffer
+}
+
+func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
+	for _, last := range steps {
+		queue := &run.load.feeds[last.Agent.GetShard(core.shardCount)].spans
+		if count := len(queue.batches); count == 0 || count == 1 && queue.proposal != 0 ||
+			len(queue.batches[count-1].records) >= maxSpanBatchBytes {
+			queue.batches = append(queue.batches, spanBatch{})
+		}
+		batch := &queue.batches[len(queue.batches)-1]
+		batch.records, batch.lastStep = run.load.values.appendSpans(batch.records, last), last
+	}
+	for shard := range run.load.feeds {
+		if queue := &run.load.feeds[shard].spans; len(queue.batches) > 0 && queue.proposal == 0 {
+			core.proposeSpans(run, shard)
+		}
+	}
+}
+
+// continueSpans follows a feed message of an open shard. wasSealed describes the message before it.
+func (core *Core) continueSpans(run *activeRun, shard int, wasSealed bool) {
+	queue := &run.load.feeds[shard].spans
+	if len(queue.batches) == 0 {
+		return
+	}
+	if last := queue.batches[0].lastStep; run.load.values.agents[last.Agent].clock >= last.Step {
+		queue.batches[0], queue.batches = spanBatch{}, queue.batches[1:]
+	} else if !wasSealed && (!queue.isApplied || core.now < queue.applyTime+spanResendInterval) {
+		return
+	}
+	core.cancelOperation(queue.proposal)
+	if queue.proposal, queue.isApplied = 0, false; len(queue.batches) > 0 {
+		core.proposeSpans(run, shard)
+	}
+}
+
+func (core *Core) proposeSpans(run *activeRun, shard int) {
+	queue := &run.load.feeds[shard].spans
+	save := &pb.SaveRecords{Batches: []*pb.RecordBatch{{
+		RunUid: uint64(run.uid), Generation: run.load.generation.GetId(), Records: queue.batches[0].records,
+	}}}
+	command := &pb.Command{Kind: &pb.Command_SaveRecords{SaveRecords: save}}
+	core.repeatUntilAnswered(run.load, Operation{Kind: Propose, Shard: shard, Command: command}, func(OperationEnded) {
+		queue.isApplied, queue.applyTime = true, core.now
+	})
+	queue.proposal = core.lastOperationID
+}

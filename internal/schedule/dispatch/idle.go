@@ -1,0 +1,59 @@
+package dispatch
+
+import (
+	"time"
+
+	"outstep/internal/world"
+)
+
+// Idle steps that nothing waits for are saved at an interval that bounds their spans to 100,000 a second.
+const (
+	minIdleSaveInterval      = 100 * time.Millisecond
+	idleSaveIntervalPerAgent = 10 * time.Microsecond
+)
+
+// IdleSave asks the caller to save each agent's idle steps up to the given one, and to report them to AdvanceIdle.
+type IdleSave struct {
+	Run   world.RunUID
+	Steps []world.AgentStep
+}
+
+// SetIdlePeriod declares the idle steps that follow the agent's clock. It must directly follow Advance.
+func (run *Run) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
+	run.board.SetIdlePeriod(agent, period)
+}
+
+// AdvanceIdle reports that the agent's idle steps up to saved.Step were saved. It returns false if they are not idle.
+func (run *Run) AdvanceIdle(saved world.AgentStep) bool {
+	previousClock := run.board.GetSavedClock(saved.Agent)
+	if !run.board.AdvanceIdle(saved) {
+		return false
+	}
+	run.savedStepCount += int64(saved.Step - previousClock)
+	// Only a call that was announced after a rollback can belong to an idle step.
+	for call := range run.listCalls(saved.Agent) {
+		if call.Step <= saved.Step {
+			run.cancelCall(call)
+		}
+	}
+	return true
+}
+
+func (run *Run) hasDeferredIdleSteps() bool {
+	return run.savesIdleSteps() && run.board.HasDeferredSteps()
+}
+
+func (run *Run) savesIdleSteps() bool { return run.board != nil && !run.paused }
+
+func (run *Run) requestIdleSave(now time.Duration) {
+	if !run.savesIdleSteps() {
+		return
+	}
+	if run.board.HasDeferredSteps() && now >= run.nextIdleSaveTime {
+		run.board.RequestDeferredSteps()
+		run.nextIdleSaveTime = now + max(minIdleSaveInterval, time.Duration(len(run.agents))*idleSaveIntervalPerAgent)
+	}
+	if run.idleBuffer = run.board.DrainIdleSteps(run.idleBuffer[:0]); len(run.idleBuffer) > 0 {
+		run.dispatcher.pending.IdleSaves = append(run.dispatcher.pending.IdleSaves, IdleSave{run.uid, run.idleBuffer})
+	}
+}
