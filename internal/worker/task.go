@@ -190,6 +190,7 @@ func (task *task) encodeRecord(previous *world.Agent, result *model.Result) (enc
 		Public:  world.Value{Step: task.Step, Bytes: result.Public},
 		Private: world.Value{Step: task.Step, Bytes: result.Private},
 		Output:  result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
+		Idle: result.Idle,
 	}
 	if bytes.Equal(result.Public, previous.Public) {
 		record.Public.Step = task.PublicStep

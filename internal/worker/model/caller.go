@@ -60,6 +60,7 @@ type Result struct {
 	// Compact JSON; nil stands for null.
 	Public, Private, Output []byte
 	Usage                   []world.Usage
+	Idle                    world.IdlePeriod
 	// InputDigest is world.ComputeDigest of the request body.
 	InputDigest uint64
 	Latency     time.Duration
@@ -191,7 +192,7 @@ func (caller *Caller) callService(
 
 // parseResponse is ParseResponse, but also refuses and drops any amount that would lower a total with a budget.
 func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (Result, error) {
-	result, err := ParseResponse(body, caller.rules, &attempt.Request.Agent)
+	result, err := ParseResponse(body, caller.rules, attempt.Request)
 	result.Usage = slices.DeleteFunc(result.Usage, func(usage world.Usage) bool {
 		isRefused := usage.Amount < 0 && caller.budget[usage.Name] > 0
 		if isRefused && err == nil {

@@ -60,7 +60,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	attempt.runOnProcessor(func() {
 		var response []byte
 		if response, usage, err = pending.BuildResponse(received.body); err == nil {
-			result, err = ParseResponse(response, caller.rules, &attempt.Request.Agent)
+			result, err = ParseResponse(response, caller.rules, attempt.Request)
 		}
 	})
 	if err != nil {

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// A response needs no reservation up to freeResponseBytes, and no compact one exceeds compactResponseBytes.
+	// A response needs no reservation up to freeResponseBytes, and a compact
+	// one exceeds compactResponseBytes only with a long idle path.
 	freeResponseBytes    = 64 << 10
 	compactResponseBytes = world.MaxPrivateBytes + world.MaxOutputBytes + 2*freeResponseBytes
 	responseBytesPerTier = 64 << 20

@@ -32,13 +32,21 @@ var decoderOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), json
 
 var decoders = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
 
-// ParseResponse validates a response body of the model protocol for the agent
-// whose input state is previous. The result shares no memory with body. After an
-// error, only Result.Usage is meaningful.
-func ParseResponse(body []byte, rules world.Rules, previous *world.Agent) (Result, error) {
+// getDecoder returns a decoder of text, which the caller returns to decoders.
+func getDecoder(text []byte) *jsontext.Decoder {
+	decoder := decoders.Get().(*jsontext.Decoder)
+	decoder.Reset(bytes.NewBuffer(text), decoderOptions...)
+	return decoder
+}
+
+// ParseResponse validates a response body of the model protocol. It does not use request.Neighbors.
+// The result shares no memory with body. After an error, only Result.Usage is meaningful.
+func ParseResponse(body []byte, rules world.Rules, request *world.Request) (Result, error) {
+	previous := &request.Agent
 	parser := responseParser{
 		result: Result{Public: previous.Public, Private: previous.Private},
 		x:      int64(previous.Position.X), y: int64(previous.Position.Y),
+		keys: keySet{allowed: responseKeys},
 	}
 	err := visitMembers(body, parser.parseMember)
 	result := parser.result
@@ -48,24 +56,59 @@ func ParseResponse(body []byte, rules world.Rules, previous *world.Agent) (Resul
 	if !utf8.Valid(body) {
 		return result, errors.New("malformed JSON: response is not valid UTF-8")
 	}
-	if !rules.Contains(parser.x, parser.y) {
-		return result, fmt.Errorf("position (%d, %d) is outside the world of width %d and height %d",
-			parser.x, parser.y, rules.Width, rules.Height)
+	result.Position, err = validateMove(rules, previous.Position, parser.x, parser.y)
+	if err == nil && !isNullOrAbsent(parser.idle) {
+		result.Idle, err = parseIdlePeriod(parser.idle, rules, request.Step, result.Position)
 	}
-	result.Position = world.Position{X: int32(parser.x), Y: int32(parser.y)}
-	if !rules.Metric.IsWithin(previous.Position, result.Position, rules.MaxSpeed) {
-		return result, fmt.Errorf("move from (%d, %d) to (%d, %d) exceeds max_speed %d",
-			previous.Position.X, previous.Position.Y, parser.x, parser.y, rules.MaxSpeed)
-	}
-	return result, nil
+	return result, err
 }
 
-// visitMembers calls visit for each member of a JSON object, even after visit
-// has failed. It returns a syntax error, or else the first error of visit.
+// validateMove returns the position (x, y) if an agent can reach it in one step.
+func validateMove(rules world.Rules, from world.Position, x, y int64) (world.Position, error) {
+	if !rules.Contains(x, y) {
+		return from, fmt.Errorf("position (%d, %d) is outside the world of width %d and height %d",
+			x, y, rules.Width, rules.Height)
+	}
+	to := world.Position{X: int32(x), Y: int32(y)}
+	if !rules.Metric.IsWithin(from, to, rules.MaxSpeed) {
+		return from, fmt.Errorf("move from (%d, %d) to (%d, %d) exceeds max_speed %d",
+			from.X, from.Y, x, y, rules.MaxSpeed)
+	}
+	return to, nil
+}
+
+func isNullOrAbsent(value jsontext.Value) bool { return value == nil || value.Kind() == 'n' }
+
+// keySet checks the keys of one object.
+type keySet struct {
+	allowed   []string
+	seenBits  uint
+	hasFailed bool
+}
+
+// addKey reports whether name is allowed and new. Of the other keys, only the first
+// yields an error, so that an object with millions of them is refused quickly.
+func (keys *keySet) addKey(name string, value jsontext.Value) (isAdded bool, err error) {
+	index := slices.Index(keys.allowed, name)
+	switch {
+	case index >= 0 && keys.seenBits&(1<<index) == 0:
+		keys.seenBits |= 1 << index
+		return true, nil
+	case keys.hasFailed:
+	case index < 0:
+		err = fmt.Errorf("unknown key %q in the response, with value %s", name, []byte(value))
+	default:
+		err = fmt.Errorf("duplicate key %q in the response", name)
+	}
+	keys.hasFailed = true
+	return false, err
+}
+
+// visitMembers calls visit for each member of a JSON object, even after visit has failed.
+// Each value is a slice of object. It returns a syntax error, or else the first error of visit.
 func visitMembers(object []byte, visit func(name string, value jsontext.Value) error) error {
-	decoder := decoders.Get().(*jsontext.Decoder)
+	decoder := getDecoder(object)
 	defer decoders.Put(decoder)
-	decoder.Reset(bytes.NewBuffer(object), decoderOptions...)
 	opening, err := decoder.ReadToken()
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
@@ -87,7 +130,8 @@ func visitMembers(object []byte, visit func(name string, value jsontext.Value) e
 		if err != nil {
 			return describeSyntaxError(err)
 		}
-		visitError = cmp.Or(visitError, visit(name, value))
+		end := int(decoder.InputOffset())
+		visitError = cmp.Or(visitError, visit(name, object[end-len(value):end]))
 	}
 	if _, err := decoder.ReadToken(); err != nil {
 		return describeSyntaxError(err)
@@ -108,20 +152,18 @@ func describeSyntaxError(err error) error {
 type responseParser struct {
 	result Result
 	x, y   int64
-	seen   [len(responseKeys)]bool
+	// idle is parsed last, because its path starts at x and y.
+	idle jsontext.Value
+	keys keySet
 }
 
-var responseKeys = [...]string{"x", "y", "public", "private", "output", "usage"}
+var responseKeys = []string{"x", "y", "public", "private", "output", "usage", "idle"}
 
-func (parser *responseParser) parseMember(name string, value jsontext.Value) (err error) {
-	index := slices.Index(responseKeys[:], name)
-	if index < 0 {
-		return fmt.Errorf("unknown key %q in the response, with value %s", name, []byte(value))
+func (parser *responseParser) parseMember(name string, value jsontext.Value) error {
+	isAdded, err := parser.keys.addKey(name, value)
+	if !isAdded {
+		return err
 	}
-	if parser.seen[index] {
-		return fmt.Errorf("duplicate key %q in the response", name)
-	}
-	parser.seen[index] = true
 	switch name {
 	case "x":
 		parser.x, err = ParseCoordinate(value)
@@ -135,6 +177,8 @@ func (parser *responseParser) parseMember(name string, value jsontext.Value) (er
 		if value.Kind() != 'n' {
 			parser.result.Output, err = copyValue(value, world.MaxOutputBytes)
 		}
+	case "idle":
+		parser.idle = value
 	case "usage":
 		if value.Kind() != 'n' {
 			err = visitMembers(value, parser.parseUsageMember)

@@ -14,6 +14,8 @@ import (
 	"outstep/internal/world"
 )
 
+const testStep = 8
+
 var testRules = world.Rules{Width: 204, Height: 1000, MaxSpeed: 5}
 
 func newTestAgent() world.Agent {
@@ -24,13 +26,13 @@ func newTestAgent() world.Agent {
 }
 
 func parseTestResponse(body string) (Result, error) {
-	return ParseResponse([]byte(body), testRules, new(newTestAgent()))
+	return ParseResponse([]byte(body), testRules, &world.Request{Step: testStep, Agent: newTestAgent()})
 }
 
 func TestParseResponse_OmittedFieldsKeepTheirValues(t *testing.T) {
 	agent := newTestAgent()
 	for _, body := range []string{
-		`{}`, " {\r\n}\n", `{"output":null,"usage":null}`, `{"x":200.0,"\u0079":0.2e1,"usage":{}}`,
+		`{}`, " {\r\n}\n", `{"output":null,"usage":null,"idle":null}`, `{"x":200.0,"\u0079":0.2e1,"usage":{}}`,
 	} {
 		result, err := parseTestResponse(body)
 		require.NoError(t, err, body)
@@ -118,6 +120,7 @@ func TestParseCoordinate_MatchesRationalArithmetic(t *testing.T) {
 // FuzzParseResponse checks every accepted response against encoding/json.
 func FuzzParseResponse(f *testing.F) {
 	f.Add(`{"x":2e2, "y":3, "public":{"a": [1, 2.0]}, "private":null, "output":"\u00e9", "usage":{"tokens":1}}`)
+	f.Add(`{"idle":{"steps":3,"path":[[201,2],[2.02e2,3]],"wake":"never"}}`)
 	for body := range invalidResponses {
 		f.Add(body)
 	}
@@ -130,6 +133,12 @@ func FuzzParseResponse(f *testing.F) {
 		require.NoError(t, json.Unmarshal([]byte(body), &members))
 		require.True(t, testRules.Contains(int64(result.Position.X), int64(result.Position.Y)))
 		require.True(t, testRules.Metric.IsWithin(newTestAgent().Position, result.Position, testRules.MaxSpeed))
+		for position, path := result.Position, result.Idle.Path; path != nil; {
+			previous := position
+			position, path = path.Follow(position, 1)
+			require.True(t, testRules.Contains(int64(position.X), int64(position.Y)))
+			require.True(t, testRules.Metric.IsWithin(previous, position, testRules.MaxSpeed))
+		}
 		for key, actual := range map[string][]byte{
 			"public": result.Public, "private": result.Private, "output": result.Output,
 		} {
