@@ -14,9 +14,10 @@ type Record struct {
 	Position Position
 	// Public.Bytes is present in every stored record but a span, whose value is in the record at Idle.SourceStep.
 	Public Value
-	// Private.Bytes is stored only where Private.Step == Step. A record whose
-	// Private.Bytes was filled in from that step is called resolved.
-	Private Value
+	// Where Private.Step == Step, either Private.Bytes or PrivateDelta is stored; elsewhere neither is, nor
+	// Private.Digest. A record that has Private.Bytes, and so no PrivateDelta, is called resolved.
+	Private      Value
+	PrivateDelta Delta
 	// Output is compact JSON; nil stands for null.
 	Output []byte
 	// InputDigest is ComputeDigest of the request body that the worker sent; 0 in an initial record or a span.
@@ -31,6 +32,27 @@ type Record struct {
 	Idle IdlePeriod
 }
 
+// MaxDeltaDepth is the limit on Delta.Depth.
+const MaxDeltaDepth = 256
+
+// Delta is a value of more than MaxInlineBytes, stored as its difference from the agent's previous value. The deltas
+// since the latest full value form a chain.
+type Delta struct {
+	// Bytes is in the format of package delta, or nil if the record has no delta.
+	Bytes []byte
+	// BaseStep is the previous value's Value.Step.
+	BaseStep Step
+	// Depth counts the deltas of the chain up to this one, inclusive.
+	Depth int32
+	// ChainBytes is the size of those deltas plus that of the full value.
+	ChainBytes int32
+}
+
+// HasDelta reports whether PrivateDelta replaces Private.Bytes.
+func (record *Record) HasDelta() bool {
+	return record.PrivateDelta.Bytes != nil && record.Private.Bytes == nil
+}
+
 // IsSpan reports whether the record consists of idle steps.
 func (record *Record) IsSpan() bool { return record.IdleStepCount > 0 }
 
@@ -41,6 +63,8 @@ func (record *Record) GetLastStep() Step { return record.Step + max(record.IdleS
 // A record without any is encoded as in record store 1.
 const (
 	sectionIdle = 1 << (agentIndexBits + iota)
+	sectionDigest
+	sectionDelta
 	sectionLimit
 
 	agentIndexBits = 24
@@ -67,10 +91,25 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 //
 //	uvarint   idle step count, step - source step, last step - step, 1 if the period never wakes or else 0
 //	field     path
+//
+// With sectionDigest:
+//
+//	8 bytes   digest of the private value, little endian
+//
+// With sectionDelta, where the private field is absent:
+//
+//	uvarint   step - base step, depth, chain bytes
+//	field     delta
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := int64(record.Agent)
 	if record.Idle.IsDeclared() {
 		header |= sectionIdle
+	}
+	if record.Private.Digest != 0 && record.Private.Step == record.Step {
+		header |= sectionDigest
+	}
+	if record.HasDelta() {
+		header |= sectionDelta
 	}
 	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
 		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
@@ -91,6 +130,13 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 		buffer = appendNumbers(buffer, int64(record.IdleStepCount), int64(record.Step-idle.SourceStep),
 			int64(idle.LastStep-record.Step), neverWakes)
 		buffer = appendField(buffer, idle.Path)
+	}
+	if header&sectionDigest != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, record.Private.Digest)
+	}
+	if delta := &record.PrivateDelta; header&sectionDelta != 0 {
+		buffer = appendNumbers(buffer, int64(record.Step-delta.BaseStep), int64(delta.Depth), int64(delta.ChainBytes))
+		buffer = appendField(buffer, delta.Bytes)
 	}
 	return buffer
 }
@@ -132,6 +178,13 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	if header&sectionIdle != 0 {
 		decoder.readIdleSection(record)
 	}
+	record.Public.Digest, record.Private.Digest, record.PrivateDelta = 0, 0, Delta{}
+	if header&sectionDigest != 0 {
+		record.Private.Digest = decoder.readFixed64()
+	}
+	if header&sectionDelta != 0 {
+		decoder.readDeltaSection(record)
+	}
 	if decoder.failed || record.Agent >= MaxAgentCount {
 		return nil, ErrMalformedRecord
 	}
@@ -153,6 +206,17 @@ func (decoder *recordDecoder) readIdleSection(record *Record) {
 	idle.Path = decoder.readField()
 	if record.IsSpan() != idle.Covers(record.GetLastStep()) || record.IsSpan() == (idle.SourceStep == record.Step) ||
 		idle.LastStep == idle.SourceStep || !idle.Path.isValid(record.Position) {
+		*decoder = recordDecoder{failed: true}
+	}
+}
+
+func (decoder *recordDecoder) readDeltaSection(record *Record) {
+	delta := &record.PrivateDelta
+	delta.BaseStep = record.Step - Step(decoder.readNumber(uint64(record.Step)))
+	delta.Depth = int32(decoder.readNumber(MaxDeltaDepth))
+	delta.ChainBytes = int32(decoder.readNumber(math.MaxInt32))
+	delta.Bytes = decoder.readField()
+	if !record.HasDelta() || record.Private.Step != record.Step || delta.BaseStep == record.Step || delta.Depth == 0 {
 		*decoder = recordDecoder{failed: true}
 	}
 }

@@ -63,6 +63,9 @@ type Value struct {
 	Step Step
 	// Bytes is compact JSON, or nil when it must be read from the record at Step.
 	Bytes []byte
+	// Digest is ComputeDigest of the value, or 0 if unknown. A worker sets it in the record that changes a private
+	// value to more than MaxInlineBytes, so that a cached copy can be compared with the saved value without a read.
+	Digest uint64
 }
 
 // State is the part of an agent's state that its neighbors see.
