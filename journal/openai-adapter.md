@@ -66,3 +66,17 @@ schema and a package without I/O. The binary shrank from 80.4 to 51.8 MB.
 llama.cpp with SmolLM2-135M-Instruct ran the example for 8 steps with `max_tokens: 200`, once: 48 steps took 53 calls, and `verify`
 passed. The only error shown was a reply cut off by length. With the stable text first, 72% of the prompt tokens were cached
 (12,503 of 17,457). One run with the earlier order, which began with the persona and the step, had 54% (9,357 of 17,185).
+
+## Walking and waiting without calls
+
+An agent that crossed the example's village paid for a completion at each of 13 steps, although the adapter computes the moves itself.
+`max_idle_steps` turns the rest of a walk, and a `wait` that the model chooses, into an idle period.
+
+| Option | Why not |
+| --- | --- |
+| A boolean | A walk across a large world is a path of 100,000 moves, and one bad `wait` would silence an agent for the whole run. One number bounds both. |
+| On by default | The schema and the system message gain a key, so released scenarios would get other answers. |
+| The model states the number of idle steps for walks too | It would have to divide a distance by a speed. The adapter knows the answer. |
+| A period after a spoken reply too | An idle step keeps `public`, so the agent would say the same sentence to everyone on its way. |
+| Clearing `private.destination` when the path reaches it | A woken agent would have lost its destination. Instead, the next call clears one that equals the position. |
+| Refusing a `wait` above the limit | The limit also cuts walks, and a retry would pay for the same outcome. |

@@ -14,10 +14,11 @@ model:
   openai:
     model: my-model # the name that your server lists under /v1/models
     max_memories: 10
+    max_idle_steps: 15 # a silent villager walks or waits without a call, until someone comes near or speaks
     # Servers cache prompt prefixes, so the text that changes least comes first.
     system_prompt: |
       You live in a village with a bakery at (10, 10), a well at (30, 20) and a pier at (55, 35).
-      Only people within {{.World.Radius}} meters hear you. Speak in one short sentence.
+      Only people within {{.World.Radius}} meters hear you. Speak in one short sentence, and be silent when alone.
       You are {{.Agent.ID}}, {{.Agent.Private.persona}}.
     prompt: |
       {{range .Memories -}}

@@ -49,8 +49,10 @@ type OpenAI struct {
 	ExtraBody string `protobuf:"bytes,11,opt,name=extra_body,json=extraBody,proto3" json:"extra_body,omitempty"`
 	// Whether a reply is accepted although its usage counts far fewer prompt tokens than were sent.
 	SkipTruncationCheck bool `protobuf:"varint,12,opt,name=skip_truncation_check,json=skipTruncationCheck,proto3" json:"skip_truncation_check,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The most consecutive steps in which a silent agent walks or waits without a call. 0 calls at every step.
+	MaxIdleSteps  int32 `protobuf:"varint,13,opt,name=max_idle_steps,json=maxIdleSteps,proto3" json:"max_idle_steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenAI) Reset() {
@@ -167,12 +169,19 @@ func (x *OpenAI) GetSkipTruncationCheck() bool {
 	return false
 }
 
+func (x *OpenAI) GetMaxIdleSteps() int32 {
+	if x != nil {
+		return x.MaxIdleSteps
+	}
+	return 0
+}
+
 var File_outstep_v1_openai_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/openai.proto\x12\n" +
-	"outstep.v1\"\xc0\x03\n" +
+	"outstep.v1\"\xe6\x03\n" +
 	"\x06OpenAI\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
 	"\x06prompt\x18\x02 \x01(\tR\x06prompt\x12#\n" +
@@ -190,7 +199,8 @@ const file_outstep_v1_openai_proto_rawDesc = "" +
 	"omitFields\x12\x1d\n" +
 	"\n" +
 	"extra_body\x18\v \x01(\tR\textraBody\x122\n" +
-	"\x15skip_truncation_check\x18\f \x01(\bR\x13skipTruncationCheckB\x0e\n" +
+	"\x15skip_truncation_check\x18\f \x01(\bR\x13skipTruncationCheck\x12$\n" +
+	"\x0emax_idle_steps\x18\r \x01(\x05R\fmaxIdleStepsB\x0e\n" +
 	"\f_temperatureB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (

@@ -60,6 +60,10 @@ func TestOpenAIExampleRunsOnLlamaServer(t *testing.T) {
 	require.Len(t, records, 6*2)
 	cachedTokenCount := 0.0
 	for _, record := range records {
+		if len(record.Usage) == 0 && record.Output.Content == "" {
+			require.Empty(t, record.Public.Says, "only a silent agent has idle steps")
+			continue
+		}
 		reply := parseJSON[struct{ Say string }](t, record.Output.Content)
 		require.Equal(t, strings.TrimSpace(reply.Say), strings.TrimSpace(record.Public.Says))
 		require.Greater(t, record.Usage["prompt_tokens"], record.Usage["cached_tokens"])

@@ -45,7 +45,7 @@ func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing
 	directory, baseURL := t.TempDir(), mock.URL+"/v1"
 	startRun := func() *process {
 		command := newOutstepCommand(t, "run", scenarioPath, "--data-dir", directory, "--run-id", "village",
-			"--set", "model.url="+baseURL)
+			"--set", "model.url="+baseURL, "--set", "model.openai.max_idle_steps=0")
 		command.Env = append(command.Environ(), "OPENAI_API_KEY="+apiKey, "OPENAI_BASE_URL="+baseURL)
 		return startProcess(t, command)
 	}

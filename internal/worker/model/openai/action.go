@@ -21,32 +21,52 @@ const (
 	maxRememberBytes = 1 << 10
 )
 
-const actionKeyList = `"say", "destination" and "remember"`
+// replyFormat holds the settings that determine which actions are valid.
+type replyFormat struct {
+	rules        world.Rules
+	maxIdleSteps world.Step
+}
+
+func (format replyFormat) allowsIdleSteps() bool { return format.maxIdleSteps > 0 }
+
+func (format replyFormat) hasKey(key string) bool {
+	return key == "say" || key == "destination" || key == "remember" || key == "wait" && format.allowsIdleSteps()
+}
+
+func (format replyFormat) describeKeys() string {
+	if format.allowsIdleSteps() {
+		return `"say", "destination", "remember" and "wait"`
+	}
+	return `"say", "destination" and "remember"`
+}
 
 // action is what the model decided for one step.
 type action struct {
 	say, remember string
 	destination   *point // nil keeps the current one
+	waitStepCount world.Step
 }
 
 // parseAction uses every member of a JSON object, or fails: a key that it ignored could be a misspelled decision.
-func parseAction(object []byte, rules world.Rules) (action, error) {
+func parseAction(object []byte, format replyFormat) (action, error) {
 	var members map[string]jsontext.Value
 	if json.Unmarshal(object, &members, strictOptions) != nil {
 		return action{}, errors.New("the object has a duplicate key")
 	}
 	if len(members) == 0 {
-		return action{}, errors.New("the object is empty; expected the keys " + actionKeyList)
+		return action{}, errors.New("the object is empty; expected the keys " + format.describeKeys())
 	}
 	for _, key := range slices.Sorted(maps.Keys(members)) {
-		if key != "say" && key != "destination" && key != "remember" {
-			return action{}, fmt.Errorf("unknown key %.64q; expected only %s", key, actionKeyList)
+		if !format.hasKey(key) {
+			return action{}, fmt.Errorf("unknown key %.64q; expected only %s", key, format.describeKeys())
 		}
 	}
 	say, sayError := parseText("say", members["say"], maxSayBytes)
 	remember, rememberError := parseText("remember", members["remember"], maxRememberBytes)
-	destination, destinationError := parseDestination(members["destination"], rules)
-	return action{say, remember, destination}, cmp.Or(sayError, rememberError, destinationError)
+	destination, destinationError := parseDestination(members["destination"], format.rules)
+	waitStepCount, waitError := parseWait(members["wait"])
+	err := cmp.Or(sayError, rememberError, destinationError, waitError)
+	return action{say, remember, destination, waitStepCount}, err
 }
 
 func parseText(name string, value jsontext.Value, maxBytes int) (text string, err error) {

@@ -38,8 +38,8 @@ var (
 
 // Adapter holds one run's settings. It is safe for concurrent use.
 type Adapter struct {
+	replyFormat
 	settings             *pb.OpenAI
-	rules                world.Rules
 	prompt, systemPrompt *template.Template
 	// fixedFields is the JSON object of the request fields that are equal in every step.
 	fixedFields jsontext.Value
@@ -51,12 +51,13 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	options := spec.GetModel().GetOpenai()
 	prompt, promptError := parseTemplate("prompt", options.GetPrompt())
 	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt())
-	fixedFields, fieldError := buildFixedFields(options, spec.GetRules())
+	format := replyFormat{spec.GetRules(), world.Step(options.GetMaxIdleSteps())}
+	fixedFields, fieldError := buildFixedFields(options, format)
 	budgetError := validateBudget(spec.GetModel().GetBudget())
 	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError, budgetError); err != nil {
 		return nil, err
 	}
-	return &Adapter{options, spec.GetRules(), prompt, systemPrompt, fixedFields}, nil
+	return &Adapter{format, options, prompt, systemPrompt, fixedFields}, nil
 }
 
 func newSettingError(key, format string, arguments ...any) error {
@@ -74,6 +75,7 @@ func validateSettings(options *pb.OpenAI) error {
 	}
 	return cmp.Or(
 		settings.CheckRange("model.openai.max_memories", options.GetMaxMemories(), 0, maxMemoryCount),
+		settings.CheckRange("model.openai.max_idle_steps", options.GetMaxIdleSteps(), 0, world.MaxIdleSteps),
 		settings.CheckRange("model.openai.temperature", options.GetTemperature(), 0, maxTemperature),
 		checkChoice("max_tokens_field", getMaxTokensField(options), maxTokensFields...),
 		checkChoice("system_role", getSystemRole(options), "system", "developer", "user"),

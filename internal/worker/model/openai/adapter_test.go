@@ -73,6 +73,7 @@ func TestNewAdapter_NamesTheInvalidSetting(t *testing.T) {
 		"system_prompt":          func(options *pb.OpenAI) { options.SystemPrompt = "{{if}}" },
 		"max_tokens":             func(options *pb.OpenAI) { options.MaxTokens = 0 },
 		"max_memories":           func(options *pb.OpenAI) { options.MaxMemories = maxMemoryCount + 1 },
+		"max_idle_steps":         func(options *pb.OpenAI) { options.MaxIdleSteps = world.MaxIdleSteps + 1 },
 		"temperature":            func(options *pb.OpenAI) { options.Temperature = new(math.NaN()) },
 		"max_tokens_field":       func(options *pb.OpenAI) { options.MaxTokensField = "messages" },
 		"system_role":            func(options *pb.OpenAI) { options.SystemRole = "none" },

@@ -109,6 +109,7 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts) ([]b
 		return nil, fmt.Errorf("%s%w", replyErrorPrefix, err)
 	}
 	pending.state.applyAction(action, pending.step, adapter.rules, adapter.getMaxMemories())
+	pending.state.planIdlePeriod(action.waitStepCount, adapter.replyFormat)
 	return pending.state.encodeResponse(saved)
 }
 
@@ -206,5 +207,5 @@ func (adapter *Adapter) parseFinishedReply(reply *output, refusal string) (actio
 	case len(reply.Content) > world.MaxOutputBytes:
 		return action{}, fmt.Errorf("content has %d bytes; the limit is %d", len(reply.Content), world.MaxOutputBytes)
 	}
-	return parseReply(reply.Content, adapter.rules)
+	return parseReply(reply.Content, adapter.replyFormat)
 }

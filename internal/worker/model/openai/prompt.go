@@ -123,6 +123,9 @@ func (adapter *Adapter) renderMessages(
 		return "", "", err
 	}
 	instructions := fmt.Sprintf(replyInstructions, rules.Width-1, rules.Height-1, rules.MaxSpeed)
+	if adapter.allowsIdleSteps() {
+		instructions += fmt.Sprintf(waitInstructions, adapter.maxIdleSteps)
+	}
 	systemMessage = strings.TrimSpace(strings.TrimSpace(system.text.String()) + "\n\n" + instructions)
 	return systemMessage, strings.TrimSpace(user.text.String()), nil
 }

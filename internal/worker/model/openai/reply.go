@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
-
-	"outstep/internal/world"
 )
 
 // A reply is accepted only in the form
@@ -36,7 +34,7 @@ var (
 
 	fencePattern = regexp.MustCompile("(?i)```json|`+")
 	// keyPattern matches a key of the action in quotes, or as the label of a line.
-	keyPattern = regexp.MustCompile(`(?im)(["']|^\W*)(say|destination|remember)["'*]*\s*[:=]`)
+	keyPattern = regexp.MustCompile(`(?im)(["']|^\W*)(say|destination|remember|wait)["'*]*\s*[:=]`)
 	// draftLabelPattern matches a last line that is only a label of reasoning.
 	draftLabelPattern = regexp.MustCompile(`(?im)^[^\pL\n]*(draft|example|` + reasoningNames + `)\PL*\z`)
 	// The object is inside a sentence if its line continues with continuationPattern, or if a word
@@ -45,20 +43,22 @@ var (
 	lastWordPattern     = regexp.MustCompile(`\pL[ \t]*$`)
 	wordPattern         = regexp.MustCompile(`\pL`)
 
-	errNoObject    = errors.New("no valid JSON object with the keys " + actionKeyList)
+	errNoObject    = errors.New("no valid JSON object")
 	errManyObjects = errors.New("expected exactly one JSON object, and no other braces")
 )
 
 // parseReply extracts and validates the action in a completion's content.
-func parseReply(content string, rules world.Rules) (action, error) {
+func parseReply(content string, format replyFormat) (action, error) {
 	scanner := replyScanner{text: []byte(content), readBudget: maxReadsPerByte * len(content)}
-	if err := scanner.scanText(); err != nil {
+	if err := scanner.scanText(); errors.Is(err, errNoObject) {
+		return action{}, fmt.Errorf("%w with the keys %s", err, format.describeKeys())
+	} else if err != nil {
 		return action{}, err
 	}
-	if err := checkProse(string(scanner.before), string(scanner.after)); err != nil {
+	if err := checkProse(string(scanner.before), string(scanner.after), format); err != nil {
 		return action{}, err
 	}
-	return parseAction(scanner.object, rules)
+	return parseAction(scanner.object, format)
 }
 
 // maxReadsPerByte keeps scanning linear although each brace of a malformed object starts another read.
@@ -162,7 +162,7 @@ func (scanner *replyScanner) scanByte() {
 
 // checkProse checks the text before and after a reply's only object. A refusal costs one retry,
 // whereas a wrong action is saved forever, so each rule errs toward refusing.
-func checkProse(before, after string) error {
+func checkProse(before, after string, format replyFormat) error {
 	if name := findEnclosingTag(before, after); name != "" {
 		return fmt.Errorf("the JSON object is inside the element %.64q", name)
 	}
@@ -170,8 +170,10 @@ func checkProse(before, after string) error {
 		return fencePattern.ReplaceAllString(tagPattern.ReplaceAllString(text, "\n"), "")
 	}
 	before, after = removeMarkup(before), removeMarkup(after)
-	if key := keyPattern.FindStringSubmatch(before + "\n" + after); key != nil {
-		return fmt.Errorf("the key %q is outside the JSON object", key[2])
+	for _, key := range keyPattern.FindAllStringSubmatch(before+"\n"+after, -1) {
+		if format.allowsIdleSteps() || !strings.EqualFold(key[2], "wait") {
+			return fmt.Errorf("the key %q is outside the JSON object", key[2])
+		}
 	}
 	if label := draftLabelPattern.FindStringSubmatch(before); label != nil {
 		return fmt.Errorf("the JSON object is labeled %.64q, so it may not be the final action", label[1])

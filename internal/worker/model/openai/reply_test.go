@@ -28,13 +28,15 @@ var greetings = []string{
 	`<think>Maybe {"say":"dra</think>{"say":"hi"}`,
 }
 
+var testFormat = replyFormat{rules: testRules}
+
 func TestParseReply_FindsTheFinalAction(t *testing.T) {
 	for _, content := range greetings {
-		actual, err := parseReply(content, testRules)
+		actual, err := parseReply(content, testFormat)
 		assert.NoError(t, err, content)
 		assert.Equal(t, action{say: "hi"}, actual, content)
 	}
-	actual, err := parseReply(`{"destination":{"x":99.0,"y":0},"remember":"é </think> } <think>"}`, testRules)
+	actual, err := parseReply(`{"destination":{"x":99.0,"y":0},"remember":"é </think> } <think>"}`, testFormat)
 	require.NoError(t, err)
 	require.Equal(t, action{destination: &point{X: 99}, remember: "é </think> } <think>"}, actual)
 }
@@ -88,7 +90,7 @@ func TestParseReply_NamesTheCause(t *testing.T) {
 // requireInvalidReplies takes pairs of a reply and a part of its error.
 func requireInvalidReplies(t *testing.T, tests [][2]string) {
 	for _, test := range tests {
-		_, err := parseReply(test[0], testRules)
+		_, err := parseReply(test[0], testFormat)
 		assert.ErrorContains(t, err, test[1], "%.100s", test[0])
 	}
 }
@@ -100,7 +102,7 @@ func TestParseReply_NoPrefixOfAReplyYieldsADraft(t *testing.T) {
 		reasoning := strings.Join(rapid.SliceOfN(fragments, 0, 6).Draw(t, "reasoning"), "")
 		content := "<" + name + ">" + reasoning + "</" + name + `>{"say":"hi"}`
 		for size := range len(content) + 1 {
-			if parsed, err := parseReply(content[:size], testRules); err == nil {
+			if parsed, err := parseReply(content[:size], testFormat); err == nil {
 				require.Equal(t, action{say: "hi"}, parsed, content[:size])
 			}
 		}
@@ -113,7 +115,7 @@ func FuzzParseReply(f *testing.F) {
 	}
 	f.Add(`{"destination":{"x":9,"y":1e1}}`)
 	f.Fuzz(func(t *testing.T, content string) {
-		if parsed, err := parseReply(content, testRules); err == nil {
+		if parsed, err := parseReply(content, testFormat); err == nil {
 			destination := cmp.Or(parsed.destination, &point{})
 			require.True(t, testRules.Contains(int64(destination.X), int64(destination.Y)))
 			require.Less(t, len(parsed.say), maxSayBytes)

@@ -26,8 +26,9 @@ var (
 	credentialFieldPattern = regexp.MustCompile(`(?i)api.?key|secret|password|authorization|^(access_|auth_)?token$`)
 )
 
-// actionSchemaFormat takes the highest x and y. Constrained decoding follows the order of the properties,
-// so it is that of replyInstructions. Strict mode demands that all are required and no other is allowed.
+// actionSchemaFormat takes the highest x and y, then any further property and its name. Constrained
+// decoding follows the order of the properties, so it is that of replyInstructions. Strict mode
+// demands that all are required and no other is allowed.
 const actionSchemaFormat = `{"type": "json_schema", "json_schema": {"name": "action", "strict": true, "schema": {
 	"type": "object",
 	"properties": {
@@ -40,10 +41,19 @@ const actionSchemaFormat = `{"type": "json_schema", "json_schema": {"name": "act
 			},
 			"required": ["x", "y"], "additionalProperties": false
 		}, {"type": "null"}]},
-		"remember": {"type": "string"}
+		"remember": {"type": "string"}%s
 	},
-	"required": ["say", "destination", "remember"], "additionalProperties": false
+	"required": ["say", "destination", "remember"%s], "additionalProperties": false
 }}}`
+
+func (format replyFormat) buildSchema() jsontext.Value {
+	var property, name string
+	if format.allowsIdleSteps() {
+		name = `, "wait"`
+		property = fmt.Sprintf(`%s: {"type": "integer", "minimum": 0, "maximum": %d}`, name, format.maxIdleSteps)
+	}
+	return fmt.Appendf(nil, actionSchemaFormat, format.rules.Width-1, format.rules.Height-1, property, name)
+}
 
 func getMaxTokensField(options *pb.OpenAI) string {
 	return cmp.Or(options.GetMaxTokensField(), maxTokensFields[0])
@@ -51,13 +61,13 @@ func getMaxTokensField(options *pb.OpenAI) string {
 
 func getSystemRole(options *pb.OpenAI) string { return cmp.Or(options.GetSystemRole(), "system") }
 
-func buildFixedFields(options *pb.OpenAI, rules world.Rules) (jsontext.Value, error) {
+func buildFixedFields(options *pb.OpenAI, format replyFormat) (jsontext.Value, error) {
 	fields := map[string]any{"model": options.GetModel(), getMaxTokensField(options): options.GetMaxTokens()}
 	if options != nil && options.Temperature != nil {
 		fields["temperature"] = options.GetTemperature()
 	}
 	if options.GetStructuredOutput() {
-		fields["response_format"] = jsontext.Value(fmt.Sprintf(actionSchemaFormat, rules.Width-1, rules.Height-1))
+		fields["response_format"] = format.buildSchema()
 	}
 	for _, name := range options.GetOmitFields() {
 		if err := checkChoice("omit_fields", name, omittableFields...); err != nil {
@@ -108,6 +118,9 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	state, err := parseAgentState(&request.Agent, adapter.rules)
 	if err != nil {
 		return nil, nil, err
+	}
+	if adapter.allowsIdleSteps() {
+		state.clearReachedDestination()
 	}
 	systemText, userText, err := adapter.renderMessages(request, state)
 	if err != nil {

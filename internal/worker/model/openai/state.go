@@ -39,6 +39,7 @@ type agentState struct {
 	position world.Position
 	public   publicState
 	private  privateState
+	idle     idlePeriod
 }
 
 // parseAgentState refuses any value under one of the adapter's keys that encodeResponse would not write back whole.
@@ -83,15 +84,17 @@ func (state *agentState) applyAction(action action, step world.Step, rules world
 		private.Destination = action.destination
 	}
 	if private.Destination != nil {
-		destination := world.Position(*private.Destination)
-		if state.position = moveToward(state.position, destination, rules); state.position == destination {
-			private.Destination = nil
-		}
+		state.position = moveToward(state.position, world.Position(*private.Destination), rules)
+		state.clearReachedDestination()
 	}
 }
 
 func (state *agentState) encodeResponse(saved output) ([]byte, error) {
-	return json.Marshal(map[string]any{
+	response := map[string]any{
 		"x": state.position.X, "y": state.position.Y, "public": state.public, "private": state.private, "output": saved,
-	}, jsonOptions)
+	}
+	if state.idle.StepCount > 0 {
+		response["idle"] = state.idle
+	}
+	return json.Marshal(response, jsonOptions)
 }

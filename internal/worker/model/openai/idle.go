@@ -1,0 +1,53 @@
+package openai
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"outstep/internal/world"
+)
+
+// waitInstructions follows replyInstructions if max_idle_steps, which it takes, is positive.
+const waitInstructions = "\n" + `"wait": 0 to %d, the number of steps to stay once you have no walk to finish. ` +
+	`If you are silent, you next decide after your walk and this wait, or when someone comes near or speaks. ` +
+	`If you speak, you decide again in the next step.`
+
+// idlePeriod is the idle key of the model protocol. Its wake mode is the default.
+type idlePeriod struct {
+	StepCount world.Step `json:"steps"`
+	Path      [][2]int32 `json:"path,omitempty"`
+}
+
+func parseWait(value jsontext.Value) (world.Step, error) {
+	var count float64
+	if value != nil && json.Unmarshal(value, &count) != nil || count < 0 || count != math.Trunc(count) {
+		return 0, fmt.Errorf(`"wait" must be an integer of at least 0, got %.64s`, []byte(value))
+	}
+	return world.Step(min(count, world.MaxIdleSteps)), nil
+}
+
+// planIdlePeriod follows applyAction. The path has the positions that calls which keep the destination would give.
+// An agent that speaks gets no period: an idle step keeps public, so it would repeat the words.
+func (state *agentState) planIdlePeriod(waitStepCount world.Step, format replyFormat) {
+	if state.public.Says != "" {
+		return
+	}
+	var path [][2]int32
+	if destination := state.private.Destination; destination != nil && format.rules.MaxSpeed > 0 {
+		for position := state.position; point(position) != *destination && len(path) < int(format.maxIdleSteps); {
+			position = moveToward(position, world.Position(*destination), format.rules)
+			path = append(path, [2]int32{position.X, position.Y})
+		}
+	}
+	state.idle = idlePeriod{min(world.Step(len(path))+waitStepCount, format.maxIdleSteps), path}
+}
+
+// clearReachedDestination also covers an arrival in an idle step, which cannot change private.
+func (state *agentState) clearReachedDestination() {
+	if destination := state.private.Destination; destination != nil && *destination == point(state.position) {
+		state.private.Destination = nil
+	}
+}
