@@ -300,6 +300,7 @@ components:
         min_step: {type: integer}
         max_step: {type: integer}
         saved_steps: {type: integer}
+        idle_steps: {type: integer, description: The part of saved_steps that took no call}
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}
         first_step: {type: integer}

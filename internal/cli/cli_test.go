@@ -98,3 +98,16 @@ func TestDefaultSlotCountFollowsTheScenario(t *testing.T) {
 		require.Equal(t, expected, chooseTotalSlotCount(spec))
 	}
 }
+
+func TestTheEstimateFollowsCallsWhileMostStepsAreIdle(t *testing.T) {
+	buildStatus := func(callCount, idleSteps int64) *api.RunStatus {
+		return &api.RunStatus{AgentCount: 1000, Steps: 1000, SavedSteps: callCount + idleSteps, IdleSteps: idleSteps}
+	}
+	// Half of the run took 60,000 calls, and the last minute 6,000 of them.
+	start, latest := time.Unix(0, 0), buildStatus(60_000, 440_000)
+	meter := newProgressMeter(start, buildStatus(54_000, 146_000))
+	meter.addSample(start.Add(time.Minute), latest)
+	require.Contains(t, meter.formatLine(), "50%  ETA 10m0s  5,000 steps/s")
+	require.Contains(t, buildStatusRows(latest),
+		[]string{"Idle steps", "440,000 (88% of the saved steps took no call)"})
+}

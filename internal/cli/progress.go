@@ -26,8 +26,8 @@ const (
 )
 
 type progressSample struct {
-	time       time.Time
-	savedSteps int64
+	time                  time.Time
+	savedSteps, idleSteps int64
 }
 
 // progressMeter derives rates from successive statuses. It reads no clock.
@@ -42,7 +42,7 @@ type progressMeter struct {
 }
 
 func newProgressMeter(now time.Time, status *api.RunStatus) progressMeter {
-	first := progressSample{now, status.SavedSteps}
+	first := progressSample{now, status.SavedSteps, status.IdleSteps}
 	return progressMeter{
 		first: first, lastChange: first, window: []progressSample{first}, latest: status,
 		bottlenecks: bottleneckCounts{},
@@ -50,9 +50,10 @@ func newProgressMeter(now time.Time, status *api.RunStatus) progressMeter {
 }
 
 func (meter *progressMeter) addSample(now time.Time, status *api.RunStatus) {
-	meter.latest, meter.window = status, append(meter.window, progressSample{now, status.SavedSteps})
+	sample := progressSample{now, status.SavedSteps, status.IdleSteps}
+	meter.latest, meter.window = status, append(meter.window, sample)
 	if status.SavedSteps != meter.lastChange.savedSteps {
-		meter.lastChange = progressSample{now, status.SavedSteps}
+		meter.lastChange = sample
 	}
 	for now.Sub(meter.window[1].time) >= rateWindow {
 		meter.window = meter.window[1:]
@@ -70,12 +71,25 @@ func (meter *progressMeter) measureSince(start progressSample) (stepsPerSecond f
 	return float64(last.savedSteps-start.savedSteps) / elapsed.Seconds(), elapsed
 }
 
+// estimateRemainingSeconds assumes that the remaining steps have the same share of calls as the saved ones, and divides
+// by the recent rate of calls. The recent rate of steps would mislead: it rises a hundredfold while a town sleeps.
+func (meter *progressMeter) estimateRemainingSeconds() float64 {
+	status, start := meter.latest, meter.window[0]
+	stepsPerSecond, elapsed := meter.measureSince(start)
+	remainingSteps, callCount := float64(status.CountTotalSteps()-status.SavedSteps), status.SavedSteps-status.IdleSteps
+	recentCallCount := callCount - (start.savedSteps - start.idleSteps)
+	if recentCallCount <= 0 {
+		return remainingSteps / stepsPerSecond
+	}
+	remainingCalls := remainingSteps * float64(callCount) / float64(status.SavedSteps)
+	return remainingCalls * elapsed.Seconds() / float64(recentCallCount)
+}
+
 func (meter *progressMeter) formatLine() string {
 	status := meter.latest
 	stepsPerSecond, _ := meter.measureSince(meter.window[0])
 	estimate, slots := "?", "?"
-	seconds := float64(status.CountTotalSteps()-status.SavedSteps) / stepsPerSecond
-	if stepsPerSecond > 0 && seconds < maxEstimate.Seconds() {
+	if seconds := meter.estimateRemainingSeconds(); stepsPerSecond > 0 && seconds < maxEstimate.Seconds() {
 		estimate = formatDuration(time.Duration(seconds+0.5) * time.Second)
 	}
 	if status.Activity != nil {

@@ -71,6 +71,7 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		{"Clocks", formatClocks(status)},
 		{"Saved steps", fmt.Sprintf("%s of %s (%s)",
 			formatCount(status.SavedSteps), formatCount(status.CountTotalSteps()), formatCompletion(status))},
+		{"Idle steps", formatIdleSteps(status)},
 		{"Usage", formatUsage(status.Usage)},
 	}
 	if len(status.RerunUsage) > 0 {
@@ -92,6 +93,14 @@ func formatClocks(status *api.RunStatus) string {
 		return fmt.Sprintf("%d of %d", status.MinStep, status.Steps)
 	}
 	return fmt.Sprintf("%d-%d of %d", status.MinStep, status.MaxStep, status.Steps)
+}
+
+func formatIdleSteps(status *api.RunStatus) string {
+	if status.IdleSteps == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s (%d%% of the saved steps took no call)",
+		formatCount(status.IdleSteps), 100*status.IdleSteps/status.SavedSteps)
 }
 
 // formatCompletion rounds down, so only a complete run shows 100%.

@@ -81,9 +81,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	report.HitCount, report.MissCount = after.HitCount-before.HitCount, after.MissCount-before.MissCount
 	report.CallCount = after.CallCount - before.CallCount - report.RejectionCount
 	report.CanceledCallCount = after.CanceledCount - before.CanceledCount
-	report.DuplicateCallCount = report.CallCount - int64(report.AgentCount*report.StepCount)
+	report.DuplicateCallCount = report.CallCount - report.countRequiredCalls()
 	if report.DuplicateCallCount < 0 {
-		slog.Warn("the stubs counted fewer calls than saved steps; a stub is unlisted or was restarted",
+		slog.Warn("the stubs counted fewer calls than were saved; a stub is unlisted or was restarted",
 			"calls", report.CallCount)
 	}
 	for _, completeReport := range []func(context.Context, Config, *Report) error{

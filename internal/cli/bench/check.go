@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"outstep/internal/analysis/lockstep"
@@ -25,7 +26,9 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 	}
 	agents, lastStep, startTime := config.Scenario.Agents, world.Step(report.StepCount), time.Now()
 	verifier, snapshotBytes := lockstep.NewVerifier(reference, getAgentIDs(agents)), 0
+	var idleStepCount int64
 	err = config.Target.ScanRecords(ctx, lastStep, func(record *world.Record) error {
+		idleStepCount += int64(record.IdleStepCount)
 		if err := verifier.AddRecord(ctx, record); err != nil || record.Step > 0 {
 			return err
 		}
@@ -46,6 +49,10 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 	}
 	if err := verifier.Finish(lastStep); err != nil {
 		return err
+	}
+	if idleStepCount != report.IdleStepCount {
+		return fmt.Errorf("%d records are idle, but the run status has idle_steps %d",
+			idleStepCount, report.IdleStepCount)
 	}
 	report.CheckedRecordCount = int64(report.AgentCount * (report.StepCount + 1))
 	report.CheckSeconds = time.Since(startTime).Seconds()

@@ -98,7 +98,7 @@ func waitForCompletion(ctx context.Context, target Target, report *Report, minSt
 			report.TenthRates = tracker.rates
 		}
 		if status.State == api.StateCompleted {
-			report.WallSeconds = tracker.sampleSeconds
+			report.WallSeconds, report.IdleStepCount = tracker.sampleSeconds, status.IdleSteps
 			report.StepsPerSecond = float64(tracker.totalSteps) / tracker.sampleSeconds
 			return nil
 		}

@@ -50,9 +50,10 @@ type Report struct {
 	baseline.Progress
 	progressTracker *baseline.ProgressTracker
 
+	IdleStepCount int64 `json:"idle_steps"`
 	// CallCount excludes the rejected calls.
 	CallCount int64 `json:"calls"`
-	// DuplicateCallCount counts the calls beyond one per agent step, hedges and discarded predictions included.
+	// DuplicateCallCount counts the calls beyond the required ones, hedges and discarded predictions included.
 	DuplicateCallCount int64 `json:"duplicate_calls"`
 	CanceledCallCount  int64 `json:"canceled_calls"`
 	backend.Counters
@@ -68,6 +69,11 @@ type Report struct {
 	VerifyRecordsPerSecond float64 `json:"verify_records_per_second"`
 	CheckedRecordCount     int64   `json:"records_equal_to_reference"`
 	CheckSeconds           float64 `json:"reference_check_seconds"`
+}
+
+// countRequiredCalls returns the number of agent steps that are not idle.
+func (report *Report) countRequiredCalls() int64 {
+	return int64(report.AgentCount*report.StepCount) - report.IdleStepCount
 }
 
 // hasBaselines is false if nothing but outstep takes time.
@@ -143,8 +149,12 @@ func (report *Report) WriteText(output io.Writer) error {
 		writeRow("snapshot lag", "mean %.1f steps, max %.1f; at most %.1f s between snapshots",
 			report.MeanSnapshotLag, report.MaxSnapshotLag, report.MaxSnapshotInterval)
 	}
+	if report.IdleStepCount > 0 {
+		writeRow("idle steps", "%d (%.1f%%)",
+			report.IdleStepCount, 100*float64(report.IdleStepCount)/float64(report.AgentCount*report.StepCount))
+	}
 	writeRow("model calls", "%d; %d duplicates (%.2f%%), %d canceled", report.CallCount, report.DuplicateCallCount,
-		100*float64(report.DuplicateCallCount)/float64(report.AgentCount*report.StepCount), report.CanceledCallCount)
+		100*float64(report.DuplicateCallCount)/float64(report.countRequiredCalls()), report.CanceledCallCount)
 	if report.Backend.Limits != (backend.Limits{}) {
 		writeRow("rejections", "%d; %.3f for each accepted call",
 			report.RejectionCount, float64(report.RejectionCount)/float64(report.CallCount))

@@ -70,6 +70,8 @@ type RunStatus struct {
 	StalledSeconds float64            `json:"stalled_seconds"`
 	Usage          map[string]float64 `json:"usage"`
 
+	// IdleSteps is the part of SavedSteps that took no call.
+	IdleSteps        int64         `json:"idle_steps"`
 	FirstStep        world.Step    `json:"first_step"`
 	Width            int64         `json:"width"`
 	Height           int64         `json:"height"`

@@ -83,8 +83,8 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		FirstStep: world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
 		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: world.Step(spec.GetMaxSkew()),
 		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
-		SavedSteps: progress.GetSavedSteps(),
-		LastError:  activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
+		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
+		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
 	}
 	if run.HasLostCompletion(progress) {
@@ -97,7 +97,7 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 	}
 	// A later coordinator saves a ledger before its first call, so this one has seen every call.
 	if version := run.GetLedger().GetVersion(); version > 0 && activity.GetLedgerVersion() >= version {
-		result.Usage[pb.CallsUsage] = float64(max(activity.GetCallCount(), progress.GetSavedSteps()))
+		result.Usage[pb.CallsUsage] = float64(max(activity.GetCallCount(), result.SavedSteps-result.IdleSteps))
 	}
 	for _, change := range run.GetModelChanges() {
 		result.ModelChanges = append(result.ModelChanges, api.ModelChange{

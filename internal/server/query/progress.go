@@ -24,8 +24,9 @@ func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progr
 	}
 	progress.MaxStep = max(earlier.MaxStep, progress.MinStep)
 	spec := run.GetSpec()
-	progress.SavedSteps = min(progress.SavedSteps,
-		int64(progress.MaxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
+	excessSteps := max(0, progress.SavedSteps-int64(progress.MaxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
+	// Idle steps are removed first, so that the count of calls stays as high as it can.
+	progress.SavedSteps, progress.IdleSteps = progress.SavedSteps-excessSteps, max(0, progress.IdleSteps-excessSteps)
 	return progress, nil
 }
 
