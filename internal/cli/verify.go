@@ -30,7 +30,7 @@ type verification struct {
 	slotCount, sampleSize int
 
 	run openRun
-	// The records of config.FirstStep are trusted, and the later ones up to lastStep are checked.
+	// The records up to config.LastTrustedStep are trusted, and the later ones up to lastStep are checked.
 	config   lockstep.Config
 	lastStep world.Step
 }
@@ -51,7 +51,8 @@ This calls no model, so it is free and works for nondeterministic models. Exit s
 	steps := flags.String("steps", ":", "check the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
 	flags.BoolVar(&check.isRerun, "rerun", false,
 		"also call the model, within the run's budgets and call limits, and compare every byte")
-	flags.IntVar(&check.sampleSize, "sample", 0, "with --rerun, call the model for only `N` random agent steps")
+	flags.IntVar(&check.sampleSize, "sample", 0,
+		"with --rerun, call the model for only `N` random steps that are not idle")
 	flags.IntVar(&check.slotCount, "slots", defaultWorkerSlotCount, "make `N` concurrent calls with --rerun")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if !flags.Changed("sample") {
@@ -75,12 +76,17 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 		return err
 	}
 	check.run, check.config, check.lastStep = run, buildLockstepConfig(run.ID, spec), lastStep
-	check.config.FirstStep = max(firstStep-1, run.FirstStep)
+	check.config.FirstStep = max(firstStep-2, run.FirstStep)
+	check.config.LastTrustedStep = max(firstStep-1, run.FirstStep)
 	claim := "every step had the lockstep input"
 	if check.isRerun {
-		callCount, results := int64(lastStep-check.config.FirstStep)*int64(run.AgentCount), "every result"
+		var callCount int64
+		if callCount, err = check.countCalls(ctx); err != nil {
+			return err
+		}
+		results := "every result"
 		if sampleSize := int64(check.sampleSize); sampleSize < callCount {
-			check.config.IsSelected = rerun.DrawSample(sampleSize, callCount, check.config.FirstStep+1, run.AgentCount)
+			check.config.IsSelected = rerun.DrawSample(sampleSize, callCount)
 			callCount, results = sampleSize, "a sample of "+formatCount(sampleSize)+" results"
 		}
 		claim += ", and the model repeated " + results
@@ -93,6 +99,20 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 			formatCount(int64(lastStep-firstStep+1)*int64(run.AgentCount)), firstStep, lastStep, claim)
 	}
 	return err
+}
+
+// countCalls returns the number of checked steps that are not idle.
+func (check *verification) countCalls(ctx context.Context) (int64, error) {
+	run, firstStep := check.run, check.config.LastTrustedStep+1
+	callCount := int64(check.lastStep-firstStep+1) * int64(run.AgentCount)
+	if run.IdleSteps == 0 || callCount == 0 {
+		return callCount, nil
+	}
+	err := run.ScanRecords(ctx, run.RunReference, firstStep, check.lastStep, func(record *world.Record) error {
+		callCount -= int64(record.IdleStepCount)
+		return nil
+	})
+	return callCount, err
 }
 
 // rerunModel is verifyRecords with callCount model calls, whose cost it reserves before the first one.

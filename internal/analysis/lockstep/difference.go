@@ -3,7 +3,6 @@ package lockstep
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 
 	"outstep/internal/world"
@@ -20,31 +19,19 @@ func (difference *Difference) Error() string {
 	return fmt.Sprintf("agent %q step %d: %s", difference.AgentID, difference.Step, difference.Cause)
 }
 
-// checkRecord returns a *Difference unless record was computed from input.
-func checkRecord(ctx context.Context, config *Config, input *Input, record *world.Record) error {
-	request := &input.Request
-	cause := checkTransition(config.Rules, input, record)
-	if cause == "" && config.callsModel(record.AgentStep) {
-		result, err := config.Model(ctx, record.Agent, request)
-		if err != nil {
-			return fmt.Errorf("agent %q step %d: model call failed: %w", request.Agent.ID, record.Step, err)
-		}
-		cause = compareResult(request.Agent, result, record)
-	}
-	if cause != "" {
-		return &Difference{request.Agent.ID, record.Step, cause}
-	}
-	return nil
-}
+// The check and compare functions return the cause of a Difference, or "".
 
-// checkTransition returns the cause of a Difference, or "".
-func checkTransition(rules world.Rules, input *Input, record *world.Record) string {
-	from, to := input.Request.Agent.Position, record.Position
-	switch digest := input.computeDigest(); {
-	case record.InputDigest != digest:
+func checkDigest(input *Input, record *world.Record) string {
+	if digest := input.hasher.ComputeDigest(&input.Request); record.InputDigest != digest {
 		return fmt.Sprintf(
 			"computed from an input with digest %016x, but the lockstep input (%d neighbors) has digest %016x",
 			record.InputDigest, len(input.Request.Neighbors), digest)
+	}
+	return ""
+}
+
+func checkMove(rules *world.Rules, from, to world.Position) string {
+	switch {
 	case !rules.Contains(int64(to.X), int64(to.Y)):
 		return fmt.Sprintf("position (%d, %d) is outside the %d x %d world", to.X, to.Y, rules.Width, rules.Height)
 	case !rules.Metric.IsWithin(from, to, rules.MaxSpeed):
@@ -55,7 +42,69 @@ func checkTransition(rules world.Rules, input *Input, record *world.Record) stri
 	}
 }
 
-// compareResult returns the cause of a Difference, or "".
+// checkKind requires record to be idle exactly if period, which the agent's latest call declared, makes it so.
+func checkKind(previous *Snapshot, buffers *NeighborBuffers, period *world.IdlePeriod, record *world.Record) string {
+	switch isIdle := previous.wakeTest.IsIdle(buffers, record.AgentStep, period); {
+	case isIdle == record.IsSpan():
+		return ""
+	case isIdle:
+		return fmt.Sprintf("saved as a call, but step %d declared %s, and no neighbor woke the agent",
+			period.SourceStep, describePeriod(period))
+	case !period.Covers(record.Step):
+		return "saved as idle, but no idle period covers it"
+	default:
+		neighbor, _ := previous.wakeTest.FindCause(buffers, record.Agent)
+		return fmt.Sprintf("saved as idle, but neighbor %q is new or has another public value, which wakes the agent",
+			previous.Agents[neighbor].ID)
+	}
+}
+
+// checkIdleStep compares an idle record with the state before it, whose position period.Path accompanies.
+func checkIdleStep(previous *world.Agent, private []byte, period *world.IdlePeriod, record *world.Record) string {
+	switch expected, _ := period.Path.Follow(previous.Position, 1); {
+	case !isSamePeriod(&record.Idle, period):
+		return fmt.Sprintf("saved as one of %s, but step %d declared %s",
+			describePeriod(&record.Idle), period.SourceStep, describePeriod(period))
+	case record.Position != expected:
+		return fmt.Sprintf("idle step is at (%d, %d), but the path declared at step %d leads to (%d, %d)",
+			record.Position.X, record.Position.Y, period.SourceStep, expected.X, expected.Y)
+	case !keepsValue(record.Public, record.Step, previous.Public):
+		return "idle step changes public"
+	case !keepsValue(record.Private, record.Step, private):
+		return "idle step changes private"
+	case !bytes.Equal(getValueOrNull(record.Output), nullValue):
+		return "idle step has an output"
+	default:
+		return ""
+	}
+}
+
+func keepsValue(value world.Value, step world.Step, previous []byte) bool {
+	return isOmitted(value, step) || bytes.Equal(getValueOrNull(value.Bytes), previous)
+}
+
+// isOmitted reports whether the record of step only refers to an earlier value.
+func isOmitted(value world.Value, step world.Step) bool {
+	return len(value.Bytes) == 0 && value.Step < step
+}
+
+// isSamePeriod ignores the paths.
+func isSamePeriod(a, b *world.IdlePeriod) bool {
+	return a.SourceStep == b.SourceStep && a.LastStep == b.LastStep && a.NeverWakes == b.NeverWakes
+}
+
+func describePeriod(period *world.IdlePeriod) string {
+	if !period.IsDeclared() {
+		return "no idle steps"
+	}
+	wake := "change"
+	if period.NeverWakes {
+		wake = "never"
+	}
+	return fmt.Sprintf("idle steps %d to %d with wake %q", period.SourceStep+1, period.LastStep, wake)
+}
+
+// compareResult takes a record with whole values.
 func compareResult(previous world.Agent, result Result, record *world.Record) string {
 	expected := result.ApplyTo(previous)
 	if record.Position != expected.Position {
@@ -65,12 +114,29 @@ func compareResult(previous world.Agent, result Result, record *world.Record) st
 	return cmp.Or(
 		compareValue("public", record.Public.Bytes, expected.Public),
 		compareValue("private", record.Private.Bytes, expected.Private),
-		compareValue("output", record.Output, getValueOrNull(result.Output)),
+		compareValue("output", record.Output, result.Output),
+		comparePeriods(record.Position, record.Idle, result.Idle),
 	)
 }
 
+func comparePeriods(position world.Position, saved, expected world.IdlePeriod) string {
+	if !isSamePeriod(&saved, &expected) {
+		return fmt.Sprintf("saved record declares %s, but the model declares %s",
+			describePeriod(&saved), describePeriod(&expected))
+	}
+	for index := 0; len(saved.Path) > 0 || len(expected.Path) > 0; index++ {
+		var savedPosition world.Position
+		savedPosition, saved.Path = saved.Path.Follow(position, 1)
+		if position, expected.Path = expected.Path.Follow(position, 1); savedPosition != position {
+			return fmt.Sprintf("saved idle.path[%d] is (%d, %d), but the model returns (%d, %d)",
+				index, savedPosition.X, savedPosition.Y, position.X, position.Y)
+		}
+	}
+	return ""
+}
+
 func compareValue(name string, saved, expected []byte) string {
-	if bytes.Equal(saved, expected) {
+	if saved, expected = getValueOrNull(saved), getValueOrNull(expected); bytes.Equal(saved, expected) {
 		return ""
 	}
 	offset := 0

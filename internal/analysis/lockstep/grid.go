@@ -1,9 +1,9 @@
 package lockstep
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"outstep/internal/world"
 )
@@ -18,6 +18,8 @@ type Grid struct {
 	bucketBits int
 	starts     []int32
 	entries    []gridEntry
+	// getTree serves the queries under max_neighbors whose cells are crowded. The first of them builds the tree.
+	getTree func() kdTree
 }
 
 type gridEntry struct {
@@ -27,7 +29,7 @@ type gridEntry struct {
 
 // NewGrid indexes positions, which it retains.
 func NewGrid(rules world.Rules, positions []world.Position) *Grid {
-	bucketBits := bits.Len(uint(2 * len(positions)))
+	bucketBits := max(4, bits.Len(uint(2*len(positions))))
 	grid := &Grid{
 		rules: rules, positions: positions, cellSize: int32(max(1, rules.Radius)),
 		bucketBits: bucketBits, starts: make([]int32, 1<<bucketBits+1), entries: make([]gridEntry, len(positions)),
@@ -43,38 +45,43 @@ func NewGrid(rules world.Rules, positions []world.Position) *Grid {
 		grid.starts[bucket]--
 		grid.entries[grid.starts[bucket]] = gridEntry{position, world.AgentIndex(agent)}
 	}
+	grid.getTree = sync.OnceValue(func() kdTree { return kdTree{}.appendSubtree(slices.Clone(grid.entries)) })
 	return grid
 }
 
+// getBucket keeps each aligned group of 16 cells of a row adjacent, so that a query loads fewer cache lines.
 func (grid *Grid) getBucket(column, row int32) int {
-	return int((uint64(column)*0x9e3779b97f4a7c15 + uint64(row)*0xc2b2ae3d27d4eb4f) >> (64 - grid.bucketBits))
+	hash := (uint64(column>>4)*0x9e3779b97f4a7c15 + uint64(row)*0xc2b2ae3d27d4eb4f) >> (64 - grid.bucketBits)
+	return int(hash ^ uint64(column&15))
 }
 
 // FindNeighbors returns the neighbors of agent in id order. It overwrites buffer.
 func (grid *Grid) FindNeighbors(buffer []world.AgentIndex, agent world.AgentIndex) []world.AgentIndex {
-	center, metric := grid.positions[agent], grid.rules.Metric
+	neighbors := grid.appendUnorderedNeighbors(buffer[:0], agent)
+	slices.Sort(neighbors)
+	return neighbors
+}
+
+// appendUnorderedNeighbors requires an empty neighbors.
+func (grid *Grid) appendUnorderedNeighbors(neighbors []world.AgentIndex, agent world.AgentIndex) []world.AgentIndex {
+	center, rules := grid.positions[agent], &grid.rules
 	column, row := center.X/grid.cellSize, center.Y/grid.cellSize
-	neighbors := buffer[:0]
 	var buckets [9]int
+	candidateCount := 0
 	for cell := range int32(len(buckets)) {
 		bucket := grid.getBucket(column+cell%3-1, row+cell/3-1)
 		if buckets[cell] = bucket; slices.Contains(buckets[:cell], bucket) {
 			continue
 		}
-		for _, entry := range grid.entries[grid.starts[bucket]:grid.starts[bucket+1]] {
-			if entry.agent != agent && metric.IsWithin(center, entry.position, grid.rules.Radius) {
+		entries := grid.entries[grid.starts[bucket]:grid.starts[bucket+1]]
+		if candidateCount += len(entries); rules.MaxNeighbors > 0 && candidateCount > rules.MaxNeighbors+1 {
+			return grid.getTree().appendNearest(neighbors[:0], rules, gridEntry{center, agent})
+		}
+		for _, entry := range entries {
+			if entry.agent != agent && rules.Metric.IsWithin(center, entry.position, rules.Radius) {
 				neighbors = append(neighbors, entry.agent)
 			}
 		}
 	}
-	if limit := grid.rules.MaxNeighbors; limit > 0 && len(neighbors) > limit {
-		slices.SortFunc(neighbors, func(a, b world.AgentIndex) int {
-			distanceA := metric.GetSquaredDistance(center, grid.positions[a])
-			distanceB := metric.GetSquaredDistance(center, grid.positions[b])
-			return cmp.Or(cmp.Compare(distanceA, distanceB), cmp.Compare(a, b))
-		})
-		neighbors = neighbors[:limit]
-	}
-	slices.Sort(neighbors)
 	return neighbors
 }

@@ -2,6 +2,7 @@ package lockstep_test
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"testing"
 
@@ -21,7 +22,7 @@ func TestGridMatchesPairwiseScan(t *testing.T) {
 		rules := world.Rules{
 			Radius:       rapid.Int64Range(0, int64(extent)).Draw(t, "radius"),
 			Metric:       world.Metric(rapid.IntRange(0, 1).Draw(t, "metric")),
-			MaxNeighbors: rapid.IntRange(0, 4).Draw(t, "max_neighbors"),
+			MaxNeighbors: rapid.SampledFrom([]int{0, 1, 2, 4, 30, 70}).Draw(t, "max_neighbors"),
 		}
 		positions := make([]world.Position, rapid.IntRange(1, 80).Draw(t, "agent_count"))
 		for index := range positions {
@@ -62,21 +63,30 @@ func computeHistory(t testing.TB, example string, overrides ...string) *history 
 	require.NoError(t, err)
 	config, err := stub.NewReference("demo", loaded.Spec)
 	require.NoError(t, err)
-	snapshot := referencerun.NewSnapshot(config, 0, loaded.Agents)
+	return runLockstep(t, config, loaded.Agents, int(loaded.Spec.Steps))
+}
+
+// testContext is a *testing.T, a *testing.B or a *rapid.T.
+type testContext interface {
+	require.TestingT
+	Context() context.Context
+}
+
+func runLockstep(t testContext, config lockstep.Config, agents []world.Agent, stepCount int) *history {
+	snapshot := referencerun.NewSnapshot(config, 0, agents)
 	result := &history{config: config, steps: [][]world.Record{snapshot.BuildInitialRecords()}}
-	for _, agent := range loaded.Agents {
+	for _, agent := range agents {
 		result.ids = append(result.ids, agent.ID)
 	}
-	for range loaded.Spec.Steps {
-		var records []world.Record
-		snapshot, records, err = snapshot.ComputeNext(t.Context())
+	for range stepCount {
+		next, records, err := snapshot.ComputeNext(t.Context())
 		require.NoError(t, err)
-		result.steps = append(result.steps, records)
+		snapshot, result.steps = next, append(result.steps, records)
 	}
 	return result
 }
 
-func verifyHistory(t testing.TB, saved *history) error {
+func verifyHistory(t testContext, saved *history) error {
 	verifier := lockstep.NewVerifier(saved.config, saved.ids)
 	for _, records := range saved.steps {
 		for index := range records {

@@ -4,6 +4,7 @@
 package lockstep
 
 import (
+	"bytes"
 	"context"
 
 	"outstep/internal/world"
@@ -16,16 +17,15 @@ type Config struct {
 	Rules world.Rules
 	// FirstStep is the step of the initial states.
 	FirstStep world.Step
+	// LastTrustedStep, if above FirstStep, is the last step that a Verifier accepts without a check. Whether a step
+	// is idle depends on the two steps before it, so a check that begins within a run must trust two.
+	LastTrustedStep world.Step
 	// Model computes steps. A Verifier without one checks inputs and moves only.
 	Model Model
-	// IsSelected, unless nil, limits the steps for which a Verifier calls Model.
-	IsSelected func(world.AgentStep) bool
+	// IsSelected, unless nil, limits the calls that a Verifier repeats. It numbers those that it checks from 0.
+	IsSelected func(callOrdinal int64) bool
 	// Concurrency is the number of concurrent Model calls; 0 is one per core.
 	Concurrency int
-}
-
-func (config *Config) callsModel(step world.AgentStep) bool {
-	return config.Model != nil && (config.IsSelected == nil || config.IsSelected(step))
 }
 
 // Model computes one step. It must not retain request.
@@ -36,6 +36,8 @@ type Model func(ctx context.Context, agent world.AgentIndex, request *world.Requ
 type Result struct {
 	Position                world.Position
 	Public, Private, Output []byte
+	// Idle is the zero value, or has the request's step as its SourceStep and a Path that begins at Position.
+	Idle world.IdlePeriod
 }
 
 // ApplyTo returns the agent's state after the step.
@@ -55,34 +57,49 @@ type Snapshot struct {
 	Step   world.Step
 	Agents []world.Agent // in id order
 
-	config Config
-	grid   *Grid
+	config   Config
+	wakeTest WakeTest
 }
 
-// NewSnapshot retains agents, the states at step in id order.
+// NewSnapshot retains agents, the states at step in id order. As at the start of a run, its next step wakes nobody.
 func NewSnapshot(config Config, step world.Step, agents []world.Agent) *Snapshot {
 	positions := make([]world.Position, len(agents))
 	for index := range agents {
 		positions[index] = agents[index].Position
 	}
-	return &Snapshot{step, agents, config, NewGrid(config.Rules, positions)}
+	return &Snapshot{step, agents, config, WakeTest{Current: NewGrid(config.Rules, positions)}}
+}
+
+// NewSuccessor retains agents, the states one step later.
+func (snapshot *Snapshot) NewSuccessor(agents []world.Agent) *Snapshot {
+	successor := NewSnapshot(snapshot.config, snapshot.Step+1, agents)
+	hasNewPublic := make([]bool, len(agents))
+	for index, agent := range agents {
+		hasNewPublic[index] = !bytes.Equal(getValueOrNull(agent.Public), getValueOrNull(snapshot.Agents[index].Public))
+	}
+	successor.wakeTest.Previous, successor.wakeTest.HasNewPublic = snapshot.wakeTest.Current, hasNewPublic
+	return successor
 }
 
 // Input is a model request whose buffers BuildInput reuses.
 type Input struct {
 	Request world.Request
 
-	neighbors []world.AgentIndex
-	hasher    world.RequestHasher
+	buffers NeighborBuffers
+	hasher  world.RequestHasher
 }
 
-func (input *Input) computeDigest() uint64 { return input.hasher.ComputeDigest(&input.Request) }
+// IsIdle reports whether the agent's next step is idle, given the period that its latest call declared.
+// It uses the buffers of input.
+func (snapshot *Snapshot) IsIdle(input *Input, agent world.AgentIndex, period *world.IdlePeriod) bool {
+	return snapshot.wakeTest.IsIdle(&input.buffers, world.AgentStep{Agent: agent, Step: snapshot.Step + 1}, period)
+}
 
 // BuildInput overwrites input with the request for the agent's next step.
 func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
-	input.neighbors = snapshot.grid.FindNeighbors(input.neighbors, agent)
+	input.buffers.current = snapshot.wakeTest.Current.FindNeighbors(input.buffers.current, agent)
 	neighbors := input.Request.Neighbors[:0]
-	for _, neighbor := range input.neighbors {
+	for _, neighbor := range input.buffers.current {
 		neighbors = append(neighbors, snapshot.Agents[neighbor])
 	}
 	input.Request = world.Request{

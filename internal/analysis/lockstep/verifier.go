@@ -23,9 +23,9 @@ const batchesPerCore = 4
 // snapshots, although they hold few pointers and so are cheap to scan.
 const GCPercent = 25
 
-// Verifier checks a saved history: it is complete, every step was computed from
-// the lockstep input, and every move is legal. With a Model, it also compares
-// every byte with the model's response. It must not be used after it returns an error.
+// Verifier checks a saved history: it is complete, exactly the steps that lockstep makes idle are idle and
+// follow their path, every other step was computed from the lockstep input, and every move is legal. With a Model,
+// it also compares every byte with the model's response. It must not be used after it returns an error.
 //
 // Records are checked concurrently as they arrive, and then dropped. Step s needs every agent's position and public
 // value of step s-1, so those are held for two steps. A private value is needed only by its own agent's next step,
@@ -34,12 +34,13 @@ type Verifier struct {
 	config   Config
 	expected world.AgentStep
 	// While states[s % 2] is filled, the checks of step s read the other one through getPrevious.
-	states      [2][]world.Agent
+	states      [2]visibleStates
 	getPrevious func() *Snapshot
 	// positions belongs to the expected step, and lets it be indexed before its checks have filled states.
-	positions []world.Position
-	// privateValues holds each agent's latest checked value, which states omits.
-	privateValues [][]byte
+	positions     []world.Position
+	privateStates []privateState
+	// callCount is the number of checked records so far that are not idle.
+	callCount int64
 
 	// Each batch is being filled as current, being checked, or idle.
 	current          *batch
@@ -54,53 +55,48 @@ type Verifier struct {
 	failedAgent world.AgentIndex
 }
 
-// batch holds consecutive records of one step.
-type batch struct {
-	// ctx is that of the latest record.
-	ctx     context.Context
-	records []world.Record
-	// values holds the bytes of records contiguously, which spares AddRecord a cache miss for each value.
-	values []byte
-	input  Input
+// visibleStates holds one step of every agent, without private values.
+type visibleStates struct {
+	agents       []world.Agent
+	hasNewPublic []bool
 }
 
 // NewVerifier returns a verifier for the agents with ids, which are in id order.
 func NewVerifier(config Config, ids []string) *Verifier {
 	batchCount := min(cmp.Or(config.Concurrency, batchesPerCore*runtime.GOMAXPROCS(0)), len(ids))
 	verifier := &Verifier{
-		config: config, expected: world.AgentStep{Step: config.FirstStep}, privateValues: make([][]byte, len(ids)),
+		config: config, expected: world.AgentStep{Step: config.FirstStep},
+		getPrevious: func() *Snapshot { return nil }, privateStates: make([]privateState, len(ids)),
 		idleBatches: make(chan *batch, batchCount), batchRecordCount: min(len(ids)/batchCount, maxBatchRecords),
 	}
 	for range batchCount {
-		verifier.idleBatches <- &batch{records: make([]world.Record, 0, max(verifier.batchRecordCount, 1))}
+		verifier.idleBatches <- &batch{records: make([]batchRecord, 0, max(verifier.batchRecordCount, 1))}
 	}
 	for index := range verifier.states {
-		verifier.states[index] = make([]world.Agent, len(ids))
+		verifier.states[index] = visibleStates{make([]world.Agent, len(ids)), make([]bool, len(ids))}
 		for agent, id := range ids {
-			verifier.states[index][agent].ID = id
+			verifier.states[index].agents[agent].ID = id
 		}
 	}
 	return verifier
 }
 
-// AddRecord copies the next resolved record of the history, which is ordered by
-// step and then id and starts with the initial records. A *Difference may name a
-// record that was added earlier.
+// AddRecord copies the next record of the history, which has one for each step and agent, is ordered by step and then
+// id, and starts with resolved records. A later one may omit the values that its stored form omits.
+// A *Difference may name a record that was added earlier.
 func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) error {
 	if record.AgentStep != verifier.expected {
 		detail := fmt.Sprintf("found step %d of agent index %d instead", record.Step, record.Agent)
 		return verifier.reportMissingRecord(detail)
 	}
-	step, states := record.Step, verifier.states[record.Step%2]
+	step, states := record.Step, &verifier.states[record.Step%2]
 	verifier.expected.Agent++
-	endsStep := int(verifier.expected.Agent) == len(states)
+	endsStep := int(verifier.expected.Agent) == len(states.agents)
 	if record.Agent == 0 {
-		verifier.positions = make([]world.Position, len(states))
+		verifier.positions = make([]world.Position, len(states.agents))
 	}
 	verifier.positions[record.Agent] = record.Position
-	if step == verifier.config.FirstStep {
-		verifier.storeState(record)
-	} else if isFull := verifier.appendToBatch(ctx, record); isFull || endsStep {
+	if isFull := verifier.appendToBatch(ctx, record); isFull || endsStep {
 		if verifier.getFailure() != nil || ctx.Err() != nil {
 			return cmp.Or(verifier.WaitForChecks(), ctx.Err())
 		}
@@ -109,9 +105,13 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 	if !endsStep {
 		return nil
 	}
-	positions := verifier.positions
+	positions, wakeTest := verifier.positions, WakeTest{HasNewPublic: states.hasNewPublic}
+	if previous := verifier.getPrevious(); previous != nil {
+		wakeTest.Previous = previous.wakeTest.Current
+	}
 	getSnapshot := sync.OnceValue(func() *Snapshot {
-		return &Snapshot{step, states, verifier.config, NewGrid(verifier.config.Rules, positions)}
+		wakeTest.Current = NewGrid(verifier.config.Rules, positions)
+		return &Snapshot{step, states.agents, verifier.config, wakeTest}
 	})
 	go getSnapshot() // The caller reads on meanwhile.
 	err := verifier.WaitForChecks()
@@ -141,7 +141,7 @@ func (verifier *Verifier) reportMissingRecord(detail string) error {
 		return err
 	}
 	missing := verifier.expected
-	return &Difference{verifier.states[0][missing.Agent].ID, missing.Step, "record is missing: " + detail}
+	return &Difference{verifier.states[0].agents[missing.Agent].ID, missing.Step, "record is missing: " + detail}
 }
 
 // appendToBatch reports whether the batch is full. A model call that mostly waits gets its own batch.
@@ -149,48 +149,24 @@ func (verifier *Verifier) appendToBatch(ctx context.Context, record *world.Recor
 	if verifier.current == nil {
 		verifier.current = <-verifier.idleBatches
 	}
-	batch := verifier.current
-	batch.ctx, batch.records = ctx, append(batch.records, world.Record{
-		AgentStep: record.AgentStep, Position: record.Position, InputDigest: record.InputDigest,
-		Public:  world.Value{Bytes: batch.copyValue(record.Public.Bytes)},
-		Private: world.Value{Bytes: batch.copyValue(record.Private.Bytes)},
-		Output:  batch.copyValue(record.Output),
-	})
+	batch, config, callsModel := verifier.current, &verifier.config, false
+	if config.Model != nil && !record.IsSpan() && record.Step > max(config.FirstStep, config.LastTrustedStep) {
+		callsModel = config.IsSelected == nil || config.IsSelected(verifier.callCount)
+		verifier.callCount++
+	}
+	batch.ctx = ctx
+	batch.appendRecord(record, callsModel)
 	return len(batch.records) >= verifier.batchRecordCount || len(batch.values) >= maxBatchBytes ||
-		verifier.config.Concurrency > 0 && verifier.config.callsModel(record.AgentStep)
-}
-
-func (batch *batch) copyValue(value []byte) []byte {
-	offset := len(batch.values)
-	batch.values = append(batch.values, getValueOrNull(value)...)
-	return batch.values[offset:]
+		config.Concurrency > 0 && callsModel
 }
 
 func (verifier *Verifier) startCheck() {
 	batch := verifier.current
 	verifier.current = nil
 	verifier.checks.Go(func() {
-		previous := verifier.getPrevious()
-		for index := range batch.records {
-			record := &batch.records[index]
-			previous.BuildInput(&batch.input, record.Agent)
-			batch.input.Request.Agent.Private = verifier.privateValues[record.Agent]
-			if err := checkRecord(batch.ctx, &verifier.config, &batch.input, record); err != nil {
-				verifier.recordFailure(record.Agent, err)
-				break
-			}
-			verifier.storeState(record)
-		}
-		clear(batch.records) // They may refer to arrays that values has outgrown.
-		batch.records, batch.values = batch.records[:0], batch.values[:0]
+		verifier.checkBatch(batch)
 		verifier.idleBatches <- batch
 	})
-}
-
-func (verifier *Verifier) storeState(record *world.Record) {
-	state, private := &verifier.states[record.Step%2][record.Agent], &verifier.privateValues[record.Agent]
-	state.Position, state.Public = record.Position, overwriteValue(state.Public, record.Public.Bytes)
-	*private = overwriteValue(*private, record.Private.Bytes)
 }
 
 func (verifier *Verifier) recordFailure(agent world.AgentIndex, err error) {
@@ -205,14 +181,4 @@ func (verifier *Verifier) getFailure() error {
 	verifier.mutex.Lock()
 	defer verifier.mutex.Unlock()
 	return verifier.failure
-}
-
-// overwriteValue returns a copy of value, or null for an absent one. It reuses buffer unless that would waste memory.
-func overwriteValue(buffer, value []byte) []byte {
-	const allowedWasteBytes = 256
-	value = getValueOrNull(value)
-	if cap(buffer) < len(value) || cap(buffer) > len(value)*5/4+allowedWasteBytes {
-		buffer = nil
-	}
-	return append(buffer[:0], value...)
 }

@@ -22,7 +22,11 @@ func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
 			defer bodies.Put(body)
 			*body = world.AppendRequest((*body)[:0], request)
 			input, err := town.ParseInput(*body)
-			return lockstep.Result(simulatedTown.ComputeResponse(input)), err
+			response := simulatedTown.ComputeResponse(input)
+			return lockstep.Result{
+				Position: response.Position, Public: response.Public, Private: response.Private,
+				Output: response.Output,
+			}, err
 		},
 	}, err
 }

@@ -82,6 +82,7 @@ func (rerun *Caller) CallModel(
 	}
 	return lockstep.Result{
 		Position: result.Position, Public: result.Public, Private: result.Private, Output: result.Output,
+		Idle: result.Idle,
 	}, err
 }
 

@@ -15,21 +15,20 @@ import (
 
 func TestASampleHasItsSizeAndIsUniform(t *testing.T) {
 	const drawCount = 10_000
-	counts := map[world.AgentStep]int{}
+	counts := map[int64]int{}
 	for range drawCount {
-		isSelected, selectedCount := DrawSample(3, 12, 5, 4), 0
-		for ordinal := range int32(12) {
-			step := world.AgentStep{Agent: world.AgentIndex(ordinal % 4), Step: world.Step(5 + ordinal/4)}
-			if isSelected(step) {
-				counts[step]++
+		isSelected, selectedCount := DrawSample(3, 12), 0
+		for ordinal := range int64(12) {
+			if isSelected(ordinal) {
+				counts[ordinal]++
 				selectedCount++
 			}
 		}
 		require.Equal(t, 3, selectedCount)
 	}
 	require.Len(t, counts, 12)
-	for step, count := range counts {
-		require.InDelta(t, drawCount/4, count, 350, "%+v", step) // 8 standard deviations
+	for ordinal, count := range counts {
+		require.InDelta(t, drawCount/4, count, 350, "ordinal %d", ordinal) // 8 standard deviations
 	}
 }
 

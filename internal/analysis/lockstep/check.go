@@ -1,0 +1,144 @@
+package lockstep
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+
+	"outstep/internal/world"
+)
+
+// batch holds consecutive records of one step, which one goroutine checks.
+type batch struct {
+	// ctx is that of the latest record.
+	ctx     context.Context
+	records []batchRecord
+	// values holds the bytes of records contiguously, which spares AddRecord a cache miss for each value.
+	values []byte
+	input  Input
+}
+
+type batchRecord struct {
+	world.Record
+	callsModel bool
+}
+
+// privateState is the part of an agent's latest checked state that only its own next step needs.
+type privateState struct {
+	// value.Step is the step whose record stores the value, or a lower bound if that precedes Config.FirstStep.
+	value world.Value
+	// period.Path holds the moves that remain.
+	period world.IdlePeriod
+}
+
+func (batch *batch) appendRecord(record *world.Record, callsModel bool) {
+	batch.records = append(batch.records, batchRecord{*record, callsModel})
+	added := &batch.records[len(batch.records)-1]
+	added.Public.Bytes, added.Private.Bytes = batch.copyBytes(record.Public.Bytes), batch.copyBytes(record.Private.Bytes)
+	added.Output, added.Idle.Path, added.Usage = batch.copyBytes(record.Output), batch.copyBytes(record.Idle.Path), nil
+}
+
+func (batch *batch) copyBytes(value []byte) []byte {
+	if len(value) == 0 {
+		return nil
+	}
+	offset := len(batch.values)
+	batch.values = append(batch.values, value...)
+	return batch.values[offset:]
+}
+
+func (verifier *Verifier) checkBatch(batch *batch) {
+	previous := verifier.getPrevious()
+	for index := range batch.records {
+		record := &batch.records[index]
+		cause, err := verifier.checkRecord(batch, previous, record)
+		if cause != "" {
+			err = &Difference{verifier.states[0].agents[record.Agent].ID, record.Step, cause}
+		}
+		if err != nil {
+			verifier.recordFailure(record.Agent, err)
+			break
+		}
+		verifier.storeState(previous, &record.Record)
+	}
+	clear(batch.records) // They may refer to arrays that values has outgrown.
+	batch.records, batch.values = batch.records[:0], batch.values[:0]
+}
+
+// checkRecord returns the cause of a Difference, or "". previous is nil at Config.FirstStep.
+func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked *batchRecord) (string, error) {
+	config, record, private := &verifier.config, &checked.Record, &verifier.privateStates[checked.Agent]
+	if previous == nil {
+		return "", nil
+	}
+	if cause := batch.checkPrivate(private.value, record); cause != "" || record.Step <= config.LastTrustedStep {
+		return cause, nil
+	}
+	if cause := checkKind(previous, &batch.input.buffers, &private.period, record); cause != "" {
+		return cause, nil
+	}
+	agent := &previous.Agents[record.Agent]
+	moveCause := checkMove(&config.Rules, agent.Position, record.Position)
+	if record.IsSpan() {
+		return cmp.Or(checkIdleStep(agent, private.value.Bytes, &private.period, record), moveCause), nil
+	}
+	request := &batch.input.Request
+	previous.BuildInput(&batch.input, record.Agent)
+	request.Agent.Private = private.value.Bytes
+	if cause := cmp.Or(checkDigest(&batch.input, record), moveCause); cause != "" || !checked.callsModel {
+		return cause, nil
+	}
+	result, err := config.Model(batch.ctx, record.Agent, request)
+	if err != nil {
+		return "", fmt.Errorf("agent %q step %d: model call failed: %w", agent.ID, record.Step, err)
+	}
+	whole := *record
+	if isOmitted(record.Private, record.Step) {
+		whole.Private = private.value
+	}
+	return compareResult(request.Agent, result, &whole), nil
+}
+
+// checkPrivate requires a reference to name the previous value, because a point read follows that reference.
+func (batch *batch) checkPrivate(previous world.Value, record *world.Record) string {
+	if isOmitted(record.Private, record.Step) && record.Private.Step < previous.Step {
+		return fmt.Sprintf("refers to the private value of step %d, which step %d replaced",
+			record.Private.Step, previous.Step)
+	}
+	return ""
+}
+
+// storeState copies only the values that changed, so an idle step costs nothing proportional to their size.
+func (verifier *Verifier) storeState(previous *Snapshot, record *world.Record) {
+	states, private := &verifier.states[record.Step%2], &verifier.privateStates[record.Agent]
+	state := &states.agents[record.Agent]
+	hasNewPublic := previous == nil || !keepsValue(record.Public, record.Step, previous.Agents[record.Agent].Public)
+	state.Position, states.hasNewPublic[record.Agent] = record.Position, hasNewPublic
+	if hasNewPublic {
+		state.Public = overwriteValue(state.Public, record.Public.Bytes)
+	} else if previous.wakeTest.HasNewPublic[record.Agent] { // state.Public is that of two steps ago.
+		state.Public = overwriteValue(state.Public, previous.Agents[record.Agent].Public)
+	}
+	if previous == nil || !isOmitted(record.Private, record.Step) {
+		private.value.Bytes = overwriteValue(private.value.Bytes, record.Private.Bytes)
+	}
+	if record.Private.Step == record.Step {
+		private.value.Step = record.Step
+	}
+	if previous != nil && record.IsSpan() {
+		_, private.period.Path = private.period.Path.Follow(record.Position, 1)
+	} else {
+		private.period, private.period.Path = record.Idle, bytes.Clone(record.Idle.Path)
+	}
+}
+
+// overwriteValue returns a copy of value, or null for an absent one. It reuses buffer unless that would waste memory.
+func overwriteValue(buffer, value []byte) []byte {
+	const allowedWasteBytes = 256
+	value = getValueOrNull(value)
+	if cap(buffer) < len(value) || cap(buffer) > len(value)*5/4+allowedWasteBytes {
+		buffer = nil
+	}
+	return append(buffer[:0], value...)
+}
