@@ -13,7 +13,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"outstep/internal/analysis/backend"
-	"outstep/internal/analysis/stub/town"
 	"outstep/internal/world"
 )
 
@@ -46,11 +45,11 @@ type timingLog struct {
 	timings  []Timing // guarded by mutex
 }
 
-func (log *timingLog) recordCall(input town.Input, arrivalTime time.Time) {
-	if int32(input.Step) > log.lastStep.Load() {
+func (log *timingLog) recordCall(call modelCall, arrivalTime time.Time) {
+	if int32(call.step) > log.lastStep.Load() {
 		return
 	}
-	timing := Timing{input.AgentID, input.Step, arrivalTime.UnixMicro(), time.Now().UnixMicro()}
+	timing := Timing{call.agentID, call.step, arrivalTime.UnixMicro(), time.Now().UnixMicro()}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if len(log.timings) < MaxTimingCount {

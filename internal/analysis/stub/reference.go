@@ -1,6 +1,7 @@
 package stub
 
 import (
+	"bytes"
 	"context"
 	"sync"
 
@@ -24,8 +25,8 @@ func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
 			input, err := town.ParseInput(*body)
 			response := simulatedTown.ComputeResponse(input)
 			return lockstep.Result{
-				Position: response.Position, Public: response.Public, Private: response.Private,
-				Output: response.Output,
+				Position: response.Position, Public: response.Public, Output: response.Output, Idle: response.Idle,
+				Private: bytes.Clone(response.Private), // it may alias body
 			}, err
 		},
 	}, err

@@ -23,6 +23,7 @@ import (
 	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/contexts"
+	"outstep/internal/world"
 )
 
 const (
@@ -110,7 +111,10 @@ func (handler *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 
 func (handler *Handler) serveCall(writer http.ResponseWriter, request *http.Request) {
 	arrivalTime := time.Now()
-	simulatedTown, input, err := handler.readRequest(writer, request)
+	// The response is computed first, so that its cost is part of the latency.
+	responseBuffer := responsePool.Get().(*[]byte)
+	defer responsePool.Put(responseBuffer)
+	call, err := handler.computeCall(writer, request, responseBuffer)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
@@ -119,10 +123,8 @@ func (handler *Handler) serveCall(writer http.ResponseWriter, request *http.Requ
 	handler.openCount.Add(1)
 	defer handler.openCount.Add(-1)
 
-	// The response is computed first, so that its cost is part of the latency.
-	body := simulatedTown.ComputeResponse(input).AppendJSON(nil)
-	latency := simulatedTown.GetLatency(input.Resident, input.Step, getKeyVariant(request), handler.options.RedrawShare)
-	usage, err := handler.waitForResponse(request.Context(), input.AgentID, arrivalTime, latency)
+	body := *responseBuffer
+	usage, err := handler.waitForResponse(request.Context(), call.agentID, arrivalTime, call.latency)
 	switch {
 	case errors.Is(err, errRejected):
 		if seconds := handler.options.Backend.Limits.RetryAfterSeconds; seconds > 0 {
@@ -137,23 +139,34 @@ func (handler *Handler) serveCall(writer http.ResponseWriter, request *http.Requ
 		encoded, _ := json.Marshal(usage, json.Deterministic(true)) // fails only on NaN
 		body = fmt.Appendf(bytes.TrimSuffix(body, []byte("}")), `,"usage":%s}`, encoded)
 	}
-	handler.timings.recordCall(input, arrivalTime)
+	handler.timings.recordCall(call, arrivalTime)
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = writer.Write(body)
 }
 
-var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+var (
+	bodyPool     = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	responsePool = sync.Pool{New: func() any { return new([]byte) }}
+)
 
-// readRequest releases the body before it returns, so the memory of an open
-// call does not depend on its neighbor count.
-func (handler *Handler) readRequest(writer http.ResponseWriter, request *http.Request) (*town.Town, town.Input, error) {
+type modelCall struct {
+	agentID string
+	step    world.Step
+	latency time.Duration // at time scale 1
+}
+
+// computeCall overwrites response with the response body. It releases the request body
+// before it returns, so the memory of an open call does not depend on its neighbor count.
+func (handler *Handler) computeCall(
+	writer http.ResponseWriter, request *http.Request, response *[]byte,
+) (modelCall, error) {
 	header := request.Header.Get("Outstep-Stub")
 	simulatedTown, isCached := handler.towns.Peek(header)
 	if !isCached {
 		var err error
 		if simulatedTown, err = town.ParseHeader(header); err != nil {
-			return nil, town.Input{}, err
+			return modelCall{}, err
 		}
 		handler.towns.Add(header, simulatedTown)
 	}
@@ -161,10 +174,15 @@ func (handler *Handler) readRequest(writer http.ResponseWriter, request *http.Re
 	defer bodyPool.Put(body)
 	body.Reset()
 	if _, err := body.ReadFrom(http.MaxBytesReader(writer, request.Body, maxRequestBytes)); err != nil {
-		return nil, town.Input{}, err
+		return modelCall{}, err
 	}
 	input, err := town.ParseInput(body.Bytes())
-	return simulatedTown, input, err
+	if err != nil {
+		return modelCall{}, err
+	}
+	*response = simulatedTown.ComputeResponse(input).AppendJSON((*response)[:0])
+	latency := simulatedTown.GetLatency(input.Resident, input.Step, getKeyVariant(request), handler.options.RedrawShare)
+	return modelCall{input.AgentID, input.Step, latency}, nil
 }
 
 // getKeyVariant returns the last field of a worker's Idempotency-Key, which is

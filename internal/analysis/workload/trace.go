@@ -10,18 +10,36 @@ import (
 	"outstep/internal/world"
 )
 
+// StepKind tells how an agent step is computed.
+type StepKind uint8
+
+// The kinds of steps. A WakingCall is a step that an idle period covers, but whose input ends that period.
+const (
+	Call StepKind = iota
+	WakingCall
+	IdleUntilChange
+	IdleNeverWaking
+)
+
+// IsIdle reports whether the step needs no call.
+func (kind StepKind) IsIdle() bool { return kind >= IdleUntilChange }
+
 // Frame describes one step. Its slices are indexed by agent.
 type Frame struct {
 	Step      world.Step
 	Positions []world.Position
 	// PublicSteps holds the step at which each public value last changed.
 	PublicSteps []world.Step
-	// LatencyMicroseconds holds the duration of the call that computes the step; 0 in an initial frame.
+	// LatencyMicroseconds holds the duration of the call that computes the step; 0 without one.
 	LatencyMicroseconds []uint32
+	Kinds               []StepKind
 }
 
 func newFrame(step world.Step, agentCount int) *Frame {
-	return &Frame{step, make([]world.Position, agentCount), make([]world.Step, agentCount), make([]uint32, agentCount)}
+	return &Frame{
+		step, make([]world.Position, agentCount), make([]world.Step, agentCount), make([]uint32, agentCount),
+		make([]StepKind, agentCount),
+	}
 }
 
 // GetLatency returns the duration of the agent's first attempt at the step.
@@ -29,7 +47,7 @@ func (frame *Frame) GetLatency(agent world.AgentIndex) time.Duration {
 	return time.Duration(frame.LatencyMicroseconds[agent]) * time.Microsecond
 }
 
-// Trace holds every frame of a run, at 16 bytes per agent step.
+// Trace holds every frame of a run, at 17 bytes per agent step.
 type Trace struct {
 	Rules               world.Rules
 	AgentCount          int

@@ -15,12 +15,29 @@ import (
 
 // Input is what the town extracts from a model request.
 type Input struct {
-	AgentID  string
-	Resident Resident
-	Step     world.Step
-	Position world.Position
+	AgentID string
+	Situation
 	// Digest covers every byte of the request except the value of "run".
 	Digest uint64
+
+	// These alias the request body. states is all that follows the agent's position.
+	states, memory, heardSpeech []byte
+}
+
+// neighborsPrefix separates the agent from its neighbors in a worker's request.
+const neighborsPrefix = `},"neighbors":[`
+
+// readStates fills in the fields that only a Routine needs. It searches for the exact bytes that a worker
+// and formatPublic write. They cannot occur within a JSON string, where every quote is escaped.
+func (input *Input) readStates() {
+	memory, remaining := findMemory(input.states)
+	_, neighbors, _ := bytes.Cut(remaining, []byte(neighborsPrefix))
+	input.memory, input.NeighborCount = memory, bytes.Count(neighbors, []byte(`{"id":`))
+	before, _, isFound := bytes.Cut(neighbors, appendSpeechSuffix(make([]byte, 0, 32), input.Step-1))
+	if start := len(before) - speechBytes; isFound && start >= 0 &&
+		bytes.HasSuffix(before[:start], []byte(speechPrefix)) && !bytes.ContainsAny(before[start:], `"\]`) {
+		input.HasHeardSpeech, input.heardSpeech = true, before[start:]
+	}
 }
 
 // Bits of inputParser.foundKeys.
@@ -47,8 +64,8 @@ type inputParser struct {
 
 var parserPool = sync.Pool{New: func() any { return new(inputParser) }}
 
-// ParseInput reads a request body. It stops at the last key that it needs, so
-// in a worker's request the states and neighbors are hashed but never parsed.
+// ParseInput reads a request body, which the result aliases. It stops at the last key that
+// it needs, so in a worker's request the states and neighbors are hashed but never parsed.
 func ParseInput(body []byte) (Input, error) {
 	parser := parserPool.Get().(*inputParser)
 	defer parserPool.Put(parser)
@@ -65,11 +82,13 @@ func ParseInput(body []byte) (Input, error) {
 	_, _ = digest.Write(body[:parser.runStart])
 	_, _ = digest.Write(body[parser.runEnd:])
 	return Input{
-		AgentID:  parser.id,
-		Resident: NewResident(parser.seed, parser.id),
-		Step:     world.Step(parser.step),
-		Position: world.Position{X: int32(parser.x), Y: int32(parser.y)},
-		Digest:   digest.Sum64(),
+		AgentID: parser.id,
+		Situation: Situation{
+			Resident: NewResident(parser.seed, parser.id), Step: world.Step(parser.step),
+			Position: world.Position{X: int32(parser.x), Y: int32(parser.y)},
+		},
+		Digest: digest.Sum64(),
+		states: body[parser.decoder.InputOffset():],
 	}, nil
 }
 

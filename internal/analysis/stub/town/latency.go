@@ -15,7 +15,14 @@ const (
 	logDeviation = 1.1
 )
 
-// IdleLatency is the duration of an idle step at time scale 1.
+// With a Routine, persistentShare of the log-latency variance is common to an agent's calls within
+// slownessHours. The distribution of a single call is unchanged.
+const (
+	persistentShare = 0.5
+	slownessHours   = 4
+)
+
+// IdleLatency is the duration, at time scale 1, of the calls that Settings.IdleShare selects.
 const IdleLatency = time.Millisecond
 
 // GetLatency returns the duration, at time scale 1, of one attempt at a step.
@@ -29,6 +36,9 @@ func (town *Town) GetLatency(resident Resident, step world.Step, attempt uint64,
 	}
 	key := resident.key.derive(labelLatency).derive(int64(step))
 	deviate := key.drawNormal()
+	if town.HasRoutine() {
+		deviate = math.Sqrt(1-persistentShare)*deviate + math.Sqrt(persistentShare)*town.drawSlowness(resident, step)
+	}
 	if attempt != 0 && redrawShare > 0 {
 		// The component that all attempts share is sampled conditionally on the first attempt.
 		shared := (1-redrawShare)*deviate + math.Sqrt(redrawShare*(1-redrawShare))*key.derive(0).drawNormal()
@@ -36,6 +46,11 @@ func (town *Town) GetLatency(resident Resident, step world.Step, attempt uint64,
 	}
 	seconds := min(maxSeconds, baseSeconds+math.Exp(logMean+logDeviation*deviate))
 	return time.Duration(seconds*1e6) * time.Microsecond
+}
+
+func (town *Town) drawSlowness(resident Resident, step world.Step) float64 {
+	key, stepCount := resident.key.derive(labelSlowness), town.convertHours(slownessHours)
+	return key.derive((int64(step) + key.drawInteger(stepCount)) / stepCount).drawNormal()
 }
 
 func (town *Town) isIdle(resident Resident, step world.Step) bool {

@@ -24,8 +24,8 @@ const (
 
 type offset struct{ x, y int64 }
 
-// GetNextPosition returns the agent's position at step, given its position at step-1.
-func (town *Town) GetNextPosition(resident Resident, step world.Step, position world.Position) world.Position {
+// getNextPosition returns the agent's position at step in a town without a Routine, given its position at step-1.
+func (town *Town) getNextPosition(resident Resident, step world.Step, position world.Position) world.Position {
 	destination, isGathering := town.getPlazaDestination(resident, step, position)
 	if !isGathering {
 		cycle, phase, cycleSteps := getCyclePhase(resident, step)
@@ -66,23 +66,34 @@ func (town *Town) getVenueDestination(resident Resident, cycle int64, home world
 func (town *Town) getPlazaDestination(
 	resident Resident, step world.Step, position world.Position,
 ) (world.Position, bool) {
+	destination, elapsed, isAttending := town.findGathering(resident, step)
+	return destination, isAttending && (elapsed >= -arrivalMarginSteps ||
+		!town.rules.Metric.IsWithin(position, destination, town.getWalkingRange(-elapsed)))
+}
+
+// findGathering returns the agent's position in the plaza at its current or next gathering, and
+// the steps since that began, which are negative before it does.
+func (town *Town) findGathering(resident Resident, step world.Step) (spot world.Position, elapsed int64, ok bool) {
 	gathering := town.settings.Gathering
-	if resident.number >= gathering.AgentCount {
-		return position, false
-	}
-	elapsed := int64(step) - gathering.FirstStep
+	elapsed = int64(step) - gathering.FirstStep
 	if gathering.Period > 0 && elapsed > 0 {
 		if elapsed %= gathering.Period; elapsed >= gathering.StepCount {
 			elapsed -= gathering.Period
 		}
 	}
-	if elapsed >= gathering.StepCount {
-		return position, false
+	if resident.number >= gathering.AgentCount || elapsed >= gathering.StepCount {
+		return spot, 0, false
 	}
+	return town.getPlazaSpot(resident), elapsed, true
+}
+
+func (town *Town) getPlazaSpot(resident Resident) world.Position {
 	center := world.Position{X: int32(town.rules.Width / 2), Y: int32(town.rules.Height / 2)}
-	destination := town.drawPositionNear(resident.key.derive(labelPlaza), center, gathering.Radius)
-	return destination, elapsed >= -arrivalMarginSteps ||
-		!town.rules.Metric.IsWithin(position, destination, town.getWalkingRange(-elapsed))
+	return town.drawPositionNear(resident.key.derive(labelPlaza), center, town.settings.Gathering.Radius)
+}
+
+func (town *Town) getDistance(a, b world.Position) int64 {
+	return int64(math.Sqrt(float64(town.rules.Metric.GetSquaredDistance(a, b))))
 }
 
 // getWalkingRange returns the distance at which an agent sets out in order to
@@ -94,13 +105,16 @@ func (town *Town) getWalkingRange(stepCount int64) int64 {
 // getInitialPosition returns where the routine would have led the agent by
 // step 0, unless a gathering is out of reach from there.
 func (town *Town) getInitialPosition(resident Resident) world.Position {
+	if town.HasRoutine() {
+		return town.getHome(resident)
+	}
 	cycle, phase, cycleSteps := getCyclePhase(resident, 0)
 	origin := town.drawPosition(resident.key.derive(labelHome))
 	position := town.getVenueDestination(resident, cycle, origin)
 	if phase >= cycleSteps/2 {
 		origin, position, phase = position, origin, phase-cycleSteps/2
 	}
-	distance := int64(math.Sqrt(float64(town.rules.Metric.GetSquaredDistance(origin, position))))
+	distance := town.getDistance(origin, position)
 	if walked := phase * town.rules.MaxSpeed; walked < distance {
 		position = town.translatePosition(origin, offset{
 			int64(position.X-origin.X) * walked / distance, int64(position.Y-origin.Y) * walked / distance,

@@ -22,6 +22,8 @@ const (
 	labelMemory
 	labelLatency
 	labelName
+	labelWork
+	labelSlowness
 )
 
 // derive returns the child at index, by the SplitMix64 output function.

@@ -2,9 +2,9 @@
 // that commute between homes and venues, speak, and gather in a plaza. Every
 // function is pure.
 //
-// Positions, latencies and the steps at which an agent speaks depend only on
-// the seed, the agent's id and its own position, so they can be computed one
-// agent at a time. All text depends on the whole request.
+// Positions, latencies, idle periods and the steps at which an agent speaks
+// depend only on a Situation, so they can be computed without building any
+// request. All text depends on the whole request.
 package town
 
 import (
@@ -15,12 +15,14 @@ import (
 	"outstep/internal/world"
 )
 
-// Values of Settings.Content and Settings.Private.
+// Values of Settings.Content, Settings.Private and Sleep.Wake.
 const (
 	ContentText      = "text"
 	ContentRandom    = "random"
 	PrivateChanging  = "changing"
 	PrivateUnchanged = "unchanged"
+	WakeChange       = "change"
+	WakeNever        = "never"
 )
 
 const maxVenueCount = 1_000_000
@@ -37,6 +39,23 @@ type Settings struct {
 	// UnpredictableShare is the share of the other steps that change public.
 	UnpredictableShare float64   `json:"unpredictable_share,omitzero"`
 	Gathering          Gathering `json:"gathering,omitzero"`
+	Routine            Routine   `json:"routine,omitzero"`
+	Sleep              Sleep     `json:"sleep,omitzero"`
+}
+
+// Routine gives agents a day of sleep, walks, work and conversation, most of which they declare idle.
+type Routine struct {
+	// DaySteps is the length of a day; 0 turns the routine off.
+	DaySteps int64 `json:"day_steps"`
+	// MemoryBytesPerStep is the growth of the memory list in private. At 0, Settings.RecordBytes applies instead.
+	MemoryBytesPerStep int64 `json:"memory_bytes_per_step,omitzero"`
+}
+
+// Sleep keeps every agent still and silent. Each call declares StepCount idle steps; 0 turns this off.
+type Sleep struct {
+	StepCount world.Step `json:"steps"`
+	// Wake is WakeChange if empty.
+	Wake string `json:"wake,omitzero"`
 }
 
 // Gathering fills a circular plaza at the center of the world.
@@ -61,7 +80,10 @@ func NewSettings() Settings {
 
 // Validate returns the key of the first invalid setting and the requirement that it violates.
 func (settings Settings) Validate() (key string, err error) {
-	gathering := settings.Gathering
+	gathering, routine, sleep, minDaySteps := settings.Gathering, settings.Routine, settings.Sleep, 0.0
+	if routine != (Routine{}) {
+		minDaySteps = hoursPerDay
+	}
 	for _, field := range []struct {
 		key                     string
 		value, minimum, maximum float64
@@ -75,6 +97,9 @@ func (settings Settings) Validate() (key string, err error) {
 		{"gathering.first_step", float64(gathering.FirstStep), 0, world.MaxStep},
 		{"gathering.steps", float64(gathering.StepCount), float64(min(1, gathering.AgentCount)), world.MaxStep},
 		{"gathering.period", float64(gathering.Period), 0, world.MaxStep},
+		{"routine.day_steps", float64(routine.DaySteps), minDaySteps, world.MaxIdleSteps},
+		{"routine.memory_bytes_per_step", float64(routine.MemoryBytesPerStep), 0, maxMemoryBytes},
+		{"sleep.steps", float64(sleep.StepCount), float64(min(1, len(sleep.Wake))), world.MaxIdleSteps},
 	} {
 		if isInRange := field.minimum <= field.value && field.value <= field.maximum; !isInRange {
 			return field.key, fmt.Errorf("must be from %.0f to %.0f, got %.16g",
@@ -86,6 +111,34 @@ func (settings Settings) Validate() (key string, err error) {
 	}
 	if settings.Private != PrivateChanging && settings.Private != PrivateUnchanged {
 		return "private", fmt.Errorf("must be %s or %s, got %.64q", PrivateChanging, PrivateUnchanged, settings.Private)
+	}
+	if sleep.Wake != "" && sleep.Wake != WakeChange && sleep.Wake != WakeNever {
+		return "sleep.wake", fmt.Errorf("must be %s or %s, got %.64q", WakeChange, WakeNever, sleep.Wake)
+	}
+	return settings.validateCombination()
+}
+
+// validateCombination refuses a setting that another one would leave without effect.
+func (settings Settings) validateCombination() (key string, err error) {
+	defaults, hasRoutine := NewSettings(), settings.Routine.DaySteps > 0
+	declaresIdle, hasMemory := hasRoutine || settings.Sleep.StepCount > 0, settings.Routine.MemoryBytesPerStep > 0
+	for _, conflict := range []struct {
+		key, otherKey string
+		exists        bool
+	}{
+		{"sleep", "routine", hasRoutine && settings.Sleep.StepCount > 0},
+		{"idle_share", "routine or sleep", declaresIdle && settings.IdleShare != defaults.IdleShare},
+		{
+			"unpredictable_share", "routine or sleep",
+			declaresIdle && settings.UnpredictableShare != defaults.UnpredictableShare,
+		},
+		{"record_bytes", "routine.memory_bytes_per_step", hasMemory && settings.RecordBytes != defaults.RecordBytes},
+		{"content", "routine.memory_bytes_per_step", hasMemory && settings.Content != defaults.Content},
+		{"private", "routine.memory_bytes_per_step", hasMemory && settings.Private != defaults.Private},
+	} {
+		if conflict.exists {
+			return conflict.key, fmt.Errorf("cannot be combined with %s", conflict.otherKey)
+		}
 	}
 	return "", nil
 }

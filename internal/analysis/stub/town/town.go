@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	speechBytes = 32
+	speechPrefix = `{"says":"`
+	speechBytes  = 32
 	// recordOverheadBytes is the typical size of a record's JSON form without the memory text.
 	recordOverheadBytes = 165
 )
@@ -40,6 +41,14 @@ func New(rules world.Rules, settings Settings) *Town {
 
 // GetSettings returns the settings that the town was created with.
 func (town *Town) GetSettings() Settings { return town.settings }
+
+// HasRoutine reports whether agents follow a Routine, and so react to their neighbors.
+func (town *Town) HasRoutine() bool { return town.settings.Routine.DaySteps > 0 }
+
+// DeclaresIdleSteps reports whether an Action can have an idle period.
+func (town *Town) DeclaresIdleSteps() bool {
+	return town.HasRoutine() || town.settings.Sleep.StepCount > 0
+}
 
 // Resident identifies an agent of a run with a given seed.
 type Resident struct {
@@ -69,7 +78,7 @@ func (town *Town) GenerateAgents(seed uint64, count int) []world.Agent {
 		agents[number] = world.Agent{
 			ID:       id,
 			Position: town.getInitialPosition(resident),
-			Public:   formatPublic(resident.key, 0),
+			Public:   formatPublic(composeSpeech(resident.key), 0),
 			Private:  town.formatPrivate(resident.key),
 		}
 	}
@@ -77,29 +86,70 @@ func (town *Town) GenerateAgents(seed uint64, count int) []world.Agent {
 	return agents
 }
 
-// IsSpeaking reports whether the agent's public value changes at step.
-func (town *Town) IsSpeaking(resident Resident, step world.Step) bool {
-	return !town.isIdle(resident, step) &&
-		resident.key.derive(labelSpeech).derive(int64(step)).drawFraction() < town.settings.UnpredictableShare
+// Situation holds all that an Action depends on. It describes the input of Step.
+type Situation struct {
+	Resident Resident
+	Step     world.Step
+	Position world.Position
+	// Only a Routine uses NeighborCount and HasHeardSpeech, which is set if a neighbor's public value is from Step-1.
+	NeighborCount  int
+	HasHeardSpeech bool
+}
+
+// Action is a response without its text.
+type Action struct {
+	Position world.Position
+	// IsSpeaking is set if the agent's public value changes.
+	IsSpeaking bool
+	Idle       world.IdlePeriod
+}
+
+// ChooseAction returns what the agent does in a call.
+func (town *Town) ChooseAction(situation Situation) Action {
+	resident, step := situation.Resident, situation.Step
+	switch sleep := town.settings.Sleep; {
+	case town.HasRoutine():
+		return town.chooseRoutineAction(situation)
+	case sleep.StepCount > 0:
+		return Action{Position: situation.Position, Idle: world.IdlePeriod{
+			SourceStep: step, LastStep: step + sleep.StepCount, NeverWakes: sleep.Wake == WakeNever,
+		}}
+	default:
+		return Action{
+			Position: town.getNextPosition(resident, step, situation.Position),
+			IsSpeaking: !town.isIdle(resident, step) &&
+				resident.key.derive(labelSpeech).derive(int64(step)).drawFraction() < town.settings.UnpredictableShare,
+		}
+	}
 }
 
 // Response is the result of one step. A nil Public or Private keeps the previous value.
 type Response struct {
 	Position                world.Position
 	Public, Private, Output []byte
+	Idle                    world.IdlePeriod
 }
 
 // ComputeResponse returns the agent's next state. Output is always the digest of the input.
+// A memory list is extended in place: that overwrites the request body, and Private may alias it.
 func (town *Town) ComputeResponse(input Input) Response {
+	if town.HasRoutine() {
+		input.readStates()
+	}
+	action := town.ChooseAction(input.Situation)
 	digest := binary.BigEndian.AppendUint64(make([]byte, 0, 8), input.Digest)
 	response := Response{
-		Position: town.GetNextPosition(input.Resident, input.Step, input.Position),
-		Output:   append(hex.AppendEncode(append(make([]byte, 0, 18), '"'), digest), '"'),
+		Position: action.Position, Idle: action.Idle,
+		Output: append(hex.AppendEncode(append(make([]byte, 0, 18), '"'), digest), '"'),
 	}
-	if town.IsSpeaking(input.Resident, input.Step) {
-		response.Public = formatPublic(randomKey(input.Digest), input.Step)
+	var speech []byte
+	if action.IsSpeaking {
+		speech = composeSpeech(randomKey(input.Digest))
+		response.Public = formatPublic(speech, input.Step)
 	}
-	if town.settings.Private == PrivateChanging && !town.isIdle(input.Resident, input.Step) {
+	if town.settings.Routine.MemoryBytesPerStep > 0 {
+		response.Private = town.extendMemory(input, speech)
+	} else if town.settings.Private == PrivateChanging && !town.isIdle(input.Resident, input.Step) {
 		response.Private = town.formatPrivate(randomKey(input.Digest))
 	}
 	return response
@@ -116,17 +166,47 @@ func (response Response) AppendJSON(buffer []byte) []byte {
 	if response.Private != nil {
 		buffer = append(append(buffer, `,"private":`...), response.Private...)
 	}
+	if response.Idle.IsDeclared() {
+		buffer = appendIdlePeriod(append(buffer, `,"idle":`...), response.Idle, response.Position)
+	}
 	return append(append(append(buffer, `,"output":`...), response.Output...), '}')
 }
 
+func appendIdlePeriod(buffer []byte, period world.IdlePeriod, position world.Position) []byte {
+	buffer = strconv.AppendInt(append(buffer, `{"steps":`...), int64(period.LastStep-period.SourceStep), 10)
+	if period.NeverWakes {
+		buffer = append(buffer, `,"wake":"never"`...)
+	}
+	if len(period.Path) > 0 {
+		buffer = append(buffer, `,"path":[`...)
+		for path := period.Path; len(path) > 0; {
+			position, path = path.Follow(position, 1)
+			buffer = strconv.AppendInt(append(buffer, '['), int64(position.X), 10)
+			buffer = append(strconv.AppendInt(append(buffer, ','), int64(position.Y), 10), "],"...)
+		}
+		buffer[len(buffer)-1] = ']'
+	}
+	return append(buffer, '}')
+}
+
+func composeSpeech(key randomKey) []byte {
+	return appendText(make([]byte, 0, 2*speechBytes), key.derive(labelSpeech), speechBytes)
+}
+
 // formatPublic includes step, so that new speech always differs from the previous value.
-func formatPublic(key randomKey, step world.Step) []byte {
-	buffer := append(make([]byte, 0, speechBytes+32), `{"says":"`...)
-	buffer = appendText(buffer, key.derive(labelSpeech), speechBytes)
+func formatPublic(speech []byte, step world.Step) []byte {
+	return appendSpeechSuffix(append(append(make([]byte, 0, speechBytes+32), speechPrefix...), speech...), step)
+}
+
+func appendSpeechSuffix(buffer []byte, step world.Step) []byte {
 	return append(strconv.AppendInt(append(buffer, `","step":`...), int64(step), 10), '}')
 }
 
+// formatPrivate returns a value that does not depend on the previous one.
 func (town *Town) formatPrivate(key randomKey) []byte {
+	if town.settings.Routine.MemoryBytesPerStep > 0 {
+		return []byte(memoryPrefix + memorySuffix)
+	}
 	size := max(0, town.settings.RecordBytes-recordOverheadBytes)
 	appendContent := appendText
 	if town.settings.Content == ContentRandom {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/flate"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,16 +29,19 @@ func computeResponseBody(town *Town, body []byte) (string, error) {
 func TestResponseDependsOnEveryByteExceptRunName(t *testing.T) {
 	settings := NewSettings()
 	settings.IdleShare, settings.Private = 1, PrivateUnchanged
-	town := New(exampleRules, settings)
-	expected, err := computeResponseBody(town, []byte(exampleBody))
-	require.NoError(t, err)
-	nameStart := len(`{"run":"`)
-	for index := range exampleBody {
-		body := []byte(exampleBody)
-		body[index] ^= 1
-		actual, err := computeResponseBody(town, body)
-		isInName := nameStart <= index && index < nameStart+len("demo")
-		require.Equal(t, isInName, err == nil && actual == expected, "%s", body)
+	memoryBody := strings.Replace(exampleBody, `{"x":1}`, `{"memory":[{"step":1,"kind":"saw","text":"rain"}]}`, 1)
+	for original, settings := range map[string]Settings{exampleBody: settings, memoryBody: newDailySettings()} {
+		town := New(exampleRules, settings)
+		expected, err := computeResponseBody(town, []byte(original))
+		require.NoError(t, err)
+		nameStart := len(`{"run":"`)
+		for index := range original {
+			body := []byte(original)
+			body[index] ^= 1
+			actual, err := computeResponseBody(town, body)
+			isInName := nameStart <= index && index < nameStart+len("demo")
+			require.Equal(t, isInName, err == nil && actual == expected, "byte %d of %s", index, original)
+		}
 	}
 }
 
@@ -46,26 +50,32 @@ func TestParseInputAcceptsAnyKeyOrder(t *testing.T) {
 		"agent": {"private": {"x": 1}, "step": 3, "y": 2, "x": 7, "id": "a\u00e9"},
 		"step": 8, "seed": 42, "run": "demo"}`))
 	require.NoError(t, err)
-	require.Equal(t, Input{"aé", NewResident(42, "aé"), 8, world.Position{X: 7, Y: 2}, input.Digest}, input)
+	require.Equal(t, "aé", input.AgentID)
+	require.Equal(t, Situation{Resident: NewResident(42, "aé"), Step: 8, Position: world.Position{X: 7, Y: 2}},
+		input.Situation)
+}
+
+func drawWorld(t *rapid.T) (world.Rules, Settings) {
+	drawLength := func(label string, minimum int64) int64 {
+		return rapid.Int64Range(minimum, world.MaxCoordinate).Draw(t, label)
+	}
+	settings := NewSettings()
+	settings.Gathering = Gathering{4, drawLength("plaza", 0), drawLength("first_step", 0) % world.MaxStep, 10, 40}
+	return world.Rules{
+		Width: drawLength("width", 1), Height: drawLength("height", 1), Radius: drawLength("radius", 0),
+		MaxSpeed: drawLength("max_speed", 0), Metric: world.Metric(rapid.IntRange(0, 1).Draw(t, "metric")),
+	}, settings
 }
 
 func TestMovesAreLegalInAnyWorld(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		drawLength := func(label string, minimum int64) int64 {
-			return rapid.Int64Range(minimum, world.MaxCoordinate).Draw(t, label)
-		}
-		rules := world.Rules{
-			Width: drawLength("width", 1), Height: drawLength("height", 1), Radius: drawLength("radius", 0),
-			MaxSpeed: drawLength("max_speed", 0), Metric: world.Metric(rapid.IntRange(0, 1).Draw(t, "metric")),
-		}
-		settings := NewSettings()
-		settings.Gathering = Gathering{4, drawLength("plaza", 0), drawLength("first_step", 0) % world.MaxStep, 10, 40}
+		rules, settings := drawWorld(t)
 		town, err := ParseHeader(FormatHeader(rules, settings))
 		require.NoError(t, err)
 		seed := rapid.Uint64Max(world.MaxSeed).Draw(t, "seed")
 		for _, agent := range town.GenerateAgents(seed, 8) {
 			for step := world.Step(1); step <= 100; step++ {
-				next := town.GetNextPosition(NewResident(seed, agent.ID), step, agent.Position)
+				next := town.getNextPosition(NewResident(seed, agent.ID), step, agent.Position)
 				require.True(t, rules.Contains(int64(agent.Position.X), int64(agent.Position.Y)))
 				require.True(t, rules.Metric.IsWithin(agent.Position, next, rules.MaxSpeed))
 				agent.Position = next
@@ -81,7 +91,7 @@ func TestGatheringFormsDissolvesAndRepeats(t *testing.T) {
 	var plazaCounts [1501]int
 	for _, agent := range town.GenerateAgents(42, 300) {
 		for step := 1; step < len(plazaCounts); step++ {
-			agent.Position = town.GetNextPosition(NewResident(42, agent.ID), world.Step(step), agent.Position)
+			agent.Position = town.getNextPosition(NewResident(42, agent.ID), world.Step(step), agent.Position)
 			if exampleRules.Metric.IsWithin(agent.Position, world.Position{X: 100_000, Y: 100_000}, 4000) {
 				plazaCounts[step]++
 			}
@@ -103,7 +113,10 @@ func TestSettingsControlResponses(t *testing.T) {
 	agents := town.GenerateAgents(7, 10_000)
 	var idleCount, speechCount, privateCount, totalBytes float64
 	for index, agent := range agents {
-		input := Input{Resident: NewResident(7, agent.ID), Step: 100, Position: agent.Position, Digest: uint64(index)}
+		input := Input{
+			Situation: Situation{Resident: NewResident(7, agent.ID), Step: 100, Position: agent.Position},
+			Digest:    uint64(index),
+		}
 		response := town.ComputeResponse(input)
 		if town.GetLatency(input.Resident, 100, 0, 0) == IdleLatency {
 			idleCount++
@@ -125,7 +138,7 @@ func TestSettingsControlResponses(t *testing.T) {
 	require.InDelta(t, 300, totalBytes/10_000, 10)
 
 	settings.IdleShare, settings.Private = 0, PrivateUnchanged
-	require.Nil(t, New(exampleRules, settings).ComputeResponse(Input{Step: 1}).Private)
+	require.Nil(t, New(exampleRules, settings).ComputeResponse(Input{Situation: Situation{Step: 1}}).Private)
 }
 
 func TestContentCompressibility(t *testing.T) {
@@ -167,13 +180,16 @@ func TestRedrawKeepsMarginalDistribution(t *testing.T) {
 
 func FuzzRequest(f *testing.F) {
 	f.Add(FormatHeader(exampleRules, NewSettings()), []byte(exampleBody))
+	f.Add(FormatHeader(exampleRules, newDailySettings()), []byte(exampleBody))
 	f.Add("", []byte(`{"agent":{"agent":{}},"run":1,"run":2}`))
 	f.Fuzz(func(t *testing.T, header string, body []byte) {
 		town, err := ParseHeader(header)
 		if err != nil {
 			return
 		}
-		if response, err := computeResponseBody(town, body); err == nil {
+		if response, err := computeResponseBody(town, bytes.Clone(body)); err == nil &&
+			// A memory list is copied without being parsed.
+			(!bytes.Contains(body, []byte(memoryPrefix)) || jsontext.Value(body).IsValid()) {
 			require.True(t, jsontext.Value(response).IsValid())
 		}
 	})
