@@ -12,6 +12,10 @@ import (
 func printPlan(writer io.Writer, plan *planner.Plan, hasBackend bool) error {
 	fmt.Fprintf(writer, "%s agents, %s steps, %s of records on each of 3 replicas before compression\n\n",
 		formatCount(plan.AgentCount), formatCount(plan.StepCount), humanize.Bytes(uint64(plan.StoredBytes)))
+	if plan.IdleStepCount > 0 {
+		fmt.Fprintf(writer, "%.1f%% of the steps are idle and need no call, in the baselines too.\n\n",
+			100*float64(plan.IdleStepCount)/float64(plan.AgentCount*plan.StepCount))
+	}
 	if plan.SimulatedStepCount < plan.StepCount {
 		fmt.Fprintf(writer, "All totals are extrapolated from the first %s steps.\n\n",
 			formatCount(plan.SimulatedStepCount))
@@ -66,11 +70,12 @@ func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
 	rows := [][]string{{
 		"SLOTS", "OF ATTAINABLE", "REPEATED", "429s PER CALL", "CACHE HITS", "SNAPSHOT LAG", "REVERSING LOCKSTEP",
 	}}
+	neededCallCount := int64(plan.AgentCount*plan.StepCount) - plan.IdleStepCount
 	for _, forecast := range plan.Forecasts {
 		rows = append(rows, []string{
 			formatCount(forecast.SlotCount), fmt.Sprintf("%.1f%%", 100*forecast.AttainedShare),
-			fmt.Sprintf("%.2f%%", 100*(float64(forecast.CallCount)/float64(plan.AgentCount*plan.StepCount)-1)),
-			fmt.Sprintf("%.3f", float64(forecast.RejectionCount)/float64(forecast.CallCount)),
+			fmt.Sprintf("%.2f%%", 100*float64(forecast.CallCount-neededCallCount)/float64(max(1, neededCallCount))),
+			fmt.Sprintf("%.3f", float64(forecast.RejectionCount)/float64(max(1, forecast.CallCount))),
 			fmt.Sprintf("%.1f%%", 100*forecast.GetHitShare()), fmt.Sprintf("%.1f steps", forecast.MeanSnapshotLag),
 			formatBaseline(forecast.ReversingLockstepSeconds, forecast),
 		})

@@ -103,7 +103,7 @@ func readTrace(ctx context.Context, pilot openRun, loaded *scenario.Scenario) (*
 	if err := pilot.ScanRecords(ctx, pilot.RunReference, firstStep, lastStep, recorder.AddRecord); err != nil {
 		return nil, err
 	}
-	if err := planner.CheckPilotTrace(recorder.GetTrace(), initialAgents); err != nil {
+	if err := planner.CheckPilotTrace(recorder.GetTrace(), spec.GetRules(), initialAgents); err != nil {
 		return nil, newMismatchError(err)
 	}
 	return recorder.GetTrace(), nil

@@ -1,6 +1,6 @@
 // Package baseline computes the wall times that a scheduler is compared with:
 // the lower bound, three forms of lockstep and the cluster rule. All of them
-// assume that only model calls take time.
+// assume that only model calls take time, so an idle step takes neither time nor a slot.
 package baseline
 
 import (
@@ -18,10 +18,11 @@ import (
 
 // Times holds the computed wall times of a run on SlotCount slots, at time scale 1 and with unlimited capacity.
 type Times struct {
-	SlotCount, AgentCount, StepCount int
+	SlotCount, AgentCount, CallCount int
 	// TotalLatency is the sum over all calls, without cache hits.
 	TotalLatency time.Duration
-	// CriticalPath is the longest chain of calls in which each reads the result of the previous one.
+	// CriticalPath is the longest chain of steps in which each reads the result of the previous one.
+	// An idle step that never wakes reads no neighbor.
 	CriticalPath time.Duration
 	// LowerBound is the larger of the total latency / SlotCount and CriticalPath.
 	// With a cache of any size, both assume that only the first call of each agent misses.
@@ -32,6 +33,13 @@ type Times struct {
 	SharedLockstep time.Duration
 	// ReversingLockstep is SharedLockstep with a queue that reverses at each step, which is the best order for a cache.
 	ReversingLockstep time.Duration
+
+	hitCounts hitCounts
+}
+
+// hitCounts holds the cache hits that the times assume.
+type hitCounts struct {
+	lowerBound, lockstep, reversingLockstep int
 }
 
 // ComputeTimes returns the times for each of slotCounts, which are positive.
@@ -41,72 +49,80 @@ func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache bac
 	var totalLatency, minTotalLatency time.Duration
 	var previous *workload.Frame
 	var finishTimes []time.Duration
-	var warmCache backend.Cache // empty in the first step
+	callCount, unlimitedCache := 0, cache
+	unlimitedCache.AgentCount = min(cache.AgentCount, 1) * world.MaxAgentCount
+	plain, reversing, ideal := newSweep(cache, false), newSweep(cache, true), newSweep(unlimitedCache, false)
 	for frame := range frames {
 		if previous == nil {
 			previous, finishTimes = frame, make([]time.Duration, len(frame.Positions))
 			continue
 		}
-		sweep := applyHits(frame, warmCache, countSweepHits(warmCache, len(frame.Positions)))
-		reversingSweep := orderReversingSweep(frame, warmCache)
 		var group sync.WaitGroup
-		for index, slotCount := range slotCounts {
-			times := &results[index]
-			times.StepCount++
-			group.Go(func() { times.ReversingLockstep += computeSharedStep(reversingSweep, slotCount) })
-			group.Go(func() {
-				times.PinnedLockstep += computePinnedStep(sweep, slotCount)
-				times.SharedLockstep += computeSharedStep(sweep, slotCount)
-			})
+		group.Go(func() {
+			calls := plain.executeStep(frame)
+			for index, slotCount := range slotCounts {
+				group.Go(func() {
+					results[index].PinnedLockstep += computePinnedStep(calls, min(slotCount, len(frame.Positions)))
+					results[index].SharedLockstep += computeSharedStep(calls, slotCount)
+				})
+			}
+		})
+		group.Go(func() {
+			calls := reversing.executeStep(frame)
+			for index, slotCount := range slotCounts {
+				group.Go(func() { results[index].ReversingLockstep += computeSharedStep(calls, slotCount) })
+			}
+		})
+		finishTimes = computeStartTimes(lockstep.NewGrid(rules, previous.Positions), finishTimes, frame)
+		for _, call := range ideal.executeStep(frame) {
+			callCount++
+			totalLatency += frame.GetLatency(call.agent)
+			minTotalLatency += call.latency
+			finishTimes[call.agent] += call.latency
 		}
-		allHits := applyHits(frame, warmCache, len(frame.Positions))
-		totalLatency += computePinnedStep(frame, 1)
-		minTotalLatency += computePinnedStep(allHits, 1)
-		finishTimes = extendCriticalPaths(lockstep.NewGrid(rules, previous.Positions), finishTimes, allHits)
 		group.Wait()
-		previous, warmCache = frame, cache
+		previous = frame
 	}
 	for index, slotCount := range slotCounts {
 		times := &results[index]
-		times.SlotCount, times.AgentCount = slotCount, len(finishTimes)
+		times.SlotCount, times.AgentCount, times.CallCount = slotCount, len(finishTimes), callCount
 		times.TotalLatency, times.CriticalPath = totalLatency, slices.Max(finishTimes)
 		times.LowerBound = max(minTotalLatency/time.Duration(slotCount), times.CriticalPath)
+		times.hitCounts = hitCounts{ideal.hitCount, plain.hitCount, reversing.hitCount}
 	}
 	return results
 }
 
-// extendCriticalPaths returns each agent's earliest finish time of frame, given
+// computeStartTimes returns each agent's earliest start time of frame, given
 // the positions and the finish times of the step before it.
-func extendCriticalPaths(grid *lockstep.Grid, finishTimes []time.Duration, frame *workload.Frame) []time.Duration {
-	next := make([]time.Duration, len(finishTimes))
-	_ = lockstep.ForEachAgent(len(next), 0, func(neighbors *[]world.AgentIndex, agent world.AgentIndex) error {
-		startTime := finishTimes[agent]
+func computeStartTimes(grid *lockstep.Grid, finishTimes []time.Duration, frame *workload.Frame) []time.Duration {
+	startTimes := slices.Clone(finishTimes)
+	_ = lockstep.ForEachAgent(len(startTimes), 0, func(neighbors *[]world.AgentIndex, agent world.AgentIndex) error {
+		if frame.Kinds[agent] == workload.IdleNeverWaking {
+			return nil
+		}
 		*neighbors = grid.FindNeighbors(*neighbors, agent)
 		for _, neighbor := range *neighbors {
-			startTime = max(startTime, finishTimes[neighbor])
+			startTimes[agent] = max(startTimes[agent], finishTimes[neighbor])
 		}
-		next[agent] = startTime + frame.GetLatency(agent)
 		return nil
 	})
-	return next
+	return startTimes
 }
 
-func computePinnedStep(frame *workload.Frame, slotCount int) time.Duration {
-	loads := make([]time.Duration, min(slotCount, len(frame.Positions)))
-	for agent := range frame.Positions {
-		loads[agent%slotCount] += frame.GetLatency(world.AgentIndex(agent))
+func computePinnedStep(calls []sweepCall, slotCount int) time.Duration {
+	loads := make([]time.Duration, slotCount)
+	for _, call := range calls {
+		loads[int(call.agent)%slotCount] += call.latency
 	}
 	return slices.Max(loads)
 }
 
-func computeSharedStep(frame *workload.Frame, slotCount int) time.Duration {
-	if slotCount >= len(frame.Positions) {
-		return computePinnedStep(frame, slotCount)
-	}
-	slots := make(agentHeap, slotCount)
+func computeSharedStep(calls []sweepCall, slotCount int) time.Duration {
+	slots := make(agentHeap, min(slotCount, len(calls)))
 	var duration int64
-	for agent := range frame.Positions {
-		slots[0].key += int64(frame.GetLatency(world.AgentIndex(agent)))
+	for _, call := range calls {
+		slots[0].key += int64(call.latency)
 		duration = max(duration, slots[0].key)
 		heap.Fix(&slots, 0)
 	}

@@ -2,42 +2,75 @@ package baseline
 
 import (
 	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/workload"
+	"outstep/internal/world"
 )
 
-// countSweepHits returns the hits in a step that calls the agents in the same order as the step
-// before it. Unless all of them fit, an LRU cache evicts each before its next call.
-func countSweepHits(cache backend.Cache, agentCount int) int {
-	if cache.AgentCount < agentCount {
-		return 0
-	}
-	return agentCount
+// sweep makes the calls of one step after another, in id order, against an LRU cache.
+type sweep struct {
+	// isReversing reverses the order at each even step. Without idle steps, such a sweep begins with the agents
+	// that were called last, so every cached agent hits. No lockstep then has more hits, because an agent has
+	// one call in a step, and that can hit only if the agent was cached at the barrier.
+	isReversing bool
+	// cachedAgents is nil without a cache.
+	cachedAgents    *simplelru.LRU[world.AgentIndex, struct{}]
+	hitLatencyRatio float64
+	hitCount        int
+	calls           []sweepCall
 }
 
-// applyHits returns a frame in which the first hitCount calls are cache hits.
-func applyHits(frame *workload.Frame, cache backend.Cache, hitCount int) *workload.Frame {
-	if cache.AgentCount == 0 || hitCount == 0 {
-		return frame
-	}
-	result := *frame
-	result.LatencyMicroseconds = slices.Clone(frame.LatencyMicroseconds)
-	for index, latency := range result.LatencyMicroseconds[:min(hitCount, len(frame.Positions))] {
-		result.LatencyMicroseconds[index] = uint32(float64(latency) * cache.HitLatencyRatio)
-	}
-	return &result
+type sweepCall struct {
+	agent   world.AgentIndex
+	latency time.Duration
 }
 
-// orderReversingSweep returns a frame with the latencies in the order of a sweep that reverses at each step.
-//
-// Such a sweep begins with the agents that were called last, so every cached agent hits. No lockstep has more hits,
-// because an agent has one call in a step, and that can hit only if the agent was cached at the barrier.
-func orderReversingSweep(frame *workload.Frame, cache backend.Cache) *workload.Frame {
-	ordered := *frame
-	if frame.Step%2 == 0 {
-		ordered.LatencyMicroseconds = slices.Clone(frame.LatencyMicroseconds)
-		slices.Reverse(ordered.LatencyMicroseconds)
+func newSweep(cache backend.Cache, isReversing bool) *sweep {
+	cachedAgents, _ := simplelru.NewLRU[world.AgentIndex, struct{}](cache.AgentCount, nil) // fails only for size 0
+	return &sweep{isReversing: isReversing, cachedAgents: cachedAgents, hitLatencyRatio: cache.HitLatencyRatio}
+}
+
+// executeStep returns the calls of frame in order. The result is valid until its next invocation.
+func (sweep *sweep) executeStep(frame *workload.Frame) []sweepCall {
+	sweep.calls = sweep.calls[:0]
+	for index, kind := range frame.Kinds {
+		if agent := world.AgentIndex(index); !kind.IsIdle() {
+			sweep.calls = append(sweep.calls, sweepCall{agent, frame.GetLatency(agent)})
+		}
 	}
-	return applyHits(&ordered, cache, cache.AgentCount)
+	if sweep.isReversing && frame.Step%2 == 0 {
+		slices.Reverse(sweep.calls)
+	}
+	if sweep.cachedAgents == nil {
+		return sweep.calls
+	}
+	if sweep.isReversing {
+		sweep.moveCachedAgentsFirst()
+	}
+	for index, call := range sweep.calls {
+		if sweep.cachedAgents.Contains(call.agent) {
+			sweep.calls[index].latency = time.Duration(float64(call.latency) * sweep.hitLatencyRatio)
+			sweep.hitCount++
+		}
+		sweep.cachedAgents.Add(call.agent, struct{}{})
+	}
+	return sweep.calls
+}
+
+// moveCachedAgentsFirst keeps the property of isReversing when idle steps change which agents call.
+func (sweep *sweep) moveCachedAgentsFirst() {
+	var misses []sweepCall
+	hits := sweep.calls[:0]
+	for _, call := range sweep.calls {
+		if sweep.cachedAgents.Contains(call.agent) {
+			hits = append(hits, call)
+		} else {
+			misses = append(misses, call)
+		}
+	}
+	copy(sweep.calls[len(hits):], misses)
 }

@@ -18,7 +18,8 @@ import (
 //
 // The paper has no neighbor limit. Under one, an agent is connected only to its
 // nearest neighbors, and is blocked only within the scoreboard's cutoff, so the
-// baseline gains from the limit as outstep does.
+// baseline gains from the limit as outstep does. An idle step takes no time
+// or slot, but connects agents like any other step.
 func SimulateClusterRule(trace *workload.Trace, slotCount int) time.Duration {
 	simulation := newClusterSimulation(trace)
 	var currentTime int64
@@ -35,7 +36,7 @@ func SimulateClusterRule(trace *workload.Trace, slotCount int) time.Duration {
 		}
 		finished := heap.Pop(&running).(heapEntry)
 		currentTime = finished.key
-		simulation.finishCall(finished.agent)
+		simulation.finishStep(finished.agent)
 	}
 }
 
@@ -62,20 +63,33 @@ func newClusterSimulation(trace *workload.Trace) *clusterSimulation {
 	return &clusterSimulation{trace: trace, rules: rules, board: board, clusters: map[world.Step][]*cluster{}}
 }
 
+// queueReadyClusters proceeds in rounds, because a cluster without calls advances at once.
 func (simulation *clusterSimulation) queueReadyClusters() {
-	simulation.readyAgents = simulation.board.DrainReady(simulation.readyAgents[:0])
-	for _, agent := range simulation.readyAgents {
-		cluster := simulation.getCluster(agent)
-		if cluster.readyCount++; cluster.readyCount < len(cluster.members) {
-			continue
+	for {
+		simulation.readyAgents = simulation.board.DrainReady(simulation.readyAgents[:0])
+		if len(simulation.readyAgents) == 0 {
+			return
 		}
-		for _, member := range cluster.members {
-			heap.Push(&simulation.queue, heapEntry{int64(simulation.board.GetClock(agent) + 1), member})
+		for _, agent := range simulation.readyAgents {
+			cluster := simulation.getCluster(agent)
+			if cluster.readyCount++; cluster.readyCount == len(cluster.members) {
+				simulation.startCluster(cluster, simulation.board.GetClock(agent)+1)
+			}
 		}
 	}
 }
 
-func (simulation *clusterSimulation) finishCall(agent world.AgentIndex) {
+func (simulation *clusterSimulation) startCluster(cluster *cluster, step world.Step) {
+	for _, member := range cluster.members {
+		if simulation.trace.GetFrame(step).Kinds[member].IsIdle() {
+			simulation.finishStep(member)
+		} else {
+			heap.Push(&simulation.queue, heapEntry{int64(step), member})
+		}
+	}
+}
+
+func (simulation *clusterSimulation) finishStep(agent world.AgentIndex) {
 	cluster := simulation.getCluster(agent)
 	if cluster.finishedCount++; cluster.finishedCount < len(cluster.members) {
 		return

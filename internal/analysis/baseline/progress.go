@@ -17,7 +17,7 @@ const (
 type Progress struct {
 	// AttainedShare is the time that the capacity requires, divided by the wall time. It ignores dependencies.
 	AttainedShare float64 `json:"attained_share"`
-	// WindowShares holds saved steps / attainable calls for each complete window; 0 if none was attainable.
+	// WindowShares holds saved calls / attainable calls for each complete window; 0 if none was attainable.
 	WindowShares  []float64 `json:"attained_share_by_window"`
 	WindowSeconds float64   `json:"window_seconds"`
 	// The snapshot lag is the mean clock minus the lowest clock, in steps. Its mean is weighted by time.
@@ -41,26 +41,27 @@ func (progress Progress) FormatWindowShares() string {
 type ProgressTracker struct {
 	agentCount int
 	progress   Progress
-	// boundarySteps[i] is the interpolated number of saved steps at the start of window i.
-	boundarySteps []float64
+	// boundaryCalls[i] is the interpolated number of saved calls at the start of window i.
+	boundaryCalls []float64
 	lagIntegral   float64
 
 	// These describe the latest sample. lowestClock was first seen at snapshotSeconds.
-	seconds, savedSteps, snapshotSeconds float64
+	seconds, savedCalls, snapshotSeconds float64
 	lowestClock                          int
 }
 
 // NewProgressTracker returns a tracker at time 0 with no saved steps.
 func NewProgressTracker(agentCount int) *ProgressTracker {
 	return &ProgressTracker{
-		agentCount: agentCount, progress: Progress{WindowSeconds: minWindowSeconds}, boundarySteps: []float64{0},
+		agentCount: agentCount, progress: Progress{WindowSeconds: minWindowSeconds}, boundaryCalls: []float64{0},
 	}
 }
 
-// AddSample takes samples in time order. savedSteps and lowestClock count from the run's first step.
-func (tracker *ProgressTracker) AddSample(seconds float64, savedSteps int64, lowestClock int) {
+// AddSample takes samples in time order. savedSteps, which includes
+// idleSteps, and lowestClock count from the run's first step.
+func (tracker *ProgressTracker) AddSample(seconds float64, savedSteps, idleSteps int64, lowestClock int) {
 	progress := &tracker.progress
-	tracker.closeWindows(seconds, float64(savedSteps))
+	tracker.closeWindows(seconds, float64(savedSteps-idleSteps))
 	lag := float64(savedSteps)/float64(tracker.agentCount) - float64(lowestClock)
 	tracker.lagIntegral += lag * (seconds - tracker.seconds)
 	progress.MaxSnapshotLag = max(progress.MaxSnapshotLag, lag)
@@ -68,25 +69,25 @@ func (tracker *ProgressTracker) AddSample(seconds float64, savedSteps int64, low
 	if lowestClock > tracker.lowestClock {
 		tracker.lowestClock, tracker.snapshotSeconds = lowestClock, seconds
 	}
-	tracker.seconds, tracker.savedSteps = seconds, float64(savedSteps)
+	tracker.seconds, tracker.savedCalls = seconds, float64(savedSteps-idleSteps)
 }
 
-func (tracker *ProgressTracker) closeWindows(seconds, savedSteps float64) {
+func (tracker *ProgressTracker) closeWindows(seconds, savedCalls float64) {
 	for {
-		boundarySeconds := float64(len(tracker.boundarySteps)) * tracker.progress.WindowSeconds
+		boundarySeconds := float64(len(tracker.boundaryCalls)) * tracker.progress.WindowSeconds
 		if boundarySeconds > seconds {
 			return
 		}
 		fraction := (boundarySeconds - tracker.seconds) / (seconds - tracker.seconds)
-		steps := append(tracker.boundarySteps, tracker.savedSteps+fraction*(savedSteps-tracker.savedSteps))
-		if len(steps) > maxWindowCount {
+		calls := append(tracker.boundaryCalls, tracker.savedCalls+fraction*(savedCalls-tracker.savedCalls))
+		if len(calls) > maxWindowCount {
 			for index := range maxWindowCount/2 + 1 {
-				steps[index] = steps[2*index]
+				calls[index] = calls[2*index]
 			}
-			steps = steps[:maxWindowCount/2+1]
+			calls = calls[:maxWindowCount/2+1]
 			tracker.progress.WindowSeconds *= 2
 		}
-		tracker.boundarySteps = steps
+		tracker.boundaryCalls = calls
 	}
 }
 
@@ -94,14 +95,14 @@ func (tracker *ProgressTracker) closeWindows(seconds, savedSteps float64) {
 func (tracker *ProgressTracker) ComputeProgress(capacity backend.Capacity) Progress {
 	progress := tracker.progress
 	if tracker.seconds > 0 {
-		progress.AttainedShare = capacity.GetMinSeconds(tracker.savedSteps) / tracker.seconds
+		progress.AttainedShare = capacity.GetMinSeconds(tracker.savedCalls) / tracker.seconds
 		progress.MeanSnapshotLag = tracker.lagIntegral / tracker.seconds
 	}
-	progress.WindowShares = make([]float64, len(tracker.boundarySteps)-1)
+	progress.WindowShares = make([]float64, len(tracker.boundaryCalls)-1)
 	for index := range progress.WindowShares {
 		start := float64(index) * progress.WindowSeconds
 		if callCount := capacity.CountCalls(start+progress.WindowSeconds) - capacity.CountCalls(start); callCount > 0 {
-			progress.WindowShares[index] = (tracker.boundarySteps[index+1] - tracker.boundarySteps[index]) / callCount
+			progress.WindowShares[index] = (tracker.boundaryCalls[index+1] - tracker.boundaryCalls[index]) / callCount
 		}
 	}
 	return progress

@@ -43,11 +43,9 @@ type Comparison struct {
 
 // CompareTimes takes times that were computed with CountUsableSlots and GetTotalCache.
 func (service Service) CompareTimes(times Times) Comparison {
-	cache, callCount := service.GetTotalCache(), float64(times.AgentCount*times.StepCount)
-	hitRatio := cmp.Or(cache.HitLatencyRatio, 1)
-	// hitCount is the number of hits in each step but the first.
+	callCount, hitRatio := float64(max(1, times.CallCount)), cmp.Or(service.Backend.Cache.HitLatencyRatio, 1)
 	getLatencyFactor := func(hitCount int) float64 {
-		return service.TimeScale * (1 - (1-hitRatio)*float64(hitCount*(times.StepCount-1))/callCount)
+		return service.TimeScale * (1 - (1-hitRatio)*float64(hitCount)/callCount)
 	}
 	computeCapacity := func(hitCount int) backend.Capacity {
 		return backend.ComputeCapacity(service.Backend, backend.Demand{
@@ -59,15 +57,15 @@ func (service Service) CompareTimes(times Times) Comparison {
 	getSeconds := func(duration time.Duration, hitCount int) float64 {
 		return max(duration.Seconds()*service.TimeScale, computeCapacity(hitCount).GetMinSeconds(callCount))
 	}
-	sweepHitCount := countSweepHits(cache, times.AgentCount)
+	hits := times.hitCounts
 	return Comparison{
-		LowerBound:         getSeconds(times.LowerBound, times.AgentCount),
+		LowerBound:         getSeconds(times.LowerBound, hits.lowerBound),
 		CriticalPath:       times.CriticalPath.Seconds() * service.TimeScale,
-		PinnedLockstep:     getSeconds(times.PinnedLockstep, sweepHitCount),
-		SharedLockstep:     getSeconds(times.SharedLockstep, sweepHitCount),
-		ReversingLockstep:  getSeconds(times.ReversingLockstep, min(cache.AgentCount, times.AgentCount)),
-		Capacity:           computeCapacity(times.AgentCount),
-		sweepLatencyFactor: getLatencyFactor(sweepHitCount), minSweepSeconds: getSeconds(0, sweepHitCount),
+		PinnedLockstep:     getSeconds(times.PinnedLockstep, hits.lockstep),
+		SharedLockstep:     getSeconds(times.SharedLockstep, hits.lockstep),
+		ReversingLockstep:  getSeconds(times.ReversingLockstep, hits.reversingLockstep),
+		Capacity:           computeCapacity(hits.lowerBound),
+		sweepLatencyFactor: getLatencyFactor(hits.lockstep), minSweepSeconds: getSeconds(0, hits.lockstep),
 	}
 }
 

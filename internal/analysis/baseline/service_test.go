@@ -65,14 +65,14 @@ func TestProgressTrackerMatchesWorkedExample(t *testing.T) {
 	capacity := backend.ComputeCapacity(backend.Settings{},
 		backend.Demand{MaxCallCount: 2, MeanLatency: time.Second, LatencyFactor: 1})
 	tracker := NewProgressTracker(10)
-	tracker.AddSample(15, 30, 0)
-	tracker.AddSample(30, 30, 2)
+	tracker.AddSample(15, 30, 0, 0)
+	tracker.AddSample(30, 50, 20, 4)
 	require.Equal(t, Progress{
 		AttainedShare: 0.5, WindowShares: []float64{1, 0.5, 0}, WindowSeconds: 10,
 		MeanSnapshotLag: 2, MaxSnapshotLag: 3, MaxSnapshotInterval: 30,
 	}, tracker.ComputeProgress(capacity))
 
-	tracker.AddSample(2030, 4030, 403)
+	tracker.AddSample(2030, 4050, 20, 405)
 	progress := tracker.ComputeProgress(capacity)
 	require.Len(t, progress.WindowShares, 50)
 	require.Regexp(t, `^by 40 s: 6[23]( 100)+$`, progress.FormatWindowShares())

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// MaxAgentStepCount bounds the trace that a plan holds in memory to 4 GB.
+	// MaxAgentStepCount bounds the trace that a plan holds in memory to about 4 GB.
 	MaxAgentStepCount = 250_000_000
 	// MaxSlotCount is the largest cluster that a plan simulates.
 	MaxSlotCount = 10_000_000
@@ -47,6 +47,8 @@ type Plan struct {
 	AgentCount         int `json:"agent_count"`
 	StepCount          int `json:"step_count"`
 	SimulatedStepCount int `json:"simulated_step_count"`
+	// IdleStepCount counts the agent steps that need no call.
+	IdleStepCount int64 `json:"idle_steps"`
 	// StoredBytes is the size of one copy of all records, before compression.
 	StoredBytes int64      `json:"stored_bytes"`
 	Forecasts   []Forecast `json:"forecasts"`
@@ -92,8 +94,9 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 	plan := &Plan{
 		AgentCount: trace.AgentCount, SimulatedStepCount: int(trace.LastStep - trace.FirstStep),
-		StoredBytes: int64(trace.MeanRecordBytes * float64(trace.AgentCount*len(trace.Frames))),
-		Forecasts:   make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
+		IdleStepCount: trace.CountSteps(workload.IdleUntilChange, workload.IdleNeverWaking),
+		StoredBytes:   int64(trace.MeanRecordBytes * float64(trace.AgentCount*len(trace.Frames))),
+		Forecasts:     make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -136,7 +139,7 @@ func (plan *Plan) extrapolateTotals(stepCount int) {
 			&outcome.PredictionHitCount, &outcome.RejectionCount, &outcome.HitCount, &outcome.MissCount)
 	}
 	plan.UnlimitedSeconds *= factor
-	scaleValues(factor, &plan.StoredBytes)
+	scaleValues(factor, &plan.StoredBytes, &plan.IdleStepCount)
 	for index := range plan.Forecasts {
 		forecast := &plan.Forecasts[index]
 		scaleOutcome(&forecast.Outcome)

@@ -30,6 +30,10 @@ model:
 func loadTown(t testing.TB, overrides ...string) (*workload.Trace, Config) {
 	loaded, err := scenario.Parse("test.yaml", []byte(testScenario), overrides...)
 	require.NoError(t, err)
+	return buildConfig(t, loaded)
+}
+
+func buildConfig(t testing.TB, loaded *scenario.Scenario) (*workload.Trace, Config) {
 	trace, err := workload.GenerateTrace(loaded.Spec, loaded.Agents)
 	require.NoError(t, err)
 	return trace, Config{

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -60,6 +61,12 @@ type event struct {
 	call *simulatedCall
 }
 
+// idleSave is a batch of idle steps that is saved at time.
+type idleSave struct {
+	time  time.Duration
+	steps []world.AgentStep
+}
+
 type simulation struct {
 	Config
 	trace      *workload.Trace
@@ -73,9 +80,11 @@ type simulation struct {
 	calls             map[dispatch.CallID]*simulatedCall
 	endpoints         backend.Backend
 	requests          eventHeap
-	timeouts, commits []event // in time order
+	timeouts, commits []event    // in time order
+	idleSaves         []idleSave // likewise
 	acceptedCallCount int64
-	savedStepCount    int64
+	// savedStepCount includes idleStepCount.
+	savedStepCount, idleStepCount int64
 
 	// Reused to avoid allocations.
 	report   pb.CallReport
@@ -86,7 +95,7 @@ type simulation struct {
 func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcome, error) {
 	simulation := newSimulation(trace, config)
 	busyTime, tracker := 0.0, baseline.NewProgressTracker(trace.AgentCount)
-	for eventCount := 0; simulation.board.GetLowestClock() < trace.LastStep; eventCount++ {
+	for eventCount := 0; simulation.board.GetLowestSavedClock() < trace.LastStep; eventCount++ {
 		if eventCount%4096 == 0 && ctx.Err() != nil {
 			return Outcome{}, ctx.Err()
 		}
@@ -99,8 +108,8 @@ func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcom
 		}
 		busyTime += float64(simulation.dispatcher.GetStatistics().BusySlotCount) * float64(nextTime-simulation.now)
 		simulation.advanceTime(nextTime)
-		tracker.AddSample(nextTime.Seconds(), simulation.savedStepCount,
-			int(simulation.board.GetLowestClock()-trace.FirstStep))
+		tracker.AddSample(nextTime.Seconds(), simulation.savedStepCount, simulation.idleStepCount,
+			int(simulation.board.GetLowestSavedClock()-trace.FirstStep))
 	}
 	statistics := simulation.run.GetStatistics()
 	var counters backend.Counters
@@ -118,19 +127,14 @@ func Simulate(ctx context.Context, trace *workload.Trace, config Config) (Outcom
 }
 
 func newSimulation(trace *workload.Trace, config Config) *simulation {
-	frame, states := trace.GetFrame(trace.FirstStep), make([]world.State, trace.AgentCount)
-	for agent := range states {
-		states[agent] = world.State{
-			Position: frame.Positions[agent], Public: &world.Value{Step: frame.PublicSteps[agent]},
-		}
-	}
 	simulation := &simulation{
 		Config: config, trace: trace, dispatcher: dispatch.New(1), calls: map[dispatch.CallID]*simulatedCall{},
 		endpoints: backend.New(config.Backend, config.TimeScale),
 		board: scoreboard.New(scoreboard.Config{
 			Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep,
-		}, states),
+		}, trace.BuildInitialStates()),
 	}
+	trace.ReplayInitialPeriods(simulation.board)
 	model := &pb.Model{}
 	proto.Merge(model, config.Model)
 	model.Budget, model.Urls = nil, nil
@@ -174,6 +178,10 @@ func (simulation *simulation) executeDecisions() (nextTime time.Duration, err er
 		}
 		delete(simulation.calls, cancel.Call)
 	}
+	for _, save := range decisions.IdleSaves {
+		simulation.idleSaves = append(simulation.idleSaves,
+			idleSave{simulation.now + simulation.CommitDelay, slices.Clone(save.Steps)})
+	}
 	if len(decisions.LedgerSaves) > 0 {
 		// A reservation is renewed before it runs out, so the latency of its save is left out.
 		simulation.run.HandleLedgerSaved(simulation.run.PrepareLedger())
@@ -191,6 +199,9 @@ func (simulation *simulation) executeDecisions() (nextTime time.Duration, err er
 			nextTime = min(nextTime, events[0].time)
 		}
 	}
+	if len(simulation.idleSaves) > 0 {
+		nextTime = min(nextTime, simulation.idleSaves[0].time)
+	}
 	return nextTime, nil
 }
 
@@ -200,6 +211,15 @@ func (simulation *simulation) advanceTime(now time.Duration) {
 	for len(simulation.commits) > 0 && simulation.commits[0].time <= now {
 		simulation.commitStep(simulation.commits[0].call.AgentStep)
 		simulation.commits = simulation.commits[1:]
+	}
+	for len(simulation.idleSaves) > 0 && simulation.idleSaves[0].time <= now {
+		for _, saved := range simulation.idleSaves[0].steps {
+			stepCount := int64(saved.Step - simulation.board.GetSavedClock(saved.Agent))
+			simulation.savedStepCount += stepCount
+			simulation.idleStepCount += stepCount
+			simulation.run.AdvanceIdle(saved)
+		}
+		simulation.idleSaves = simulation.idleSaves[1:]
 	}
 }
 
@@ -215,13 +235,8 @@ func (simulation *simulation) commitStep(saved world.AgentStep) {
 	if saved.Step != simulation.board.GetClock(saved.Agent)+1 {
 		return
 	}
-	frame, state := simulation.trace.GetFrame(saved.Step), simulation.board.GetState(saved.Agent)
-	state.Position = frame.Positions[saved.Agent]
-	if publicStep := frame.PublicSteps[saved.Agent]; publicStep == saved.Step {
-		state.Public = &world.Value{Step: publicStep}
-	}
 	simulation.savedStepCount++
-	simulation.run.Advance(saved.Agent, state)
+	simulation.trace.ReplayCall(simulation.run, saved)
 }
 
 // eventHeap passes no event through the interface values of container/heap, which would allocate.

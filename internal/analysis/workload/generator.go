@@ -56,18 +56,25 @@ func (generator *Generator) GenerateFrames() iter.Seq[*Frame] {
 type generatorState struct {
 	*Generator
 	// periods holds each agent's latest idle period, with the moves that remain.
-	// It and the grids are nil in a town without idle steps.
-	periods []world.IdlePeriod
-	// grid indexes the input of the step being computed, and previousGrid that of the step before it.
-	grid, previousGrid *lockstep.Grid
+	// It is nil in a town without idle steps, which needs no neighbors.
+	periods  []world.IdlePeriod
+	wakeTest lockstep.WakeTest
 }
 
-type neighborBuffers struct{ current, previous []world.AgentIndex }
+type neighborBuffers struct {
+	lockstep.NeighborBuffers
+	neighbors []world.AgentIndex
+}
 
 func (state *generatorState) computeNextFrame(previous *Frame) *Frame {
 	frame := newFrame(previous.Step+1, len(state.agents))
 	if state.periods != nil {
-		state.grid, state.previousGrid = lockstep.NewGrid(state.spec.GetRules(), previous.Positions), state.grid
+		test := &state.wakeTest
+		test.Previous, test.Current = test.Current, lockstep.NewGrid(state.spec.GetRules(), previous.Positions)
+		test.HasNewPublic = test.HasNewPublic[:0]
+		for _, publicStep := range previous.PublicSteps {
+			test.HasNewPublic = append(test.HasNewPublic, publicStep == previous.Step)
+		}
 	}
 	copy(frame.PublicSteps, previous.PublicSteps)
 	_ = lockstep.ForEachAgent(len(state.agents), 0, func(buffers *neighborBuffers, agent world.AgentIndex) error {
@@ -75,7 +82,7 @@ func (state *generatorState) computeNextFrame(previous *Frame) *Frame {
 			Resident: state.residents[agent], Step: frame.Step, Position: previous.Positions[agent],
 		}
 		if state.periods != nil {
-			frame.Kinds[agent] = state.classifyStep(buffers, previous, agent, &situation)
+			frame.Kinds[agent] = state.classifyStep(buffers, agent, &situation)
 		}
 		if frame.Kinds[agent].IsIdle() {
 			period := &state.periods[agent]
@@ -97,68 +104,38 @@ func (state *generatorState) computeNextFrame(previous *Frame) *Frame {
 	return frame
 }
 
-// classifyStep returns the kind of the step after previous. Unless that is idle, it completes situation.
+// classifyStep returns the kind of situation.Step. Unless that is idle, it completes situation.
 func (state *generatorState) classifyStep(
-	buffers *neighborBuffers, previous *Frame, agent world.AgentIndex, situation *town.Situation,
+	buffers *neighborBuffers, agent world.AgentIndex, situation *town.Situation,
 ) StepKind {
-	period := &state.periods[agent]
-	if period.Covers(situation.Step) && period.NeverWakes {
-		return IdleNeverWaking
+	period, test := &state.periods[agent], &state.wakeTest
+	isIdle := test.IsIdle(&buffers.NeighborBuffers, world.AgentStep{Agent: agent, Step: situation.Step}, period)
+	if !isIdle {
+		buffers.neighbors = test.Current.FindNeighbors(buffers.neighbors, agent)
+		situation.NeighborCount = len(buffers.neighbors)
+		situation.HasHeardSpeech = slices.ContainsFunc(buffers.neighbors, func(neighbor world.AgentIndex) bool {
+			return test.HasNewPublic[neighbor]
+		})
 	}
-	buffers.current = state.grid.FindNeighbors(buffers.current, agent)
-	situation.NeighborCount = len(buffers.current)
-	situation.HasHeardSpeech = slices.ContainsFunc(buffers.current, func(neighbor world.AgentIndex) bool {
-		return previous.PublicSteps[neighbor] == previous.Step
-	})
-	if !period.Covers(situation.Step) {
-		return Call
-	}
-	if situation.HasHeardSpeech {
-		return WakingCall
-	}
-	buffers.previous = state.previousGrid.FindNeighbors(buffers.previous, agent)
-	for _, neighbor := range buffers.current {
-		if _, wasNeighbor := slices.BinarySearch(buffers.previous, neighbor); !wasNeighbor {
-			return WakingCall
-		}
-	}
-	return IdleUntilChange
+	return getStepKind(situation.Step, isIdle, period)
 }
 
-// estimateRecordBytes returns the mean stored size of the records of the first computed step.
-func (generator *Generator) estimateRecordBytes() float64 {
-	step := world.Step(generator.spec.FirstStep + 1)
-	var encoded []byte
-	totalBytes := 0
-	for index, agent := range generator.agents {
-		resident := generator.residents[index]
-		response := generator.town.ComputeResponse(town.Input{
-			Situation: town.Situation{Resident: resident, Step: step, Position: agent.Position},
-		})
-		if response.Public == nil {
-			response.Public = agent.Public
-		}
-		encoded = world.AppendRecord(encoded[:0], &world.Record{
-			AgentStep: world.AgentStep{Agent: world.AgentIndex(index), Step: step}, Position: response.Position,
-			Public:  world.Value{Step: step, Bytes: response.Public},
-			Private: world.Value{Step: step, Bytes: response.Private},
-			Output:  response.Output, Latency: generator.town.GetLatency(resident, step, 0, 0),
-		})
-		totalBytes += len(encoded)
+// GenerateTrace returns all frames.
+func (generator *Generator) GenerateTrace() *Trace {
+	spec := generator.spec
+	trace := &Trace{
+		Rules: spec.GetRules(), AgentCount: len(generator.agents), FirstStep: world.Step(spec.FirstStep),
+		LastStep: world.Step(spec.Steps), Frames: slices.Collect(generator.GenerateFrames()), generator: generator,
 	}
-	return float64(totalBytes) / float64(len(generator.agents))
+	trace.MeanRecordBytes = generator.estimateRecordBytes(trace)
+	return trace
 }
 
-// GenerateTrace returns all frames of NewGenerator(spec, agents).
+// GenerateTrace returns the trace of NewGenerator(spec, agents).
 func GenerateTrace(spec *pb.RunSpec, agents []world.Agent) (*Trace, error) {
 	generator, err := NewGenerator(spec, agents)
 	if err != nil {
 		return nil, err
 	}
-	return &Trace{
-		Rules: spec.GetRules(), AgentCount: len(agents), FirstStep: world.Step(spec.FirstStep),
-		LastStep: world.Step(spec.Steps),
-		Frames:   slices.Collect(generator.GenerateFrames()), MeanRecordBytes: generator.estimateRecordBytes(),
-		generator: generator,
-	}, nil
+	return generator.GenerateTrace(), nil
 }

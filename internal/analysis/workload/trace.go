@@ -5,6 +5,7 @@ package workload
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"outstep/internal/world"
@@ -23,6 +24,20 @@ const (
 
 // IsIdle reports whether the step needs no call.
 func (kind StepKind) IsIdle() bool { return kind >= IdleUntilChange }
+
+// getStepKind takes the period that the agent declared last before step.
+func getStepKind(step world.Step, isIdle bool, period *world.IdlePeriod) StepKind {
+	switch {
+	case isIdle && period.NeverWakes:
+		return IdleNeverWaking
+	case isIdle:
+		return IdleUntilChange
+	case period.Covers(step):
+		return WakingCall
+	default:
+		return Call
+	}
+}
 
 // Frame describes one step. Its slices are indexed by agent.
 type Frame struct {
@@ -54,7 +69,7 @@ type Trace struct {
 	FirstStep, LastStep world.Step
 	// Frames[i] describes step FirstStep + i.
 	Frames []*Frame
-	// MeanRecordBytes is the mean size of a stored record before compression.
+	// MeanRecordBytes is the mean stored size of an agent step before compression.
 	MeanRecordBytes float64
 
 	// generator is nil unless the trace comes from the stub town.
@@ -64,13 +79,25 @@ type Trace struct {
 // GetFrame returns the frame of a step from FirstStep to LastStep.
 func (trace *Trace) GetFrame(step world.Step) *Frame { return trace.Frames[step-trace.FirstStep] }
 
-// BuildInitialStates returns the positions at FirstStep as states without public values.
+// BuildInitialStates returns the states at FirstStep, whose public values have no bytes.
 func (trace *Trace) BuildInitialStates() []world.State {
-	states := make([]world.State, trace.AgentCount)
-	for agent, position := range trace.GetFrame(trace.FirstStep).Positions {
-		states[agent].Position = position
+	frame, states := trace.Frames[0], make([]world.State, trace.AgentCount)
+	for agent, position := range frame.Positions {
+		states[agent] = world.State{Position: position, Public: &world.Value{Step: frame.PublicSteps[agent]}}
 	}
 	return states
+}
+
+// CountSteps returns the number of agent steps after FirstStep that have one of the given kinds.
+func (trace *Trace) CountSteps(kinds ...StepKind) (count int64) {
+	for _, frame := range trace.Frames[1:] {
+		for _, kind := range frame.Kinds {
+			if slices.Contains(kinds, kind) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // GetLatency returns the duration of one attempt at a step, where attempt 0 is
@@ -86,18 +113,20 @@ func (trace *Trace) GetLatency(call world.AgentStep, attempt uint64, redrawShare
 
 // Recorder builds a Trace from saved records.
 type Recorder struct {
-	trace      Trace
-	expected   world.AgentStep
-	frame      *Frame
+	trace    Trace
+	expected world.AgentStep
+	frame    *Frame
+	// periods holds each agent's latest idle period, without its path.
+	periods    []world.IdlePeriod
 	totalBytes int
-	encoded    []byte
+	meter      sizeMeter
 }
 
 // NewRecorder returns a recorder for a history whose initial records have step firstStep.
 func NewRecorder(rules world.Rules, firstStep world.Step, agentCount int) *Recorder {
 	return &Recorder{
 		trace:    Trace{Rules: rules, AgentCount: agentCount, FirstStep: firstStep, LastStep: firstStep - 1},
-		expected: world.AgentStep{Step: firstStep},
+		expected: world.AgentStep{Step: firstStep}, periods: make([]world.IdlePeriod, agentCount),
 	}
 }
 
@@ -113,13 +142,10 @@ func (recorder *Recorder) AddRecord(record *world.Record) error {
 	frame := recorder.frame
 	frame.Positions[record.Agent], frame.PublicSteps[record.Agent] = record.Position, record.Public.Step
 	frame.LatencyMicroseconds[record.Agent] = uint32(min(record.Latency.Microseconds(), math.MaxUint32))
-
-	stored := *record
-	if stored.Private.Step != stored.Step {
-		stored.Private.Bytes = nil
-	}
-	recorder.encoded = world.AppendRecord(recorder.encoded[:0], &stored)
-	recorder.totalBytes += len(recorder.encoded)
+	period := &recorder.periods[record.Agent]
+	frame.Kinds[record.Agent] = getStepKind(record.Step, record.IsSpan(), period)
+	*period, period.Path = record.Idle, nil
+	recorder.totalBytes += recorder.meter.measureRecord(*record)
 
 	if recorder.expected.Agent++; int(recorder.expected.Agent) == trace.AgentCount {
 		recorder.expected = world.AgentStep{Step: record.Step + 1}

@@ -1,7 +1,7 @@
 package workload_test
 
 import (
-	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +14,27 @@ import (
 )
 
 func TestGeneratedTraceEqualsTraceOfLockstepRun(t *testing.T) {
-	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "agents.generate.count=200")
+	for _, overrides := range [][]string{
+		{},
+		{"model.stub.sleep.steps=7"},
+		{"model.stub.routine={day_steps: 72, memory_bytes_per_step: 100}"},
+		{"model.stub.routine.day_steps=72", "max_neighbors=3"},
+	} {
+		t.Run(strings.Join(overrides, ","), func(t *testing.T) { compareTraces(t, overrides) })
+	}
+}
+
+// The town was fixed before any scheduler ran on it. A change here invalidates every published figure.
+func TestDailyTownKeepsItsCalls(t *testing.T) {
+	loaded, err := scenario.Load("../../../examples/scale/daily-2000.yaml")
+	require.NoError(t, err)
+	trace, err := workload.GenerateTrace(loaded.Spec, loaded.Agents)
+	require.NoError(t, err)
+	require.EqualValues(t, 54_988, trace.CountSteps(workload.Call, workload.WakingCall))
+}
+
+func compareTraces(t *testing.T, overrides []string) {
+	loaded, err := scenario.Load("../../../examples/quickstart.yaml", append(overrides, "agents.generate.count=200")...)
 	require.NoError(t, err)
 	generated, err := workload.GenerateTrace(loaded.Spec, loaded.Agents)
 	require.NoError(t, err)
@@ -24,17 +44,12 @@ func TestGeneratedTraceEqualsTraceOfLockstepRun(t *testing.T) {
 	recorder := workload.NewRecorder(config.Rules, 0, len(loaded.Agents))
 	snapshot := referencerun.NewSnapshot(config, 0, loaded.Agents)
 	records := snapshot.BuildInitialRecords()
-	previous := records
 	for _, frame := range generated.Frames {
 		for index := range records {
 			record := &records[index]
-			if bytes.Equal(record.Public.Bytes, previous[index].Public.Bytes) {
-				record.Public = previous[index].Public
-			}
 			record.Latency = frame.GetLatency(record.Agent)
 			require.NoError(t, recorder.AddRecord(record))
 		}
-		previous = records
 		snapshot, records, err = snapshot.ComputeNext(t.Context())
 		require.NoError(t, err)
 	}
@@ -44,7 +59,7 @@ func TestGeneratedTraceEqualsTraceOfLockstepRun(t *testing.T) {
 	require.InEpsilon(t, recorded.MeanRecordBytes, generated.MeanRecordBytes, 0.02)
 	require.ErrorContains(t, recorder.AddRecord(&records[1]), "expected record")
 
-	call := world.AgentStep{Agent: 3, Step: 5}
+	call := world.AgentStep{Agent: 3, Step: 1}
 	require.Equal(t, generated.GetLatency(call, 0, 1), generated.GetLatency(call, 1, 0))
 	require.NotEqual(t, generated.GetLatency(call, 0, 1), generated.GetLatency(call, 1, 1))
 	require.Equal(t, generated.GetLatency(call, 0, 1), recorded.GetLatency(call, 1, 1))

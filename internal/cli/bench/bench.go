@@ -10,7 +10,6 @@ import (
 
 	"outstep/internal/analysis/baseline"
 	"outstep/internal/analysis/stub"
-	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
@@ -124,29 +123,4 @@ func sumStubStatistics(ctx context.Context, urls []string) (total stub.Statistic
 		total.CanceledCount += statistics.CanceledCount
 	}
 	return total, nil
-}
-
-// compareBaselines uses the stub's nominal latencies, so that oversleeping and
-// HTTP overhead count against the measured run only.
-func compareBaselines(_ context.Context, config Config, report *Report) error {
-	if !report.hasBaselines() {
-		return nil
-	}
-	generator, err := workload.NewGenerator(config.Scenario.Spec, config.Scenario.Agents)
-	if err != nil {
-		return err
-	}
-	spec := config.Scenario.Spec
-	service := baseline.Service{Model: spec.Model, Backend: report.Backend, TimeScale: report.TimeScale}
-	comparison := service.CompareTimes(baseline.ComputeTimes(spec.GetRules(), generator.GenerateFrames(),
-		service.GetTotalCache(), service.CountUsableSlots(config.SlotCount))[0])
-	report.Progress = report.progressTracker.ComputeProgress(comparison.Capacity)
-	report.LowerBoundSeconds, report.CriticalPathSeconds = comparison.LowerBound, comparison.CriticalPath
-	report.PinnedLockstepSeconds, report.SharedLockstepSeconds = comparison.PinnedLockstep, comparison.SharedLockstep
-	report.ReversingLockstepSeconds = comparison.ReversingLockstep
-	report.ReversingSpeedup = report.ReversingLockstepSeconds / report.WallSeconds
-	report.Efficiency = report.LowerBoundSeconds / report.WallSeconds
-	report.PinnedSpeedup = report.PinnedLockstepSeconds / report.WallSeconds
-	report.SharedSpeedup = report.SharedLockstepSeconds / report.WallSeconds
-	return nil
 }

@@ -82,8 +82,10 @@ func runOnStub(t *testing.T, service http.Handler, corrupt func([]world.Record) 
 func TestRunReportsCallsAndBaselines(t *testing.T) {
 	report, err := runInMemory(t, func(records []world.Record) []world.Record { return records })
 	require.NoError(t, err)
-	require.IsIncreasing(t,
-		[]float64{0, report.LowerBoundSeconds, report.SharedLockstepSeconds, report.PinnedLockstepSeconds})
+	require.IsIncreasing(t, []float64{
+		0, report.LowerBoundSeconds, report.NoOverheadSeconds, report.SharedLockstepSeconds,
+		report.PinnedLockstepSeconds,
+	})
 	require.Equal(t, 4*20, report.DispatchLatency.SampleCount)
 	var text strings.Builder
 	require.NoError(t, report.WriteText(&text))
@@ -125,17 +127,34 @@ func TestRunRefusesWrongRecords(t *testing.T) {
 	}
 }
 
-func TestDispatchLatencyCountsFromLastBlockingResponse(t *testing.T) {
-	// a and b are neighbors; c is out of reach.
-	frame := &workload.Frame{Positions: []world.Position{{X: 0}, {X: 5}, {X: 900}}}
+// newThreeAgentTrace returns a trace in which a and b are neighbors, and c is out of reach.
+func newThreeAgentTrace(lastStep world.Step) *workload.Trace {
 	trace := &workload.Trace{
 		Rules:      world.Rules{Width: 1000, Height: 1, Radius: 10, MaxSpeed: 2, MaxSkew: 64},
-		AgentCount: 3, LastStep: 2, Frames: []*workload.Frame{frame, frame, frame},
+		AgentCount: 3, LastStep: lastStep,
 	}
-	newTiming := func(id string, step world.Step, arrivalTime, responseTime int64) stub.Timing {
-		return stub.Timing{AgentID: id, Step: step, ArrivalTime: arrivalTime, ResponseTime: responseTime}
+	for step := range lastStep + 1 {
+		trace.Frames = append(trace.Frames, &workload.Frame{
+			Step: step, Positions: []world.Position{{X: 0}, {X: 5}, {X: 900}},
+			PublicSteps: make([]world.Step, 3), Kinds: make([]workload.StepKind, 3),
+		})
 	}
-	latencies := computeDispatchLatencies(trace, []string{"a", "b", "c"}, []stub.Timing{
+	return trace
+}
+
+func newTiming(id string, step world.Step, arrivalTime, responseTime int64) stub.Timing {
+	return stub.Timing{AgentID: id, Step: step, ArrivalTime: arrivalTime, ResponseTime: responseTime}
+}
+
+func TestDispatchLatencyCountsThroughIdleSteps(t *testing.T) {
+	trace := newThreeAgentTrace(3)
+	trace.Frames[2].Kinds = []workload.StepKind{workload.IdleUntilChange, workload.IdleNeverWaking, workload.Call}
+	require.Equal(t, []time.Duration{9 * time.Microsecond}, computeDispatchLatencies(trace, []string{"a", "b", "c"},
+		[]stub.Timing{newTiming("a", 1, 1, 100), newTiming("b", 1, 1, 500), newTiming("a", 3, 509, 600)}))
+}
+
+func TestDispatchLatencyCountsFromLastBlockingResponse(t *testing.T) {
+	latencies := computeDispatchLatencies(newThreeAgentTrace(2), []string{"a", "b", "c"}, []stub.Timing{
 		newTiming("a", 1, 1, 100), newTiming("a", 2, 503, 600), newTiming("a", 2, 550, 650),
 		newTiming("b", 1, 1, 500), newTiming("b", 2, 507, 700),
 		newTiming("c", 1, 1, 200), newTiming("c", 2, 202, 800),

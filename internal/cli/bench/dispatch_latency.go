@@ -50,7 +50,7 @@ func measureDispatch(ctx context.Context, config Config, report *Report) error {
 
 // computeDispatchLatencies returns, for every call after an agent's first, the
 // time from the last response that blocked it to its arrival at the stub. That
-// covers both HTTP transfers, replication, and any wait for a free slot.
+// covers both HTTP transfers, replication (of idle steps too), and any wait for a free slot.
 //
 // It finds that response by replaying all responses, in order of time, through
 // a scoreboard. Of several attempts at one step, the first to be answered counts.
@@ -73,11 +73,25 @@ func computeDispatchLatencies(trace *workload.Trace, ids []string, timings []stu
 			latencies = append(latencies, time.Duration(timing.ArrivalTime-readyTimes[agent])*time.Microsecond)
 		}
 		readyTimes[agent] = 0
-		board.Advance(agent, world.State{Position: trace.GetFrame(timing.Step).Positions[agent]})
-		readyAgents = board.DrainReady(readyAgents[:0])
+		trace.ReplayCall(board, world.AgentStep{Agent: agent, Step: timing.Step})
+		readyAgents = drainWithInstantSaves(board, readyAgents[:0])
 		for _, readyAgent := range readyAgents {
 			readyTimes[readyAgent] = timing.ResponseTime
 		}
 	}
 	return latencies
+}
+
+// drainWithInstantSaves is DrainReady for a board whose idle steps are saved as soon as it requests that.
+func drainWithInstantSaves(board *scoreboard.Scoreboard, readyAgents []world.AgentIndex) []world.AgentIndex {
+	for {
+		readyAgents = board.DrainReady(readyAgents)
+		steps := board.DrainIdleSteps(nil)
+		if len(steps) == 0 {
+			return readyAgents
+		}
+		for _, saved := range steps {
+			board.AdvanceIdle(saved)
+		}
+	}
 }

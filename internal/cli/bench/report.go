@@ -47,6 +47,11 @@ type Report struct {
 	ReversingLockstepSeconds float64 `json:"computed_reversing_lockstep_seconds"`
 	ReversingSpeedup         float64 `json:"speedup_over_reversing_lockstep"`
 
+	// NoOverheadSeconds is the wall time of the same scoreboard and dispatcher in virtual time, where only calls
+	// take time, or 0 if that was not simulated. OverheadShare is WallSeconds / NoOverheadSeconds - 1.
+	NoOverheadSeconds float64 `json:"computed_without_overhead_seconds"`
+	OverheadShare     float64 `json:"overhead_share"`
+
 	baseline.Progress
 	progressTracker *baseline.ProgressTracker
 
@@ -136,6 +141,10 @@ func (report *Report) WriteText(output io.Writer) error {
 		writeRow("lower bound (computed)", "%.2f s; critical path %.2f s",
 			report.LowerBoundSeconds, report.CriticalPathSeconds)
 		writeRow("efficiency", "%.3f", report.Efficiency)
+		if report.NoOverheadSeconds > 0 {
+			writeRow("without overhead (computed)", "%.2f s; measured %+.1f%%",
+				report.NoOverheadSeconds, 100*report.OverheadShare)
+		}
 		writeRow("pinned lockstep (computed)", "%.2f s; speedup %.2fx",
 			report.PinnedLockstepSeconds, report.PinnedSpeedup)
 		writeRow("shared lockstep (computed)", "%.2f s; speedup %.2fx",

@@ -1,0 +1,50 @@
+package workload
+
+import "outstep/internal/world"
+
+// Board is the part of a scoreboard, or of a run that owns one, that takes the results of calls.
+type Board interface {
+	GetState(agent world.AgentIndex) world.State
+	Advance(agent world.AgentIndex, state world.State)
+	SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod)
+}
+
+// ReplayInitialPeriods declares the idle periods that are in progress at FirstStep to a new board.
+func (trace *Trace) ReplayInitialPeriods(board Board) {
+	for agent := range world.AgentIndex(trace.AgentCount) {
+		// A board wakes nobody at its first step, so a period that ends there is left out.
+		if trace.LastStep > trace.FirstStep && trace.Frames[1].Kinds[agent].IsIdle() {
+			board.SetIdlePeriod(agent, trace.buildIdlePeriod(world.AgentStep{Agent: agent, Step: trace.FirstStep}))
+		}
+	}
+}
+
+// ReplayCall reports the result of a call to board, which then derives the idle steps of the trace by itself.
+func (trace *Trace) ReplayCall(board Board, call world.AgentStep) {
+	frame, state := trace.GetFrame(call.Step), board.GetState(call.Agent)
+	state.Position = frame.Positions[call.Agent]
+	if frame.PublicSteps[call.Agent] == call.Step {
+		state.Public = &world.Value{Step: call.Step}
+	}
+	board.Advance(call.Agent, state)
+	board.SetIdlePeriod(call.Agent, trace.buildIdlePeriod(call))
+}
+
+// buildIdlePeriod returns the period that follows source, up to and including the step that wakes the agent.
+func (trace *Trace) buildIdlePeriod(source world.AgentStep) (period world.IdlePeriod) {
+	position, pathBytes := trace.GetFrame(source.Step).Positions[source.Agent], 0
+	for _, frame := range trace.Frames[source.Step-trace.FirstStep+1:] {
+		kind, next := frame.Kinds[source.Agent], frame.Positions[source.Agent]
+		if kind != Call {
+			period.SourceStep, period.LastStep, period.NeverWakes = source.Step, frame.Step, kind == IdleNeverWaking
+		}
+		if !kind.IsIdle() {
+			break
+		}
+		if period.Path = period.Path.AppendMove(position, next); next != position {
+			position, pathBytes = next, len(period.Path)
+		}
+	}
+	period.Path = period.Path[:pathBytes]
+	return period
+}
