@@ -30,18 +30,26 @@ func (generator *Generator) estimateRecordBytes(trace *Trace) float64 {
 		frames, agentCount = frames[:min(1, len(frames))], trace.AgentCount // all steps are alike
 	}
 	var meter sizeMeter
-	totalBytes := 0
+	var initialBytes, stepBytes int
 	for index := range agentCount {
 		agent := world.AgentIndex(index * trace.AgentCount / agentCount)
-		totalBytes += generator.measureAgent(&meter, agent, frames)
+		initial := &generator.agents[agent]
+		record := world.Record{
+			AgentStep: world.AgentStep{Agent: agent}, Position: initial.Position,
+			Public: world.Value{Bytes: initial.Public}, Private: world.Value{Bytes: initial.Private},
+		}
+		initialBytes += meter.measureRecord(record)
+		stepBytes += generator.measureSteps(&meter, record, frames)
 	}
-	return float64(totalBytes) / float64(max(1, agentCount*len(frames)))
+	totalStepBytes := float64(stepBytes) * float64(len(trace.Frames)-1) / float64(max(1, len(frames)))
+	return (float64(initialBytes) + totalStepBytes) / float64(agentCount*len(trace.Frames))
 }
 
-// measureAgent omits the neighbors from each request, which changes the text of a response but hardly its size.
-func (generator *Generator) measureAgent(meter *sizeMeter, agent world.AgentIndex, frames []*Frame) (totalBytes int) {
+// measureSteps returns the size of the steps after record. It omits the neighbors
+// from each request, which changes the text of a response but hardly its size.
+func (generator *Generator) measureSteps(meter *sizeMeter, record world.Record, frames []*Frame) (totalBytes int) {
+	agent := record.Agent
 	request := world.Request{Seed: generator.spec.Seed, Agent: generator.agents[agent]}
-	record := world.Record{Public: world.Value{Bytes: request.Agent.Public}}
 	for _, frame := range frames {
 		record = world.Record{
 			AgentStep: world.AgentStep{Agent: agent, Step: frame.Step}, Position: frame.Positions[agent],
