@@ -771,8 +771,10 @@ func (x *Lineage) GetTruncated() bool {
 
 // Roster lists the workers that may hold calls.
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WorkerIds     []uint64               `protobuf:"fixed64,1,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	WorkerIds []uint64               `protobuf:"fixed64,1,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
+	// The runs for which the followers of shard 0 keep a standby: uid, and spec without its model.
+	StandbyRuns   []*Run `protobuf:"bytes,2,rep,name=standby_runs,json=standbyRuns,proto3" json:"standby_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (*Roster) Descriptor() ([]byte, []int) {
 func (x *Roster) GetWorkerIds() []uint64 {
 	if x != nil {
 		return x.WorkerIds
+	}
+	return nil
+}
+
+func (x *Roster) GetStandbyRuns() []*Run {
+	if x != nil {
+		return x.StandbyRuns
 	}
 	return nil
 }
@@ -879,10 +888,11 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"hasRecords\"a\n" +
 	"\aLineage\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.outstep.v1.GenerationR\vgenerations\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"'\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"[\n" +
 	"\x06Roster\x12\x1d\n" +
 	"\n" +
-	"worker_ids\x18\x01 \x03(\x06R\tworkerIdsB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"worker_ids\x18\x01 \x03(\x06R\tworkerIds\x122\n" +
+	"\fstandby_runs\x18\x02 \x03(\v2\x0f.outstep.v1.RunR\vstandbyRunsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_command_proto_rawDescOnce sync.Once
@@ -927,11 +937,12 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	8,  // 11: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
 	8,  // 12: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
 	8,  // 13: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 14: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }

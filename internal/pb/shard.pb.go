@@ -887,7 +887,12 @@ type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// At most the shard's lowest clock.
-	FirstStep     int32 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
+	FirstStep int32 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
+	// Unless empty, one byte for each agent of the shard, in order. The consumer has
+	// the agent's steps up to first_step plus that byte, so they may be omitted.
+	KnownClocks []byte `protobuf:"bytes,3,opt,name=known_clocks,json=knownClocks,proto3" json:"known_clocks,omitempty"`
+	// The least time between two messages that have progress. Fewer messages cost less CPU time.
+	MinInterval   *durationpb.Duration `protobuf:"bytes,4,opt,name=min_interval,json=minInterval,proto3" json:"min_interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +939,20 @@ func (x *FollowRequest) GetFirstStep() int32 {
 		return x.FirstStep
 	}
 	return 0
+}
+
+func (x *FollowRequest) GetKnownClocks() []byte {
+	if x != nil {
+		return x.KnownClocks
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetMinInterval() *durationpb.Duration {
+	if x != nil {
+		return x.MinInterval
+	}
+	return nil
 }
 
 type FollowResponse struct {
@@ -1261,11 +1280,13 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\x05R\x04step\x12\x18\n" +
 	"\aprivate\x18\x03 \x01(\bR\aprivate\"-\n" +
 	"\x13FetchValuesResponse\x12\x16\n" +
-	"\x06values\x18\x01 \x03(\fR\x06values\"V\n" +
+	"\x06values\x18\x01 \x03(\fR\x06values\"\xb7\x01\n" +
 	"\rFollowRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
-	"first_step\x18\x02 \x01(\x05R\tfirstStep\"\\\n" +
+	"first_step\x18\x02 \x01(\x05R\tfirstStep\x12!\n" +
+	"\fknown_clocks\x18\x03 \x01(\fR\vknownClocks\x12<\n" +
+	"\fmin_interval\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vminInterval\"\\\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
 	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"_\n" +
@@ -1339,14 +1360,15 @@ var file_outstep_v1_shard_proto_depIdxs = []int32{
 	5,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
 	12, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
 	5,  // 12: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	8,  // 13: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	17, // 14: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	16, // 15: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 13: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	8,  // 14: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	17, // 15: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	16, // 16: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }

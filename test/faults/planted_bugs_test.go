@@ -76,8 +76,8 @@ var plantedBugs = []plantedBug{
 		"rolled_back_neighbors", getPlaza(oneOnThree), history.Lockstep,
 	},
 	{
-		plantBug("no_cut_check", replaceCode("schedule/coordinator", "load.go",
-			"checkCut(board, load.ids, core.shardCount)", "(*Inconsistency)(nil)")),
+		plantBug("no_cut_check", replaceCode("schedule/coordinator", "mirror.go",
+			"checkCut(board, ids, len(mirror.shards))", "(*Inconsistency)(nil)")),
 		"rolled_back_shards", getPlaza(sixOnSix), history.Lockstep,
 	},
 	{

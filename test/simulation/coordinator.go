@@ -53,7 +53,7 @@ func (r *replica) startCoordinator() {
 		c.observeRoster(roster)
 		c.core = coordinator.New(coordinator.Config{
 			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: c.logger.With("node", c.node),
-			Runs: must(r.machine.ListRuns()), Roster: roster,
+			Runs: must(r.machine.ListRuns()), Roster: roster, StandbyStepCount: 1 << c.random.IntN(10),
 		})
 		c.scheduleDecision()
 		c.repeat(coordinatorHeartbeatInterval, func() bool {
@@ -215,7 +215,12 @@ func (c *coordinatorDriver) performOperation(
 			r.serveProposal(r.status.Term, operation.Command, respond)
 		}, endOperation)
 	case coordinator.Follow:
-		return c.followShard(operation, endOperation)
+		onSteps := func(steps []coordinator.SavedStep, progress *pb.Progress) {
+			c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: progress})
+		}
+		return c.followShard(c.drawLeader(operation.Shard), operation, onSteps, endOperation)
+	case coordinator.Load:
+		return c.loadRun(operation, &result, endOperation)
 	}
 	return c.callReplica(c.drawReplica(operation.Shard), func(r *replica, respond func(error)) {
 		r.requestRead(func(err error) {
@@ -232,12 +237,14 @@ func (c *coordinatorDriver) performOperation(
 	}, endOperation)
 }
 
-func (c *coordinatorDriver) followShard(operation coordinator.Operation, onEnd func(error)) (cancel func()) {
-	leader := c.drawLeader(operation.Shard)
-	if leader == nil {
-		return c.callReplica(nil, nil, onEnd)
+func (p *process) followShard(
+	source *replica, operation coordinator.Operation,
+	onSteps func([]coordinator.SavedStep, *pb.Progress), onEnd func(error),
+) (cancel func()) {
+	if source == nil {
+		return p.callReplica(nil, nil, onEnd)
 	}
-	client := c.dial(leader.process)
+	client := p.dial(source.process)
 	client.onFailure = func() { onEnd(errUnavailable) }
 	client.watchSilence(feedTimeout, client.abort)
 	onMessage := func(message *pb.FollowResponse, err error) {
@@ -245,10 +252,9 @@ func (c *coordinatorDriver) followShard(operation coordinator.Operation, onEnd f
 			onEnd(err)
 			return
 		}
-		steps := must(coordinator.DecodeSteps(message.Records))
-		c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: message.Progress})
+		onSteps(must(coordinator.DecodeSteps(message.Records)), message.Progress)
 	}
-	client.send(func() { leader.serveFollow(client.peer, operation.Run, operation.FirstStep, onMessage) })
+	client.send(func() { source.serveFollow(client.peer, operation.Run, operation.FirstStep, onMessage) })
 	return client.close
 }
 

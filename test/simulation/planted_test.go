@@ -67,7 +67,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"off-by-one skew", "schedule/scoreboard/scoreboard.go",
-		"board.lowestClock >= board.rules.MaxSkew", "board.lowestClock > board.rules.MaxSkew", "",
+		"board.lowestSavedClock >= board.rules.MaxSkew", "board.lowestSavedClock > board.rules.MaxSkew", "",
 	},
 	{
 		"overwritten record", "storage/store/apply.go",
@@ -78,7 +78,10 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"if lost.state == callDisconnected {", "if false {", "",
 	},
 	{"no roster wait", "schedule/coordinator/run.go", " && core.haveWorkersAnnounced()", "", "repeated call"},
-	{"no catch-up wait", "schedule/coordinator/load.go", " || !load.isCaughtUp()", "", ""},
+	{
+		"no catch-up wait", "schedule/coordinator/mirror.go",
+		"view.progress.GetGeneration() != generation", "mirror.board == nil", "",
+	},
 	{
 		"no pause barrier", "schedule/coordinator/barrier.go",
 		"core.barrierCallbacks = append(core.barrierCallbacks, callback)", "callback()", "late call",
@@ -86,8 +89,8 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	{"no recheck", "worker/calltable/recheck.go", "requestDigest != call.requestDigest || ", "", "wrong input"},
 	{"no seal", "storage/store/fence.go", "fence.openTerm != term", "false", "wrong progress"},
 	{
-		"no cut check", "schedule/coordinator/load.go",
-		"checkCut(board, load.ids, core.shardCount)", "(*Inconsistency)(nil)", "continued from an inconsistent cut",
+		"no cut check", "schedule/coordinator/mirror.go",
+		"checkCut(board, ids, len(mirror.shards))", "(*Inconsistency)(nil)", "continued from an inconsistent cut",
 	},
 	{
 		"no lineage check", "schedule/coordinator/lineage.go",

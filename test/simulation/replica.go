@@ -30,6 +30,7 @@ type replica struct {
 	taskPipe         pipe
 	// coordinator is set while this replica leads shard 0.
 	coordinator *coordinatorDriver
+	standbys    []*mirrorFeeder
 }
 
 func (s *Simulation) startReplica(server *server, shard int) *replica {
@@ -54,6 +55,12 @@ func (s *Simulation) startReplica(server *server, shard int) *replica {
 			r.addBackgroundLoad()
 		}
 		return !r.isDead
+	})
+	s.repeat(rosterPollInterval, func() bool {
+		if shard == 0 && r.isRunning() && r.status.IsServing {
+			r.followRoster()
+		}
+		return shard == 0 && !r.isDead
 	})
 	return r
 }

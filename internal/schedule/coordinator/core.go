@@ -12,6 +12,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -31,6 +32,8 @@ type Config struct {
 	Runs       []*pb.Run
 	Roster     *pb.Roster
 	Logger     *slog.Logger
+	// A run has a standby once its Mirror would hold StandbyStepCount steps. 0 selects defaultStandbyStepCount.
+	StandbyStepCount int64
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
 	GetNeighborBuffer func() []world.Neighbor
 }
@@ -48,8 +51,9 @@ type Core struct {
 	catalog    *catalog.Catalog
 	dispatcher *dispatch.Dispatcher
 	// runs has every running or paused run.
-	runs         map[world.RunUID]*activeRun
-	valueBudgets valueBudgets
+	runs             map[world.RunUID]*activeRun
+	valueBudgets     valueBudgets
+	standbyStepCount int64
 
 	requestState
 	rosterState
@@ -64,7 +68,7 @@ func New(config Config) *Core {
 		shardCount:        config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
 		runs:         map[world.RunUID]*activeRun{},
-		valueBudgets: valueBudgets{public: publicByteBudget, private: privateByteBudget},
+		valueBudgets: totalValueBudgets, standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
 		requestState: requestState{operations: map[OperationID]*operation{}},
 		rosterState:  newRosterState(config.Roster),
 		sessionState: newSessionState(),
@@ -78,6 +82,11 @@ func New(config Config) *Core {
 			core.dropRun(uid, func() {})
 		case entry.GetState() == pb.RunState_RUN_STATE_COMPLETED:
 			completedUIDs = append(completedUIDs, uid)
+		}
+	}
+	for uid := range core.standbyRuns {
+		if core.runs[uid] == nil {
+			core.removeStandby(uid)
 		}
 	}
 	core.auditCompletedRuns(completedUIDs)

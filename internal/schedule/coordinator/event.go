@@ -52,6 +52,7 @@ type (
 		Operation OperationID
 		Progress  *pb.Progress // of ReadLineage
 		IDs       []string     // of ReadIDs
+		Mirror    *Mirror      // of Load
 		Err       error
 	}
 )

@@ -83,12 +83,11 @@ func TestNoCallStartsUntilEveryFeedHasCaughtUp(t *testing.T) {
 	f.shards[1] = fakeShard{clock: 1, isSilent: true}
 	f.startCore()
 	f.openSession(1)
-	firstMessage := []SavedStep{{AgentStep: world.AgentStep{Agent: 1}}}
-	f.handleEvents(StepsReceived{Operation: f.shards[1].following.ID, Steps: firstMessage}, f.readFeed(0))
+	f.handleEvents(f.loadMirror())
 	require.Empty(t, f.sent.Tasks)
 
 	f.shards[1].isSilent = false
-	f.handleEvents(f.readFeed(1))
+	f.handleEvents(f.loadMirror())
 	require.Equal(t, []world.AgentStep{{Agent: 0, Step: 1}}, f.listCalledSteps())
 }
 

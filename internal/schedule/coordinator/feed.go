@@ -66,30 +66,29 @@ func (update *boardUpdate) applyTo(target board) (finding string) {
 	return ""
 }
 
-// feed is what a load has seen of one shard. A lagging feed only makes agents look slower,
-// which blocks more steps and never fewer.
-type feed struct {
+// shardView is what a stream has shown of one shard.
+type shardView struct {
 	progress *pb.Progress
 	// savedStepCount is what progress.SavedSteps must be for the steps seen so far.
 	savedStepCount int64
-	// isCaughtUp is set by the first progress in the load's generation.
-	isCaughtUp bool
+}
+
+// feed is what a load has seen of one shard. A lagging feed only makes agents look slower,
+// which blocks more steps and never fewer.
+type feed struct {
+	shardView
 	reopening  OperationID
 	lossChecks []*lossCheck
 	spans      spanQueue
 }
 
-func (run *activeRun) getLowestKnownClock() world.Step {
-	if run.load.phase == phaseLoaded {
-		return run.schedule.GetLowestSavedClock()
-	}
-	return run.load.firstStep
-}
-
 func (core *Core) followShard(run *activeRun, shard int) {
-	following := &operation{
-		Operation: Operation{Kind: Follow, Shard: shard, Run: run.uid, FirstStep: run.load.firstStep}, load: run.load,
+	following := &operation{Operation: Operation{Kind: Follow, Shard: shard, Run: run.uid}, load: run.load}
+	skipKnownSteps := func() {
+		following.FirstStep = run.schedule.GetLowestSavedClock()
+		following.KnownClocks = run.load.values.encodeClocks(shard, core.shardCount, following.FirstStep)
 	}
+	skipKnownSteps()
 	following.onSteps = func(event StepsReceived) {
 		if event.Progress != nil {
 			following.FailureCount = 0
@@ -108,7 +107,7 @@ func (core *Core) followShard(run *activeRun, shard int) {
 			core.handleRollback(run, shard, fmt.Sprintf("has lost step %d", following.FirstStep))
 			return
 		}
-		following.FirstStep = run.getLowestKnownClock()
+		skipKnownSteps()
 		core.retryOperation(following)
 		// The likely cause is a new leader, which should not wait for the feed to find it sealed.
 		core.reopenShard(run, shard, 0)
@@ -116,67 +115,67 @@ func (core *Core) followShard(run *activeRun, shard int) {
 	core.startOperation(following)
 }
 
-// applySteps ignores the steps that a new stream repeats. It describes any contradiction with earlier messages.
-func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (finding string) {
-	load, feed := run.load, &run.load.feeds[shard]
-	if event.Progress != nil && event.Progress.GetGeneration() != load.generation.GetId() {
+func checkGeneration(progress *pb.Progress, expected uint64) (finding string) {
+	if progress != nil && progress.GetGeneration() != expected {
 		return "is in another generation"
 	}
-	if load.phase == phaseLoaded {
-		for index := range event.Steps {
-			if saved := &event.Steps[index]; saved.Step > load.values.agents[saved.Agent].clock {
-				run.schedule.PreloadAgent(saved.Agent)
-			}
-		}
-	}
-	for index := range event.Steps {
-		saved := &event.Steps[index]
-		clock := load.values.agents[saved.Agent].clock
+	return ""
+}
+
+// acceptSteps passes on the steps that values lacks. It describes any contradiction with earlier messages.
+func (view *shardView) acceptSteps(
+	values *valueTable, steps []SavedStep, progress *pb.Progress, apply func(boardUpdate) (finding string),
+) (finding string) {
+	for index := range steps {
+		saved := &steps[index]
+		clock := values.agents[saved.Agent].clock
 		last := world.AgentStep{Agent: saved.Agent, Step: saved.getLastStep()}
 		if last.Step <= clock {
 			continue
 		} else if saved.Step > clock+1 {
 			return fmt.Sprintf("skipped from step %d to step %d of agent %d", clock, saved.Step, saved.Agent)
 		}
-		feed.savedStepCount += int64(last.Step - clock)
-		update := boardUpdate{last, load.values.addStep(saved), saved.IdleStepCount > 0, nil}
-		if saved.Idle.IsDeclared() && (!update.isSpan || saved.Step == load.firstStep) {
+		view.savedStepCount += int64(last.Step - clock)
+		update := boardUpdate{last, values.addStep(saved), saved.IdleStepCount > 0, nil}
+		if saved.Idle.IsDeclared() && (!update.isSpan || saved.Step == values.firstStep) {
 			update.idle = new(saved.Idle)
 		}
-		switch {
-		case load.phase == phaseLoaded:
-			if finding := update.applyTo(run.schedule); finding != "" {
-				return finding
-			}
-			run.schedule.SetFetchesPrivate(saved.Agent, load.values.agents[saved.Agent].private.Bytes == nil)
-			run.lastSaveTime = core.now
-		case saved.Step == load.firstStep:
-			load.initialUpdates[saved.Agent] = update
-			feed.savedStepCount += int64(saved.Step) - int64(run.description.GetSpec().GetFirstStep()) - 1
-		default:
-			load.laterUpdates = append(load.laterUpdates, update)
+		if finding := apply(update); finding != "" {
+			return finding
 		}
 	}
-	if event.Progress != nil && event.Progress.GetSavedSteps() != feed.savedStepCount {
-		return fmt.Sprintf("has %d saved steps, but had %d", event.Progress.GetSavedSteps(), feed.savedStepCount)
+	if progress != nil && progress.GetSavedSteps() != view.savedStepCount {
+		return fmt.Sprintf("has %d saved steps, but had %d", progress.GetSavedSteps(), view.savedStepCount)
 	}
 	return ""
+}
+
+func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (finding string) {
+	load := run.load
+	if finding := checkGeneration(event.Progress, load.generation.GetId()); finding != "" {
+		return finding
+	}
+	for index := range event.Steps {
+		run.schedule.PreloadAgent(event.Steps[index].Agent)
+	}
+	return load.feeds[shard].acceptSteps(load.values, event.Steps, event.Progress, func(update boardUpdate) string {
+		finding := update.applyTo(run.schedule)
+		run.schedule.SetFetchesPrivate(update.Agent, load.values.agents[update.Agent].private.Bytes == nil)
+		run.lastSaveTime = core.now
+		return finding
+	})
 }
 
 func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress) {
 	feed := &run.load.feeds[shard]
 	wasSealed := feed.progress.GetSealed()
-	feed.progress, feed.isCaughtUp = progress, true
+	feed.progress = progress
 	if progress.GetSealed() {
 		core.reopenShard(run, shard, 0)
 	} else {
 		core.continueSpans(run, shard, wasSealed)
 	}
-	if run.load.phase == phaseLoaded {
-		core.observeProgress(run)
-	} else {
-		core.finishLoadIfCaughtUp(run)
-	}
+	core.observeProgress(run)
 }
 
 // reopenShard has no effect on a shard that lacks a step that the feed has delivered. The steps
@@ -200,7 +199,9 @@ func (core *Core) reopenShard(run *activeRun, shard, failureCount int) {
 func (core *Core) observeProgress(run *activeRun) {
 	lowestClock := run.schedule.GetLowestSavedClock()
 	run.load.values.releaseReplaced(lowestClock)
-	run.schedule.SetProgress(run.load.sumProgress())
+	progress := run.load.sumProgress()
+	run.schedule.SetProgress(progress)
+	core.updateStandby(run, progress)
 	if lowestClock == world.Step(run.description.GetSpec().GetSteps()) {
 		core.endRun(run.uid, pb.RunState_RUN_STATE_COMPLETED, ignoreResult)
 	}

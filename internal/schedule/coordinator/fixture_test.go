@@ -41,6 +41,7 @@ type fixture struct {
 	// While holdsCommands, commands for shard 0 collect in heldCommands.
 	holdsCommands bool
 	heldCommands  []*pb.Command
+	loading       Operation
 	// sent accumulates the outputs.
 	sent Output
 }
@@ -116,6 +117,10 @@ func (shard *fakeShard) getProgress() *pb.Progress {
 }
 
 func (f *fixture) performOperation(operation Operation) Event {
+	if operation.Kind == Load {
+		f.loading = operation
+		return f.loadMirror()
+	}
 	shard := &f.shards[operation.Shard]
 	if f.applyCommand(shard, operation.Command); operation.Kind != Follow {
 		progress := shard.getProgress()
@@ -128,6 +133,25 @@ func (f *fixture) performOperation(operation Operation) Event {
 	}
 	shard.following = operation
 	return f.readFeed(operation.Shard)
+}
+
+// loadMirror returns an event without effect while a shard is silent after its initial state.
+func (f *fixture) loadMirror() Event {
+	mirror := NewMirror(f.loading.Mirror)
+	for index := range f.shards {
+		f.shards[index].following.FirstStep = mirror.GetFirstStep()
+		message := f.readFeed(index).(StepsReceived)
+		if f.shards[index].isSilent {
+			message.Steps = []SavedStep{{AgentStep: world.AgentStep{Agent: world.AgentIndex(index)}}}
+		}
+		if err := mirror.ApplySteps(index, message.Steps, message.Progress); err != nil {
+			return OperationEnded{Operation: f.loading.ID, Err: err}
+		}
+	}
+	if !mirror.IsCaughtUp(f.loading.Mirror.Generation) {
+		return OperationEnded{}
+	}
+	return OperationEnded{Operation: f.loading.ID, Mirror: mirror, Err: mirror.Finish(f.loading.IDs)}
 }
 
 // readFeed repeats the known steps, as a new stream does.

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"outstep/internal/pb"
-	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
 
@@ -16,8 +15,8 @@ import (
 //
 //  1. A load draws a random generation and opens every shard for it. A shard saves only
 //     records of its current generation, so from then on no earlier task can be saved.
-//  2. Each shard's feed begins after that, so once it has caught up, the load holds every
-//     step that earlier generations saved. Only then does the dispatcher get the scoreboard.
+//  2. Once a shard's feed reports that generation, the Mirror holds every step that earlier
+//     generations saved there. Only then does the dispatcher get the scoreboard.
 //  3. Those steps must come from one history (lineage.go), and none may depend on a step
 //     that is missing (scoreboard.FindMissingDependency). Otherwise the run pauses.
 //  4. A record gets the generation from a task, or from a recheck of an older call against
@@ -42,17 +41,12 @@ const (
 // load is one attempt to take over a run's history. Its cost depends on the range of clocks,
 // not on the length of the run.
 type load struct {
-	phase loadPhase
-	// firstStep is at most every clock.
-	firstStep  world.Step
+	phase      loadPhase
 	generation *pb.Generation
 	// ids is nil until it has been read.
 	ids    []string
 	feeds  []feed
 	values *valueTable
-
-	// The steps that arrive in phaseCatchingUp.
-	initialUpdates, laterUpdates []boardUpdate
 
 	// inconsistency is set in phaseInconsistent.
 	inconsistency *Inconsistency
@@ -98,37 +92,30 @@ func (core *Core) endLoad(ended *load) {
 	if ended.values != nil {
 		ended.values.releaseAll()
 	}
-	ended.phase, ended.values, ended.initialUpdates, ended.laterUpdates = phaseEnded, nil, nil, nil
+	ended.phase, ended.values = phaseEnded, nil
 }
 
 func (core *Core) readIDs(run *activeRun) {
 	core.repeatUntilAnswered(run.load, Operation{Kind: ReadIDs, Run: run.uid}, func(result OperationEnded) {
 		if result.Err != nil {
-			core.handleRollback(run, 0, "has lost the agent ids")
+			core.startLoad(run)
 			return
 		}
 		run.load.ids = result.IDs
-		core.finishLoadIfCaughtUp(run)
+		core.requestMirror(run)
 	})
 }
 
 func (core *Core) openShards(run *activeRun) {
 	load := run.load
-	minStep := world.Step(load.sumProgress().GetMinStep())
-	// Whether an agent at minStep wakes depends on its neighbors one step earlier.
-	load.firstStep = max(minStep-1, world.Step(run.description.GetSpec().GetFirstStep()))
-	load.generation = core.drawGeneration(minStep)
+	load.generation = core.drawGeneration(world.Step(load.sumProgress().GetMinStep()))
 	buildCommand := func(shard int) *pb.Command {
 		progress := load.feeds[shard].progress
 		return run.buildOpenCommand(progress.GetGeneration(), progress.GetSavedSteps())
 	}
 	core.proposeToAllShards(load, buildCommand, func() {
-		agentCount := int(run.description.GetSpec().GetAgentCount())
-		load.phase, load.initialUpdates = phaseCatchingUp, make([]boardUpdate, agentCount)
-		load.values = newValueTable(&core.valueBudgets, agentCount, load.firstStep)
-		for shard := range load.feeds {
-			core.followShard(run, shard)
-		}
+		load.phase = phaseCatchingUp
+		core.requestMirror(run)
 	})
 }
 
@@ -147,74 +134,53 @@ func (load *load) sumProgress() *pb.Progress {
 	return pb.SumProgress(shards)
 }
 
-func (load *load) isCaughtUp() bool {
-	for shard := range load.feeds {
-		if !load.feeds[shard].isCaughtUp {
-			return false
+func (core *Core) requestMirror(run *activeRun) {
+	load, loadingCount := run.load, 0
+	if load.phase != phaseCatchingUp || load.ids == nil {
+		return
+	}
+	for _, other := range core.runs {
+		if other.load.phase < phaseLoaded {
+			loadingCount++
 		}
 	}
-	return true
+	request := Operation{Kind: Load, Run: run.uid, IDs: load.ids, Mirror: MirrorConfig{
+		Spec: run.description.GetSpec(), ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
+		Generation: load.generation.GetId(), budgets: core.valueBudgets.divide(loadingCount),
+	}}
+	core.repeatUntilAnswered(load, request, func(result OperationEnded) {
+		if result.Err != nil {
+			core.startLoad(run)
+		} else {
+			core.finishLoad(run, result.Mirror)
+		}
+	})
 }
 
-func (core *Core) finishLoadIfCaughtUp(run *activeRun) {
-	load, spec := run.load, run.description.GetSpec()
-	if load.phase != phaseCatchingUp || load.ids == nil || !load.isCaughtUp() {
+func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
+	load, board := run.load, mirror.board
+	for shard, view := range mirror.shards {
+		load.feeds[shard].shardView = view
+	}
+	if mirror.inconsistency != nil {
+		core.refuseHistory(run, mirror.inconsistency)
 		return
 	}
-	states := make([]world.State, len(load.initialUpdates))
-	for agent, update := range load.initialUpdates {
-		states[agent] = update.state
-	}
-	board := scoreboard.New(scoreboard.Config{
-		Rules: spec.GetRules(), FirstStep: load.firstStep, LastStep: world.Step(spec.GetSteps()),
-	}, states)
-	for _, update := range load.initialUpdates {
-		if update.idle != nil {
-			board.SetIdlePeriod(update.Agent, *update.idle)
-		}
-	}
-	for _, update := range load.laterUpdates {
-		if finding := update.applyTo(board); finding != "" {
-			core.refuseHistory(run, &Inconsistency{
-				commonStep: load.firstStep,
-				Cause:      fmt.Sprintf("shard %d %s", update.Agent.GetShard(core.shardCount), finding),
-			})
-			return
-		}
-	}
-	if found := checkCut(board, load.ids, core.shardCount); found != nil {
-		core.refuseHistory(run, found)
-		return
-	}
-	core.logger.Info("run loaded", "run", run.description.GetName(),
-		"min_step", board.GetLowestClock(), "max_step", board.GetHighestClock())
-	load.phase, load.initialUpdates, load.laterUpdates = phaseLoaded, nil, nil
+	core.logger.Info("run loaded", "run", run.description.GetName(), "min_step", board.GetLowestSavedClock(),
+		"max_step", board.GetHighestClock(), "from_standby", mirror.config.Generation == 0)
+	load.phase, load.values = phaseLoaded, mirror.values
+	load.values.moveToBudgets(&core.valueBudgets, mirror.config.budgets)
 	run.schedule.Load(board)
+	for shard := range load.feeds {
+		core.followShard(run, shard)
+	}
 	core.observeProgress(run)
 	core.startRunIfReady(run)
 	core.runLoadCallbacks(run)
 }
 
-func checkCut(board *scoreboard.Scoreboard, ids []string, shardCount int) *Inconsistency {
-	lowest, highest := board.GetLowestClock(), board.GetHighestClock()
-	if found := checkSkew(lowest, highest, board.GetRules().MaxSkew); found != nil {
-		return found
-	}
-	dependent, laggard, found := board.FindMissingDependency()
-	if !found {
-		return nil
-	}
-	return &Inconsistency{commonStep: lowest, Cause: fmt.Sprintf(
-		"step %d of agent %q was computed after step %d of agent %q, which shard %d no longer has",
-		dependent.Step, ids[dependent.Agent], board.GetClock(laggard)+1, ids[laggard], laggard.GetShard(shardCount))}
-}
-
 // handleRollback handles a shard that does not continue what the load has seen of it.
 func (core *Core) handleRollback(run *activeRun, shard int, finding string) {
-	if run.load.phase != phaseLoaded {
-		core.startLoad(run)
-		return
-	}
 	// Workers hold tasks of this generation, and give it up only when their sessions end.
 	core.output.Err = fmt.Errorf("run %q: shard %d %s", run.description.GetName(), shard, finding)
 }

@@ -68,16 +68,21 @@ const (
 	Follow
 	// Propose applies Command through the shard's leader.
 	Propose
+	// Load returns a Mirror that has caught up with Operation.Mirror.Generation, and is finished with IDs.
+	Load
 )
 
 // Operation is one attempt at a request to a shard.
 type Operation struct {
-	ID        OperationID
-	Kind      OperationKind
-	Shard     int
-	Run       world.RunUID
-	FirstStep world.Step
-	Command   *pb.Command
+	ID          OperationID
+	Kind        OperationKind
+	Shard       int
+	Run         world.RunUID
+	FirstStep   world.Step
+	KnownClocks []byte // of pb.FollowRequest
+	Command     *pb.Command
+	Mirror      MirrorConfig
+	IDs         []string
 	// FailureCount is the number of consecutive failed attempts, for which the driver backs off first.
 	FailureCount int
 }

@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
 )
 
 // A call is paid for, so a new coordinator must not start a step that a live worker is
@@ -34,6 +35,7 @@ type rosterState struct {
 	nextExpiry time.Duration
 	// awaitedWorkers are the absent workers of the previous coordinator.
 	awaitedWorkers map[dispatch.WorkerID]struct{}
+	standbyRuns    map[world.RunUID]*pb.Run
 	// One list is saved at a time, so that many changes share an entry.
 	isRosterChanged, isSavingRoster bool
 }
@@ -42,6 +44,10 @@ func newRosterState(previous *pb.Roster) rosterState {
 	state := rosterState{
 		listedWorkers: map[dispatch.WorkerID]bool{}, absentWorkers: map[dispatch.WorkerID]time.Duration{},
 		awaitedWorkers: map[dispatch.WorkerID]struct{}{}, nextExpiry: SessionTimeout,
+		standbyRuns: map[world.RunUID]*pb.Run{},
+	}
+	for _, run := range previous.GetStandbyRuns() {
+		state.standbyRuns[world.RunUID(run.GetUid())] = run
 	}
 	for _, number := range previous.GetWorkerIds() {
 		id := dispatch.WorkerID(number)
@@ -103,7 +109,7 @@ func (core *Core) saveRoster() {
 		return
 	}
 	core.isRosterChanged, core.isSavingRoster = false, true
-	ids, list := slices.Sorted(maps.Keys(core.listedWorkers)), &pb.Roster{}
+	ids, list := slices.Sorted(maps.Keys(core.listedWorkers)), &pb.Roster{StandbyRuns: core.listStandbyRuns()}
 	for _, id := range ids {
 		list.WorkerIds = append(list.WorkerIds, uint64(id))
 	}

@@ -47,6 +47,7 @@ func (core *Core) activateRun(entry *pb.Run) {
 func (core *Core) deactivateRun(run *activeRun) {
 	delete(core.runs, run.uid)
 	core.endLoad(run.load)
+	core.removeStandby(run.uid)
 	core.dispatcher.RemoveRun(run.schedule)
 	core.output.EndedRuns = append(core.output.EndedRuns, run.uid)
 	core.runLoadCallbacks(run)

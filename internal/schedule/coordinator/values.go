@@ -26,11 +26,18 @@ func (budget *byteBudget) admit(value *world.Value) {
 
 type valueBudgets struct{ public, private byteBudget }
 
+var totalValueBudgets = valueBudgets{publicByteBudget, privateByteBudget}
+
+func (budgets valueBudgets) divide(count int) valueBudgets {
+	return valueBudgets{budgets.public / byteBudget(count), budgets.private / byteBudget(count)}
+}
+
 // valueTable holds each agent's clock and private value, and accounts for the public
 // values in the scoreboard.
 type valueTable struct {
-	budgets *valueBudgets
-	agents  []agentValues
+	budgets   *valueBudgets
+	firstStep world.Step
+	agents    []agentValues
 	// replacedBytes[s] is the size of the public values that were replaced at step
 	// s. The scoreboard frees them when the lowest clock reaches s.
 	replacedBytes map[world.Step]byteBudget
@@ -48,7 +55,23 @@ type agentValues struct {
 
 func newValueTable(budgets *valueBudgets, agentCount int, firstStep world.Step) *valueTable {
 	agents := slices.Repeat([]agentValues{{clock: firstStep - 1}}, agentCount)
-	return &valueTable{budgets, agents, map[world.Step]byteBudget{}, firstStep}
+	return &valueTable{budgets, firstStep, agents, map[world.Step]byteBudget{}, firstStep}
+}
+
+// moveToBudgets charges shared for what the table has used of its allowance, and for all further values.
+func (table *valueTable) moveToBudgets(shared *valueBudgets, allowance valueBudgets) {
+	shared.public -= allowance.public - table.budgets.public
+	shared.private -= allowance.private - table.budgets.private
+	table.budgets = shared
+}
+
+// encodeClocks returns pb.FollowRequest.KnownClocks. No clock is more than world.MaxSkew above firstStep.
+func (table *valueTable) encodeClocks(shard, shardCount int, firstStep world.Step) []byte {
+	clocks := make([]byte, 0, len(table.agents)/shardCount+1)
+	for agent := shard; agent < len(table.agents); agent += shardCount {
+		clocks = append(clocks, byte(table.agents[agent].clock-firstStep))
+	}
+	return clocks
 }
 
 // addStep takes over the values that changed in saved, and returns the visible state.

@@ -24,6 +24,7 @@ type driver struct {
 	stop       context.CancelCauseFunc
 	group      *replica.Group[*store.Store]
 	cluster    *query.Cluster
+	standbys   *standbySet
 	term       uint64
 	shardCount int
 	lastID     atomic.Uint64
@@ -44,13 +45,10 @@ type driver struct {
 
 // newDriver reads the catalog and roster. The local store is current, because leadership is
 // reported only after an entry of the term has been applied.
-func newDriver(
-	ctx context.Context, stop context.CancelCauseFunc,
-	group *replica.Group[*store.Store], cluster *query.Cluster, term uint64,
-) (*driver, error) {
+func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseFunc, term uint64) (*driver, error) {
 	driver := &driver{
-		ctx: ctx, stop: stop, group: group, cluster: cluster, term: term,
-		shardCount:     len(cluster.GetRouting().GetShards()),
+		ctx: ctx, stop: stop, group: service.group, cluster: service.cluster, standbys: service.standbys, term: term,
+		shardCount:     len(service.cluster.GetRouting().GetShards()),
 		commandApplied: contexts.NewSignal(), actions: make(chan func(), actionQueueLength),
 		sessions:   map[coordinator.SessionID]*session{},
 		operations: map[coordinator.OperationID]context.CancelFunc{},
@@ -60,7 +58,7 @@ func newDriver(
 	if err := driver.applyCommand(ctx, nil); err != nil {
 		return nil, err
 	}
-	localStore, ok := group.GetStateMachine()
+	localStore, ok := driver.group.GetStateMachine()
 	if !ok {
 		return nil, errNotCoordinator
 	}

@@ -29,9 +29,10 @@ var errNotCoordinator = status.Error(codes.Unavailable, "this server is not the 
 // Service implements rpc.CoordinatorServiceServer on every server.
 type Service struct {
 	rpc.UnimplementedCoordinatorServiceServer
-	group   *replica.Group[*store.Store]
-	cluster *query.Cluster
-	uploads submission.Admission
+	group    *replica.Group[*store.Store]
+	cluster  *query.Cluster
+	uploads  submission.Admission
+	standbys *standbySet
 
 	mutex   sync.Mutex
 	current *driver       // nil unless this server coordinates
@@ -41,12 +42,19 @@ type Service struct {
 // New returns a service that refuses requests until Run gains leadership. group is
 // this server's replica of shard 0, or nil.
 func New(group *replica.Group[*store.Store], cluster *query.Cluster) *Service {
-	return &Service{group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{})}
+	return &Service{
+		group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{}),
+		standbys: &standbySet{group: group, cluster: cluster},
+	}
 }
 
 // Run coordinates whenever this server leads shard 0, until ctx is canceled.
 func (service *Service) Run(ctx context.Context) {
-	for backoff := routing.NewRequestBackoff(); service.group != nil && ctx.Err() == nil; {
+	if service.group == nil {
+		return
+	}
+	go service.standbys.followRoster(ctx)
+	for backoff := routing.NewRequestBackoff(); ctx.Err() == nil; {
 		if term, isLeader, changed := service.group.GetLeadership(); isLeader {
 			slog.Info("coordinator stopped", "term", term, "cause", service.coordinateTerm(ctx, term))
 			backoff.Wait(ctx)
@@ -68,7 +76,7 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 			}
 		}
 	}()
-	driver, err := newDriver(ctx, stop, service.group, service.cluster, term)
+	driver, err := service.newDriver(ctx, stop, term)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/world"
 )
 
 // minLoggedFailureCount exceeds the failures that an ordinary failover causes.
@@ -96,15 +97,31 @@ func (driver *driver) performOperation(ctx context.Context, request coordinator.
 		result.Err = driver.cluster.Propose(ctx, request.Shard, request.Command)
 	case coordinator.Follow:
 		result.Err = driver.followShard(ctx, request)
+	case coordinator.Load:
+		result.Mirror, result.Err = driver.loadRun(ctx, request)
 	}
 	return result
 }
 
-func (driver *driver) followShard(ctx context.Context, operation coordinator.Operation) error {
-	request := &pb.FollowRequest{
-		Run:       &pb.ShardRun{Shard: int32(operation.Shard), RunUid: uint64(operation.Run)},
-		FirstStep: int32(operation.FirstStep),
+func (driver *driver) loadRun(ctx context.Context, request coordinator.Operation) (_ *coordinator.Mirror, err error) {
+	generation := request.Mirror.Generation
+	mirror := driver.standbys.takeMirror(ctx, request.Run, generation)
+	if mirror == nil {
+		feeder := startFeeder(ctx, request.Run, request.Mirror, driver.cluster.FollowShard)
+		if mirror, err = feeder.takeMirror(ctx, generation); err != nil {
+			return nil, err
+		}
 	}
+	return mirror, mirror.Finish(request.IDs)
+}
+
+func newFollowRequest(shard int, uid world.RunUID, firstStep world.Step) *pb.FollowRequest {
+	return &pb.FollowRequest{Run: &pb.ShardRun{Shard: int32(shard), RunUid: uint64(uid)}, FirstStep: int32(firstStep)}
+}
+
+func (driver *driver) followShard(ctx context.Context, operation coordinator.Operation) error {
+	request := newFollowRequest(operation.Shard, operation.Run, operation.FirstStep)
+	request.KnownClocks = operation.KnownClocks
 	return driver.cluster.FollowShard(ctx, request, func(response *pb.FollowResponse) error {
 		steps, err := coordinator.DecodeSteps(response.GetRecords())
 		if err == nil {

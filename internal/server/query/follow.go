@@ -3,14 +3,20 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"outstep/internal/pb"
+	"outstep/internal/rpc"
 	"outstep/internal/rpc/silence"
 )
 
 // followSilenceTimeout is three heartbeats of an idle Follow stream.
 const followSilenceTimeout = 1500 * time.Millisecond
+
+const replicaFollowInterval = 20 * time.Millisecond
 
 // FollowShard passes the messages of one Follow stream to handle. It reads from the shard's leader, so that a slow
 // follower does not set the pace. It always ends with an error: that of handle, or a new leader, or silence.
@@ -18,9 +24,45 @@ const followSilenceTimeout = 1500 * time.Millisecond
 func (cluster *Cluster) FollowShard(
 	ctx context.Context, request *pb.FollowRequest, handle func(*pb.FollowResponse) error,
 ) error {
+	return followStream(ctx, cluster.getLeaderClient(int(request.GetRun().GetShard())), request, handle)
+}
+
+// FollowReplica is FollowShard for a stream that should outlast the coordinator's server, and need not be prompt.
+// It reads from this server's replica, or else from one that is unlikely to coordinate.
+func (cluster *Cluster) FollowReplica(
+	ctx context.Context, request *pb.FollowRequest, handle func(*pb.FollowResponse) error,
+) error {
+	routes := cluster.GetRouting().GetShards()
+	route := routes[request.GetRun().GetShard()]
+	getRank := func(nodeID uint64) int {
+		return slices.Index([]bool{
+			!slices.Contains(route.GetVoters(), nodeID), nodeID == routes[0].GetLeader(),
+			nodeID != cluster.config.NodeID && slices.Contains(routes[0].GetReplicas(), nodeID),
+			nodeID != cluster.config.NodeID, true,
+		}, true)
+	}
+	nodeIDs := slices.SortedFunc(slices.Values(route.GetReplicas()), func(a, b uint64) int {
+		return cmp.Compare(getRank(b), getRank(a))
+	})
+	request.MinInterval = durationpb.New(replicaFollowInterval)
+	for index, hasBegun := 0, false; ; index++ {
+		err := followStream(ctx, cluster.getClient(nodeIDs[index]), request, func(response *pb.FollowResponse) error {
+			hasBegun = true
+			return handle(response)
+		})
+		if hasBegun || index == len(nodeIDs)-1 {
+			return err
+		}
+	}
+}
+
+func followStream(
+	ctx context.Context, client rpc.ShardServiceClient, request *pb.FollowRequest,
+	handle func(*pb.FollowResponse) error,
+) error {
 	ctx, timer, cancel := silence.WithTimeout(ctx, followSilenceTimeout)
 	defer cancel()
-	stream, err := cluster.getLeaderClient(int(request.GetRun().GetShard())).Follow(ctx, request)
+	stream, err := client.Follow(ctx, request)
 	for err == nil {
 		var response *pb.FollowResponse
 		if response, err = stream.Recv(); err == nil {

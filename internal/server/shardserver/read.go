@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/storage/store"
@@ -180,8 +181,15 @@ func (server *server) FetchValues(request *pb.FetchValuesRequest, stream rpc.Sha
 
 func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_FollowServer) error {
 	run := request.GetRun()
+	send := func(response *pb.FollowResponse) error {
+		err := stream.Send(response)
+		if interval := request.GetMinInterval().AsDuration(); interval > 0 && response.GetProgress() != nil {
+			contexts.Sleep(stream.Context(), interval)
+		}
+		return err
+	}
 	// Without the barrier, the coordinator could not tell a lagging replica from a rolled-back shard.
 	return server.readLinearizable(stream.Context(), run.GetShard(), func(local *store.Store) error {
-		return local.FollowRun(stream.Context(), getUID(run), world.Step(request.GetFirstStep()), stream.Send)
+		return local.FollowRun(stream.Context(), getUID(run), world.Step(request.GetFirstStep()), send)
 	})
 }

@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/scoreboard"
+	"outstep/internal/world"
+)
+
+// MirrorConfig describes the feeds from which a Mirror is built.
+type MirrorConfig struct {
+	Spec       *pb.RunSpec
+	ShardCount int
+	// MinStep is at most every clock.
+	MinStep world.Step
+	// Generation, unless 0, is the only one that a feed may report.
+	Generation uint64
+	// budgets is the mirror's allowance for values.
+	budgets valueBudgets
+}
+
+// Mirror builds a run's scoreboard from one unbroken Follow stream for each shard. Its cost grows with the number of
+// agents and the range of their clocks, so it belongs to no Core until it is finished, and delays no other run.
+// It is not safe for concurrent use.
+type Mirror struct {
+	config MirrorConfig
+	values *valueTable
+	shards []shardView
+
+	// board is nil until no agent's first state is missing. Until then, the steps collect in the two lists.
+	board                        *scoreboard.Scoreboard
+	missingCount                 int
+	initialUpdates, laterUpdates []boardUpdate
+
+	inconsistency *Inconsistency
+}
+
+// NewMirror returns an empty Mirror.
+func NewMirror(config MirrorConfig) *Mirror {
+	// Whether an agent at MinStep wakes depends on its neighbors one step earlier.
+	firstStep := max(config.MinStep-1, world.Step(config.Spec.GetFirstStep()))
+	agentCount := int(config.Spec.GetAgentCount())
+	return &Mirror{
+		config: config, values: newValueTable(new(config.budgets), agentCount, firstStep),
+		shards: make([]shardView, config.ShardCount), missingCount: agentCount,
+		initialUpdates: make([]boardUpdate, agentCount),
+	}
+}
+
+// GetFirstStep returns the step at which each stream must begin.
+func (mirror *Mirror) GetFirstStep() world.Step { return mirror.values.firstStep }
+
+// ApplySteps takes one message of a shard's stream. After an error, which wraps ErrAbsent, the Mirror is unusable.
+func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Progress) error {
+	view, finding := &mirror.shards[shard], ""
+	if expected := mirror.config.Generation; expected != 0 {
+		finding = checkGeneration(progress, expected)
+	}
+	if finding == "" {
+		finding = view.acceptSteps(mirror.values, steps, progress, func(update boardUpdate) string {
+			if update.Step == mirror.GetFirstStep() {
+				view.savedStepCount += int64(update.Step) - int64(mirror.config.Spec.GetFirstStep()) - 1
+			}
+			mirror.addUpdate(update)
+			return ""
+		})
+	}
+	if finding != "" {
+		return fmt.Errorf("%w: shard %d %s", ErrAbsent, shard, finding)
+	}
+	if view.progress = progress; mirror.board != nil {
+		mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
+	}
+	return nil
+}
+
+func (mirror *Mirror) addUpdate(update boardUpdate) {
+	switch {
+	case update.Step == mirror.GetFirstStep():
+		mirror.initialUpdates[update.Agent] = update
+		if mirror.missingCount--; mirror.missingCount == 0 {
+			mirror.buildBoard()
+		}
+	case mirror.board == nil:
+		mirror.laterUpdates = append(mirror.laterUpdates, update)
+	case mirror.inconsistency == nil:
+		if finding := update.applyTo(mirror.board); finding != "" {
+			cause := fmt.Sprintf("shard %d %s", update.Agent.GetShard(len(mirror.shards)), finding)
+			mirror.inconsistency = &Inconsistency{cause, mirror.board.GetLowestSavedClock()}
+		}
+	}
+}
+
+func (mirror *Mirror) buildBoard() {
+	spec, states := mirror.config.Spec, make([]world.State, len(mirror.initialUpdates))
+	for agent, update := range mirror.initialUpdates {
+		states[agent] = update.state
+	}
+	mirror.board = scoreboard.New(scoreboard.Config{
+		Rules: spec.GetRules(), FirstStep: mirror.GetFirstStep(), LastStep: world.Step(spec.GetSteps()),
+	}, states)
+	for _, update := range mirror.initialUpdates {
+		if update.idle != nil {
+			mirror.board.SetIdlePeriod(update.Agent, *update.idle)
+		}
+	}
+	for _, update := range mirror.laterUpdates {
+		mirror.addUpdate(update)
+	}
+	mirror.initialUpdates, mirror.laterUpdates = nil, nil
+}
+
+// IsCaughtUp reports whether every stream has reached generation. The Mirror then has every step of earlier ones.
+func (mirror *Mirror) IsCaughtUp(generation uint64) bool {
+	return !slices.ContainsFunc(mirror.shards, func(view shardView) bool {
+		return view.progress.GetGeneration() != generation
+	})
+}
+
+// Finish checks the cut of a Mirror that is caught up. Without an error, the Mirror may end a Load operation.
+func (mirror *Mirror) Finish(ids []string) error {
+	board, firstStep := mirror.board, mirror.GetFirstStep()
+	if board == nil ||
+		board.GetLowestSavedClock() == firstStep && firstStep > world.Step(mirror.config.Spec.GetFirstStep()) {
+		return fmt.Errorf("%w: step %d was lost", ErrAbsent, mirror.config.MinStep)
+	}
+	if mirror.inconsistency == nil {
+		mirror.inconsistency = checkCut(board, ids, len(mirror.shards))
+	}
+	return nil
+}
+
+func checkCut(board *scoreboard.Scoreboard, ids []string, shardCount int) *Inconsistency {
+	lowest, highest := board.GetLowestClock(), board.GetHighestClock()
+	if found := checkSkew(lowest, highest, board.GetRules().MaxSkew); found != nil {
+		return found
+	}
+	dependent, laggard, found := board.FindMissingDependency()
+	if !found {
+		return nil
+	}
+	return &Inconsistency{commonStep: lowest, Cause: fmt.Sprintf(
+		"step %d of agent %q was computed after step %d of agent %q, which shard %d no longer has",
+		dependent.Step, ids[dependent.Agent], board.GetClock(laggard)+1, ids[laggard], laggard.GetShard(shardCount))}
+}

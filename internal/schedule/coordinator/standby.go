@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// A Mirror takes time in proportion to the steps between the lowest and the highest clock. For a run with many of
+// them, the other replicas of shard 0 therefore keep a standby Mirror, and the next coordinator only finishes it.
+//
+// A standby cannot resume a broken stream, because the shard may since have lost steps and saved others in their
+// place, with the same count and generation. But an unbroken stream equals its replica's state. When it reports the
+// new coordinator's generation, which is random and new, that replica has applied the coordinator's own OpenRun. So
+// the standby holds exactly what a stream that began after the OpenRun would have delivered.
+
+// defaultStandbyStepCount is the number of steps whose load takes about as long as an election.
+const defaultStandbyStepCount = 200_000
+
+// NewStandbyConfig returns the configuration of a standby for run, which is one of roster.StandbyRuns.
+func NewStandbyConfig(roster *pb.Roster, run *pb.Run, shardCount int, minStep world.Step) MirrorConfig {
+	return MirrorConfig{
+		Spec: run.GetSpec(), ShardCount: shardCount, MinStep: minStep,
+		budgets: totalValueBudgets.divide(len(roster.GetStandbyRuns())),
+	}
+}
+
+// updateStandby lists or delists the run. The gap between the two thresholds keeps a standby from being rebuilt often.
+func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
+	spec := run.description.GetSpec()
+	loadedStepCount := progress.GetSavedSteps() -
+		int64(progress.GetMinStep()-spec.GetFirstStep()-2)*int64(spec.GetAgentCount())
+	if loadedStepCount < core.standbyStepCount/2 {
+		core.removeStandby(run.uid)
+	} else if loadedStepCount >= core.standbyStepCount && core.standbyRuns[run.uid] == nil {
+		spec = proto.CloneOf(spec)
+		spec.Model = nil
+		core.standbyRuns[run.uid], core.isRosterChanged = &pb.Run{Uid: uint64(run.uid), Spec: spec}, true
+	}
+}
+
+func (state *rosterState) removeStandby(uid world.RunUID) {
+	state.isRosterChanged = state.isRosterChanged || state.standbyRuns[uid] != nil
+	delete(state.standbyRuns, uid)
+}
+
+func (state *rosterState) listStandbyRuns() (runs []*pb.Run) {
+	for _, uid := range slices.Sorted(maps.Keys(state.standbyRuns)) {
+		runs = append(runs, state.standbyRuns[uid])
+	}
+	return runs
+}

@@ -1,0 +1,106 @@
+package coordinatorserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/world"
+)
+
+// mirrorQueueLength lets the streams run on while the scoreboard is being built.
+const mirrorQueueLength = 128
+
+// standbyTimeout without a step ends the wait for a standby, whose stream may come from a replica that is cut off.
+const standbyTimeout = time.Second
+
+var errStaleStandby = errors.New("a feed does not report the new generation")
+
+type followFunc func(context.Context, *pb.FollowRequest, func(*pb.FollowResponse) error) error
+
+// mirrorFeeder feeds one coordinator.Mirror on its own goroutine, until it is taken or a stream fails.
+type mirrorFeeder struct {
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// takeMirror sends the generation that the Mirror must reach.
+	generation chan uint64
+	caughtUp   chan *coordinator.Mirror
+}
+
+type feedMessage struct {
+	shard    int
+	steps    []coordinator.SavedStep
+	progress *pb.Progress
+}
+
+func startFeeder(
+	ctx context.Context, uid world.RunUID, config coordinator.MirrorConfig, follow followFunc,
+) *mirrorFeeder {
+	feeder := &mirrorFeeder{generation: make(chan uint64, 1), caughtUp: make(chan *coordinator.Mirror)}
+	feeder.ctx, feeder.stop = context.WithCancelCause(ctx)
+	go func() { feeder.stop(feeder.feedMirror(uid, config, follow)) }()
+	return feeder
+}
+
+func (feeder *mirrorFeeder) feedMirror(uid world.RunUID, config coordinator.MirrorConfig, follow followFunc) error {
+	mirror, messages := coordinator.NewMirror(config), make(chan feedMessage, mirrorQueueLength)
+	for shard := range config.ShardCount {
+		request := newFollowRequest(shard, uid, mirror.GetFirstStep())
+		go func() {
+			feeder.stop(follow(feeder.ctx, request, func(response *pb.FollowResponse) error {
+				steps, err := coordinator.DecodeSteps(response.GetRecords())
+				if err != nil {
+					return err
+				}
+				return sendValue(feeder.ctx, messages, feedMessage{shard, steps, response.GetProgress()})
+			}))
+		}()
+	}
+	for generation, advanceTime := uint64(0), time.Now(); feeder.ctx.Err() == nil; {
+		select {
+		case message := <-messages:
+			if err := mirror.ApplySteps(message.shard, message.steps, message.progress); err != nil {
+				return err
+			}
+			if len(message.steps) > 0 {
+				advanceTime = time.Now()
+			}
+		case generation = <-feeder.generation:
+			advanceTime = time.Now()
+		case <-feeder.ctx.Done():
+		}
+		switch {
+		case generation == 0:
+		case mirror.IsCaughtUp(generation):
+			return sendValue(feeder.ctx, feeder.caughtUp, mirror)
+		case config.Generation == 0 && time.Since(advanceTime) > standbyTimeout:
+			return errStaleStandby
+		}
+	}
+	return nil
+}
+
+func sendValue[Value any](ctx context.Context, channel chan<- Value, value Value) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// takeMirror returns the Mirror once it has caught up with generation. It ends the feeder.
+func (feeder *mirrorFeeder) takeMirror(ctx context.Context, generation uint64) (*coordinator.Mirror, error) {
+	defer feeder.stop(nil)
+	feeder.generation <- generation
+	select {
+	case mirror := <-feeder.caughtUp:
+		return mirror, nil
+	case <-feeder.ctx.Done():
+		return nil, context.Cause(feeder.ctx)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}

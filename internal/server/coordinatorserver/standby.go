@@ -1,0 +1,83 @@
+package coordinatorserver
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server/query"
+	"outstep/internal/storage/replica"
+	"outstep/internal/storage/store"
+	"outstep/internal/world"
+)
+
+const rosterPollInterval = time.Second
+
+// standbySet keeps a Mirror of each of the roster's standby runs, while this server follows in shard 0.
+type standbySet struct {
+	group   *replica.Group[*store.Store]
+	cluster *query.Cluster
+	// feeders maps a world.RunUID to a *mirrorFeeder.
+	feeders sync.Map
+}
+
+func (set *standbySet) followRoster(ctx context.Context) {
+	for contexts.Sleep(ctx, rosterPollInterval) {
+		localStore, ok := set.group.GetStateMachine()
+		if !ok {
+			continue
+		}
+		if roster, err := localStore.GetRoster(); err == nil {
+			set.removeFeeders(roster)
+			set.addFeeders(ctx, roster)
+		}
+	}
+}
+
+// removeFeeders removes those that have failed or are no longer listed.
+func (set *standbySet) removeFeeders(roster *pb.Roster) {
+	for uid, value := range set.feeders.Range {
+		feeder := value.(*mirrorFeeder)
+		hasUID := func(run *pb.Run) bool { return uid == world.RunUID(run.GetUid()) }
+		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), hasUID)
+		if !isNeeded && set.feeders.CompareAndDelete(uid, feeder) {
+			slog.Info("standby stopped", "run_uid", uid, "cause", context.Cause(feeder.ctx))
+			feeder.stop(nil)
+		}
+	}
+}
+
+func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
+	for _, run := range roster.GetStandbyRuns() {
+		uid := world.RunUID(run.GetUid())
+		_, _ = set.cluster.GetAgentIDs(ctx, uid) // This only keeps them cached for the takeover.
+		_, exists := set.feeders.Load(uid)
+		if _, isLeader, _ := set.group.GetLeadership(); isLeader || exists {
+			continue
+		}
+		if progress, err := set.cluster.GetProgress(ctx, run); err == nil {
+			slog.Info("standby started", "run_uid", uid)
+			shardCount := len(set.cluster.GetRouting().GetShards())
+			config := coordinator.NewStandbyConfig(roster, run, shardCount, world.Step(progress.GetMinStep()))
+			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica))
+		}
+	}
+}
+
+// takeMirror returns the run's standby once it has caught up with generation, or else nil.
+func (set *standbySet) takeMirror(ctx context.Context, uid world.RunUID, generation uint64) *coordinator.Mirror {
+	feeder, exists := set.feeders.LoadAndDelete(uid)
+	if !exists {
+		return nil
+	}
+	mirror, err := feeder.(*mirrorFeeder).takeMirror(ctx, generation)
+	if err != nil {
+		slog.Warn("the standby is unusable; loading the run from its shards", "run_uid", uid, "cause", err)
+	}
+	return mirror
+}

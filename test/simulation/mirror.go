@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/world"
+)
+
+// This file feeds coordinator.Mirror as package coordinatorserver does.
+
+const (
+	rosterPollInterval = time.Second
+	standbyTimeout     = time.Second
+)
+
+type mirrorFeeder struct {
+	uid          world.RunUID
+	mirror       *coordinator.Mirror
+	closeStreams []func()
+	isStopped    bool
+	// Both are set by takeMirror.
+	generation uint64
+	onEnd      func(error)
+}
+
+func (p *process) startFeeder(
+	uid world.RunUID, config coordinator.MirrorConfig, selectSource func(shard int) *replica,
+) *mirrorFeeder {
+	feeder := &mirrorFeeder{uid: uid, mirror: coordinator.NewMirror(config), onEnd: ignoreResult}
+	for shard := range config.ShardCount {
+		request := coordinator.Operation{Shard: shard, Run: uid, FirstStep: feeder.mirror.GetFirstStep()}
+		onSteps := func(steps []coordinator.SavedStep, progress *pb.Progress) {
+			if err := feeder.mirror.ApplySteps(shard, steps, progress); err != nil {
+				feeder.stop(err)
+			}
+			feeder.stopIfCaughtUp()
+		}
+		feeder.closeStreams = append(feeder.closeStreams,
+			p.followShard(selectSource(shard), request, onSteps, feeder.stop))
+	}
+	return feeder
+}
+
+func (feeder *mirrorFeeder) stop(err error) {
+	if !feeder.isStopped {
+		feeder.isStopped = true
+		for _, closeStream := range feeder.closeStreams {
+			closeStream()
+		}
+		feeder.onEnd(err)
+	}
+}
+
+func (feeder *mirrorFeeder) cancel() {
+	feeder.onEnd = ignoreResult
+	feeder.stop(nil)
+}
+
+func (feeder *mirrorFeeder) stopIfCaughtUp() {
+	if feeder.generation != 0 && feeder.mirror.IsCaughtUp(feeder.generation) {
+		feeder.stop(nil)
+	}
+}
+
+func (r *replica) followRoster() {
+	roster := must(r.machine.GetRoster())
+	r.standbys = slices.DeleteFunc(r.standbys, func(feeder *mirrorFeeder) bool {
+		if !slices.ContainsFunc(roster.StandbyRuns, func(run *pb.Run) bool { return run.Uid == uint64(feeder.uid) }) {
+			feeder.cancel()
+		}
+		return feeder.isStopped
+	})
+	for _, run := range roster.StandbyRuns {
+		if r.status.IsLeading || r.findStandby(world.RunUID(run.Uid)) >= 0 {
+			continue
+		}
+		if minStep, ok := r.readMinStep(world.RunUID(run.Uid)); ok {
+			config := coordinator.NewStandbyConfig(roster, run, r.shardCount, minStep)
+			r.standbys = append(r.standbys, r.startFeeder(world.RunUID(run.Uid), config, r.drawStandbySource))
+		}
+	}
+}
+
+func (r *replica) readMinStep(uid world.RunUID) (minStep world.Step, ok bool) {
+	minStep = world.MaxStep
+	for _, local := range r.server.replicas {
+		if local.isDead {
+			return 0, false
+		}
+		progress, err := local.machine.GetProgress(uid)
+		if err != nil {
+			return 0, false
+		}
+		minStep = min(minStep, world.Step(progress.MinStep))
+	}
+	return minStep, true
+}
+
+// drawStandbySource also covers clusters in which the server has no replica of the shard.
+func (r *replica) drawStandbySource(shard int) *replica {
+	if r.drawBool(0.3) {
+		return r.drawReplica(shard)
+	}
+	return r.server.replicas[shard]
+}
+
+func (r *replica) findStandby(uid world.RunUID) int {
+	return slices.IndexFunc(r.standbys, func(feeder *mirrorFeeder) bool {
+		return feeder.uid == uid && !feeder.isStopped
+	})
+}
+
+// loadRun ends with an error if the standby fails, so that the next attempt reads the shards.
+func (c *coordinatorDriver) loadRun(
+	operation coordinator.Operation, result *coordinator.OperationEnded, onEnd func(error),
+) (cancel func()) {
+	var feeder *mirrorFeeder
+	index := c.replica.findStandby(operation.Run)
+	if index >= 0 {
+		feeder = c.replica.standbys[index]
+		c.replica.standbys = slices.Delete(c.replica.standbys, index, index+1)
+		c.runLater(standbyTimeout, func() { feeder.stop(errUnavailable) })
+		c.runLater(0, feeder.stopIfCaughtUp)
+	} else {
+		feeder = c.startFeeder(operation.Run, operation.Mirror, c.drawLeader)
+	}
+	feeder.generation, feeder.onEnd = operation.Mirror.Generation, func(err error) {
+		if err == nil {
+			result.Mirror, err = feeder.mirror, feeder.mirror.Finish(operation.IDs)
+		}
+		if err == nil && index >= 0 {
+			c.counts["standby takeover"]++
+		}
+		onEnd(err)
+	}
+	return feeder.cancel
+}
