@@ -33,8 +33,8 @@ func (path Path) Follow(position Position, moveCount Step) (Position, Path) {
 	return position, path
 }
 
-// isValid reports whether path consists of whole moves that keep start a valid Position.
-func (path Path) isValid(start Position) bool {
+// IsValid reports whether path consists of whole moves that keep start a valid Position.
+func (path Path) IsValid(start Position) bool {
 	coordinates, axis := [2]int64{int64(start.X), int64(start.Y)}, 0
 	for ; len(path) > 0; axis ^= 1 {
 		difference, size := binary.Varint(path)

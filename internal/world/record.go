@@ -205,7 +205,7 @@ func (decoder *recordDecoder) readIdleSection(record *Record) {
 	idle.NeverWakes = decoder.readNumber(1) == 1
 	idle.Path = decoder.readField()
 	if record.IsSpan() != idle.Covers(record.GetLastStep()) || record.IsSpan() == (idle.SourceStep == record.Step) ||
-		idle.LastStep == idle.SourceStep || !idle.Path.isValid(record.Position) {
+		idle.LastStep == idle.SourceStep || !idle.Path.IsValid(record.Position) {
 		*decoder = recordDecoder{failed: true}
 	}
 }

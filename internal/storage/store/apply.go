@@ -13,42 +13,48 @@ import (
 	"outstep/internal/world"
 )
 
-// Apply applies consecutive entries as one atomic batch, without syncing.
-// Commands must have passed ValidateCommand.
+// Apply applies consecutive entries without syncing. Commands must have passed ValidateCommand.
 func (store *Store) Apply(entries []statemachine.Entry) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
-	return store.useDatabase(func(*pebble.DB) error {
+	return store.useDatabase(func(*pebble.DB) (err error) {
 		store.applyMutex.Lock()
 		defer store.applyMutex.Unlock()
-		update := &update{
-			store: store, batch: store.batch, index: store.GetAppliedIndex(), term: store.appliedTerm,
-			runs: map[world.RunUID]*runUpdate{}, names: map[world.RunUID]string{},
+		for len(entries) > 0 && err == nil {
+			entries, err = store.applyBatch(entries)
 		}
-		defer update.releaseResources()
-		for _, entry := range entries {
-			if entry.Index != update.index+1 {
-				return fmt.Errorf("received log entry %d, expected %d", entry.Index, update.index+1)
-			}
-			if entry.Term == 0 {
-				return fmt.Errorf("log entry %d has no term", entry.Index)
-			}
-			update.index, update.term = entry.Index, entry.Term
-			if err := update.applyCommand(entry.Data); err != nil {
-				return fmt.Errorf("apply log entry %d: %w", entry.Index, err)
-			}
-		}
-		return update.commitBatch()
+		return err
 	})
 }
 
-func (update *update) applyCommand(data []byte) error {
-	if len(data) == 0 {
-		return nil
+// applyBatch applies a prefix of entries atomically. A rewind begins a new batch, because it reads the stored spans.
+func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statemachine.Entry, err error) {
+	update := &update{
+		store: store, batch: store.batch, index: store.GetAppliedIndex(), term: store.appliedTerm,
+		runs: map[world.RunUID]*runUpdate{}, names: map[world.RunUID]string{},
 	}
-	var command pb.Command
-	if err := proto.Unmarshal(data, &command); err != nil {
-		return err
+	defer update.releaseResources()
+	for offset, entry := range entries {
+		if entry.Index != update.index+1 {
+			return nil, fmt.Errorf("received log entry %d, expected %d", entry.Index, update.index+1)
+		}
+		if entry.Term == 0 {
+			return nil, fmt.Errorf("log entry %d has no term", entry.Index)
+		}
+		var command pb.Command
+		if err = proto.Unmarshal(entry.Data, &command); offset > 0 && command.GetRewindRun() != nil {
+			return entries[offset:], update.commitBatch()
+		}
+		if update.index, update.term = entry.Index, entry.Term; err == nil && len(entry.Data) > 0 {
+			err = update.applyCommand(&command)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("apply log entry %d: %w", entry.Index, err)
+		}
 	}
+	return nil, update.commitBatch()
+}
+
+func (update *update) applyCommand(command *pb.Command) error {
 	switch kind := command.GetKind().(type) {
 	case *pb.Command_SaveRecords:
 		for _, batch := range kind.SaveRecords.GetBatches() {
@@ -135,7 +141,9 @@ func (update *update) writeRecords(run *run, records []byte) error {
 		if !run.acceptRecord(record) {
 			return nil
 		}
-		if hasSubscription {
+		if hasSubscription && record.IsSpan() { // A span is its own summary.
+			run.pending.summaries = append(run.pending.summaries, encoded...)
+		} else if hasSubscription {
 			run.pending.summaries = appendSummary(run.pending.summaries, record, run.firstStep)
 		}
 		return update.writeRecord(run.uid, record, encoded)
@@ -147,7 +155,7 @@ const minSummarySavingBytes = 1 << 10
 
 // writeRecord adds a summary to a large record, so that FollowRun need not read it.
 func (update *update) writeRecord(uid world.RunUID, record *world.Record, encoded []byte) error {
-	var buffer [recordKeyBytes]byte
+	var buffer [recordKeyBytes + 1]byte
 	if len(encoded) > minSummarySavingBytes {
 		update.summary = appendSummary(update.summary[:0], record, record.Step)
 		if len(encoded)-len(update.summary) >= minSummarySavingBytes {
@@ -157,7 +165,7 @@ func (update *update) writeRecord(uid world.RunUID, record *world.Record, encode
 			}
 		}
 	}
-	return update.batch.Set(appendRecordKey(buffer[:0], prefixRecord, uid, record.AgentStep), encoded, nil)
+	return update.batch.Set(appendKeyOfRecord(buffer[:0], uid, record), encoded, nil)
 }
 
 // decodeRecords calls visit for each record of a batch. The record is reused between calls.

@@ -10,26 +10,15 @@ type layout struct {
 	firstStep, lastStep world.Step
 }
 
-func (layout layout) getLocalAgentCount() int {
-	return (layout.agentCount - layout.shard + layout.shardCount - 1) / layout.shardCount
+func (layout layout) getLocalAgentCount() int { return layout.countLocalAgents(layout.agentCount) }
+
+// countLocalAgents returns the number of the shard's agents below limit.
+func (layout layout) countLocalAgents(limit int) int {
+	return (limit - layout.shard + layout.shardCount - 1) / layout.shardCount
 }
 
 // getLocalIndex returns the rank of agent among the shard's agents.
 func (layout layout) getLocalIndex(agent world.AgentIndex) int { return int(agent) / layout.shardCount }
-
-// getOrdinal returns the rank of a record by step, then agent, counting from step 0.
-func (layout layout) getOrdinal(step world.AgentStep) int64 {
-	return int64(step.Step)*int64(layout.getLocalAgentCount()) + int64(layout.getLocalIndex(step.Agent))
-}
-
-// getAgentStep is the inverse of getOrdinal.
-func (layout layout) getAgentStep(ordinal int64) world.AgentStep {
-	agentCount := int64(layout.getLocalAgentCount())
-	return world.AgentStep{
-		Agent: world.AgentIndex(int(ordinal%agentCount)*layout.shardCount + layout.shard),
-		Step:  world.Step(ordinal / agentCount),
-	}
-}
 
 func (layout layout) hasAgent(agent world.AgentIndex) bool {
 	return 0 <= agent && int(agent) < layout.agentCount && agent.GetShard(layout.shardCount) == layout.shard
@@ -44,9 +33,8 @@ func (layout layout) hasStep(step world.Step) bool {
 type clockTable struct {
 	// clocks is indexed by local index.
 	clocks []world.Step
-	// recordCounts[i] is the number of agents with a clock above lowest + i.
-	// 0 < recordCounts[i] < len(clocks).
-	recordCounts    []int
+	// agentCounts[i] is the number of agents with the clock lowest + i, up to highest.
+	agentCounts     []int
 	lowest, highest world.Step
 }
 
@@ -55,6 +43,7 @@ func newClockTable(layout layout, lowest world.Step) clockTable {
 	for index := range table.clocks {
 		table.clocks[index] = lowest
 	}
+	table.agentCounts = []int{len(table.clocks)}
 	if len(table.clocks) == 0 {
 		// These values do not affect a minimum or maximum over all shards.
 		table.lowest, table.highest = layout.lastStep, layout.firstStep
@@ -62,33 +51,34 @@ func newClockTable(layout layout, lowest world.Step) clockTable {
 	return table
 }
 
-// advanceClock reports whether step is the agent's next step, and if so makes it the agent's clock.
-func (table *clockTable) advanceClock(localIndex int, step world.Step) bool {
-	if step != table.clocks[localIndex]+1 {
+// advanceClock reports whether first is the agent's next step, and if so makes last its clock.
+func (table *clockTable) advanceClock(localIndex int, first, last world.Step) bool {
+	if first != table.clocks[localIndex]+1 {
 		return false
 	}
-	table.clocks[localIndex] = step
-	if step > table.highest {
-		table.highest = step
-		table.recordCounts = append(table.recordCounts, 0)
+	table.clocks[localIndex] = last
+	for ; table.highest < last; table.highest++ {
+		table.agentCounts = append(table.agentCounts, 0)
 	}
-	table.recordCounts[step-table.lowest-1]++
-	if table.recordCounts[0] == len(table.clocks) {
-		table.lowest++
-		table.recordCounts = table.recordCounts[1:]
+	table.agentCounts[first-1-table.lowest]--
+	table.agentCounts[last-table.lowest]++
+	for ; table.agentCounts[0] == 0; table.lowest++ {
+		table.agentCounts = table.agentCounts[1:]
 	}
 	return true
 }
 
 // rewindClocks lowers every clock above step to it, and returns the number of steps removed.
 func (table *clockTable) rewindClocks(step world.Step) (removedCount int64) {
+	if len(table.clocks) == 0 || step >= table.highest {
+		return 0
+	}
+	table.lowest, table.highest = min(table.lowest, step), step
+	table.agentCounts = make([]int, table.highest-table.lowest+1)
 	for index, clock := range table.clocks {
 		table.clocks[index] = min(clock, step)
+		table.agentCounts[table.clocks[index]-table.lowest]++
 		removedCount += int64(clock - table.clocks[index])
-	}
-	if removedCount > 0 {
-		table.lowest, table.highest = min(table.lowest, step), step
-		table.recordCounts = table.recordCounts[:table.highest-table.lowest]
 	}
 	return removedCount
 }

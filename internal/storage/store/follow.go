@@ -47,6 +47,7 @@ func (subscription *subscription) enqueueSummaries(summaries []byte) {
 func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []byte {
 	summary := world.Record{
 		AgentStep: record.AgentStep, Position: record.Position, Public: record.Public, Private: record.Private,
+		IdleStepCount: record.IdleStepCount, Idle: record.Idle,
 	}
 	for _, value := range [...]*world.Value{&summary.Public, &summary.Private} {
 		if len(value.Bytes) > world.MaxInlineBytes || value.Step != record.Step && record.Step != firstStep {
@@ -64,10 +65,8 @@ func (store *Store) FollowRun(
 ) error {
 	return store.useRunWithClocks(uid, func(run *run) error {
 		subscription := &subscription{changed: contexts.NewSignal()}
-		scan := &scan{
-			store: store, run: run, isSummary: true,
-			firstStep: firstStep, lastResolvedStep: firstStep, lastStep: run.lastStep,
-		}
+		scan := store.newScan(run, ScanRequest{FirstStep: firstStep, LastStep: run.lastStep, AsStored: true})
+		scan.isSummary = true
 		response, err := store.addSubscription(scan, subscription)
 		if err != nil {
 			return err
@@ -93,7 +92,7 @@ func (store *Store) addSubscription(scan *scan, subscription *subscription) (*pb
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	run := scan.run
-	if err := run.checkSaved(world.AgentStep{Agent: AllAgents, Step: scan.firstStep}); err != nil {
+	if err := run.checkSaved(world.AgentStep{Agent: AllAgents, Step: scan.FirstStep}); err != nil {
 		return nil, err
 	}
 	scan.excludeUnsavedSteps()

@@ -26,7 +26,7 @@ const (
 	prefixGarbage = 'h' // + log index, run UID: empty; each replica deletes it by itself
 	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
 	prefixLedger  = 'l' // + run UID: pb.Ledger
-	prefixRecord  = 'r' // + run UID, step, agent: world.Record
+	prefixRecord  = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
 )
 
@@ -89,6 +89,22 @@ func decodeRecordKey(key []byte) world.AgentStep {
 		Step:  world.Step(binary.BigEndian.Uint32(key[runKeyBytes:])),
 		Agent: world.AgentIndex(binary.BigEndian.Uint32(key[runKeyBytes+4:])),
 	}
+}
+
+// appendKeyOfRecord puts the length of a span into its key, so that clocks can be recovered without any value.
+func appendKeyOfRecord(key []byte, uid world.RunUID, record *world.Record) []byte {
+	if key = appendRecordKey(key, prefixRecord, uid, record.AgentStep); record.IsSpan() {
+		return append(key, byte(record.IdleStepCount))
+	}
+	return key
+}
+
+// decodeSpanLength returns 0 unless key is that of a span.
+func decodeSpanLength(key []byte) world.Step {
+	if len(key) == recordKeyBytes {
+		return 0
+	}
+	return world.Step(key[recordKeyBytes])
 }
 
 func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error {

@@ -128,8 +128,12 @@ func makeSteps(agentCount int, first, last world.Step, outputBytes int) (records
 	return records
 }
 
-func scanRecords(store *Store, uid world.RunUID, first, last world.Step) (encoded []byte, err error) {
-	err = store.ScanRecords(uid, first, last, func(batch *pb.RecordBatch) error {
+func scanRecords(store *Store, uid world.RunUID, first, last world.Step) ([]byte, error) {
+	return scanRequest(store, uid, ScanRequest{FirstStep: first, LastStep: last})
+}
+
+func scanRequest(store *Store, uid world.RunUID, request ScanRequest) (encoded []byte, err error) {
+	err = store.Scan(uid, request, func(batch *pb.RecordBatch) error {
 		encoded = append(encoded, batch.GetRecords()...)
 		return nil
 	})

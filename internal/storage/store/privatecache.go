@@ -51,7 +51,7 @@ func (cache *privateCache) getValue(history historyID, source world.AgentStep) [
 
 // putValue retains value.
 func (cache *privateCache) putValue(history historyID, source world.AgentStep, value []byte) {
-	if len(value) > world.MaxInlineBytes {
+	if value == nil || len(value) > world.MaxInlineBytes {
 		return
 	}
 	table := cache.table.Load()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -73,7 +72,7 @@ func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) erro
 func (store *Store) GetRecord(uid world.RunUID, step world.AgentStep) (encoded []byte, err error) {
 	err = store.useRunWithClocks(uid, func(run *run) error {
 		if err = store.callLocked(func() error { return run.checkRecordSaved(step) }); err == nil {
-			encoded, err = store.readRecord(run, step, true)
+			encoded, err = store.readRecord(run, step, ScanRequest{})
 		}
 		return err
 	})
@@ -87,70 +86,12 @@ func (run *run) checkRecordSaved(step world.AgentStep) error {
 	return run.checkSaved(step)
 }
 
-// FetchValues passes the values of keys to send, in order and in chunks. It returns
-// ErrWrongGeneration or ErrNotSaved before the first, so a retry repeats no value.
-//
-// The keys were taken from the history of generation. A rollback may have removed
-// some, but only another generation can save other values under them.
-func (store *Store) FetchValues(
-	uid world.RunUID, generation uint64, keys []*pb.ValueKey, send func(*pb.FetchValuesResponse) error,
-) error {
-	return store.useRunWithClocks(uid, func(run *run) error {
-		if err := store.callLocked(func() error { return run.checkValuesSaved(generation, keys) }); err != nil {
-			return err
-		}
-		chunk, size := new(pb.FetchValuesResponse), 0
-		for index, key := range keys {
-			value, err := store.readValue(run, convertValueKey(key), key.GetPrivate())
-			if err != nil {
-				return err
-			}
-			chunk.Values = append(chunk.Values, value)
-			if size += len(value); size >= chunkBytes || index == len(keys)-1 {
-				if err := send(chunk); err != nil {
-					return err
-				}
-				chunk, size = new(pb.FetchValuesResponse), 0
-			}
-		}
-		return nil
-	})
-}
-
-func (run *run) checkValuesSaved(generation uint64, keys []*pb.ValueKey) error {
-	if err := run.published.checkGeneration(generation); err != nil {
-		return err
-	}
-	for _, key := range keys {
-		if err := run.checkRecordSaved(convertValueKey(key)); err != nil {
-			return fmt.Errorf("value of agent %d at step %d: %w", key.GetAgent(), key.GetStep(), err)
-		}
-	}
-	return nil
-}
-
-func convertValueKey(key *pb.ValueKey) world.AgentStep {
-	return world.AgentStep{Agent: world.AgentIndex(key.GetAgent()), Step: world.Step(key.GetStep())}
-}
-
-func (store *Store) readValue(run *run, step world.AgentStep, isPrivate bool) ([]byte, error) {
-	var record world.Record
-	encoded, err := store.readRecord(run, step, isPrivate)
-	if err == nil {
-		_, err = world.DecodeRecord(encoded, &record)
-	}
-	if isPrivate {
-		return bytes.Clone(record.Private.Bytes), err
-	}
-	return bytes.Clone(record.Public.Bytes), err
-}
-
-func (store *Store) readRecord(run *run, step world.AgentStep, isResolved bool) ([]byte, error) {
-	scan := &scan{store: store, run: run}
-	if isResolved {
-		scan.lastResolvedStep = step.Step
-	}
-	segment := scan.readSegment(run.getOrdinal(step), run.getOrdinal(step)+1)
+// readRecord returns a published step, resolved, without the parts that request omits.
+func (store *Store) readRecord(run *run, step world.AgentStep, request ScanRequest) ([]byte, error) {
+	request.FirstStep, request.LastStep = step.Step, step.Step
+	scan := store.newScan(run, request)
+	ordinal := scan.getOrdinal(step)
+	segment := scan.readSegment(ordinal, ordinal+1, 0)
 	return segment.chunk, segment.err
 }
 

@@ -1,6 +1,10 @@
 package store
 
 import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -16,12 +20,17 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		generation, table := command.GetGeneration(), &abandoned.pending.table
 		// Nothing could recompute the initial records.
 		keptStep := max(world.Step(generation.GetMinStep()), abandoned.firstStep)
+		deletedIdleCount, err := update.cutSpans(abandoned, keptStep)
+		if err != nil {
+			return err
+		}
 		deletedCount := table.rewindClocks(keptStep)
 
 		stored := abandoned.buildStoredRun()
 		stored.OpenTerm, stored.RewindGeneration = 0, generation.GetId()
 		stored.Progress.SavedSteps -= deletedCount
-		stored.Progress.RewoundSteps += deletedCount
+		stored.Progress.IdleSteps -= deletedIdleCount
+		stored.Progress.RewoundSteps += deletedCount - deletedIdleCount
 		run := newRun(update.store.config, stored, appendGeneration(abandoned.pending.lineage, generation))
 		run.clocksOnce.Do(func() { run.setClocks(*table) })
 		update.runs[run.uid].run = run
@@ -29,4 +38,31 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		return update.deleteRanges(run.uid,
 			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))
 	})
+}
+
+// cutSpans ends the spans that continue past keptStep there, and returns the number of idle steps above it.
+// It reads the database, so the batch must have no record yet.
+func (update *update) cutSpans(run *run, keptStep world.Step) (idleCount int64, err error) {
+	if run.pending.idleSteps == 0 {
+		return 0, nil
+	}
+	var span world.Record
+	err = iterateRange(update.store.database, run.makeCoveringRange(keptStep+1), func(iterator *pebble.Iterator) error {
+		first, length := decodeRecordKey(iterator.Key()).Step, decodeSpanLength(iterator.Key())
+		deletedCount := max(min(length, first+length-1-keptStep), 0)
+		if idleCount += int64(deletedCount); deletedCount == 0 || deletedCount == length {
+			return nil
+		}
+		encoded, err := iterator.ValueAndErr()
+		if err == nil {
+			_, err = world.DecodeRecord(encoded, &span)
+		}
+		if err != nil {
+			return err
+		}
+		span.ClipSpan(first, keptStep)
+		return errors.Join(update.batch.Delete(iterator.Key(), nil),
+			update.batch.Set(appendKeyOfRecord(nil, run.uid, &span), world.AppendRecord(nil, &span), nil))
+	})
+	return idleCount, err
 }

@@ -39,8 +39,9 @@ type run struct {
 		fence
 		table      clockTable
 		savedSteps int64
+		idleSteps  int64
 		usage      map[string]float64
-		// steps lists the batch's records, and summaries holds them if the run has a subscription.
+		// steps lists the last step of each record in the batch, and summaries holds them if the run has a subscription.
 		steps     []world.AgentStep
 		summaries []byte
 	}
@@ -74,20 +75,22 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 	run.lifetime, run.invalidate = context.WithCancelCause(context.Background())
 	run.pending.fence = fence{lineage: lineage, openTerm: stored.GetOpenTerm()}
 	run.pending.savedSteps, run.pending.usage = progress.GetSavedSteps(), map[string]float64{}
+	run.pending.idleSteps = progress.GetIdleSteps()
 	maps.Copy(run.pending.usage, progress.GetUsage())
 	run.published.fence, run.published.progress = run.pending.fence, progress
 	return run
 }
 
-// acceptRecord counts record if it is valid and the next step of one of the shard's agents.
+// acceptRecord counts record if it is valid and begins with the next step of one of the shard's agents.
 func (run *run) acceptRecord(record *world.Record) bool {
-	pending := &run.pending
-	if !run.hasAgent(record.Agent) || !run.hasStep(record.Step) || run.validateReferences(record) != nil ||
-		!pending.table.advanceClock(run.getLocalIndex(record.Agent), record.Step) {
+	pending, last := &run.pending, record.GetLastStep()
+	if !run.hasAgent(record.Agent) || !run.hasStep(last) || record.ValidateStored(run.firstStep) != nil ||
+		!pending.table.advanceClock(run.getLocalIndex(record.Agent), record.Step, last) {
 		return false
 	}
 	if record.Step > run.firstStep {
-		pending.savedSteps++
+		pending.savedSteps += int64(last - record.Step + 1)
+		pending.idleSteps += int64(record.IdleStepCount)
 	}
 	for _, usage := range record.Usage {
 		// Totals must remain encodable as protobuf and as JSON.
@@ -96,7 +99,7 @@ func (run *run) acceptRecord(record *world.Record) bool {
 			pending.usage[usage.Name] = max(-math.MaxFloat64, min(total+usage.Amount, math.MaxFloat64))
 		}
 	}
-	pending.steps = append(pending.steps, record.AgentStep)
+	pending.steps = append(pending.steps, world.AgentStep{Agent: record.Agent, Step: last})
 	return true
 }
 
@@ -106,7 +109,7 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 	return &pb.StoredRun{
 		Definition: run.definition, OpenTerm: pending.openTerm, RewindGeneration: run.rewindGeneration,
 		Progress: &pb.Progress{
-			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest),
+			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest), IdleSteps: pending.idleSteps,
 			SavedSteps: pending.savedSteps, RewoundSteps: run.rewoundSteps, Usage: maps.Clone(pending.usage),
 		},
 	}
@@ -118,9 +121,12 @@ func (run *run) publishBatch(progress *pb.Progress) {
 	for subscription := range run.subscriptions {
 		subscription.enqueueSummaries(pending.summaries)
 	}
-	for _, step := range pending.steps {
-		published.clocks[run.getLocalIndex(step.Agent)] = step.Step
-		run.wakeWaiter(step)
+	for _, last := range pending.steps {
+		clock := &published.clocks[run.getLocalIndex(last.Agent)]
+		for step := *clock + 1; len(run.waiters) > 0 && step <= last.Step; step++ {
+			run.wakeWaiter(world.AgentStep{Agent: last.Agent, Step: step})
+		}
+		*clock = last.Step
 	}
 	for step := published.progress.GetMinStep() + 1; step <= progress.GetMinStep(); step++ {
 		run.wakeWaiter(world.AgentStep{Agent: AllAgents, Step: world.Step(step)})
@@ -137,7 +143,7 @@ func (run *run) publishBatch(progress *pb.Progress) {
 func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 	progress := run.published.progress
 	return &pb.Progress{
-		MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(),
+		MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(), IdleSteps: progress.GetIdleSteps(),
 		SavedSteps: progress.GetSavedSteps(), RewoundSteps: run.rewoundSteps, Usage: progress.GetUsage(),
 		Generation: run.published.getGeneration(), Sealed: run.published.isSealed(appliedTerm),
 	}

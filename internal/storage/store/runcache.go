@@ -123,26 +123,37 @@ func (store *Store) inspectRun(uid world.RunUID, inspect func(*run) error) error
 	return store.useRun(uid, func(run *run) error { return store.callLocked(func() error { return inspect(run) }) })
 }
 
-// loadClocks reads the keys above the lowest clock, and none of their values.
+// loadClocks reads the keys of the steps above the lowest clock, and none of their values.
 func (store *Store) loadClocks(run *run) error {
 	run.clocksOnce.Do(func() {
 		// No batch has modified the run, since that would have loaded its clocks.
-		table := newClockTable(run.layout, world.Step(run.published.progress.GetMinStep()))
+		lowest := world.Step(run.published.progress.GetMinStep())
+		table := newClockTable(run.layout, lowest)
 		advanceClock := func(iterator *pebble.Iterator) error {
 			step := decodeRecordKey(iterator.Key())
-			if run.hasAgent(step.Agent) && table.advanceClock(run.getLocalIndex(step.Agent), step.Step) {
+			last := step.Step + max(decodeSpanLength(iterator.Key())-1, 0)
+			if last <= lowest || run.hasAgent(step.Agent) &&
+				table.advanceClock(run.getLocalIndex(step.Agent), max(step.Step, lowest+1), last) {
 				return nil
 			}
 			return fmt.Errorf("corrupt run %s: step %d of agent %d has no predecessor", run.uid, step.Step, step.Agent)
 		}
 		_ = store.readRun(run, func(database *pebble.DB) error {
-			return iterateRange(database, makeRangeAbove(prefixRecord, run.uid, table.lowest), advanceClock)
+			return iterateRange(database, run.makeCoveringRange(lowest+1), advanceClock)
 		})
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
 		run.setClocks(table)
 	})
 	return cmp.Or(store.getStopCause(), context.Cause(run.lifetime))
+}
+
+// makeCoveringRange returns a range with the keys of all records that cover step or a later one.
+func (run *run) makeCoveringRange(step world.Step) pebble.KeyRange {
+	if run.pending.idleSteps > 0 {
+		step = step.GetBlockStart()
+	}
+	return makeRangeAbove(prefixRecord, run.uid, step-1)
 }
 
 func (run *run) setClocks(table clockTable) {

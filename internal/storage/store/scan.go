@@ -2,70 +2,90 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
-const (
-	// readAheadSegments is the number of segments that one scan reads in parallel.
-	readAheadSegments = 6
-	// readAheadBudgetBytes bounds the segments that the scans of one server hold beyond one each.
-	readAheadBudgetBytes  = 64 << 20
-	initialSegmentRecords = 4
-	maxSegmentRecords     = 8192
-)
+// ScanRequest selects records, which a scan orders by step, then agent.
+type ScanRequest struct {
+	// Both are inclusive.
+	FirstStep, LastStep world.Step
+	// Agents is ascending, and may include those of other shards. nil selects all.
+	Agents []world.AgentIndex
+	// ResumeAt omits the records with a lower key, and changes no other.
+	ResumeAt world.AgentStep
+	// AsStored resolves only FirstStep, where an idle step has the whole remaining path of its period. Later steps
+	// keep their spans, deltas and references. A span is cut after FirstStep and after LastStep.
+	AsStored bool
+	// AllowUnsaved omits the steps that are not saved when the scan begins, instead of refusing the scan.
+	AllowUnsaved bool
+	// An omitted value is not looked up. The costs are the input digest, the latency and the usage.
+	OmitPublic, OmitPrivate, OmitOutput, OmitCosts bool
+}
 
-// scan reads the records of one run. Every agent has a record at every step up to its
-// clock, so a record's ordinal, its rank by step and then agent, is known without reading.
-// That lets a scan be split into independent segments, and exposes a missing record.
+// scan reads the records of one run. Every agent has every step up to its clock, so a step's ordinal, its rank
+// by step and then selected agent, is known without reading. That lets a scan be split into independent segments.
 type scan struct {
+	ScanRequest
 	store *Store
 	run   *run
-	// Steps firstStep to lastStep are read, and those up to lastResolvedStep are resolved.
-	firstStep, lastResolvedStep, lastStep world.Step
-	// isSummary selects summaries instead of whole records.
+	// agents lists the agentCount selected agents of this shard, or is nil if all are selected.
+	agents     []world.AgentIndex
+	agentCount int64
+	// isSummary reduces each record to its summary.
 	isSummary bool
 	// clocks, if not nil, excludes each agent's later steps.
 	clocks []world.Step
 }
 
-// ScanRecords passes the resolved records of steps first to last, inclusive, to
-// send, ordered by step, then agent. Every clock must be at least last.
-// Each batch carries the generation of the last rewind, which identifies the history.
-func (store *Store) ScanRecords(uid world.RunUID, first, last world.Step, send func(*pb.RecordBatch) error) error {
-	return store.useRun(uid, func(run *run) error {
+// Scan passes the selected records to send. Each batch carries the generation of the last rewind, which identifies
+// the history. With AsStored the first batch is empty, so that a scan without records also identifies it.
+func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.RecordBatch) error) error {
+	useRun := store.useRun
+	if request.AllowUnsaved {
+		useRun = store.useRunWithClocks
+	}
+	return useRun(uid, func(run *run) error {
+		scan := store.newScan(run, request)
+		if err := cmp.Or(run.validateSteps(request.FirstStep, request.LastStep), scan.selectAgents()); err != nil {
+			return err
+		}
+		sendBatch := func(records []byte) error {
+			return send(&pb.RecordBatch{RunUid: uint64(uid), Records: records, Generation: run.rewindGeneration})
+		}
 		err := store.callLocked(func() error {
-			return cmp.Or(run.validateSteps(first, last), run.checkSaved(world.AgentStep{Agent: AllAgents, Step: last}))
+			if !request.AllowUnsaved {
+				return run.checkSaved(world.AgentStep{Agent: AllAgents, Step: request.LastStep})
+			}
+			scan.excludeUnsavedSteps()
+			return nil
 		})
+		if err == nil && request.AsStored {
+			err = sendBatch(nil)
+		}
 		if err != nil {
 			return err
 		}
-		scan := &scan{store: store, run: run, firstStep: first, lastResolvedStep: last, lastStep: last}
-		return scan.sendBatches(send)
+		return scan.sendChunks(sendBatch)
 	})
 }
 
-// ScanStoredRecords is ScanRecords without resolution, and omits the steps that are not saved when it begins.
-// Its first batch is empty, so that a scan without records also identifies its history.
+// ScanRecords is Scan for the resolved records of all agents.
+func (store *Store) ScanRecords(uid world.RunUID, first, last world.Step, send func(*pb.RecordBatch) error) error {
+	return store.Scan(uid, ScanRequest{FirstStep: first, LastStep: last}, send)
+}
+
+// ScanStoredRecords is Scan for the saved records of all agents, as stored.
 func (store *Store) ScanStoredRecords(
 	uid world.RunUID, first, last world.Step, send func(*pb.RecordBatch) error,
 ) error {
-	return store.useRunWithClocks(uid, func(run *run) error {
-		if err := run.validateSteps(first, last); err != nil {
-			return err
-		}
-		scan := &scan{store: store, run: run, firstStep: first, lastResolvedStep: -1, lastStep: last}
-		store.mutex.Lock()
-		scan.excludeUnsavedSteps()
-		store.mutex.Unlock()
-		if err := send(run.buildBatch(nil)); err != nil {
-			return err
-		}
-		return scan.sendBatches(send)
-	})
+	return store.Scan(uid, ScanRequest{FirstStep: first, LastStep: last, AsStored: true, AllowUnsaved: true}, send)
+}
+
+func (store *Store) newScan(run *run, request ScanRequest) *scan {
+	return &scan{ScanRequest: request, store: store, run: run, agentCount: int64(run.getLocalAgentCount())}
 }
 
 func (layout layout) validateSteps(first, last world.Step) error {
@@ -76,88 +96,70 @@ func (layout layout) validateSteps(first, last world.Step) error {
 	return nil
 }
 
+func (scan *scan) selectAgents() error {
+	if scan.Agents == nil {
+		return nil
+	}
+	scan.agents = []world.AgentIndex{}
+	previous := world.AgentIndex(-1)
+	for _, agent := range scan.Agents {
+		if agent <= previous || int(agent) >= scan.run.agentCount {
+			return newArgumentError("agent %d is out of order or outside 0 to %d", agent, scan.run.agentCount-1)
+		}
+		if previous = agent; scan.run.hasAgent(agent) {
+			scan.agents = append(scan.agents, agent)
+		}
+	}
+	scan.agentCount = int64(len(scan.agents))
+	return nil
+}
+
 // excludeUnsavedSteps requires Store.mutex, and clocks that are loaded or all equal.
 func (scan *scan) excludeUnsavedSteps() {
 	published := &scan.run.published
 	scan.clocks = slices.Clone(published.clocks)
-	scan.lastStep = min(scan.lastStep, world.Step(published.progress.GetMaxStep()))
+	scan.LastStep = min(scan.LastStep, world.Step(published.progress.GetMaxStep()))
 }
 
-func (scan *scan) sendBatches(send func(*pb.RecordBatch) error) error {
-	return scan.sendChunks(func(chunk []byte) error { return send(scan.run.buildBatch(chunk)) })
+func (scan *scan) isSaved(key world.AgentStep) bool {
+	return scan.clocks == nil || key.Step <= scan.clocks[scan.run.getLocalIndex(key.Agent)]
 }
 
-func (run *run) buildBatch(records []byte) *pb.RecordBatch {
-	return &pb.RecordBatch{RunUid: uint64(run.uid), Records: records, Generation: run.rewindGeneration}
+func (scan *scan) isResolved(step world.Step) bool { return !scan.AsStored || step == scan.FirstStep }
+
+// isSparse reports whether the scan returns at step only the records that are stored under it.
+func (scan *scan) isSparse(step world.Step) bool { return scan.AsStored && step > scan.FirstStep+1 }
+
+func (scan *scan) canUseSummaries() bool {
+	return scan.isSummary || scan.OmitPublic && scan.OmitPrivate && scan.OmitOutput && scan.OmitCosts
 }
 
-// pendingSegment is being read, or waits to be sent.
-type pendingSegment struct {
-	result chan *segment
-	// reservedBytes is its share of Resources.readAhead.
-	reservedBytes int64
-}
-
-// sendChunks sizes each segment from the last one read, to yield about chunkBytes. It never waits for
-// the read-ahead budget, so stalled consumers cost the others only their parallelism.
-func (scan *scan) sendChunks(send func([]byte) error) error {
-	var pending []pendingSegment
-	budget := scan.store.config.Resources.readAhead
-	takeSegment := func() *segment {
-		first := pending[0]
-		pending = pending[1:]
-		defer budget.Release(first.reservedBytes)
-		return <-first.result
+// getOrdinal returns the ordinal of the first selected step from key on, counting from step 0.
+func (scan *scan) getOrdinal(key world.AgentStep) int64 {
+	rank := scan.run.countLocalAgents(min(max(int(key.Agent), 0), scan.run.agentCount))
+	if scan.agents != nil {
+		rank, _ = slices.BinarySearch(scan.agents, key.Agent)
 	}
-	defer func() {
-		for len(pending) > 0 { // The run must stay pinned while it is read.
-			takeSegment()
+	return int64(key.Step)*scan.agentCount + int64(rank)
+}
+
+// getKey is the inverse of getOrdinal.
+func (scan *scan) getKey(ordinal int64) world.AgentStep {
+	step, rank := world.Step(ordinal/scan.agentCount), int(ordinal%scan.agentCount)
+	if scan.agents != nil {
+		return world.AgentStep{Agent: scan.agents[rank], Step: step}
+	}
+	return world.AgentStep{Agent: world.AgentIndex(rank*scan.run.shardCount + scan.run.shard), Step: step}
+}
+
+// countSteps returns the number of steps that the scan covers without ResumeAt.
+func (scan *scan) countSteps() (count int64) {
+	for rank := range scan.agentCount {
+		last := scan.LastStep
+		if scan.clocks != nil {
+			last = min(last, scan.clocks[scan.run.getLocalIndex(scan.getKey(rank).Agent)])
 		}
-	}()
-	agentCount := int64(scan.run.getLocalAgentCount())
-	next, end := int64(scan.firstStep)*agentCount, int64(scan.lastStep+1)*agentCount
-	for recordCount := int64(initialSegmentRecords); next < end || len(pending) > 0; {
-		for ; next < end && len(pending) < readAheadSegments; next += recordCount {
-			added := pendingSegment{result: make(chan *segment, 1)}
-			if len(pending) > 0 {
-				if added.reservedBytes = getMaxSegmentBytes(recordCount); !budget.TryAcquire(added.reservedBytes) {
-					break
-				}
-			}
-			pending = append(pending, added)
-			start, limit := next, min(next+recordCount, end)
-			go func() { added.result <- scan.readSegment(start, limit) }()
-		}
-		segment := takeSegment()
-		size, err := scan.sendSegment(segment, send)
-		if err != nil {
-			return err
-		}
-		recordCount = min(1+(segment.end-segment.start)*chunkBytes/int64(size+1), maxSegmentRecords)
+		count += int64(max(last-scan.FirstStep+1, 0))
 	}
-	return nil
-}
-
-func getMaxSegmentBytes(recordCount int64) int64 {
-	if recordCount == 1 {
-		return world.MaxRecordValueBytes
-	}
-	return maxSegmentBytes
-}
-
-// sendSegment returns the number of bytes sent. It bisects a segment that was too large.
-func (scan *scan) sendSegment(segment *segment, send func([]byte) error) (int, error) {
-	if errors.Is(segment.err, errSegmentTooLarge) {
-		middle := (segment.start + segment.end) / 2
-		firstSize, err := scan.sendSegment(scan.readSegment(segment.start, middle), send)
-		if err != nil {
-			return 0, err
-		}
-		secondSize, err := scan.sendSegment(scan.readSegment(middle, segment.end), send)
-		return firstSize + secondSize, err
-	}
-	if segment.err != nil || len(segment.chunk) == 0 {
-		return 0, segment.err
-	}
-	return len(segment.chunk), send(segment.chunk)
+	return count
 }

@@ -1,18 +1,12 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"outstep/internal/world"
 )
 
-// maxSegmentBytes bounds a segment of more than one record, to within one record.
+// maxSegmentBytes bounds a segment of more than one ordinal.
 const maxSegmentBytes = world.MaxBatchBytes
 
 var errSegmentTooLarge = errors.New("segment exceeds maxSegmentBytes")
@@ -22,69 +16,123 @@ type segment struct {
 	*scan
 	start, end int64
 	chunk      []byte
-	// unresolved lists the records in chunk that still lack their private value, in order.
-	unresolved []*privateReference
+	// stepCount is the number of steps that the records cover.
+	stepCount int64
 	// err ends the segment, but does not imply a disk failure.
 	err error
 }
 
-// privateReference says that the record in chunk[start:end] takes its private value from source.
-type privateReference struct {
-	start, end int
-	source     world.AgentStep
-	value      []byte
-}
-
-// readSegment is the only function that reads records. The ordinals must be published.
-func (scan *scan) readSegment(start, end int64) *segment {
-	segment := &segment{scan: scan, start: start, end: end}
-	uid, limit := scan.run.uid, scan.run.getAgentStep(end)
-	err := scan.store.readRun(scan.run, func(database *pebble.DB) error {
-		return useCursor(database, prefixRecord, uid, limit, func(records *cursor) error {
-			if !scan.isSummary {
-				return segment.fillChunk(records)
-			}
-			return useCursor(database, prefixSummary, uid, limit, func(summaries *cursor) error {
-				return segment.fillChunk(summaries, records)
-			})
-		})
-	})
-	if segment.err = cmp.Or(err, segment.err); segment.err != nil {
-		segment.chunk, segment.unresolved = nil, nil
+// readSegment requires that the ordinals are published, or excluded by scan.clocks.
+func (scan *scan) readSegment(start, end int64, expectedBytes int) *segment {
+	segment := &segment{scan: scan, start: start, end: end, chunk: make([]byte, 0, expectedBytes*9/8)}
+	segment.err = scan.store.useReader(scan.run, scan.getKey(end), scan.canUseSummaries(), segment.fillChunk)
+	if segment.err != nil {
+		segment.chunk = nil
 	}
 	return segment
 }
 
-func (segment *segment) fillChunk(cursors ...*cursor) error {
-	if err := segment.readRecords(cursors); err != nil || segment.err != nil || len(segment.unresolved) == 0 {
+func (segment *segment) fillChunk(reader *recordReader) error {
+	resolution := newResolution(segment)
+	defer resolution.releaseBuffers()
+	// A selected agent's keys are far apart, so it pays not to seek those that a span is known to cover.
+	var coveredSteps []world.Step
+	if segment.agents != nil && segment.end-segment.start > segment.agentCount {
+		coveredSteps = make([]world.Step, segment.agentCount)
+	}
+	for ordinal := segment.start; ordinal < segment.end; ordinal++ {
+		key := segment.getKey(ordinal)
+		isSparse := segment.isSparse(key.Step)
+		if !segment.isSaved(key) ||
+			isSparse && coveredSteps != nil && key.Step <= coveredSteps[ordinal%segment.agentCount] {
+			continue
+		}
+		encoded, err := reader.findEncoded(key)
+		switch {
+		case err != nil:
+			return err
+		case encoded != nil:
+			if err := segment.addRecord(&reader.record, encoded, resolution); err != nil {
+				return err
+			}
+			if coveredSteps != nil {
+				coveredSteps[ordinal%segment.agentCount] = reader.record.GetLastStep()
+			}
+		case !isSparse:
+			resolution.addIdleStep(key)
+		case reader.records.iterator.Valid():
+			ordinal = segment.getOrdinal(reader.records.current) - 1
+		default:
+			ordinal = segment.end
+		}
+	}
+	return resolution.completeChunk(reader)
+}
+
+// addRecord decodes encoded into record, and adds it to the chunk or to resolution.
+func (segment *segment) addRecord(record *world.Record, encoded []byte, resolution *resolution) error {
+	if _, err := world.DecodeRecord(encoded, record); err != nil {
 		return err
 	}
-	return segment.resolveRecords(cursors)
-}
-
-// decodeStored decodes step from the first cursor that has it. The results are valid until that cursor moves.
-func (segment *segment) decodeStored(cursors []*cursor, step world.AgentStep, record *world.Record) ([]byte, error) {
-	for _, cursor := range cursors {
-		if cursor.findStep(step) {
-			encoded, err := cursor.iterator.ValueAndErr()
-			if err == nil {
-				_, err = world.DecodeRecord(encoded, record)
-			}
-			return encoded, err
+	isModified := segment.shapeRecord(record, record.Step)
+	if !segment.isComplete(record) {
+		source := world.AgentStep{Agent: record.Agent, Step: record.Private.Step}
+		if !segment.OmitPrivate {
+			record.Private.Bytes = segment.store.config.Resources.privateValues.getValue(segment.getHistoryID(), source)
+		}
+		if isModified = true; !segment.isComplete(record) {
+			return resolution.addRecord(record)
 		}
 	}
-	return nil, fmt.Errorf("step %d of agent %d in run %s is missing or unreadable",
-		step.Step, step.Agent, segment.run.uid)
+	if isModified {
+		segment.chunk = segment.appendRecord(segment.chunk, record)
+	} else {
+		segment.chunk = append(segment.chunk, encoded...)
+	}
+	return segment.checkSize(len(segment.chunk))
 }
 
-// decodeSource decodes the record that holds the private value as of step. That is
-// the record at step, unless its writer referred to a step that changed nothing.
-func (segment *segment) decodeSource(cursors []*cursor, step world.AgentStep, record *world.Record) error {
-	for ; ; step.Step = record.Private.Step {
-		if _, err := segment.decodeStored(cursors, step, record); err != nil || record.Private.Step >= step.Step {
-			return err
+// shapeRecord reduces record to what the scan returns of it at step, and reports whether that may change it.
+func (segment *segment) shapeRecord(record *world.Record, step world.Step) (isModified bool) {
+	if record.IsSpan() {
+		last := min(record.GetLastStep(), segment.LastStep)
+		if segment.isResolved(step) {
+			last = step
 		}
+		if isModified = record.IdleStepCount != last-step+1; isModified {
+			record.ClipSpan(step, last)
+		}
+		segment.stepCount += int64(record.IdleStepCount)
+		return isModified
 	}
+	segment.stepCount++
+	if segment.OmitPublic {
+		record.Public.Bytes = nil
+	}
+	if segment.OmitPrivate {
+		record.Private, record.PrivateDelta = world.Value{Step: record.Private.Step}, world.Delta{}
+	}
+	if segment.OmitOutput {
+		record.Output = nil
+	}
+	if segment.OmitCosts {
+		record.InputDigest, record.Latency, record.Usage = 0, 0, record.Usage[:0]
+	}
+	return segment.isSummary || segment.OmitPublic || segment.OmitPrivate || segment.OmitOutput || segment.OmitCosts
+}
+
+// isComplete reports whether the scan needs no other record to return this one.
+func (segment *segment) isComplete(record *world.Record) bool {
+	return !segment.needsSource(record) && !segment.needsPrivate(record)
+}
+
+func (segment *segment) needsSource(record *world.Record) bool {
+	return segment.isResolved(record.Step) && record.IsSpan() && (segment.AsStored || !segment.OmitPublic)
+}
+
+func (segment *segment) needsPrivate(record *world.Record) bool {
+	isTooLarge := segment.isSummary && record.Private.Step == record.Step
+	return segment.isResolved(record.Step) && record.Private.Bytes == nil && !segment.OmitPrivate && !isTooLarge
 }
 
 func (scan *scan) getHistoryID() historyID {
@@ -93,80 +141,14 @@ func (scan *scan) getHistoryID() historyID {
 
 func (segment *segment) appendRecord(buffer []byte, record *world.Record) []byte {
 	if segment.isSummary {
-		return appendSummary(buffer, record, segment.firstStep)
+		return appendSummary(buffer, record, segment.FirstStep)
 	}
 	return world.AppendRecord(buffer, record)
 }
 
-func (segment *segment) checkSize(size int) {
+func (segment *segment) checkSize(size int) error {
 	if size > maxSegmentBytes && segment.end-segment.start > 1 {
-		segment.err = errSegmentTooLarge
+		return errSegmentTooLarge
 	}
-}
-
-func (segment *segment) readRecords(cursors []*cursor) error {
-	run, privateValues := segment.run, &segment.store.config.Resources.privateValues
-	if segment.end-segment.start > 1 {
-		segment.chunk = make([]byte, 0, chunkBytes*9/8)
-	}
-	var record world.Record
-	for ordinal := segment.start; ordinal < segment.end && segment.err == nil; ordinal++ {
-		step := run.getAgentStep(ordinal)
-		if segment.clocks != nil && step.Step > segment.clocks[run.getLocalIndex(step.Agent)] {
-			continue
-		}
-		encoded, err := segment.decodeStored(cursors, step, &record)
-		if err != nil {
-			return err
-		}
-		source := world.AgentStep{Agent: step.Agent, Step: record.Private.Step}
-		needsPrivate := source != step && step.Step <= segment.lastResolvedStep
-		if needsPrivate {
-			record.Private.Bytes = privateValues.getValue(segment.getHistoryID(), source)
-		}
-		start := len(segment.chunk)
-		if needsPrivate || segment.isSummary {
-			segment.chunk = segment.appendRecord(segment.chunk, &record)
-		} else {
-			segment.chunk = append(segment.chunk, encoded...)
-		}
-		if needsPrivate && record.Private.Bytes == nil {
-			reference := &privateReference{start: start, end: len(segment.chunk), source: source}
-			segment.unresolved = append(segment.unresolved, reference)
-		}
-		segment.checkSize(len(segment.chunk))
-	}
-	return nil
-}
-
-// resolveRecords reads the sources in key order, so that each block is loaded once.
-func (segment *segment) resolveRecords(cursors []*cursor) error {
-	var record world.Record
-	size := len(segment.chunk)
-	for _, reference := range slices.SortedFunc(slices.Values(segment.unresolved), func(a, b *privateReference) int {
-		return a.source.Compare(b.source)
-	}) {
-		if err := segment.decodeSource(cursors, reference.source, &record); err != nil {
-			return err
-		}
-		reference.value = bytes.Clone(record.Private.Bytes)
-		size += len(reference.value) + 2 // The length prefix grows too.
-		if segment.checkSize(size); segment.err != nil {
-			return nil
-		}
-		// After a rewind the value may be of the next history, but every read of this one then fails.
-		segment.store.config.Resources.privateValues.putValue(segment.getHistoryID(), reference.source, reference.value)
-	}
-
-	resolved, offset := make([]byte, 0, size), 0
-	for _, reference := range segment.unresolved {
-		if _, err := world.DecodeRecord(segment.chunk[reference.start:], &record); err != nil {
-			return err
-		}
-		record.Private.Bytes = reference.value
-		resolved = segment.appendRecord(append(resolved, segment.chunk[offset:reference.start]...), &record)
-		offset = reference.end
-	}
-	segment.chunk, segment.unresolved = append(resolved, segment.chunk[offset:]...), nil
 	return nil
 }

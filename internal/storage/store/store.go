@@ -31,6 +31,9 @@ var (
 	ErrWrongGeneration = errors.New("generation is not the run's current one")
 	ErrSealed          = errors.New("run is sealed until the coordinator reopens it")
 	ErrInvalidArgument = errors.New("invalid argument")
+	// ErrUnresolvable reports a delta or span that contradicts the records before it. Every replica has
+	// the same one, and no other record is affected.
+	ErrUnresolvable = errors.New("saved record cannot be resolved")
 )
 
 // Config describes one store.

@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/delta"
 )
 
 // MaxCommandBytes keeps every log entry small enough to replicate in one message.
@@ -95,22 +96,18 @@ func (layout layout) validateRecord(record *world.Record) error {
 	if owner := record.Agent.GetShard(layout.shardCount); owner != layout.shard {
 		return newArgumentError("agent %d belongs to shard %d, not to shard %d", record.Agent, owner, layout.shard)
 	}
-	if len(record.Public.Bytes) > world.MaxPublicBytes || len(record.Private.Bytes) > world.MaxPrivateBytes ||
-		len(record.Output) > world.MaxOutputBytes {
-		return newArgumentError("step %d of agent %d has an oversized value", record.Step, record.Agent)
+	if err := record.ValidateStored(layout.firstStep); err != nil {
+		return newArgumentError("%v", err)
 	}
-	return layout.validateReferences(record)
-}
-
-// validateReferences checks that each value is in the record or in an earlier step of the run.
-// An agent's steps have no gaps, so by induction every stored record can be resolved.
-func (layout layout) validateReferences(record *world.Record) error {
-	if source := min(record.Public.Step, record.Private.Step); source < layout.firstStep {
-		return newArgumentError("step %d of agent %d refers to a value of step %d, below first_step %d",
-			record.Step, record.Agent, source, layout.firstStep)
+	if record.IsSpan() && layout.hasStep(record.Step) && !layout.hasStep(record.GetLastStep()) {
+		return newArgumentError("a span of agent %d ends at step %d, above last_step %d",
+			record.Agent, record.GetLastStep(), layout.lastStep)
 	}
-	if record.Public.Bytes == nil || record.Private.Step == record.Step && record.Private.Bytes == nil {
-		return newArgumentError("step %d of agent %d lacks its public or private value", record.Step, record.Agent)
+	if record.HasDelta() {
+		// Only a read finds a well-formed delta that does not fit its base: see ErrUnresolvable.
+		if _, err := delta.Apply(nil, nil, record.PrivateDelta.Bytes); errors.Is(err, delta.ErrMalformed) {
+			return newArgumentError("step %d of agent %d has a %v", record.Step, record.Agent, err)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/world"
+)
+
+// Apply reads nothing, so it cannot check what a reference points to, only that it points to an earlier step of the
+// run. That suffices, because a reference means "the value as of that step": the reader finds the record that covers
+// the step, which exists since an agent's steps have no gaps, and follows that record's own reference in turn. Steps
+// fall strictly, and the initial record can refer to nothing, so every walk ends at a stored value.
+
+// noStep ends a lookup.
+const noStep world.Step = -1
+
+// recordReader finds the records of one run. A record that it decodes is valid until its next call.
+type recordReader struct {
+	uid     world.RunUID
+	records *cursor
+	// summaries, if not nil, is preferred to records.
+	summaries *cursor
+	record    world.Record
+}
+
+// lookup searches for the record that covers target.
+type lookup struct {
+	target world.Step
+	// key is the next one to try. key.Step <= target.
+	key world.AgentStep
+	// index belongs to the caller.
+	index int32
+}
+
+func newLookup(index int, key world.AgentStep) lookup {
+	return lookup{target: key.Step, key: key, index: int32(index)}
+}
+
+// useReader calls read with a reader of the keys below limit. Its error is fatal, unless it describes the request.
+func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, read func(*recordReader) error) error {
+	reader := &recordReader{uid: run.uid}
+	var requestErr error
+	readWith := func(summaries *cursor) error {
+		reader.summaries = summaries
+		err := read(reader)
+		if errors.Is(err, errSegmentTooLarge) || errors.Is(err, ErrUnresolvable) {
+			requestErr, err = err, nil
+		}
+		return err
+	}
+	err := store.readRun(run, func(database *pebble.DB) error {
+		return useCursor(database, prefixRecord, run.uid, limit, func(records *cursor) error {
+			if reader.records = records; isSummary {
+				return useCursor(database, prefixSummary, run.uid, limit, readWith)
+			}
+			return readWith(nil)
+		})
+	})
+	return cmp.Or(err, requestErr)
+}
+
+// findEncoded returns the record that begins at key, or nil. After nil, reader.records is at the next stored key.
+func (reader *recordReader) findEncoded(key world.AgentStep) ([]byte, error) {
+	if reader.summaries != nil && reader.summaries.findStep(key) {
+		return reader.summaries.iterator.ValueAndErr()
+	}
+	if reader.records.findStep(key) {
+		return reader.records.iterator.ValueAndErr()
+	}
+	return nil, reader.records.iterator.Error()
+}
+
+func (reader *recordReader) newMissingError(agent world.AgentIndex, step world.Step) error {
+	return fmt.Errorf("step %d of agent %d in run %s is missing or unreadable", step, agent, reader.uid)
+}
+
+// visitRecords passes the record of each lookup to visit, which returns a lower step to continue with, or noStep.
+// The lookups advance in rounds, each in key order, so that those near each other share the blocks that they load.
+func (reader *recordReader) visitRecords(
+	lookups []lookup, visit func(index int, record *world.Record) (world.Step, error),
+) error {
+	for len(lookups) > 0 {
+		slices.SortFunc(lookups, func(a, b lookup) int { return a.key.Compare(b.key) })
+		unfinished := lookups[:0]
+		for _, lookup := range lookups {
+			if err := reader.advanceLookup(&lookup, visit); err != nil {
+				return err
+			}
+			if lookup.target != noStep {
+				unfinished = append(unfinished, lookup)
+			}
+		}
+		lookups = unfinished
+	}
+	return nil
+}
+
+func (reader *recordReader) advanceLookup(lookup *lookup, visit func(int, *world.Record) (world.Step, error)) error {
+	encoded, err := reader.findEncoded(lookup.key)
+	if err != nil {
+		return err
+	}
+	if encoded == nil && lookup.key.Step > lookup.target.GetBlockStart() {
+		lookup.key.Step--
+		return nil
+	}
+	if _, err := world.DecodeRecord(encoded, &reader.record); err != nil || reader.record.GetLastStep() < lookup.target {
+		return reader.newMissingError(lookup.key.Agent, lookup.target)
+	}
+	lookup.target, err = visit(int(lookup.index), &reader.record)
+	lookup.key.Step = lookup.target
+	return err
+}
+
+// visitPrivateChains passes the records that make up the private value as of each lookup to visit, newest first:
+// those with a delta, then the one with a whole value. visit reports whether it needs the next one.
+func (reader *recordReader) visitPrivateChains(
+	lookups []lookup, visit func(index int, record *world.Record) (bool, error),
+) error {
+	return reader.visitRecords(lookups, func(index int, record *world.Record) (world.Step, error) {
+		if record.Private.Step < record.Step {
+			return record.Private.Step, nil
+		}
+		if needsBase, err := visit(index, record); err != nil || !needsBase || !record.HasDelta() {
+			return noStep, err
+		}
+		return record.PrivateDelta.BaseStep, nil
+	})
+}

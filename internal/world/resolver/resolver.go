@@ -1,0 +1,137 @@
+// Package resolver turns a stream of records in stored form into one record for each agent and step. It is pure.
+//
+// A stream is ordered by step, then agent, with a span at its first step. Its first step is self-contained: it has
+// each of the stream's agents, with whole values. A value that the stream omits stays nil.
+package resolver
+
+import (
+	"bytes"
+	"fmt"
+
+	"outstep/internal/world"
+)
+
+// Resolver holds each agent's latest state. It is unusable after an error.
+type Resolver struct {
+	visit     func(*world.Record) error
+	firstStep world.Step
+	agents    []agentState
+	// The next record to visit is that of agents[nextIndex] at step, or the first of the next step.
+	step      world.Step
+	nextIndex int
+	visited   world.Record
+}
+
+type agentState struct {
+	agent world.AgentIndex
+	// clock is the last step of the agent's latest record.
+	clock       world.Step
+	privateStep world.Step
+	// position is that of the last visited step, and idle.Path holds the moves after it.
+	position world.Position
+	idle     world.IdlePeriod
+	public   world.Value
+}
+
+// New returns a resolver that passes resolved records to visit, by step and then agent. A record is valid only until
+// visit returns, but Public.Bytes and Private.Bytes are immutable, are shared while unchanged, and may be retained.
+func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
+	var privateValues []world.Value
+	resolver := &Resolver{firstStep: firstStep, step: firstStep}
+	resolver.visit = func(record *world.Record) error {
+		if record.Step == firstStep {
+			privateValues = append(privateValues, world.Value{Step: record.Private.Step})
+		}
+		if err := ResolvePrivate(&privateValues[resolver.nextIndex-1], record); err != nil {
+			return err
+		}
+		return visit(record)
+	}
+	return resolver
+}
+
+// NewExpander is New for a caller that resolves private values by itself: they stay as in the stream.
+func NewExpander(firstStep world.Step, visit func(*world.Record) error) *Resolver {
+	return &Resolver{visit: visit, firstStep: firstStep, step: firstStep}
+}
+
+// AddRecord visits the idle steps that precede record, and then its first step. It does not retain record.
+func (resolver *Resolver) AddRecord(record *world.Record) error {
+	state, err := resolver.advanceTo(record)
+	if err != nil {
+		return err
+	}
+	resolver.nextIndex++
+	if (record.Step == resolver.firstStep || !record.IsSpan()) && !bytes.Equal(record.Public.Bytes, state.public.Bytes) {
+		state.public.Bytes = bytes.Clone(record.Public.Bytes)
+	}
+	state.clock, state.public.Step, state.privateStep = record.GetLastStep(), record.Public.Step, record.Private.Step
+	resolver.visited = *record
+	if resolver.visited.Public = state.public; record.IsSpan() {
+		state.position, state.idle = record.Position, record.Idle
+		if state.idle.Path = nil; record.IdleStepCount > 1 {
+			state.idle.Path = bytes.Clone(record.Idle.Path)
+		}
+		resolver.visited.IdleStepCount, resolver.visited.Idle.Path = 1, nil
+	}
+	return resolver.visit(&resolver.visited)
+}
+
+// Finish visits the remaining idle steps up to lastStep, inclusive.
+func (resolver *Resolver) Finish(lastStep world.Step) error {
+	return resolver.visitIdleSteps(world.AgentStep{Step: lastStep + 1})
+}
+
+// advanceTo returns the state that record continues.
+func (resolver *Resolver) advanceTo(record *world.Record) (*agentState, error) {
+	count := len(resolver.agents)
+	if record.Step == resolver.firstStep && resolver.step == resolver.firstStep &&
+		(count == 0 || resolver.agents[count-1].agent < record.Agent) {
+		resolver.agents = append(resolver.agents, agentState{agent: record.Agent})
+		return &resolver.agents[count], nil
+	}
+	if err := resolver.visitIdleSteps(record.AgentStep); err != nil {
+		return nil, err
+	}
+	if count == 0 || resolver.getNextKey() != record.AgentStep ||
+		resolver.agents[resolver.nextIndex].clock >= record.Step {
+		return nil, fmt.Errorf("step %d of agent %d is repeated, out of order or without a predecessor",
+			record.Step, record.Agent)
+	}
+	state := &resolver.agents[resolver.nextIndex]
+	if record.IsSpan() && (record.Public.Step != state.public.Step || record.Private.Step != state.privateStep) {
+		return nil, fmt.Errorf("step %d of agent %d is idle, but does not keep its values", record.Step, record.Agent)
+	}
+	return state, nil
+}
+
+func (resolver *Resolver) getNextKey() world.AgentStep {
+	if resolver.nextIndex == len(resolver.agents) {
+		resolver.step, resolver.nextIndex = resolver.step+1, 0
+	}
+	return world.AgentStep{Agent: resolver.agents[resolver.nextIndex].agent, Step: resolver.step}
+}
+
+// visitIdleSteps visits the steps below limit, all of which must belong to spans.
+func (resolver *Resolver) visitIdleSteps(limit world.AgentStep) error {
+	if len(resolver.agents) == 0 {
+		return nil
+	}
+	for key := resolver.getNextKey(); key.Compare(limit) < 0; key = resolver.getNextKey() {
+		state := &resolver.agents[resolver.nextIndex]
+		if state.clock < key.Step {
+			return fmt.Errorf("step %d of agent %d is missing", key.Step, key.Agent)
+		}
+		resolver.nextIndex++
+		state.position, state.idle.Path = state.idle.Path.Follow(state.position, 1)
+		resolver.visited = world.Record{
+			AgentStep: key, Position: state.position, Public: state.public,
+			Private: world.Value{Step: state.privateStep}, IdleStepCount: 1, Idle: state.idle,
+		}
+		resolver.visited.Idle.Path = nil
+		if err := resolver.visit(&resolver.visited); err != nil {
+			return err
+		}
+	}
+	return nil
+}
