@@ -57,22 +57,29 @@ func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []
 	return world.AppendRecord(buffer, &summary)
 }
 
-// FollowRun passes the summary of every record from firstStep on to send, exactly
-// once and in step order for each agent, until an error occurs or ctx ends.
+// FollowRun passes the summary of every record from firstStep on to send, exactly once and in step order for each
+// agent, until an error occurs or ctx ends. It omits the steps that knownClocks covers, as in pb.FollowRequest.
 // Every clock must be at least firstStep. A change of generation or seal is sent at once.
 func (store *Store) FollowRun(
 	ctx context.Context, uid world.RunUID, firstStep world.Step, send func(*pb.FollowResponse) error,
+	knownClocks ...byte,
 ) error {
 	return store.useRunWithClocks(uid, func(run *run) error {
 		subscription := &subscription{changed: contexts.NewSignal()}
 		scan := store.newScan(run, ScanRequest{FirstStep: firstStep, LastStep: run.lastStep, AsStored: true})
-		scan.isSummary = true
+		scan.isSummary, scan.knownClocks = true, knownClocks
+		if count := int64(len(knownClocks)); count > 0 && count != scan.agentCount {
+			return newArgumentError("known_clocks has %d bytes, but the shard has %d agents", count, scan.agentCount)
+		}
 		response, err := store.addSubscription(scan, subscription)
 		if err != nil {
 			return err
 		}
 		defer store.removeSubscription(run, subscription)
 
+		if len(knownClocks) > 0 {
+			scan.selectAdvancedAgents()
+		}
 		err = scan.sendChunks(func(chunk []byte) error { return send(&pb.FollowResponse{Records: chunk}) })
 		for err == nil {
 			if err = send(response); err == nil {
@@ -81,6 +88,18 @@ func (store *Store) FollowRun(
 		}
 		return err
 	})
+}
+
+// selectAdvancedAgents makes a resumed stream cost what it sends, however many steps lie above FirstStep.
+func (scan *scan) selectAdvancedAgents() {
+	agents := []world.AgentIndex{}
+	for rank := range scan.agentCount {
+		agent := scan.getKey(rank).Agent
+		if first, last := scan.getStepRange(agent); first <= last {
+			agents = append(agents, agent)
+		}
+	}
+	scan.agents, scan.agentCount = agents, int64(len(agents))
 }
 
 // addSubscription limits scan to the stored records, and returns the response that follows them.

@@ -143,7 +143,9 @@ func scanRequest(store *Store, uid world.RunUID, request ScanRequest) (encoded [
 var errStopFollowing = errors.New("received all stored records")
 
 // followStored passes the stored summaries to receive, and returns the progress that ends them.
-func followStored(store *Store, uid world.RunUID, first world.Step, receive func([]byte)) (*pb.Progress, error) {
+func followStored(
+	store *Store, uid world.RunUID, first world.Step, receive func([]byte), knownClocks ...byte,
+) (*pb.Progress, error) {
 	var progress *pb.Progress
 	err := store.FollowRun(context.Background(), uid, first, func(response *pb.FollowResponse) error {
 		receive(response.GetRecords())
@@ -151,7 +153,7 @@ func followStored(store *Store, uid world.RunUID, first world.Step, receive func
 			return errStopFollowing
 		}
 		return nil
-	})
+	}, knownClocks...)
 	if errors.Is(err, errStopFollowing) {
 		err = nil
 	}

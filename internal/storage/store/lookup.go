@@ -117,6 +117,16 @@ func (reader *recordReader) advanceLookup(lookup *lookup, visit func(int, *world
 	return err
 }
 
+// visitSources passes the latest call, or else the initial record, as of each lookup to visit.
+func (reader *recordReader) visitSources(lookups []lookup, visit func(index int, source *world.Record) error) error {
+	return reader.visitRecords(lookups, func(index int, record *world.Record) (world.Step, error) {
+		if record.IsSpan() {
+			return record.Idle.SourceStep, nil
+		}
+		return noStep, visit(index, record)
+	})
+}
+
 // visitPrivateChains passes the records that make up the private value as of each lookup to visit, newest first:
 // those with a delta, then the one with a whole value. visit reports whether it needs the next one.
 func (reader *recordReader) visitPrivateChains(

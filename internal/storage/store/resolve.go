@@ -112,10 +112,7 @@ func (resolution *resolution) readSources(reader *recordReader) error {
 			resolution.addLookup(index, record.Idle.SourceStep)
 		}
 	}
-	return reader.visitRecords(resolution.lookups, func(index int, source *world.Record) (world.Step, error) {
-		if source.IsSpan() {
-			return source.Idle.SourceStep, nil
-		}
+	return reader.visitSources(resolution.lookups, func(index int, source *world.Record) error {
 		record := &resolution.records[index].Record
 		if !resolution.OmitPublic {
 			record.Public.Bytes = resolution.copyBytes(source.Public.Bytes)
@@ -123,7 +120,7 @@ func (resolution *resolution) readSources(reader *recordReader) error {
 		if resolution.AsStored {
 			_, path := source.Idle.Path.Follow(source.Position, record.Step-source.Step)
 			if !path.IsValid(record.Position) {
-				return noStep, newUnresolvableError(record, "the position is not on the path of its idle period")
+				return newUnresolvableError(record, "the position is not on the path of its idle period")
 			}
 			record.Idle.Path = resolution.copyBytes(path)
 		}
@@ -131,7 +128,7 @@ func (resolution *resolution) readSources(reader *recordReader) error {
 			record.Private.Bytes = resolution.copyBytes(source.Private.Bytes)
 			resolution.records[index].isPrivateTooLarge = resolution.isSummary && source.Private.Step == source.Step
 		}
-		return noStep, resolution.checkHeldBytes()
+		return resolution.checkHeldBytes()
 	})
 }
 
@@ -154,8 +151,6 @@ func (resolution *resolution) readPrivateChains(reader *recordReader) error {
 			}
 		case resolution.isSummary:
 			return false, nil
-		case len(record.deltas) == world.MaxDeltaDepth:
-			return false, newUnresolvableError(&record.Record, "the chain of deltas is too long")
 		default:
 			record.deltas = append(record.deltas, resolution.copyBytes(source.PrivateDelta.Bytes))
 		}

@@ -38,6 +38,8 @@ type scan struct {
 	isSummary bool
 	// clocks, if not nil, excludes each agent's later steps.
 	clocks []world.Step
+	// knownClocks, unless empty, excludes each agent's steps up to FirstStep plus its byte.
+	knownClocks []byte
 }
 
 // Scan passes the selected records to send. Each batch carries the generation of the last rewind, which identifies
@@ -121,14 +123,19 @@ func (scan *scan) excludeUnsavedSteps() {
 	scan.LastStep = min(scan.LastStep, world.Step(published.progress.GetMaxStep()))
 }
 
-func (scan *scan) isSaved(key world.AgentStep) bool {
-	return scan.clocks == nil || key.Step <= scan.clocks[scan.run.getLocalIndex(key.Agent)]
+// getStepRange returns the agent's first and last step in the scan, regardless of ResumeAt.
+func (scan *scan) getStepRange(agent world.AgentIndex) (first, last world.Step) {
+	first, last = scan.FirstStep, scan.LastStep
+	if scan.clocks != nil {
+		last = min(last, scan.clocks[scan.run.getLocalIndex(agent)])
+	}
+	if len(scan.knownClocks) > 0 {
+		first += world.Step(scan.knownClocks[scan.run.getLocalIndex(agent)]) + 1
+	}
+	return first, last
 }
 
 func (scan *scan) isResolved(step world.Step) bool { return !scan.AsStored || step == scan.FirstStep }
-
-// isSparse reports whether the scan returns at step only the records that are stored under it.
-func (scan *scan) isSparse(step world.Step) bool { return scan.AsStored && step > scan.FirstStep+1 }
 
 func (scan *scan) canUseSummaries() bool {
 	return scan.isSummary || scan.OmitPublic && scan.OmitPrivate && scan.OmitOutput && scan.OmitCosts
@@ -155,11 +162,8 @@ func (scan *scan) getKey(ordinal int64) world.AgentStep {
 // countSteps returns the number of steps that the scan covers without ResumeAt.
 func (scan *scan) countSteps() (count int64) {
 	for rank := range scan.agentCount {
-		last := scan.LastStep
-		if scan.clocks != nil {
-			last = min(last, scan.clocks[scan.run.getLocalIndex(scan.getKey(rank).Agent)])
-		}
-		count += int64(max(last-scan.FirstStep+1, 0))
+		first, last := scan.getStepRange(scan.getKey(rank).Agent)
+		count += int64(max(last-first+1, 0))
 	}
 	return count
 }

@@ -42,8 +42,10 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 	}
 	for ordinal := segment.start; ordinal < segment.end; ordinal++ {
 		key := segment.getKey(ordinal)
-		isSparse := segment.isSparse(key.Step)
-		if !segment.isSaved(key) ||
+		first, last := segment.getStepRange(key.Agent)
+		// At such a step the scan has only the records that are stored under it, and no part of an earlier span.
+		isSparse := segment.AsStored && key.Step > max(first, segment.FirstStep+1)
+		if key.Step < first || key.Step > last ||
 			isSparse && coveredSteps != nil && key.Step <= coveredSteps[ordinal%segment.agentCount] {
 			continue
 		}
@@ -60,6 +62,7 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 			}
 		case !isSparse:
 			resolution.addIdleStep(key)
+		case len(segment.knownClocks) > 0: // A jump to the next key could pass the first step of another agent.
 		case reader.records.iterator.Valid():
 			ordinal = segment.getOrdinal(reader.records.current) - 1
 		default:

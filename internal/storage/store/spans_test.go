@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/delta"
 	"outstep/internal/world/resolver"
 )
 
@@ -147,9 +149,19 @@ func (test *historyTest) compareScan(t *rapid.T, request ScanRequest) {
 }
 
 func (test *historyTest) compareFeed(t *rapid.T, first world.Step) {
-	records := test.listScanned(ScanRequest{
-		FirstStep: first, LastStep: test.last, AsStored: true, OmitOutput: true, OmitCosts: true,
-	})
+	request := ScanRequest{FirstStep: first, LastStep: test.last, AsStored: true, OmitOutput: true, OmitCosts: true}
+	records := test.listScanned(request)
+	var knownClocks []byte
+	if test.random.IntN(2) == 0 {
+		records = nil
+		for _, history := range test.histories {
+			request.FirstStep = test.drawStep(first, history.getClock()+3)
+			request.Agents, request.ResumeAt.Step = []world.AgentIndex{history[0].resolved.Agent}, request.FirstStep+1
+			knownClocks = append(knownClocks, byte(request.FirstStep-first))
+			records = append(records, test.listScanned(request)...)
+		}
+		slices.SortFunc(records, func(a, b world.Record) int { return a.Compare(b.AgentStep) })
+	}
 	for index := range records {
 		record := &records[index]
 		record.PrivateDelta = world.Delta{}
@@ -160,9 +172,32 @@ func (test *historyTest) compareFeed(t *rapid.T, first world.Step) {
 		}
 	}
 	var actual []byte
-	_, err := followStored(test.store, testUID, first, func(chunk []byte) { actual = append(actual, chunk...) })
+	receive := func(chunk []byte) { actual = append(actual, chunk...) }
+	_, err := followStored(test.store, testUID, first, receive, knownClocks...)
 	require.NoError(t, err)
 	require.Equal(t, encodeRecords(records...), actual)
+}
+
+func (test *historyTest) compareChains(t *rapid.T, record world.Record, known world.Value) {
+	var chains []ValueChain
+	require.NoError(t, test.store.FetchValueChains(testUID, test.generation, []ValueRequest{
+		{record.AgentStep, false, -1}, {record.AgentStep, true, -1}, {record.AgentStep, true, known.Step},
+	}, func(chain ValueChain) error {
+		chains = append(chains, chain)
+		return nil
+	}))
+	require.Equal(t, ValueChain{Base: record.Public.Bytes}, chains[0])
+	whole, since := chains[1], chains[2]
+	value, err := delta.Apply(nil, whole.Base, whole.Deltas...)
+	require.NoError(t, err)
+	require.Equal(t, record.Private.Bytes, value)
+	for count := range len(whole.Deltas) + 1 {
+		if value, _ := delta.Apply(nil, whole.Base, whole.Deltas[:count]...); bytes.Equal(value, known.Bytes) {
+			whole = ValueChain{Deltas: append([][]byte(nil), whole.Deltas[count:]...)}
+			break
+		}
+	}
+	require.Equal(t, whole, since)
 }
 
 func (test *historyTest) compareReads(t *rapid.T) {
@@ -181,6 +216,7 @@ func (test *historyTest) compareReads(t *rapid.T) {
 		encoded, err := test.store.GetRecord(testUID, expected.AgentStep)
 		require.NoError(t, err)
 		require.Equal(t, encodeRecords(expected), encoded)
+		test.compareChains(t, expected, history[test.random.IntN(len(history))].resolved.Private)
 		if next := history.getClock() + 1; next <= test.last {
 			_, err := test.store.GetRecord(testUID, world.AgentStep{Agent: expected.Agent, Step: next})
 			require.ErrorIs(t, err, ErrNotSaved)

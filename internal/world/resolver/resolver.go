@@ -25,24 +25,35 @@ type Resolver struct {
 type agentState struct {
 	agent world.AgentIndex
 	// clock is the last step of the agent's latest record.
-	clock       world.Step
-	privateStep world.Step
+	clock                   world.Step
+	publicStep, privateStep world.Step
 	// position is that of the last visited step, and idle.Path holds the moves after it.
 	position world.Position
 	idle     world.IdlePeriod
-	public   world.Value
+}
+
+type agentValues struct {
+	public  []byte
+	private world.Value
 }
 
 // New returns a resolver that passes resolved records to visit, by step and then agent. A record is valid only until
 // visit returns, but Public.Bytes and Private.Bytes are immutable, are shared while unchanged, and may be retained.
 func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
-	var privateValues []world.Value
+	var latestValues []agentValues
 	resolver := &Resolver{firstStep: firstStep, step: firstStep}
 	resolver.visit = func(record *world.Record) error {
 		if record.Step == firstStep {
-			privateValues = append(privateValues, world.Value{Step: record.Private.Step})
+			latestValues = append(latestValues, agentValues{private: world.Value{Step: record.Private.Step}})
 		}
-		if err := ResolvePrivate(&privateValues[resolver.nextIndex-1], record); err != nil {
+		latest := &latestValues[resolver.nextIndex-1]
+		if public := record.Public.Bytes; public != nil && !bytes.Equal(public, latest.public) {
+			latest.public = bytes.Clone(public)
+		}
+		if record.Public.Bytes = latest.public; record.IsSpan() {
+			record.Idle.Path = nil
+		}
+		if err := ResolvePrivate(&latest.private, record); err != nil {
 			return err
 		}
 		return visit(record)
@@ -50,7 +61,8 @@ func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 	return resolver
 }
 
-// NewExpander is New for a caller that resolves private values by itself: they stay as in the stream.
+// NewExpander is New for a caller that keeps the values by itself. They stay as in the stream, as does the path
+// of an idle step at firstStep, and none may be retained.
 func NewExpander(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 	return &Resolver{visit: visit, firstStep: firstStep, step: firstStep}
 }
@@ -62,16 +74,10 @@ func (resolver *Resolver) AddRecord(record *world.Record) error {
 		return err
 	}
 	resolver.nextIndex++
-	if (record.Step == resolver.firstStep || !record.IsSpan()) && !bytes.Equal(record.Public.Bytes, state.public.Bytes) {
-		state.public.Bytes = bytes.Clone(record.Public.Bytes)
-	}
-	state.clock, state.public.Step, state.privateStep = record.GetLastStep(), record.Public.Step, record.Private.Step
-	resolver.visited = *record
-	if resolver.visited.Public = state.public; record.IsSpan() {
+	state.clock, state.publicStep, state.privateStep = record.GetLastStep(), record.Public.Step, record.Private.Step
+	if resolver.visited = *record; record.IdleStepCount > 1 {
 		state.position, state.idle = record.Position, record.Idle
-		if state.idle.Path = nil; record.IdleStepCount > 1 {
-			state.idle.Path = bytes.Clone(record.Idle.Path)
-		}
+		state.idle.Path = bytes.Clone(record.Idle.Path)
 		resolver.visited.IdleStepCount, resolver.visited.Idle.Path = 1, nil
 	}
 	return resolver.visit(&resolver.visited)
@@ -99,7 +105,7 @@ func (resolver *Resolver) advanceTo(record *world.Record) (*agentState, error) {
 			record.Step, record.Agent)
 	}
 	state := &resolver.agents[resolver.nextIndex]
-	if record.IsSpan() && (record.Public.Step != state.public.Step || record.Private.Step != state.privateStep) {
+	if record.IsSpan() && (record.Public.Step != state.publicStep || record.Private.Step != state.privateStep) {
 		return nil, fmt.Errorf("step %d of agent %d is idle, but does not keep its values", record.Step, record.Agent)
 	}
 	return state, nil
@@ -125,7 +131,7 @@ func (resolver *Resolver) visitIdleSteps(limit world.AgentStep) error {
 		resolver.nextIndex++
 		state.position, state.idle.Path = state.idle.Path.Follow(state.position, 1)
 		resolver.visited = world.Record{
-			AgentStep: key, Position: state.position, Public: state.public,
+			AgentStep: key, Position: state.position, Public: world.Value{Step: state.publicStep},
 			Private: world.Value{Step: state.privateStep}, IdleStepCount: 1, Idle: state.idle,
 		}
 		resolver.visited.Idle.Path = nil
