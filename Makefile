@@ -1,5 +1,5 @@
 # CONTRIBUTING.md describes these tasks.
-.PHONY: build test race lint lint-python generate check-generated llama faults simulate
+.PHONY: build test test-python race lint lint-python generate check-generated llama faults simulate
 
 SEED_COUNT ?= 100000
 
@@ -8,6 +8,11 @@ build:
 
 test:
 	go test ./...
+
+# OUTSTEP_PIP enables the test that installs the package, which needs a package index.
+test-python:
+	python3 -m pytest -q
+	OUTSTEP_PIP=1 go test ./test/e2e -run Python -count 1
 
 # -short only lowers the number of simulation seeds. The fault cases run separately built binaries,
 # in which the detector would see nothing.

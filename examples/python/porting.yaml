@@ -1,4 +1,4 @@
-# Long memory, conversations and a shared object. Start `python3 porting.py` first.
+# Long memory, conversations and a shared object. Start `.venv/bin/python porting.py` first.
 seed: 7
 steps: 50
 world: {width: 20, height: 20}

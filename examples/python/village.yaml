@@ -1,4 +1,4 @@
-# 200 villagers whose logic is village.py. Start `python3 village.py` first.
+# 200 villagers whose logic is village.py. Start `.venv/bin/python village.py` first.
 seed: 7
 steps: 200
 world: {width: 130, height: 90} # tiles

@@ -260,9 +260,12 @@ var shellWordPattern = regexp.MustCompile(`^[\w./-]+$`)
 
 // formatCommand returns a command line for this run that can be pasted into a shell.
 func (run *localRun) formatCommand(name string) string {
-	directory := run.config.Directory
-	if !shellWordPattern.MatchString(directory) {
-		directory = "'" + strings.ReplaceAll(escapeText(directory), "'", `'\''`) + "'"
+	return fmt.Sprintf("outstep %s %s --data-dir %s", name, run.runID, quoteShellWord(run.config.Directory))
+}
+
+func quoteShellWord(word string) string {
+	if shellWordPattern.MatchString(word) {
+		return word
 	}
-	return fmt.Sprintf("outstep %s %s --data-dir %s", name, run.runID, directory)
+	return "'" + strings.ReplaceAll(escapeText(word), "'", `'\''`) + "'"
 }

@@ -13,17 +13,65 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// startPythonService runs python3 in a directory from `outstep init`, and returns it and a --set value for the URL.
+// startPythonService runs python3 with the package that `outstep init` writes. It returns the
+// directory and a --set value for the URL.
 func startPythonService(t *testing.T, arguments ...string) (directory, urlSetting string) {
 	t.Parallel()
-	if err := exec.Command("python3", "-c", "import sys; assert sys.version_info >= (3, 10)").Run(); err != nil {
-		t.Skipf("Python 3.10 or later is not installed: %v", err)
+	const requirements = "import aiohttp, msgspec, sys, uvloop; assert sys.version_info >= (3, 10)"
+	if err := exec.Command("python3", "-c", requirements).Run(); err != nil {
+		t.Skipf("Python 3.10 or later with aiohttp, msgspec and uvloop is not installed: %v", err)
 	}
 	directory = t.TempDir()
 	runOutstep(t, "init", directory)
 	command := exec.Command("python3", append(arguments, "--port", "0")...)
-	command.Dir = directory
+	command.Dir, command.Env = directory, append(os.Environ(), "PYTHONPATH=outstep-service")
 	return directory, "model.url=" + startProcess(t, command).waitForOutput(`http://\S+/step`)
+}
+
+func TestInitPrintsACommandThatInstallsThePythonPackage(t *testing.T) {
+	t.Parallel()
+	if os.Getenv("OUTSTEP_PIP") == "" {
+		t.Skip("OUTSTEP_PIP is not set; this test needs a package index")
+	}
+	directory := filepath.Join(t.TempDir(), "ada's $town")
+	installation := startOutstep(t, "init", directory).waitForOutput(`cd .* install \S+`)
+	output, err := exec.Command("sh", "-c", installation).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "outstep-service")))
+
+	service := startProcess(t, exec.Command(filepath.Join(directory, ".venv/bin/python"), "-E",
+		filepath.Join(directory, "daily.py"), "--port", "0"))
+	run := getSharedCluster(t, 1).submitRun(t, filepath.Join(directory, "daily.yaml"),
+		"--set", "model.url="+service.waitForOutput(`http://\S+/step`), "--set", "steps=30")
+	run.runCommand("wait")
+	run.runCommand("verify")
+}
+
+func TestInitWarnsOfAFileThatShadowsThePythonPackage(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeFile(t, directory, "outstep_service.py", "")
+	startOutstep(t, "init", directory).requireExit(0, "Delete outstep_service.py")
+	require.FileExists(t, filepath.Join(directory, "outstep-service/outstep_service/__init__.py"))
+}
+
+func TestPythonRetriesAfterATimeoutJoinTheRunningCall(t *testing.T) {
+	directory, urlSetting := startPythonService(t, "-c", `
+import asyncio, outstep_service
+async def step(request):
+    with open("calls", "a") as file:
+        file.write(".")
+    await asyncio.sleep(3)
+    return {"output": "Café 😀"}
+outstep_service.serve_steps(step)`, "--processes", "3")
+	path := editScenario(t, filepath.Join(directory, "village.yaml"), "file: village-agents.jsonl",
+		"generate: {count: 20}")
+	run := getSharedCluster(t, 1).submitRun(t, path, "--set", urlSetting, "--set", "steps=1",
+		"--set", "model.timeout=1s")
+	require.Equal(t, 20, strings.Count(run.waitAndExport(), `"output":"Café 😀"`))
+	calls, err := os.ReadFile(filepath.Join(directory, "calls"))
+	require.NoError(t, err)
+	require.Len(t, calls, 20)
 }
 
 func TestPythonVillageSpreadsItsRumorDeterministically(t *testing.T) {

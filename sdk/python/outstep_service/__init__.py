@@ -1,0 +1,27 @@
+"""Serve a step function over outstep's model protocol."""
+
+from ._command import serve_steps
+from ._execution import raise_if_canceled
+from ._protocol import (
+    Agent,
+    Idle,
+    Neighbor,
+    Request,
+    Response,
+    StepFunction,
+    TemporaryError,
+    create_random,
+)
+
+__all__ = [
+    "Agent",
+    "Idle",
+    "Neighbor",
+    "Request",
+    "Response",
+    "StepFunction",
+    "TemporaryError",
+    "create_random",
+    "raise_if_canceled",
+    "serve_steps",
+]

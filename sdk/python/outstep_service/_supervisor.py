@@ -1,0 +1,166 @@
+"""Runs copies of the program that share one listening socket.
+
+A child executes the program's command line again. A fork would lose the program's threads and GPU
+context and share its open connections, and multiprocessing's spawn needs a picklable step.
+"""
+
+import asyncio
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import sys
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from ._execution import logger
+from ._protocol import StepFunction
+from ._server import Membership, StepServer
+from ._settings import Settings
+from ._signals import ShutdownSignals
+
+CHILD_VARIABLE = "OUTSTEP_SERVICE_CHILD"
+
+# The command line may have relative paths, and the program may change directory after its imports.
+_INITIAL_DIRECTORY = os.getcwd()
+
+
+async def supervise_children(
+    listeners: list[socket.socket], process_count: int, on_ready: Callable[[], None]
+) -> bool:
+    """Return True after a requested shutdown, and False if the children have failed."""
+    signals = ShutdownSignals()
+    with tempfile.TemporaryDirectory(prefix="outstep-") as directory:
+        supervisor = _Supervisor(listeners, directory, process_count, on_ready)
+
+        async def forward_signals() -> None:
+            await signals.drain.wait()
+            supervisor.stop_children(signal.SIGTERM)
+            await signals.abort.wait()
+            supervisor.stop_children(signal.SIGKILL)
+
+        forwarder = asyncio.create_task(forward_signals())
+        await asyncio.gather(*map(supervisor.maintain_child, range(process_count)))
+        forwarder.cancel()
+    return signals.drain.is_set()
+
+
+class _Supervisor:
+    def __init__(
+        self,
+        listeners: list[socket.socket],
+        directory: str,
+        process_count: int,
+        on_ready: Callable[[], None],
+    ) -> None:
+        self._listeners = listeners
+        self._directory = directory
+        self._on_ready = on_ready
+        self._unready_indexes = set(range(process_count))  # children that have never served
+        self._children: set[asyncio.subprocess.Process] = set()
+        self._stop_signal: signal.Signals | None = None
+        self._source_times = {path: _get_modification_time(path) for path in _list_source_paths()}
+
+    async def maintain_child(self, index: int) -> None:
+        """Run child `index`, and replace it as long as a replacement would run the same code."""
+        while self._stop_signal is None:
+            has_served, status = await self._run_child(index)
+            if self._stop_signal is not None:
+                return
+            event = f"Process {index} exited with status {status}"
+            if not has_served:
+                logger.error("%s before it reached serve_steps.", event)
+                if self._unready_indexes:
+                    self.stop_children(signal.SIGTERM)
+                return
+            for path, modification_time in self._source_times.items():
+                if _get_modification_time(path) != modification_time:
+                    logger.error("%s, and is not replaced because %r has changed.", event, path)
+                    return
+            logger.warning("%s; starting a replacement.", event)
+
+    def stop_children(self, stop_signal: signal.Signals) -> None:
+        self._stop_signal = stop_signal
+        for listener in self._listeners:
+            listener.close()
+        for child in self._children:
+            with contextlib.suppress(ProcessLookupError):
+                child.send_signal(stop_signal)
+
+    async def _run_child(self, index: int) -> tuple[bool, int]:
+        """Return whether the child became ready, and its exit status."""
+        control, child_control = socket.socketpair()
+        with control:
+            with child_control:
+                child = await self._start_child(index, child_control)
+            self._children.add(child)
+            if self._stop_signal is not None:
+                self.stop_children(self._stop_signal)
+            control.setblocking(False)
+            has_served = bool(await asyncio.get_running_loop().sock_recv(control, 1))
+            if has_served and index in self._unready_indexes:
+                self._unready_indexes.remove(index)
+                if not self._unready_indexes:
+                    self._on_ready()
+            status = await child.wait()
+        self._children.remove(child)
+        return has_served, status
+
+    async def _start_child(self, index: int, control: socket.socket) -> asyncio.subprocess.Process:
+        descriptors = [item.fileno() for item in (control, *self._listeners)]
+        environment = {
+            "PYTHONHASHSEED": "0",  # all children must iterate over a set in the same order
+            **os.environ,
+            CHILD_VARIABLE: json.dumps([self._directory, index, *descriptors]),
+        }
+        return await asyncio.create_subprocess_exec(
+            sys.executable,
+            *sys.orig_argv[1:],
+            stdin=asyncio.subprocess.DEVNULL,
+            cwd=_INITIAL_DIRECTORY,
+            env=environment,
+            pass_fds=descriptors,
+        )
+
+
+def _list_source_paths() -> list[str]:
+    # Reading __dict__ does not trigger a lazy module's __getattr__.
+    namespaces = [getattr(module, "__dict__", {}) for module in list(sys.modules.values())]
+    return [path for namespace in namespaces if isinstance(path := namespace.get("__file__"), str)]
+
+
+def _get_modification_time(path: str) -> float | None:
+    try:
+        return os.path.getmtime(path)
+    except OSError:
+        return None
+
+
+async def serve_as_child(step: StepFunction, settings: Settings, assignment: str) -> None:
+    """Serve until SIGTERM or the supervisor's death. `assignment` comes from CHILD_VARIABLE."""
+    directory, index, *descriptors = json.loads(assignment)
+    for descriptor in descriptors:
+        os.set_inheritable(descriptor, False)
+    control, *listeners = (socket.socket(fileno=descriptor) for descriptor in descriptors)
+    loop, drain = asyncio.get_running_loop(), asyncio.Event()
+
+    def handle_supervisor_exit() -> None:
+        loop.remove_reader(control.fileno())
+        shutil.rmtree(directory, ignore_errors=True)
+        drain.set()
+
+    # Ctrl-C reaches the whole process group, and only the supervisor counts it.
+    loop.add_signal_handler(signal.SIGINT, lambda: None)
+    loop.add_signal_handler(signal.SIGTERM, drain.set)
+    loop.add_reader(control.fileno(), handle_supervisor_exit)
+    server = StepServer(step, settings, listeners, Membership(Path(directory), index))
+    peer_listener = await server.listen_for_peers()
+    control.send(b"\0")
+    await drain.wait()
+    await server.drain_calls(abort=asyncio.Event())  # the supervisor aborts with SIGKILL
+    peer_listener.close()
+    loop.remove_reader(control.fileno())
+    control.close()

@@ -1,0 +1,108 @@
+import os
+import signal
+import socket
+
+import pytest
+from service_process import BLOCKED_STEPS, Service, StartService, read_reply, wait_until
+
+EMPTY_STEP = "step = lambda request: record_event('start') or {}"
+
+for_each_process_count = pytest.mark.parametrize("process_count", [1, 2])
+
+
+def wait_until_port_is_closed(service: Service) -> None:
+    def is_port_closed() -> bool:
+        with socket.socket() as client:
+            return client.connect_ex(("127.0.0.1", service.port)) != 0
+
+    wait_until(is_port_closed)
+
+
+@for_each_process_count
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM])
+def test_first_signal_lets_running_calls_finish(
+    start_service: StartService, process_count: int, stop_signal: int
+) -> None:
+    service = start_service(BLOCKED_STEPS["def"], f"--processes={process_count}")
+    connection = service.send_request(key="key")
+    service.wait_for_events("start")
+    os.killpg(service.process.pid, stop_signal)
+    wait_until_port_is_closed(service)
+    service.release_steps()
+    assert read_reply(connection)[0] == 200
+    assert service.wait_for_exit() == 0
+    assert "Traceback" not in service.read_log()
+
+
+@for_each_process_count
+def test_second_signal_abandons_a_call_that_hangs(
+    start_service: StartService, process_count: int
+) -> None:
+    service = start_service(BLOCKED_STEPS["def"], f"--processes={process_count}")
+    connection = service.send_request({"ignores_cancellation": True})
+    service.wait_for_events("start")
+    service.process.send_signal(signal.SIGINT)
+    wait_until_port_is_closed(service)
+    service.process.send_signal(signal.SIGINT)
+    assert service.wait_for_exit() == 0
+    assert "Traceback" not in service.read_log()
+    with pytest.raises(ConnectionError):
+        read_reply(connection)
+
+
+def test_children_exit_with_a_killed_supervisor(start_service: StartService) -> None:
+    service = start_service(EMPTY_STEP, "--processes=2")
+    assert service.call_step()[0] == 200
+    assert list(service.directory.glob("outstep-*"))
+    service.process.kill()
+    wait_until_port_is_closed(service)
+    assert not list(service.directory.glob("outstep-*"))
+
+
+def test_crashed_child_is_replaced_unless_the_code_has_changed(start_service: StartService) -> None:
+    service = start_service("step = lambda request: request and os._exit(9)", "--processes=2")
+
+    def crash_children(count: int) -> None:
+        for _ in range(count):
+            with pytest.raises(ConnectionError):
+                service.call_step({"crash": True})
+
+    crash_children(3)
+    assert service.call_step() == (200, b"{}")
+    os.utime(service.directory / "program.py", (0, 0))
+    while service.process.poll() is None:
+        crash_children(1)
+    assert service.wait_for_exit() == 1
+    assert "program.py' has changed" in service.read_log()
+
+
+def test_child_that_cannot_start_stops_the_service(start_service: StartService) -> None:
+    service = start_service(f"open('exclusive', 'x')\n{EMPTY_STEP}", "--processes=2")
+    assert service.wait_for_exit() == 1
+    assert "before it reached serve_steps" in service.read_log()
+
+
+def test_each_child_has_the_threads_that_the_program_starts(start_service: StartService) -> None:
+    source = """
+        loop = asyncio.new_event_loop()
+        threading.Thread(target=loop.run_forever, daemon=True).start()
+        os.makedirs("data", exist_ok=True)
+        os.chdir("data")
+        step = lambda request: asyncio.run_coroutine_threadsafe(asyncio.sleep(0, {}), loop).result()
+        """
+    assert start_service(source, "--processes=2").call_step(key="key") == (200, b"{}")
+
+
+def test_second_service_cannot_share_the_port(start_service: StartService) -> None:
+    second = start_service(EMPTY_STEP, f"--port={start_service(EMPTY_STEP).port}")
+    assert second.wait_for_exit() == 1
+    assert "Address already in use" in second.read_log()
+
+
+@pytest.mark.parametrize(
+    "flag", ["--processes=0", "--port=70000", "--max-calls=1000000", "--cancel-delay=nan"]
+)
+def test_invalid_flag_is_named(start_service: StartService, flag: str) -> None:
+    service = start_service(EMPTY_STEP, flag)
+    assert service.wait_for_exit() == 2
+    assert f"{flag.partition('=')[0]} must be from" in service.read_log()
