@@ -1,0 +1,75 @@
+package delta
+
+import (
+	"bytes"
+
+	"outstep/internal/world"
+)
+
+const (
+	// A shard reads an uncached delta in about 0.1 ms, so maxDepth keeps a point read within 10 ms.
+	maxDepth = 96
+	// Agents end their chains at depthSpread different depths, so that a town does not rewrite all values in one step.
+	depthSpread = 16
+	// A chain is at most maxChainRatio times as large as its last value.
+	maxChainRatio = 2
+)
+
+// Version is an agent's private value with its bytes, and the chain that stores it.
+type Version struct {
+	world.Value
+	// Depth and ChainBytes are as in world.Delta. A full value has depth 0.
+	Depth, ChainBytes int32
+}
+
+// NewFullVersion returns the version of a value that is stored whole.
+func NewFullVersion(value world.Value) Version {
+	return Version{Value: value, ChainBytes: int32(len(value.Bytes))}
+}
+
+// EncodeNext sets Private and PrivateDelta of the record that follows version and has the private value next.
+// It returns the version that holds if the record is saved.
+func (version Version) EncodeNext(record *world.Record, next []byte) Version {
+	record.PrivateDelta = world.Delta{}
+	if bytes.Equal(next, version.Bytes) {
+		record.Private = world.Value{Step: version.Step}
+		return version
+	}
+	record.Private = world.Value{Step: record.Step, Bytes: next}
+	if len(next) <= world.MaxInlineBytes {
+		return NewFullVersion(record.Private)
+	}
+	record.Private.Digest = world.ComputeDigest(next)
+	result := NewFullVersion(record.Private)
+	// A delta that saves less than a quarter is not worth a further read.
+	maxBytes := min(maxChainRatio*len(next)-int(version.ChainBytes), len(next)*3/4)
+	if maxBytes <= 0 || version.Depth >= maxDepth-int32(record.Agent)%depthSpread {
+		return result
+	}
+	if delta, fits := Append(nil, version.Bytes, next, result.Digest, maxBytes); fits {
+		result.Depth, result.ChainBytes = version.Depth+1, version.ChainBytes+int32(len(delta))
+		record.Private.Bytes = nil
+		record.PrivateDelta = world.Delta{
+			Bytes: delta, BaseStep: version.Step, Depth: result.Depth, ChainBytes: result.ChainBytes,
+		}
+	}
+	return result
+}
+
+// ApplyChain returns the version that reference names, from the pieces that a shard has sent: a full value,
+// or if that is empty then version, and the deltas that follow it.
+func (version Version) ApplyChain(reference world.Value, full []byte, deltas [][]byte) (result Version, err error) {
+	if result = version; len(full) > 0 {
+		result = NewFullVersion(world.Value{Bytes: full})
+	} else if len(deltas) == 0 {
+		return Version{}, ErrMalformed
+	}
+	result.Step, result.Digest = reference.Step, reference.Digest
+	for _, delta := range deltas {
+		result.Depth, result.ChainBytes = result.Depth+1, result.ChainBytes+int32(len(delta))
+	}
+	if len(deltas) > 0 {
+		result.Bytes, err = Apply(nil, result.Bytes, deltas...)
+	}
+	return result, err
+}
