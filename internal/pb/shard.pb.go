@@ -782,8 +782,10 @@ type ValueKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Agent int32                  `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
 	// The step at which the value last changed.
-	Step          int32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	Private       bool  `protobuf:"varint,3,opt,name=private,proto3" json:"private,omitempty"`
+	Step    int32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Private bool  `protobuf:"varint,3,opt,name=private,proto3" json:"private,omitempty"`
+	// The step of an earlier private value that the client has.
+	KnownStep     *int32 `protobuf:"varint,4,opt,name=known_step,json=knownStep,proto3,oneof" json:"known_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,9 +841,20 @@ func (x *ValueKey) GetPrivate() bool {
 	return false
 }
 
+func (x *ValueKey) GetKnownStep() int32 {
+	if x != nil && x.KnownStep != nil {
+		return *x.KnownStep
+	}
+	return 0
+}
+
 type FetchValuesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Values        [][]byte               `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key, in order. For a private value that is stored as a delta, the full
+	// value at which its chain starts, or nothing if the chain starts at ValueKey.known_step.
+	Values [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	// By index in values.
+	Chains        map[uint32]*DeltaChain `protobuf:"bytes,2,rep,name=chains,proto3" json:"chains,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +896,58 @@ func (x *FetchValuesResponse) GetValues() [][]byte {
 	return nil
 }
 
+func (x *FetchValuesResponse) GetChains() map[uint32]*DeltaChain {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+type DeltaChain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Deltas        [][]byte `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeltaChain) Reset() {
+	*x = DeltaChain{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeltaChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeltaChain) ProtoMessage() {}
+
+func (x *DeltaChain) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeltaChain.ProtoReflect.Descriptor instead.
+func (*DeltaChain) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DeltaChain) GetDeltas() [][]byte {
+	if x != nil {
+		return x.Deltas
+	}
+	return nil
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -899,7 +964,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[14]
+	mi := &file_outstep_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +976,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[14]
+	mi := &file_outstep_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +989,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowRequest) GetRun() *ShardRun {
@@ -972,7 +1037,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	mi := &file_outstep_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1049,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	mi := &file_outstep_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1062,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowResponse) GetRecords() []byte {
@@ -1026,7 +1091,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1103,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1116,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Routing) GetNodeId() uint64 {
@@ -1083,7 +1148,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1160,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1173,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardRoute) GetLeader() uint64 {
@@ -1152,7 +1217,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1229,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1242,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetRouting() *Routing {
@@ -1274,13 +1339,23 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\v2\x14.outstep.v1.ValueKeyR\x04keys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x06R\n" +
-	"generation\"N\n" +
+	"generation\"\x81\x01\n" +
 	"\bValueKey\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x05R\x04step\x12\x18\n" +
-	"\aprivate\x18\x03 \x01(\bR\aprivate\"-\n" +
+	"\aprivate\x18\x03 \x01(\bR\aprivate\x12\"\n" +
+	"\n" +
+	"known_step\x18\x04 \x01(\x05H\x00R\tknownStep\x88\x01\x01B\r\n" +
+	"\v_known_step\"\xc5\x01\n" +
 	"\x13FetchValuesResponse\x12\x16\n" +
-	"\x06values\x18\x01 \x03(\fR\x06values\"\xb7\x01\n" +
+	"\x06values\x18\x01 \x03(\fR\x06values\x12C\n" +
+	"\x06chains\x18\x02 \x03(\v2+.outstep.v1.FetchValuesResponse.ChainsEntryR\x06chains\x1aQ\n" +
+	"\vChainsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.DeltaChainR\x05value:\x028\x01\"$\n" +
+	"\n" +
+	"DeltaChain\x12\x16\n" +
+	"\x06deltas\x18\x01 \x03(\fR\x06deltas\"\xb7\x01\n" +
 	"\rFollowRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
@@ -1318,7 +1393,7 @@ func file_outstep_v1_shard_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_shard_proto_rawDescData
 }
 
-var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_outstep_v1_shard_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: outstep.v1.ProposeRequest
 	(*SaveRequest)(nil),         // 1: outstep.v1.SaveRequest
@@ -1334,41 +1409,45 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*FetchValuesRequest)(nil),  // 11: outstep.v1.FetchValuesRequest
 	(*ValueKey)(nil),            // 12: outstep.v1.ValueKey
 	(*FetchValuesResponse)(nil), // 13: outstep.v1.FetchValuesResponse
-	(*FollowRequest)(nil),       // 14: outstep.v1.FollowRequest
-	(*FollowResponse)(nil),      // 15: outstep.v1.FollowResponse
-	(*Routing)(nil),             // 16: outstep.v1.Routing
-	(*ShardRoute)(nil),          // 17: outstep.v1.ShardRoute
-	(*NodeStatus)(nil),          // 18: outstep.v1.NodeStatus
-	nil,                         // 19: outstep.v1.Progress.UsageEntry
-	(*Command)(nil),             // 20: outstep.v1.Command
-	(*RecordBatch)(nil),         // 21: outstep.v1.RecordBatch
-	(*Run)(nil),                 // 22: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
-	(*Lineage)(nil),             // 24: outstep.v1.Lineage
+	(*DeltaChain)(nil),          // 14: outstep.v1.DeltaChain
+	(*FollowRequest)(nil),       // 15: outstep.v1.FollowRequest
+	(*FollowResponse)(nil),      // 16: outstep.v1.FollowResponse
+	(*Routing)(nil),             // 17: outstep.v1.Routing
+	(*ShardRoute)(nil),          // 18: outstep.v1.ShardRoute
+	(*NodeStatus)(nil),          // 19: outstep.v1.NodeStatus
+	nil,                         // 20: outstep.v1.Progress.UsageEntry
+	nil,                         // 21: outstep.v1.FetchValuesResponse.ChainsEntry
+	(*Command)(nil),             // 22: outstep.v1.Command
+	(*RecordBatch)(nil),         // 23: outstep.v1.RecordBatch
+	(*Run)(nil),                 // 24: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 25: google.protobuf.Duration
+	(*Lineage)(nil),             // 26: outstep.v1.Lineage
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
-	20, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
-	21, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
-	22, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
+	22, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
+	23, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
+	24, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
 	5,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
-	23, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
-	19, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
-	24, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
+	25, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
+	20, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
+	26, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
 	5,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	23, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	25, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
 	5,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
 	5,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
 	12, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	5,  // 12: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	23, // 13: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
-	8,  // 14: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	17, // 15: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	16, // 16: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
+	5,  // 13: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
+	25, // 14: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	8,  // 15: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	18, // 16: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	17, // 17: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	14, // 18: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }
@@ -1378,13 +1457,14 @@ func file_outstep_v1_shard_proto_init() {
 	}
 	file_outstep_v1_command_proto_init()
 	file_outstep_v1_run_proto_init()
+	file_outstep_v1_shard_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_shard_proto_rawDesc), len(file_outstep_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

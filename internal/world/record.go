@@ -42,7 +42,8 @@ type Delta struct {
 	Bytes []byte
 	// BaseStep is the previous value's Value.Step.
 	BaseStep Step
-	// Depth counts the deltas of the chain up to this one, inclusive.
+	// Depth counts the deltas of the chain up to this one, inclusive; one with very many instructions counts
+	// as several.
 	Depth int32
 	// ChainBytes is the size of those deltas plus that of the full value.
 	ChainBytes int32

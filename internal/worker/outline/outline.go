@@ -35,7 +35,9 @@ type Outline struct {
 func (outline Outline) GetValue() []byte { return outline.value }
 
 // CountBytes returns the memory that the outline needs in addition to its value.
-func (outline Outline) CountBytes() int { return cap(outline.checkpoints) * int(unsafe.Sizeof(lexer{})) }
+func (outline Outline) CountBytes() int {
+	return cap(outline.checkpoints) * int(unsafe.Sizeof(lexer{}))
+}
 
 // ScanNext returns the outline of a copy of the value at the start of text. It returns false unless that is a valid,
 // compact string, array or object of at most world.MaxPrivateBytes and maxDepth.
@@ -46,7 +48,7 @@ func (outline Outline) ScanNext(text []byte) (Outline, bool) {
 	}
 	scan := scan{text: text, lexer: lexer{stack: emptyStack}}
 	// A service that writes whitespace is usually recognized here, before any other work.
-	if scan.advance(checkpointBytes / 8); scan.status == statusUnsupported {
+	if scan.advance(min(checkpointBytes/8, len(text))); scan.status == statusUnsupported {
 		return Outline{}, false
 	}
 	scan.checkpoints = make([]lexer, 0, len(outline.checkpoints)+8)

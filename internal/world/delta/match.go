@@ -16,9 +16,9 @@ const (
 	minGainBytes = 16
 	// A copy may take over the last maxOverlapBytes of earlier ones, which in repetitive text are often accidental.
 	maxOverlapBytes = 256
-	// The distance between probes grows by 2 for each accelerationBytes without a match. It stays
-	// odd, so the probes meet every alignment.
-	accelerationBytes = 2048
+	// The distance between probes grows by 2 for each accelerationBytes that no copy covers, which bounds
+	// the time for an unrelated value. It stays odd, so the probes meet every alignment.
+	accelerationBytes = 4096
 )
 
 // Copy states that value[Offset:][:Length] equals base[BaseOffset:][:Length].
@@ -38,7 +38,7 @@ func FindCopies(base, value []byte) []Copy {
 			// The blocks that include the first different byte are the most likely to identify the next copy.
 			offset = max(offset+1, matcher.last.GetEnd()-blockBytes+1)
 		} else {
-			offset += 1 + 2*(max(0, offset-matcher.last.GetEnd())/accelerationBytes)
+			offset += min(1+2*(max(0, offset-matcher.copiedBytes)/accelerationBytes), 2*blockBytes-1)
 		}
 	}
 	return matcher.copies
@@ -48,6 +48,7 @@ type matcher struct {
 	base, value []byte
 	copies      []Copy
 	last        Copy // of copies, or zero
+	copiedBytes int
 
 	// blocks maps a hash to the number of a block of the base. An unused entry names block 0.
 	blocks                 []uint16
@@ -58,11 +59,12 @@ type matcher struct {
 // tryCopy adds the match that includes the given blocks, if they are equal and it is worth a copy.
 func (matcher *matcher) tryCopy(offset, baseOffset int) bool {
 	base, value, previousEnd := matcher.base, matcher.value, matcher.last.GetEnd()
-	if baseOffset < 0 || baseOffset+blockBytes > len(base) || loadWord(base, baseOffset) != loadWord(value, offset) {
+	if baseOffset < 0 || baseOffset+blockBytes > len(base) ||
+		[blockBytes]byte(base[baseOffset:]) != [blockBytes]byte(value[offset:]) {
 		return false
 	}
 	length := countCommonPrefix(base[baseOffset:], value[offset:])
-	if length < blockBytes || offset+length < previousEnd+minGainBytes {
+	if offset+length < previousEnd+minGainBytes {
 		return false
 	}
 	extension := countCommonSuffix(base[:baseOffset], value[max(0, previousEnd-maxOverlapBytes):offset])
@@ -74,6 +76,7 @@ func (matcher *matcher) tryCopy(offset, baseOffset int) bool {
 		}
 		matcher.copies = matcher.copies[:len(matcher.copies)-1]
 	}
+	matcher.copiedBytes += added.GetEnd() - max(added.Offset, previousEnd)
 	matcher.copies, matcher.last = append(matcher.copies, added), added
 	matcher.pageCursor = (added.BaseOffset + added.Length) / pageBytes
 	return true

@@ -9,6 +9,8 @@ import (
 const (
 	// A shard reads an uncached delta in about 0.1 ms, so maxDepth keeps a point read within 10 ms.
 	maxDepth = 96
+	// Composing fragmentsPerRead instructions takes as long as one such read.
+	fragmentsPerRead = 512
 	// Agents end their chains at depthSpread different depths, so that a town does not rewrite all values in one step.
 	depthSpread = 16
 	// A chain is at most maxChainRatio times as large as its last value.
@@ -27,6 +29,14 @@ func NewFullVersion(value world.Value) Version {
 	return Version{Value: value, ChainBytes: int32(len(value.Bytes))}
 }
 
+func (version *Version) addDelta(delta []byte) {
+	version.Depth++
+	if version.ChainBytes += int32(len(delta)); len(delta) > 2*fragmentsPerRead {
+		script, _ := decodeScript(delta) // Apply reports a malformed delta.
+		version.Depth += int32(len(script.fragments) / fragmentsPerRead)
+	}
+}
+
 // EncodeNext sets Private and PrivateDelta of the record that follows version and has the private value next.
 // It returns the version that holds if the record is saved.
 func (version Version) EncodeNext(record *world.Record, next []byte) Version {
@@ -43,11 +53,15 @@ func (version Version) EncodeNext(record *world.Record, next []byte) Version {
 	result := NewFullVersion(record.Private)
 	// A delta that saves less than a quarter is not worth a further read.
 	maxBytes := min(maxChainRatio*len(next)-int(version.ChainBytes), len(next)*3/4)
-	if maxBytes <= 0 || version.Depth >= maxDepth-int32(record.Agent)%depthSpread {
+	depthLimit := maxDepth - int32(record.Agent)%depthSpread
+	if maxBytes <= 0 || version.Depth >= depthLimit {
 		return result
 	}
 	if delta, fits := Append(nil, version.Bytes, next, result.Digest, maxBytes); fits {
-		result.Depth, result.ChainBytes = version.Depth+1, version.ChainBytes+int32(len(delta))
+		result.Depth, result.ChainBytes = version.Depth, version.ChainBytes
+		if result.addDelta(delta); result.Depth > depthLimit {
+			return NewFullVersion(record.Private)
+		}
 		record.Private.Bytes = nil
 		record.PrivateDelta = world.Delta{
 			Bytes: delta, BaseStep: version.Step, Depth: result.Depth, ChainBytes: result.ChainBytes,
@@ -66,7 +80,7 @@ func (version Version) ApplyChain(reference world.Value, full []byte, deltas [][
 	}
 	result.Step, result.Digest = reference.Step, reference.Digest
 	for _, delta := range deltas {
-		result.Depth, result.ChainBytes = result.Depth+1, result.ChainBytes+int32(len(delta))
+		result.addDelta(delta)
 	}
 	if len(deltas) > 0 {
 		result.Bytes, err = Apply(nil, result.Bytes, deltas...)
