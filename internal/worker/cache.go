@@ -11,7 +11,11 @@ import (
 const (
 	cacheEntryOverheadBytes = 160
 	// An LRU cache smaller than one input never hits in a crowd, whose tasks are at two steps at a time.
-	cachedInputCount = 2
+	minCachedInputCount = 2
+	// Where each agent sees only a part of its crowd, the cache grows to the crowd, up to these limits.
+	maxCachedInputCount = 64
+	maxGrownCacheBytes  = 128 << 20
+	evictedKeyCount     = 8192
 )
 
 // getMinCacheBytes grows with the slot count, because a machine runs either many small workers or a few large ones.
@@ -26,37 +30,56 @@ type history struct {
 // valueKey names a saved value, which is immutable.
 type valueKey struct {
 	history
-	agent   world.AgentIndex
-	step    world.Step
-	private bool
+	agent world.AgentIndex
+	step  world.Step
+	// If hasKnownStep, the deltas since the private value of knownStep suffice.
+	knownStep             world.Step
+	private, hasKnownStep bool
 }
 
-// valueCache is an LRU cache with a limit in bytes. It is not safe for concurrent use.
-type valueCache struct {
+// publicCache is an LRU cache of public values with a limit in bytes. It is not safe for concurrent use.
+type publicCache struct {
 	*simplelru.LRU[valueKey, []byte]
-	// bytes <= max(minBytes, cachedInputCount * maxInputBytes) after each addValue.
+	evictedKeys *simplelru.LRU[valueKey, struct{}]
+
 	bytes, minBytes, maxInputBytes int
+	// refetchedBytes counts the values that were needed again after their eviction.
+	refetchedBytes int
 }
 
-func newValueCache(minBytes int) *valueCache {
-	cache := &valueCache{minBytes: minBytes}
+func newPublicCache(minBytes int) *publicCache {
+	cache := &publicCache{minBytes: minBytes}
 	// NewLRU fails only on a size that is not positive.
+	cache.evictedKeys, _ = simplelru.NewLRU[valueKey, struct{}](evictedKeyCount, nil)
 	cache.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ valueKey, value []byte) { cache.bytes -= getEntryBytes(value) })
 	return cache
 }
 
 func getEntryBytes(value []byte) int { return len(value) + cacheEntryOverheadBytes }
 
-// addValue requires that key is not cached.
-func (cache *valueCache) addValue(key valueKey, value []byte) {
+// addValue requires that key is not cached. It evicts nothing, because the size of the input is not yet known.
+func (cache *publicCache) addValue(key valueKey, value []byte) {
 	cache.Add(key, value)
-	for cache.bytes += getEntryBytes(value); cache.bytes > max(cache.minBytes, cachedInputCount*cache.maxInputBytes); {
-		cache.RemoveOldest()
+	if cache.bytes += getEntryBytes(value); cache.evictedKeys.Remove(key) {
+		cache.refetchedBytes += getEntryBytes(value)
 	}
 }
 
-func (cache *valueCache) evictRun(uid world.RunUID) {
-	cache.maxInputBytes = 0
+// finishInput evicts down to the limit, after a task has used values of inputBytes.
+func (cache *publicCache) finishInput(inputBytes int) {
+	cache.maxInputBytes = max(cache.maxInputBytes, inputBytes)
+	minLimit := max(cache.minBytes, minCachedInputCount*cache.maxInputBytes)
+	maxLimit := max(minLimit, min(maxCachedInputCount*cache.maxInputBytes, maxGrownCacheBytes))
+	for cache.bytes > min(minLimit+cache.refetchedBytes, maxLimit) {
+		if key, _, _ := cache.RemoveOldest(); maxLimit > minLimit {
+			cache.evictedKeys.Add(key, struct{}{})
+		}
+	}
+}
+
+func (cache *publicCache) evictRun(uid world.RunUID) {
+	cache.maxInputBytes, cache.refetchedBytes = 0, 0
+	cache.evictedKeys.Purge()
 	for _, key := range cache.Keys() {
 		if key.uid == uid {
 			cache.Remove(key)

@@ -251,16 +251,23 @@ func (node *fakeNode) Save(stream rpc.ShardService_SaveServer) error {
 
 type fakeFetch struct {
 	request *pb.FetchValuesRequest
-	result  chan error // nil sends a description of each key as its value
+	nodeID  uint64
+	// A nil result sends response, or if that is nil a description of each key as its value.
+	response *pb.FetchValuesResponse
+	result   chan error
 }
 
 func (node *fakeNode) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) error {
 	var err error
-	fetch := &fakeFetch{request: request, result: make(chan error, 1)}
+	fetch := &fakeFetch{request: request, nodeID: node.id, result: make(chan error, 1)}
 	node.fetches <- fetch
 	select {
 	case err = <-fetch.result:
 	case <-stream.Context().Done():
+		return context.Canceled
+	}
+	if fetch.response != nil {
+		return stream.Send(fetch.response)
 	}
 	for _, key := range request.Keys {
 		if err == nil {

@@ -16,6 +16,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
+	"outstep/internal/rpc/silence"
 	"outstep/internal/world"
 )
 
@@ -32,28 +33,29 @@ var errFetchTimeout = fmt.Errorf("no value within %v", fetchTimeout)
 type valueReference struct {
 	key         valueKey
 	destination *[]byte
-	cacheable   bool
+	// deltas is the destination of the deltas that follow a private value.
+	deltas *[][]byte
 }
 
 // pendingValue is one fetch, shared by every task that needs the value.
 type pendingValue struct {
-	key       valueKey
-	cacheable bool
+	key valueKey
 	// waiterCount is guarded by fetcher.mutex. At 0 the value is not requested again.
 	waiterCount int
 	// isIsolated is guarded likewise. Such a value has a request of its own.
 	isIsolated bool
 
-	done  chan struct{} // closed once bytes or err is set
-	bytes []byte
-	err   error
+	done   chan struct{} // closed once the fields below are set
+	bytes  []byte
+	deltas [][]byte
+	err    error
 }
 
 func (value *pendingValue) mayShareRequest(other *pendingValue) bool {
 	return value.key.history == other.key.history && !value.isIsolated && !other.isIsolated
 }
 
-// fetcher reads one session's values from the shard leaders through a cache. Each
+// fetcher reads one session's values from the shards, and caches the public ones. Each
 // shard has one request in flight, and the keys that arrive meanwhile form the next.
 type fetcher struct {
 	shardCount int
@@ -62,7 +64,7 @@ type fetcher struct {
 	mutex sync.Mutex
 	// A key is never both pending and cached.
 	pending map[valueKey]*pendingValue
-	cache   *valueCache
+	cache   *publicCache
 }
 
 type fetchQueue struct {
@@ -78,7 +80,7 @@ type fetchQueue struct {
 // newFetcher calls startQueue for a shard when it first needs one of its values.
 func newFetcher(shardCount, minCacheBytes int, startQueue func(*fetchQueue)) *fetcher {
 	fetcher := &fetcher{
-		shardCount: shardCount, pending: map[valueKey]*pendingValue{}, cache: newValueCache(minCacheBytes),
+		shardCount: shardCount, pending: map[valueKey]*pendingValue{}, cache: newPublicCache(minCacheBytes),
 	}
 	fetcher.queues.create = func(shard int) *fetchQueue {
 		queue := &fetchQueue{fetcher: fetcher, shard: shard, enqueued: contexts.NewSignal()}
@@ -115,7 +117,9 @@ func (fetcher *fetcher) resolveReferences(ctx context.Context, references []valu
 		var err error
 		select {
 		case <-value.done:
-			*references[index].destination, err = value.bytes, value.err
+			if *references[index].destination, err = value.bytes, value.err; value.key.private {
+				*references[index].deltas = value.deltas
+			}
 		case <-timeout.C:
 			err = fetcher.getQueue(value.key).describeTimeout()
 		case <-ctx.Done():
@@ -140,7 +144,7 @@ func (fetcher *fetcher) requestValues(references []valueReference) []*pendingVal
 		}
 		value := fetcher.pending[reference.key]
 		if value == nil {
-			value = &pendingValue{key: reference.key, cacheable: reference.cacheable, done: make(chan struct{})}
+			value = &pendingValue{key: reference.key, done: make(chan struct{})}
 			fetcher.pending[reference.key] = value
 			queue := fetcher.getQueue(reference.key)
 			queue.values = append(queue.values, value)
@@ -161,11 +165,11 @@ func (fetcher *fetcher) releaseValues(references []valueReference, values []*pen
 		if values[index] != nil {
 			values[index].waiterCount--
 		}
-		if reference.cacheable {
+		if !reference.key.private {
 			inputBytes += getEntryBytes(*reference.destination)
 		}
 	}
-	fetcher.cache.maxInputBytes = max(fetcher.cache.maxInputBytes, inputBytes)
+	fetcher.cache.finishInput(inputBytes)
 }
 
 func (queue *fetchQueue) describeTimeout() error {
@@ -177,7 +181,7 @@ func (queue *fetchQueue) describeTimeout() error {
 	return fmt.Errorf("%w: %w", errFetchTimeout, queue.lastError)
 }
 
-func (queue *fetchQueue) serveLink(link *routing.Link) error {
+func (queue *fetchQueue) serveLink(link *routing.Link, timer *silence.Timer) error {
 	for link.Context().Err() == nil {
 		batch := queue.takeBatch()
 		if len(batch) == 0 {
@@ -188,7 +192,7 @@ func (queue *fetchQueue) serveLink(link *routing.Link) error {
 			continue
 		}
 		link.SetResponsePending(true)
-		remaining, err := queue.fetchBatch(link, batch)
+		remaining, err := queue.fetchBatch(link, timer, batch)
 		link.SetResponsePending(false)
 		if queue.finishBatch(remaining, err) {
 			return err
@@ -216,15 +220,22 @@ func (queue *fetchQueue) takeBatch() (batch []*pendingValue) {
 }
 
 // fetchBatch completes a prefix of batch and returns the remainder, which is empty unless it fails.
-func (queue *fetchQueue) fetchBatch(link *routing.Link, batch []*pendingValue) ([]*pendingValue, error) {
+func (queue *fetchQueue) fetchBatch(
+	link *routing.Link, timer *silence.Timer, batch []*pendingValue,
+) ([]*pendingValue, error) {
 	request := &pb.FetchValuesRequest{
 		Run:        &pb.ShardRun{Shard: int32(queue.shard), RunUid: uint64(batch[0].key.uid)},
 		Generation: batch[0].key.generation,
 	}
 	for _, value := range batch {
 		key := &pb.ValueKey{Agent: int32(value.key.agent), Step: int32(value.key.step), Private: value.key.private}
+		if value.key.hasKnownStep {
+			key.KnownStep = new(int32(value.key.knownStep))
+		}
 		request.Keys = append(request.Keys, key)
 	}
+	timer.Reset()
+	defer timer.Stop()
 	stream, err := rpc.NewShardServiceClient(link).FetchValues(link.Context(), request)
 	for err == nil {
 		var response *pb.FetchValuesResponse
@@ -234,11 +245,13 @@ func (queue *fetchQueue) fetchBatch(link *routing.Link, batch []*pendingValue) (
 			link.Fail(err)
 			break
 		}
-		for _, bytes := range response.GetValues() {
-			if len(bytes) == 0 {
-				bytes = []byte("null")
+		timer.Reset()
+		for index, bytes := range response.GetValues() {
+			batch[0].bytes, batch[0].deltas = bytes, response.GetChains()[uint32(index)].GetDeltas()
+			if len(bytes) == 0 && len(batch[0].deltas) == 0 {
+				batch[0].bytes = []byte("null")
 			}
-			queue.completeValue(batch[0], bytes, nil)
+			queue.completeValue(batch[0], nil)
 			batch = batch[1:]
 		}
 	}
@@ -255,7 +268,7 @@ func (queue *fetchQueue) finishBatch(remaining []*pendingValue, err error) (link
 	code := status.Code(err)
 	linkFailed = code == codes.Unavailable || code == codes.Canceled || code == codes.ResourceExhausted
 	if !linkFailed && len(remaining) == 1 {
-		queue.completeValue(remaining[0], nil, err)
+		queue.completeValue(remaining[0], err)
 		remaining = nil
 	}
 	queue.mutex.Lock()
@@ -267,13 +280,12 @@ func (queue *fetchQueue) finishBatch(remaining []*pendingValue, err error) (link
 	return linkFailed
 }
 
-func (fetcher *fetcher) completeValue(value *pendingValue, bytes []byte, err error) {
+func (fetcher *fetcher) completeValue(value *pendingValue, err error) {
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
 	delete(fetcher.pending, value.key)
-	if err == nil && value.cacheable {
-		fetcher.cache.addValue(value.key, bytes)
+	if value.err = err; err == nil && !value.key.private {
+		fetcher.cache.addValue(value.key, value.bytes)
 	}
-	value.bytes, value.err = bytes, err
 	close(value.done)
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -97,19 +98,63 @@ func TestFetch_UnavailableShardIsReportedAndNoLongerAsked(t *testing.T) {
 	requireNoEvent(t, cluster.fetches)
 }
 
-func TestValueCache_EvictsByBytesAndHoldsTwoInputs(t *testing.T) {
-	value := make([]byte, 1000)
-	cache := newValueCache(3 * getEntryBytes(value))
-	for step := range world.Step(5) {
-		cache.addValue(valueKey{step: step}, value)
+func TestFetch_UsesEveryVoterAndLeavesAFailingFollower(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t)
+	cluster.changeRouting(func() { cluster.route = &pb.ShardRoute{Leader: 1, Term: 1, Voters: []uint64{1, 2, 3}} })
+	usedNodes := map[uint64]bool{}
+	for workerCount := 0; len(usedNodes) < 3; workerCount++ {
+		require.Less(t, workerCount, 90, "only nodes %v served values", usedNodes)
+		cluster.startWorker(calltable.Limits{})
+		sendTaskWithOneReference(receive(t, cluster.sessions), 1)
+		fetch := receive(t, cluster.fetches)
+		if usedNodes[fetch.nodeID] = true; fetch.nodeID == 2 { // Node 3 stays silent.
+			fetch.result <- errUnavailable
+		}
+		if fetch.nodeID != 1 {
+			fetch = receive(t, cluster.fetches)
+			require.EqualValues(t, 1, fetch.nodeID)
+		}
+		fetch.result <- nil
+		receive(t, cluster.modelCalls)
 	}
-	require.Equal(t, []valueKey{{step: 2}, {step: 3}, {step: 4}}, cache.Keys())
+}
 
-	cache.maxInputBytes = 4 * getEntryBytes(value)
-	for step := range world.Step(20) {
-		cache.addValue(valueKey{agent: 1, step: step}, value)
+// countMisses passes inputs through the cache of a one-slot worker, and returns the cache and the number of fetches.
+func countMisses(valueBytes, inputCount int, drawKeys func(index int) []int) (cache *publicCache, missCount int) {
+	cache, value := newPublicCache(getMinCacheBytes(1)), make([]byte, valueBytes)
+	for index := range inputCount {
+		keys := drawKeys(index)
+		for _, agent := range keys {
+			key := valueKey{agent: world.AgentIndex(agent)}
+			if _, isCached := cache.Get(key); !isCached {
+				cache.addValue(key, value)
+				missCount++
+			}
+		}
+		cache.finishInput(len(keys) * getEntryBytes(value))
 	}
-	require.Equal(t, 8, cache.Len())
+	return cache, missCount
+}
+
+func TestPublicCache_GrowsToACrowdButNotToATown(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	_, missCount := countMisses(3<<10, 15, func(int) []int { return random.Perm(3000) })
+	require.Equal(t, 3000, missCount, "every agent sees the whole crowd")
+
+	cache, missCount := countMisses(16<<10, 300, func(int) []int { return random.Perm(3000)[:200] })
+	require.Less(t, missCount, 2*3000, "every agent sees a part of the crowd")
 	cache.evictRun(0)
 	require.Zero(t, cache.bytes)
+
+	cache, _ = countMisses(16<<10, 2000, func(int) []int { return random.Perm(3000)[:5] })
+	require.LessOrEqual(t, cache.bytes, getMinCacheBytes(1), "small groups")
+
+	cache, _ = countMisses(3<<10, 15, func(step int) (keys []int) {
+		for agent := range 3000 {
+			keys = append(keys, 3000*step+agent)
+		}
+		return keys
+	})
+	require.Equal(t, minCachedInputCount*3000, cache.Len(), "values that never recur")
 }

@@ -34,18 +34,22 @@ func (request *request) releaseNeighbors() {
 	neighborBufferPool.Put(request.buffers)
 }
 
-func hasAllValues(input *inputcodec.Decoded) bool {
+func hasAllPublicValues(input *inputcodec.Decoded) bool {
 	lacksValue := func(state *inputcodec.AgentState) bool { return state.Public.Bytes == nil }
-	return input.Private.Bytes != nil && !lacksValue(input.State) && !slices.ContainsFunc(input.Neighbors, lacksValue)
+	return !lacksValue(input.State) && !slices.ContainsFunc(input.Neighbors, lacksValue)
 }
 
 // computeMaxRequestBytes returns an upper bound of computeBytes, which is exact if no value must be fetched.
-func computeMaxRequestBytes(input *inputcodec.Decoded) int {
+func (task *task) computeMaxRequestBytes() int {
 	computeStateBytes := func(state *inputcodec.AgentState) int {
 		return agentOverheadBytes + len(state.ID) + cmp.Or(len(state.Public.Bytes), world.MaxPublicBytes)
 	}
-	size := computeStateBytes(input.State) + cmp.Or(len(input.Private.Bytes), world.MaxPrivateBytes)
-	for _, neighbor := range input.Neighbors {
+	size := world.MaxPrivateBytes
+	if task.hasPrivate {
+		size = len(task.private.Bytes)
+	}
+	size += computeStateBytes(task.input.State)
+	for _, neighbor := range task.input.Neighbors {
 		size += computeStateBytes(neighbor)
 	}
 	return size
@@ -62,10 +66,14 @@ func (request *request) computeBytes() int {
 // loadRequest builds the request and fetches the values that the task lacks.
 func (task *task) loadRequest(ctx context.Context) (*request, error) {
 	request, references := task.buildRequest()
-	return request, task.session.fetcher.resolveReferences(ctx, references)
+	err := task.fetchValues(ctx, references)
+	request.Agent.Private = task.private.Bytes
+	return request, err
 }
 
-// buildRequest sorts the neighbors into id order. The request is complete once the references are resolved.
+func (task *task) getHistory() history { return history{task.Run, task.Generation} }
+
+// buildRequest sorts the neighbors into id order. It returns the public values that must be fetched.
 func (task *task) buildRequest() (*request, []valueReference) {
 	input, buffers := &task.input, neighborBufferPool.Get().(*neighborBuffers)
 	buffers.sortKeys = buffers.sortKeys[:0]
@@ -80,12 +88,12 @@ func (task *task) buildRequest() (*request, []valueReference) {
 	}}
 
 	var references []valueReference
-	history := history{task.Run, task.Generation}
+	history := task.getHistory()
 	copyState := func(agent *world.Agent, state *inputcodec.AgentState) {
 		*agent = world.Agent{ID: state.ID, Position: state.Position, Public: state.Public.Bytes}
 		if agent.Public == nil {
 			key := valueKey{history: history, agent: state.Agent, step: state.Public.Step}
-			references = append(references, valueReference{key: key, destination: &agent.Public, cacheable: true})
+			references = append(references, valueReference{key: key, destination: &agent.Public})
 		}
 	}
 	agent := &loaded.Agent
@@ -93,15 +101,7 @@ func (task *task) buildRequest() (*request, []valueReference) {
 	for index, key := range buffers.sortKeys {
 		copyState(&loaded.Neighbors[index], input.Neighbors[uint32(key)])
 	}
-	// The agent's values outlive the request, and would otherwise retain the whole encoded input.
-	agent.Public, agent.Private = slices.Clone(agent.Public), slices.Clone(input.Private.Bytes)
-	if agent.Private == nil {
-		references = append(references, valueReference{
-			key:         valueKey{history: history, agent: task.Agent, step: task.PrivateStep, private: true},
-			destination: &agent.Private,
-			// A private value that changed in the previous step is unlikely to be read twice.
-			cacheable: task.PrivateStep < task.Step-1,
-		})
-	}
+	// The value outlives the request, and would otherwise retain the whole encoded input.
+	agent.Public, agent.Private = slices.Clone(agent.Public), task.private.Bytes
 	return loaded, references
 }

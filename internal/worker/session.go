@@ -69,7 +69,9 @@ func (worker *worker) newSession(link *routing.Link, stream rpc.CoordinatorServi
 	}
 	minCacheBytes := getMinCacheBytes(worker.config.SlotCount)
 	session.fetcher = newFetcher(link.ShardCount, minCacheBytes, func(queue *fetchQueue) {
-		worker.startLeaderLoop(link.Context(), queue.shard, "fetch", queue.serveLink)
+		worker.goroutines.Go(func() {
+			worker.router.FollowReplica(link.Context(), queue.shard, "fetch", queue.serveLink)
+		})
 	})
 	return session
 }
@@ -194,6 +196,7 @@ func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
 	worker.updateTable(func(table *calltable.Table) { table.ApplyControls(message) })
 	for _, uid := range message.GetEndedRunUids() {
 		session.removeRun(world.RunUID(uid))
+		worker.privateValues.evictRun(world.RunUID(uid))
 	}
 	if barrier := message.GetBarrier(); barrier != 0 {
 		time.AfterFunc(barrierTimeout, func() {

@@ -39,8 +39,10 @@ type task struct {
 	keyVariant    uint64
 	previousError string
 
-	// isInline is true if input holds every value.
-	isInline bool
+	// private is the saved value from the start if hasPrivate, and otherwise once the request is loaded.
+	private privateValue
+	// isInline is true if no value must be fetched.
+	hasPrivate, isInline bool
 	// request is set before FinishLoad, unless isInline.
 	request *request
 	// cancel, guarded by worker.mutex, ends the fetch or the attempt that began last. It may be nil.
@@ -65,7 +67,7 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 	}
 	step := world.AgentStep{Agent: world.AgentIndex(message.GetAgent()), Step: world.Step(message.GetStep())}
 	task := &task{
-		session: session, settings: settings, input: input, isInline: hasAllValues(&input),
+		session: session, settings: settings, input: input,
 		keyVariant: message.GetKeyVariant(), previousError: message.GetPreviousError(),
 	}
 	task.Task = &calltable.Task{
@@ -73,8 +75,10 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
 		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step, URLIndex: message.GetUrlIndex(),
 		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(),
-		QueuedBytes: input.AllocatedBytes, RequestBytes: computeMaxRequestBytes(&input), Payload: task,
+		QueuedBytes: input.AllocatedBytes, Payload: task,
 	}
+	task.hasPrivate = task.findPrivate()
+	task.isInline, task.RequestBytes = task.hasPrivate && hasAllPublicValues(&input), task.computeMaxRequestBytes()
 	return task, nil
 }
 
@@ -160,6 +164,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 	worker := task.session.worker
 	return task.settings.caller.Call(worker.ctx, model.Attempt{
 		Request:        &request.Request,
+		PrivateOutline: task.private.outline,
 		URLIndex:       int(task.URLIndex),
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
@@ -183,23 +188,21 @@ func (task *task) callModel(request *request) (model.Result, error) {
 	})
 }
 
-// encodeRecord keeps the Value.Step of each unchanged value, and omits the bytes of an unchanged private value.
+// encodeRecord keeps the Value.Step of each unchanged value. An idle neighbor wakes exactly when Public.Step changes.
 func (task *task) encodeRecord(previous *world.Agent, result *model.Result) (encoded []byte, hasContent bool) {
 	record := world.Record{
 		AgentStep: task.AgentStep, Position: result.Position,
-		Public:  world.Value{Step: task.Step, Bytes: result.Public},
-		Private: world.Value{Step: task.Step, Bytes: result.Private},
-		Output:  result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
+		Public: world.Value{Step: task.Step, Bytes: result.Public},
+		Output: result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
 		Idle: result.Idle,
 	}
 	if bytes.Equal(result.Public, previous.Public) {
 		record.Public.Step = task.PublicStep
 	}
-	if bytes.Equal(result.Private, previous.Private) {
-		record.Private = world.Value{Step: task.PrivateStep}
-	}
-	const typicalHeaderBytes = 64
-	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) + len(record.Output)
+	task.encodePrivate(&record, result)
+	const typicalHeaderBytes = 96
+	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) +
+		len(record.PrivateDelta.Bytes) + len(record.Output) + len(record.Idle.Path)
 	hasContent = record.Output != nil || record.Public.Step == task.Step || record.Private.Step == task.Step
 	return world.AppendRecord(make([]byte, 0, size), &record), hasContent
 }

@@ -4,7 +4,8 @@
 // A call is paid for, so it belongs to the process and not to a session: it keeps
 // running through any server failure, is announced to the next coordinator, and is
 // saved once that coordinator's recheck has shown that its input is still true.
-// Everything learned from the cluster belongs to a session and ends with it.
+// Everything learned from the cluster belongs to a session and ends with it, except
+// private values, which each task compares with the saved one.
 package worker
 
 import (
@@ -69,6 +70,8 @@ type worker struct {
 	stop       context.CancelFunc
 	goroutines *goroutinePool
 
+	privateValues *privateCache
+
 	// messageReady is notified when the table has something new for the coordinator.
 	messageReady contexts.Signal
 	draining     atomic.Bool
@@ -116,6 +119,7 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	worker := &worker{
 		config: config, id: rand.Uint64() | 1, router: router,
 		messageReady: contexts.NewSignal(), table: calltable.New(limits),
+		privateValues: newPrivateCache(getPrivateCacheBytes(config.SlotCount)),
 	}
 	worker.ctx, worker.stop = context.WithCancel(ctx)
 	worker.goroutines = newGoroutinePool(worker.ctx)

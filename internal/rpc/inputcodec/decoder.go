@@ -40,7 +40,7 @@ func NewDecoder() *Decoder { return &Decoder{} }
 // Decode decodes the session's next input. After an error the session must end.
 func (decoder *Decoder) Decode(input *pb.Input) (Decoded, error) {
 	source := reader{remaining: input.GetStates()}
-	decoded := Decoded{State: source.readState(), Private: source.readValue()}
+	decoded := Decoded{State: source.readState(), Private: source.readPrivate()}
 	decoded.Neighbors = make([]*AgentState, source.readNumber(len(source.remaining)))
 	for index := range decoded.Neighbors {
 		if len(decoded.Neighbors) < minCachedNeighborCount {
@@ -112,6 +112,17 @@ func (source *reader) readState() *AgentState {
 
 func (source *reader) readValue() world.Value {
 	return world.Value{Step: world.Step(source.readNumber(world.MaxStep)), Bytes: source.readField()}
+}
+
+func (source *reader) readPrivate() world.Value {
+	value := source.readValue()
+	if value.Bytes != nil {
+		return value
+	}
+	if field := source.readBytes(8); field != nil {
+		value.Digest = binary.LittleEndian.Uint64(field)
+	}
+	return value
 }
 
 func (source *reader) readNumber(limit int) int {

@@ -8,6 +8,7 @@
 // Numbers are uvarints, and a field is a length followed by that many bytes:
 //
 //	input     state of the agent, its private value, neighbor count, neighbors
+//	private   a value, and if that has no bytes its little-endian 8-byte digest
 //	neighbor  a state if the count is below minCachedNeighborCount, otherwise an update
 //	state     agent index, id field, x, y, public value
 //	value     step, bytes field (empty if the worker must fetch the bytes)
@@ -66,7 +67,9 @@ func (encoder *Encoder) Encode(uid world.RunUID, ids []string, step world.AgentS
 	defer writers.Put(output)
 	*output = writer{buffer: output.buffer[:0]}
 	output.appendState(step.Agent, ids[step.Agent], input.State)
-	output.appendValue(&input.Private)
+	if isInline := output.appendValue(&input.Private); !isInline {
+		output.buffer = binary.LittleEndian.AppendUint64(output.buffer, input.Private.Digest)
+	}
 	output.appendNumber(len(input.Neighbors))
 	if len(input.Neighbors) < minCachedNeighborCount {
 		for _, neighbor := range input.Neighbors {
@@ -126,7 +129,7 @@ func (output *writer) appendState(agent world.AgentIndex, id string, state world
 }
 
 // appendValue inlines at most world.MaxInlineBytes, which bounds the size of the decoder's table.
-func (output *writer) appendValue(value *world.Value) {
+func (output *writer) appendValue(value *world.Value) (isInline bool) {
 	inline := value.Bytes
 	if len(inline) > min(world.MaxInlineBytes, maxInlineBytesPerInput-output.inlineBytes) {
 		inline = nil
@@ -135,6 +138,7 @@ func (output *writer) appendValue(value *world.Value) {
 	output.appendNumber(int(value.Step))
 	output.appendNumber(len(inline))
 	output.buffer = append(output.buffer, inline...)
+	return len(inline) > 0
 }
 
 func (output *writer) appendNumber(number int) {

@@ -52,6 +52,8 @@ type server struct {
 type routeSource interface {
 	// getLeader returns 0 if the leader is unknown, and a channel that is closed when it may have changed.
 	getLeader(shard int) (uint64, <-chan struct{})
+	// getVoters returns the nodes that vote in the shard, as far as they are known.
+	getVoters(shard int) []uint64
 	// revalidate is called when a route keeps failing.
 	revalidate()
 }
@@ -62,6 +64,11 @@ type TableFunc func() (*pb.Routing, <-chan struct{})
 func (getTable TableFunc) getLeader(shard int) (uint64, <-chan struct{}) {
 	table, changed := getTable()
 	return getRoute(table, shard).GetLeader(), changed
+}
+
+func (getTable TableFunc) getVoters(shard int) []uint64 {
+	table, _ := getTable()
+	return getRoute(table, shard).GetVoters()
 }
 
 // revalidate does nothing, because the routes of a server expire by themselves.

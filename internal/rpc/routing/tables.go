@@ -66,13 +66,23 @@ func watchTables(ctx context.Context, servers []*server, onRejected func()) *wat
 func (tables *watchedTables) getLeader(shard int) (uint64, <-chan struct{}) {
 	tables.mutex.Lock()
 	defer tables.mutex.Unlock()
-	var newest *pb.ShardRoute
+	return tables.findNewestRoute(shard).GetLeader(), tables.changed
+}
+
+func (tables *watchedTables) getVoters(shard int) []uint64 {
+	tables.mutex.Lock()
+	defer tables.mutex.Unlock()
+	return tables.findNewestRoute(shard).GetVoters()
+}
+
+// findNewestRoute requires the mutex. It returns nil if no table names a leader.
+func (tables *watchedTables) findNewestRoute(shard int) (newest *pb.ShardRoute) {
 	for _, watch := range tables.watches {
 		if route := getRoute(watch.table, shard); route.GetLeader() != 0 && route.GetTerm() >= newest.GetTerm() {
 			newest = route
 		}
 	}
-	return newest.GetLeader(), tables.changed
+	return newest
 }
 
 // revalidate requests every table again. The stream of a silent server looks like an idle one, and after a

@@ -1,7 +1,6 @@
 package shardserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -164,21 +163,6 @@ func (server *server) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.Sha
 	})
 }
 
-func (server *server) FetchValues(request *pb.FetchValuesRequest, stream rpc.ShardService_FetchValuesServer) error {
-	run := request.GetRun()
-	return server.readImmutable(stream.Context(), run, func(local *store.Store) error {
-		if err := server.valueReads.Acquire(stream.Context(), 1); err != nil {
-			return err
-		}
-		defer server.valueReads.Release(1)
-		send := func(response *pb.FetchValuesResponse) error {
-			server.valueReads.Release(1)
-			return cmp.Or(stream.Send(response), server.valueReads.Acquire(context.Background(), 1))
-		}
-		return local.FetchValues(getUID(run), request.GetGeneration(), request.GetKeys(), send)
-	})
-}
-
 func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_FollowServer) error {
 	run := request.GetRun()
 	send := func(response *pb.FollowResponse) error {
@@ -190,6 +174,7 @@ func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_
 	}
 	// Without the barrier, the coordinator could not tell a lagging replica from a rolled-back shard.
 	return server.readLinearizable(stream.Context(), run.GetShard(), func(local *store.Store) error {
-		return local.FollowRun(stream.Context(), getUID(run), world.Step(request.GetFirstStep()), send)
+		return local.FollowRun(
+			stream.Context(), getUID(run), world.Step(request.GetFirstStep()), send, request.GetKnownClocks()...)
 	})
 }

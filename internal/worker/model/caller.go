@@ -14,6 +14,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/worker/model/openai"
+	"outstep/internal/worker/outline"
 	"outstep/internal/world"
 )
 
@@ -28,6 +29,8 @@ type Options struct {
 // Attempt describes one model call.
 type Attempt struct {
 	Request *world.Request
+	// PrivateOutline is an earlier Result.PrivateOutline of the agent, or zero. It affects only speed.
+	PrivateOutline outline.Outline
 	// URLIndex selects one of the model's URLs, modulo their number.
 	URLIndex int
 	// IdempotencyKey is the result of FormatIdempotencyKey. The header adds a digest of the body.
@@ -61,6 +64,8 @@ type Result struct {
 	Public, Private, Output []byte
 	Usage                   []world.Usage
 	Idle                    world.IdlePeriod
+	// PrivateOutline describes Private, or is zero.
+	PrivateOutline outline.Outline
 	// InputDigest is world.ComputeDigest of the request body.
 	InputDigest uint64
 	Latency     time.Duration
@@ -187,12 +192,16 @@ func (caller *Caller) callService(
 	if err != nil {
 		return Result{}, classifyBodyError(target, received, result.Usage, err)
 	}
+	releaseResponseBody(received.body)
 	return result, nil
 }
 
 // parseResponse is ParseResponse, but also refuses and drops any amount that would lower a total with a budget.
-func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (Result, error) {
-	result, err := ParseResponse(body, caller.rules, attempt.Request)
+func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (result Result, err error) {
+	result, isParsed := parseLargeResponse(body, caller.rules, attempt)
+	if !isParsed {
+		result, err = ParseResponse(body, caller.rules, attempt.Request)
+	}
 	result.Usage = slices.DeleteFunc(result.Usage, func(usage world.Usage) bool {
 		isRefused := usage.Amount < 0 && caller.budget[usage.Name] > 0
 		if isRefused && err == nil {

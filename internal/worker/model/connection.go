@@ -107,16 +107,14 @@ func (connection *connection) Write(buffer []byte) (int, error) {
 	return byteCount, connection.explainError(err)
 }
 
-type copyBuffer [256 << 10]byte
-
-var copyBufferPool = sync.Pool{New: func() any { return new(copyBuffer) }}
-
-// ReadFrom receives the part of a plaintext request that exceeds the transport's buffer. Without
-// it, each such request allocates 32 KiB and is written in pieces of that size (journal/optimizations.md).
+// ReadFrom receives the part of a plaintext request that exceeds the transport's buffer, and writes it without a
+// copy. Otherwise each such request allocates 32 KiB and is written in pieces of that size (journal/optimizations.md).
 func (connection *connection) ReadFrom(body io.Reader) (int64, error) {
-	buffer := copyBufferPool.Get().(*copyBuffer)
-	defer copyBufferPool.Put(buffer)
-	return io.CopyBuffer(struct{ io.Writer }{connection}, body, buffer[:])
+	// The limit is the request's Content-Length, which is the length of its body.
+	if limited, ok := body.(*io.LimitedReader); ok {
+		body = limited.R
+	}
+	return io.Copy(struct{ io.Writer }{connection}, body)
 }
 
 // isRequestUndelivered is false for nil, and for a TLS connection, whose last write may be an alert.

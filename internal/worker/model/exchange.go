@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"outstep/internal/worker/model/openai"
@@ -22,6 +23,8 @@ const (
 	// maxResponseBytes applies after decompression. It leaves room for the largest values with generous indentation.
 	maxResponseBytes      = 32 << 20
 	maxErrorResponseBytes = 64 << 10
+	// maxPooledBytes exceeds the usual response with the largest private value.
+	maxPooledBytes = 3 << 19
 )
 
 type response struct {
@@ -111,7 +114,21 @@ func readBody(ctx context.Context, attempt *Attempt, answer *http.Response, maxB
 	} else if answer.ContentLength >= 0 {
 		reader.maxBytes = answer.ContentLength
 	}
-	return io.ReadAll(io.LimitReader(reader, maxBytes))
+	buffer := bytes.NewBuffer((*responsePool.Get().(*[]byte))[:0])
+	if size, err := buffer.ReadFrom(io.LimitReader(reader, min(maxBytes, maxPooledBytes))); size < maxPooledBytes {
+		return buffer.Bytes(), err
+	}
+	// Unlike a bytes.Buffer, this allocates little more than it needs.
+	return io.ReadAll(io.LimitReader(io.MultiReader(buffer, reader), maxBytes))
+}
+
+var responsePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// releaseResponseBody lets another call overwrite a result of readBody.
+func releaseResponseBody(body []byte) {
+	if len(body) < maxPooledBytes {
+		responsePool.Put(&body)
+	}
 }
 
 func (caller *Caller) buildHeader(target *endpoint, attempt *Attempt, bodyDigest uint64) http.Header {

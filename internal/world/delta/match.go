@@ -16,8 +16,8 @@ const (
 	minGainBytes = 16
 	// A copy may take over the last maxOverlapBytes of earlier ones, which in repetitive text are often accidental.
 	maxOverlapBytes = 256
-	// The distance between probes grows by 2 for each accelerationBytes that no copy covers, which bounds
-	// the time for an unrelated value. It stays odd, so the probes meet every alignment.
+	// The distance between probes grows by 2 for each accelerationBytes of inserts beyond a quarter of the copies,
+	// which bounds the time for an unrelated value. It stays odd, so the probes meet every alignment.
 	accelerationBytes = 4096
 )
 
@@ -38,7 +38,8 @@ func FindCopies(base, value []byte) []Copy {
 			// The blocks that include the first different byte are the most likely to identify the next copy.
 			offset = max(offset+1, matcher.last.GetEnd()-blockBytes+1)
 		} else {
-			offset += min(1+2*(max(0, offset-matcher.copiedBytes)/accelerationBytes), 2*blockBytes-1)
+			excessBytes := max(0, offset-matcher.copiedBytes-matcher.copiedBytes/4)
+			offset += min(1+2*(excessBytes/accelerationBytes), 2*blockBytes-1)
 		}
 	}
 	return matcher.copies

@@ -1,0 +1,71 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"outstep/internal/rpc/silence"
+)
+
+const (
+	// A follower that is frozen, cut off or slow delays a read by at most this, since the leader can serve it.
+	followerTimeout = 500 * time.Millisecond
+	// A follower in another region is not used.
+	maxExtraRoundTripTime = 20 * time.Millisecond
+	// leaderPeriod is the time from a follower's failure to the next choice of a replica.
+	leaderPeriod = 20 * time.Second
+)
+
+// FollowReplica is FollowLeader for reads that any replica can serve. It spreads its callers over the shard's voters.
+// serve must run the timer while it waits for a message. A link to a follower fails when the timer expires.
+func (router *Router) FollowReplica(
+	ctx context.Context, shard int, description string, serve func(*Link, *silence.Timer) error,
+) {
+	for leader := router.waitForLeader(ctx, shard, 0); leader != 0; leader = router.waitForLeader(ctx, shard, 0) {
+		chosen := router.chooseVoter(shard)
+		leaderCtx, cancel := context.WithCancel(ctx)
+		// A caller that has drawn the leader stays with it, or all would end up on followers.
+		if chosen == nil || chosen.nodeID.Load() != leader {
+			router.useFollower(ctx, chosen, leader, serve)
+			time.AfterFunc(leaderPeriod, cancel)
+		}
+		router.FollowLeader(leaderCtx, shard, description, func(link *Link) error {
+			return serve(link, silence.NewTimer(followerTimeout, func() {}))
+		})
+		cancel()
+	}
+}
+
+// chooseVoter returns a random server that is a voter of the shard, or nil.
+func (router *Router) chooseVoter(shard int) *server {
+	voters := router.routes.getVoters(shard)
+	for _, index := range rand.Perm(len(router.servers)) {
+		if server := router.servers[index]; slices.Contains(voters, server.nodeID.Load()) {
+			return server
+		}
+	}
+	return nil
+}
+
+// useFollower serves one link to follower, unless that is nil, silent or distant.
+func (router *Router) useFollower(
+	ctx context.Context, follower *server, leader uint64, serve func(*Link, *silence.Timer) error,
+) {
+	if follower == nil {
+		return
+	}
+	maxRoundTripTime := maxExtraRoundTripTime
+	if known, exists := router.getPath(leader); exists {
+		maxRoundTripTime += time.Duration(known.server.roundTripTime.Load())
+	}
+	probeCtx, cancel := context.WithTimeout(ctx, maxRoundTripTime)
+	defer cancel()
+	if found, ok := router.probeNode(probeCtx, follower.nodeID.Load(), follower); ok {
+		link := router.openLink(ctx, found)
+		timer := silence.NewTimer(followerTimeout, func() { link.Fail(errSilent) })
+		link.Fail(serve(link, timer))
+		timer.Stop()
+	}
+}

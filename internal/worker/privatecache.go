@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"runtime/debug"
+	"sync"
+
+	"outstep/internal/worker/outline"
+	"outstep/internal/world"
+	"outstep/internal/world/delta"
+)
+
+// getPrivateCacheBytes allows for 25 agents of 200 KB for each slot.
+func getPrivateCacheBytes(slotCount int) int {
+	// The garbage collector needs as much again. A negative argument only reads GOMEMLIMIT.
+	return int(min(4<<20+int64(slotCount)*(5<<20), 2<<30-1, debug.SetMemoryLimit(-1)/3))
+}
+
+// privateValue is a version of an agent's private value that this process has fetched or produced.
+type privateValue struct {
+	delta.Version
+	// generation is the one in which a shard has sent the version, or 0.
+	generation uint64
+	// outline describes this version, an earlier one, or none.
+	outline outline.Outline
+}
+
+// isSaved reports whether the value is provably the one that a task of generation refers to.
+//
+// The step alone proves nothing: a result of this process may have lost to a hedge or a retry, or
+// have been rolled back. The reference's digest comes from the record that the shard has accepted.
+func (value *privateValue) isSaved(generation uint64, reference world.Value) bool {
+	if value.Bytes == nil || value.Step != reference.Step {
+		return false
+	}
+	return value.generation != 0 && value.generation == generation ||
+		value.Digest != 0 && value.Digest == reference.Digest
+}
+
+func (value *privateValue) countBytes() int {
+	return cap(value.Bytes) + value.outline.CountBytes() + cacheEntryOverheadBytes
+}
+
+type runAgent struct {
+	uid   world.RunUID
+	agent world.AgentIndex
+}
+
+// privateCache holds the latest known private value of agents. It outlives sessions, and is safe for concurrent use.
+type privateCache struct {
+	maxBytes int
+
+	mutex    sync.Mutex
+	entries  map[runAgent]*privateEntry
+	bytes    int
+	useCount int64
+}
+
+type privateEntry struct {
+	privateValue
+	lastUse int64
+}
+
+func newPrivateCache(maxBytes int) *privateCache {
+	return &privateCache{maxBytes: maxBytes, entries: map[runAgent]*privateEntry{}}
+}
+
+// getValue returns the zero value if the agent has none.
+func (cache *privateCache) getValue(key runAgent) (value privateValue) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if entry := cache.entries[key]; entry != nil {
+		cache.useCount++
+		value, entry.lastUse = entry.privateValue, cache.useCount
+	}
+	return value
+}
+
+func (cache *privateCache) setValue(key runAgent, value privateValue) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.removeEntry(key)
+	for cache.bytes += value.countBytes(); cache.bytes > cache.maxBytes && len(cache.entries) > 0; {
+		cache.removeEntry(cache.selectVictim())
+	}
+	cache.useCount++
+	cache.entries[key] = &privateEntry{value, cache.useCount}
+}
+
+// selectVictim returns the less recently used of two random entries. Agents
+// step in rotation, so exact LRU would never hit once they exceed the cache.
+func (cache *privateCache) selectVictim() (victim runAgent) {
+	var first *privateEntry
+	for key, entry := range cache.entries {
+		if first == nil || entry.lastUse < first.lastUse {
+			victim = key
+		}
+		if first != nil {
+			break
+		}
+		first = entry
+	}
+	return victim
+}
+
+func (cache *privateCache) removeEntry(key runAgent) {
+	if entry := cache.entries[key]; entry != nil {
+		cache.bytes -= entry.countBytes()
+		delete(cache.entries, key)
+	}
+}
+
+func (cache *privateCache) evictRun(uid world.RunUID) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for key := range cache.entries {
+		if key.uid == uid {
+			cache.removeEntry(key)
+		}
+	}
+}
