@@ -64,6 +64,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [fault-harness](fault-harness.md): checking the promises on real processes, and the bugs found.
 - [simulation](simulation.md): replayable faults in virtual time, and the bugs found.
 - [stub-town](stub-town.md): a workload that exposes wrong inputs and has computable bounds.
+- [daily-town](daily-town.md): a town with nights, walks and growing memory, and what separates it from its bound.
 - [backend-model](backend-model.md): modeling a server's capacity, limits and cache, with fair baselines.
 - [real-model](real-model.md): hit and miss latency on llama.cpp, and the server settings that decide them.
 - [benchmark-method](benchmark-method.md): computed baselines, checked records and the observer's cost.

@@ -37,6 +37,29 @@ func TestPlanUsesTheLatenciesOfASavedRun(t *testing.T) {
 		"--set", "radius=900", "--set", "max_speed=334")
 }
 
+func TestPlanFromASavedRunHasItsIdleStepsAndSize(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	dataDirectory := filepath.Join(directory, "data")
+	path := writeFile(t, directory, "pilot.yaml", `{seed: 1, steps: 60, world: {width: 5000, height: 5000}, radius: 500,
+  max_speed: 100, agents: {generate: {count: 30}},
+  model: {kind: stub, stub: {time_scale: 0, venues: 4, routine: {day_steps: 48, memory_bytes_per_step: 400}}}}`)
+	runOutstep(t, "run", path, "--data-dir", dataDirectory)
+
+	type totals struct {
+		IdleStepCount int `json:"idle_steps"`
+		StoredBytes   int `json:"stored_bytes"`
+		Forecasts     []struct{ Calls int }
+	}
+	expected := parseJSON[totals](t, runOutstep(t, "plan", path, "--json"))
+	actual := parseJSON[totals](t,
+		runOutstep(t, "plan", path, "--json", "--run-id", "pilot", "--data-dir", dataDirectory))
+	require.Greater(t, actual.IdleStepCount, 30*60/3)
+	require.Equal(t, 30*60, actual.IdleStepCount+actual.Forecasts[0].Calls)
+	require.Equal(t, expected.Forecasts, actual.Forecasts)
+	require.InEpsilon(t, expected.StoredBytes, actual.StoredBytes, 0.02)
+}
+
 func TestPlanFromASavedRunUsesOrRefusesEverySetting(t *testing.T) {
 	t.Parallel()
 	model := startModel(t, func(call *call) {

@@ -91,7 +91,8 @@ func waitForCompletion(ctx context.Context, target Target, report *Report, minSt
 		answerTime = time.Now()
 		minStep.Store(int32(status.MinStep))
 		tracker.addSample(answerTime.Sub(startTime).Seconds(), status.SavedSteps)
-		report.progressTracker.AddSample(tracker.sampleSeconds, status.SavedSteps, status.IdleSteps, int(status.MinStep))
+		report.progressTracker.AddSample(tracker.sampleSeconds, status.SavedSteps, status.IdleSteps,
+			int(status.MinStep))
 		if count := len(tracker.rates); count > len(report.TenthRates) {
 			slog.Info("run is advancing",
 				"percent", 10*count, "min_step", status.MinStep, "steps_per_second", int(tracker.rates[count-1]))
