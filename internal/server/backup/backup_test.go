@@ -47,6 +47,13 @@ func (source *memorySource) addRecord(agent, step int32) {
 	source.records = append(source.records, record)
 }
 
+// declareWalk makes steps 2 and 3 of agent c idle, and returns their span.
+func (source *memorySource) declareWalk(path world.Path) *world.Record {
+	source.records[5].Idle = world.IdlePeriod{SourceStep: 1, LastStep: 4, Path: path}
+	source.records[6] = newSpan(source.records[5], 2, 3)
+	return &source.records[6]
+}
+
 func (source *memorySource) GetRouting() *pb.Routing {
 	return &pb.Routing{Shards: make([]*pb.ShardRoute, 1)}
 }
@@ -198,8 +205,21 @@ func TestTheReaderRefusesAnImpossibleRun(t *testing.T) {
 		{"outside the world", func(source *memorySource) { source.records[0].Position.Y = 1 }},
 		{"exceeds max_speed", func(source *memorySource) { source.records[6].Position.X += 2 }},
 		{"latest change", func(source *memorySource) { source.records[6].Private.Step = 1 }},
-		{"is absent", func(source *memorySource) { source.records[0].Private.Bytes = nil }},
-		{"size limit", func(source *memorySource) { source.records[6].Public.Bytes = make([]byte, 1<<15) }},
+		{"lacks its public or private", func(source *memorySource) { source.records[0].Private.Bytes = nil }},
+		{"oversized", func(source *memorySource) { source.records[6].Public.Bytes = make([]byte, 1<<15) }},
+		{"base of a delta", func(source *memorySource) {
+			source.records[6].Private = world.Value{Step: 2}
+			source.records[6].PrivateDelta = world.Delta{Bytes: []byte{1}, BaseStep: 1, Depth: 1}
+		}},
+		{"move 1 of the idle path", func(source *memorySource) { source.declareWalk(world.Path{4, 0}) }},
+		{"4 moves for 3 steps", func(source *memorySource) { source.declareWalk(make(world.Path, 8)) }},
+		{"did not declare", func(source *memorySource) { source.declareWalk(nil).Idle.NeverWakes = true }},
+		{"leaves the declared path", func(source *memorySource) { source.declareWalk(nil).Position.X++ }},
+		{"leaves the declared path", func(source *memorySource) { source.declareWalk(nil).Idle.Path = []byte{2, 0} }},
+		{"3 of agent 2 is repeated", func(source *memorySource) {
+			source.declareWalk(nil)
+			source.addRecord(2, 3)
+		}},
 	} {
 		source := newMemorySource()
 		testCase.corrupt(source)

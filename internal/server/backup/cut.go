@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 
 	"outstep/internal/pb"
@@ -12,120 +12,189 @@ import (
 // cut selects a consistent cut from records that arrive ordered by step, then agent. It is pure.
 //
 // Shards are read at different times, so a scan of an advancing run can return a step without one that it depends on.
-// The cut has every record up to minStep, and above it each record that the scoreboard releases given the records
-// already in the cut. Whether step t+1 is ready depends only on records up to step t, so one pass decides it.
+// The cut has every step up to minStep, and above it each offered step that the scoreboard releases or derives given
+// the steps already in the cut. Whether it does so for step t+1 depends only on steps up to t, so one pass decides it.
+// A span arrives with its first step, and each further one is decided in its turn, so the cut may end inside a span.
 //
 // The cut is consistent, because a scheduler could have produced it. It also has every step that was saved before the
 // scan began, by induction on the step: such a step was released on the basis of lower steps that were saved earlier
-// still and so are in the cut, and further records never withdraw a release.
+// still and so are in the cut, or were derived from those, and further records never withdraw a release.
 type cut struct {
 	rules                        world.Rules
 	firstStep, minStep, lastStep world.Step
 	agents                       []cutAgent
-	// next is the least key that the next record may have.
+	// next is the least key that the next record may have. Every step below next.Step is decided.
 	next world.AgentStep
-	// board is nil until a record above minStep arrives. Its releases of steps up to releasedStep are in agents.
-	board        *scoreboard.Scoreboard
-	releasedStep world.Step
+	// board exists from minStep on, unless that is lastStep. It begins a step earlier, which a wake test reads.
+	board *scoreboard.Scoreboard
+	// openSpans are in the cut up to next.Step, and continue beyond it.
+	openSpans []world.Record
+	// closeSpan receives the part of each open span that is in the cut, before its agent's next record is accepted.
+	closeSpan func(*world.Record) error
 }
 
-// cutAgent describes an agent's latest record in the cut.
 type cutAgent struct {
-	position                world.Position
-	publicStep, privateStep world.Step
-	// releasedStep is the agent's highest released step above minStep, or 0.
-	releasedStep world.Step
+	agentHistory
+	// clock is the agent's last step in the cut, and releasedStep its highest released step above minStep, or 0.
+	clock, releasedStep world.Step
 }
 
-func newCut(header *pb.BackupHeader) *cut {
+type verdict int
+
+const (
+	verdictExcluded verdict = iota
+	verdictIncluded
+	// verdictOpen means that the first step of a span is in the cut, and that closeSpan will tell where it ends.
+	verdictOpen
+)
+
+func newCut(header *pb.BackupHeader, closeSpan func(*world.Record) error) *cut {
 	spec := header.GetRun().GetSpec()
 	firstStep := world.Step(spec.GetFirstStep())
+	agents := make([]cutAgent, spec.GetAgentCount())
+	for index := range agents {
+		agents[index].clock = firstStep - 1
+	}
 	return &cut{
-		rules: spec.GetRules(), agents: make([]cutAgent, spec.GetAgentCount()), next: world.AgentStep{Step: firstStep},
+		rules: spec.GetRules(), agents: agents, next: world.AgentStep{Step: firstStep}, closeSpan: closeSpan,
 		firstStep: firstStep, minStep: world.Step(header.GetMinStep()), lastStep: world.Step(spec.GetSteps()),
 	}
 }
 
-// offerRecord reports whether record joins the cut. An error means that no history of the run can contain it here.
-func (cut *cut) offerRecord(record *world.Record) (bool, error) {
-	if err := cut.advanceKey(record.AgentStep); err != nil {
-		return false, err
+// offerRecord does not retain record. An error means that no history of the run can contain it here.
+func (cut *cut) offerRecord(record *world.Record) (verdict, error) {
+	if record.Compare(cut.next) < 0 || int(record.Agent) >= len(cut.agents) || record.GetLastStep() > cut.lastStep {
+		return 0, fmt.Errorf("step %d of agent %d is out of order or outside the run", record.Step, record.Agent)
 	}
+	if err := cut.advanceStep(record.Step); err != nil {
+		return 0, err
+	}
+	cut.next.Agent = record.Agent + 1
 	agent := &cut.agents[record.Agent]
-	if record.Step > cut.minStep {
-		if cut.releaseStep(record.Step); agent.releasedStep != record.Step {
-			return false, nil
-		}
+	if record.Step <= agent.clock {
+		return 0, fmt.Errorf("step %d of agent %d is repeated", record.Step, record.Agent)
 	}
-	if err := cut.checkTransition(agent, record); err != nil {
-		return false, fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
+	if record.Step <= cut.minStep && record.Step > agent.clock+1 {
+		return 0, cut.checkComplete(record.Step - 1)
 	}
-	agent.position, agent.publicStep, agent.privateStep = record.Position, record.Public.Step, record.Private.Step
-	if cut.board != nil {
-		cut.board.Advance(record.Agent, world.State{Position: record.Position})
+	if record.Step > cut.minStep && !cut.isNext(record.AgentStep, record.IsSpan()) {
+		return verdictExcluded, nil
 	}
-	return true, nil
+	if err := record.ValidateStored(cut.firstStep); err != nil {
+		return 0, err
+	}
+	if err := agent.addRecord(&cut.rules, record, record.Step == cut.firstStep); err != nil {
+		return 0, fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
+	}
+	return cut.addRecord(record), nil
 }
 
-// checkComplete returns an error unless every record up to minStep was offered.
-func (cut *cut) checkComplete() error {
-	if cut.next.Step <= cut.minStep {
-		return fmt.Errorf("step %d of agent %d is missing", cut.next.Step, cut.next.Agent)
+// isNext reports whether a step above minStep continues the cut, as an idle step or else as a call.
+func (cut *cut) isNext(key world.AgentStep, isIdle bool) bool {
+	if isIdle {
+		return cut.agents[key.Agent].clock+1 == key.Step && cut.board.GetClock(key.Agent) >= key.Step
+	}
+	return cut.agents[key.Agent].releasedStep == key.Step
+}
+
+func (cut *cut) addRecord(record *world.Record) verdict {
+	agent := &cut.agents[record.Agent]
+	agent.clock = max(record.Step, min(record.GetLastStep(), cut.minStep))
+	switch {
+	case cut.board == nil:
+	case record.IsSpan():
+		cut.board.AdvanceIdle(world.AgentStep{Agent: record.Agent, Step: agent.clock})
+	default:
+		state, period := agent.getStateAt(record.Step)
+		cut.board.Advance(record.Agent, state)
+		cut.board.SetIdlePeriod(record.Agent, period)
+	}
+	if agent.clock == record.GetLastStep() {
+		return verdictIncluded
+	}
+	span := *record
+	span.Idle.Path, span.Usage = bytes.Clone(span.Idle.Path), nil
+	cut.openSpans = append(cut.openSpans, span)
+	return verdictOpen
+}
+
+// finish closes the open spans, and returns an error unless every step up to minStep was offered.
+func (cut *cut) finish() error { return cut.advanceStep(cut.lastStep + 1) }
+
+func (cut *cut) checkComplete(step world.Step) error {
+	for index := range cut.agents {
+		if clock := cut.agents[index].clock; clock < step {
+			return fmt.Errorf("step %d of agent %d is missing", clock+1, index)
+		}
 	}
 	return nil
 }
 
-func (cut *cut) advanceKey(key world.AgentStep) error {
-	if key.Compare(cut.next) < 0 || int(key.Agent) >= len(cut.agents) || key.Step > cut.lastStep {
-		return fmt.Errorf("step %d of agent %d is out of order or outside the run", key.Step, key.Agent)
+// advanceStep prepares for the records of step. Every lower one has been offered.
+func (cut *cut) advanceStep(step world.Step) error {
+	previous := cut.next.Step
+	cut.next.Step = step
+	for _, completed := range [...]world.Step{max(cut.minStep-1, cut.firstStep), cut.minStep} {
+		if previous > completed || completed >= step {
+			continue
+		}
+		if err := cut.checkComplete(completed); err != nil {
+			return err
+		}
+		if cut.board == nil && cut.minStep < cut.lastStep {
+			cut.createBoard(completed)
+		}
 	}
-	if key != cut.next {
-		if err := cut.checkComplete(); err != nil {
+	for next := max(previous, cut.minStep) + 1; next <= step; next++ {
+		hasOpenSpans := len(cut.openSpans) > 0
+		if err := cut.releaseStep(next); err != nil || !hasOpenSpans { // Without them, no agent has the step next.
 			return err
 		}
 	}
-	if cut.next = (world.AgentStep{Agent: key.Agent + 1, Step: key.Step}); int(cut.next.Agent) == len(cut.agents) {
-		cut.next = world.AgentStep{Step: key.Step + 1}
-	}
 	return nil
 }
 
-// releaseStep marks the agents that are ready for step. Every lower step has been offered.
-func (cut *cut) releaseStep(step world.Step) {
-	if step == cut.releasedStep {
-		return
+func (cut *cut) createBoard(step world.Step) {
+	states, periods := make([]world.State, len(cut.agents)), make([]world.IdlePeriod, len(cut.agents))
+	for index := range cut.agents {
+		states[index], periods[index] = cut.agents[index].getStateAt(step)
 	}
-	if cut.releasedStep = step; cut.board == nil {
-		states := make([]world.State, len(cut.agents))
-		for index, agent := range cut.agents {
-			states[index].Position = agent.position
+	cut.board = scoreboard.New(scoreboard.Config{Rules: cut.rules, FirstStep: step, LastStep: cut.lastStep}, states)
+	for index, period := range periods {
+		cut.board.SetIdlePeriod(world.AgentIndex(index), period)
+	}
+	for index := range cut.agents {
+		if clock := cut.agents[index].clock; clock > step {
+			cut.board.AdvanceIdle(world.AgentStep{Agent: world.AgentIndex(index), Step: clock})
 		}
-		config := scoreboard.Config{Rules: cut.rules, FirstStep: cut.minStep, LastStep: cut.lastStep}
-		cut.board = scoreboard.New(config, states)
+	}
+}
+
+// releaseStep marks the agents that are ready for a call at step, and decides that step of each open span.
+func (cut *cut) releaseStep(step world.Step) error {
+	if cut.board == nil {
+		return nil
 	}
 	for _, agent := range cut.board.DrainReady(nil) {
 		cut.agents[agent].releasedStep = cut.board.GetClock(agent) + 1
 	}
-}
-
-// checkTransition checks what the scoreboard and the store assume of a record. Its values are opaque to both.
-func (cut *cut) checkTransition(previous *cutAgent, record *world.Record) error {
-	isInitial, position := record.Step == cut.firstStep, record.Position
-	isLatest := func(value world.Value, previousStep world.Step) bool {
-		return value.Step == record.Step || !isInitial && value.Step == previousStep
+	openSpans := cut.openSpans[:0]
+	for index := range cut.openSpans {
+		span := &cut.openSpans[index]
+		agent, key := &cut.agents[span.Agent], world.AgentStep{Agent: span.Agent, Step: step}
+		if cut.isNext(key, true) {
+			agent.clock = step
+			cut.board.AdvanceIdle(key)
+		}
+		if agent.clock == step && step < span.GetLastStep() {
+			openSpans = append(openSpans, *span)
+			continue
+		}
+		span.ClipSpan(span.Step, agent.clock)
+		if err := cut.closeSpan(span); err != nil {
+			return err
+		}
 	}
-	switch {
-	case !cut.rules.Contains(int64(position.X), int64(position.Y)):
-		return fmt.Errorf("position (%d, %d) is outside the world", position.X, position.Y)
-	case !isInitial && !cut.rules.Metric.IsWithin(previous.position, position, cut.rules.MaxSpeed):
-		return fmt.Errorf("the move exceeds max_speed %d", cut.rules.MaxSpeed)
-	case !isLatest(record.Public, previous.publicStep) || !isLatest(record.Private, previous.privateStep):
-		return errors.New("an unchanged value does not refer to the step of its latest change")
-	case record.Public.Bytes == nil || record.Private.Step == record.Step && record.Private.Bytes == nil:
-		return errors.New("a value is absent")
-	case len(record.Public.Bytes) > world.MaxPublicBytes || len(record.Private.Bytes) > world.MaxPrivateBytes ||
-		len(record.Output) > world.MaxOutputBytes:
-		return errors.New("a value exceeds its size limit")
-	}
+	cut.openSpans = openSpans
 	return nil
 }

@@ -17,52 +17,135 @@ func newRecord(agent world.AgentIndex, step world.Step, position world.Position)
 	return world.Record{AgentStep: key, Position: position, Public: value, Private: value}
 }
 
-// simulateRun returns every record of a run, in a random order in which a scheduler could have saved them.
-func simulateRun(random *rand.Rand, spec *pb.RunSpec) (records []world.Record) {
-	addRecord := func(agent world.AgentIndex, step world.Step, x int32) world.State {
-		position := world.Position{X: min(max(x, 0), int32(spec.Width-1))}
-		records = append(records, newRecord(agent, step, position))
-		return world.State{Position: position}
-	}
+// newSpan returns steps first to last of the period that call declares.
+func newSpan(call world.Record, first, last world.Step) world.Record {
+	call.Public.Bytes, call.Private.Bytes = nil, nil
+	call.ClipSpan(first, last)
+	return call
+}
+
+func getState(record *world.Record) world.State {
+	return world.State{Position: record.Position, Public: &world.Value{Step: record.Public.Step}}
+}
+
+// newBoard takes the initial records.
+func newBoard(spec *pb.RunSpec, records []world.Record) *scoreboard.Scoreboard {
 	var states []world.State
-	for agent := range world.AgentIndex(spec.AgentCount) {
-		states = append(states, addRecord(agent, 0, random.Int32N(int32(spec.Width))))
+	for _, record := range records {
+		states = append(states, getState(&record))
 	}
 	board := scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: world.Step(spec.Steps)}, states)
-	for ready := board.DrainReady(nil); len(ready) > 0; ready = board.DrainReady(ready) {
-		index := random.IntN(len(ready))
-		agent := ready[index]
-		ready = slices.Delete(ready, index, index+1)
-		x := board.GetState(agent).Position.X + random.Int32N(3) - 1
-		board.Advance(agent, addRecord(agent, board.GetClock(agent)+1, x))
+	for _, record := range records {
+		board.SetIdlePeriod(record.Agent, record.Idle)
+	}
+	return board
+}
+
+func advanceBoard(board *scoreboard.Scoreboard, record *world.Record) bool {
+	if record.IsSpan() {
+		return board.AdvanceIdle(world.AgentStep{Agent: record.Agent, Step: record.GetLastStep()})
+	}
+	board.Advance(record.Agent, getState(record))
+	board.SetIdlePeriod(record.Agent, record.Idle)
+	return true
+}
+
+func drawCall(random *rand.Rand, spec *pb.RunSpec, key world.AgentStep, previous world.State) world.Record {
+	drawMove := func(position world.Position) world.Position {
+		return world.Position{X: min(max(position.X+random.Int32N(3)-1, 0), int32(spec.Width-1))}
+	}
+	record := newRecord(key.Agent, key.Step, drawMove(previous.Position))
+	if record.Public.Step = previous.Public.Step; random.IntN(3) == 0 {
+		record.Public.Step = key.Step
+	}
+	// The seed of the spec sets the share of calls that declare idle steps.
+	if stepCount := 1 + random.IntN(9); random.Uint64N(3) < spec.Seed {
+		record.Idle = world.IdlePeriod{
+			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount), NeverWakes: random.IntN(4) == 0,
+		}
+		for position, count := record.Position, random.IntN(stepCount+1); count > 0; count-- {
+			next := drawMove(position)
+			record.Idle.Path, position = record.Idle.Path.AppendMove(position, next), next
+		}
+	}
+	return record
+}
+
+// simulateRun returns every record of a run, in a random order in which a scheduler could have saved them.
+func simulateRun(random *rand.Rand, spec *pb.RunSpec) (records []world.Record) {
+	for agent := range world.AgentIndex(spec.AgentCount) {
+		state := world.State{Position: world.Position{X: random.Int32N(int32(spec.Width))}, Public: &world.Value{}}
+		records = append(records, drawCall(random, spec, world.AgentStep{Agent: agent}, state))
+	}
+	board, latestCalls := newBoard(spec, records), slices.Clone(records)
+	isReady := make([]bool, spec.AgentCount)
+	for board.GetLowestSavedClock() < world.Step(spec.Steps) {
+		for _, agent := range board.DrainReady(nil) {
+			isReady[agent] = true
+		}
+		agent := world.AgentIndex(random.Int32N(spec.AgentCount))
+		switch next := board.GetSavedClock(agent) + 1; {
+		case isReady[agent]:
+			latestCalls[agent] = drawCall(random, spec, world.AgentStep{Agent: agent, Step: next}, board.GetState(agent))
+			records, isReady[agent] = append(records, latestCalls[agent]), false
+		case board.GetClock(agent) >= next && random.IntN(3) == 0:
+			records = append(records, newSpan(latestCalls[agent], next, board.GetClock(agent)))
+		default:
+			continue
+		}
+		advanceBoard(board, &records[len(records)-1])
 	}
 	return records
 }
 
-// isConsistent applies the coordinator's check to records, which are in key order.
+// isConsistent applies the coordinator's check to records, which are in step order for each agent.
 func isConsistent(spec *pb.RunSpec, records []world.Record) bool {
-	var states []world.State
-	for _, record := range records[:spec.AgentCount] {
-		states = append(states, world.State{Position: record.Position})
-	}
-	board := scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: world.Step(spec.Steps)}, states)
+	board := newBoard(spec, records[:spec.AgentCount])
 	for _, record := range records[spec.AgentCount:] {
-		if record.Step != board.GetClock(record.Agent)+1 {
+		if record.Step != board.GetClock(record.Agent)+1 || !advanceBoard(board, &record) {
 			return false
 		}
-		board.Advance(record.Agent, world.State{Position: record.Position})
 	}
+	skew := board.GetHighestClock() - board.GetLowestClock()
 	_, _, hasMissing := board.FindMissingDependency()
-	return !hasMissing && board.GetHighestClock()-board.GetLowestClock() <= world.Step(spec.MaxSkew)
+	return !hasMissing && skew <= world.Step(spec.MaxSkew)
+}
+
+// applyCut returns what a backup writes of scanned, and what a restore stages of that.
+func applyCut(t *testing.T, header *pb.BackupHeader, scanned []world.Record) (written, staged []world.Record) {
+	cut := newCut(header, func(span *world.Record) error {
+		staged = append(staged, *span)
+		return nil
+	})
+	for _, record := range scanned {
+		verdict, err := cut.offerRecord(&record)
+		require.NoError(t, err)
+		if verdict != verdictExcluded {
+			written = append(written, record)
+		}
+		if verdict == verdictIncluded {
+			staged = append(staged, record)
+		}
+	}
+	require.NoError(t, cut.finish())
+	return written, staged
+}
+
+func listClocks(spec *pb.RunSpec, records []world.Record) []world.Step {
+	clocks := make([]world.Step, spec.AgentCount)
+	for _, record := range records {
+		clocks[record.Agent] = record.GetLastStep()
+	}
+	return clocks
 }
 
 func TestTheCutIsConsistentAndHasEveryStepSavedBeforeTheScan(t *testing.T) {
-	inconsistentScanCount := 0
-	for seed := range uint64(500) {
+	inconsistentScanCount, clippedScanCount := 0, 0
+	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		spec := &pb.RunSpec{
-			AgentCount: 1 + random.Int32N(12), Steps: 12, Width: 60, Height: 1, Radius: random.Int64N(8), MaxSpeed: 1,
-			MaxSkew: 1 + random.Int32N(8), MaxNeighbors: random.Int32N(3),
+			AgentCount: 1 + random.Int32N(12), Steps: 16, Width: 60, Height: 1, Radius: random.Int64N(8), MaxSpeed: 1,
+			MaxSkew: 1 + random.Int32N(8), MaxNeighbors: random.Int32N(3), Seed: seed % 4,
 		}
 		history, agentCount := simulateRun(random, spec), int(spec.AgentCount)
 		savedCount := agentCount + random.IntN(len(history)-agentCount+1)
@@ -71,12 +154,8 @@ func TestTheCutIsConsistentAndHasEveryStepSavedBeforeTheScan(t *testing.T) {
 		for shard := range shardTimes {
 			shardTimes[shard] = savedCount + random.IntN(40)
 		}
-		var scanned, kept []world.Record
-		clocks := make([]world.Step, agentCount)
+		var scanned []world.Record
 		for index, record := range history {
-			if index < savedCount {
-				clocks[record.Agent] = record.Step
-			}
 			// A replaced stream can also skip a step and return its successor.
 			if index < savedCount || index < shardTimes[record.Agent.GetShard(3)] && random.IntN(10) > 0 {
 				scanned = append(scanned, record)
@@ -84,22 +163,25 @@ func TestTheCutIsConsistentAndHasEveryStepSavedBeforeTheScan(t *testing.T) {
 		}
 		slices.SortFunc(scanned, func(a, b world.Record) int { return a.Compare(b.AgentStep) })
 
-		cut := newCut(&pb.BackupHeader{Run: &pb.Run{Spec: spec}, MinStep: int32(slices.Min(clocks))})
-		for _, record := range scanned {
-			isInCut, err := cut.offerRecord(&record)
-			require.NoError(t, err)
-			require.True(t, isInCut || record.Step > clocks[record.Agent], "seed %d dropped %+v", seed, record)
-			if isInCut {
-				kept = append(kept, record)
-			}
+		savedClocks := listClocks(spec, history[:savedCount])
+		header := &pb.BackupHeader{Run: &pb.Run{Spec: spec}, MinStep: int32(slices.Min(savedClocks))}
+		written, staged := applyCut(t, header, scanned)
+		for agent, clock := range listClocks(spec, staged) {
+			require.GreaterOrEqual(t, clock, savedClocks[agent], "seed %d, agent %d", seed, agent)
 		}
-		require.NoError(t, cut.checkComplete())
-		require.True(t, isConsistent(spec, kept), "seed %d", seed)
-		if isConsistent(spec, scanned) {
-			require.Len(t, kept, len(scanned), "seed %d", seed)
-		} else {
+		require.True(t, isConsistent(spec, staged), "seed %d", seed)
+		read, restored := applyCut(t, header, written)
+		require.Equal(t, written, read, "seed %d", seed)
+		require.Equal(t, staged, restored, "seed %d", seed)
+		if !isConsistent(spec, scanned) {
 			inconsistentScanCount++
+		} else if spec.Seed == 0 {
+			require.Len(t, staged, len(scanned), "seed %d", seed)
+		}
+		if !isConsistent(spec, written) {
+			clippedScanCount++
 		}
 	}
-	require.Greater(t, inconsistentScanCount, 100)
+	require.Greater(t, inconsistentScanCount, 400)
+	require.Greater(t, clippedScanCount, 20, "too few cuts have to end inside a span")
 }

@@ -74,40 +74,49 @@ func (reader *Reader) ReadIDs(visit func(first world.AgentIndex, ids []string) e
 	return nil
 }
 
-// ReadRecords passes each unresolved record and its encoding to visit, which may retain neither.
+// ReadRecords passes each record of the cut, in stored form, and its encoding to visit, which may retain neither.
+// Each agent's records are in step order.
 func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byte) error) error {
-	cut := newCut(reader.Header)
-	var record world.Record
+	var visitErr error
+	visitRecord := func(record *world.Record, encoded []byte) error {
+		visitErr = visit(record, encoded)
+		return visitErr
+	}
+	cut := newCut(reader.Header, func(span *world.Record) error {
+		return visitRecord(span, world.AppendRecord(nil, span))
+	})
 	for len(reader.block.GetRecords()) > 0 {
-		for batch := reader.block.GetRecords(); len(batch) > 0; {
-			remaining, err := decodeIntoCut(cut, batch, &record)
-			if err != nil {
-				return backupfile.NewInvalidError("%w", err)
-			}
-			if err := visit(&record, batch[:len(batch)-len(remaining)]); err != nil {
-				return err
-			}
-			batch = remaining
+		if err := decodeIntoCut(cut, reader.block.GetRecords(), visitRecord); err != nil {
+			return cmp.Or(visitErr, backupfile.NewInvalidError("%w", err))
 		}
 		if err := reader.advanceBlock(); err != nil {
 			return err
 		}
 	}
-	if err := cut.checkComplete(); err != nil {
-		return backupfile.NewInvalidError("%w", err)
+	if err := cut.finish(); err != nil {
+		return cmp.Or(visitErr, backupfile.NewInvalidError("%w", err))
 	}
 	return nil
 }
 
-func decodeIntoCut(cut *cut, batch []byte, record *world.Record) (remaining []byte, err error) {
-	if remaining, err = world.DecodeRecord(batch, record); err != nil {
-		return nil, err
+func decodeIntoCut(cut *cut, batch []byte, visit func(*world.Record, []byte) error) error {
+	for record := new(world.Record); len(batch) > 0; {
+		remaining, err := world.DecodeRecord(batch, record)
+		if err != nil {
+			return err
+		}
+		verdict, err := cut.offerRecord(record)
+		if verdict == verdictIncluded {
+			err = visit(record, batch[:len(batch)-len(remaining)])
+		} else if err == nil && verdict == verdictExcluded {
+			err = fmt.Errorf("step %d of agent %d may depend on a missing step", record.Step, record.Agent)
+		}
+		if err != nil {
+			return err
+		}
+		batch = remaining
 	}
-	isInCut, err := cut.offerRecord(record)
-	if err == nil && !isInCut {
-		err = fmt.Errorf("step %d of agent %d may depend on a missing step", record.Step, record.Agent)
-	}
-	return remaining, err
+	return nil
 }
 
 // ReadTrailer returns the trailer, which must be the last block.

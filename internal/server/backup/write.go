@@ -114,9 +114,10 @@ func checkLineages(run *pb.Run, shards []*pb.Progress) error {
 func writeRecords(
 	ctx context.Context, source Source, header *pb.BackupHeader, lastStep world.Step, file *backupfile.Writer,
 ) error {
-	cut, block := newCut(header), &pb.BackupBlock_Records{}
+	cut, block := newCut(header, func(*world.Record) error { return nil }), &pb.BackupBlock_Records{}
 	addRecord := func(record *world.Record, encoded []byte) error {
-		if isInCut, err := cut.offerRecord(record); !isInCut {
+		// An open span is written whole. The reader repeats the cut, and so finds where it ends.
+		if verdict, err := cut.offerRecord(record); verdict == verdictExcluded {
 			return err
 		}
 		if len(block.Records) >= backupfile.TargetBlockBytes {
@@ -131,7 +132,7 @@ func writeRecords(
 	if err := source.ScanStoredRecords(ctx, header.GetRun(), cut.firstStep, lastStep, addRecord); err != nil {
 		return err
 	}
-	if err := cut.checkComplete(); err != nil {
+	if err := cut.finish(); err != nil {
 		return err
 	}
 	return file.WriteBlock(&pb.BackupBlock{Kind: block})

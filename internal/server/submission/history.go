@@ -48,7 +48,7 @@ func stageHistory(ctx context.Context, catalog Catalog, entry *pb.Run, reader *b
 	}
 	// A shard ignores a record that is not its agent's next step, as after a rollback of that shard.
 	progress, err := catalog.GetProgress(ctx, entry)
-	stepCount := stager.recordCount - int64(entry.GetSpec().GetAgentCount())
+	stepCount := stager.stepCount - int64(entry.GetSpec().GetAgentCount())
 	if err == nil && (progress.GetSavedSteps() != stepCount || progress.GetMinStep() < reader.Header.GetMinStep()) {
 		err = status.Errorf(codes.Unavailable, "the shards saved %d of %d steps", progress.GetSavedSteps(), stepCount)
 	}
@@ -72,7 +72,7 @@ type recordStager struct {
 	// Shard s has the partitions from s * partitionsPerShard.
 	partitions                 []partition
 	bufferedBytes, bufferLimit int
-	recordCount                int64
+	stepCount                  int64
 	proposers                  *errgroup.Group
 	// stopped is closed when a proposal fails.
 	stopped <-chan struct{}
@@ -114,7 +114,7 @@ func (stager *recordStager) addRecord(record *world.Record, encoded []byte) erro
 	shard, stripe := record.Agent.GetShard(stager.shardCount), int(record.Agent)/stager.shardCount/stager.stripeAgents
 	partition := &stager.partitions[shard*partitionsPerShard+stripe%partitionsPerShard]
 	partition.buffer = append(partition.buffer, encoded...)
-	stager.recordCount++
+	stager.stepCount += int64(max(record.IdleStepCount, 1))
 	if stager.bufferedBytes += len(encoded); stager.bufferedBytes < stager.bufferLimit {
 		return nil
 	}

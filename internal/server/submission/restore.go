@@ -95,11 +95,11 @@ func buildRestoredEntry(trailer *pb.BackupTrailer, progress *pb.Progress) *pb.Ru
 }
 
 // buildRestoredLedger keeps every budget as spent as it was in the original. The shards have totaled only the restored
-// records, so each other step of the original becomes a paid call without a record. The original's reservation
+// records, so each other call of the original becomes a paid call without a record. The original's reservation
 // counts as spent, because its workers cannot be asked what they used.
 func buildRestoredLedger(trailer *pb.BackupTrailer, restored *pb.Progress) *pb.Ledger {
 	original, ledger := trailer.GetProgress(), trailer.GetRun().GetLedger()
-	omittedStepCount := original.GetSavedSteps() + original.GetRewoundSteps() - restored.GetSavedSteps()
+	omittedCallCount := original.CountRecordedCalls() - restored.CountRecordedCalls()
 	unsavedUsage := map[string]float64{}
 	maps.Copy(unsavedUsage, ledger.GetUnsavedUsage())
 	for name, total := range original.GetUsage() {
@@ -107,7 +107,7 @@ func buildRestoredLedger(trailer *pb.BackupTrailer, restored *pb.Progress) *pb.L
 	}
 	return &pb.Ledger{
 		Version: ledger.GetVersion(), Calls: trailer.GetRun().CountCalls(original), UnsavedUsage: unsavedUsage,
-		MeasuredUnsavedCalls: ledger.GetMeasuredUnsavedCalls() + omittedStepCount,
+		MeasuredUnsavedCalls: ledger.GetMeasuredUnsavedCalls() + omittedCallCount,
 		UnmeasuredSavedCalls: ledger.GetUnmeasuredSavedCalls(), CostSamples: ledger.GetCostSamples(),
 	}
 }
