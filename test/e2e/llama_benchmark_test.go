@@ -14,6 +14,7 @@ import (
 
 const (
 	llamaTownPath = "testdata/llama-town.yaml"
+	llamaRadius   = 6
 	// A prompt's key-value cache takes about 27 MiB, so the server's 2 slots and its RAM hold llamaCachedAgentCount.
 	// A build without AVX generates twice as fast with plain attention in float32; see journal/real-model.md.
 	llamaCacheArguments   = "--parallel 2 --ctx-size 2048 --cache-ram 175 --flash-attn off -ctk f32 -ctv f32"
@@ -21,7 +22,7 @@ const (
 	llamaAgentCount       = 4 * llamaCachedAgentCount
 )
 
-var llamaStepCount = flag.Int("llama-steps", 8, "steps of each town in BenchmarkLlama")
+var llamaStepCount = flag.Int("llama-steps", 24, "steps of each town in BenchmarkLlama")
 
 // writeVillagers returns the override for agentCount agents in households of 4, which stand 20 m apart.
 // Each has a biography of its own, which makes a prompt about as long as AI Metropolis's mean of 642 tokens.
@@ -75,19 +76,34 @@ func reportTokens(b *testing.B, records []modelRecord) {
 // BenchmarkLlama measures once, whatever b.N is. Each case has its own server; tools/llama/benchmark runs them all.
 func BenchmarkLlama(b *testing.B) {
 	b.Run("latency", measureLlamaLatency)
-	for name, override := range map[string]string{
-		"auto": "model.dispatch_order=auto", "lowest_step": "model.dispatch_order=lowest_step",
-		"lockstep": "max_skew=1",
-	} {
-		b.Run(name, func(b *testing.B) {
-			url := "model.url=" + startLlamaServer(b, strings.Fields(llamaCacheArguments)...)
-			records, duration := runAndVerify(b, llamaTownPath, url, writeVillagers(b, llamaAgentCount), override,
-				fmt.Sprint("steps=", *llamaStepCount))
+	for _, order := range []string{"auto", "lowest_step"} {
+		b.Run(order, func(b *testing.B) {
+			url := startLlamaServer(b, strings.Fields(llamaCacheArguments)...)
+			if order == "lowest_step" {
+				sweep := startReversingSweep(b, url)
+				defer sweep.reportMetrics(b)
+				url = sweep.proxyURL
+			}
+			records, duration := runAndVerify(b, llamaTownPath, "model.url="+url, writeVillagers(b, llamaAgentCount),
+				"model.dispatch_order="+order, fmt.Sprint("steps=", *llamaStepCount))
 			b.ReportMetric(duration.Seconds(), "wall_seconds")
 			b.ReportMetric(float64(len(selectRecords(records, true)))/float64(len(records)), "hit_share")
+			b.ReportMetric(countMeanNeighbors(records), "neighbors")
 			reportTokens(b, records)
 		})
 	}
+}
+
+// countMeanNeighbors returns the mean number of agents within llamaRadius of an agent.
+func countMeanNeighbors(records []modelRecord) float64 {
+	return computeMean(records, func(record modelRecord) (count float64) {
+		for _, other := range records {
+			if other.Step == record.Step && math.Hypot(other.X-record.X, other.Y-record.Y) <= llamaRadius {
+				count++
+			}
+		}
+		return count - 1
+	})
 }
 
 // measureLlamaLatency makes one call at a time, so that no latency includes a wait.

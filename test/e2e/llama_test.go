@@ -30,6 +30,7 @@ func startLlamaServer(t testing.TB, arguments ...string) string {
 
 // modelRecord is an exported record of a step that a model computed.
 type modelRecord struct {
+	Step, X, Y          float64
 	LatencyMicroseconds float64 `json:"latency_us"`
 	Usage               map[string]float64
 	Public              struct{ Says string }
@@ -51,7 +52,7 @@ func runAndVerify(t testing.TB, scenarioPath string, overrides ...string) ([]mod
 	run.requireExit(0)
 	runOutstep(t, "verify", "real", "--data-dir", directory)
 	return parseJSONLines[modelRecord](t, runOutstep(t, "export", "real", "--data-dir", directory, "--steps", "1:",
-		"--fields", "latency_us,usage,public,output")), duration
+		"--fields", "step,x,y,latency_us,usage,public,output")), duration
 }
 
 func TestOpenAIExampleRunsOnLlamaServer(t *testing.T) {
