@@ -219,7 +219,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.settleUsage(report)
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
-		run.sampler.observeOutcome(now, call, report.GetOutcome())
+		run.sampler.observeOutcome(now, call, report)
 		call.worker.needsDeepPrefetch = run.needsDeepPrefetch()
 	}
 	switch isAttached := call.state.isAttached(); {

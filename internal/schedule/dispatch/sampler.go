@@ -38,8 +38,19 @@ type gainSampler struct {
 type callPair struct {
 	cold, warm world.AgentStep
 	startTick  int64
-	// A latency is 0 until its call succeeds.
-	coldLatency, warmLatency time.Duration
+	// A result is zero until its call succeeds.
+	coldResult, warmResult pairedResult
+}
+
+// pairedResult describes a successful call. The token counts are 0 unless it reported them.
+type pairedResult struct {
+	latency                            time.Duration
+	promptTokenCount, cachedTokenCount float64
+}
+
+// getCachedShare is at most 1, although some servers leave the cached tokens out of promptTokenCount.
+func (result pairedResult) getCachedShare() float64 {
+	return min(1, result.cachedTokenCount/result.promptTokenCount)
 }
 
 // getTick returns the number of calls started, plus 1. It is the clock by which an LRU cache ages.
@@ -94,19 +105,24 @@ func (run *Run) pairCall(started *call, target route) *callPair {
 	return nil
 }
 
-func (sampler *gainSampler) observeOutcome(now time.Duration, ended *call, outcome pb.Outcome) {
+func (sampler *gainSampler) observeOutcome(now time.Duration, ended *call, report *pb.CallReport) {
 	pair := ended.pair
-	if pair == nil || outcome != pb.Outcome_OUTCOME_SUCCEEDED {
+	if pair == nil || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		return
 	}
+	usage := report.GetUsage()
+	result := pairedResult{now - ended.startTime, usage["prompt_tokens"], usage["cached_tokens"]}
 	if ended.AgentStep == pair.warm {
-		pair.warmLatency = now - ended.startTime
+		pair.warmResult = result
 	} else {
-		pair.coldLatency = now - ended.startTime
+		pair.coldResult = result
 	}
-	if pair.coldLatency > 0 && pair.warmLatency > 0 {
+	if cold, warm := pair.coldResult, pair.warmResult; cold.latency > 0 && warm.latency > 0 {
 		estimator := &sampler.estimator
-		estimator.AddPair(pair.coldLatency, pair.warmLatency)
+		estimator.AddPair(cold.latency, warm.latency)
+		if cold.promptTokenCount > 0 && warm.promptTokenCount > 0 {
+			estimator.AddCachedShares(cold.getCachedShare(), warm.getCachedShare())
+		}
 		if estimator.GetGain() >= minCacheGain && estimator.CountPairs() >= conclusivePairCount {
 			sampler.hasFoundCache = true
 		}

@@ -41,3 +41,24 @@ func TestGainEstimator_FollowsACacheThatComesAndGoes(t *testing.T) {
 		require.InDelta(t, 0.07, estimator.GetGain(), 0.03)
 	}
 }
+
+func TestGainEstimator_TrustsReportedCachedTokensAfterTwoPairs(t *testing.T) {
+	var estimator GainEstimator
+	for range 2 {
+		require.Zero(t, estimator.GetGain())
+		estimator.AddCachedShares(0, 0.9)
+	}
+	require.InDelta(t, 0.29, estimator.GetGain(), 0.01)
+	for range 20 {
+		estimator.AddCachedShares(0.9, 0.9)
+	}
+	require.Zero(t, estimator.GetGain(), "the cache holds the whole town")
+}
+
+func TestGainEstimator_IgnoresAPrefixThatAllAgentsShare(t *testing.T) {
+	var estimator GainEstimator
+	for range 10_000 {
+		estimator.AddCachedShares(0.5, 0.6)
+	}
+	require.Zero(t, estimator.GetGain())
+}
