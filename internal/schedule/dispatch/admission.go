@@ -16,6 +16,8 @@ const (
 	statusConflict = 409
 	// defaultTimeout applies to a model without one, as in a plan.
 	defaultTimeout = time.Minute
+	// On its way to the endpoint, a call is assumed to overtake at most maxOvertakenCount others.
+	maxOvertakenCount = initialWindow
 )
 
 // admission is the state of an endpoint when a call started.
@@ -23,9 +25,19 @@ type admission struct {
 	delivery deliveryCounts
 	// concurrency includes the call.
 	concurrency int32
+	// burstIndex counts the calls that started before it with no report in between.
+	burstIndex  int32
 	cycleNumber uint32
 	// isKnown is false for an announced call, whose fields describe the time of its announcement.
 	isKnown bool
+}
+
+// getMinArrivalConcurrency returns a lower bound on the calls that the endpoint held once this one had arrived.
+// The calls of a burst take different workers and connections, so a late one may be the first in the endpoint's queue.
+// The successCount calls that succeeded during it were not behind it.
+func (admission *admission) getMinArrivalConcurrency(successCount float64) float64 {
+	overtakenCount := max(0, float64(min(admission.burstIndex, maxOvertakenCount))-successCount)
+	return float64(admission.concurrency) - overtakenCount
 }
 
 func (run *Run) getTimeout() time.Duration {
@@ -74,8 +86,10 @@ func (dispatcher *Dispatcher) admitCall(now time.Duration, call *call) {
 	endpoint.silence.observeStart(now, endpoint.runningCount)
 	call.admission = admission{
 		delivery: endpoint.window.delivery, concurrency: int32(endpoint.runningCount + 1),
-		cycleNumber: endpoint.throttle.cycleNumber, isKnown: call.kind != kindAnnounced,
+		burstIndex: endpoint.burstSize, cycleNumber: endpoint.throttle.cycleNumber, isKnown: call.kind != kindAnnounced,
 	}
+	endpoint.burstSize++
+	call.run.scheduleBatchSearch(now, endpoint)
 	if call.admission.isKnown {
 		endpoint.throttle.observeStart(now, endpoint.runningCount+1)
 		dispatcher.scheduleDecision(now, endpoint.throttle.nextStartTime)
@@ -93,7 +107,10 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	endpoint, timeout := call.endpoint, run.getTimeout()
 	window := &endpoint.window
 	window.advanceTime(now, endpoint.runningCount)
-	window.timeout = timeout.Seconds()
+	window.timeout, endpoint.burstSize = timeout.Seconds(), 0
+	if !window.batch.isOver {
+		window.endBatchSearch(now, endpoint.runningCount, report.GetOutcome())
+	}
 	if run.reliesOnCache() {
 		window.observeCache()
 	}
@@ -177,9 +194,7 @@ func (run *Run) inheritLimits(now time.Duration, worker *worker) {
 			window.endDecrease(now, window.limit)
 		}
 		if rate := float64(limits.GetCallsPerSecond()); rate > 0 {
-			throttle.throttleLimits = throttleLimits{
-				mode: throttleRate, baseRate: rate, rejectedRate: rate / (1 - minRateCut), cut: minRateCut,
-			}
+			throttle.throttleLimits = newRateLimits(rate)
 			if throttle.level = float64(limits.GetConcurrentCalls()); throttle.level >= 1 {
 				throttle.mode = throttleConcurrency
 			}

@@ -99,6 +99,42 @@ func TestRetryAfterPausesTheEndpointForAllWorkersAndRuns(t *testing.T) {
 	}
 }
 
+func TestRetryAfterDoesNotPauseAnotherModelAtTheSameURL(t *testing.T) {
+	buildModel := func(name string) *pb.Model {
+		return &pb.Model{Urls: []string{"http://a.invalid"}, Openai: &pb.OpenAI{Model: name}}
+	}
+	fixture := newFixture(t, 1)
+	fixture.addIsolatedAgents(4, buildModel("large"))
+	_, report := rejectCall(time.Hour)
+	fixture.sendReport(fixture.takeOneStart(0), report)
+	fixture.addWorker(2, 20)
+	waiting := fixture.addIsolatedAgents(5, buildModel("large"))
+	fixture.addIsolatedAgents(3, buildModel("small"))
+	require.Len(t, fixture.takeStarts(time.Second), 3)
+	waiting.SetModel(buildModel("small"))
+	require.Len(t, fixture.takeStarts(time.Second), 5)
+}
+
+func TestAQueueIsFoundWhateverCallOfTheFirstBurstArrivesFirst(t *testing.T) {
+	const interval = 200 * time.Millisecond
+	for seed := range uint64(10) {
+		service := newService(t, nil, initialWindow)
+		arrivalIndexes := rand.New(rand.NewPCG(seed, 1)).Perm(initialWindow)
+		freeTime := service.now + initialWindow*interval
+		service.respond = func(Start) (latency time.Duration, _ *pb.CallReport) {
+			if len(arrivalIndexes) > 0 {
+				latency, arrivalIndexes = time.Duration(arrivalIndexes[0]+1)*interval, arrivalIndexes[1:]
+				return latency, &pb.CallReport{}
+			}
+			freeTime = max(freeTime, service.now) + interval
+			return freeTime - service.now, &pb.CallReport{}
+		}
+		service.serveCalls(3 * initialWindow * interval)
+		assert.Equal(t, initialWindow, service.serveCalls(initialWindow*interval), "seed %d", seed)
+		assert.LessOrEqual(t, service.maxOpenCount, 4, "seed %d", seed)
+	}
+}
+
 func TestALoopbackURLIsAnEndpointOnEachMachine(t *testing.T) {
 	for url, expectedCount := range map[string]int{
 		"http://localhost:1": 2 * initialWindow, "http://[::1]:1": 2 * initialWindow, "http://a.invalid": initialWindow,

@@ -12,8 +12,9 @@ import (
 )
 
 // endpointKey identifies an endpoint. machine is empty unless url is a loopback
-// URL, which names another server on each machine.
-type endpointKey struct{ url, machine string }
+// URL, which names another server on each machine. modelName is model.openai.model: providers
+// set their limits for each model, and gateways send each model to other servers.
+type endpointKey struct{ url, machine, modelName string }
 
 // endpoint is one model server. All workers and runs that call it share it.
 type endpoint struct {
@@ -24,6 +25,8 @@ type endpoint struct {
 	pool *workerPool
 	// callCount counts the calls that occupy a slot. runningCount leaves out those that wait at their worker.
 	callCount, runningCount int
+	// burstSize counts the calls that have started since the latest report.
+	burstSize int32
 
 	window   window
 	throttle throttle
@@ -92,7 +95,7 @@ func (dispatcher *Dispatcher) leaveMachine(now time.Duration, left *machine) {
 	})
 }
 
-// rebuildRoutes follows a change of the run's URLs.
+// rebuildRoutes follows a change of the run's URLs or model name.
 func (run *Run) rebuildRoutes() {
 	run.routes, run.dueProbes, run.hasHealthyRoute = nil, nil, false
 	run.addRoutes(nil)
@@ -112,7 +115,7 @@ func (run *Run) addRoutes(host *machine) {
 		if isLoopbackURL(address) != (host != nil) || slices.Index(urls, address) < index {
 			continue
 		}
-		key, pool := endpointKey{url: address}, &dispatcher.pool
+		key, pool := endpointKey{url: address, modelName: run.model.GetOpenai().GetModel()}, &dispatcher.pool
 		if host != nil {
 			key.machine, pool = host.name, &host.pool
 		}

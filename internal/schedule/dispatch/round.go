@@ -19,9 +19,10 @@ type round struct {
 	wasFull bool
 }
 
-func (round *round) addTime(elapsed float64, callCount int) {
+func (round *round) addTime(elapsed float64, callCount int, limit float64) {
 	round.activeTime += elapsed
 	round.slotTime += elapsed * float64(callCount)
+	round.wasFull = round.wasFull || float64(callCount) >= limit
 }
 
 func (round *round) addModelCall(latency float64) {

@@ -154,9 +154,10 @@ func (run *Run) SetModel(model *pb.Model) {
 	if model.GetMaxCallsPerSecond() != run.model.GetMaxCallsPerSecond() {
 		run.nextStartTime = 0
 	}
-	hasNewURLs := run.routeVersion == 0 || !slices.Equal(model.GetUrls(), run.model.GetUrls())
+	hasNewEndpoints := run.routeVersion == 0 || !slices.Equal(model.GetUrls(), run.model.GetUrls()) ||
+		model.GetOpenai().GetModel() != run.model.GetOpenai().GetModel()
 	run.model, run.entry.Spec.Model = model, model
-	if hasNewURLs {
+	if hasNewEndpoints {
 		run.rebuildRoutes()
 	}
 	run.selectUsagePacers()

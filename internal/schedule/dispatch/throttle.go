@@ -66,6 +66,7 @@ type throttle struct {
 
 	tolerance, toleranceCredit float64
 	trend                      rejectionTrend
+	quota                      quotaDetector
 }
 
 type throttleLimits struct {
@@ -78,6 +79,12 @@ type throttleLimits struct {
 	equalLevelCount int
 	// lowerLevelCount counts those in a row below a presumed concurrency limit, and refutedCount the refuted limits.
 	lowerLevelCount, refutedCount int
+}
+
+func newRateLimits(baseRate float64) throttleLimits {
+	return throttleLimits{
+		mode: throttleRate, baseRate: baseRate, rejectedRate: baseRate / (1 - minRateCut), cut: minRateCut,
+	}
 }
 
 type throttleCycle struct {
@@ -111,13 +118,15 @@ func (throttle *throttle) admitsCall(now time.Duration, callCount int) bool {
 
 func (throttle *throttle) getCycleSeconds(rate float64) float64 {
 	return max(min(cycleCallCount/rate, maxCycleTermSeconds), minCycleSeconds,
-		pausesPerCycle*min(throttle.pauseSeconds, maxCycleTermSeconds))
+		pausesPerCycle*min(throttle.pauseSeconds, maxCycleTermSeconds),
+		quotaIntervalsPerCycle*throttle.quota.intervalSeconds)
 }
 
 // observeStart processes a call that callCount includes.
 func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 	current := &throttle.current
 	current.callCount++
+	throttle.quota.acceptedCount++
 	current.maxConcurrency = max(current.maxConcurrency, callCount)
 	if throttle.mode == throttleOff || throttle.tolerance > 0 {
 		tolerance := max(throttle.tolerance, minRejectionTolerance)
@@ -144,7 +153,7 @@ func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 		throttle.progress += speed / rate / throttle.getCycleSeconds(rate)
 		throttle.lastActiveTime = now
 	case elapsed > idleCycleCount*throttle.getCycleSeconds(rate):
-		throttle.mode = throttleOff
+		throttle.mode, throttle.quota = throttleOff, quotaDetector{}
 	}
 	if throttle.mode == throttleSlowStart || throttle.mode == throttleRate {
 		throttle.nextStartTime = max(throttle.nextStartTime, now-rateBurst) + convertSeconds(1/rate)
@@ -158,6 +167,7 @@ func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 func (throttle *throttle) observeRejection(now time.Duration, call *call, retryAfter time.Duration, goodput float64) {
 	throttle.nextStartTime = max(throttle.nextStartTime, now+retryAfter)
 	throttle.lastActiveTime = now + retryAfter
+	throttle.quota.acceptedCount = max(0, throttle.quota.acceptedCount-1)
 	// Without pacing, a pause would end in a burst.
 	if throttle.toleranceCredit >= 1 && (retryAfter == 0 || throttle.tolerance > 0) {
 		throttle.toleranceCredit--
@@ -179,6 +189,7 @@ func (throttle *throttle) observeRejection(now time.Duration, call *call, retryA
 		if throttle.outageCount++; throttle.outageCount >= spanCycleCount/2 {
 			throttle.trend = rejectionTrend{guessCount: throttle.trend.guessCount}
 		}
+		throttle.updateQuota(now)
 	}
 }
 
@@ -196,6 +207,11 @@ func (throttle *throttle) beginCycle(now time.Duration, level, goodput float64) 
 	switch {
 	case throttle.mode == throttleOff:
 		throttle.throttleLimits = throttleLimits{mode: throttleSlowStart, baseRate: max(minInitialRate, goodput/2)}
+		if hasPause {
+			// The bucket held about level calls. Starting lower would let it overflow
+			// during the slow start, unless it is so slow to fill that further pauses lose nothing.
+			throttle.baseRate = max(throttle.baseRate, level/(1+throttle.pauseSeconds))
+		}
 		throttle.previousLimits, throttle.trend = throttle.throttleLimits, rejectionTrend{}
 	case isIndependent && share < maxRejectionTolerance:
 		throttle.mode, throttle.toleranceCredit = throttleSlowStart, rejectionBurst

@@ -79,6 +79,8 @@ type window struct {
 	fastSuccessConcurrency           int32
 	// baseLatency is about the lowest latency. It was first seen at firstBaseConcurrency, and up to maxBaseConcurrency.
 	baseLatency, firstBaseConcurrency, maxBaseConcurrency float64
+	// provenBaseConcurrency is the least that maxBaseConcurrency can be if calls arrive out of order.
+	provenBaseConcurrency float64
 	// firstLatency is that of the first model call, which was no cache hit.
 	firstLatency float64
 	// slowFirstRound is the first round, if its calls were too slow for the horizon to enlarge the window.
@@ -92,7 +94,9 @@ type window struct {
 	heldLatency                        float64
 	nextIncreaseTime, nextDecreaseTime time.Duration
 
-	recovery outageRecovery
+	recovery  outageRecovery
+	batch     batchSearch
+	slowCalls slowCallMonitor
 }
 
 // deliveryCounts totals an endpoint's successes. A call keeps a copy, which gives the goodput during that call.
@@ -130,9 +134,9 @@ func (window *window) getNegligibleLatency() float64 {
 func (window *window) advanceTime(now time.Duration, callCount int) {
 	if now > window.updateTime && callCount > 0 {
 		elapsed := float64(now-window.updateTime) * 1e-9
-		window.current.addTime(elapsed, callCount)
-		window.delayed.addTime(elapsed, callCount)
-		window.current.wasFull = window.current.wasFull || float64(callCount) >= window.limit
+		for _, round := range [...]*round{&window.current, &window.delayed, &window.slowCalls.current.round} {
+			round.addTime(elapsed, callCount, window.limit)
+		}
 	}
 	window.updateTime = now
 }
@@ -143,6 +147,7 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 	weight := min(1, latency/negligibleLatency)
 	window.delivery.successCount++
 	window.delivery.weightedCount += weight * weight
+	window.batch.observeSuccess(now, window.delivery.successCount, window.timeout)
 	if !call.admission.isKnown {
 		window.current.modelCallCount++
 		return
@@ -161,9 +166,10 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 		window.current.idleStepCount++
 		window.current.idleTime += latency
 	} else {
-		window.updateBaseLatency(latency, float64(call.admission.concurrency), float64(callCount))
+		window.updateBaseLatency(latency, &call.admission, float64(callCount))
 		window.current.addModelCall(latency)
 		window.detectQueue(now, latency)
+		window.monitorSlowCalls(latency, false)
 	}
 	if window.settlingCount > 0 {
 		if float64(callCount-1) < window.limit {
@@ -187,10 +193,18 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 	}
 }
 
-// observeTimeout shrinks the window to half of what the endpoint answered during the call. So a call that hangs among
-// many that succeed changes nothing, unless its step keeps timing out and all calls are slow enough to explain that.
+// observeTimeout shrinks the window to half of what the endpoint answered during the call, or to what it answers in
+// the unloaded latency if that is more. So a call that hangs among many that succeed changes
+// nothing, unless its step keeps timing out and all calls are slow enough to explain that.
 func (window *window) observeTimeout(call *call, callCount, previousFailureCount int) {
 	isOutage := window.recovery.observeTimeout(&call.admission, window.delivery.successCount)
+	successCount := window.delivery.successCount - call.admission.delivery.successCount
+	concurrency := float64(call.admission.concurrency)
+	window.batch.observeTimeout(successCount)
+	window.monitorSlowCalls(window.timeout, true)
+	if window.slowCalls.isUnloaded && successCount > 0.75*concurrency {
+		return
+	}
 	// Load makes calls slow before it makes them time out. Calls that hang among fast ones only fill the window.
 	if window.slowSuccessTime <= call.startTime && window.fastSuccessConcurrency > call.admission.concurrency/2 &&
 		window.fastSuccessTime >= call.startTime-convertSeconds(window.getHorizon()) {
@@ -200,9 +214,8 @@ func (window *window) observeTimeout(call *call, callCount, previousFailureCount
 		return
 	}
 	window.current.maxLatency = window.timeout
-	successCount := window.delivery.successCount - call.admission.delivery.successCount
-	concurrency := float64(call.admission.concurrency)
-	if limit := max(2, successCount/2); limit < min(window.limit, float64(callCount)) {
+	keptShare := max(0.5, min(0.9, 1.1*window.slowCalls.getUnloadedLatency()/window.timeout))
+	if limit := max(2, keptShare*successCount); limit < min(window.limit, float64(callCount)) {
 		window.setLimit(phaseGrowing, limit)
 		window.nextDecreaseTime = 0
 		if !window.lacksQueue() {
@@ -213,10 +226,20 @@ func (window *window) observeTimeout(call *call, callCount, previousFailureCount
 	}
 }
 
+func (window *window) monitorSlowCalls(latency float64, hasTimedOut bool) {
+	if limit := window.slowCalls.addCall(latency, window.timeout, hasTimedOut); limit > window.limit {
+		if window.phase != phaseGrowing {
+			window.setLimit(phaseGrowing, limit)
+		}
+		window.limit = limit
+	}
+}
+
 // A latency within baseLatencyTolerance of the base latency includes no queue.
 const baseLatencyTolerance = 1.3
 
-func (window *window) updateBaseLatency(latency, startConcurrency, endConcurrency float64) {
+func (window *window) updateBaseLatency(latency float64, start *admission, endConcurrency float64) {
+	startConcurrency := float64(start.concurrency)
 	concurrency := min(startConcurrency, endConcurrency)
 	window.firstLatency = cmp.Or(window.firstLatency, latency)
 	if window.baseLatency == 0 || latency*baseLatencyTolerance < window.baseLatency {
@@ -225,6 +248,9 @@ func (window *window) updateBaseLatency(latency, startConcurrency, endConcurrenc
 	// Faster calls, such as cache hits, leave the earlier evidence valid.
 	if latency <= baseLatencyTolerance*window.baseLatency {
 		window.maxBaseConcurrency = max(window.maxBaseConcurrency, concurrency)
+		otherSuccessCount := window.delivery.successCount - start.delivery.successCount - 1
+		concurrency = min(concurrency, start.getMinArrivalConcurrency(otherSuccessCount))
+		window.provenBaseConcurrency = max(window.provenBaseConcurrency, concurrency)
 	}
 }
 
@@ -234,7 +260,18 @@ func (window *window) hasQueue() bool { return window.showsQueue(&window.referen
 
 func (window *window) showsQueue(last *round) bool {
 	return last.minLatency > 2*max(window.baseLatency, window.firstLatency) && last.hasTypicalMinimum() &&
-		last.getConcurrency() > 1.5*window.maxBaseConcurrency
+		last.getConcurrency() > 1.5*window.estimateBaseConcurrency(last)
+}
+
+// estimateBaseConcurrency returns the highest concurrency without a queue. A fast call of a burst either met no queue,
+// or was the first in it. In the second case the endpoint runs provenBaseConcurrency calls at once, which bounds its
+// goodput, while most of the burst is still open. The slowest calls of an unlimited service meet only that bound.
+func (window *window) estimateBaseConcurrency(last *round) float64 {
+	if last.getGoodput()*window.baseLatency < 1.5*window.provenBaseConcurrency &&
+		last.getConcurrency() > window.maxBaseConcurrency/2 {
+		return window.provenBaseConcurrency
+	}
+	return window.maxBaseConcurrency
 }
 
 // detectQueue ends growth without waiting for the end of a round, which lasts as long as the queue.
@@ -259,7 +296,8 @@ func (window *window) detectQueue(now time.Duration, latency float64) {
 func (window *window) endGrowth() {
 	window.startDecreasing(1)
 	// The highest concurrency without a queue saturates the endpoint, unless latency grows with useful batching.
-	if limit := max(2*window.maxBaseConcurrency, window.limit/4); limit < window.limit && window.hasQueue() {
+	limit := max(2*window.estimateBaseConcurrency(&window.reference), window.limit/4)
+	if limit < window.limit && window.hasQueue() {
 		window.setLimit(phaseDecreasing, limit)
 		window.isJump = true
 	}
@@ -312,6 +350,7 @@ func (window *window) getSafeGrowth() float64 {
 
 // setLimit discards the responses of one window, which mix both limits.
 func (window *window) setLimit(phase windowPhase, limit float64) {
+	limit = max(limit, window.batch.size)
 	window.phase, window.limit, window.current, window.settlingCount = phase, limit, round{}, limit
 	if window.isJump = false; phase == phaseGrowing {
 		window.settlingCount, window.heldLatency = 0, 0
@@ -362,7 +401,8 @@ func (window *window) continueGrowing(now time.Duration) {
 	if window.hasFirstLatency() {
 		isNearTimeout = last.maxLatency >= window.timeout
 	}
-	isCongested := !isNegligible && (window.hasQueue() || isNearTimeout && !hasGrown && !window.lacksQueue())
+	isCongested := !isNegligible && !window.slowCalls.isUnloaded &&
+		(window.hasQueue() || isNearTimeout && !hasGrown && !window.lacksQueue())
 	switch {
 	case isCongested && now >= window.nextDecreaseTime && !wasRecovering:
 		window.endGrowth()
@@ -423,7 +463,7 @@ func (window *window) continueDecreasing(now time.Duration) {
 	window.fallbackLimit = min(window.fallbackLimit, window.getSteps().margin*window.limit)
 	window.heldLatency = window.getSteps().margin * current.getLatency()
 	switch {
-	case window.limit <= window.minLimit:
+	case window.limit <= max(window.minLimit, window.batch.size):
 		window.endDecrease(now, max(window.limit, 2))
 	case current.getLatency() < window.getNegligibleLatency(),
 		current.minLatency < 2*window.baseLatency && current.hasTypicalMinimum() &&

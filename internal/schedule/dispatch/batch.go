@@ -1,0 +1,88 @@
+package dispatch
+
+import (
+	"time"
+
+	"outstep/internal/pb"
+)
+
+const (
+	// A search begins after this share of model.timeout without a response, and then doubles
+	// the window at each batchDoublingShare. So it reaches 2^20 calls before the first one times out.
+	batchSilenceShare, batchDoublingShare = 0.5, 1.0 / 32
+)
+
+// batchSearch finds a service that answers only once it has more open calls than initialWindow.
+//
+// Until it answers, it looks like a slow server, on which further calls would time out. So the search begins
+// late, when such a server would fail its first calls anyway, and the first response or timeout ends it.
+type batchSearch struct {
+	isScheduled, isOver bool
+	// initialLimit is the window before the first doubling, or 0.
+	initialLimit float64
+	// The first success came at answerTime, with answerConcurrency calls open.
+	answerTime        time.Duration
+	answerConcurrency float64
+	// size is the least window, or 0 unless the service has answered a batch.
+	size float64
+}
+
+// scheduleBatchSearch precedes the moment at which a call is counted as running. Only a user's own service can
+// wait for a batch, since a chat completion server must answer a single client.
+func (run *Run) scheduleBatchSearch(now time.Duration, endpoint *endpoint) {
+	window, search, timeout := &endpoint.window, &endpoint.window.batch, run.getTimeout().Seconds()
+	if search.isOver || search.isScheduled || float64(endpoint.runningCount+1) < window.limit ||
+		run.model.GetKind() != pb.ModelKind_MODEL_KIND_HTTP {
+		return
+	}
+	deadline, timers := now+convertSeconds(batchSilenceShare*timeout), &run.dispatcher.timers
+	if search.initialLimit > 0 {
+		deadline = now + convertSeconds(batchDoublingShare*timeout)
+	}
+	search.isScheduled = true
+	timers.schedule(deadline, func() {
+		if search.isScheduled = false; search.isOver {
+			return
+		}
+		if search.initialLimit == 0 {
+			search.initialLimit = window.limit
+		}
+		window.limit *= 2
+	})
+}
+
+// endBatchSearch processes a report whose call callCount still includes.
+func (window *window) endBatchSearch(now time.Duration, callCount int, outcome pb.Outcome) {
+	if outcome == pb.Outcome_OUTCOME_UNREACHABLE || outcome == pb.Outcome_OUTCOME_CANCELED ||
+		outcome == pb.Outcome_OUTCOME_INPUT_UNAVAILABLE || outcome == pb.Outcome_OUTCOME_REJECTED {
+		return // The service has not held the call to its end. It may be starting.
+	}
+	search := &window.batch
+	if search.isOver = true; search.initialLimit == 0 {
+		return
+	}
+	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+		search.answerTime, search.answerConcurrency = now, float64(callCount)
+	} else {
+		window.limit = search.initialLimit
+	}
+}
+
+// observeSuccess takes more responses at once than the first window held as a batch.
+// A queue that has started late answers its calls one after another.
+func (search *batchSearch) observeSuccess(now time.Duration, successCount, timeout float64) {
+	if search.answerConcurrency > 0 && successCount > search.initialLimit {
+		if (now - search.answerTime).Seconds() < batchDoublingShare*timeout {
+			search.size = search.answerConcurrency
+		}
+		search.answerConcurrency = 0
+	}
+}
+
+// observeTimeout forgets the size if successCount, the successes during the
+// call that timed out, is part of a batch. Then the endpoint is only slow.
+func (search *batchSearch) observeTimeout(successCount float64) {
+	if successCount > 0 && successCount < search.size {
+		search.size = 0
+	}
+}
