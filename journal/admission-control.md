@@ -83,7 +83,7 @@ All are now over 9,500. The window keeps growing while latency stays that of the
 outage. Requiring every decrease to lower the mean latency doubled the repeated calls under processor sharing, so that applies only to
 calls of similar latency.
 
-Two cases remain. With a mean of half the timeout and 3% of calls timing out, the window still falls below 20. And a shared server whose
+Two cases remained. With a mean of half the timeout and 3% of calls timing out, the window still fell below 20 (fixed below). And a shared server whose
 longest calls take 80% of the timeout without any load paused 10 of 96 runs, against 8 before these changes.
 
 ## The throttle
@@ -102,7 +102,7 @@ or 32 times `Retry-After`.
   off, for good. A call now counts only if pacing has recently admitted none.
 - An hour in which 70% of calls were rejected drove the rate so low that 3 calls a minute started 5 minutes later. The 48 calls of a cycle,
   and `Retry-After`, now count for at most 60 s each.
-- A limit with fixed windows of 10 s or more is used fully, but without an accurate `Retry-After` it costs up to 2.4 rejections a call.
+- A limit with fixed windows of 10 s or more was used fully, but cost many rejections; see "Quotas".
 
 ## Health
 
@@ -145,3 +145,82 @@ response overdraws the bucket at any useful rate, and every rejection stops the 
 
 The sweep above predates the rules for outages and slow calls (5e8a698). With them, the medians moved by at most 0.4 points, the worst
 token limit fell from 60% to 57.5%, and `examples/backend/batch.yaml` on real processes fell from 97.0% to 95.0% (one run each).
+
+## Bursts arrive out of order
+
+A fast response to a call that met 31 others seemed to prove that 32 calls meet no queue. The planner delivers simultaneous calls in order,
+so this held there. Real calls take different workers and connections, and any of the first 32 can be first in the server's queue. With up to
+1 µs of random delay in the planner, a model of llama.cpp fell from 1.26x to 1.06x over 8 steps, near the real run's 16% of hits, and
+with misses of 0.2 s the queue was never found. See [real-model.md](real-model.md).
+
+The first fix counted only the concurrency that holds in any order of arrival. The slowest calls of a burst then looked like a queue, and 32
+agents in lockstep on the unlimited stub took 100.5 s instead of 92.7 s. The lower figure now applies only if goodput agrees with it and most
+of the burst is still open. Towns of 20 to 300 agents are then within 0.2% of their earlier times.
+
+## Timeouts that load does not cause
+
+Each timeout shrank the window to half of the successes during that call. At a mean latency of half the timeout, that is the window itself, so
+noise lowered it step by step to 2, and the timeouts forbade any increase. `slowCallMonitor` now compares periods of one timeout: equal
+latency at different concurrency is the unloaded latency. Share of the attainable goodput from minute 20 to 40, over 6 seeds, with 400 slots and a
+timeout of 60 s, in the dispatcher's test fixture:
+
+| Latency | Unlimited, before | After | FIFO of 100, before | After |
+| --- | --- | --- | --- | --- |
+| Lognormal, mean 30 s; 3% time out | 0 to 1% | 100% | 1 to 2% | 86 to 93% |
+| Lognormal, mean 40 s; 4% | 0 to 1% | 100% | 1 to 3% | 59 to 85% |
+| Exponential, mean 30 s; 14% | 2 to 6% | 81 to 100% | 3 to 38% | 86 to 98% |
+| Uniform from 5 to 55 s | 9 to 100% | 100% | 35 to 85% | 81 to 93% |
+
+The price is on finite servers, where each test for more capacity causes timeouts: 0.04 to 0.12 a success in the last row instead of 0 to 0.07,
+and up to 0.32 in the second.
+
+- Averaging Little's law with the latency of ended calls was meant to cancel their biases. But on an unloaded endpoint only the first has a large one,
+  so each increase looked like load.
+- A shared server that finishes abandoned calls stays slow after a decrease, which looked like equal latency: 4 of 24 runs paused. Requiring goodput
+  to follow the concurrency left 1 of 48. Comparing the minimum latencies too made all 48 equal to the runs without the monitor.
+
+## Quotas
+
+A quota for each interval looks like an outage, after which the throttle restored its rate and soon raised it without bound. Two intervals
+with the same count now give the rate, and the cycle becomes 8 intervals long. Rejections a call without `Retry-After`, with 200 slots:
+
+| Quota | Before, first 30 minutes | After | After, next 30 minutes |
+| --- | --- | --- | --- |
+| 600 calls a minute | 1.5 | 0.008 | 0.000 |
+| 200 in 10 s | 1.3 | 0.002 | 0.001 |
+| 20 in 10 s | 3.1 | 0.020 | 0.007 |
+| 20 a second | 0.17 | 0.009 | 0.007 |
+| 60 a minute | 11.5 | 0.082 | 0.002 |
+| 20 a minute | 55 | 0.21 | 0.007 |
+| The tokens of 600 calls a minute | 1.6 | 0.010 | 0.002 |
+| The tokens of 20 calls a second | 0.29 | 0.15 | 0.16 |
+
+Each row uses at least 98% of its quota. Small quotas still pay for the polls of the first intervals, and the last row is not recognized.
+An outage at the very start matched its predecessor with 0 calls and set the rate to 0, so a quota has at least 5.
+
+**Token buckets.** After the first rejection and its pause, slow start began at 16 calls/s while the full bucket overflowed. It now begins at the
+calls in flight divided by 1 s plus the pause. On a run of 107 s, four seeds rose from 90.6 to 91.7% to 92.0 to 93.3%.
+
+A bucket of 3 mean calls with `Retry-After` is no fault of the throttle. One large call overdraws it, and the next is rejected. A search over all
+constant rates gave at best 62%, 74%, 64% and 79% for 100, 30, 30 and 10 calls/s with pauses of 1, 1, 2 and 2 s. The throttle gets 68% on a case like the last.
+
+**Whose `Retry-After`?** Runs on one URL use the same workers' credentials, so they share the provider's limit, and calls during the pause would only
+be rejected. But providers limit each model separately, so the model name is now part of an endpoint's identity.
+
+## The first window
+
+A service that answers only full batches never got one. It looks like a slow server until it answers, so the window doubles only after half the
+timeout without a response, when a slow server would lose its first calls anyway. Chat servers are exempt, because a large model on a CPU can take that long.
+
+No first window meets both targets. Seconds lost on the unlimited stub, and share and percent repeated on finite servers:
+
+| First window | 1,000 slots | 4,000 | 20,000 | FIFO, 32 | Shared, 32 | FIFO, 4 of 6 s | Shared, 4 of 2.4 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 32 (kept) | 0.63 | 0.78 | 1.06 | 100%, 0 | 99%, 0 | 98%, 0.2 | 97%, 0.8 |
+| 128 | 0.38 | 0.66 | 0.86 | 99%, 0 | 99%, 0.4 | 81%, 6.5 | 95%, 4.4 |
+| 512 | 0.25 | 0.39 | 0.70 | 99%, 0 | 97%, 2.2 | 77%, 21 | 80%, 22 |
+| All slots | 0 | 0 | 0 | 70%, 26 | 78%, 28 | 77%, 21 | 80%, 22 |
+
+At time scale 0.1 the loss is 0.17 to 0.31 s. Counting fast responses by their latency instead of its square halves that, but repeats 2.0% of
+calls on a shared server with 90% idle steps, so it was dropped. If a run begins with whole steps of instant responses, the window is wide
+open when the model calls begin, and 13% of a short run's calls were repeated. That remains.

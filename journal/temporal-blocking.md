@@ -126,3 +126,19 @@ differed by at most 1% in either direction, and no block began.
 
 On real processes, a festival of 2,000 agents, 64 steps, 100 slots and time scale 0.1 took 69.8 s instead of 132.1 s, with 85%
 hits and all records equal to lockstep. That is one run each, on a machine so loaded that a call had about 10 ms of overhead.
+
+## Small towns
+
+`BenchmarkSmallServer` in the planner has 32 walking agents, 2 server slots and a cache of 8. Here the time to *find* the cache matters, since a step
+yields only a few pairs. Reported `cached_tokens` now count as a second signal. Median speedups of 21 seeds, with calls arriving out of order:
+
+| Change | 8 steps | 16 steps | 24 steps |
+| --- | --- | --- | --- |
+| None | 1.06 | 1.31 | 1.38 |
+| The window allows for the order of arrival | 1.33 | 1.55 | 1.57 |
+| **And cached tokens (kept)** | **1.54** | **1.63** | **1.65** |
+| And one block for the whole run | 1.54 | 1.68 | 1.65 |
+| Or cached agents before older blocks | 1.54 | 1.63 | 1.65 |
+| Or the lowest step whenever no cached agent is ready | 1.41 | 1.49 | 1.49 |
+
+The last two were given the cache's size, and still gained nothing. A town of 16 with a cache of 4, which is one household, reaches only 1.24x.

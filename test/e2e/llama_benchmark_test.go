@@ -22,7 +22,7 @@ const (
 	llamaAgentCount       = 4 * llamaCachedAgentCount
 )
 
-var llamaStepCount = flag.Int("llama-steps", 24, "steps of each town in BenchmarkLlama")
+var llamaStepCount = flag.Int("llama-steps", 16, "steps of each town in BenchmarkLlama")
 
 // writeVillagers returns the override for agentCount agents in households of 4, which stand 20 m apart.
 // Each has a biography of its own, which makes a prompt about as long as AI Metropolis's mean of 642 tokens.

@@ -33,7 +33,10 @@ func (test smallServerCase) buildTrace(seed uint64) *workload.Trace {
 		Width: 20 * int64(columnCount), Height: 20 * int64(rowCount), Radius: 6, MaxSpeed: 1, MaxSkew: world.MaxSkew,
 	}}
 	for step := range test.stepCount + 1 {
-		frame := &workload.Frame{Step: step, PublicSteps: slices.Repeat([]world.Step{step}, test.agentCount)}
+		frame := &workload.Frame{
+			Step: step, PublicSteps: slices.Repeat([]world.Step{step}, test.agentCount),
+			Kinds: make([]workload.StepKind, test.agentCount),
+		}
 		for agent := range test.agentCount {
 			position := world.Position{
 				X: int32(10 + 20*(agent/4%columnCount) + 2*(agent%2)),
