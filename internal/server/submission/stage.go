@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// stageBatchBytes is the size at which received agents are written to the shards.
-	stageBatchBytes = 1 << 20
+	// Received agents are written to the shards at either size. Other runs' records wait behind the batches in flight.
+	stageBatchBytes, stageBatchAgentCount = 1 << 20, 512
 	// maxStagingBatches are in flight at once. Shards accept them in any order.
 	maxStagingBatches = 8
 )
@@ -83,7 +83,9 @@ func (submission *submission) receiveAgents(
 			line = world.AppendRecordJSON(line[:0], agent.ID, buildInitialRecord(spec, 0, &agent))
 			digest.Write(line)
 			previousID, batch = agent.ID, append(batch, agent)
-			if batchBytes += len(line); batchBytes >= stageBatchBytes || agentCount == int(spec.GetAgentCount()) {
+			batchBytes += len(line)
+			if batchBytes >= stageBatchBytes || len(batch) == stageBatchAgentCount ||
+				agentCount == int(spec.GetAgentCount()) {
 				if err := handle(world.AgentIndex(agentCount-len(batch)), batch); err != nil {
 					return nil, err
 				}

@@ -1,0 +1,34 @@
+# Failover of large runs
+
+## Problem
+
+A new coordinator read every record between the lowest and the highest clock, and built the scoreboard on its scheduling goroutine.
+No call started for 0.6 s with the main job at skew 64, for 5.6 s with 1,000,000 agents, and for 17 s with 200,000 agents at skew 64.
+A submission took the same path, and stopped every other run for 1.7 s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Read and build in parallel | Built, and used for small runs and whenever a standby is missing. It stays proportional to the window: see the table below. |
+| Load the lowest steps first, and start their calls | Not built. No call may start before the cut is checked, and that check needs each agent's *highest* steps. Behind a straggler, the ready steps are the highest ones too. |
+| Store a checkpoint of the scoreboard | Not built. It has the size of the window, so it replaces one long read with another and adds writes. |
+| **A standby on each follower of shard 0** | Chosen. A failover then costs an election, one commit and the check of the cut. |
+
+A cold load and a standby are the same `Mirror`, started late or early. Neither runs on the scheduling goroutine.
+
+A standby costs two more servers the memory of a scoreboard and the CPU time of its updates, but no readiness check. So the coordinator asks
+for one only while a load would read 200,000 steps or more, and its streams are batched for 20 ms. One standby would be cheaper than
+two, but the election goes to whichever follower has the longer log.
+
+## Wrong guesses
+
+- **A standby could resume a broken stream if generation and step count agree**, as the coordinator does. It cannot. A shard is reopened
+  if it has every step that *the coordinator* saw. A standby can have seen more. If a rollback loses those steps and workers compute them
+  again, count and generation match and the records differ. A digest of all summaries would detect that, at a cost for every record on every
+  replica. Discarding the standby costs nothing, provided that the coordinator's crash does not break its streams. So they come from the local
+  replica, or from a server that does not coordinate.
+- **The load was the only read of the window.** Every change of a shard's leader read it again, and so would the switch from a standby's
+  streams to the leaders'. A Follow request now lists the clocks that its sender has.
+- **The pause at a submission was all in the scheduler.** Eight staging entries of 1 MiB were in flight for each shard, tens of thousands of
+  small records, and other runs' commits waited behind them. An entry now has at most 512 agents.
