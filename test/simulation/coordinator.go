@@ -54,6 +54,7 @@ func (r *replica) startCoordinator() {
 		c.core = coordinator.New(coordinator.Config{
 			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: c.logger.With("node", c.node),
 			Runs: must(r.machine.ListRuns()), Roster: roster, StandbyStepCount: 1 << c.random.IntN(10),
+			Execution: drawExecution(c.random.Uint64()),
 		})
 		c.scheduleDecision()
 		c.repeat(coordinatorHeartbeatInterval, func() bool {

@@ -67,7 +67,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"off-by-one skew", "schedule/scoreboard/scoreboard.go",
-		"board.lowestSavedClock >= board.rules.MaxSkew", "board.lowestSavedClock > board.rules.MaxSkew", "",
+		"board.lowestSavedClock + board.rules.MaxSkew", "board.lowestSavedClock + board.rules.MaxSkew + 1", "",
 	},
 	{
 		"overwritten record", "storage/store/apply.go",

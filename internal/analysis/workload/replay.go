@@ -14,7 +14,7 @@ func (trace *Trace) ReplayInitialPeriods(board Board) {
 	for agent := range world.AgentIndex(trace.AgentCount) {
 		// A board wakes nobody at its first step, so a period that ends there is left out.
 		if trace.LastStep > trace.FirstStep && trace.Frames[1].Kinds[agent].IsIdle() {
-			board.SetIdlePeriod(agent, trace.buildIdlePeriod(world.AgentStep{Agent: agent, Step: trace.FirstStep}))
+			board.SetIdlePeriod(agent, trace.BuildIdlePeriod(world.AgentStep{Agent: agent, Step: trace.FirstStep}))
 		}
 	}
 }
@@ -27,11 +27,11 @@ func (trace *Trace) ReplayCall(board Board, call world.AgentStep) {
 		state.Public = &world.Value{Step: call.Step}
 	}
 	board.Advance(call.Agent, state)
-	board.SetIdlePeriod(call.Agent, trace.buildIdlePeriod(call))
+	board.SetIdlePeriod(call.Agent, trace.BuildIdlePeriod(call))
 }
 
-// buildIdlePeriod returns the period that follows source, up to and including the step that wakes the agent.
-func (trace *Trace) buildIdlePeriod(source world.AgentStep) (period world.IdlePeriod) {
+// BuildIdlePeriod returns the period that follows source, up to and including the step that wakes the agent.
+func (trace *Trace) BuildIdlePeriod(source world.AgentStep) (period world.IdlePeriod) {
 	position, pathBytes := trace.GetFrame(source.Step).Positions[source.Agent], 0
 	for _, frame := range trace.Frames[source.Step-trace.FirstStep+1:] {
 		kind, next := frame.Kinds[source.Agent], frame.Positions[source.Agent]

@@ -15,12 +15,12 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
 
@@ -34,7 +34,10 @@ type Config struct {
 	Logger     *slog.Logger
 	// A run has a standby once its Mirror would hold StandbyStepCount steps. 0 selects defaultStandbyStepCount.
 	StandbyStepCount int64
+	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
+	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
+	// The Executor's tasks call it.
 	GetNeighborBuffer func() []world.Neighbor
 }
 
@@ -46,6 +49,7 @@ type Core struct {
 	now        time.Duration
 	output     Output
 
+	execution         scoreboard.Execution
 	getNeighborBuffer func() []world.Neighbor
 
 	catalog    *catalog.Catalog
@@ -64,8 +68,8 @@ type Core struct {
 // New returns a Core that continues what earlier coordinators left half done.
 func New(config Config) *Core {
 	core := &Core{
-		getNeighborBuffer: config.GetNeighborBuffer,
-		shardCount:        config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
+		execution: config.Execution, getNeighborBuffer: config.GetNeighborBuffer,
+		shardCount: config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
 		runs:         map[world.RunUID]*activeRun{},
 		valueBudgets: totalValueBudgets, standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
@@ -129,15 +133,7 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 }
 
 func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
-	core.output.Tasks = slices.Grow(core.output.Tasks, len(decisions.Starts))
-	for _, start := range decisions.Starts {
-		var neighbors []world.Neighbor
-		if core.getNeighborBuffer != nil {
-			neighbors = core.getNeighborBuffer()
-		}
-		task := core.runs[start.Run].buildTask(core.workerSessions[start.Worker].id, start, neighbors)
-		core.output.Tasks = append(core.output.Tasks, task)
-	}
+	core.buildTasks(decisions.Starts)
 	core.output.Confirms = core.addressCalls(decisions.Confirms)
 	core.output.Cancels = core.addressCalls(decisions.Cancels)
 	for _, pause := range decisions.Pauses {

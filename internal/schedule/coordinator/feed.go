@@ -138,7 +138,7 @@ func (view *shardView) acceptSteps(
 		view.savedStepCount += int64(last.Step - clock)
 		update := boardUpdate{last, values.addStep(saved), saved.IdleStepCount > 0, nil}
 		if saved.Idle.IsDeclared() && (!update.isSpan || saved.Step == values.firstStep) {
-			update.idle = new(saved.Idle)
+			update.idle = &saved.Idle
 		}
 		if finding := apply(update); finding != "" {
 			return finding

@@ -146,7 +146,7 @@ func (core *Core) requestMirror(run *activeRun) {
 	}
 	request := Operation{Kind: Load, Run: run.uid, IDs: load.ids, Mirror: MirrorConfig{
 		Spec: run.description.GetSpec(), ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
-		Generation: load.generation.GetId(), budgets: core.valueBudgets.divide(loadingCount),
+		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),
 	}}
 	core.repeatUntilAnswered(load, request, func(result OperationEnded) {
 		if result.Err != nil {

@@ -17,6 +17,7 @@ type MirrorConfig struct {
 	MinStep world.Step
 	// Generation, unless 0, is the only one that a feed may report.
 	Generation uint64
+	Execution  scoreboard.Execution
 	// budgets is the mirror's allowance for values.
 	budgets valueBudgets
 }
@@ -71,6 +72,7 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 		return fmt.Errorf("%w: shard %d %s", ErrAbsent, shard, finding)
 	}
 	if view.progress = progress; mirror.board != nil {
+		mirror.board.TrimHistories()
 		mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
 	}
 	return nil
@@ -100,6 +102,7 @@ func (mirror *Mirror) buildBoard() {
 	}
 	mirror.board = scoreboard.New(scoreboard.Config{
 		Rules: spec.GetRules(), FirstStep: mirror.GetFirstStep(), LastStep: world.Step(spec.GetSteps()),
+		Execution: mirror.config.Execution,
 	}, states)
 	for _, update := range mirror.initialUpdates {
 		if update.idle != nil {

@@ -71,19 +71,6 @@ func (core *Core) startRunIfReady(run *activeRun) {
 	}
 }
 
-func (run *activeRun) buildTask(session SessionID, start dispatch.Start, neighbors []world.Neighbor) Task {
-	if start.Predicted {
-		neighbors = append(neighbors, start.PredictedNeighbors...)
-	} else {
-		neighbors = run.schedule.AppendNeighbors(neighbors, start.Agent)
-	}
-	return Task{
-		Start: start, Session: session, Description: run.description, Generation: run.load.generation.GetId(),
-		IDs: run.load.ids, State: run.schedule.GetState(start.Agent),
-		Private: run.load.values.agents[start.Agent].private, Neighbors: neighbors,
-	}
-}
-
 func (run *activeRun) formatPauseReason(pause dispatch.Pause) string {
 	if pause.Step == nil {
 		return pause.Cause

@@ -62,16 +62,24 @@ func (table *valueTable) appendSpans(buffer []byte, last world.AgentStep) []byte
 	return buffer
 }
 
-func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
-	for _, last := range steps {
-		queue := &run.load.feeds[last.Agent.GetShard(core.shardCount)].spans
-		if count := len(queue.batches); count == 0 || count == 1 && queue.proposal != 0 ||
-			len(queue.batches[count-1].records) >= maxSpanBatchBytes {
-			queue.batches = append(queue.batches, spanBatch{})
-		}
-		batch := &queue.batches[len(queue.batches)-1]
-		batch.records, batch.lastStep = run.load.values.appendSpans(batch.records, last), last
+func (queue *spanQueue) addSpans(values *valueTable, last world.AgentStep) {
+	if count := len(queue.batches); count == 0 || count == 1 && queue.proposal != 0 ||
+		len(queue.batches[count-1].records) >= maxSpanBatchBytes {
+		queue.batches = append(queue.batches, spanBatch{})
 	}
+	batch := &queue.batches[len(queue.batches)-1]
+	batch.records, batch.lastStep = values.appendSpans(batch.records, last), last
+}
+
+func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
+	// Shards share neither a queue nor an agent's cursor.
+	core.execution.SelectExecutor(len(steps)).Run(core.shardCount, func(shard int) {
+		for _, last := range steps {
+			if last.Agent.GetShard(core.shardCount) == shard {
+				run.load.feeds[shard].spans.addSpans(run.load.values, last)
+			}
+		}
+	})
 	for shard := range run.load.feeds {
 		if queue := &run.load.feeds[shard].spans; len(queue.batches) > 0 && queue.proposal == 0 {
 			core.proposeSpans(run, shard)

@@ -4,6 +4,9 @@ import "outstep/internal/world"
 
 // The methods of this file read the run's scoreboard, so they require Load.
 
+// isSettled reports whether every step that the saved steps allow has been released or derived.
+func (run *Run) isSettled() bool { return run.board.IsSettled() }
+
 // GetClock returns the agent's highest step that is saved or derived.
 func (run *Run) GetClock(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) }
 
@@ -11,6 +14,7 @@ func (run *Run) GetClock(agent world.AgentIndex) world.Step { return run.board.G
 func (run *Run) GetState(agent world.AgentIndex) world.State { return run.board.GetState(agent) }
 
 // AppendNeighbors appends the neighbors that the agent's next step sees. The step must be released.
+// Between Decide and the next event, it may be called concurrently with itself and GetState.
 func (run *Run) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
 	return run.board.AppendNeighbors(buffer, agent)
 }

@@ -130,7 +130,7 @@ func (run *Run) enforceBudgets() {
 	}
 	spending, state := run.findBlockingBudget()
 	// A call in flight may yet be refunded, cost less than its estimate or report the name.
-	isFinal := run.callCounts.running+run.callCounts.saving == 0 ||
+	isFinal := run.callCounts.running+run.callCounts.saving == 0 && run.isSettled() ||
 		spending.Name != pb.CallsUsage && spending.Total >= spending.Limit
 	if !isFinal {
 		return

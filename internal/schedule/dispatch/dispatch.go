@@ -175,6 +175,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	}
 	hasFreeSlot := dispatcher.pool.peek() != nil
 	for _, run := range dispatcher.runs {
+		addDeadline(0, run.hasScoreboardWork())
 		addDeadline(run.getLedgerDeadline())
 		addDeadline(run.nextIdleSaveTime, run.hasDeferredIdleSteps())
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)

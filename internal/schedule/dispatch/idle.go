@@ -43,6 +43,11 @@ func (run *Run) hasDeferredIdleSteps() bool {
 	return run.savesIdleSteps() && run.board.HasDeferredSteps()
 }
 
+// hasScoreboardWork reports whether the latest Decide stopped at the scoreboard's work limit.
+func (run *Run) hasScoreboardWork() bool {
+	return run.board != nil && (!run.isSettled() || run.savesIdleSteps() && run.board.HasRequestedSteps())
+}
+
 func (run *Run) savesIdleSteps() bool { return run.board != nil && !run.paused }
 
 func (run *Run) requestIdleSave(now time.Duration) {

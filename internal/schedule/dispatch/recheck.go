@@ -72,10 +72,11 @@ func (dispatcher *Dispatcher) cancelBlockedRechecks() {
 		if !call.state.isAttached() || !call.state.isHeld() {
 			return true
 		}
-		if call.run.started && !call.run.isReleased(call.AgentStep) {
+		isCurrent := call.run.started && call.run.isSettled()
+		if isCurrent && !call.run.isReleased(call.AgentStep) {
 			call.run.cancelCall(call)
 		}
-		return call.run.started
+		return isCurrent
 	})
 }
 

@@ -151,7 +151,8 @@ func (speculation *speculation) needsScan() bool {
 
 // startCalls runs after every ordinary call that can start has started.
 func (speculation *speculation) startCalls(now time.Duration) {
-	if !speculation.needsScan() || now < speculation.nextScanTime {
+	// A step that the scoreboard has yet to check may need no prediction.
+	if !speculation.needsScan() || now < speculation.nextScanTime || !speculation.run.isSettled() {
 		return
 	}
 	speculation.nextScanTime = now + max(time.Duration(speculation.meanLatency.value/scansPerLatency),

@@ -92,11 +92,11 @@ func (town benchmarkTown) run(b *testing.B) {
 	for range town.warmupSteps * town.agentCount {
 		runStep()
 	}
-	neighborCount, board.searchCount = 0, 0
+	neighborCount, board.totalWork = 0, 0
 	for b.Loop() {
 		runStep()
 	}
 	b.ReportMetric(float64(neighborCount)/float64(b.N), "neighbors/op")
-	b.ReportMetric(float64(board.searchCount)/float64(b.N), "searches/op")
+	b.ReportMetric(float64(board.totalWork)/float64(b.N), "work/op")
 	b.ReportMetric(float64(board.GetHighestClock()-board.GetLowestClock()), "skew")
 }

@@ -38,42 +38,55 @@ func isProductAtMost(a, b, c, d uint64) bool {
 	return leftHigh < rightHigh || leftHigh == rightHigh && leftLow <= rightLow
 }
 
-// findBlocker returns a laggard that blocks the agent until that laggard
-// advances, whatever other agents do, or noAgent if none blocks it.
-func (board *Scoreboard) findBlocker(agent world.AgentIndex) world.AgentIndex {
-	status, rules := &board.agents[agent], &board.rules
-	if status.clock == board.lowestClock {
-		return noAgent
+// findBlocker returns a laggard that blocks the step after center until that laggard advances, whatever other
+// agents do, or noAgent if none blocks it. isClear is the result of isClear.
+func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex, isClear bool) {
+	rules := &searcher.board.rules
+	if center.step <= searcher.board.lowestClock {
+		return noAgent, true
 	}
-	if rules.MaxNeighbors == 0 && status.blocker != noAgent {
-		previous := &board.agents[status.blocker]
-		lag := status.clock - previous.clock
-		if lag > 0 && rules.Metric.IsWithin(status.state.Position, previous.state.Position, rules.GetReach(lag)) {
-			return status.blocker
-		}
-	}
-	return board.findBlockerOfState(board.getLatestEntry(agent))
-}
-
-// findBlockerOfState returns a laggard that could be a neighbor of a saved state, or noAgent.
-func (board *Scoreboard) findBlockerOfState(state entry) world.AgentIndex {
-	search, rules := board.newBlockerSearch(state), &board.rules
-	search.visit(board.frontier.findEnclosingNode(search.center, rules.GetReach(state.step-board.lowestClock)))
-	if rules.MaxNeighbors == 0 || search.blocker == noAgent || search.least.isAtMost(distanceBound{}) {
-		return search.blocker
+	search := blockerSearch{ceiling: rules.Radius, findsLeast: rules.MaxNeighbors > 0}
+	if searcher.searchLaggards(center, &search); search.blocker == noAgent {
+		return noAgent, rules.MaxNeighbors == 0 || searcher.isClear(center)
 	}
 	// No later arrival can be closer than the least distance bound, so if the cutoff
 	// admits this laggard now, it does so until the laggard advances.
-	nearest := board.findNearest(state)
-	if len(nearest) == rules.MaxNeighbors &&
-		!search.least.isAtMost(distanceBound{squaredDistance: nearest[0].squaredDistance}) {
-		return noAgent
+	if rules.MaxNeighbors == 0 || search.least.isAtMost(distanceBound{}) ||
+		search.least.isAtMost(distanceBound{squaredDistance: searcher.findCutoff(center).squaredDistance}) {
+		return search.blocker, false
 	}
-	return search.blocker
+	return noAgent, false
 }
 
-// blockerSearch finds any laggard whose distance bound is at most Radius or, under
-// MaxNeighbors, the one whose distance bound is least, with all values <= 0 equal.
+// isClear reports whether no laggard is near enough to need the states before center (history.go).
+//
+// Under MaxNeighbors, those states also determine cutoffs. That of a laggard's previous input depends on agents that
+// are now up to 2*MaxSpeed farther away, and that of a saved step within a laggard's reach on agents up to Radius farther.
+func (searcher *searcher) isClear(center location) bool {
+	rules := &searcher.board.rules
+	search := blockerSearch{ceiling: rules.Radius}
+	if rules.MaxNeighbors > 0 {
+		search.ceiling += max(2*rules.MaxSpeed, rules.Radius)
+	}
+	searcher.searchLaggards(center, &search)
+	return search.blocker == noAgent
+}
+
+// searchLaggards runs a search of which the caller has set ceiling, and optionally findsLeast or visitLaggard.
+func (searcher *searcher) searchLaggards(center location, search *blockerSearch) {
+	board := searcher.board
+	order := (uint64(board.totalWork)<<agentIndexBits + uint64(center.agent)) * 0x9e3779b97f4a7c15
+	search.rules, search.maxSpeed, search.blocker = &board.rules, board.rules.MaxSpeed, noAgent
+	search.center, search.clock, search.order = center.Position, center.step, order^order>>32
+	reach := search.ceiling + int64(center.step-board.lowestClock)*search.maxSpeed
+	if enclosing, area := board.frontier.findEnclosingNode(center.Position, reach); enclosing.lowestStep < center.step {
+		search.visit(enclosing, area)
+	}
+	searcher.work += search.scannedCount
+}
+
+// blockerSearch finds any laggard whose distance bound is at most ceiling or, with
+// findsLeast, the one whose distance bound is least, with all values <= 0 equal.
 type blockerSearch struct {
 	rules    *world.Rules
 	maxSpeed int64
@@ -82,22 +95,15 @@ type blockerSearch struct {
 	// order holds pseudorandom bits. With a fixed traversal order, a crowd whose
 	// calls end in that order would be rechecked after every call. A random
 	// blocker outlasts half of the others, which gives O(log n) checks a step.
-	order uint64
-	// ceiling is Radius until a blocker is found, and then an upper bound of least.
+	order        uint64
+	findsLeast   bool
+	scannedCount int
+	// Once a blocker is found, ceiling is an upper bound of least.
 	ceiling int64
 	blocker world.AgentIndex
 	least   distanceBound // of blocker
 	// visitLaggard, if set, receives every laggard within ceiling instead.
 	visitLaggard func(world.AgentIndex) bool
-}
-
-func (board *Scoreboard) newBlockerSearch(state entry) blockerSearch {
-	board.searchCount++
-	order := board.searchCount * 0x9e3779b97f4a7c15
-	return blockerSearch{
-		rules: &board.rules, maxSpeed: board.rules.MaxSpeed, center: state.Position, clock: state.step,
-		order: order ^ order>>32, ceiling: board.rules.Radius, blocker: noAgent,
-	}
 }
 
 // testReach returns 1 if a state is a laggard's and its distance bound is at most ceiling, and otherwise 0.
@@ -120,11 +126,12 @@ func (search *blockerSearch) isImprovement(squaredDistance int64, step world.Ste
 func (search *blockerSearch) visit(current *node, area square) bool {
 	children := current.children
 	if children == nil {
+		search.scannedCount += len(current.entries)
 		start := int(uint64(uint32(search.order)) * uint64(len(current.entries)) >> 32)
 		return search.scan(current.entries[start:]) || search.scan(current.entries[:start])
 	}
 	first := int(search.order >> (2 * area.level & 63) & 3)
-	if search.rules.MaxNeighbors > 0 && area.getHalfSide() > search.maxSpeed {
+	if search.findsLeast && area.getHalfSide() > search.maxSpeed {
 		first = area.getNearestQuadrant()
 	}
 	var squaredDistances [4]int64
@@ -161,7 +168,7 @@ func (search *blockerSearch) scan(entries []entry) bool {
 			continue
 		}
 		search.least, search.blocker = search.getDistanceBound(squaredDistance, laggard.step), laggard.agent
-		if search.rules.MaxNeighbors == 0 || search.least.isAtMost(distanceBound{}) {
+		if !search.findsLeast || search.least.isAtMost(distanceBound{}) {
 			return true
 		}
 		search.ceiling = getRootCeiling(squaredDistance) - search.least.travel

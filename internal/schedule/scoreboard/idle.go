@@ -1,10 +1,6 @@
 package scoreboard
 
-import (
-	"slices"
-
-	"outstep/internal/world"
-)
+import "outstep/internal/world"
 
 // An idle step is a function of saved calls, so every scoreboard that has those calls derives the same one.
 // An agent's clock therefore includes the derived steps, and other idle steps build on them before they are
@@ -14,123 +10,91 @@ import (
 // SetIdlePeriod declares the idle steps that follow the agent's clock. It must directly follow New or Advance.
 func (board *Scoreboard) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
 	if status := &board.agents[agent]; period.Covers(status.clock + 1) {
-		status.idle = new(period)
+		if status.lastIdleStep, status.neverWakes = period.LastStep, period.NeverWakes; len(period.Path) > 0 {
+			status.idlePath = new(period.Path)
+		}
 	}
 }
 
 // IsIdle reports whether the agent's next step is idle unless a neighbor wakes it.
-func (board *Scoreboard) IsIdle(agent world.AgentIndex) bool { return board.agents[agent].idle != nil }
+func (board *Scoreboard) IsIdle(agent world.AgentIndex) bool { return board.agents[agent].isIdle() }
+
+func (status *agentStatus) isIdle() bool { return status.clock < status.lastIdleStep }
+
+func (status *agentStatus) endIdlePeriod() { status.lastIdleStep, status.idlePath = 0, nil }
 
 // AdvanceIdle records that the agent's idle steps up to saved.Step are saved. They need not have been derived.
 // It reports false if the agent's period does not cover them.
 func (board *Scoreboard) AdvanceIdle(saved world.AgentStep) bool {
 	status := &board.agents[saved.Agent]
-	if saved.Step > status.clock && (status.idle == nil || !status.idle.Covers(saved.Step)) {
+	switch {
+	case saved.Step > max(status.clock, status.lastIdleStep):
 		return false
+	case saved.Step > status.clock:
+		board.markOutdated(saved.Agent)
+		board.unlinkWaiter(saved.Agent)
+		board.moveClock(status.clock, saved.Step)
+		status.followIdlePeriod(saved.Step, board.getClearStep(status))
+	case status.firstWaiter != noAgent:
+		board.markOutdated(saved.Agent)
 	}
-	status.requestedClock = max(status.requestedClock, saved.Step)
-	for status.clock < saved.Step {
-		board.deriveStep(saved.Agent)
-	}
-	board.setSavedClock(saved.Agent, saved.Step)
-	board.uncheckWaiters(saved.Agent)
+	board.setSavedClock(status, saved.Step)
 	return true
 }
 
-// HasDeferredSteps reports whether RequestDeferredSteps may have an effect.
-func (board *Scoreboard) HasDeferredSteps() bool { return board.deferredCount > 0 }
-
-// RequestDeferredSteps adds every derived step to the next DrainIdleSteps.
-func (board *Scoreboard) RequestDeferredSteps() {
-	for _, current := range board.layers {
-		board.requestDeferredStepsOf(current)
+// followIdlePeriod advances the clock to lastStep. The steps after the end of the path take constant time.
+func (status *agentStatus) followIdlePeriod(lastStep, clearStep world.Step) {
+	stepCount := lastStep - status.clock
+	if status.independentSteps <<= stepCount; status.neverWakes {
+		status.independentSteps |= 1<<stepCount - 1
 	}
-}
-
-// DrainIdleSteps appends the steps up to which the caller must save an agent's idle steps, and then call
-// AdvanceIdle. A save is deferred, which lengthens its span, until a call or the lowest clock needs it.
-func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentStep {
-	for _, agent := range board.saveQueue {
-		if status := &board.agents[agent]; status.requestedClock < status.clock {
-			status.requestedClock = status.clock
-			buffer = append(buffer, world.AgentStep{Agent: agent, Step: status.clock})
+	for state := status.states[0]; status.idlePath != nil && status.clock < lastStep; {
+		if state.Position, *status.idlePath = status.idlePath.Follow(state.Position, 1); *status.idlePath == nil {
+			status.idlePath = nil
 		}
-		board.agents[agent].isInSaveQueue = false
+		status.addStep(state, clearStep)
 	}
-	board.saveQueue = board.saveQueue[:0]
-	return buffer
+	status.clock = lastStep
+	status.trim(clearStep)
 }
 
-func (board *Scoreboard) deriveStep(agent world.AgentIndex) {
-	status := &board.agents[agent]
-	if status.requestedClock == status.clock {
-		current := board.getLayer(status.clock)
-		current.deferred = append(current.deferred, agent)
-		board.deferredCount++
+// deriveIdleSteps is an update phase. The next step of each pending agent must be idle.
+func (tile *tile) deriveIdleSteps() {
+	board := tile.board
+	for _, current := range tile.pending {
+		status, lastStep := &board.agents[current.agent], current.step+1
+		if status.neverWakes {
+			lastStep = min(status.lastIdleStep, board.lastStep, board.getThrottledClock())
+		}
+		tile.derivations = append(tile.derivations,
+			derivation{current.agent, current.step, lastStep, status.requestedClock == current.step})
+		status.followIdlePeriod(lastStep, board.getClearStep(status))
+		tile.updateAgent(current)
 	}
-	state, period := status.state, status.idle
-	state.Position, period.Path = period.Path.Follow(state.Position, 1)
-	board.addState(agent, state)
-	if period.NeverWakes {
-		status.independentSteps |= 1
-	}
-	if status.clock == period.LastStep {
-		status.idle = nil
-	}
+	tile.root.refresh()
 }
 
 // isWoken reports whether the input of the agent's next step, which no laggard blocks, has a neighbor that the
 // previous input lacked or showed with another public value.
-func (board *Scoreboard) isWoken(agent world.AgentIndex) bool {
-	status := &board.agents[agent]
-	if status.clock == board.firstStep {
+func (searcher *searcher) isWoken(current location) bool {
+	board := searcher.board
+	if current.step == board.firstStep || current.step > board.frontier.root.highestChangeStep {
 		return false
 	}
-	neighbors := board.AppendNeighbors(board.neighbors[:0], agent)
-	board.neighbors = neighbors
-	hasChanged := func(neighbor world.Neighbor) bool { return neighbor.Public.Step == status.clock }
-	if len(neighbors) == 0 || slices.ContainsFunc(neighbors, hasChanged) {
-		return len(neighbors) > 0
+	previous := location{board.agents[current.agent].findState(current.step - 1).Position, current.agent, current.step - 1}
+	// Between two agents that have not changed, only the cutoff can make a difference.
+	var minChangeStep world.Step
+	if previous.Position == current.Position && board.rules.MaxNeighbors == 0 {
+		minChangeStep = current.step
 	}
-	previous := entry{world.State{Position: status.previousPosition}, agent, status.clock - 1}
-	board.neighbors = board.appendNeighborsOfState(neighbors, previous)
-	board.searchCount++
-	for _, neighbor := range board.neighbors[len(neighbors):] {
-		board.searchMarks[neighbor.Agent] = board.searchCount
-	}
-	return slices.ContainsFunc(neighbors, func(neighbor world.Neighbor) bool {
-		return board.searchMarks[neighbor.Agent] != board.searchCount
-	})
-}
-
-// requestInput requests the unsaved states in the input of the agent's next step. It returns the agent of one of
-// them, or noAgent if there is none.
-func (board *Scoreboard) requestInput(agent world.AgentIndex) world.AgentIndex {
-	clock, unsaved := board.agents[agent].clock, noAgent
-	if board.unsavedStepCount == 0 || clock == board.lowestSavedClock {
-		return noAgent
-	}
-	board.neighbors = append(board.AppendNeighbors(board.neighbors[:0], agent), world.Neighbor{Agent: agent})
-	for _, neighbor := range board.neighbors {
-		if board.agents[neighbor.Agent].savedClock < clock {
-			unsaved = neighbor.Agent
-			board.requestStep(unsaved, clock)
+	previousCutoff := searcher.findCutoff(previous)
+	for _, neighbor := range searcher.findNeighbors(current, minChangeStep) {
+		other := &board.agents[neighbor.Agent]
+		squaredDistance := board.rules.Metric.GetSquaredDistance(previous.Position, other.findState(previous.step).Position)
+		if previousCutoff.isNearer(rank{squaredDistance, neighbor.Agent}) ||
+			other.findState(current.step).Public.Step == current.step {
+			return true
 		}
 	}
-	return unsaved
-}
-
-func (board *Scoreboard) requestStep(agent world.AgentIndex, step world.Step) {
-	if status := &board.agents[agent]; status.requestedClock < step && !status.isInSaveQueue {
-		status.isInSaveQueue = true
-		board.saveQueue = append(board.saveQueue, agent)
-	}
-}
-
-func (board *Scoreboard) requestDeferredStepsOf(current *layer) {
-	for _, agent := range current.deferred {
-		board.requestStep(agent, current.step+1)
-	}
-	board.deferredCount -= len(current.deferred)
-	current.deferred = nil
+	return false
 }

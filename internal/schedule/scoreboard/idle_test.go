@@ -128,6 +128,9 @@ func TestDerivesTheIdleStepsOfLockstepAcrossFailovers(t *testing.T) {
 				require.Equal(t, reference.getState(int(last.Agent), last.Step), board.GetState(last.Agent))
 				unsaved = append(unsaved, last)
 			}
+			if len(unsaved) == 0 && (!board.IsSettled() || board.HasRequestedSteps()) {
+				continue
+			}
 			require.NotEmpty(t, unsaved, "the run is deadlocked")
 			for range 1 + random.IntN(len(unsaved))/2 {
 				agent := unsaved[max(0, len(unsaved)-1-random.IntN(5))].Agent

@@ -16,11 +16,47 @@ const (
 	noStep world.Step = math.MaxInt32
 )
 
-// entry is one agent's state at one step.
-type entry struct {
-	world.State
+// location is one agent's position at one step.
+type location struct {
+	world.Position
 	agent world.AgentIndex
 	step  world.Step
+}
+
+// entry locates an agent from firstStep to step, inclusive. It has no pointer for the garbage collector to scan.
+type entry struct {
+	location
+	// The agent is at previous before changeStep, and its state does not change after changeStep.
+	previous              world.Position
+	firstStep, changeStep world.Step
+}
+
+func (held *entry) covers(step world.Step) bool { return held.firstStep <= step && step <= held.step }
+
+// getPosition has no branch, for the reason given at getSignBit.
+func (held *entry) getPosition(step world.Step) world.Position {
+	mask := int32(step-held.changeStep) >> 31
+	return world.Position{X: held.X ^ (held.X^held.previous.X)&mask, Y: held.Y ^ (held.Y^held.previous.Y)&mask}
+}
+
+func (held *entry) getBounds() bounds {
+	return bounds{held.step, held.step, held.firstStep, held.changeStep}
+}
+
+// bounds holds the extremes of a node's entries.
+type bounds struct{ lowestStep, highestStep, lowestFirstStep, highestChangeStep world.Step }
+
+var emptyBounds = bounds{lowestStep: noStep, lowestFirstStep: noStep}
+
+func (a bounds) merge(b bounds) bounds {
+	return bounds{
+		min(a.lowestStep, b.lowestStep), max(a.highestStep, b.highestStep),
+		min(a.lowestFirstStep, b.lowestFirstStep), max(a.highestChangeStep, b.highestChangeStep),
+	}
+}
+
+func (a bounds) covers(step world.Step) bool {
+	return a.lowestFirstStep <= step && step <= a.highestStep
 }
 
 // quadtree holds at most one entry for each agent. A node at a level above 0
@@ -33,14 +69,17 @@ type quadtree struct {
 }
 
 type node struct {
-	children   *[4]node // nil in a leaf
-	lowestStep world.Step
-	entries    []entry // nil in an inner node
+	children *[4]node // nil in a leaf
+	bounds
+	entries []entry // nil in an inner node
+	// isDirty is set while bounds awaits a refresh, and then also in every ancestor.
+	isDirty bool
+	_       [15]byte // Sibling tiles share no cache line.
 }
 
 func newQuadtree(rules world.Rules) quadtree {
 	level := bits.Len64(uint64(max(rules.Width, rules.Height) - 1))
-	return quadtree{root: node{lowestStep: noStep}, level: int32(level)}
+	return quadtree{root: node{bounds: emptyBounds}, level: int32(level)}
 }
 
 // getQuadrant returns the index of the child that holds an entry.
@@ -52,11 +91,24 @@ func getQuadrant(position world.Position, agent world.AgentIndex, level int32) i
 	return position.X>>shift&1 | position.Y>>shift&1<<1
 }
 
-func (tree *quadtree) insert(added entry) { tree.root.insert(added, tree.level) }
+func isInSameSquare(a, b world.Position, level int32) bool {
+	return ((a.X^b.X)|(a.Y^b.Y))>>max(level, 0) == 0
+}
 
-func (current *node) insert(added entry, level int32) {
+// getLeafSide returns the side of the leaf that would hold an entry, which is smaller where entries are denser.
+func (tree *quadtree) getLeafSide(target location) int64 {
+	level := tree.level
+	for current := &tree.root; current.children != nil; level-- {
+		current = &current.children[getQuadrant(target.Position, target.agent, level)]
+	}
+	return 1 << max(level, 0)
+}
+
+func (tree *quadtree) insert(added *entry) { tree.root.insert(added, tree.level) }
+
+func (current *node) insert(added *entry, level int32) {
 	for ; ; level-- {
-		current.lowestStep = min(current.lowestStep, added.step)
+		current.bounds = current.merge(added.getBounds())
 		if current.children == nil {
 			if len(current.entries) < leafCapacity {
 				break
@@ -68,54 +120,61 @@ func (current *node) insert(added entry, level int32) {
 	if current.entries == nil {
 		current.entries = make([]entry, 0, leafCapacity/2)
 	}
-	current.entries = append(current.entries, added)
+	current.entries = append(current.entries, *added)
 }
 
 func (current *node) split(level int32) {
-	empty := node{lowestStep: noStep}
+	empty := node{bounds: emptyBounds}
 	current.children = &[4]node{empty, empty, empty, empty}
-	// The child of the first entry takes over the array. It never writes past the entry being read.
-	first := current.entries[0]
-	current.children[getQuadrant(first.Position, first.agent, level)].entries = current.entries[:0]
+	if len(current.entries) > 0 {
+		// The child of the first entry takes over the array. It never writes past the entry being read.
+		first := &current.entries[0]
+		current.children[getQuadrant(first.Position, first.agent, level)].entries = current.entries[:0]
+	}
 	for _, moved := range current.entries {
-		current.children[getQuadrant(moved.Position, moved.agent, level)].insert(moved, level-1)
+		current.children[getQuadrant(moved.Position, moved.agent, level)].insert(&moved, level-1)
 	}
 	current.entries = nil
 }
 
-// replace substitutes added for the same agent's entry of the preceding step, which is at previous.
-func (tree *quadtree) replace(previous world.Position, added entry) {
-	if !tree.root.replaceInLeaf(previous, &added, tree.level) {
-		tree.insert(added)
+// replaceInLeaf removes the entry of added's agent, which is at indexed, and reports whether added took
+// its index in the same leaf. The node then needs a refresh.
+func (current *node) replaceInLeaf(indexed world.Position, added *entry, level int32) bool {
+	for current.isDirty = true; current.children != nil; level-- {
+		current = &current.children[getQuadrant(indexed, added.agent, level)]
+		current.isDirty = true
 	}
+	entries, index := current.entries, 0
+	for entries[index].agent != added.agent {
+		index++
+	}
+	if isInSameSquare(indexed, added.Position, level) {
+		entries[index] = *added
+		return true
+	}
+	entries[index], current.entries = entries[len(entries)-1], entries[:len(entries)-1]
+	return false
 }
 
-// replaceInLeaf removes the old entry, and reports whether added took its index in the same leaf.
-func (current *node) replaceInLeaf(previous world.Position, added *entry, level int32) (replaced bool) {
+// refresh recomputes the bounds of the dirty nodes, once for a batch of changes.
+func (current *node) refresh() {
+	if !current.isDirty {
+		return
+	}
+	merged := emptyBounds
+	for index := range current.entries {
+		merged = merged.merge(current.entries[index].getBounds())
+	}
 	if children := current.children; children != nil {
-		replaced = children[getQuadrant(previous, added.agent, level)].replaceInLeaf(previous, added, level-1)
-		current.lowestStep = min(children[0].lowestStep, children[1].lowestStep,
-			children[2].lowestStep, children[3].lowestStep)
-		if !replaced {
-			current.mergeSparseChildren()
+		for index := range children {
+			if children[index].isDirty {
+				children[index].refresh()
+			}
+			merged = merged.merge(children[index].bounds)
 		}
-		return replaced
+		current.mergeSparseChildren()
 	}
-	index := slices.IndexFunc(current.entries, func(old entry) bool { return old.agent == added.agent })
-	replaced = ((previous.X^added.Position.X)|(previous.Y^added.Position.Y))>>max(level, 0) == 0
-	if replaced {
-		current.entries[index] = *added
-	} else {
-		current.entries = slices.Delete(current.entries, index, index+1)
-	}
-	if current.lowestStep == added.step-1 {
-		lowestStep := noStep
-		for index := range current.entries {
-			lowestStep = min(lowestStep, current.entries[index].step)
-		}
-		current.lowestStep = lowestStep
-	}
-	return replaced
+	current.bounds, current.isDirty = merged, false
 }
 
 // mergeSparseChildren keeps the tree from retaining the shape of past crowds.
@@ -141,77 +200,14 @@ func (current *node) findLowest() world.AgentIndex {
 	return current.entries[slices.IndexFunc(current.entries, func(held entry) bool { return held.step == step })].agent
 }
 
-func (tree *quadtree) yieldEntries(yield func(entry) bool) { tree.root.visitEntries(yield) }
-
-// visitEntries reports whether visit returned true for every entry.
-func (current *node) visitEntries(visit func(entry) bool) bool {
-	if current.children == nil {
-		return !slices.ContainsFunc(current.entries, func(held entry) bool { return !visit(held) })
+func (current *node) appendLocations(buffer []location) []location {
+	for index := range current.entries {
+		buffer = append(buffer, current.entries[index].location)
 	}
-	for index := range current.children {
-		if !current.children[index].visitEntries(visit) {
-			return false
+	if current.children != nil {
+		for index := range current.children {
+			buffer = current.children[index].appendLocations(buffer)
 		}
 	}
-	return true
+	return buffer
 }
-
-// square is the area of a node, with its lowest corner relative to the center of a search.
-type square struct {
-	x, y  int64
-	level int32
-}
-
-func (tree *quadtree) getRootSquare(center world.Position) square {
-	return square{-int64(center.X), -int64(center.Y), tree.level}
-}
-
-// findEnclosingNode returns a node that holds every entry within reach of center on both axes, and its area.
-// It follows the high bits that all those positions share, which is cheaper than measuring each level's children.
-func (tree *quadtree) findEnclosingNode(center world.Position, reach int64) (*node, square) {
-	x, y := int64(center.X), int64(center.Y)
-	differingBits := (max(x-reach, 0) ^ (x + reach)) | (max(y-reach, 0) ^ (y + reach))
-	current, level := &tree.root, tree.level
-	for minLevel := int32(bits.Len64(uint64(differingBits))); level > minLevel && current.children != nil; level-- {
-		current = &current.children[getQuadrant(center, noAgent, level)]
-	}
-	mask := int64(1)<<level - 1
-	return current, square{-(x & mask), -(y & mask), level}
-}
-
-// getHalfSide returns the offset between the children's corners, which is 0 for a point.
-func (area square) getHalfSide() int64 { return 1 << (max(area.level, 0) & 63) >> 1 }
-
-func (area square) getChild(quadrant int) square {
-	half := area.getHalfSide()
-	return square{area.x + int64(quadrant&1)*half, area.y + int64(quadrant>>1)*half, area.level - 1}
-}
-
-// getNearestQuadrant returns the child that is nearest to the center; for a point, the one with the lowest agents.
-func (area square) getNearestQuadrant() int {
-	half := area.getHalfSide()
-	return getSignBit((area.x+half-1)&-half) | getSignBit((area.y+half-1)&-half)<<1
-}
-
-// measureChildren stores the squared distance from the center to the nearest point of each child.
-func (area square) measureChildren(metric world.Metric, squaredDistances *[4]int64) {
-	half := area.getHalfSide()
-	last := max(half-1, 0)
-	getSquaredGap := func(first int64) int64 {
-		gap := clampToZero(first) + clampToZero(-first-last)
-		return gap * gap
-	}
-	x0, x1 := getSquaredGap(area.x), getSquaredGap(area.x+half)
-	y0, y1 := getSquaredGap(area.y), getSquaredGap(area.y+half)
-	if metric == world.Chebyshev {
-		*squaredDistances = [4]int64{max(x0, y0), max(x1, y0), max(x0, y1), max(x1, y1)}
-	} else {
-		*squaredDistances = [4]int64{x0 + y0, x1 + y0, x0 + y1, x1 + y1}
-	}
-}
-
-// Searches test children and entries with sign bits, because the outcomes are
-// random and mispredicted branches would otherwise dominate their cost.
-func getSignBit(value int64) int { return int(uint64(value) >> 63) }
-
-func clampToZero(value int64) int64 { return value &^ (value >> 63) }

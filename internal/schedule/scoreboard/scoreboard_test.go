@@ -108,7 +108,9 @@ func drawReference(t *rapid.T, random *rand.Rand) *pairwiseReference {
 	firstStep := rapid.SampledFrom([]world.Step{0, world.MaxStep - 80}).Draw(t, "first_step")
 	spread := rapid.SampledFrom([]int64{max(rules.Width, rules.Height) / 2, 3, 0}).Draw(t, "spread")
 	reference := &pairwiseReference{
-		config: Config{rules, firstStep, firstStep + world.Step(stepCount)},
+		config: Config{
+			Rules: rules, FirstStep: firstStep, LastStep: firstStep + world.Step(stepCount), Execution: drawExecution(t),
+		},
 		clocks: slices.Repeat([]world.Step{firstStep}, agentCount),
 	}
 	center := world.Position{X: int32(rules.Width / 2), Y: int32(rules.Height / 2)}
@@ -126,7 +128,7 @@ func drawReference(t *rapid.T, random *rand.Rand) *pairwiseReference {
 
 // checkAgainstReference drains the board and compares every agent's readiness.
 func checkAgainstReference(t *rapid.T, board *Scoreboard, reference *pairwiseReference, released []bool) {
-	for _, agent := range board.DrainReady(nil) {
+	for _, agent := range drainUntilSettled(board, nil) {
 		require.False(t, released[agent], "agent %d was released twice", agent)
 		released[agent] = true
 	}
@@ -220,7 +222,7 @@ func TestCrowdIsNotRecheckedAfterEveryCall(t *testing.T) {
 			ready = board.DrainReady(ready)
 		}
 		require.Len(t, ready, agentCount)
-		require.Less(t, board.searchCount, uint64(30*agentCount),
+		require.Less(t, board.totalWork, 30*workPerCheck*agentCount,
 			"waiting for the lowest index takes agentCount/2 searches a step")
 	}
 }

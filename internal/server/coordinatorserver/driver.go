@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
+	"outstep/internal/forkjoin"
 	"outstep/internal/schedule/coordinator"
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/server/query"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
@@ -17,6 +19,8 @@ import (
 
 // actionQueueLength bounds both memory and the events handled between two decisions.
 const actionQueueLength = 256
+
+var execution = scoreboard.Execution{Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit}
 
 // driver runs one Core, for at most one term of shard 0.
 type driver struct {
@@ -72,7 +76,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 	}
 	driver.core = coordinator.New(coordinator.Config{
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
-		GetNeighborBuffer: getNeighborBuffer,
+		Execution: execution, GetNeighborBuffer: getNeighborBuffer,
 	})
 	return driver, nil
 }

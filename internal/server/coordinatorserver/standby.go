@@ -64,6 +64,7 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 			slog.Info("standby started", "run_uid", uid)
 			shardCount := len(set.cluster.GetRouting().GetShards())
 			config := coordinator.NewStandbyConfig(roster, run, shardCount, world.Step(progress.GetMinStep()))
+			config.Execution = execution
 			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica))
 		}
 	}

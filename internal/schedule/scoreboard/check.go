@@ -1,0 +1,136 @@
+package scoreboard
+
+import (
+	"slices"
+
+	"outstep/internal/world"
+)
+
+const maxChecksPerRound = 4096
+
+// DrainReady derives the idle steps that it can, and appends the agents whose next step has become
+// ready for a call since the previous DrainReady, lowest step first. Each step is returned at most once.
+func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentIndex {
+	board.prepareSearches()
+	remainingCount := board.getResultLimit()
+	board.checkAgents(board.execution.WorkLimit)
+	for remainingCount > 0 && board.ready.count > 0 {
+		clock, agents := board.ready.takeLowest(remainingCount)
+		for _, agent := range agents {
+			if board.agents[agent].clock == clock {
+				buffer = append(buffer, agent)
+			}
+		}
+		remainingCount -= len(agents)
+	}
+	return buffer
+}
+
+// IsSettled reports whether DrainReady has nothing to do. Without a WorkLimit, that holds after each call of it.
+func (board *Scoreboard) IsSettled() bool {
+	return board.isLoaded && len(board.outdated) == 0 && board.ready.count == 0 && !board.hasDueChecks()
+}
+
+func (board *Scoreboard) hasDueChecks() bool {
+	clock, _ := board.unchecked.peekLowest()
+	return clock < board.getThrottledClock()
+}
+
+// checkAgents proceeds in rounds, because a derived step makes further agents unchecked. The checks of a round
+// do not see the steps that it derives. That only shows agents as slower, and their advance repeats the checks.
+func (board *Scoreboard) checkAgents(remainingWork int) {
+	for remainingWork > 0 && board.hasDueChecks() {
+		batch := board.takeDueChecks(min(maxChecksPerRound, 1+remainingWork/workPerCheck))
+		board.splitIntoTiles(batch)
+		for _, tile := range board.tiles {
+			tile.workLimit = remainingWork / len(batch) * len(tile.pending)
+		}
+		board.runPhase((*tile).checkAgents)
+		idleCount := 0
+		for _, tile := range board.tiles {
+			board.mergeChecks(tile)
+			remainingWork -= tile.work
+			idleCount += len(tile.pending)
+		}
+		if idleCount > 0 {
+			board.runPhase((*tile).deriveIdleSteps)
+		}
+		if board.mergeUpdates(); remainingWork < board.execution.WorkLimit/4 {
+			return // Ever smaller rounds would not repay their forks.
+		}
+	}
+}
+
+// takeDueChecks begins a further clock only if all of it fits. Its agents would mostly wait for the rest.
+func (board *Scoreboard) takeDueChecks(limit int) []location {
+	board.batch = board.batch[:0]
+	for board.hasDueChecks() {
+		if _, count := board.unchecked.peekLowest(); len(board.batch) > 0 && len(board.batch)+count > limit {
+			break
+		}
+		_, agents := board.unchecked.takeLowest(limit)
+		board.batch = append(board.batch, agents...)
+	}
+	return board.batch
+}
+
+// checkAgents is a search phase. It leaves the agents whose next step is idle in tile.pending.
+func (tile *tile) checkAgents() {
+	tile.work = workPerCheck * len(tile.pending)
+	// The cache misses of this short loop overlap.
+	agents := slices.DeleteFunc(takeAll(&tile.pending), func(queued location) bool {
+		return tile.board.agents[queued.agent].clock != queued.step
+	})
+	for index, current := range agents {
+		if tile.checkAgent(current) {
+			tile.pending = append(tile.pending, current)
+		}
+		if tile.work > tile.workLimit {
+			tile.unchecked = append(tile.unchecked, agents[index+1:]...)
+			return
+		}
+	}
+}
+
+func (tile *tile) checkAgent(current location) (isIdle bool) {
+	status := &tile.board.agents[current.agent]
+	if status.isIdle() && status.neverWakes {
+		if status.idlePath != nil {
+			tile.work += workPerMove * min(len(*status.idlePath)/2, int(tile.board.getThrottledClock()-current.step))
+		}
+		return true
+	}
+	blocker, isClear := tile.findBlocker(current)
+	if blocker != noAgent {
+		tile.addWait(wait{current.agent, blocker, waitForAdvance})
+		return false
+	}
+	if isClear {
+		status.clearStep = current.step
+	}
+	if status.isIdle() {
+		if !tile.isWoken(current) {
+			return true
+		}
+		status.endIdlePeriod()
+	}
+	if unsaved := tile.requestInput(current); unsaved != noAgent {
+		tile.addWait(wait{current.agent, unsaved, waitForSave})
+	} else {
+		tile.ready = append(tile.ready, current)
+	}
+	return false
+}
+
+func (board *Scoreboard) mergeChecks(tile *tile) {
+	board.totalWork += tile.work
+	for _, current := range takeAll(&tile.ready) {
+		board.ready.push(current.step, current.agent)
+	}
+	for _, added := range takeAll(&tile.foreignWaits) {
+		board.linkWaiter(added)
+	}
+	for _, agent := range takeAll(&tile.neededSaves) {
+		board.enqueueSave(agent)
+	}
+}

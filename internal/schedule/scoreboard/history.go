@@ -1,0 +1,89 @@
+package scoreboard
+
+import (
+	"sort"
+
+	"outstep/internal/world"
+)
+
+// Few past states are ever read. Let agent B be *clear* at step c: no laggard is within reach of its state there.
+// For an agent A with clock a <= t < c, the triangle inequality gives
+//
+//	distance(A at t, B at t) >= distance(A at a, B at c) - (t-a)*MaxSpeed - (c-t)*MaxSpeed > Radius
+//
+// So no input that remains to be built has a state of B below c, and a wake test reads at most its position at c-1.
+// An agent is normally clear before each step, so three states suffice at any skew. More are kept for an agent that
+// advances without being clear: in a period that never wakes, under MaxNeighbors, or while a run is loaded.
+
+// history holds an agent's states, run-length encoded.
+type history struct {
+	// states[i] lasts from firstSteps[i] until the step before firstSteps[i-1], and states[0] until clock.
+	states     [3]world.State
+	firstSteps [3]world.Step
+	clock      world.Step
+	// older is nil, or lists the states before firstSteps[2] in ascending order.
+	older *[]pastState
+}
+
+type pastState struct {
+	world.State
+	firstStep world.Step
+}
+
+func newHistory(step world.Step, state world.State) history {
+	return history{states: [3]world.State{state, state, state}, firstSteps: [3]world.Step{step, step, step}, clock: step}
+}
+
+// addStep advances the clock by one step. It may discard a state below clearStep-1, and trim must follow.
+func (history *history) addStep(state world.State, clearStep world.Step) {
+	states, firstSteps := &history.states, &history.firstSteps
+	if history.clock++; state == states[0] {
+		return
+	}
+	if firstSteps[1] >= clearStep && firstSteps[2] < firstSteps[1] {
+		if history.older == nil {
+			history.older = new(make([]pastState, 0, 4))
+		}
+		*history.older = append(*history.older, pastState{states[2], firstSteps[2]})
+	}
+	states[0], states[1], states[2] = state, states[0], states[1]
+	firstSteps[0], firstSteps[1], firstSteps[2] = history.clock, firstSteps[0], firstSteps[1]
+}
+
+// trim discards the states below clearStep-1, and the inline public values below clearStep.
+func (history *history) trim(clearStep world.Step) {
+	for index := 1; index < len(history.states); index++ {
+		if history.firstSteps[index-1] <= clearStep {
+			history.states[index].Public = nil
+		}
+	}
+	if history.older == nil {
+		return
+	}
+	if history.firstSteps[2] < clearStep {
+		history.older = nil
+		return
+	}
+	for older := history.older; len(*older) > 1 && (*older)[1].firstStep < clearStep; {
+		(*older)[0], *older = pastState{}, (*older)[1:]
+	}
+}
+
+// findState returns the state at a step of at most clock, or nil if it was discarded.
+func (history *history) findState(step world.Step) *world.State {
+	if step < history.firstSteps[1] {
+		return history.findOldState(step)
+	}
+	return &history.states[getSignBit(int64(step-history.firstSteps[0]))]
+}
+
+func (history *history) findOldState(step world.Step) *world.State {
+	if step >= history.firstSteps[2] {
+		return &history.states[2]
+	}
+	if history.older == nil || step < (*history.older)[0].firstStep {
+		return nil
+	}
+	older := *history.older
+	return &older[sort.Search(len(older), func(index int) bool { return older[index].firstStep > step })-1].State
+}

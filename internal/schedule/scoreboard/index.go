@@ -1,0 +1,112 @@
+package scoreboard
+
+import "outstep/internal/world"
+
+// derivation reports that a tile has derived an agent's idle steps above from.
+type derivation struct {
+	agent    world.AgentIndex
+	from, to world.Step
+	// isFirstUnrequested is set if every step up to from has been requested.
+	isFirstUnrequested bool
+}
+
+func (board *Scoreboard) markOutdated(agent world.AgentIndex) {
+	if status := &board.agents[agent]; !status.isOutdated {
+		status.isOutdated = true
+		board.outdated = append(board.outdated, board.getLocation(agent))
+	}
+}
+
+// getFirstIndexedStep returns the first step for which searches find the agent in the frontier. A search for previous
+// states must look MaxSpeed farther, which in a crowd would defeat the pruning by the distance of the k-th neighbor.
+func (board *Scoreboard) getFirstIndexedStep(status *agentStatus) world.Step {
+	if board.rules.MaxNeighbors > 0 {
+		return status.firstSteps[0]
+	}
+	return status.firstSteps[1]
+}
+
+func (board *Scoreboard) buildEntry(agent world.AgentIndex) entry {
+	status := &board.agents[agent]
+	return entry{
+		location: board.getLocation(agent), previous: status.states[1].Position,
+		firstStep: board.getFirstIndexedStep(status), changeStep: status.firstSteps[0],
+	}
+}
+
+// prepareSearches brings the frontier, the archives and the queues up to date. If they are, it writes nothing.
+func (board *Scoreboard) prepareSearches() {
+	if board.isLoaded {
+		board.updateFrontier()
+	} else {
+		board.finishLoad()
+	}
+}
+
+func (board *Scoreboard) updateFrontier() {
+	if len(board.outdated) > 0 {
+		board.splitIntoTiles(takeAll(&board.outdated))
+		board.runPhase((*tile).updateOutdatedAgents)
+		board.mergeUpdates()
+	}
+}
+
+func (tile *tile) updateOutdatedAgents() {
+	// The cache misses of this short loop overlap.
+	for _, indexed := range tile.pending {
+		tile.board.agents[indexed.agent].isOutdated = false
+	}
+	for _, indexed := range tile.pending {
+		if tile.board.agents[indexed.agent].clock > indexed.step {
+			tile.updateAgent(indexed)
+		} else {
+			tile.uncheckSaveWaiters(indexed.agent)
+		}
+	}
+	tile.root.refresh()
+}
+
+// updateAgent replaces the entry of an agent that has advanced from indexed.
+func (tile *tile) updateAgent(indexed location) {
+	board := tile.board
+	current := board.buildEntry(indexed.agent)
+	switch {
+	case tile.root.replaceInLeaf(indexed.Position, &current, tile.level):
+	case tile.contains(current.Position):
+		tile.root.insert(&current, tile.level)
+	default:
+		tile.emigrants = append(tile.emigrants, current)
+	}
+	if board.isLoaded {
+		tile.unchecked = append(tile.unchecked, current.location)
+		tile.uncheckWaiters(indexed.agent)
+		tile.listIfUnarchived(indexed.agent)
+	}
+}
+
+// mergeUpdates ends the work of the current tiles.
+func (board *Scoreboard) mergeUpdates() {
+	for _, tile := range board.tiles {
+		for _, derived := range takeAll(&tile.derivations) {
+			if board.moveClock(derived.from, derived.to); derived.isFirstUnrequested {
+				board.deferred.push(derived.from, derived.agent)
+			}
+		}
+		for _, emigrant := range takeAll(&tile.emigrants) {
+			board.frontier.insert(&emigrant)
+		}
+		board.enqueueChecks(takeAll(&tile.unchecked))
+		for _, agent := range takeAll(&tile.unarchived) {
+			board.archiveStates(agent)
+		}
+	}
+	board.frontier.root.refresh()
+}
+
+func (board *Scoreboard) enqueueChecks(agents []location) {
+	for _, current := range agents {
+		if current.step < board.lastStep {
+			board.unchecked.push(current.step, current)
+		}
+	}
+}

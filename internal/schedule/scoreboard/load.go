@@ -1,0 +1,93 @@
+package scoreboard
+
+import (
+	"math/bits"
+	"slices"
+
+	"outstep/internal/world"
+)
+
+// A scoreboard is loading from New until its first search. In that time Advance only appends to a history, so
+// a load costs one index update and at most one search for each agent, however many steps it replays.
+
+// trimInterval is the number of saved records for each agent after which TrimHistories has an effect.
+const trimInterval = 8
+
+func (board *Scoreboard) insertAgents(states []world.State) {
+	step, agents := board.firstStep, make([]location, len(states))
+	for agent, state := range states {
+		agents[agent] = location{state.Position, world.AgentIndex(agent), step}
+	}
+	board.execution.RunRanges(len(states), func(first, end int) {
+		for agent := first; agent < end; agent++ {
+			board.agents[agent] = agentStatus{
+				history: newHistory(step, states[agent]), requestedClock: step, savedClock: step,
+				archivedStep: step - 1, firstWaiter: noAgent,
+			}
+		}
+	})
+	board.runBulkPhase(agents, func(tile *tile) {
+		for _, initial := range tile.pending {
+			tile.root.insert(&entry{initial, initial.Position, step, step}, tile.level)
+		}
+	})
+}
+
+// runBulkPhase returns the agents that the phase leaves pending. It frees the buffers, which later batches
+// would not fill.
+func (board *Scoreboard) runBulkPhase(agents []location, runTile func(*tile)) (remaining []location) {
+	board.splitIntoTiles(agents)
+	board.runPhase(runTile)
+	board.mergeUpdates()
+	remaining = agents[:0]
+	for _, tile := range board.tiles {
+		remaining = append(remaining, tile.pending...)
+	}
+	board.tiles, board.partitionBuffer, board.outdated = nil, nil, nil
+	return remaining
+}
+
+// TrimHistories keeps the memory of a loading scoreboard independent of the skew. The caller invokes it after
+// each batch of steps. Most calls return at once, and the others visit every agent.
+func (board *Scoreboard) TrimHistories() {
+	if !board.isLoaded && board.untrimmedStepCount >= trimInterval*len(board.agents) {
+		board.untrimmedStepCount = 0
+		board.runBulkPhase(board.listAgents(), (*tile).removeClearAgents)
+	}
+}
+
+// finishLoad returns the agents that were not clear before their latest dependent step.
+func (board *Scoreboard) finishLoad() []location {
+	agents := board.listAgents()
+	if !board.isLoaded {
+		board.isLoaded = true
+		board.enqueueChecks(agents)
+	}
+	return board.runBulkPhase(agents, (*tile).removeClearAgents)
+}
+
+// listAgents updates the frontier, and lists nearby agents together.
+func (board *Scoreboard) listAgents() []location {
+	board.updateFrontier()
+	return board.frontier.root.appendLocations(make([]location, 0, len(board.agents)))
+}
+
+// removeClearAgents is a search phase. It tests the state from which each agent's latest dependent step was computed.
+func (tile *tile) removeClearAgents() {
+	board := tile.board
+	tile.pending = slices.DeleteFunc(tile.pending, func(current location) bool {
+		if current.step <= board.lowestClock+1 && board.rules.MaxNeighbors == 0 {
+			return true // without a cache miss
+		}
+		status := &board.agents[current.agent]
+		step := current.step - world.Step(bits.TrailingZeros64(^status.independentSteps)) - 1
+		if step > board.getClearStep(status) && tile.isClear(location{status.findState(step).Position, current.agent, step}) {
+			status.clearStep = step
+			status.trim(step) // No search of this phase reads a history.
+		}
+		if board.isLoaded {
+			tile.listIfUnarchived(current.agent)
+		}
+		return step <= board.getClearStep(status)
+	})
+}

@@ -1,0 +1,76 @@
+package scoreboard
+
+import "outstep/internal/world"
+
+// maxRetainedCapacity keeps each step's empty bucket from holding memory for every agent.
+const maxRetainedCapacity = 1024
+
+// stepQueue orders items by step, then by arrival.
+type stepQueue[Item any] struct {
+	// buckets[i] belongs to firstStep+i. Those below lowestIndex are empty.
+	buckets            []bucket[Item]
+	firstStep          world.Step
+	lowestIndex, count int
+	// spare is the latest array that exceeded maxRetainedCapacity.
+	spare []Item
+}
+
+type bucket[Item any] struct {
+	items      []Item
+	takenCount int
+}
+
+func (queue *stepQueue[Item]) push(step world.Step, item Item) {
+	index := int(step - queue.firstStep)
+	for index >= len(queue.buckets) {
+		queue.buckets = append(queue.buckets, bucket[Item]{})
+	}
+	if queue.count == 0 || index < queue.lowestIndex {
+		queue.lowestIndex = index
+	}
+	items := &queue.buckets[index].items
+	if len(*items) == maxRetainedCapacity && queue.spare != nil {
+		*items, queue.spare = append(queue.spare, *items...), nil
+	}
+	*items = append(*items, item)
+	queue.count++
+}
+
+// peekLowest returns the lowest step that has items and their number, or noStep and 0.
+func (queue *stepQueue[Item]) peekLowest() (step world.Step, count int) {
+	if queue.count == 0 {
+		return noStep, 0
+	}
+	for len(queue.buckets[queue.lowestIndex].items) == 0 {
+		queue.lowestIndex++
+	}
+	lowest := &queue.buckets[queue.lowestIndex]
+	return queue.firstStep + world.Step(queue.lowestIndex), len(lowest.items) - lowest.takenCount
+}
+
+// takeLowest removes up to limit items of the lowest step from a queue that is not empty.
+// They are valid until the next push.
+func (queue *stepQueue[Item]) takeLowest(limit int) (world.Step, []Item) {
+	step, count := queue.peekLowest()
+	lowest := &queue.buckets[queue.lowestIndex]
+	taken := lowest.items[lowest.takenCount:][:min(count, limit)]
+	queue.count -= len(taken)
+	switch {
+	case limit < count:
+		lowest.takenCount += limit
+	case cap(lowest.items) > maxRetainedCapacity:
+		queue.spare, *lowest = lowest.items[:0], bucket[Item]{}
+	default:
+		*lowest = bucket[Item]{items: lowest.items[:0]}
+	}
+	return step, taken
+}
+
+// dropFirstStep discards the items of firstStep, and increments it.
+func (queue *stepQueue[Item]) dropFirstStep() {
+	if queue.firstStep++; len(queue.buckets) > 0 {
+		queue.count -= len(queue.buckets[0].items) - queue.buckets[0].takenCount
+		queue.buckets[0], queue.buckets = bucket[Item]{}, queue.buckets[1:]
+		queue.lowestIndex = max(queue.lowestIndex-1, 0)
+	}
+}

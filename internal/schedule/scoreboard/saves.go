@@ -1,0 +1,91 @@
+package scoreboard
+
+import "outstep/internal/world"
+
+// idleSaves decides when derived steps are saved. A save is deferred, which lengthens its span,
+// until a call or the lowest clock needs it.
+type idleSaves struct {
+	unsavedStepCount int
+	// saveQueue lists the agents whose derived states are in the input of a call.
+	saveQueue []world.AgentIndex
+	// deferred lists each agent with unrequested steps under its requestedClock. An item is void once that has risen.
+	deferred stepQueue[world.AgentIndex]
+	// The items of deferred are due if they are below dueClock, or among the first dueCount.
+	dueClock world.Step
+	dueCount int
+}
+
+// HasDeferredSteps reports whether RequestDeferredSteps may have an effect.
+func (board *Scoreboard) HasDeferredSteps() bool { return board.deferred.count > board.dueCount }
+
+// RequestDeferredSteps makes DrainIdleSteps return every step that has been derived.
+func (board *Scoreboard) RequestDeferredSteps() { board.dueCount = board.deferred.count }
+
+// HasRequestedSteps reports whether the latest DrainIdleSteps stopped at the WorkLimit.
+func (board *Scoreboard) HasRequestedSteps() bool {
+	return len(board.saveQueue) > 0 || board.hasDueDeferredSteps()
+}
+
+func (board *Scoreboard) hasDueDeferredSteps() bool {
+	clock, count := board.deferred.peekLowest()
+	return clock < board.dueClock || min(count, board.dueCount) > 0
+}
+
+// DrainIdleSteps appends the steps up to which the caller must save an agent's idle steps, and then call
+// AdvanceIdle. It follows DrainReady.
+func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentStep {
+	// While checks remain, they may lengthen the spans. The skew limit ends that wait.
+	if !board.hasDueChecks() {
+		board.dueClock = board.lowestClock
+	}
+	requestSteps := func(agent world.AgentIndex, neededStep world.Step) {
+		if status := &board.agents[agent]; status.requestedClock < neededStep {
+			status.requestedClock = status.clock
+			buffer = append(buffer, world.AgentStep{Agent: agent, Step: status.clock})
+		}
+	}
+	remainingCount := board.getResultLimit()
+	for ; remainingCount > 0 && len(board.saveQueue) > 0; remainingCount-- {
+		agent := board.saveQueue[0]
+		board.saveQueue, board.agents[agent].isInSaveQueue = board.saveQueue[1:], false
+		requestSteps(agent, board.agents[agent].clock)
+	}
+	for remainingCount > 0 && board.hasDueDeferredSteps() {
+		clock, agents := board.deferred.takeLowest(remainingCount)
+		for _, agent := range agents {
+			requestSteps(agent, clock+1)
+		}
+		remainingCount -= len(agents)
+		board.dueCount = max(0, board.dueCount-len(agents))
+	}
+	board.dueCount = min(board.dueCount, board.deferred.count)
+	return buffer
+}
+
+// requestInput requests the unsaved states in the input of the agent's next step. It returns the agent of one of
+// them, or noAgent if there is none.
+func (tile *tile) requestInput(current location) world.AgentIndex {
+	board, unsaved := tile.board, noAgent
+	if board.unsavedStepCount == 0 || current.step == board.lowestSavedClock {
+		return noAgent
+	}
+	requestState := func(agent world.AgentIndex) {
+		if status := &board.agents[agent]; status.savedClock < current.step {
+			if unsaved = agent; status.requestedClock < current.step && !status.isInSaveQueue {
+				tile.neededSaves = append(tile.neededSaves, agent)
+			}
+		}
+	}
+	for _, neighbor := range tile.findNeighbors(current, 0) {
+		requestState(neighbor.Agent)
+	}
+	requestState(current.agent)
+	return unsaved
+}
+
+func (board *Scoreboard) enqueueSave(agent world.AgentIndex) {
+	if status := &board.agents[agent]; !status.isInSaveQueue {
+		status.isInSaveQueue = true
+		board.saveQueue = append(board.saveQueue, agent)
+	}
+}
