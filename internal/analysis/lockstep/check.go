@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"outstep/internal/world"
+	"outstep/internal/world/delta"
 )
 
 // batch holds consecutive records of one step, which one goroutine checks.
@@ -17,6 +18,8 @@ type batch struct {
 	// values holds the bytes of records contiguously, which spares AddRecord a cache miss for each value.
 	values []byte
 	input  Input
+	// resolvedPrivate holds the result of the latest delta.
+	resolvedPrivate []byte
 }
 
 type batchRecord struct {
@@ -26,7 +29,7 @@ type batchRecord struct {
 
 // privateState is the part of an agent's latest checked state that only its own next step needs.
 type privateState struct {
-	// value.Step is the step whose record stores the value, or a lower bound if that precedes Config.FirstStep.
+	// value.Step is the step at which the bytes last changed, or 0 if they have not since Config.FirstStep.
 	value world.Value
 	// period.Path holds the moves that remain.
 	period world.IdlePeriod
@@ -35,7 +38,9 @@ type privateState struct {
 func (batch *batch) appendRecord(record *world.Record, callsModel bool) {
 	batch.records = append(batch.records, batchRecord{*record, callsModel})
 	added := &batch.records[len(batch.records)-1]
-	added.Public.Bytes, added.Private.Bytes = batch.copyBytes(record.Public.Bytes), batch.copyBytes(record.Private.Bytes)
+	added.Public.Bytes = batch.copyBytes(record.Public.Bytes)
+	added.Private.Bytes = batch.copyBytes(record.Private.Bytes)
+	added.PrivateDelta.Bytes = batch.copyBytes(record.PrivateDelta.Bytes)
 	added.Output, added.Idle.Path, added.Usage = batch.copyBytes(record.Output), batch.copyBytes(record.Idle.Path), nil
 }
 
@@ -72,7 +77,7 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	if previous == nil {
 		return "", nil
 	}
-	if cause := batch.checkPrivate(private.value, record); cause != "" || record.Step <= config.LastTrustedStep {
+	if cause := batch.resolvePrivate(private.value, record); cause != "" || record.Step <= config.LastTrustedStep {
 		return cause, nil
 	}
 	if cause := checkKind(previous, &batch.input.buffers, &private.period, record); cause != "" {
@@ -100,11 +105,22 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	return compareResult(request.Agent, result, &whole), nil
 }
 
-// checkPrivate requires a reference to name the previous value, because a point read follows that reference.
-func (batch *batch) checkPrivate(previous world.Value, record *world.Record) string {
-	if isOmitted(record.Private, record.Step) && record.Private.Step < previous.Step {
-		return fmt.Sprintf("refers to the private value of step %d, which step %d replaced",
-			record.Private.Step, previous.Step)
+// resolvePrivate applies the record's delta, if it has one. A delta's base and a reference must name a step with the
+// previous value, because a point read follows them.
+func (batch *batch) resolvePrivate(previous world.Value, record *world.Record) (cause string) {
+	sourceStep := record.Private.Step
+	if record.HasDelta() {
+		sourceStep = record.PrivateDelta.BaseStep
+	}
+	if record.Private.Bytes == nil && sourceStep < previous.Step {
+		return fmt.Sprintf("refers to the private value of step %d, which step %d replaced", sourceStep, previous.Step)
+	}
+	if record.HasDelta() {
+		resolved, err := delta.Apply(batch.resolvedPrivate[:0], previous.Bytes, record.PrivateDelta.Bytes)
+		if err != nil {
+			return "the stored difference does not apply to the previous private value: " + err.Error()
+		}
+		batch.resolvedPrivate, record.Private.Bytes = resolved, resolved
 	}
 	return ""
 }
@@ -120,11 +136,10 @@ func (verifier *Verifier) storeState(previous *Snapshot, record *world.Record) {
 	} else if previous.wakeTest.HasNewPublic[record.Agent] { // state.Public is that of two steps ago.
 		state.Public = overwriteValue(state.Public, previous.Agents[record.Agent].Public)
 	}
-	if previous == nil || !isOmitted(record.Private, record.Step) {
-		private.value.Bytes = overwriteValue(private.value.Bytes, record.Private.Bytes)
-	}
-	if record.Private.Step == record.Step {
-		private.value.Step = record.Step
+	if previous == nil {
+		private.value.Bytes = overwriteValue(nil, record.Private.Bytes)
+	} else if !keepsValue(record.Private, record.Step, private.value.Bytes) {
+		private.value = world.Value{Step: record.Step, Bytes: overwriteValue(private.value.Bytes, record.Private.Bytes)}
 	}
 	if previous != nil && record.IsSpan() {
 		_, private.period.Path = private.period.Path.Follow(record.Position, 1)

@@ -2,6 +2,7 @@ package lockstep
 
 import (
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -62,21 +63,36 @@ func (grid *Grid) FindNeighbors(buffer []world.AgentIndex, agent world.AgentInde
 	return neighbors
 }
 
-// appendUnorderedNeighbors requires an empty neighbors.
+// findBuckets sets the distinct buckets of the 3x3 cells around center, and returns the number of their entries.
+// It touches each bucket, so that their cache misses overlap.
+func (grid *Grid) findBuckets(buckets *[9][]gridEntry, center world.Position) (entryCount int) {
+	column, row := center.X/grid.cellSize, center.Y/grid.cellSize
+	var indexes [len(buckets)]int
+	var sum world.AgentIndex
+	for cell := range int32(len(buckets)) {
+		indexes[cell] = grid.getBucket(column+cell%3-1, row+cell/3-1)
+	}
+	for _, index := range indexes {
+		sum += grid.entries[max(grid.starts[index+1], 1)-1].agent
+	}
+	runtime.KeepAlive(sum)
+	for cell, index := range indexes {
+		if !slices.Contains(indexes[:cell], index) {
+			buckets[cell] = grid.entries[grid.starts[index]:grid.starts[index+1]]
+			entryCount += len(buckets[cell])
+		}
+	}
+	return entryCount
+}
+
 func (grid *Grid) appendUnorderedNeighbors(neighbors []world.AgentIndex, agent world.AgentIndex) []world.AgentIndex {
 	center, rules := grid.positions[agent], &grid.rules
-	column, row := center.X/grid.cellSize, center.Y/grid.cellSize
-	var buckets [9]int
-	candidateCount := 0
-	for cell := range int32(len(buckets)) {
-		bucket := grid.getBucket(column+cell%3-1, row+cell/3-1)
-		if buckets[cell] = bucket; slices.Contains(buckets[:cell], bucket) {
-			continue
-		}
-		entries := grid.entries[grid.starts[bucket]:grid.starts[bucket+1]]
-		if candidateCount += len(entries); rules.MaxNeighbors > 0 && candidateCount > rules.MaxNeighbors+1 {
-			return grid.getTree().appendNearest(neighbors[:0], rules, gridEntry{center, agent})
-		}
+	var buckets [9][]gridEntry
+	otherCount := grid.findBuckets(&buckets, center) - 1
+	if rules.MaxNeighbors > 0 && otherCount > rules.MaxNeighbors {
+		return grid.getTree().appendNearest(neighbors, rules, gridEntry{center, agent})
+	}
+	for _, entries := range &buckets {
 		for _, entry := range entries {
 			if entry.agent != agent && rules.Metric.IsWithin(center, entry.position, rules.Radius) {
 				neighbors = append(neighbors, entry.agent)

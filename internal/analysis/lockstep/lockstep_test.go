@@ -3,6 +3,7 @@ package lockstep_test
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"testing"
 
@@ -184,14 +185,21 @@ func TestBuildInputMatchesProtocol(t *testing.T) {
 }
 
 func BenchmarkVerifier(b *testing.B) {
-	for _, example := range []string{"town.yaml", "plaza.yaml"} {
-		b.Run(example, func(b *testing.B) {
-			saved := computeHistory(b, example, "steps=20")
-			saved.config.Model = nil
+	for example, steps := range map[string]string{"town": "20", "plaza": "20", "scale/million": "4"} {
+		b.Run(path.Base(example), func(b *testing.B) {
+			measureVerifier(b, computeHistory(b, example+".yaml", "steps="+steps))
+		})
+	}
+}
+
+func measureVerifier(b *testing.B, saved *history) {
+	for _, name := range []string{"rerun", "digests"} {
+		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				require.NoError(b, verifyHistory(b, saved))
 			}
-			b.ReportMetric(float64(b.N*20*len(saved.ids))/b.Elapsed().Seconds(), "records/s")
+			b.ReportMetric(float64(b.N*(len(saved.steps)-1)*len(saved.ids))/b.Elapsed().Seconds(), "records/s")
 		})
+		saved.config.Model = nil
 	}
 }

@@ -6,6 +6,7 @@ package lockstep
 import (
 	"bytes"
 	"context"
+	"runtime"
 
 	"outstep/internal/world"
 )
@@ -102,8 +103,26 @@ func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
 	for _, neighbor := range input.buffers.current {
 		neighbors = append(neighbors, snapshot.Agents[neighbor])
 	}
+	preloadAgents(neighbors)
 	input.Request = world.Request{
 		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1,
 		Agent: snapshot.Agents[agent], Neighbors: neighbors,
 	}
+}
+
+// preloadAgents touches the bytes that a request will hold, so that their cache misses overlap instead of adding up.
+func preloadAgents(agents []world.Agent) {
+	const cacheLineBytes, maxPreloadBytes = 64, 256
+	var sum byte
+	for index := range agents {
+		agent := &agents[index]
+		if agent.ID == "" || len(agent.Public) == 0 {
+			continue
+		}
+		sum += agent.ID[0] + agent.Public[0]
+		for offset := min(len(agent.Public), maxPreloadBytes) - 1; offset > 0; offset -= cacheLineBytes {
+			sum += agent.Public[offset]
+		}
+	}
+	runtime.KeepAlive(sum)
 }

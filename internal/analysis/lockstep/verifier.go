@@ -82,7 +82,7 @@ func NewVerifier(config Config, ids []string) *Verifier {
 }
 
 // AddRecord copies the next record of the history, which has one for each step and agent, is ordered by step and then
-// id, and starts with resolved records. A later one may omit the values that its stored form omits.
+// id, and starts with resolved records. A later one may have its values as stored: omitted, or as a delta.
 // A *Difference may name a record that was added earlier.
 func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) error {
 	if record.AgentStep != verifier.expected {
