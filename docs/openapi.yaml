@@ -194,6 +194,17 @@ paths:
           description: Records as encoded in internal/world/record.go, each preceded by its length as a varint, by step and then id order
           content: {application/octet-stream: {}}
         default: *error
+  /v1/runs/{run}/scan:
+    post:
+      summary: Get selected records as they are stored, after a first step with whole values
+      parameters: [*run, *uid]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ScanRequest"}}}}
+      responses:
+        "200":
+          description: Frames as in /records, with spans and deltas, and then an empty frame. Compressed if Accept-Encoding lists zstd
+          headers: {Outstep-History: {description: Changes when the run is rewound, schema: {type: string}}}
+          content: {application/octet-stream: {}}
+        default: *error
   /v1/runs/{run}/map:
     get:
       summary: Get every agent's position
@@ -358,6 +369,26 @@ components:
         inconsistency: {type: string, description: "Why the shards disagree. If empty, nothing is changed."}
         step: {type: integer, description: The step to which every agent returns.}
         discarded_steps: {type: integer}
+    ScanRequest:
+      type: object
+      properties:
+        first_step: {type: integer}
+        last_step: {type: integer, description: Inclusive}
+        agents:
+          description: Ascending ranges [first, end) of indexes in id order. The default is all agents
+          type: array
+          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
+        omit:
+          type: object
+          properties:
+            public: {type: boolean}
+            private: {type: boolean}
+            output: {type: boolean}
+            costs: {type: boolean, description: "The input digest, the latency and the usage"}
+        allow_unsaved: {type: boolean, description: Skip unsaved steps instead of answering 409}
+        shards: {type: array, items: {type: integer}, description: Ascending. The default is all shards}
+        resume_step: {type: integer, description: "With resume_agent, the key before which records are skipped"}
+        resume_agent: {type: integer}
     AgentList:
       type: object
       properties:

@@ -93,22 +93,19 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 	if err != nil {
 		return err
 	}
-	isSelected := slices.Repeat([]bool{len(options.agentIDs) == 0}, len(ids))
-	for _, id := range options.agentIDs {
-		agent, err := findAgent(ids, id)
-		if err != nil {
+	agents := make([]world.AgentIndex, len(options.agentIDs))
+	for index, id := range options.agentIDs {
+		if agents[index], err = findAgent(ids, id); err != nil {
 			return err
 		}
-		isSelected[agent] = true
+	}
+	slices.Sort(agents)
+	selection := api.Selection{
+		FirstStep: firstStep, LastStep: lastStep,
+		Agents: api.BuildAgentRanges(agents...), Omitted: export.FindUnusedParts(options.fields),
 	}
 	writer := exportFormats[options.format](output, ids, options.fields)
-	err = run.ScanRecords(ctx, run.RunReference, firstStep, lastStep, func(record *world.Record) error {
-		if !isSelected[record.Agent] {
-			return nil
-		}
-		return writer.WriteRecord(record)
-	})
-	if err != nil {
+	if err := run.ScanRecords(ctx, run.RunReference, selection, writer.WriteRecord); err != nil {
 		return err
 	}
 	return writer.Finish()

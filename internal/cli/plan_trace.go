@@ -12,6 +12,7 @@ import (
 	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
@@ -100,7 +101,8 @@ func readTrace(ctx context.Context, pilot openRun, loaded *scenario.Scenario) (*
 	stepCount := world.Step(min(planned.Steps-planned.FirstStep, planner.MaxAgentStepCount/spec.AgentCount))
 	recorder := workload.NewRecorder(planned.GetRules(), firstStep, int(spec.AgentCount))
 	lastStep := min(pilot.MinStep, firstStep+stepCount)
-	if err := pilot.ScanRecords(ctx, pilot.RunReference, firstStep, lastStep, recorder.AddRecord); err != nil {
+	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
+	if err := pilot.ScanRecords(ctx, pilot.RunReference, selection, recorder.AddRecord); err != nil {
 		return nil, err
 	}
 	if err := planner.CheckPilotTrace(recorder.GetTrace(), spec.GetRules(), initialAgents); err != nil {

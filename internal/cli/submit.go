@@ -90,7 +90,8 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 		return err
 	}
 	submission.Spec.AgentCount = int32(len(ids))
-	err = cluster.ScanRecords(ctx, origin.RunReference, from.Step, from.Step, func(record *world.Record) error {
+	selection := api.Selection{FirstStep: from.Step, LastStep: from.Step, Omitted: api.Omission{Output: true}}
+	err = cluster.ScanRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
 		submission.Agents = append(submission.Agents, copyAgent(ids, record))
 		return nil
 	})

@@ -15,6 +15,7 @@ import (
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/rerun"
 	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
 	"outstep/internal/worker"
 	"outstep/internal/worker/model"
 	"outstep/internal/world"
@@ -108,7 +109,8 @@ func (check *verification) countCalls(ctx context.Context) (int64, error) {
 	if run.IdleSteps == 0 || callCount == 0 {
 		return callCount, nil
 	}
-	err := run.ScanRecords(ctx, run.RunReference, firstStep, check.lastStep, func(record *world.Record) error {
+	selection := api.Selection{FirstStep: firstStep, LastStep: check.lastStep, Omitted: api.AllButPositions}
+	err := run.ScanStoredRecords(ctx, run.RunReference, selection, func(record *world.Record) error {
 		callCount -= int64(record.IdleStepCount)
 		return nil
 	})
@@ -167,7 +169,9 @@ func (check *verification) verifyRecords(ctx context.Context) error {
 		}
 		return verifier.AddRecord(ctx, record)
 	}
-	if err := run.ScanRecords(ctx, run.RunReference, check.config.FirstStep, check.lastStep, addRecord); err != nil {
+	selection := api.Selection{FirstStep: check.config.FirstStep, LastStep: check.lastStep}
+	selection.Omitted.Output = !check.isRerun // No input holds an output.
+	if err := run.ScanSteps(ctx, run.RunReference, selection, addRecord); err != nil {
 		return cmp.Or(verifier.WaitForChecks(), err)
 	}
 	return verifier.Finish(check.lastStep)

@@ -652,9 +652,18 @@ type ScanRecordsRequest struct {
 	// Both inclusive.
 	FirstStep int32 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	LastStep  int32 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
-	// Return unresolved records, and skip each agent's unsaved steps instead of
-	// refusing the scan. It covers every step that was saved before the request.
-	AsStored      bool `protobuf:"varint,4,opt,name=as_stored,json=asStored,proto3" json:"as_stored,omitempty"`
+	// The fields below are those of store.ScanRequest.
+	AsStored bool `protobuf:"varint,4,opt,name=as_stored,json=asStored,proto3" json:"as_stored,omitempty"`
+	// The scan covers every step that was saved before the request.
+	AllowUnsaved bool `protobuf:"varint,5,opt,name=allow_unsaved,json=allowUnsaved,proto3" json:"allow_unsaved,omitempty"`
+	// Ascending pairs: the first agent of a range, and the one after its last. If empty, all agents are selected.
+	AgentBounds   []int32 `protobuf:"varint,6,rep,packed,name=agent_bounds,json=agentBounds,proto3" json:"agent_bounds,omitempty"`
+	ResumeStep    int32   `protobuf:"varint,7,opt,name=resume_step,json=resumeStep,proto3" json:"resume_step,omitempty"`
+	ResumeAgent   int32   `protobuf:"varint,8,opt,name=resume_agent,json=resumeAgent,proto3" json:"resume_agent,omitempty"`
+	OmitPublic    bool    `protobuf:"varint,9,opt,name=omit_public,json=omitPublic,proto3" json:"omit_public,omitempty"`
+	OmitPrivate   bool    `protobuf:"varint,10,opt,name=omit_private,json=omitPrivate,proto3" json:"omit_private,omitempty"`
+	OmitOutput    bool    `protobuf:"varint,11,opt,name=omit_output,json=omitOutput,proto3" json:"omit_output,omitempty"`
+	OmitCosts     bool    `protobuf:"varint,12,opt,name=omit_costs,json=omitCosts,proto3" json:"omit_costs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +722,62 @@ func (x *ScanRecordsRequest) GetLastStep() int32 {
 func (x *ScanRecordsRequest) GetAsStored() bool {
 	if x != nil {
 		return x.AsStored
+	}
+	return false
+}
+
+func (x *ScanRecordsRequest) GetAllowUnsaved() bool {
+	if x != nil {
+		return x.AllowUnsaved
+	}
+	return false
+}
+
+func (x *ScanRecordsRequest) GetAgentBounds() []int32 {
+	if x != nil {
+		return x.AgentBounds
+	}
+	return nil
+}
+
+func (x *ScanRecordsRequest) GetResumeStep() int32 {
+	if x != nil {
+		return x.ResumeStep
+	}
+	return 0
+}
+
+func (x *ScanRecordsRequest) GetResumeAgent() int32 {
+	if x != nil {
+		return x.ResumeAgent
+	}
+	return 0
+}
+
+func (x *ScanRecordsRequest) GetOmitPublic() bool {
+	if x != nil {
+		return x.OmitPublic
+	}
+	return false
+}
+
+func (x *ScanRecordsRequest) GetOmitPrivate() bool {
+	if x != nil {
+		return x.OmitPrivate
+	}
+	return false
+}
+
+func (x *ScanRecordsRequest) GetOmitOutput() bool {
+	if x != nil {
+		return x.OmitOutput
+	}
+	return false
+}
+
+func (x *ScanRecordsRequest) GetOmitCosts() bool {
+	if x != nil {
+		return x.OmitCosts
 	}
 	return false
 }
@@ -1327,13 +1392,26 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x05agent\x18\x02 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x05R\x04step\x12-\n" +
 	"\x04wait\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\x05R\bmaxBytes\"\x95\x01\n" +
+	"\tmax_bytes\x18\x05 \x01(\x05R\bmaxBytes\"\xa5\x03\n" +
 	"\x12ScanRecordsRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x05R\tfirstStep\x12\x1b\n" +
 	"\tlast_step\x18\x03 \x01(\x05R\blastStep\x12\x1b\n" +
-	"\tas_stored\x18\x04 \x01(\bR\basStored\"\x86\x01\n" +
+	"\tas_stored\x18\x04 \x01(\bR\basStored\x12#\n" +
+	"\rallow_unsaved\x18\x05 \x01(\bR\fallowUnsaved\x12!\n" +
+	"\fagent_bounds\x18\x06 \x03(\x05R\vagentBounds\x12\x1f\n" +
+	"\vresume_step\x18\a \x01(\x05R\n" +
+	"resumeStep\x12!\n" +
+	"\fresume_agent\x18\b \x01(\x05R\vresumeAgent\x12\x1f\n" +
+	"\vomit_public\x18\t \x01(\bR\n" +
+	"omitPublic\x12!\n" +
+	"\fomit_private\x18\n" +
+	" \x01(\bR\vomitPrivate\x12\x1f\n" +
+	"\vomit_output\x18\v \x01(\bR\n" +
+	"omitOutput\x12\x1d\n" +
+	"\n" +
+	"omit_costs\x18\f \x01(\bR\tomitCosts\"\x86\x01\n" +
 	"\x12FetchValuesRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12(\n" +
 	"\x04keys\x18\x02 \x03(\v2\x14.outstep.v1.ValueKeyR\x04keys\x12\x1e\n" +

@@ -22,8 +22,9 @@ type Target interface {
 	// ReadRecord and ReadSnapshot discard what they read.
 	ReadRecord(ctx context.Context, agentID string, step world.Step) error
 	ReadSnapshot(ctx context.Context, step world.Step) error
-	// ScanRecords visits the resolved records of steps 0 to lastStep in export order.
-	ScanRecords(ctx context.Context, lastStep world.Step, visit func(*world.Record) error) error
+	// ScanRecords and ScanSteps are those of client.Client.
+	ScanRecords(ctx context.Context, selection api.Selection, visit func(*world.Record) error) error
+	ScanSteps(ctx context.Context, selection api.Selection, visit func(*world.Record) error) error
 }
 
 // Config describes a benchmark on a cluster whose workers are connected.

@@ -57,7 +57,13 @@ func (target *memoryTarget) GetStatus(context.Context) (*api.RunStatus, error) {
 	return &api.RunStatus{State: api.StateCompleted, SavedSteps: int64(spec.Steps * spec.AgentCount)}, nil
 }
 
-func (target *memoryTarget) ScanRecords(_ context.Context, _ world.Step, visit func(*world.Record) error) (err error) {
+type recordVisitor = func(*world.Record) error
+
+func (target *memoryTarget) ScanSteps(ctx context.Context, selection api.Selection, visit recordVisitor) error {
+	return target.ScanRecords(ctx, selection, visit)
+}
+
+func (target *memoryTarget) ScanRecords(_ context.Context, _ api.Selection, visit recordVisitor) (err error) {
 	for index := 0; err == nil && index < len(target.records); index++ {
 		err = visit(&target.records[index])
 	}

@@ -2,14 +2,15 @@ package bench
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/export"
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
@@ -18,16 +19,16 @@ const maxScanBytes = 1 << 30
 
 // checkRecords compares the initial records with the scenario, and every other
 // record with the town's response to the lockstep input built from the step
-// before it. By induction, the whole run then equals a lockstep run. It ends with measureScans.
+// before it. By induction, the whole run then equals a lockstep run. It then times an export and a verification.
 func checkRecords(ctx context.Context, config Config, report *Report) error {
 	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
 	if err != nil {
 		return err
 	}
 	agents, lastStep, startTime := config.Scenario.Agents, world.Step(report.StepCount), time.Now()
-	verifier, snapshotBytes := lockstep.NewVerifier(reference, getAgentIDs(agents)), 0
+	verifier := lockstep.NewVerifier(reference, getAgentIDs(agents))
 	var idleStepCount int64
-	err = config.Target.ScanRecords(ctx, lastStep, func(record *world.Record) error {
+	err = config.Target.ScanSteps(ctx, api.Selection{LastStep: lastStep}, func(record *world.Record) error {
 		idleStepCount += int64(record.IdleStepCount)
 		if err := verifier.AddRecord(ctx, record); err != nil || record.Step > 0 {
 			return err
@@ -37,10 +38,9 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 			Position: agent.Position,
 			Public:   world.Value{Bytes: agent.Public}, Private: world.Value{Bytes: agent.Private},
 		})
-		if !bytes.Equal(world.AppendRecordJSON(nil, agent.ID, record), expected) {
+		if !bytes.Equal(world.AppendRecordJSON(nil, agent.ID, record), expected) || record.Idle.IsDeclared() {
 			return &lockstep.Difference{AgentID: agent.ID, Cause: "initial record differs from the scenario"}
 		}
-		snapshotBytes += len(expected)
 		agent.Public, agent.Private = nil, nil // The verifier has its own copy, and the baselines need neither.
 		return nil
 	})
@@ -57,33 +57,51 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 	report.CheckedRecordCount = int64(report.AgentCount * (report.StepCount + 1))
 	report.CheckSeconds = time.Since(startTime).Seconds()
 	reference.Model = nil
-	return measureScans(ctx, config, reference, min(lastStep, world.Step(max(1, maxScanBytes/snapshotBytes))), report)
+	if lastStep, err = measureExport(ctx, config, report); err != nil {
+		return err
+	}
+	return measureVerification(ctx, config, reference, lastStep, report)
 }
 
-// measureScans times what `outstep export` and `outstep verify` do, up to lastStep.
-func measureScans(
-	ctx context.Context, config Config, reference lockstep.Config, lastStep world.Step, report *Report,
-) error {
+var errPrefixComplete = errors.New("the export has reached maxScanBytes")
+
+// measureExport times what `outstep export` does, and returns the last step that it exported.
+func measureExport(ctx context.Context, config Config, report *Report) (lastStep world.Step, err error) {
 	fields, err := export.SelectFields(nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	ids, recordCount := getAgentIDs(config.Scenario.Agents), float64(report.AgentCount)*float64(lastStep+1)
 	var exportedBytes byteCounter
-	writer, startTime := export.NewJSONLinesWriter(&exportedBytes, ids, fields), time.Now()
-	if err := cmp.Or(config.Target.ScanRecords(ctx, lastStep, writer.WriteRecord), writer.Finish()); err != nil {
-		return err
+	writer := export.NewJSONLinesWriter(&exportedBytes, getAgentIDs(config.Scenario.Agents), fields)
+	selection, startTime := api.Selection{LastStep: world.Step(report.StepCount)}, time.Now()
+	err = config.Target.ScanRecords(ctx, selection, func(record *world.Record) error {
+		if record.Step > max(1, lastStep) && exportedBytes >= maxScanBytes {
+			return errPrefixComplete
+		}
+		lastStep = record.Step
+		return writer.WriteRecord(record)
+	})
+	if err != nil && !errors.Is(err, errPrefixComplete) {
+		return 0, err
 	}
+	err = writer.Finish()
+	recordCount := float64(report.AgentCount) * float64(lastStep+1)
 	report.ExportRecordsPerSecond = recordCount / time.Since(startTime).Seconds()
 	report.RecordBytes = float64(exportedBytes) / recordCount
+	return lastStep, err
+}
 
-	startTime = time.Now()
-	verifier := lockstep.NewVerifier(reference, ids)
+// measureVerification times what `outstep verify` does, up to lastStep.
+func measureVerification(
+	ctx context.Context, config Config, reference lockstep.Config, lastStep world.Step, report *Report,
+) error {
+	selection, startTime := api.Selection{LastStep: lastStep, Omitted: api.Omission{Output: true}}, time.Now()
+	verifier := lockstep.NewVerifier(reference, getAgentIDs(config.Scenario.Agents))
 	addRecord := func(record *world.Record) error { return verifier.AddRecord(ctx, record) }
-	if err := config.Target.ScanRecords(ctx, lastStep, addRecord); err != nil {
+	if err := config.Target.ScanSteps(ctx, selection, addRecord); err != nil {
 		return err
 	}
-	report.VerifyRecordsPerSecond = recordCount / time.Since(startTime).Seconds()
+	report.VerifyRecordsPerSecond = float64(report.AgentCount) * float64(lastStep+1) / time.Since(startTime).Seconds()
 	return verifier.Finish(lastStep)
 }
 

@@ -73,7 +73,13 @@ func (target *clusterTarget) ReadSnapshot(ctx context.Context, step world.Step) 
 }
 
 func (target *clusterTarget) ScanRecords(
-	ctx context.Context, lastStep world.Step, visit func(*world.Record) error,
+	ctx context.Context, selection api.Selection, visit func(*world.Record) error,
 ) error {
-	return target.client.ScanRecords(ctx, target.run, 0, lastStep, visit)
+	return target.client.ScanRecords(ctx, target.run, selection, visit)
+}
+
+func (target *clusterTarget) ScanSteps(
+	ctx context.Context, selection api.Selection, visit func(*world.Record) error,
+) error {
+	return target.client.ScanSteps(ctx, target.run, selection, visit)
 }

@@ -13,6 +13,7 @@ import (
 	"net/http/httptrace"
 	"net/textproto"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -77,8 +78,13 @@ type request struct {
 	method, path string
 	// writeBody, unless nil, is called once for each attempt.
 	writeBody func(io.Writer) error
-	// readBody consumes a response with status 200. It may change path for later attempts.
-	readBody func(io.Reader) error
+	// readBody consumes a response with status 200. It may change writeBody for later attempts.
+	readBody       func(io.Reader) error
+	responseHeader http.Header
+	// acceptsCompression asks for Zstandard, except on loopback, where it costs more time than it saves.
+	acceptsCompression bool
+	// firstServer, unless "", is asked before the server that answered last.
+	firstServer string
 	// hasAdvanced is set by readBody or by an interim response, to restart the timeout.
 	hasAdvanced bool
 	// maxRestartCount, unless 0, bounds those restarts, for a request whose attempts cannot build on each other.
@@ -91,6 +97,9 @@ type permanentError struct{ error }
 func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	deadline, silenceTimeout := time.Now().Add(client.Timeout), client.silenceTimeout
 	firstIndex, failures := int(client.preferredIndex.Load()), make([]error, len(client.servers))
+	if index := slices.Index(client.servers, request.firstServer); index >= 0 {
+		firstIndex = index
+	}
 	backoff := routing.NewRequestBackoff()
 	for attemptCount, restartCount := 1, 0; ; attemptCount++ {
 		index := (firstIndex + attemptCount - 1) % len(client.servers)
@@ -145,10 +154,13 @@ func (client *Client) sendAttempt(
 	if client.authorization != "" {
 		httpRequest.Header.Set("Authorization", client.authorization)
 	}
-	if request.writeBody != nil {
+	if request.acceptsCompression && !transport.IsLoopback(server) {
+		httpRequest.Header.Set("Accept-Encoding", "zstd")
+	}
+	if writeBody := request.writeBody; writeBody != nil {
 		reader, writer := io.Pipe()
 		defer reader.Close()
-		go func() { writer.CloseWithError(request.writeBody(timedWriter{writer, timer})) }()
+		go func() { writer.CloseWithError(writeBody(timedWriter{writer, timer})) }()
 		httpRequest.Body = reader
 	}
 	response, err := client.transport.RoundTrip(httpRequest)
@@ -161,6 +173,7 @@ func (client *Client) sendAttempt(
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
+		request.responseHeader = response.Header
 		return request.readBody(timedReader{response.Body, timer})
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // a partial body fails to parse

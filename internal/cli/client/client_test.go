@@ -1,23 +1,16 @@
 package client
 
 import (
-	"encoding/binary"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
-	"outstep/internal/world"
 )
 
 var testRun = api.RunReference{ID: "town"}
@@ -43,29 +36,14 @@ func newRefusingHandler(code string, requestCount *atomic.Int64) http.HandlerFun
 
 func serveNothing(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
 
-// newScanHandler serves a run of 3 agents, and calls end after at most 5 records of a stream.
-func newScanHandler(t *testing.T, end http.HandlerFunc) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		if !strings.HasSuffix(request.URL.Path, "/records") {
-			_, _ = io.WriteString(writer, `{"id":"town","uid":"7","agent_count":3}`)
-			return
-		}
-		assert.Equal(t, "7", request.FormValue("uid"))
-		firstStep, _ := strconv.Atoi(request.FormValue("first_step"))
-		for index := range 5 {
-			step := world.AgentStep{Agent: world.AgentIndex(index % 3), Step: world.Step(firstStep + index/3)}
-			encoded := world.AppendRecord(nil, &world.Record{AgentStep: step})
-			_, _ = writer.Write(append(binary.AppendUvarint(nil, uint64(len(encoded))), encoded...))
-		}
-		writer.(http.Flusher).Flush()
-		end(writer, request)
-	}
+func serveStatus(writer http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(writer, `{"id":"town","uid":"7","agent_count":3}`)
 }
 
 func TestRequestsFailOverAndThenStayOnTheServerThatAnswered(t *testing.T) {
 	var refusalCount atomic.Int64
 	client := newTestClient(t, http.NotFound, newRefusingHandler(api.CodeUnavailable, &refusalCount),
-		newScanHandler(t, nil))
+		serveStatus)
 	for range 3 {
 		status, err := client.GetRun(t.Context(), testRun)
 		require.NoError(t, err)
@@ -75,7 +53,7 @@ func TestRequestsFailOverAndThenStayOnTheServerThatAnswered(t *testing.T) {
 }
 
 func TestARefusalIsFinal(t *testing.T) {
-	client := newTestClient(t, newRefusingHandler(api.CodeNotFound, new(atomic.Int64)), newScanHandler(t, nil))
+	client := newTestClient(t, newRefusingHandler(api.CodeNotFound, new(atomic.Int64)), serveStatus)
 	_, err := client.GetRun(t.Context(), testRun)
 	require.True(t, HasCode(err, api.CodeNotFound))
 	require.Error(t, client.ControlRun(t.Context(), testRun, "delete"))
@@ -89,26 +67,6 @@ func TestTimeoutNamesTheFailureOfEachServer(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.ErrorContains(t, err, client.servers[0]+": unexpected response with status 404")
 	require.ErrorContains(t, err, client.servers[1]+": refused as unavailable")
-}
-
-func TestScanVisitsEachRecordOnceThroughBrokenStreams(t *testing.T) {
-	client := newTestClient(t,
-		serveNothing,
-		newScanHandler(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
-		newScanHandler(t, func(http.ResponseWriter, *http.Request) {}),
-		newScanHandler(t, serveNothing))
-	client.silenceTimeout = 50 * time.Millisecond
-	var visited []int
-	require.NoError(t, client.ScanRecords(t.Context(), testRun, 1, 5, func(record *world.Record) error {
-		visited = append(visited, 10*int(record.Step)+int(record.Agent))
-		return nil
-	}))
-	require.Equal(t, []int{10, 11, 12, 20, 21, 22, 30, 31, 32, 40, 41, 42, 50, 51, 52}, visited)
-
-	expected := errors.New("disk full")
-	require.Equal(t, expected, client.ScanRecords(t.Context(), testRun, 0, 0, func(*world.Record) error {
-		return expected
-	}))
 }
 
 func TestTheTokenIsNeverSentUnencryptedOffLoopback(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
@@ -78,6 +79,17 @@ func SelectFields(names []string) ([]*Field, error) {
 		selected = append(selected, allFields[index])
 	}
 	return selected, nil
+}
+
+// FindUnusedParts returns the parts of a record that none of fields needs.
+func FindUnusedParts(fields []*Field) api.Omission {
+	isUnused := func(name string) bool {
+		return !slices.ContainsFunc(fields, func(field *Field) bool { return field.Name == name })
+	}
+	return api.Omission{
+		Public: isUnused("public"), Private: isUnused("private"), Output: isUnused("output"),
+		Costs: isUnused("latency_us") && isUnused("usage"),
+	}
 }
 
 // ListFieldNames returns the name of every field.

@@ -53,6 +53,7 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/runs/{run}/agents", handler.bindRun(handler.serveAgentIDs)},
 		{"GET", "/v1/runs/{run}/snapshots/{t}", handler.bindRun(handler.serveSnapshot)},
 		{"GET", "/v1/runs/{run}/records", handler.bindRun(handler.serveRecords)},
+		{"POST", "/v1/runs/{run}/scan", handler.bindRun(handler.serveScan)},
 		{"GET", "/v1/runs/{run}/map", handler.bindRun(handler.serveMap)},
 		{"GET", "/v1/runs/{run}/spec", handler.bindRun(serveSpec)},
 		{"GET", "/v1/runs/{run}/backup", handler.bindRun(handler.serveBackup)},

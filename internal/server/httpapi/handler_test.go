@@ -132,7 +132,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{},
 		api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
-		api.Rewind{},
+		api.Rewind{}, api.ScanRequest{},
 	} {
 		examples[reflect.TypeOf(value).Name()], err = json.Marshal(value)
 		require.NoError(t, err)

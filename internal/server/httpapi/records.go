@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -30,6 +29,15 @@ func parseStep(run *pb.Run, name, text string) (world.Step, error) {
 			text, spec.GetFirstStep(), spec.GetSteps())
 	}
 	return world.Step(step), nil
+}
+
+func parseStepRange(run *pb.Run, firstText, lastText string) (firstStep, lastStep world.Step, err error) {
+	firstStep, firstErr := parseStep(run, "first_step", firstText)
+	lastStep, lastErr := parseStep(run, "last_step", lastText)
+	if err = cmp.Or(firstErr, lastErr); err == nil && firstStep > lastStep {
+		err = newError(api.CodeInvalidArgument, "first_step %d is greater than last_step %d", firstStep, lastStep)
+	}
+	return firstStep, lastStep, err
 }
 
 // runWithWait calls read with the query parameter "wait", within the limit on waiting reads.
@@ -135,43 +143,49 @@ func (handler *handler) serveSnapshot(writer http.ResponseWriter, request *http.
 }
 
 func (handler *handler) serveRecords(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
-	firstStep, firstErr := parseStep(run, "first_step", request.URL.Query().Get("first_step"))
-	lastStep, lastErr := parseStep(run, "last_step", request.URL.Query().Get("last_step"))
-	if err := cmp.Or(firstErr, lastErr); err != nil {
+	parameters := request.URL.Query()
+	firstStep, lastStep, err := parseStepRange(run, parameters.Get("first_step"), parameters.Get("last_step"))
+	if err != nil {
 		return err
 	}
-	if firstStep > lastStep {
-		return newError(api.CodeInvalidArgument, "first_step %d is greater than last_step %d", firstStep, lastStep)
+	return handler.streamRecords(writer, request, run, firstStep, lastStep, "application/octet-stream",
+		func(buffer []byte, _ *world.Record, encoded []byte) []byte { return appendFrame(buffer, encoded) })
+}
+
+func checkAbortable(request *http.Request) error {
+	if !request.ProtoAtLeast(1, 1) {
+		return newError(api.CodeInvalidArgument,
+			"record streams require HTTP/1.1, because in HTTP/1.0 an aborted response looks complete")
 	}
-	return handler.streamRecords(writer, request, run, firstStep, lastStep,
-		"application/octet-stream", func(buffer []byte, _ *world.Record, encoded []byte) []byte {
-			return append(binary.AppendUvarint(buffer, uint64(len(encoded))), encoded...)
-		})
+	return nil
+}
+
+func explainScanError(err error, lastStep world.Step) error {
+	if status.Code(err) == codes.FailedPrecondition {
+		return newUnreachedStepError(lastStep)
+	}
+	return err
 }
 
 func (handler *handler) streamRecords(
 	writer http.ResponseWriter, request *http.Request, run *pb.Run, firstStep, lastStep world.Step,
 	contentType string, appendRecord func(buffer []byte, record *world.Record, encoded []byte) []byte,
 ) error {
-	if !request.ProtoAtLeast(1, 1) {
-		return newError(api.CodeInvalidArgument,
-			"record streams require HTTP/1.1, because in HTTP/1.0 an aborted response looks complete")
+	if err := checkAbortable(request); err != nil {
+		return err
 	}
 	if err := handler.waitForStep(request, run, lastStep); err != nil {
 		return err
 	}
 	return handler.writeStream(writer, request, run, 0, contentType, func(ctx context.Context, output io.Writer) error {
 		var buffer []byte
-		err := handler.Cluster.ScanRecords(ctx, run, firstStep, lastStep,
+		err := handler.Cluster.ScanRecords(ctx, run, firstStep, lastStep, api.Omission{},
 			func(record *world.Record, encoded []byte) error {
 				buffer = appendRecord(buffer[:0], record, encoded)
 				_, err := output.Write(buffer)
 				return err
 			})
-		if status.Code(err) == codes.FailedPrecondition {
-			return newUnreachedStepError(lastStep)
-		}
-		return err
+		return explainScanError(err, lastStep)
 	})
 }
 
@@ -222,9 +236,10 @@ func (handler *handler) readSavedMap(ctx context.Context, run *pb.Run, stepText 
 		return nil, newUnreachedStepError(step)
 	}
 	positions := &api.Map{}
-	return positions, handler.Cluster.ScanRecords(ctx, run, step, step, func(record *world.Record, _ []byte) error {
+	addPosition := func(record *world.Record, _ []byte) error {
 		positions.X, positions.Y = append(positions.X, record.Position.X), append(positions.Y, record.Position.Y)
 		positions.Clocks = append(positions.Clocks, int32(step))
 		return nil
-	})
+	}
+	return positions, handler.Cluster.ScanRecords(ctx, run, step, step, api.AllButPositions, addPosition)
 }

@@ -33,14 +33,12 @@ func (handler *handler) serveRerunSettlement(writer http.ResponseWriter, request
 func exchangeMessages(
 	writer http.ResponseWriter, request *http.Request, message proto.Message, respond func() (proto.Message, error),
 ) error {
-	body := deadlineReader{request.Body, http.NewResponseController(writer)}
-	encoded, err := io.ReadAll(io.LimitReader(body, api.MaxFrameBytes+1))
+	encoded, err := readSmallBody(writer, request)
 	if err != nil {
 		return err
 	}
-	if len(encoded) > api.MaxFrameBytes || proto.Unmarshal(encoded, message) != nil {
-		return newError(api.CodeInvalidArgument, "the body is not a %s of at most %d bytes",
-			proto.MessageName(message).Name(), api.MaxFrameBytes)
+	if proto.Unmarshal(encoded, message) != nil {
+		return newError(api.CodeInvalidArgument, "the body is not a %s", proto.MessageName(message).Name())
 	}
 	response, err := respond()
 	if err != nil {
@@ -52,4 +50,13 @@ func exchangeMessages(
 		}
 		return err
 	})
+}
+
+func readSmallBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
+	input := deadlineReader{request.Body, http.NewResponseController(writer)}
+	body, err := io.ReadAll(io.LimitReader(input, api.MaxFrameBytes+1))
+	if err == nil && len(body) > api.MaxFrameBytes {
+		err = newError(api.CodeInvalidArgument, "the body has more than %d bytes", api.MaxFrameBytes)
+	}
+	return body, err
 }

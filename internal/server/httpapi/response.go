@@ -79,6 +79,7 @@ func writeError(writer http.ResponseWriter, err error) {
 	if refusal.Code == api.CodeUnauthenticated {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
+	writer.Header().Del("Content-Encoding")
 	writer.Header().Set("Content-Type", jsonContentType)
 	writer.WriteHeader(statusByCode[refusal.Code])
 	_ = writeJSON(writer, api.ErrorResponse{Error: refusal})

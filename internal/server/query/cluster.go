@@ -92,7 +92,8 @@ func (cluster *Cluster) getLeaderClient(shard int) rpc.ShardServiceClient {
 	return rpc.NewShardServiceClient(cluster.config.Router.GetLeaderConnection(shard))
 }
 
-func (cluster *Cluster) getShardCount() int { return len(cluster.GetRouting().GetShards()) }
+// GetShardCount returns the number of shards of the cluster.
+func (cluster *Cluster) GetShardCount() int { return len(cluster.GetRouting().GetShards()) }
 
 func (cluster *Cluster) getClient(nodeID uint64) rpc.ShardServiceClient {
 	return rpc.NewShardServiceClient(cluster.config.Router.GetNodeConnection(nodeID))

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/silence"
 	"outstep/internal/world"
 )
@@ -25,67 +26,52 @@ const (
 )
 
 var (
-	errScanEnded      = status.Error(codes.Unavailable, "the replica ended the scan before last_step")
+	errScanEnded      = errors.New("the replica has sent every record")
 	errScanRewound    = status.Error(codes.Unavailable, "the run was rewound during the scan")
 	errScanSuperseded = status.Error(codes.Unavailable, "another replica answered first")
 )
 
 // scanCursor reads one shard's records in order.
 type scanCursor struct {
-	cluster  *Cluster
-	shard    int
-	source   *pb.ShardRun
-	lastStep world.Step
-	// asStored is pb.ScanRecordsRequest.AsStored: the stream may skip records, and may end early.
-	asStored bool
+	cluster   *Cluster
+	shard     int
+	source    *pb.ShardRun
+	selection api.Selection
+	asStored  bool
+	// next is above the key of every record that was read, and at most that of the next one.
+	next world.AgentStep
 	// maxBatchBytes is the size above which a batch ends the stream with errBatchTooLarge.
 	maxBatchBytes int
 	stream        *scanStream
 }
 
-// readRecord returns nil without an error if cursor.asStored is set and the expected record is not saved.
-func (cursor *scanCursor) readRecord(
-	ctx context.Context, expected world.AgentStep, record *world.Record,
-) ([]byte, error) {
-	for failureCount := 0; ; {
-		batch := cursor.stream.batch
-		if len(batch) == 0 {
-			err := cursor.stream.receiveBatch(ctx, scanSilenceTimeout*time.Duration(1+failureCount))
-			if cursor.isComplete(err) {
-				return nil, nil
-			}
-			if err != nil {
-				failureCount++
-				if err := cursor.replaceStream(ctx, expected.Step, err, failureCount); err != nil {
-					return nil, err
-				}
-			}
-			continue
-		}
-		remaining, err := world.DecodeRecord(batch, record)
-		if err != nil {
-			return nil, err
-		}
-		if cursor.asStored && record.Compare(expected) > 0 {
+// readRecord is a world.RecordSource.
+func (cursor *scanCursor) readRecord(ctx context.Context, record *world.Record) ([]byte, error) {
+	for failureCount := 0; len(cursor.stream.batch) == 0; {
+		err := cursor.stream.receiveBatch(ctx, scanSilenceTimeout*time.Duration(1+failureCount))
+		if errors.Is(err, errScanEnded) {
 			return nil, nil
 		}
-		if cursor.stream.batch = remaining; record.AgentStep == expected {
-			return batch[:len(batch)-len(remaining)], nil
-		}
-		// A replacement stream repeats the beginning of the current step.
-		if record.Step != expected.Step || record.Agent > expected.Agent {
-			return nil, fmt.Errorf("shard %d returned record %+v instead of %+v",
-				cursor.shard, record.AgentStep, expected)
+		if err != nil {
+			failureCount++
+			if err := cursor.replaceStream(ctx, err, failureCount); err != nil {
+				return nil, err
+			}
 		}
 	}
+	batch := cursor.stream.batch
+	remaining, err := world.DecodeRecord(batch, record)
+	if err != nil {
+		return nil, err
+	}
+	if record.Compare(cursor.next) < 0 {
+		return nil, fmt.Errorf("shard %d returned record %+v out of order", cursor.shard, record.AgentStep)
+	}
+	cursor.stream.batch, cursor.next = remaining, world.AgentStep{Agent: record.Agent + 1, Step: record.Step}
+	return batch[:len(batch)-len(remaining)], nil
 }
 
-// isComplete reports whether err is the regular end of the stream.
-func (cursor *scanCursor) isComplete(err error) bool {
-	return cursor.asStored && errors.Is(err, errScanEnded)
-}
-
-func (cursor *scanCursor) replaceStream(ctx context.Context, step world.Step, cause error, failureCount int) error {
+func (cursor *scanCursor) replaceStream(ctx context.Context, cause error, failureCount int) error {
 	cursor.stream.cancel()
 	if isConclusive(cause) {
 		return cause
@@ -94,22 +80,33 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, step world.Step, ca
 		return newUnavailableError(cursor.shard, cause)
 	}
 	cursor.cluster.avoidReplica(cursor.shard, cursor.stream.reader)
-	return cursor.openStream(ctx, step)
+	return cursor.openStream(ctx)
 }
 
-// openStream starts at the beginning of step, on the replica that is first to send
-// a batch. A replica sends one only if every clock of its shard is at least lastStep.
-func (cursor *scanCursor) openStream(ctx context.Context, step world.Step) error {
+func (cursor *scanCursor) buildRequest() *pb.ScanRecordsRequest {
+	selection, omitted := &cursor.selection, cursor.selection.Omitted
 	request := &pb.ScanRecordsRequest{
-		Run:       cursor.source,
-		FirstStep: int32(step), LastStep: int32(cursor.lastStep), AsStored: cursor.asStored,
+		Run: cursor.source, FirstStep: int32(selection.FirstStep), LastStep: int32(selection.LastStep),
+		AsStored: cursor.asStored, AllowUnsaved: selection.AllowUnsaved,
+		ResumeStep: int32(cursor.next.Step), ResumeAgent: int32(cursor.next.Agent),
+		OmitPublic: omitted.Public, OmitPrivate: omitted.Private, OmitOutput: omitted.Output, OmitCosts: omitted.Costs,
 	}
+	for _, agents := range selection.Agents {
+		request.AgentBounds = append(request.AgentBounds, int32(agents[0]), int32(agents[1]))
+	}
+	return request
+}
+
+// openStream starts at next, on the replica that is first to send a batch. Unless the selection allows unsaved
+// steps, a replica sends one only if every clock of its shard has reached the last step.
+func (cursor *scanCursor) openStream(ctx context.Context) error {
+	request := cursor.buildRequest()
 	var hasAnswer atomic.Bool
 	maxBatchBytes := cursor.maxBatchBytes // An attempt may outlive this call.
 	open := func(attemptCtx context.Context, reader shardReader) (*scanStream, error) {
 		stream := startScanStream(ctx, reader, request, maxBatchBytes)
 		err := stream.receiveBatch(attemptCtx, unavailableTimeout)
-		if cursor.isComplete(err) {
+		if errors.Is(err, errScanEnded) {
 			err = nil
 		}
 		if err == nil && hasAnswer.Swap(true) {

@@ -36,17 +36,13 @@ func reserveMemory(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// GetInitialScanBytes returns the most that a scan of run holds until it calls its ReserveFunc.
-func (cluster *Cluster) GetInitialScanBytes(run *pb.Run) int {
-	return cluster.computeScanBytes(run, world.MaxBatchBytes)
+// GetInitialScanBytes returns the most that a scan of shards, or of all, holds until it calls its ReserveFunc.
+func (cluster *Cluster) GetInitialScanBytes(run *pb.Run, shards ...int) int {
+	return computeScanBytes(len(cluster.listScannedShards(run, shards)), world.MaxBatchBytes)
 }
 
 // computeScanBytes counts each shard's current, queued and next batch, and the visitor's copy of a record.
 // It counts a flow control window for a local shard too, because a scan may move to another replica.
-func (cluster *Cluster) computeScanBytes(run *pb.Run, batchBytes int) int {
-	return cluster.countUsedShards(run)*(3*batchBytes+transport.ClientStreamWindowBytes) + batchBytes
-}
-
-func (cluster *Cluster) countUsedShards(run *pb.Run) int {
-	return min(cluster.getShardCount(), int(run.GetSpec().GetAgentCount()))
+func computeScanBytes(shardCount, batchBytes int) int {
+	return shardCount*(3*batchBytes+transport.ClientStreamWindowBytes) + batchBytes
 }

@@ -15,7 +15,7 @@ import (
 // before the lowest, so their difference never exceeds one that really existed.
 func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error) {
 	earlier, err := cluster.sumProgress(ctx, run, 0, 0)
-	if err != nil || cluster.getShardCount() == 1 {
+	if err != nil || cluster.GetShardCount() == 1 {
 		return earlier, err
 	}
 	progress, err := cluster.sumProgress(ctx, run, 0, 0)
@@ -66,7 +66,7 @@ func (cluster *Cluster) readProgress(
 func (cluster *Cluster) sumProgress(
 	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
 ) (*pb.Progress, error) {
-	shards := make([]*pb.Progress, cluster.getShardCount())
+	shards := make([]*pb.Progress, cluster.GetShardCount())
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range shards {
 		group.Go(func() (err error) {

@@ -16,6 +16,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
@@ -82,12 +83,13 @@ func (f *fixture) requireRead(
 // scanInOrder returns the number of records visited, each of which must be the next one.
 func scanInOrder(t *testing.T, cluster *Cluster, run *pb.Run, lastStep world.Step) (recordCount int32, err error) {
 	agentCount := run.GetSpec().GetAgentCount()
-	err = cluster.ScanRecords(t.Context(), run, 0, lastStep, func(record *world.Record, encoded []byte) error {
+	visit := func(record *world.Record, encoded []byte) error {
 		require.Equal(t, world.Position{X: recordCount % agentCount, Y: recordCount / agentCount}, record.Position)
 		require.Equal(t, world.AppendRecord(nil, record), encoded)
 		recordCount++
 		return nil
-	})
+	}
+	err = cluster.ScanRecords(t.Context(), run, 0, lastStep, api.Omission{}, visit)
 	return recordCount, err
 }
 
@@ -244,10 +246,11 @@ func TestScansFinishWhenEveryReplicaIsSlow(t *testing.T) {
 func TestAStalledConsumerHoldsThreeBatchesOfEachShard(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		errStalled := errors.New("stalled")
-		require.Equal(t, errStalled, f.ScanRecords(t.Context(), f.run, 0, testClock, func(*world.Record, []byte) error {
+		err := f.ScanRecords(t.Context(), f.run, 0, testClock, api.Omission{}, func(*world.Record, []byte) error {
 			time.Sleep(time.Hour)
 			return errStalled
-		}))
+		})
+		require.Equal(t, errStalled, err)
 		require.EqualValues(t, 3*fakeshards.ShardCount, f.local.MessageCount.Load())
 	})
 }

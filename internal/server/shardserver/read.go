@@ -150,19 +150,6 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 	return response, err
 }
 
-func (server *server) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.ShardService_ScanRecordsServer) error {
-	run := request.GetRun()
-	first, last := world.Step(request.GetFirstStep()), world.Step(request.GetLastStep())
-	if request.GetAsStored() {
-		return server.readLinearizable(stream.Context(), run.GetShard(), func(local *store.Store) error {
-			return local.ScanStoredRecords(getUID(run), first, last, stream.Send)
-		})
-	}
-	return server.readImmutable(stream.Context(), run, func(local *store.Store) error {
-		return local.ScanRecords(getUID(run), first, last, stream.Send)
-	})
-}
-
 func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_FollowServer) error {
 	run := request.GetRun()
 	send := func(response *pb.FollowResponse) error {

@@ -51,6 +51,8 @@ type server struct {
 	fs            vfs.FS
 	dataDirectory string
 	shards        map[int32]*localShard
+	// shardCount includes the shards of other servers.
+	shardCount int
 
 	recordReads, valueReads *semaphore.Weighted
 }
@@ -71,6 +73,7 @@ func New(host *replica.Host[*store.Store], fs vfs.FS, dataDirectory string) rpc.
 	server := newServer()
 	server.host, server.fs, server.dataDirectory = host, fs, dataDirectory
 	routing, _ := host.GetRouting()
+	server.shardCount = len(routing.GetShards())
 	groups := map[int]raftGroup{}
 	for id := range routing.GetShards() {
 		if group := host.GetGroup(id); group != nil {
@@ -148,6 +151,8 @@ func getCode(err error) codes.Code {
 		return codes.FailedPrecondition
 	case errors.Is(err, store.ErrRewound), errors.Is(err, store.ErrSealed):
 		return codes.Aborted
+	case errors.Is(err, store.ErrUnresolvable):
+		return codes.DataLoss
 	case errors.Is(err, store.ErrInvalidArgument):
 		return codes.InvalidArgument
 	default:

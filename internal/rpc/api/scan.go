@@ -1,0 +1,69 @@
+package api
+
+import "outstep/internal/world"
+
+// HistoryHeader is in the response to a scan. Its value changes when the run is rewound.
+const HistoryHeader = "Outstep-History"
+
+// CompressionWindowBytes is the Zstandard window of a compressed scan.
+const CompressionWindowBytes = 256 << 10
+
+// Selection names the records of a scan, and the parts of them that it reads.
+type Selection struct {
+	// Both are inclusive.
+	FirstStep world.Step `json:"first_step"`
+	LastStep  world.Step `json:"last_step"`
+	// Agents is ascending and disjoint. If empty, it selects all agents.
+	Agents  []AgentRange `json:"agents"`
+	Omitted Omission     `json:"omit"`
+	// AllowUnsaved skips the steps that are not saved, instead of refusing the scan.
+	AllowUnsaved bool `json:"allow_unsaved"`
+}
+
+// AgentRange holds the index of its first agent, and the index after its last.
+type AgentRange [2]world.AgentIndex
+
+// BuildAgentRanges takes agents in ascending order, which may repeat.
+func BuildAgentRanges(agents ...world.AgentIndex) (ranges []AgentRange) {
+	for _, agent := range agents {
+		if last := len(ranges) - 1; last >= 0 && agent <= ranges[last][1] {
+			ranges[last][1] = agent + 1
+		} else {
+			ranges = append(ranges, AgentRange{agent, agent + 1})
+		}
+	}
+	return ranges
+}
+
+// CountAgents returns the number of selected agents in a run of agentCount.
+func (selection *Selection) CountAgents(agentCount int) (count int) {
+	if len(selection.Agents) == 0 {
+		return agentCount
+	}
+	for _, agents := range selection.Agents {
+		count += int(agents[1] - agents[0])
+	}
+	return count
+}
+
+// Omission names the parts of each record that a scan neither looks up nor sends.
+type Omission struct {
+	Public  bool `json:"public"`
+	Private bool `json:"private"`
+	Output  bool `json:"output"`
+	// Costs stands for the input digest, the latency and the usage.
+	Costs bool `json:"costs"`
+}
+
+// AllButPositions omits every part that can be omitted. Such a scan reads no large record from the disk.
+var AllButPositions = Omission{Public: true, Private: true, Output: true, Costs: true}
+
+// ScanRequest is the body of POST /v1/runs/{run}/scan.
+type ScanRequest struct {
+	Selection
+	// Shards is ascending. If empty, it selects all shards.
+	Shards []int `json:"shards"`
+	// The response omits the records before this step and agent, and is otherwise unchanged.
+	ResumeStep  world.Step       `json:"resume_step"`
+	ResumeAgent world.AgentIndex `json:"resume_agent"`
+}

@@ -1,0 +1,92 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+func newScanRequest(body string) *http.Request {
+	return httptest.NewRequest("POST", "http://127.0.0.1"+runPath+"/scan", strings.NewReader(body))
+}
+
+// formatScan returns a complete response. Each key is 10 * step + agent.
+func formatScan(keys ...int32) string {
+	var body []byte
+	for _, key := range keys {
+		body = appendFrame(body, world.AppendRecord(nil, &world.Record{
+			AgentStep: world.AgentStep{Agent: world.AgentIndex(key % 10), Step: world.Step(key / 10)},
+			Position:  world.Position{X: key % 10, Y: key / 10},
+		}))
+	}
+	return string(appendFrame(body, nil))
+}
+
+func TestAScanReturnsItsSelectionOrNamesItsError(t *testing.T) {
+	handler, _ := newReadingHandler(5)
+	for body, expected := range map[string]string{
+		`{}`: formatScan(0, 1, 2, 3, 4),
+		`{"first_step":1,"last_step":2,"agents":[[0,1],[3,5]]}`: formatScan(10, 13, 14, 20, 23, 24),
+		`{"last_step":1,"shards":[0,2]}`:                        formatScan(0, 2, 3, 10, 12, 13),
+		`{"last_step":1,"resume_step":1,"resume_agent":3}`:      formatScan(13, 14),
+		`{"shards":[1],"agents":[[2,4]]}`:                       formatScan(),
+
+		`{"last_step":6}`:            api.CodeNotSavedYet,
+		`{"last_step":1001}`:         api.CodeNotFound,
+		``:                           api.CodeInvalidArgument,
+		`{"first_step":1}`:           api.CodeInvalidArgument,
+		`{"omit":{"x":true}}`:        api.CodeInvalidArgument,
+		`{"agents":[[0,2],[1,3]]}`:   api.CodeInvalidArgument,
+		`{"agents":[[-1,2]]}`:        api.CodeInvalidArgument,
+		`{"agents":[[2,2]]}`:         api.CodeInvalidArgument,
+		`{"agents":[[0,6]]}`:         api.CodeInvalidArgument,
+		`{"shards":[1,1]}`:           api.CodeInvalidArgument,
+		`{"shards":[3]}`:             api.CodeInvalidArgument,
+		`{"resume_agent":-1}`:        api.CodeInvalidArgument,
+		`{"resume_step":2147483647}`: api.CodeInvalidArgument,
+	} {
+		require.Equal(t, expected, getOutcome(t, handler, newScanRequest(body)), body)
+	}
+}
+
+func TestOnlyASuccessfulScanIsCompressed(t *testing.T) {
+	handler, node := newReadingHandler(5)
+	sendScan := func(body string) *httptest.ResponseRecorder {
+		request, response := newScanRequest(body), httptest.NewRecorder()
+		request.Header.Set("Accept-Encoding", "gzip, zstd")
+		handler.ServeHTTP(response, request)
+		return response
+	}
+	response := sendScan(`{}`)
+	require.Equal(t, "zstd", response.Header().Get("Content-Encoding"))
+	decoder, err := zstd.NewReader(response.Body, zstd.WithDecoderMaxWindow(api.CompressionWindowBytes))
+	require.NoError(t, err)
+	defer decoder.Close()
+	body, err := io.ReadAll(decoder)
+	require.NoError(t, err)
+	require.Equal(t, formatScan(0, 1, 2, 3, 4), string(body))
+
+	response = sendScan(`{"last_step":6}`)
+	require.Empty(t, response.Header().Get("Content-Encoding"))
+	require.Contains(t, response.Body.String(), api.CodeNotSavedYet)
+
+	handler, node = newReadingHandler(30_000)
+	node.Intercept = func(context.Context, int32) error {
+		if node.MessageCount.Load() >= 100_000 {
+			return status.Error(codes.NotFound, "no such run")
+		}
+		return nil
+	}
+	require.PanicsWithValue(t, http.ErrAbortHandler, func() { sendScan(`{"last_step":5}`) })
+}

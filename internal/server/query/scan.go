@@ -1,0 +1,112 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+// ScanRecords calls visit with every resolved record from firstStep to lastStep
+// inclusive, by step and then agent. The scan survives the loss of a replica.
+//
+// Unless every clock is at least lastStep, it returns FailedPrecondition before the first visit.
+func (cluster *Cluster) ScanRecords(
+	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, omitted api.Omission, visit world.RecordVisitor,
+) error {
+	request := &api.ScanRequest{Selection: api.Selection{FirstStep: firstStep, LastStep: lastStep, Omitted: omitted}}
+	expected := world.AgentStep{Step: firstStep}
+	err := cluster.scanShards(ctx, run, request, false, func(record *world.Record, encoded []byte) error {
+		if record.AgentStep != expected {
+			return fmt.Errorf("the shards returned record %+v instead of %+v", record.AgentStep, expected)
+		}
+		if expected.Agent++; int32(expected.Agent) == run.GetSpec().GetAgentCount() {
+			expected = world.AgentStep{Step: expected.Step + 1}
+		}
+		return visit(record, encoded)
+	})
+	if err == nil && expected.Step <= lastStep {
+		return fmt.Errorf("the shards ended the scan before record %+v", expected)
+	}
+	return err
+}
+
+// ScanSelection is ScanRecords for a valid request, and resolves only its first step. Later ones are as stored.
+func (cluster *Cluster) ScanSelection(
+	ctx context.Context, run *pb.Run, request *api.ScanRequest, visit world.RecordVisitor,
+) error {
+	return cluster.scanShards(ctx, run, request, true, visit)
+}
+
+// ScanStoredRecords is ScanSelection for all agents, and accepts clocks below lastStep. It visits every step
+// that was saved before the call. A step that is saved during the call may be skipped, even if its successor is not.
+func (cluster *Cluster) ScanStoredRecords(
+	ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit world.RecordVisitor,
+) error {
+	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep, AllowUnsaved: true}
+	return cluster.ScanSelection(ctx, run, &api.ScanRequest{Selection: selection}, visit)
+}
+
+func (cluster *Cluster) scanShards(
+	ctx context.Context, run *pb.Run, request *api.ScanRequest, asStored bool, visit world.RecordVisitor,
+) error {
+	var cursors []*scanCursor
+	for _, shard := range cluster.listScannedShards(run, request.Shards) {
+		cursors = append(cursors, &scanCursor{
+			cluster: cluster, shard: shard, source: newRecordSource(shard, run), selection: request.Selection,
+			asStored: asStored, maxBatchBytes: world.MaxBatchBytes,
+		})
+	}
+	next, err := mergeShards(ctx, cursors, world.AgentStep{Agent: request.ResumeAgent, Step: request.ResumeStep}, visit)
+	if !errors.Is(err, errBatchTooLarge) {
+		return err
+	}
+	for _, cursor := range cursors {
+		cursor.dropBatches()
+		cursor.maxBatchBytes = math.MaxInt
+	}
+	if err = reserveMemory(ctx, computeScanBytes(len(cursors), world.MaxRecordValueBytes)); err == nil {
+		_, err = mergeShards(ctx, cursors, next, visit)
+	}
+	return err
+}
+
+// listScannedShards returns selected, or if that is empty the shards that have agents.
+func (cluster *Cluster) listScannedShards(run *pb.Run, selected []int) (shards []int) {
+	if len(selected) > 0 {
+		return selected
+	}
+	for shard := range min(cluster.GetShardCount(), int(run.GetSpec().GetAgentCount())) {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+// mergeShards opens the cursors and visits the records from next on. It returns the key after the last visit.
+func mergeShards(
+	ctx context.Context, cursors []*scanCursor, next world.AgentStep, visit world.RecordVisitor,
+) (world.AgentStep, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group errgroup.Group
+	var sources []world.RecordSource
+	for _, cursor := range cursors {
+		cursor.next = next
+		group.Go(func() error { return cursor.openStream(ctx) })
+		sources = append(sources, func(record *world.Record) ([]byte, error) { return cursor.readRecord(ctx, record) })
+	}
+	if err := group.Wait(); err != nil {
+		return next, err
+	}
+	err := world.MergeRecords(sources, func(record *world.Record, encoded []byte) error {
+		next = world.AgentStep{Agent: record.Agent + 1, Step: record.Step}
+		return visit(record, encoded)
+	})
+	return next, err
+}
