@@ -56,8 +56,8 @@ func (task *task) fetchValues(ctx context.Context, references []valueReference) 
 
 // encodePrivate sets the record's private value, and caches the result for the agent's next call.
 func (task *task) encodePrivate(record *world.Record, result *model.Result) {
-	next := task.private
-	if next.Version = next.EncodeNext(record, result.Private); next.Step == task.Step {
+	next, agentCount := task.private, int(task.settings.GetSpec().GetAgentCount())
+	if next.Version = next.EncodeNext(record, result.Private, agentCount); next.Step == task.Step {
 		next.generation = 0
 	} else if result.PrivateOutline.GetValue() == nil {
 		return

@@ -33,7 +33,7 @@ type Record struct {
 }
 
 // MaxDeltaDepth is the limit on Delta.Depth.
-const MaxDeltaDepth = 256
+const MaxDeltaDepth = 1024
 
 // Delta is a value of more than MaxInlineBytes, stored as its difference from the agent's previous value. The deltas
 // since the latest full value form a chain.

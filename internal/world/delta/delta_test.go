@@ -179,11 +179,12 @@ func TestApply_NeverReturnsAWrongValue(t *testing.T) {
 }
 
 // storeHistory returns the decoded records that a worker makes of values, after checking that they resolve.
+// agent is the last of its run.
 func storeHistory(t *testing.T, agent world.AgentIndex, values [][]byte) (records []world.Record) {
 	version := NewFullVersion(world.Value{Bytes: values[0]})
 	for index, value := range values[1:] {
 		record := world.Record{AgentStep: world.AgentStep{Agent: agent, Step: world.Step(index + 1)}}
-		next := version.EncodeNext(&record, value)
+		next := version.EncodeNext(&record, value, int(agent)+1)
 		var decoded world.Record
 		_, err := world.DecodeRecord(world.AppendRecord(nil, &record), &decoded)
 		require.NoError(t, err)
@@ -213,9 +214,11 @@ func listFullSteps(records []world.Record) (steps []world.Step) {
 
 func TestEncodeNext_StoresAFullValueOnlyToBoundAChain(t *testing.T) {
 	appended := buildHistory(10, 200, editKinds[0].apply)
-	require.Equal(t, []world.Step{maxDepth + 1, 2*maxDepth + 2}, listFullSteps(storeHistory(t, 0, appended)))
-	require.Equal(t, []world.Step{maxDepth - 4, 2*maxDepth - 8}, listFullSteps(storeHistory(t, 5, appended)))
-	require.Equal(t, []world.Step{10, 20}, listFullSteps(storeHistory(t, 0, buildHistory(10, 25, editKinds[3].apply))),
+	require.Equal(t, []world.Step{maxDepth + 1, 2*maxDepth + 2}, listFullSteps(storeHistory(t, 1600, appended)))
+	require.Equal(t, []world.Step{maxDepth - 4, 2*maxDepth - 8}, listFullSteps(storeHistory(t, 1605, appended)))
+	require.Equal(t, []world.Step{maxDepth*maxDeltasPerBlock + 1},
+		listFullSteps(storeHistory(t, 0, buildHistory(10, 1000, editKinds[0].apply))), "a small town")
+	require.Len(t, listFullSteps(storeHistory(t, 0, buildHistory(10, 25, editKinds[3].apply))), 2,
 		"the deltas of a sliding window outweigh the value")
 	require.Len(t, listFullSteps(storeHistory(t, 0, buildHistory(10, 3, editKinds[6].apply))), 3, "unrelated values")
 	require.Len(t, listFullSteps(storeHistory(t, 0, buildHistory(4, 3, editKinds[1].apply))), 3, "inline values")

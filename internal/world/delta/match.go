@@ -1,6 +1,8 @@
 package delta
 
 import (
+	"encoding/binary"
+	"math"
 	"math/bits"
 )
 
@@ -8,17 +10,18 @@ import (
 const (
 	// The index has aligned blocks of the base, so it can find any match of 2*blockBytes-1.
 	blockBytes = 32
-	// The index grows by one page for each probesPerPage probes, starting where the latest copy ended.
-	// A local edit therefore costs time in proportion to its own size.
-	pageBytes     = 1024
-	probesPerPage = 8
+	// The index grows by one page for each searchedBytesPerPage of the value, starting where the
+	// latest copy ended. A local edit therefore costs time in proportion to its own size.
+	pageBytes            = 1024
+	searchedBytesPerPage = 16
 	// A copy must cover minGainBytes that the previous one does not.
 	minGainBytes = 16
 	// A copy may take over the last maxOverlapBytes of earlier ones, which in repetitive text are often accidental.
 	maxOverlapBytes = 256
-	// The distance between probes grows by 2 for each accelerationBytes of inserts beyond a quarter of the copies,
-	// which bounds the time for an unrelated value. It stays odd, so the probes meet every alignment.
-	accelerationBytes = 4096
+	// The distance between probes grows by 2 for each bytesPerStride of the current insert, and for
+	// each totalBytesPerStride of all inserts. It stays odd, so the probes meet every alignment.
+	bytesPerStride, totalBytesPerStride = 64, 8192
+	maxStride                           = 63
 )
 
 // Copy states that value[Offset:][:Length] equals base[BaseOffset:][:Length].
@@ -33,14 +36,24 @@ func FindCopies(base, value []byte) []Copy {
 	matcher := matcher{base: base, value: value}
 	for offset := 0; offset+blockBytes <= len(value) && len(base) >= blockBytes; {
 		// Most edits replace bytes in place, so the previous copy's alignment is tried first.
-		if matcher.tryCopy(offset, offset+matcher.last.BaseOffset-matcher.last.Offset) ||
-			matcher.tryCopy(offset, matcher.findBlock(offset)) {
+		word, aligned := loadWord(value, offset), offset+matcher.last.BaseOffset-matcher.last.Offset
+		isCopied := aligned+blockBytes <= len(base) && loadWord(base, aligned) == word && matcher.tryCopy(offset, aligned)
+		if !isCopied {
+			if matcher.searchedBytes >= matcher.nextIndexBytes {
+				matcher.growIndex()
+			}
+			candidate := int(*matcher.getEntry(value[offset:])) * blockBytes
+			isCopied = loadWord(base, candidate) == word && matcher.tryCopy(offset, candidate)
+		}
+		if isCopied {
 			// The blocks that include the first different byte are the most likely to identify the next copy.
 			offset = max(offset+1, matcher.last.GetEnd()-blockBytes+1)
-		} else {
-			excessBytes := max(0, offset-matcher.copiedBytes-matcher.copiedBytes/4)
-			offset += min(1+2*(excessBytes/accelerationBytes), 2*blockBytes-1)
+			matcher.searchedBytes += searchedBytesPerPage // Further pages may have longer copies.
+			continue
 		}
+		stride := min(maxStride, 1+2*(max(0, offset-matcher.last.GetEnd())/bytesPerStride+
+			max(0, offset-matcher.copiedBytes)/totalBytesPerStride))
+		offset, matcher.searchedBytes = offset+stride, matcher.searchedBytes+stride
 	}
 	return matcher.copies
 }
@@ -49,23 +62,22 @@ type matcher struct {
 	base, value []byte
 	copies      []Copy
 	last        Copy // of copies, or zero
-	copiedBytes int
+	// copiedBytes counts each copy 5/4 times, so that a value that mostly matches is searched at every byte.
+	copiedBytes, searchedBytes int
 
 	// blocks maps a hash to the number of a block of the base. An unused entry names block 0.
-	blocks                 []uint16
-	isPageIndexed          []bool
-	probeCount, pageCursor int
+	blocks        []uint16
+	isPageIndexed []bool
+	pageCursor    int
+	// nextIndexBytes is the value of searchedBytes at which the next page is due.
+	nextIndexBytes int
 }
 
 // tryCopy adds the match that includes the given blocks, if they are equal and it is worth a copy.
 func (matcher *matcher) tryCopy(offset, baseOffset int) bool {
 	base, value, previousEnd := matcher.base, matcher.value, matcher.last.GetEnd()
-	if baseOffset < 0 || baseOffset+blockBytes > len(base) ||
-		[blockBytes]byte(base[baseOffset:]) != [blockBytes]byte(value[offset:]) {
-		return false
-	}
 	length := countCommonPrefix(base[baseOffset:], value[offset:])
-	if offset+length < previousEnd+minGainBytes {
+	if length < blockBytes || offset+length < previousEnd+minGainBytes {
 		return false
 	}
 	extension := countCommonSuffix(base[:baseOffset], value[max(0, previousEnd-maxOverlapBytes):offset])
@@ -77,23 +89,24 @@ func (matcher *matcher) tryCopy(offset, baseOffset int) bool {
 		}
 		matcher.copies = matcher.copies[:len(matcher.copies)-1]
 	}
-	matcher.copiedBytes += added.GetEnd() - max(added.Offset, previousEnd)
+	matcher.copiedBytes += (added.GetEnd() - max(added.Offset, previousEnd)) * 5 / 4
 	matcher.copies, matcher.last = append(matcher.copies, added), added
 	matcher.pageCursor = (added.BaseOffset + added.Length) / pageBytes
 	return true
 }
 
-// findBlock returns the offset of a block of the base that may equal the value's block at offset.
-func (matcher *matcher) findBlock(offset int) int {
+func (matcher *matcher) growIndex() {
 	if matcher.blocks == nil {
 		matcher.blocks = make([]uint16, 1<<bits.Len(uint(len(matcher.base)/blockBytes)))
 		matcher.isPageIndexed = make([]bool, len(matcher.base)/pageBytes+1)
 	}
-	if matcher.probeCount%probesPerPage == 0 && matcher.probeCount/probesPerPage < len(matcher.isPageIndexed) {
+	for matcher.searchedBytes >= matcher.nextIndexBytes {
 		matcher.indexNextPage()
+		matcher.nextIndexBytes += searchedBytesPerPage
+		if matcher.nextIndexBytes == searchedBytesPerPage*len(matcher.isPageIndexed) {
+			matcher.nextIndexBytes = math.MaxInt
+		}
 	}
-	matcher.probeCount++
-	return int(*matcher.getEntry(matcher.value[offset:])) * blockBytes
 }
 
 // indexNextPage requires a page that is not indexed.
@@ -109,9 +122,9 @@ func (matcher *matcher) indexNextPage() {
 }
 
 func (matcher *matcher) getEntry(block []byte) *uint16 {
-	block = block[:blockBytes]
-	hash := loadWord(block, 0)*0x9e3779b97f4a7c15 + loadWord(block, 8)*0xbf58476d1ce4e5b9 +
-		loadWord(block, 16)*0x94d049bb133111eb + loadWord(block, 24)*0xc2b2ae3d27d4eb4f
+	words, order := (*[blockBytes]byte)(block), binary.LittleEndian
+	hash := order.Uint64(words[0:])*0x9e3779b97f4a7c15 + order.Uint64(words[8:])*0xbf58476d1ce4e5b9 +
+		order.Uint64(words[16:])*0x94d049bb133111eb + order.Uint64(words[24:])*0xc2b2ae3d27d4eb4f
 	index, _ := bits.Mul64(hash, uint64(len(matcher.blocks)))
 	return &matcher.blocks[index]
 }

@@ -7,8 +7,11 @@ import (
 )
 
 const (
-	// A shard reads an uncached delta in about 0.1 ms, so maxDepth keeps a point read within 10 ms.
-	maxDepth = 96
+	// A shard reads an uncached block of storeBlockBytes in about 0.1 ms. So a point read stays within
+	// 10 ms if a chain lies in maxDepth blocks, and has at most maxDeltasPerBlock deltas in each.
+	maxDepth          = 96
+	storeBlockBytes   = 32 << 10
+	maxDeltasPerBlock = 10
 	// Composing fragmentsPerRead instructions takes as long as one such read.
 	fragmentsPerRead = 512
 	// Agents end their chains at depthSpread different depths, so that a town does not rewrite all values in one step.
@@ -38,8 +41,9 @@ func (version *Version) addDelta(delta []byte) {
 }
 
 // EncodeNext sets Private and PrivateDelta of the record that follows version and has the private value next.
-// It returns the version that holds if the record is saved.
-func (version Version) EncodeNext(record *world.Record, next []byte) Version {
+// The other fields must be set, and agentCount is that of the run. It returns the version that
+// holds if the record is saved.
+func (version Version) EncodeNext(record *world.Record, next []byte, agentCount int) Version {
 	record.PrivateDelta = world.Delta{}
 	if bytes.Equal(next, version.Bytes) {
 		record.Private = world.Value{Step: version.Step}
@@ -53,21 +57,25 @@ func (version Version) EncodeNext(record *world.Record, next []byte) Version {
 	result := NewFullVersion(record.Private)
 	// A delta that saves less than a quarter is not worth a further read.
 	maxBytes := min(maxChainRatio*len(next)-int(version.ChainBytes), len(next)*3/4)
-	depthLimit := maxDepth - int32(record.Agent)%depthSpread
-	if maxBytes <= 0 || version.Depth >= depthLimit {
+	delta, fits := Append(nil, version.Bytes, next, result.Digest, maxBytes)
+	if version.addDelta(delta); !fits || version.Depth > version.computeDepthLimit(record, len(delta), agentCount) {
 		return result
 	}
-	if delta, fits := Append(nil, version.Bytes, next, result.Digest, maxBytes); fits {
-		result.Depth, result.ChainBytes = version.Depth, version.ChainBytes
-		if result.addDelta(delta); result.Depth > depthLimit {
-			return NewFullVersion(record.Private)
-		}
-		record.Private.Bytes = nil
-		record.PrivateDelta = world.Delta{
-			Bytes: delta, BaseStep: version.Step, Depth: result.Depth, ChainBytes: result.ChainBytes,
-		}
+	result.Depth, result.ChainBytes = version.Depth, version.ChainBytes
+	record.Private.Bytes = nil
+	record.PrivateDelta = world.Delta{
+		Bytes: delta, BaseStep: version.Step, Depth: result.Depth, ChainBytes: result.ChainBytes,
 	}
 	return result
+}
+
+// computeDepthLimit assumes that all agents' records resemble record. A store orders
+// them by step, so only in a small town does one block hold several deltas of a chain.
+func (version Version) computeDepthLimit(record *world.Record, deltaBytes, agentCount int) int32 {
+	const headerBytes = 64
+	recordBytes := headerBytes + len(record.Public.Bytes) + deltaBytes + len(record.Output)
+	deltasPerBlock := storeBlockBytes / recordBytes / max(1, agentCount) / max(1, int(record.Step-version.Step))
+	return (maxDepth - int32(record.Agent)%depthSpread) * int32(min(max(1, deltasPerBlock), maxDeltasPerBlock))
 }
 
 // ApplyChain returns the version that reference names, from the pieces that a shard has sent: a full value,
