@@ -198,7 +198,9 @@ type Announcement struct {
 	// The lowest measured round-trip time to the server that carries this session.
 	RoundTripTime *durationpb.Duration `protobuf:"bytes,12,opt,name=round_trip_time,json=roundTripTime,proto3" json:"round_trip_time,omitempty"`
 	// Equal for workers that share a loopback interface, and so call the same server at a loopback URL.
-	Machine       string `protobuf:"bytes,16,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine string `protobuf:"bytes,16,opt,name=machine,proto3" json:"machine,omitempty"`
+	// A hint, with which a new coordinator keeps agents on their workers.
+	CachedValues  []*CachedValues `protobuf:"bytes,20,rep,name=cached_values,json=cachedValues,proto3" json:"cached_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,75 @@ func (x *Announcement) GetMachine() string {
 	return ""
 }
 
+func (x *Announcement) GetCachedValues() []*CachedValues {
+	if x != nil {
+		return x.CachedValues
+	}
+	return nil
+}
+
+// CachedValues lists the private values of one run that a worker holds.
+type CachedValues struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunUid uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	// These have equal lengths. Each step is the one at which the value changed.
+	Agents        []int32 `protobuf:"varint,2,rep,packed,name=agents,proto3" json:"agents,omitempty"`
+	Steps         []int32 `protobuf:"varint,3,rep,packed,name=steps,proto3" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedValues) Reset() {
+	*x = CachedValues{}
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedValues) ProtoMessage() {}
+
+func (x *CachedValues) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedValues.ProtoReflect.Descriptor instead.
+func (*CachedValues) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CachedValues) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *CachedValues) GetAgents() []int32 {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
+func (x *CachedValues) GetSteps() []int32 {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 type AnnouncedCall struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	CallId uint64                 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -305,7 +376,7 @@ type AnnouncedCall struct {
 
 func (x *AnnouncedCall) Reset() {
 	*x = AnnouncedCall{}
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +388,7 @@ func (x *AnnouncedCall) String() string {
 func (*AnnouncedCall) ProtoMessage() {}
 
 func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +401,7 @@ func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncedCall.ProtoReflect.Descriptor instead.
 func (*AnnouncedCall) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AnnouncedCall) GetCallId() uint64 {
@@ -402,7 +473,7 @@ type CallReport struct {
 
 func (x *CallReport) Reset() {
 	*x = CallReport{}
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +485,7 @@ func (x *CallReport) String() string {
 func (*CallReport) ProtoMessage() {}
 
 func (x *CallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +498,7 @@ func (x *CallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
 func (*CallReport) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CallReport) GetCallId() uint64 {
@@ -528,7 +599,7 @@ type CoordinatorMessage struct {
 
 func (x *CoordinatorMessage) Reset() {
 	*x = CoordinatorMessage{}
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +611,7 @@ func (x *CoordinatorMessage) String() string {
 func (*CoordinatorMessage) ProtoMessage() {}
 
 func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +624,7 @@ func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorMessage.ProtoReflect.Descriptor instead.
 func (*CoordinatorMessage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CoordinatorMessage) GetRuns() []*Run {
@@ -632,7 +703,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +715,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +728,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Task) GetCallId() uint64 {
@@ -748,7 +819,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
-	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xaa\x03\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xe9\x03\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -759,10 +830,15 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"callCounts\x12%\n" +
 	"\x0esession_number\x18\t \x01(\x04R\rsessionNumber\x12A\n" +
 	"\x0fround_trip_time\x18\f \x01(\v2\x19.google.protobuf.DurationR\rroundTripTime\x12\x18\n" +
-	"\amachine\x18\x10 \x01(\tR\amachine\x1a=\n" +
+	"\amachine\x18\x10 \x01(\tR\amachine\x12=\n" +
+	"\rcached_values\x18\x14 \x03(\v2\x18.outstep.v1.CachedValuesR\fcachedValues\x1a=\n" +
 	"\x0fCallCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06R\x05epoch\"U\n" +
+	"\fCachedValues\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x16\n" +
+	"\x06agents\x18\x02 \x03(\x05R\x06agents\x12\x14\n" +
+	"\x05steps\x18\x03 \x03(\x05R\x05steps\"\xa4\x01\n" +
 	"\rAnnouncedCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -837,38 +913,40 @@ func file_outstep_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_outstep_v1_work_proto_goTypes = []any{
 	(Outcome)(0),                // 0: outstep.v1.Outcome
 	(*WorkerMessage)(nil),       // 1: outstep.v1.WorkerMessage
 	(*Announcement)(nil),        // 2: outstep.v1.Announcement
-	(*AnnouncedCall)(nil),       // 3: outstep.v1.AnnouncedCall
-	(*CallReport)(nil),          // 4: outstep.v1.CallReport
-	(*CoordinatorMessage)(nil),  // 5: outstep.v1.CoordinatorMessage
-	(*Task)(nil),                // 6: outstep.v1.Task
-	nil,                         // 7: outstep.v1.Announcement.CallCountsEntry
-	nil,                         // 8: outstep.v1.CallReport.UsageEntry
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
-	(*Run)(nil),                 // 10: outstep.v1.Run
-	(*Input)(nil),               // 11: outstep.v1.Input
+	(*CachedValues)(nil),        // 3: outstep.v1.CachedValues
+	(*AnnouncedCall)(nil),       // 4: outstep.v1.AnnouncedCall
+	(*CallReport)(nil),          // 5: outstep.v1.CallReport
+	(*CoordinatorMessage)(nil),  // 6: outstep.v1.CoordinatorMessage
+	(*Task)(nil),                // 7: outstep.v1.Task
+	nil,                         // 8: outstep.v1.Announcement.CallCountsEntry
+	nil,                         // 9: outstep.v1.CallReport.UsageEntry
+	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
+	(*Run)(nil),                 // 11: outstep.v1.Run
+	(*Input)(nil),               // 12: outstep.v1.Input
 }
 var file_outstep_v1_work_proto_depIdxs = []int32{
 	2,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
-	4,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
-	3,  // 2: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
-	7,  // 3: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
-	9,  // 4: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
-	0,  // 5: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
-	9,  // 6: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
-	8,  // 7: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
-	10, // 8: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
-	6,  // 9: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	11, // 10: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
+	4,  // 2: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
+	8,  // 3: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
+	10, // 4: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
+	3,  // 5: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
+	0,  // 6: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
+	10, // 7: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
+	9,  // 8: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
+	11, // 9: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
+	7,  // 10: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
+	12, // 11: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }
@@ -884,7 +962,7 @@ func file_outstep_v1_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_work_proto_rawDesc), len(file_outstep_v1_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

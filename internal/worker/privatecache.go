@@ -4,15 +4,19 @@ import (
 	"runtime/debug"
 	"sync"
 
+	"outstep/internal/pb"
 	"outstep/internal/worker/outline"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
 )
 
+// maxAnnouncedValueCount bounds what an announcement adds to a failover, to about 1 ms.
+const maxAnnouncedValueCount = 20_000
+
 // getPrivateCacheBytes allows for 25 agents of 200 KB for each slot.
 func getPrivateCacheBytes(slotCount int) int {
 	// The garbage collector needs as much again. A negative argument only reads GOMEMLIMIT.
-	return int(min(4<<20+int64(slotCount)*(5<<20), 2<<30-1, debug.SetMemoryLimit(-1)/3))
+	return int(min(8<<20+int64(slotCount)*(5<<20), 2<<30-1, debug.SetMemoryLimit(-1)/3))
 }
 
 // privateValue is a version of an agent's private value that this process has fetched or produced.
@@ -107,6 +111,25 @@ func (cache *privateCache) removeEntry(key runAgent) {
 		cache.bytes -= entry.countBytes()
 		delete(cache.entries, key)
 	}
+}
+
+// listValues returns at most maxAnnouncedValueCount values.
+func (cache *privateCache) listValues() (lists []*pb.CachedValues) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	byRun, count := map[world.RunUID]*pb.CachedValues{}, 0
+	for key, entry := range cache.entries {
+		list := byRun[key.uid]
+		if list == nil {
+			list = &pb.CachedValues{RunUid: uint64(key.uid)}
+			byRun[key.uid], lists = list, append(lists, list)
+		}
+		list.Agents, list.Steps = append(list.Agents, int32(key.agent)), append(list.Steps, int32(entry.Step))
+		if count++; count == maxAnnouncedValueCount {
+			break
+		}
+	}
+	return lists
 }
 
 func (cache *privateCache) evictRun(uid world.RunUID) {

@@ -90,6 +90,7 @@ func (worker *worker) serveSession(link *routing.Link) error {
 	})
 	announcement.WorkerId, announcement.Name, announcement.Machine = worker.id, worker.config.Name, getMachineName()
 	announcement.RoundTripTime = durationpb.New(link.GetRoundTripTime())
+	announcement.CachedValues = worker.privateValues.listValues()
 
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { session.sendMessages(announcement) })

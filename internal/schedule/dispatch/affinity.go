@@ -3,9 +3,12 @@ package dispatch
 import (
 	"slices"
 
+	"outstep/internal/pb"
 	"outstep/internal/schedule/locality"
 	"outstep/internal/world"
 )
+
+const holderCount = 2
 
 // affinity says where an agent's data is cached. All of it is a hint.
 type affinity struct {
@@ -14,10 +17,42 @@ type affinity struct {
 	homeIndex, lastIndex, routeVersion int32
 	// fetchesPrivate is set if a worker that lacks the agent's private value must read it from a shard.
 	fetchesPrivate bool
-	// worker made the latest call, or is nil.
-	worker *worker
+	// heldStep is the step of the value that workers[0] has announced or is computing.
+	heldStep world.Step
+	// workers[0] made the latest call, and workers[1] is the one before it, which lacks only some deltas.
+	// Either may be nil.
+	workers [holderCount]*worker
 	// lastUseTick is the tick at which the latest call started or its result was saved, or 0.
 	lastUseTick int64
+}
+
+func (affinity *affinity) addWorker(holder *worker, step world.Step) {
+	switch latest := affinity.workers[0]; {
+	case latest == holder:
+	case latest == nil || latest.id == holder.id:
+		affinity.workers[0] = holder
+	case step >= affinity.heldStep:
+		affinity.workers = [...]*worker{holder, latest}
+	default:
+		affinity.workers[1] = holder
+	}
+	affinity.heldStep = max(affinity.heldStep, step)
+}
+
+// adoptCachedValues learns from an announcement what an earlier coordinator knew.
+func (run *Run) adoptCachedValues(holder *worker) {
+	holder.cachedValues = slices.DeleteFunc(holder.cachedValues, func(values *pb.CachedValues) bool {
+		if world.RunUID(values.GetRunUid()) != run.uid {
+			return false
+		}
+		for index, agent := range values.GetAgents() {
+			if uint(agent) < uint(len(run.agents)) && index < len(values.GetSteps()) {
+				run.SetFetchesPrivate(world.AgentIndex(agent), true)
+				run.agents[agent].affinity.addWorker(holder, world.Step(values.GetSteps()[index]))
+			}
+		}
+		return true
+	})
 }
 
 // SetFetchesPrivate says whether the agent's tasks carry only a reference to its private value.
@@ -46,7 +81,8 @@ func (run *Run) updateAffinity(started *call) {
 		return
 	}
 	affinity := run.getAffinity(started.Agent)
-	affinity.worker, affinity.lastUseTick = started.worker, run.getTick()
+	affinity.addWorker(started.worker, started.Step)
+	affinity.lastUseTick = run.getTick()
 	isUsed := func(other route) bool { return other.endpoint == started.endpoint }
 	if !isUsed(run.routes[affinity.lastIndex]) {
 		affinity.lastIndex = int32(max(0, slices.IndexFunc(run.routes, isUsed)))

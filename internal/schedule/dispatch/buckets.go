@@ -53,21 +53,40 @@ func (queue *bucketQueue) push(step world.AgentStep, position world.Position, ru
 	queue.lowestStep = min(queue.lowestStep, step.Step)
 }
 
-// pop removes the first entry, if its step is at most maxStep.
-func (queue *bucketQueue) pop(lowestClock, maxStep world.Step) (first world.AgentStep, ok bool) {
+// peek returns the first entry, if its step is at most maxStep.
+func (queue *bucketQueue) peek(lowestClock, maxStep world.Step) (first world.AgentStep, ok bool) {
 	// The bucket of a step that all agents have saved now belongs to the step world.MaxSkew later.
 	queue.lowestStep = max(queue.lowestStep, lowestClock+1)
 	for ; queue.lowestStep <= min(maxStep, lowestClock+world.MaxSkew); queue.lowestStep++ {
 		if bucket := &queue.buckets[queue.lowestStep%world.MaxSkew]; len(bucket.regions) > 0 {
-			agents := &bucket.agents[bucket.regions[0]]
-			first = world.AgentStep{Agent: (*agents)[0], Step: queue.lowestStep}
-			if *agents = (*agents)[1:]; len(*agents) == 0 {
-				*agents, bucket.regions = nil, bucket.regions[1:]
-			}
-			return first, true
+			return world.AgentStep{Agent: bucket.agents[bucket.regions[0]][0], Step: queue.lowestStep}, true
 		}
 	}
 	return world.AgentStep{}, false
+}
+
+// pop removes the entry that peek returns.
+func (queue *bucketQueue) pop(lowestClock, maxStep world.Step) (first world.AgentStep, ok bool) {
+	if first, ok = queue.peek(lowestClock, maxStep); ok {
+		bucket := &queue.buckets[first.Step%world.MaxSkew]
+		agents := &bucket.agents[bucket.regions[0]]
+		if *agents = (*agents)[1:]; len(*agents) == 0 {
+			*agents, bucket.regions = nil, bucket.regions[1:]
+		}
+	}
+	return first, ok
+}
+
+// findLowestStep removes entries until the first is valid, and returns its step, or 0.
+func (queue *bucketQueue) findLowestStep(
+	lowestClock, maxStep world.Step, isValid func(world.AgentStep) bool,
+) world.Step {
+	for {
+		if first, ok := queue.peek(lowestClock, maxStep); !ok || isValid(first) {
+			return first.Step
+		}
+		queue.pop(lowestClock, maxStep)
+	}
 }
 
 // listSteps yields the entries from minStep to maxStep in order.

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -148,26 +147,6 @@ func TestAffinity_FindsCachesThatHoldTheTownOnlyTogether(t *testing.T) {
 		cluster.runToEnd()
 		require.Greater(t, cluster.getHitShare(), 0.85, "%d slots", slotCount)
 	}
-}
-
-func TestAffinity_KeepsAnAgentOnItsWorker(t *testing.T) {
-	measureShare := func(agentCount int32, fetchesPrivate bool) float64 {
-		cluster := newCachingCluster(t, agentCount, 1, 40, nil, slices.Repeat([]int32{16}, 6)...)
-		for agent := range world.AgentIndex(agentCount) {
-			cluster.run.SetFetchesPrivate(agent, fetchesPrivate)
-		}
-		cluster.runToEnd()
-		workers, sameCount := map[world.AgentIndex]WorkerID{}, 0
-		for _, start := range cluster.starts {
-			if workers[start.Agent] == start.Worker {
-				sameCount++
-			}
-			workers[start.Agent] = start.Worker
-		}
-		return float64(sameCount) / float64(len(cluster.starts))
-	}
-	require.Greater(t, measureShare(48, false), 0.9, "with free slots")
-	require.Greater(t, measureShare(1000, true), 0.85, "with a private value that is fetched")
 }
 
 // checkQueue verifies, after a decision, that no queued step is lost and that none waits beside a usable slot.

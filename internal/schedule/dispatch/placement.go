@@ -12,6 +12,8 @@ const (
 	maxParkedLatencies = 4
 	// One step may wait for each slotsPerParkedStep slots of a worker, so it waits a fraction of a latency.
 	slotsPerParkedStep = 8
+	// Reading a chain of deltas takes about as long as a worker's part of callsPerFetch calls.
+	callsPerFetch = 32
 )
 
 // placeStep removes a step from the ready queue, and selects its endpoint and worker. It requires a queued
@@ -34,17 +36,32 @@ func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, 
 			isLoadBounded(home.callCount, next.callCount) {
 			target.route = home
 		}
-		if previous := affinity.worker; target.canUseWorker(previous) && previous.hasRoom(isPrefetch) {
-			other := target.pool.peekNext(isPrefetch)
-			if isLoadBounded(previous.busySlotCount, other.busySlotCount*previous.slotCount/other.slotCount) {
-				target.worker = previous
-			}
-		}
+		target.worker = affinity.selectWorker(target.route, isPrefetch)
 	}
 	if target.worker == nil {
 		target.worker = target.pool.take(isPrefetch)
 	}
 	return step, target
+}
+
+// selectWorker returns a worker that has room and has lately run the agent, or nil.
+func (affinity *affinity) selectWorker(target route, isPrefetch bool) *worker {
+	other := target.pool.peekNext(isPrefetch)
+	for _, holder := range affinity.workers {
+		if target.canUseWorker(holder) && holder.hasRoom(isPrefetch) {
+			busySlotCount := holder.busySlotCount
+			if affinity.fetchesPrivate {
+				busySlotCount -= callsPerFetch
+			}
+			if isLoadBounded(busySlotCount, other.busySlotCount*holder.slotCount/other.slotCount) {
+				return holder
+			}
+		}
+		if !affinity.fetchesPrivate {
+			break
+		}
+	}
+	return nil
 }
 
 // prefersHomes is false without a cache, because hashing balances less evenly than rotation.
@@ -87,6 +104,9 @@ func (run *Run) popEntry(next route, isPrefetch bool) (step world.AgentStep, isW
 	if step, ok := queue.parked.popFor(resource{worker: next.pool.peekNext(isPrefetch)}); ok {
 		return step, true, true // it may now wait for its endpoint, but not for this worker
 	}
+	if step, ok := run.popForWorker(next.pool.peekNext(isPrefetch)); ok {
+		return step, false, false
+	}
 	if step, isWarm, ok := run.popInOrder(); ok {
 		return step, isWarm, isWarm
 	}
@@ -97,7 +117,7 @@ func (run *Run) popEntry(next route, isPrefetch bool) (step world.AgentStep, isW
 // parkStep parks a warm step if its endpoint or its worker is busy and worth waiting for.
 func (run *Run) parkStep(now time.Duration, step world.AgentStep, isPrefetch bool) bool {
 	affinity, parked := run.getAffinity(step.Agent), &run.ready.parked
-	switch last, previous := run.routes[affinity.lastIndex], affinity.worker; {
+	switch last, previous := run.routes[affinity.lastIndex], affinity.workers[0]; {
 	case !last.isHealthy():
 		return false
 	case !last.isOpen(now, isPrefetch):

@@ -19,11 +19,15 @@ type readyQueue struct {
 	// blocks has the other steps up to blocks.GetLastStep, and buckets those above it.
 	blocks  locality.Queue
 	buckets bucketQueue
+	// byWorker repeats some entries of buckets.
+	byWorker workerQueues
 	// count is the number of queued steps.
 	count int
 }
 
-func newReadyQueue(agentCount int) readyQueue { return readyQueue{buckets: newBucketQueue(agentCount)} }
+func newReadyQueue(agentCount int) readyQueue {
+	return readyQueue{buckets: newBucketQueue(agentCount), byWorker: workerQueues{}}
+}
 
 // enqueueStep restores the invariant of agentState after a change that may have
 // made the agent's next step startable.
@@ -50,6 +54,7 @@ func (run *Run) pushInOrder(step world.AgentStep) {
 		run.ready.blocks.Push(step, position, run.agents[step.Agent].affinity.lastUseTick)
 	} else {
 		run.ready.buckets.push(step, position, &run.rules)
+		run.pushForHolders(step)
 	}
 }
 

@@ -91,6 +91,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
 		worker := dispatcher.workers[id]
 		run.ledger.reconcileAccount(worker, worker.callCounts[run.uid])
+		run.adoptCachedValues(worker)
 	}
 	return run
 }
@@ -126,7 +127,7 @@ func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run {
 func (run *Run) Load(board *scoreboard.Scoreboard) {
 	run.board, run.rules = board, board.GetRules()
 	for agent := range world.AgentIndex(len(run.agents)) {
-		run.savedStepCount += int64(board.GetClock(agent) - run.firstStep)
+		run.savedStepCount += int64(board.GetSavedClock(agent) - run.firstStep)
 		run.settleCalls(agent)
 	}
 }

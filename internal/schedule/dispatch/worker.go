@@ -50,6 +50,8 @@ type worker struct {
 	slotCount, announcedSlotCount int
 	// calls has those whose state isHeld.
 	calls map[CallID]*call
+	// cachedValues has the announced values of the runs that are not added.
+	cachedValues []*pb.CachedValues
 
 	// callCounts has the worker's count for each run that is not added. An added run's is in its ledger.
 	callCounts map[world.RunUID]int64
@@ -84,6 +86,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 		slotCount: slotCount, announcedSlotCount: slotCount, machine: dispatcher.joinMachine(announcement.GetMachine()),
 		roundTripTime: announcement.GetRoundTripTime().AsDuration(),
 		calls:         map[CallID]*call{}, callCounts: map[world.RunUID]int64{},
+		cachedValues: slices.Clone(announcement.GetCachedValues()),
 	}
 	for uid, callCount := range announcement.GetCallCounts() {
 		added.callCounts[world.RunUID(uid)] = callCount
@@ -96,6 +99,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	dispatcher.statistics.SlotCount += slotCount
 	for _, run := range dispatcher.runs {
 		run.countUnknownCalls(announcement)
+		run.adoptCachedValues(added)
 		run.ledger.reconcileAccount(added, added.callCounts[run.uid])
 		run.inheritLimits(now, added)
 	}
