@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,18 +27,23 @@ const (
 	tickDuration  = time.Millisecond
 )
 
+var (
+	replayValue   = fmt.Appendf(nil, "%100d", 0)
+	replayBuffers = sync.Pool{New: func() any { return new([]world.Neighbor) }}
+)
+
 // BenchmarkCore replays the example towns, and times only the Core and its Mirror. Use -benchtime 1x.
 func BenchmarkCore(b *testing.B) {
 	for _, town := range []struct {
 		name, path string
 		overrides  []string
 	}{
-		{"festival", "festival.yaml", []string{"steps=300"}},
+		{"plaza", "plaza.yaml", []string{"steps=60"}},
 		{"daily", "daily.yaml", []string{"steps=288"}},
 		{"asleep_never", "scale/asleep.yaml", []string{"steps=640"}},
 		{"asleep_change", "scale/asleep.yaml", []string{"steps=640", "model.stub.sleep.wake=change"}},
-		{"million", "scale/million.yaml", []string{"steps=4"}},
-		{"million_daily", "scale/million-daily.yaml", []string{"steps=24", "model.stub.gathering.first_step=0"}},
+		{"million", "scale/million.yaml", []string{"steps=3"}},
+		{"million_daily", "scale/million-daily.yaml", []string{"steps=16", "model.stub.gathering.first_step=0"}},
 	} {
 		b.Run(town.name, func(b *testing.B) {
 			spec, trace := loadTrace(b, town.path, town.overrides...)
@@ -76,9 +82,9 @@ type replay struct {
 	// onOutput, unless nil, sees every output.
 	onOutput func(*Output)
 
-	loadDuration, handleDuration time.Duration
-	decideDurations              []time.Duration
-	initialHeapBytes, heapBytes  int64
+	loadDuration, handleDuration, forkDuration time.Duration
+	decideDurations                            []time.Duration
+	initialHeapBytes, heapBytes                int64
 }
 
 type arrivals struct {
@@ -96,9 +102,16 @@ func measureHeapBytes() int64 {
 
 func newReplay(tb testing.TB, spec *pb.RunSpec, trace *workload.Trace, execution scoreboard.Execution) *replay {
 	r := &replay{TB: tb, trace: trace, random: rand.New(rand.NewPCG(1, 2)), initialHeapBytes: measureHeapBytes()}
+	executor := execution.Executor
+	execution.Executor = func(taskCount int, runTask func(index int)) {
+		startTime := time.Now()
+		executor.Run(taskCount, runTask)
+		r.forkDuration += time.Since(startTime)
+	}
 	r.core = New(Config{
 		ShardCount: replayShardCount, Runs: []*pb.Run{{Uid: runUID, State: running, Spec: spec}},
 		Logger: slog.New(slog.DiscardHandler), Execution: execution,
+		GetNeighborBuffer: func() []world.Neighbor { return *replayBuffers.Get().(*[]world.Neighbor) },
 	})
 	for worker := range uint64(replayWorkerCount) {
 		announcement := &pb.Announcement{WorkerId: worker + 1, SlotCount: replaySlotCount}
@@ -189,6 +202,7 @@ func (r *replay) executeOutput(output *Output) {
 		due.reports[task.Session] = append(due.reports[task.Session], &pb.CallReport{CallId: uint64(task.Call)})
 		records := &due.records[task.Agent.GetShard(replayShardCount)]
 		*records = r.appendRecord(*records, task.AgentStep)
+		replayBuffers.Put(new(task.Neighbors[:0]))
 	}
 	for range output.Commands {
 		r.postEvent(CommandApplied{})
@@ -231,10 +245,9 @@ func (r *replay) loadMirror(operation Operation) *Mirror {
 		}
 		r.loadDuration += time.Since(startTime)
 	}
+	r.forkDuration = 0
 	return mirror
 }
-
-var replayValue = fmt.Appendf(nil, "%100d", 0)
 
 func (r *replay) appendRecord(buffer []byte, step world.AgentStep) []byte {
 	frame := r.trace.GetFrame(step.Step)
@@ -253,6 +266,7 @@ func (r *replay) reportMetrics(b *testing.B) {
 	slices.Sort(r.decideDurations)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(total)/stepCount, "ns/step")
+	b.ReportMetric(float64(total-r.forkDuration)/stepCount, "serial-ns/step")
 	b.ReportMetric(float64(r.handleDuration)/stepCount, "handle-ns/step")
 	b.ReportMetric(100*float64(r.trace.CountSteps(workload.Call, workload.WakingCall))/stepCount, "calls-%")
 	b.ReportMetric(r.decideDurations[len(r.decideDurations)*999/1000].Seconds()*1000, "p99.9-decide-ms")

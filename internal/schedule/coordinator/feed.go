@@ -126,6 +126,7 @@ func checkGeneration(progress *pb.Progress, expected uint64) (finding string) {
 func (view *shardView) acceptSteps(
 	values *valueTable, steps []SavedStep, progress *pb.Progress, apply func(boardUpdate) (finding string),
 ) (finding string) {
+	values.preloadValues(steps)
 	for index := range steps {
 		saved := &steps[index]
 		clock := values.agents[saved.Agent].clock

@@ -17,7 +17,9 @@ const (
 // shard ignores it, and a rollback can lose it. Only the first batch is in flight, because a shard also ignores a
 // span that overtakes its predecessor.
 type spanQueue struct {
-	batches []spanBatch
+	// unencoded is scratch space of saveIdleSteps.
+	unencoded []world.AgentStep
+	batches   []spanBatch
 	// proposal is 0 until the first batch has been proposed. From then on the batch is immutable.
 	proposal  OperationID
 	isApplied bool
@@ -30,7 +32,7 @@ type spanBatch struct {
 	lastStep world.AgentStep
 }
 
-// spanCursor is an agent's state at the last step that is saved or in a spanQueue.
+// spanCursor is an agent's state at one step of its latest idle period, at most agentValues.queuedClock.
 type spanCursor struct {
 	step     world.Step
 	position world.Position
@@ -47,11 +49,11 @@ func (cursor *spanCursor) advanceTo(step world.Step) {
 // appendSpans appends the records of the agent's idle steps after its cursor, up to last.Step.
 func (table *valueTable) appendSpans(buffer []byte, last world.AgentStep) []byte {
 	values := &table.agents[last.Agent]
-	for cursor := values.cursor; cursor.step < last.Step; {
-		cursor.advanceTo(cursor.step + 1)
+	for cursor := &table.cursors[last.Agent]; values.queuedClock < last.Step; values.queuedClock = cursor.step {
+		cursor.advanceTo(values.queuedClock + 1)
 		span := world.Record{
 			AgentStep: world.AgentStep{Agent: last.Agent, Step: cursor.step}, Position: cursor.position,
-			Public: world.Value{Step: values.public.Step}, Private: world.Value{Step: values.private.Step},
+			Public: world.Value{Step: values.publicStep}, Private: world.Value{Step: values.private.Step},
 			Idle: cursor.period,
 		}
 		cursor.advanceTo(min(last.Step, span.Step.GetBlockStart()+world.SpanBlockSteps-1))
@@ -72,13 +74,19 @@ func (queue *spanQueue) addSpans(values *valueTable, last world.AgentStep) {
 }
 
 func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
-	// Shards share neither a queue nor an agent's cursor.
+	values, feeds := run.load.values, run.load.feeds
+	for _, last := range steps {
+		queue := &feeds[last.Agent.GetShard(core.shardCount)].spans
+		queue.unencoded = append(queue.unencoded, last)
+	}
+	// Shards share neither a queue nor an agent.
 	core.execution.SelectExecutor(len(steps)).Run(core.shardCount, func(shard int) {
-		for _, last := range steps {
-			if last.Agent.GetShard(core.shardCount) == shard {
-				run.load.feeds[shard].spans.addSpans(run.load.values, last)
-			}
+		queue := &feeds[shard].spans
+		values.preloadCursors(queue.unencoded)
+		for _, last := range queue.unencoded {
+			queue.addSpans(values, last)
 		}
+		queue.unencoded = queue.unencoded[:0]
 	})
 	for shard := range run.load.feeds {
 		if queue := &run.load.feeds[shard].spans; len(queue.batches) > 0 && queue.proposal == 0 {

@@ -14,6 +14,7 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 	}
 	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
 	core.execution.RunRanges(len(starts), func(first, end int) {
+		core.runs[starts[first].Run].preloadInputs(starts[first:end])
 		for index := first; index < end; index++ {
 			start, neighbors := &starts[index], []world.Neighbor(nil)
 			if core.getNeighborBuffer != nil {

@@ -38,6 +38,8 @@ type valueTable struct {
 	budgets   *valueBudgets
 	firstStep world.Step
 	agents    []agentValues
+	// cursors is indexed by agent. It is nil until a step has declared an idle period.
+	cursors []spanCursor
 	// replacedBytes[s] is the size of the public values that were replaced at step
 	// s. The scoreboard frees them when the lowest clock reaches s.
 	replacedBytes map[world.Step]byteBudget
@@ -45,17 +47,20 @@ type valueTable struct {
 	releasedStep world.Step
 }
 
+// agentValues fills one cache line. It repeats what a saved step would otherwise read from public and the cursor.
 type agentValues struct {
-	clock   world.Step
-	public  *world.Value
-	private world.Value
-	// cursor is nil unless the agent's latest call has declared an idle period.
-	cursor *spanCursor
+	clock world.Step
+	// queuedClock, which is at least clock, is the last step that is saved or in a spanQueue.
+	queuedClock world.Step
+	publicStep  world.Step
+	publicBytes byteBudget
+	public      *world.Value
+	private     world.Value
 }
 
 func newValueTable(budgets *valueBudgets, agentCount int, firstStep world.Step) *valueTable {
 	agents := slices.Repeat([]agentValues{{clock: firstStep - 1}}, agentCount)
-	return &valueTable{budgets, firstStep, agents, map[world.Step]byteBudget{}, firstStep}
+	return &valueTable{budgets, firstStep, agents, nil, map[world.Step]byteBudget{}, firstStep}
 }
 
 // moveToBudgets charges shared for what the table has used of its allowance, and for all further values.
@@ -79,14 +84,13 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 	values := &table.agents[saved.Agent]
 	values.clock = saved.getLastStep()
 	isFirst := values.public == nil
-	switch {
-	case saved.IdleStepCount > 0 && values.cursor != nil:
-		values.cursor.advanceTo(values.clock)
-	case saved.Idle.IsDeclared():
-		values.cursor = &spanCursor{saved.Step, saved.Position, saved.Idle}
-	default:
-		values.cursor = nil
+	if saved.Idle.IsDeclared() && (saved.IdleStepCount == 0 || isFirst) {
+		if table.cursors == nil {
+			table.cursors = make([]spanCursor, len(table.agents))
+		}
+		table.cursors[saved.Agent] = spanCursor{saved.Step, saved.Position, saved.Idle}
 	}
+	values.queuedClock = max(values.queuedClock, values.clock)
 	if isFirst || values.private.Step != saved.Private.Step {
 		table.budgets.private += byteBudget(len(values.private.Bytes))
 		values.private = saved.Private
@@ -94,10 +98,11 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 	}
 	if isFirst || saved.Public.Step == saved.Step {
 		if !isFirst {
-			table.replacedBytes[saved.Step] += byteBudget(len(values.public.Bytes))
+			table.replacedBytes[saved.Step] += values.publicBytes
 		}
 		values.public = new(saved.Public)
 		table.budgets.public.admit(values.public)
+		values.publicStep, values.publicBytes = saved.Public.Step, byteBudget(len(values.public.Bytes))
 	}
 	return world.State{Position: saved.Position, Public: values.public}
 }
@@ -119,7 +124,7 @@ func (table *valueTable) releaseAll() {
 	table.releaseReplaced(world.MaxStep)
 	for _, values := range table.agents {
 		if values.public != nil {
-			table.budgets.public += byteBudget(len(values.public.Bytes))
+			table.budgets.public += values.publicBytes
 			table.budgets.private += byteBudget(len(values.private.Bytes))
 		}
 	}

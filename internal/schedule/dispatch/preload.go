@@ -9,7 +9,8 @@ import "outstep/internal/world"
 // PreloadAgent reads the state that Advance needs into the CPU caches. It requires Load and affects no decision.
 func (run *Run) PreloadAgent(agent world.AgentIndex) {
 	state := &run.agents[agent]
-	run.dispatcher.preloadSum += int64(run.board.GetClock(agent)) + state.affinity.lastUseTick
+	run.dispatcher.preloadSum += int64(run.board.GetClock(agent)+run.board.GetSavedClock(agent)) +
+		state.affinity.lastUseTick
 	for call := state.calls; call != nil; call = call.next {
 		run.dispatcher.preloadSum += int64(call.Step) + int64(call.state) // in different cache lines
 	}

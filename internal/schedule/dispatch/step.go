@@ -33,6 +33,9 @@ func (run *Run) collectReadySteps() {
 	}
 	run.readyBuffer = run.board.DrainReady(run.readyBuffer[:0])
 	for _, agent := range run.readyBuffer {
+		run.PreloadAgent(agent)
+	}
+	for _, agent := range run.readyBuffer {
 		run.agents[agent].released = true
 		for call := range run.listCalls(agent) {
 			run.speculation.resolveCall(call)

@@ -42,7 +42,7 @@ func isProductAtMost(a, b, c, d uint64) bool {
 // agents do, or noAgent if none blocks it. isClear is the result of isClear.
 func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex, isClear bool) {
 	rules := &searcher.board.rules
-	if center.step <= searcher.board.lowestClock {
+	if center.step <= searcher.board.getClearStep(&searcher.board.agents[center.agent]) {
 		return noAgent, true
 	}
 	search := blockerSearch{ceiling: rules.Radius, findsLeast: rules.MaxNeighbors > 0}

@@ -79,7 +79,8 @@ func (tile *tile) checkAgents() {
 	tile.work = workPerCheck * len(tile.pending)
 	// The cache misses of this short loop overlap.
 	agents := slices.DeleteFunc(takeAll(&tile.pending), func(queued location) bool {
-		return tile.board.agents[queued.agent].clock != queued.step
+		status := &tile.board.agents[queued.agent]
+		return max(status.clock, status.savedClock) != queued.step // This reads both cache lines.
 	})
 	for index, current := range agents {
 		if tile.checkAgent(current) {

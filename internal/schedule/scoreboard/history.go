@@ -69,15 +69,16 @@ func (history *history) trim(clearStep world.Step) {
 	}
 }
 
-// findState returns the state at a step of at most clock, or nil if it was discarded.
-func (history *history) findState(step world.Step) *world.State {
-	if step < history.firstSteps[1] {
-		return history.findOldState(step)
-	}
+// getRecentState returns the state at a step from firstSteps[1] to clock.
+func (history *history) getRecentState(step world.Step) *world.State {
 	return &history.states[getSignBit(int64(step-history.firstSteps[0]))]
 }
 
-func (history *history) findOldState(step world.Step) *world.State {
+// findState returns the state at a step of at most clock, or nil if it was discarded.
+func (history *history) findState(step world.Step) *world.State {
+	if step >= history.firstSteps[1] {
+		return history.getRecentState(step)
+	}
 	if step >= history.firstSteps[2] {
 		return &history.states[2]
 	}

@@ -2,6 +2,7 @@ package scoreboard
 
 import (
 	"math/bits"
+	"slices"
 
 	"outstep/internal/world"
 )
@@ -13,9 +14,14 @@ func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.Ag
 	board.prepareSearches()
 	search := neighborSearch{board: board, center: board.getLocation(agent), found: buffer, offset: len(buffer)}
 	search.run()
-	neighbors := search.found[len(buffer):]
+	neighbors, step := search.found[len(buffer):], search.center.step
 	for index := range neighbors {
-		neighbors[index].Public = board.agents[neighbors[index].Agent].findState(search.center.step).Public
+		// findState is not inlined, and without a call the cache misses overlap.
+		if other := &board.agents[neighbors[index].Agent]; step >= other.firstSteps[1] {
+			neighbors[index].Public = other.getRecentState(step).Public
+		} else {
+			neighbors[index].Public = other.findState(step).Public
+		}
 	}
 	return search.found
 }
@@ -141,21 +147,42 @@ func (search *neighborSearch) visit(current *node, area square, firstAgent world
 	}
 }
 
-func (search *neighborSearch) scanStates(entries []entry) {
-	metric, center, isLimited := search.board.rules.Metric, search.center, search.board.rules.MaxNeighbors > 0
+// matchEntries sets bit i if entries[i] covers the step of center and is then at most squaredCutoff from it.
+func matchEntries(entries []entry, center location, metric world.Metric, squaredCutoff int64) (matches uint) {
 	for index := range entries {
 		other := &entries[index]
-		position := other.getPosition(center.step)
-		if metric.GetSquaredDistance(center.Position, position) > search.cutoff.squaredDistance ||
-			!other.covers(center.step) || other.agent == center.agent || other.changeStep < search.minChangeStep {
-			continue
-		}
-		if neighbor := (world.Neighbor{Agent: other.agent, State: world.State{Position: position}}); isLimited {
-			search.offerNeighbor(neighbor)
-		} else {
-			search.found = append(search.found, neighbor)
+		slack := squaredCutoff - metric.GetSquaredDistance(center.Position, other.getPosition(center.step))
+		matches |= uint(1^getSignBit(slack|int64((center.step-other.firstStep)|(other.step-center.step)))) << (index & 63)
+	}
+	return matches
+}
+
+func (search *neighborSearch) scanStates(entries []entry) {
+	rules, center := &search.board.rules, search.center
+	matches := matchEntries(entries, center, rules.Metric, search.cutoff.squaredDistance)
+	if rules.MaxNeighbors == 0 {
+		search.appendMatches(entries, matches)
+		return
+	}
+	for ; matches != 0; matches &= matches - 1 {
+		if other := &entries[bits.TrailingZeros(matches)]; other.agent != center.agent {
+			search.offerNeighbor(other.agent, other.getPosition(center.step))
 		}
 	}
+}
+
+// appendMatches stores single fields. Appending a whole Neighbor would add a write barrier and a copy through the stack.
+func (search *neighborSearch) appendMatches(entries []entry, matches uint) {
+	count, center, minChangeStep := len(search.found), search.center, search.minChangeStep
+	found := slices.Grow(search.found, bits.OnesCount(matches))
+	for found = found[:cap(found)]; matches != 0; matches &= matches - 1 {
+		other := &entries[bits.TrailingZeros(matches)]
+		found[count].Agent, found[count].Position = other.agent, other.getPosition(center.step)
+		if other.agent != center.agent && other.changeStep >= minChangeStep {
+			count++
+		}
+	}
+	search.found = found[:count]
 }
 
 func (search *neighborSearch) scanSegments(entries []entry) {
@@ -168,7 +195,7 @@ func (search *neighborSearch) scanSegments(entries []entry) {
 		}
 		if status := &board.agents[other.agent]; center.step < board.getFirstIndexedStep(status) {
 			if state := status.findState(center.step); state != nil {
-				search.offerNeighbor(world.Neighbor{Agent: other.agent, State: world.State{Position: state.Position}})
+				search.offerNeighbor(other.agent, state.Position)
 			}
 		}
 	}
@@ -179,7 +206,8 @@ func (search *neighborSearch) getRank(neighbor *world.Neighbor) rank {
 }
 
 // offerNeighbor adds an agent if it is within the cutoff, evicting the farthest from a full heap.
-func (search *neighborSearch) offerNeighbor(added world.Neighbor) {
+func (search *neighborSearch) offerNeighbor(agent world.AgentIndex, position world.Position) {
+	added := world.Neighbor{Agent: agent, State: world.State{Position: position}}
 	addedRank, limit := search.getRank(&added), search.board.rules.MaxNeighbors
 	if search.cutoff.isNearer(addedRank) {
 		return

@@ -21,7 +21,7 @@ import (
 
 const (
 	// DefaultWorkLimit is an Execution.WorkLimit that takes one core a few milliseconds.
-	DefaultWorkLimit = 1 << 20
+	DefaultWorkLimit = 1 << 19
 	// Work is counted in scanned index entries. These are the equivalents of other operations.
 	workPerCheck, workPerMove, workPerResult = 64, 32, 256
 
