@@ -71,6 +71,15 @@ const (
 	agentIndexBits = 24
 )
 
+// OverwriteBytes returns a copy of value, which is nil if that is empty. It reuses buffer unless that wastes memory.
+func OverwriteBytes(buffer, value []byte) []byte {
+	const allowedWasteBytes = 256
+	if len(value) == 0 || cap(buffer) < len(value) || cap(buffer) > len(value)*5/4+allowedWasteBytes {
+		buffer = nil
+	}
+	return append(buffer[:0], value...)
+}
+
 // Usage is one named number that the model reported for a call.
 type Usage struct {
 	Name   string
@@ -223,6 +232,10 @@ func (decoder *recordDecoder) readDeltaSection(record *Record) {
 }
 
 func (decoder *recordDecoder) readNumber(limit uint64) uint64 {
+	if remaining := decoder.remaining; len(remaining) > 1 && uint64(remaining[0]) <= min(limit, 0x7f) {
+		decoder.remaining = remaining[1:]
+		return uint64(remaining[0]) // Most numbers have one byte.
+	}
 	number, size := binary.Uvarint(decoder.remaining)
 	if size <= 0 || number > limit {
 		*decoder = recordDecoder{failed: true}

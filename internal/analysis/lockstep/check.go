@@ -148,12 +148,4 @@ func (verifier *Verifier) storeState(previous *Snapshot, record *world.Record) {
 	}
 }
 
-// overwriteValue returns a copy of value, or null for an absent one. It reuses buffer unless that would waste memory.
-func overwriteValue(buffer, value []byte) []byte {
-	const allowedWasteBytes = 256
-	value = getValueOrNull(value)
-	if cap(buffer) < len(value) || cap(buffer) > len(value)*5/4+allowedWasteBytes {
-		buffer = nil
-	}
-	return append(buffer[:0], value...)
-}
+func overwriteValue(buffer, value []byte) []byte { return world.OverwriteBytes(buffer, getValueOrNull(value)) }

@@ -32,28 +32,21 @@ type agentState struct {
 	idle     world.IdlePeriod
 }
 
-type agentValues struct {
-	public  []byte
-	private world.Value
-}
-
-// New returns a resolver that passes resolved records to visit, by step and then agent. A record is valid only until
-// visit returns, but Public.Bytes and Private.Bytes are immutable, are shared while unchanged, and may be retained.
+// New returns a resolver that passes resolved records to visit, by step and then agent. A record and its bytes are
+// valid only until visit returns.
 func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 	var latestValues []agentValues
+	var deltaBuffer []byte
 	resolver := &Resolver{firstStep: firstStep, step: firstStep}
 	resolver.visit = func(record *world.Record) error {
 		if record.Step == firstStep {
 			latestValues = append(latestValues, agentValues{private: world.Value{Step: record.Private.Step}})
 		}
 		latest := &latestValues[resolver.nextIndex-1]
-		if public := record.Public.Bytes; public != nil && !bytes.Equal(public, latest.public) {
-			latest.public = bytes.Clone(public)
-		}
-		if record.Public.Bytes = latest.public; record.IsSpan() {
+		if latest.resolvePublic(record); record.IsSpan() {
 			record.Idle.Path = nil
 		}
-		if err := ResolvePrivate(&latest.private, record); err != nil {
+		if err := latest.resolvePrivate(record, &deltaBuffer); err != nil {
 			return err
 		}
 		return visit(record)
@@ -62,7 +55,7 @@ func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 }
 
 // NewExpander is New for a caller that keeps the values by itself. They stay as in the stream, as does the path
-// of an idle step at firstStep, and none may be retained.
+// of an idle step at firstStep.
 func NewExpander(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 	return &Resolver{visit: visit, firstStep: firstStep, step: firstStep}
 }
