@@ -65,6 +65,12 @@ lever. But the critical path is 1.35 to 1.6 times as long as latency / slots, an
 order was left alone. And a night of 96 steps exceeds the skew limit, which looked expensive; but fast agents gain nothing by starting the next day sooner
 unless they are on that day's critical path.
 
+A real local cluster ran the 2,000-agent day at time scale 0.1 in 66.12 s, which is 2.6% above the rule without overhead and 2.22x shared
+lockstep, with every record checked (one run, 32 loaded cores, data in memory).
+
+The first day is the hardest, because it has a festival. A tenth of the full run is 1.7 days, so its tenths differ in their calls
+even before memory grows. With 1,000,000 agents the dense center matters less: a 20,000-agent town with a plaza of the same proportion calls at 9.6% of steps.
+
 ## Predicting through idle steps
 
 This was not built, because the loss is below the 15% at which it was to be tried. There is also a reason to expect little from it

@@ -102,7 +102,7 @@ func readTrace(ctx context.Context, pilot openRun, loaded *scenario.Scenario) (*
 	recorder := workload.NewRecorder(planned.GetRules(), firstStep, int(spec.AgentCount))
 	lastStep := min(pilot.MinStep, firstStep+stepCount)
 	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
-	if err := pilot.ScanRecords(ctx, pilot.RunReference, selection, recorder.AddRecord); err != nil {
+	if err := pilot.ScanSteps(ctx, pilot.RunReference, selection, recorder.AddRecord); err != nil {
 		return nil, err
 	}
 	if err := planner.CheckPilotTrace(recorder.GetTrace(), spec.GetRules(), initialAgents); err != nil {

@@ -1,8 +1,11 @@
 package workload
 
 import (
+	"bytes"
+
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/world"
+	"outstep/internal/world/delta"
 )
 
 // sampleAgentCount is the number of agents whose records a Generator builds in order to measure them.
@@ -50,27 +53,30 @@ func (generator *Generator) estimateRecordBytes(trace *Trace) float64 {
 func (generator *Generator) measureSteps(meter *sizeMeter, record world.Record, frames []*Frame) (totalBytes int) {
 	agent := record.Agent
 	request := world.Request{Seed: generator.spec.Seed, Agent: generator.agents[agent]}
+	private := delta.NewFullVersion(record.Private)
+	var body []byte
 	for _, frame := range frames {
 		record = world.Record{
 			AgentStep: world.AgentStep{Agent: agent, Step: frame.Step}, Position: frame.Positions[agent],
 			Public:  world.Value{Step: frame.PublicSteps[agent], Bytes: record.Public.Bytes},
-			Private: record.Private, Latency: frame.GetLatency(agent), Idle: record.Idle,
+			Private: world.Value{Step: private.Step}, Latency: frame.GetLatency(agent), Idle: record.Idle,
 		}
 		if frame.Kinds[agent].IsIdle() {
 			record.IdleStepCount = 1
 		} else {
 			request.Step = frame.Step
-			input, _ := town.ParseInput(world.AppendRequest(nil, &request)) // a worker's request is always valid
+			body = world.AppendRequest(body[:0], &request)
+			input, _ := town.ParseInput(body) // a worker's request is always valid
 			response := generator.town.ComputeResponse(input)
+			record.Output, record.Idle = response.Output, response.Idle
 			if response.Public != nil {
 				record.Public.Bytes = response.Public
 			}
 			if response.Private != nil {
-				record.Private = world.Value{Step: frame.Step, Bytes: response.Private}
+				private = private.EncodeNext(&record, bytes.Clone(response.Private), len(generator.agents))
 			}
-			record.Output, record.Idle = response.Output, response.Idle
 		}
-		request.Agent.Position, request.Agent.Private = record.Position, record.Private.Bytes
+		request.Agent.Position, request.Agent.Private = record.Position, private.Bytes
 		totalBytes += meter.measureRecord(record)
 	}
 	return totalBytes

@@ -130,7 +130,8 @@ func NewRecorder(rules world.Rules, firstStep world.Step, agentCount int) *Recor
 	}
 }
 
-// AddRecord adds the next record, resolved or not, in the order of step and then id.
+// AddRecord adds the record of one step, in the order of step and then id. A private
+// value that is stored as a delta must not be resolved, or it counts with its full size.
 func (recorder *Recorder) AddRecord(record *world.Record) error {
 	trace := &recorder.trace
 	if record.AgentStep != recorder.expected {

@@ -10,6 +10,7 @@ import (
 	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
+	"outstep/internal/world/delta"
 	"outstep/test/fixtures/referencerun"
 )
 
@@ -44,10 +45,12 @@ func compareTraces(t *testing.T, overrides []string) {
 	recorder := workload.NewRecorder(config.Rules, 0, len(loaded.Agents))
 	snapshot := referencerun.NewSnapshot(config, 0, loaded.Agents)
 	records := snapshot.BuildInitialRecords()
+	privates := make([]delta.Version, len(records))
 	for _, frame := range generated.Frames {
 		for index := range records {
 			record := &records[index]
 			record.Latency = frame.GetLatency(record.Agent)
+			privates[index] = privates[index].EncodeNext(record, record.Private.Bytes, len(records))
 			require.NoError(t, recorder.AddRecord(record))
 		}
 		snapshot, records, err = snapshot.ComputeNext(t.Context())
