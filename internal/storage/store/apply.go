@@ -155,7 +155,7 @@ const minSummarySavingBytes = 1 << 10
 
 // writeRecord adds a summary to a large record, so that FollowRun need not read it.
 func (update *update) writeRecord(uid world.RunUID, record *world.Record, encoded []byte) error {
-	var buffer [recordKeyBytes + 1]byte
+	var buffer [recordKeyBytes]byte
 	if len(encoded) > minSummarySavingBytes {
 		update.summary = appendSummary(update.summary[:0], record, record.Step)
 		if len(encoded)-len(update.summary) >= minSummarySavingBytes {
@@ -165,7 +165,7 @@ func (update *update) writeRecord(uid world.RunUID, record *world.Record, encode
 			}
 		}
 	}
-	return update.batch.Set(appendKeyOfRecord(buffer[:0], uid, record), encoded, nil)
+	return update.store.writes.addRecord(update.batch, uid, record, encoded)
 }
 
 // decodeRecords calls visit for each record of a batch. The record is reused between calls.

@@ -25,6 +25,7 @@ var (
 	changeFlag  = flag.Float64("private-change", 1, "probability that a step changes the private value")
 	spreadFlag  = flag.Int("spread", 10, "range of the clocks while records are applied")
 	rateFlag    = flag.Float64("rate", 0, "records applied per second, with point reads; 0 is unlimited, without")
+	storesFlag  = flag.Int("stores", 1, "stores that share the server's memtable budget")
 	contentFlag = flag.String("text", "", "file from which values are excerpted; by default they are random bytes")
 )
 
@@ -159,21 +160,26 @@ func measureScan(b *testing.B, store *Store, first, last world.Step, checksums [
 	})
 }
 
-// BenchmarkRun writes one run to the real disk, then reads it back. Each kind of read
-// starts with an empty block cache. CPU time includes generating the records.
-func BenchmarkRun(b *testing.B) {
+func readContent(b *testing.B) []byte {
 	content := make([]byte, 16<<20)
 	_, err := rand.NewChaCha8([32]byte{}).Read(content)
 	if *contentFlag != "" {
 		content, err = os.ReadFile(*contentFlag)
 	}
 	require.NoError(b, err)
+	return content
+}
+
+// BenchmarkRun writes one run to the real disk, then reads it back. Each kind of read
+// starts with an empty block cache. CPU time includes generating the records.
+func BenchmarkRun(b *testing.B) {
+	content := readContent(b)
 	for range b.N {
-		config := Config{Directory: b.TempDir(), ShardCount: 1, Resources: NewResources(1, 1000)}
+		config := Config{Directory: b.TempDir(), ShardCount: 1, Resources: NewResources(*storesFlag, 1000)}
 		store := openStore(b, config)
 		reopenStore := func() float64 {
 			require.NoError(b, store.Close())
-			config.Resources = NewResources(1, 1000)
+			config.Resources = NewResources(*storesFlag, 1000)
 			return measureSeconds(func() { store = openStore(b, config) })
 		}
 		applyCommands(b, store, makeCreate(testUID, *agentsFlag, 0, world.Step(*stepsFlag)))
@@ -185,10 +191,10 @@ func BenchmarkRun(b *testing.B) {
 		b.ReportMetric(1e3*reopenStore(), "open-ms")
 		reportCPUTime(b, "follow-cpu-µs/record", *agentsFlag*(world.MaxSkew+1), func() {
 			b.ReportMetric(1e3*measureSeconds(func() {
-				_, err = followStored(store, testUID, lowest, func([]byte) {})
+				_, err := followStored(store, testUID, lowest, func([]byte) {})
+				require.NoError(b, err)
 			}), "follow-ms")
 		})
-		require.NoError(b, err)
 		reopenStore()
 		b.ReportMetric(1e3*measureScan(b, store, lowest, lowest, checksums), "snapshot-ms")
 		reopenStore()

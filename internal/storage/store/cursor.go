@@ -46,6 +46,14 @@ func (cursor *cursor) findStep(step world.AgentStep) bool {
 	return cursor.iterator.Valid() && cursor.current == step
 }
 
+// getSpanLength returns 0 unless the iterator is at a span that begins with step.
+func (cursor *cursor) getSpanLength(step world.AgentStep) world.Step {
+	if cursor.current != step || !cursor.iterator.Valid() {
+		return 0
+	}
+	return decodeSpanLength(cursor.iterator.Key())
+}
+
 func (cursor *cursor) isBelow(step world.AgentStep) bool {
 	return cursor.iterator.Valid() && cursor.current.Compare(step) < 0
 }

@@ -91,12 +91,12 @@ func decodeRecordKey(key []byte) world.AgentStep {
 	}
 }
 
-// appendKeyOfRecord puts the length of a span into its key, so that clocks can be recovered without any value.
-func appendKeyOfRecord(key []byte, uid world.RunUID, record *world.Record) []byte {
-	if key = appendRecordKey(key, prefixRecord, uid, record.AgentStep); record.IsSpan() {
-		return append(key, byte(record.IdleStepCount))
+// appendSpanLength puts the length of a span into its key, so that clocks can be recovered without any value.
+func appendSpanLength(key []byte, length world.Step) []byte {
+	if length == 0 {
+		return key
 	}
-	return key
+	return append(key, byte(length))
 }
 
 // decodeSpanLength returns 0 unless key is that of a span.

@@ -61,8 +61,9 @@ func (update *update) cutSpans(run *run, keptStep world.Step) (idleCount int64, 
 			return err
 		}
 		span.ClipSpan(first, keptStep)
+		key := appendSpanLength(appendRecordKey(nil, prefixRecord, run.uid, span.AgentStep), span.IdleStepCount)
 		return errors.Join(update.batch.Delete(iterator.Key(), nil),
-			update.batch.Set(appendKeyOfRecord(nil, run.uid, &span), world.AppendRecord(nil, &span), nil))
+			update.batch.Set(key, world.AppendRecord(nil, &span), nil))
 	})
 	return idleCount, err
 }

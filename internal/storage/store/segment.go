@@ -54,11 +54,18 @@ func (segment *segment) fillChunk(reader *recordReader) error {
 		case err != nil:
 			return err
 		case encoded != nil:
-			if err := segment.addRecord(&reader.record, encoded, resolution); err != nil {
-				return err
-			}
+			length := reader.records.getSpanLength(key)
 			if coveredSteps != nil {
-				coveredSteps[ordinal%segment.agentCount] = reader.record.GetLastStep()
+				coveredSteps[ordinal%segment.agentCount] = key.Step + length - 1
+			}
+			if isSparse && length > 0 && key.Step+length-1 <= last { // Most spans need not even be decoded.
+				segment.chunk, segment.stepCount = append(segment.chunk, encoded...), segment.stepCount+int64(length)
+				err = segment.checkSize(len(segment.chunk))
+			} else {
+				err = segment.addRecord(&reader.record, encoded, resolution)
+			}
+			if err != nil {
+				return err
 			}
 		case !isSparse:
 			resolution.addIdleStep(key)

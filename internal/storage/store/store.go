@@ -64,10 +64,11 @@ type Store struct {
 	database      *pebble.DB
 
 	// applyMutex is held from the first command of a batch until it is published.
-	// It guards batch.
+	// It guards batch and writes.
 	applyMutex sync.Mutex
-	// batch is reused, with its buffer.
-	batch *pebble.Batch
+	// Both are reused, with their buffers.
+	batch  *pebble.Batch
+	writes writeQueue
 
 	// mutex guards runs and each run's published state. It is never held during I/O.
 	mutex sync.Mutex

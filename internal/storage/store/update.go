@@ -75,7 +75,8 @@ func (update *update) writeRun(modified *runUpdate) error {
 
 // commitBatch publishes only after the commit, so a reader that sees a clock finds its record.
 func (update *update) commitBatch() error {
-	err := writeMessage(update.batch, []byte{prefixHeader}, update.store.buildHeader(update.index, update.term))
+	err := errors.Join(update.store.writes.flushRecords(update.batch),
+		writeMessage(update.batch, []byte{prefixHeader}, update.store.buildHeader(update.index, update.term)))
 	for _, found := range update.runs {
 		if found.run != nil && found.isModified {
 			err = errors.Join(err, update.writeRun(found))
