@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"path/filepath"
 	"strings"
@@ -9,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"outstep/internal/cli/client"
+	"outstep/internal/cli/fork"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
-	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
 
@@ -85,30 +84,20 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 		return newInputError("from.step is %d, but run %q has snapshots only for steps %d to %d",
 			from.Step, origin.ID, origin.FirstStep, origin.MinStep)
 	}
-	ids, err := cluster.GetAgentIDs(ctx, origin.RunReference)
+	snapshot, err := fork.ReadSnapshot(ctx, cluster, origin, from.Step)
 	if err != nil {
 		return err
 	}
-	submission.Spec.AgentCount = int32(len(ids))
-	selection := api.Selection{FirstStep: from.Step, LastStep: from.Step, Omitted: api.Omission{Output: true}}
-	err = cluster.ScanRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
-		submission.Agents = append(submission.Agents, copyAgent(ids, record))
-		return nil
-	})
-	if err != nil {
-		return err
+	agents, shortenedCount := snapshot.BuildAgents(submission.Spec.GetRules())
+	if shortenedCount > 0 {
+		submission.command.PrintErrf("Idle periods that end early, before a move that the new world, max_speed "+
+			"or metric forbids: %d.\n", shortenedCount)
 	}
+	submission.Agents, submission.Spec.AgentCount = agents, int32(len(agents))
 	if _, err := scenario.FindUnusableAgent(submission.Spec, submission.Agents); err != nil {
 		return newInputError("from: step %d of run %q: %w", from.Step, origin.ID, err)
 	}
 	return nil
-}
-
-func copyAgent(ids []string, record *world.Record) world.Agent {
-	return world.Agent{
-		ID: ids[record.Agent], Position: record.Position, Public: bytes.Clone(record.Public.Bytes),
-		Private: bytes.Clone(record.Private.Bytes),
-	}
 }
 
 func newSubmitCommand() *cobra.Command {

@@ -163,10 +163,14 @@ type InitialAgent struct {
 	X     int32                  `protobuf:"varint,2,opt,name=x,proto3" json:"x,omitempty"`
 	Y     int32                  `protobuf:"varint,3,opt,name=y,proto3" json:"y,omitempty"`
 	// JSON; empty stands for null.
-	Public        []byte `protobuf:"bytes,4,opt,name=public,proto3" json:"public,omitempty"`
-	Private       []byte `protobuf:"bytes,5,opt,name=private,proto3" json:"private,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Public  []byte `protobuf:"bytes,4,opt,name=public,proto3" json:"public,omitempty"`
+	Private []byte `protobuf:"bytes,5,opt,name=private,proto3" json:"private,omitempty"`
+	// The rest of an idle period, in a fork. idle_path is a world.Path.
+	IdleSteps      int32  `protobuf:"varint,6,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
+	IdleNeverWakes bool   `protobuf:"varint,7,opt,name=idle_never_wakes,json=idleNeverWakes,proto3" json:"idle_never_wakes,omitempty"`
+	IdlePath       []byte `protobuf:"bytes,8,opt,name=idle_path,json=idlePath,proto3" json:"idle_path,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InitialAgent) Reset() {
@@ -230,6 +234,27 @@ func (x *InitialAgent) GetPublic() []byte {
 func (x *InitialAgent) GetPrivate() []byte {
 	if x != nil {
 		return x.Private
+	}
+	return nil
+}
+
+func (x *InitialAgent) GetIdleSteps() int32 {
+	if x != nil {
+		return x.IdleSteps
+	}
+	return 0
+}
+
+func (x *InitialAgent) GetIdleNeverWakes() bool {
+	if x != nil {
+		return x.IdleNeverWakes
+	}
+	return false
+}
+
+func (x *InitialAgent) GetIdlePath() []byte {
+	if x != nil {
+		return x.IdlePath
 	}
 	return nil
 }
@@ -1121,13 +1146,17 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
 	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
 	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x120\n" +
-	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\"l\n" +
+	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\"\xd2\x01\n" +
 	"\fInitialAgent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\f\n" +
 	"\x01x\x18\x02 \x01(\x05R\x01x\x12\f\n" +
 	"\x01y\x18\x03 \x01(\x05R\x01y\x12\x16\n" +
 	"\x06public\x18\x04 \x01(\fR\x06public\x12\x18\n" +
-	"\aprivate\x18\x05 \x01(\fR\aprivate\"t\n" +
+	"\aprivate\x18\x05 \x01(\fR\aprivate\x12\x1d\n" +
+	"\n" +
+	"idle_steps\x18\x06 \x01(\x05R\tidleSteps\x12(\n" +
+	"\x10idle_never_wakes\x18\a \x01(\bR\x0eidleNeverWakes\x12\x1b\n" +
+	"\tidle_path\x18\b \x01(\fR\bidlePath\"t\n" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12%\n" +

@@ -16,6 +16,8 @@ type Agent struct {
 	Position Position
 	Public   []byte
 	Private  []byte // ignored in a neighbor
+	// Idle is set only in an initial state that a fork took from the middle of an idle period.
+	Idle *IdlePeriod
 }
 
 // Request is the input of the model call that computes Step from the states at Step-1.

@@ -83,6 +83,10 @@ func (client *Client) SubmitRun(
 					Id: agent.ID, X: agent.Position.X, Y: agent.Position.Y, Public: agent.Public,
 					Private: agent.Private,
 				}
+				if idle := agent.Idle; idle != nil {
+					initial.IdleSteps = int32(idle.LastStep - idle.SourceStep)
+					initial.IdleNeverWakes, initial.IdlePath = idle.NeverWakes, idle.Path
+				}
 				frame.Agents, frameBytes = append(frame.Agents, initial), frameBytes+proto.Size(initial)
 			}
 			_, err := protodelim.MarshalTo(body, frame)

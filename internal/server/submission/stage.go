@@ -73,7 +73,7 @@ func (submission *submission) receiveAgents(
 			return nil, err
 		}
 		for _, initial := range request.GetAgents() {
-			agent, err := convertAgent(spec.GetRules(), initial, previousID)
+			agent, err := convertAgent(spec, initial, previousID)
 			if agentCount++; err == nil && agentCount > int(spec.GetAgentCount()) {
 				err = fmt.Errorf("agent_count is only %d", spec.GetAgentCount())
 			}
@@ -81,6 +81,9 @@ func (submission *submission) receiveAgents(
 				return nil, status.Errorf(codes.InvalidArgument, "agent number %d: %v", agentCount, err)
 			}
 			line = world.AppendRecordJSON(line[:0], agent.ID, buildInitialRecord(spec, 0, &agent))
+			if idle := agent.Idle; idle != nil {
+				line = fmt.Appendf(line, "idle %d %t %x", idle.LastStep, idle.NeverWakes, idle.Path)
+			}
 			digest.Write(line)
 			previousID, batch = agent.ID, append(batch, agent)
 			batchBytes += len(line)
@@ -100,26 +103,39 @@ func (submission *submission) receiveAgents(
 	return digest.Sum(nil), nil
 }
 
-func convertAgent(rules world.Rules, initial *pb.InitialAgent, previousID string) (world.Agent, error) {
+func convertAgent(spec *pb.RunSpec, initial *pb.InitialAgent, previousID string) (world.Agent, error) {
 	agent := world.Agent{
 		ID: initial.GetId(), Position: world.Position{X: initial.GetX(), Y: initial.GetY()},
 		Public: initial.GetPublic(), Private: initial.GetPrivate(),
 	}
-	if err := settings.ValidateAgent(rules, &agent); err != nil {
+	if err := settings.ValidateAgent(spec.GetRules(), &agent); err != nil {
 		return agent, err
 	}
 	if agent.ID <= previousID {
 		return agent, fmt.Errorf("id %q follows %q, but ids must be unique and ascending", agent.ID, previousID)
 	}
-	return agent, nil
+	if initial.GetIdleSteps() == 0 && len(initial.GetIdlePath()) == 0 {
+		return agent, nil
+	}
+	step := world.Step(spec.GetFirstStep())
+	agent.Idle = &world.IdlePeriod{
+		SourceStep: step, LastStep: step + world.Step(initial.GetIdleSteps()),
+		NeverWakes: initial.GetIdleNeverWakes(), Path: initial.GetIdlePath(),
+	}
+	return agent, cmp.Or(settings.CheckRange("idle_steps", initial.GetIdleSteps(), 1, world.MaxIdleSteps),
+		spec.GetRules().CheckPath(agent.Position, agent.Idle))
 }
 
 func buildInitialRecord(spec *pb.RunSpec, index world.AgentIndex, agent *world.Agent) *world.Record {
 	step := world.Step(spec.GetFirstStep())
-	return &world.Record{
+	record := &world.Record{
 		AgentStep: world.AgentStep{Agent: index, Step: step}, Position: agent.Position,
 		Public: world.Value{Step: step, Bytes: agent.Public}, Private: world.Value{Step: step, Bytes: agent.Private},
 	}
+	if agent.Idle != nil {
+		record.Idle = *agent.Idle
+	}
+	return record
 }
 
 func buildStageCommand(entry *pb.Run, shard, shardCount int, first world.AgentIndex, agents []world.Agent) *pb.Command {

@@ -1,0 +1,67 @@
+// Package fork builds the initial agents of a run that continues a snapshot of another.
+package fork
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"outstep/internal/cli/client"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+// Snapshot holds the origin's states at one step, and what the wake test of the next step needs.
+type Snapshot struct {
+	step        world.Step
+	originRules world.Rules
+	// agents has the rest of each idle period that covers the next step.
+	agents []world.Agent
+	// previousPositions are those in the input of step, and hasNewPublic compares with that input.
+	previousPositions []world.Position
+	hasNewPublic      []bool
+}
+
+// ReadSnapshot requires that every agent of origin has step.
+func ReadSnapshot(
+	ctx context.Context, cluster *client.Client, origin *api.RunStatus, step world.Step,
+) (*Snapshot, error) {
+	spec, err := cluster.GetSpec(ctx, origin.RunReference)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := cluster.GetAgentIDs(ctx, origin.RunReference)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{step: step, originRules: spec.GetRules()}
+	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.Omission{Output: true, Costs: true}}
+	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
+		snapshot.agents = append(snapshot.agents, copyAgent(ids[record.Agent], record))
+		snapshot.hasNewPublic = append(snapshot.hasNewPublic, step > origin.FirstStep && record.Public.Step == step)
+		return nil
+	})
+	if err != nil || !slices.ContainsFunc(snapshot.agents, canWake) {
+		return snapshot, err
+	}
+	// The origin has no input for its first step. But a period in its initial records has passed the wake test
+	// against that input, so the neighbors that the origin's rules give at this very step are known not to be new.
+	previousStep := max(step-1, origin.FirstStep)
+	selection = api.Selection{FirstStep: previousStep, LastStep: previousStep, Omitted: api.AllButPositions}
+	return snapshot, cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
+		snapshot.previousPositions = append(snapshot.previousPositions, record.Position)
+		return nil
+	})
+}
+
+func copyAgent(id string, record *world.Record) world.Agent {
+	agent := world.Agent{
+		ID: id, Position: record.Position,
+		Public: bytes.Clone(record.Public.Bytes), Private: bytes.Clone(record.Private.Bytes),
+	}
+	if period := record.Idle; period.Covers(record.Step + 1) {
+		period.SourceStep, period.Path = record.Step, bytes.Clone(period.Path)
+		agent.Idle = &period
+	}
+	return agent
+}
