@@ -15,10 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// countReceivedBytes runs a command through a proxy, and returns its output and the size of the responses.
-func (run *run) countReceivedBytes(name string, arguments ...string) (output string, byteCount int) {
+// countReceivedBytes runs a command through a proxy that accepts only encoding.
+// It returns the output and the size of the responses.
+func (run *run) countReceivedBytes(encoding, name string, arguments ...string) (output string, byteCount int) {
 	var total atomic.Int64
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: run.cluster.Servers[0].Address})
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(&url.URL{Scheme: "http", Host: run.cluster.Servers[0].Address})
+		request.Out.Header.Set("Accept-Encoding", encoding)
+	}}
 	proxy.ModifyResponse = func(response *http.Response) error {
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
@@ -45,7 +49,7 @@ func TestSelectiveReadsTransferLittleMoreThanTheyPrint(t *testing.T) {
 		for _, arguments := range [][]string{
 			{"export", "--agent", "a07"}, {"export", "--fields", "id,x,y,latency_us"}, {"input", "a30", "3"},
 		} {
-			output, byteCount := run.countReceivedBytes(arguments[0], arguments[1:]...)
+			output, byteCount := run.countReceivedBytes("identity", arguments[0], arguments[1:]...)
 			require.NotEmpty(t, output)
 			require.Less(t, byteCount, len(output)+10_000, arguments)
 		}
@@ -126,7 +130,7 @@ func TestASavedIdleStepHasNoInputWhileAnotherAgentCanStillArrive(t *testing.T) {
 	require.Contains(t, run.runCommand("input", "sleeper", "4"), `"neighbors":[]`)
 }
 
-func TestAnExportFromSeveralServersEqualsOneFromASingleServer(t *testing.T) {
+func TestAnExportFromSeveralServersEqualsACompressedOneFromASingleServer(t *testing.T) {
 	forEachShardCount(t, func(t *testing.T, cluster *cluster) {
 		var lines []string
 		for index := range 2500 {
@@ -137,7 +141,7 @@ func TestAnExportFromSeveralServersEqualsOneFromASingleServer(t *testing.T) {
 		})
 		run := cluster.submitRun(t, model.writeScenario(t, 4, lines...), "--set", "radius=0")
 		export := run.waitAndExport()
-		expected, _ := run.countReceivedBytes("export")
+		expected, _ := run.countReceivedBytes("zstd", "export")
 		require.Equal(t, 5*len(lines), strings.Count(export, "\n"))
 		require.Equal(t, expected, export)
 	})

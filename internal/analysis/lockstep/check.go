@@ -148,4 +148,6 @@ func (verifier *Verifier) storeState(previous *Snapshot, record *world.Record) {
 	}
 }
 
-func overwriteValue(buffer, value []byte) []byte { return world.OverwriteBytes(buffer, getValueOrNull(value)) }
+func overwriteValue(buffer, value []byte) []byte {
+	return world.OverwriteBytes(buffer, getValueOrNull(value))
+}

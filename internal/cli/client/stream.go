@@ -29,7 +29,8 @@ var errRewound = errors.New("the run was rewound during the scan")
 // scanStream passes one part of a scan from the goroutine in download to the one that calls readRecord.
 type scanStream struct {
 	// part resumes after the last record in fullChunks. Only download uses it.
-	part scanPart
+	part               scanPart
+	acceptsCompression bool
 	// history is the first api.HistoryHeader that any stream of the scan has received.
 	history *atomic.Pointer[string]
 	// A chunk holds whole encoded records. fullChunks is closed once err is final.
@@ -69,7 +70,7 @@ func (stream *scanStream) download(ctx context.Context, client *Client, run api.
 	defer close(stream.fullChunks)
 	scan := &request{
 		method: http.MethodPost, path: buildRunPath(run, "/scan"), firstServer: stream.part.server,
-		acceptsCompression: true,
+		acceptsCompression: stream.acceptsCompression,
 	}
 	setBody := func() {
 		body := stream.part.ScanRequest // An earlier attempt may still be writing its own copy.

@@ -11,19 +11,14 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json"
-	"github.com/klauspost/compress/zstd"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 )
 
-const (
-	// compressorBytes covers the window, tables and blocks of one Zstandard encoder.
-	compressorBytes = 4 << 20
-	// selectedAgentBytes covers an agent's entries in the lists that the stores build from a selection.
-	selectedAgentBytes = 16
-)
+// selectedAgentBytes covers an agent's entries in the lists that the stores build from a selection.
+const selectedAgentBytes = 16
 
 // serveScan writes the selected records in stored form, and then an empty frame.
 func (handler *handler) serveScan(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
@@ -55,21 +50,6 @@ func (handler *handler) serveScan(writer http.ResponseWriter, request *http.Requ
 
 func appendFrame(buffer, encoded []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(encoded))), encoded...)
-}
-
-func addCompression(produce func(context.Context, io.Writer) error) func(context.Context, io.Writer) error {
-	return func(ctx context.Context, output io.Writer) error {
-		// Without concurrency only this goroutine writes to output, so a failed encoder needs no cleanup.
-		encoder, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest),
-			zstd.WithWindowSize(api.CompressionWindowBytes), zstd.WithEncoderConcurrency(1))
-		if err == nil {
-			err = produce(ctx, encoder)
-		}
-		if err != nil {
-			return err
-		}
-		return encoder.Close()
-	}
 }
 
 func (handler *handler) readScanRequest(

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -62,6 +63,7 @@ func TestAScanReturnsItsSelectionOrNamesItsError(t *testing.T) {
 
 func TestOnlyASuccessfulScanIsCompressed(t *testing.T) {
 	handler, node := newReadingHandler(5)
+	node.GetOutput = func(agent, _ int32) []byte { return bytes.Repeat([]byte{byte(agent)}, 400_000) }
 	sendScan := func(body string) *httptest.ResponseRecorder {
 		request, response := newScanRequest(body), httptest.NewRecorder()
 		request.Header.Set("Accept-Encoding", "gzip, zstd")
@@ -75,7 +77,7 @@ func TestOnlyASuccessfulScanIsCompressed(t *testing.T) {
 	defer decoder.Close()
 	body, err := io.ReadAll(decoder)
 	require.NoError(t, err)
-	require.Equal(t, formatScan(0, 1, 2, 3, 4), string(body))
+	require.Equal(t, getOutcome(t, handler, newScanRequest(`{}`)), string(body))
 
 	response = sendScan(`{"last_step":6}`)
 	require.Empty(t, response.Header().Get("Content-Encoding"))
