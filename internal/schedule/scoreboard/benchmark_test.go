@@ -1,10 +1,16 @@
 package scoreboard
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/forkjoin"
 	"outstep/internal/world"
 )
 
@@ -40,8 +46,7 @@ func BenchmarkStep(b *testing.B) {
 	}
 }
 
-func (town benchmarkTown) run(b *testing.B) {
-	random := rand.New(rand.NewPCG(1, 2))
+func (town benchmarkTown) generateStates(random *rand.Rand) (world.Rules, []world.State) {
 	side := int64(math.Sqrt(float64(town.agentCount) * 2e6))
 	rules := world.Rules{
 		Width: side + 1000, Height: side, Radius: 1000, MaxSpeed: town.maxSpeed,
@@ -57,6 +62,12 @@ func (town benchmarkTown) run(b *testing.B) {
 		}
 		states[agent] = world.State{Position: world.Position{X: int32(x), Y: int32(y)}, Public: &world.Value{}}
 	}
+	return rules, states
+}
+
+func (town benchmarkTown) run(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	rules, states := town.generateStates(random)
 	board := New(Config{Rules: rules, LastStep: world.MaxStep}, states)
 
 	// Running calls wait in a timing wheel with ticks of 0.1 s.
@@ -99,4 +110,47 @@ func (town benchmarkTown) run(b *testing.B) {
 	b.ReportMetric(float64(neighborCount)/float64(b.N), "neighbors/op")
 	b.ReportMetric(float64(board.totalWork)/float64(b.N), "work/op")
 	b.ReportMetric(float64(board.GetHighestClock()-board.GetLowestClock()), "skew")
+}
+
+// BenchmarkLoad replays a history in which one agent has stopped at step 0 and every other has moved at each step
+// that the rule allows. A standby pays replay-ms in advance, and a takeover only finish-ms. Use -benchtime 1x.
+func BenchmarkLoad(b *testing.B) {
+	for _, size := range [][2]int{{200_000, 64}, {1_000_000, 2}, {1_000_000, 64}} {
+		b.Run(fmt.Sprintf("agents=%d/skew=%d", size[0], size[1]), func(b *testing.B) {
+			town := benchmarkTown{agentCount: size[0], crowdCount: 3000, crowdRadius: 4000, maxSpeed: 200}
+			rules, states := town.generateStates(rand.New(rand.NewPCG(1, 2)))
+			for rules.MaxSkew = world.Step(size[1]); b.Loop(); {
+				measureLoad(b, rules, states)
+			}
+		})
+	}
+}
+
+func measureLoad(b *testing.B, rules world.Rules, states []world.State) {
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	startTime, config := time.Now(), Config{Rules: rules, LastStep: world.MaxStep}
+	config.Execution = Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
+	board := New(config, states)
+	for clock := range rules.MaxSkew {
+		for agent := world.AgentIndex(1); int(agent) < len(states); agent++ {
+			if state := board.GetState(agent); board.GetClock(agent) == clock &&
+				(clock == 0 || !rules.Metric.IsWithin(state.Position, states[0].Position, rules.GetReach(clock))) {
+				state.Position.X += int32(rules.MaxSpeed) * (1 - 2*int32(clock%2))
+				board.Advance(agent, state)
+			}
+		}
+		board.TrimHistories()
+	}
+	b.ReportMetric(time.Since(startTime).Seconds()*1000, "replay-ms")
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	startTime = time.Now()
+	_, _, found := board.FindMissingDependency()
+	require.False(b, found)
+	require.Contains(b, board.DrainReady(nil), world.AgentIndex(0))
+	b.ReportMetric(time.Since(startTime).Seconds()*1000, "finish-ms")
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/(1<<20), "heap-MiB")
+	b.ReportMetric(0, "ns/op")
 }
