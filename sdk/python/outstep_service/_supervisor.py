@@ -1,4 +1,4 @@
-"""Runs copies of the program that share one listening socket.
+"""Runs copies of the program that share the listening sockets.
 
 A child executes the program's command line again. A fork would lose the program's threads and GPU
 context and share its open connections, and multiprocessing's spawn needs a picklable step.

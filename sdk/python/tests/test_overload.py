@@ -1,5 +1,8 @@
+import contextlib
 import os
 import signal
+import socket
+import time
 
 import pytest
 from service_process import BLOCKED_STEPS, StartService, read_reply
@@ -25,16 +28,21 @@ def test_every_admitted_call_has_a_descriptor_for_its_model(start_service: Start
     service = start_service("""
         resource.setrlimit(resource.RLIMIT_NOFILE, (64, 300))
         async def step(request):
-            await asyncio.sleep(0.2)
-            with open("events"):
-                await asyncio.sleep(0.2)
-            return {}
+            record_event("start")
+            while not os.path.exists("release"):
+                await asyncio.sleep(0.01)
+            return {"output": os.dup(2)}
         """)
+    calls = [service.send_request() for _ in range(22)]
+    service.wait_for_events("start", 22)
+    assert service.call_step()[0] == 503
+    with contextlib.ExitStack() as idle_connections:
+        for _ in range(400):
+            idle_connections.enter_context(socket.create_connection(("127.0.0.1", service.port)))
+        time.sleep(0.3)  # lets the service accept as many as it will
+        service.release_steps()
+        assert {call.getresponse().status for call in calls} == {200}
     assert service.call_step()[0] == 200
-    os.kill(service.process.pid, signal.SIGSTOP)
-    connections = [service.send_request() for _ in range(400)]
-    os.kill(service.process.pid, signal.SIGCONT)
-    assert {read_reply(connection)[0] for connection in connections} == {200, 503}
 
 
 def test_call_whose_thread_cannot_start_is_refused(start_service: StartService) -> None:
