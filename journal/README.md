@@ -52,6 +52,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 ## Interfaces and security
 
+- [python-service](python-service.md): the server and JSON library, joining retries across processes, and the lockstep loop.
 - [local-processes](local-processes.md): supervising the children of `outstep run`.
 - [scenario-syntax](scenario-syntax.md): refusing YAML that truncates a value or expands without bound.
 - [dashboard](dashboard.md): the cost of polling, and showing untrusted text.
