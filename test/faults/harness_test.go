@@ -82,7 +82,7 @@ type options struct {
 	agentCount, stepCount, workerCount, slotCount, outputBytes int
 	latency, modelTimeout                                      time.Duration
 	cacheSize, urlCount                                        int
-	hasLargeValues                                             bool
+	hasLargeValues, hasIdlePeriods                             bool
 }
 
 // harness is a cluster with one observed run.
@@ -179,12 +179,17 @@ func createDirectory(t testing.TB) string {
 	return directory
 }
 
-func (h *harness) startModel() observer.Scenario {
-	town := &modelservice.Town{
+func (h *harness) buildTown() *modelservice.Town {
+	return &modelservice.Town{
 		Workload: h.workload, AgentCount: h.agentCount, StepCount: h.stepCount,
 		Varying: h.model == varyingModel || h.model == cachingModel, Latency: cmp.Or(h.latency, 40*time.Millisecond),
 		OutputBytes: h.outputBytes, HasLargeValues: h.hasLargeValues, CacheSize: h.cacheSize,
+		HasIdlePeriods: h.hasIdlePeriods,
 	}
+}
+
+func (h *harness) startModel() observer.Scenario {
+	town := h.buildTown()
 	h.countCacheHits = town.HitCount.Load
 	scenario, model := observer.NewTownScenario(town), modelservice.Model(town)
 	if h.model == stubModel {
@@ -300,8 +305,13 @@ func (h *harness) requirePromises() *history.Report {
 	require.NoError(h.t, err)
 	require.Empty(h.t, report.ViolationCounts)
 	require.Positive(h.t,
-		min(report.RecordCount, report.ServedRecordCount, report.SnapshotCount, report.IdleStatusCount),
+		min(report.RecordCount, report.ServedRecordCount, report.SnapshotCount, report.QuiescentStatusCount),
 		"a checker had no input")
+	if h.hasIdlePeriods {
+		require.Positive(h.t,
+			min(report.IdleMoveCount, report.ArrivalWakeCount, report.PublicWakeCount, report.IgnoredChangeCount),
+			"a kind of idle step did not occur")
+	}
 	if h.workload == modelservice.Straggler {
 		require.Equal(h.t, modelservice.TownRules.MaxSkew, report.MaxSkew)
 	}

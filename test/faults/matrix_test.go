@@ -55,7 +55,7 @@ func getSpeculativePlaza(layout topology) setting {
 
 func findFault(name string) fault {
 	candidates := slices.Clone(generalFaults)
-	for _, targeted := range targetedFaults {
+	for _, targeted := range slices.Concat(targetedFaults, listIdleCases()) {
 		candidates = append(candidates, targeted.fault)
 	}
 	return candidates[slices.IndexFunc(candidates, func(candidate fault) bool { return candidate.name == name })]
@@ -103,6 +103,7 @@ func TestSelectedFaults(t *testing.T) {
 		"empty_disk_without_leader": {oneOnThree, modelservice.Plaza, varyingModel, false},
 
 		"call_budget_kill_everything":   getPlaza(oneOnThree),
+		"idle_power_loss_all":           getPlaza(threeOnThree),
 		"rolled_back_neighbors":         getPlaza(oneOnThree),
 		"restored_all_but_first_server": getPlaza(fiveOnFive),
 	} {
@@ -117,7 +118,7 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Clone(targetedFaults)
+	matrix := slices.Concat(targetedFaults, listIdleCases())
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

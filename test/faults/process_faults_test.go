@@ -121,7 +121,7 @@ func (h *harness) fillSlots(workers []*cluster.Process) {
 	})
 	h.WaitUntil("every response is saved", func() bool {
 		frontier := h.recorder.GetFrontier()
-		return h.speculative || frontier.Status.SavedSteps == frontier.AnsweredCount
+		return h.speculative || frontier.Status.CountSavedCalls() == frontier.AnsweredCount
 	})
 }
 

@@ -23,13 +23,22 @@ type Limits struct {
 type checker struct {
 	*History
 	*Report
-	// inputHashes holds the lockstep input of each record, by step and agent index.
-	inputHashes [][]uint64
+	// replayed is indexed by step, then by agent index.
+	replayed [][]replayedStep
 	// answerTimes holds a lower bound on the time at which each record was saved:
-	// the first time at which the model returned it for the lockstep input.
+	// the first time at which the model returned it for the lockstep input, or declared it idle.
 	answerTimes [][]Time
 	// stepAnswerTimes holds the greatest answer time of each step.
 	stepAnswerTimes []Time
+}
+
+// replayedStep is what lockstep gives for one exported record.
+type replayedStep struct {
+	inputHash uint64
+	change    inputChange
+	isIdle    bool
+	// period is that of the response that the record matches.
+	period *IdlePeriod
 }
 
 // Check checks every property. If history.Export is nil, it compares the observations only with each other.
@@ -49,6 +58,9 @@ func Check(history History, limits Limits) *Report {
 	checker.replayLockstep()
 	checker.checkLockstep()
 	checker.checkInputs()
+	checker.checkInputsWereSaved()
+	checker.checkIdleCalls()
+	checker.checkIdleStepCounts()
 	checker.checkServedReads()
 	checker.checkRefusedReads()
 	checker.checkStatusOrder()
@@ -74,26 +86,39 @@ func (checker *checker) iterateExportedCalls(yield func(*Call, int) bool) {
 	}
 }
 
-func (checker *checker) replayLockstep() {
-	for step, records := range checker.Export.records {
-		inputHashes, answerTimes := make([]uint64, len(records)), make([]Time, len(records))
+func (checker *checker) replayInputs() {
+	export := checker.Export
+	previousNeighbors := make([][]int, len(export.ids))
+	for step, records := range export.records {
+		replayed, answerTimes := make([]replayedStep, len(records)), make([]Time, len(records))
 		if step > 0 {
-			inputHashes = checker.Export.computeInputHashes(checker.Rules, step)
-			answerTimes = slices.Repeat([]Time{never}, len(records))
+			for agent, neighbors := range export.findNeighbors(checker.Rules, step-1) {
+				replayed[agent].inputHash = export.hashInput(checker.Rules.Seed, step, agent, neighbors)
+				replayed[agent].change = export.compareInputs(step, neighbors, previousNeighbors[agent])
+				answerTimes[agent], previousNeighbors[agent] = never, neighbors
+			}
 		}
-		checker.inputHashes = append(checker.inputHashes, inputHashes)
+		checker.replayed = append(checker.replayed, replayed)
 		checker.answerTimes = append(checker.answerTimes, answerTimes)
 	}
+}
+
+func (checker *checker) replayLockstep() {
+	checker.replayInputs()
 	for call, agent := range checker.iterateExportedCalls {
-		if call.Outcome != Answered || call.InputHash != checker.inputHashes[call.Step][agent] {
+		if call.Outcome != Answered || call.InputHash != checker.replayed[call.Step][agent].inputHash {
 			continue
 		}
 		if call.ResultHash == checker.Export.records[call.Step][agent].resultHash {
 			checker.answerTimes[call.Step][agent] = min(checker.answerTimes[call.Step][agent], call.End)
+			checker.replayed[call.Step][agent].period = call.Idle
 		} else if checker.Deterministic {
 			checker.addViolation(Lockstep, "record %v differs from the deterministic response to its lockstep input",
 				call.AgentStep)
 		}
+	}
+	for agent := range checker.Export.ids {
+		checker.replayIdlePeriods(agent)
 	}
 	for _, answerTimes := range checker.answerTimes {
 		checker.stepAnswerTimes = append(checker.stepAnswerTimes, slices.Max(answerTimes))
@@ -101,7 +126,7 @@ func (checker *checker) replayLockstep() {
 }
 
 // checkLockstep proves promise 1 by induction: step 0 is the submitted input,
-// and every later record is a response to the lockstep input of the step before.
+// and every later record is a declared idle step, or a response to the lockstep input.
 func (checker *checker) checkLockstep() {
 	if checker.Initial != nil && !slices.EqualFunc(checker.Initial, checker.Export.records[0],
 		func(state State, saved record) bool { return state.HashResult() == saved.resultHash }) {
@@ -122,7 +147,7 @@ func (checker *checker) checkLockstep() {
 func (checker *checker) checkInputs() {
 	for call, agent := range checker.iterateExportedCalls {
 		// A call's input holds the states of the step before.
-		if call.InputHash == checker.inputHashes[call.Step][agent] || checker.Rollback.covers(call.Step-1, call.Start) {
+		if call.InputHash == checker.replayed[call.Step][agent].inputHash || checker.Rollback.covers(call.Step-1, call.Start) {
 			continue
 		}
 		checker.MispredictedCount++
@@ -213,7 +238,7 @@ func (checker *checker) checkHeaders() {
 func (checker *checker) checkDuplicates(maxDuplicateCount int) {
 	previousCalls := map[AgentStep]*Call{}
 	for call, agent := range checker.iterateExportedCalls {
-		if call.Outcome == Rejected || call.InputHash != checker.inputHashes[call.Step][agent] {
+		if call.Outcome == Rejected || call.InputHash != checker.replayed[call.Step][agent].inputHash {
 			continue
 		}
 		if previous := previousCalls[call.AgentStep]; previous != nil {

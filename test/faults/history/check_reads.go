@@ -10,6 +10,7 @@ import (
 
 func (read Read) isSnapshot() bool { return read.Agent == "" }
 func (read Read) isServed() bool   { return read.StatusCode == http.StatusOK }
+func (read Read) isDenied() bool   { return read.StatusCode == http.StatusConflict }
 
 func (read Read) String() string {
 	subject := fmt.Sprintf("record %v", read.AgentStep)

@@ -43,7 +43,7 @@ func (history *History) computeMaxOvercount() (callCount int) {
 	return callCount
 }
 
-// ValidateUsage compares the usage in an idle status with the calls that the model had received. Unless isExact,
+// ValidateUsage compares the usage in a quiescent status with the calls that the model had received. Unless isExact,
 // the lost workers' calls may be counted too. Nothing bounds the count after a rollback, or once calls
 // have been canceled on their way to the model, as happens to hedges and predictions.
 func (history *History) ValidateUsage(status Status, isExact bool) error {
@@ -60,7 +60,7 @@ func (history *History) ValidateUsage(status Status, isExact bool) error {
 	}
 	if !isExact {
 		// The usage of an unsaved response is unknown if its worker was lost or aborted the call.
-		validCount = status.SavedSteps
+		validCount = status.CountSavedCalls()
 	}
 	if minTokens := float64(validCount * TokensPerCall); tokens < minTokens || tokens > calls*TokensPerCall {
 		return fmt.Errorf("usage.tokens is %v, expected %v to %v", tokens, minTokens, calls*TokensPerCall)
@@ -69,8 +69,8 @@ func (history *History) ValidateUsage(status Status, isExact bool) error {
 }
 
 func (checker *checker) checkUsage(isExact bool) {
-	checker.IdleStatusCount = len(checker.IdleStatuses)
-	for _, status := range checker.IdleStatuses {
+	checker.QuiescentStatusCount = len(checker.QuiescentStatuses)
+	for _, status := range checker.QuiescentStatuses {
 		if err := checker.ValidateUsage(status, isExact); err != nil {
 			checker.addViolation(Accounting, "%s run on %s at %v: %v", status.State, status.Server, status.Start, err)
 		}
@@ -114,13 +114,13 @@ func (checker *checker) checkBudgets(slotCount int) {
 	}
 }
 
-// SpeculationBudget is the number of hedges, and that of discarded predictions, that each saved step permits.
+// SpeculationBudget is the number of hedges, and that of discarded predictions, that each saved call permits.
 const SpeculationBudget = 0.5
 
 // checkSpeculationBudgets identifies an extra call by its key. A hedge looks like a correct
 // prediction that was discarded, so hedges are checked only in the sum of both kinds.
 func (checker *checker) checkSpeculationBudgets() {
-	if len(checker.IdleStatuses) == 0 {
+	if len(checker.QuiescentStatuses) == 0 {
 		return
 	}
 	keys, steps := map[uint64]bool{}, map[AgentStep]bool{}
@@ -129,10 +129,10 @@ func (checker *checker) checkSpeculationBudgets() {
 			keys[call.KeyHash], steps[call.AgentStep] = true, true
 		}
 	}
-	savedSteps := checker.IdleStatuses[len(checker.IdleStatuses)-1].SavedSteps
-	limit, extraCount := int(SpeculationBudget*float64(savedSteps)), len(keys)-len(steps)
+	savedCallCount := checker.QuiescentStatuses[len(checker.QuiescentStatuses)-1].CountSavedCalls()
+	limit, extraCount := int(SpeculationBudget*float64(savedCallCount)), len(keys)-len(steps)
 	if checker.Speculative && (checker.MispredictedCount > limit || extraCount > 2*limit) {
-		checker.addViolation(Spending, "%d saved steps had %d extra calls, of which %d were mispredicted",
-			savedSteps, extraCount, checker.MispredictedCount)
+		checker.addViolation(Spending, "%d saved calls had %d extra calls, of which %d were mispredicted",
+			savedCallCount, extraCount, checker.MispredictedCount)
 	}
 }

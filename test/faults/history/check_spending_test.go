@@ -13,7 +13,7 @@ func reportUsage(state string, extraCallCount, extraResponseCount float64, outco
 			call.Step, call.Start = lastStep+1, 40
 		}
 		usage := Usage{validCallCount + extraCallCount, (validCallCount + extraResponseCount) * TokensPerCall}
-		h.IdleStatuses = []Status{{Start: 50, State: state, SavedSteps: validCallCount, Usage: usage}}
+		h.QuiescentStatuses = []Status{{Start: 50, State: state, SavedSteps: validCallCount, Usage: usage}}
 	}
 }
 

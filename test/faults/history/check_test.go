@@ -140,7 +140,7 @@ func TestCheckFindsLostSteps(t *testing.T) {
 	requireViolations(t, defaultLimits, mutations{
 		"input with lost state":         func(h *History) { repeatCall(h, Answered).InputHash++ },
 		"unreadable steps":              func(h *History) { h.Export, h.IsUnreadable = nil, true },
-		"saved_steps decreases":         func(h *History) { h.Statuses[2].SavedSteps = 5 },
+		"saved_steps decreases":         func(h *History) { h.Statuses[1].SavedSteps = 10 },
 		"record changes without export": func(h *History) { h.Export, h.Reads[2].StatusCode = nil, 200 },
 	}, Durability)
 }

@@ -23,6 +23,8 @@ type Export struct {
 type record struct {
 	x, y                                       int64
 	visibleHash, ownHash, resultHash, lineHash uint64
+	publicHash, privateHash                    uint64
+	hasOutput                                  bool
 }
 
 // ReadExport parses steps 0 to lastStep of a JSONL export, and fails unless
@@ -60,7 +62,8 @@ func ReadExport(reader io.Reader, lastStep int) (*Export, error) {
 		export.snapshotHashes[step] = snapshot.Sum64()
 		export.records[step] = append(export.records[step],
 			record{line.X, line.Y, line.HashVisible(), line.HashOwn(), line.HashResult(),
-				xxhash.Sum64(scanner.Bytes())})
+				xxhash.Sum64(scanner.Bytes()), hashValue(line.Public), hashValue(line.Private),
+				hashValue(line.Output) != hashValue(nil)})
 	}
 	if err := scanner.Err(); err != nil {
 		return nil, fmt.Errorf("read export: %w", err)
@@ -87,35 +90,46 @@ func (export *Export) locate(key AgentStep) (agent int, found bool) {
 	return agent, found && key.Step < len(export.records)
 }
 
-// computeInputHashes returns, for each agent, the input from which a lockstep run computes step.
-func (export *Export) computeInputHashes(rules Rules, step int) []uint64 {
-	states := export.records[step-1]
+// findNeighbors returns each agent's neighbors at step, in id order.
+func (export *Export) findNeighbors(rules Rules, step int) [][]int {
+	states := export.records[step]
 	byX := make([]int, len(states))
 	for agent := range byX {
 		byX[agent] = agent
 	}
 	slices.SortFunc(byX, func(a, b int) int { return cmp.Compare(states[a].x, states[b].x) })
+	getSquaredDistance := func(a, b int) int64 {
+		dx, dy := states[b].x-states[a].x, states[b].y-states[a].y
+		return dx*dx + dy*dy
+	}
 	neighbors := make([][]int, len(states))
 	for rank, a := range byX {
 		for _, b := range byX[rank+1:] {
-			dx, dy := states[b].x-states[a].x, states[b].y-states[a].y
-			if dx > rules.Radius {
+			if states[b].x-states[a].x > rules.Radius {
 				break
 			}
-			if dx*dx+dy*dy <= rules.Radius*rules.Radius {
+			if getSquaredDistance(a, b) <= rules.Radius*rules.Radius {
 				neighbors[a], neighbors[b] = append(neighbors[a], b), append(neighbors[b], a)
 			}
 		}
 	}
-	inputHashes := make([]uint64, len(states))
-	var neighborHashes []uint64
-	for agent := range states {
-		slices.Sort(neighbors[agent])
-		neighborHashes = neighborHashes[:0]
-		for _, neighbor := range neighbors[agent] {
-			neighborHashes = append(neighborHashes, states[neighbor].visibleHash)
+	for agent, found := range neighbors {
+		if rules.MaxNeighborCount > 0 && len(found) > rules.MaxNeighborCount {
+			slices.SortFunc(found, func(a, b int) int {
+				return cmp.Or(cmp.Compare(getSquaredDistance(agent, a), getSquaredDistance(agent, b)), a-b)
+			})
+			neighbors[agent] = found[:rules.MaxNeighborCount]
 		}
-		inputHashes[agent] = HashInput(rules.Seed, step, states[agent].ownHash, neighborHashes)
+		slices.Sort(neighbors[agent])
 	}
-	return inputHashes
+	return neighbors
+}
+
+// hashInput returns the input from which a lockstep run computes the agent's step.
+func (export *Export) hashInput(seed uint64, step, agent int, neighbors []int) uint64 {
+	states, neighborHashes := export.records[step-1], make([]uint64, len(neighbors))
+	for index, neighbor := range neighbors {
+		neighborHashes[index] = states[neighbor].visibleHash
+	}
+	return HashInput(seed, step, states[agent].ownHash, neighborHashes)
 }

@@ -52,6 +52,10 @@ type Call struct {
 	InputHash uint64
 	// ResultHash is State.HashResult of the record that saving the response must produce.
 	ResultHash uint64
+	// Idle is the period that the response declared, or nil.
+	Idle *IdlePeriod
+	// SampledInput names one of the states in the request.
+	SampledInput AgentStep
 }
 
 func (call *Call) hasValidResponse() bool { return call.Outcome == Answered || call.Outcome == Cached }
@@ -76,8 +80,12 @@ type Status struct {
 	MinStep    int    `json:"min_step"`
 	MaxStep    int    `json:"max_step"`
 	SavedSteps int    `json:"saved_steps"`
+	IdleSteps  int    `json:"idle_steps"`
 	Usage      Usage  `json:"usage"`
 }
+
+// CountSavedCalls returns the number of saved steps that are not idle.
+func (status Status) CountSavedCalls() int { return status.SavedSteps - status.IdleSteps }
 
 // Usage holds the totals of a run, or the limits on them.
 type Usage struct {
@@ -112,9 +120,10 @@ type Interval struct{ Start, End Time }
 
 // Rules holds the scenario's parameters that the checkers need. The metric is Euclidean.
 type Rules struct {
-	Seed    uint64 `yaml:"seed"`
-	Radius  int64  `yaml:"radius"`
-	MaxSkew int    `yaml:"max_skew"`
+	Seed             uint64 `yaml:"seed"`
+	Radius           int64  `yaml:"radius"`
+	MaxSkew          int    `yaml:"max_skew"`
+	MaxNeighborCount int    `yaml:"max_neighbors"`
 }
 
 // History is the input of the checkers.
@@ -134,11 +143,11 @@ type History struct {
 	Outages []Interval
 	// Observed is the period in which the readers ran.
 	Observed Interval
-	// IdleStatuses were read while the run started no call and the model held none.
-	IdleStatuses []Status
-	Budgets      []Budget // ordered by Start
-	Rollback     Rollback
-	WorkerLosses []WorkerLoss
+	// QuiescentStatuses were read while the run started no call and the model held none.
+	QuiescentStatuses []Status
+	Budgets           []Budget // ordered by Start
+	Rollback          Rollback
+	WorkerLosses      []WorkerLoss
 
 	// Export is the saved history. Events at later steps are not compared with it.
 	Export *Export

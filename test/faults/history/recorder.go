@@ -20,6 +20,7 @@ type Frontier struct {
 	// Status is the latest status among those with the most saved steps since the last rollback.
 	Status                   Status
 	LastAnswered, LastServed AgentStep
+	LastInput                AgentStep
 	HighestCalledStep        int
 	CallCount, AnsweredCount int
 	RunningCount             int
@@ -38,17 +39,18 @@ func (recorder *Recorder) StartCall(call Call) int {
 	call.Start = recorder.GetTime()
 	recorder.history.Calls = append(recorder.history.Calls, call)
 	recorder.frontier.HighestCalledStep = max(recorder.frontier.HighestCalledStep, call.Step)
+	recorder.frontier.LastInput = call.SampledInput
 	recorder.frontier.CallCount++
 	recorder.frontier.RunningCount++
 	return len(recorder.history.Calls) - 1
 }
 
 // EndCall records the outcome of the call at index. It must precede the response.
-func (recorder *Recorder) EndCall(index int, outcome Outcome, resultHash uint64) {
+func (recorder *Recorder) EndCall(index int, outcome Outcome, resultHash uint64, idle *IdlePeriod) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	call := &recorder.history.Calls[index]
-	call.End, call.Outcome, call.ResultHash = recorder.GetTime(), outcome, resultHash
+	call.End, call.Outcome, call.ResultHash, call.Idle = recorder.GetTime(), outcome, resultHash, idle
 	recorder.frontier.RunningCount--
 	if call.hasValidResponse() {
 		recorder.frontier.LastAnswered = call.AgentStep
@@ -78,11 +80,11 @@ func (recorder *Recorder) AddStatus(status Status) {
 	}
 }
 
-// AddIdleStatus records a status whose usage must account for every call so far.
-func (recorder *Recorder) AddIdleStatus(status Status) {
+// AddQuiescentStatus records a status whose usage must account for every call so far.
+func (recorder *Recorder) AddQuiescentStatus(status Status) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	recorder.history.IdleStatuses = append(recorder.history.IdleStatuses, status)
+	recorder.history.QuiescentStatuses = append(recorder.history.QuiescentStatuses, status)
 }
 
 // RecordBudget records that limit applies from now on.

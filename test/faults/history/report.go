@@ -11,19 +11,22 @@ type Property string
 
 // The checked properties.
 const (
-	Lockstep   Property = "promise 1 (lockstep equality)"
-	Durability Property = "promise 2 (durability)"
-	ExactReads Property = "promise 3 (exact reads)"
-	SkewLimit  Property = "promise 4 (skew limit)"
-	Progress   Property = "promise 5 (progress)"
-	Headers    Property = "idempotency keys and attempt tokens"
-	Duplicates Property = "duplicate calls"
-	Accounting Property = "reported calls and usage"
-	Spending   Property = "budgets"
+	Lockstep    Property = "promise 1 (lockstep equality)"
+	Durability  Property = "promise 2 (durability)"
+	ExactReads  Property = "promise 3 (exact reads)"
+	SkewLimit   Property = "promise 4 (skew limit)"
+	Progress    Property = "promise 5 (progress)"
+	Headers     Property = "idempotency keys and attempt tokens"
+	Duplicates  Property = "duplicate calls"
+	Accounting  Property = "reported calls and usage"
+	Spending    Property = "budgets"
+	IdleCalls   Property = "no call for an idle step"
+	SavedInputs Property = "inputs hold only saved states"
 )
 
 var properties = []Property{
 	Lockstep, Durability, ExactReads, SkewLimit, Progress, Headers, Duplicates, Accounting, Spending,
+	IdleCalls, SavedInputs,
 }
 
 const maxExampleCount = 3
@@ -34,15 +37,16 @@ type Report struct {
 	ViolationCounts map[Property]int
 	examples        map[Property][]string
 
+	IdleCounts
 	RecordCount, CallCount int
 	// DuplicateCount is the number of billed calls with the lockstep input, beyond the first of each step.
 	DuplicateCount int
 	// MispredictedCount is the number of calls with any other input.
 	MispredictedCount                                           int
 	ServedRecordCount, SnapshotCount, RefusalCount, StatusCount int
-	// OvercountedCallCount is the reported number of calls minus the billed ones, in the last idle status.
+	// OvercountedCallCount is the reported number of calls minus the billed ones, in the last quiescent status.
 	OvercountedCallCount int
-	IdleStatusCount      int
+	QuiescentStatusCount int
 	// MaxSkew is the greatest max_step - min_step of any status.
 	MaxSkew int
 	// LongestStall is the longest period outside outages in which min_step did not advance.
@@ -64,6 +68,9 @@ func (report *Report) String() string {
 	fmt.Fprintf(&text, "record_reads=%d snapshots=%d refusals=%d statuses=%d max_skew=%d longest_stall=%v",
 		report.ServedRecordCount, report.SnapshotCount, report.RefusalCount, report.StatusCount, report.MaxSkew,
 		report.LongestStall.Round(time.Millisecond))
+	if report.IdleStepCount > 0 {
+		fmt.Fprintf(&text, " %+v", report.IdleCounts)
+	}
 	for _, property := range properties {
 		if count := report.ViolationCounts[property]; count > 0 {
 			fmt.Fprintf(&text, "\nVIOLATED %d times: %s\n  %s",

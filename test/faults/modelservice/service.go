@@ -43,6 +43,11 @@ type Request struct {
 	recorder  *history.Recorder
 }
 
+type decodedResponse struct {
+	history.State
+	Idle *history.IdlePeriod `json:"idle"`
+}
+
 // Model computes the body of a valid response.
 type Model interface {
 	ComputeResponse(ctx context.Context, request *Request) ([]byte, error)
@@ -137,13 +142,18 @@ func (service *Service) recordRequest(request *Request, worker string) {
 		neighborHashes[index] = request.Neighbors[index].HashVisible()
 	}
 	request.inputHash = history.HashInput(request.Seed, request.Step, request.Agent.HashOwn(), neighborHashes)
+	sampledID := request.Agent.ID
+	if index := int(request.inputHash % uint64(len(request.Neighbors)+1)); index < len(request.Neighbors) {
+		sampledID = request.Neighbors[index].ID
+	}
 	request.callIndex = service.recorder.StartCall(history.Call{
-		AgentStep:   history.AgentStep{Agent: unique.Make(request.Agent.ID).Value(), Step: request.Step},
-		Worker:      worker,
-		KeyHash:     xxhash.Sum64String(request.header.Get(keyHeader)),
-		AttemptHash: xxhash.Sum64String(request.header.Get("Outstep-Attempt")),
-		BodyHash:    xxhash.Sum64(request.body),
-		InputHash:   request.inputHash,
+		AgentStep:    history.AgentStep{Agent: unique.Make(request.Agent.ID).Value(), Step: request.Step},
+		Worker:       worker,
+		KeyHash:      xxhash.Sum64String(request.header.Get(keyHeader)),
+		AttemptHash:  xxhash.Sum64String(request.header.Get("Outstep-Attempt")),
+		BodyHash:     xxhash.Sum64(request.body),
+		InputHash:    request.inputHash,
+		SampledInput: history.AgentStep{Agent: unique.Make(sampledID).Value(), Step: request.Step - 1},
 	})
 }
 
@@ -177,7 +187,7 @@ func (service *Service) getResponse(ctx context.Context, request *Request) ([]by
 func (service *Service) sendResponse(ctx context.Context, writer http.ResponseWriter, request *Request) {
 	response, outcome, err := service.getResponse(ctx, request)
 	// Decoding over the previous state keeps the value of each omitted field.
-	result, fault := request.Agent, CloseBeforeHeader
+	result, fault := decodedResponse{State: request.Agent}, CloseBeforeHeader
 	if err == nil && history.DecodeJSON(response, &result) == nil {
 		fault = service.waitForFault(ctx, request)
 	}
@@ -185,18 +195,18 @@ func (service *Service) sendResponse(ctx context.Context, writer http.ResponseWr
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
 	switch fault {
 	case NoFault:
-		service.recorder.EndCall(request.callIndex, outcome, result.HashResult())
+		service.recorder.EndCall(request.callIndex, outcome, result.HashResult(), result.Idle)
 		if service.CachesByKey && request.callIndex%evictionPeriod != 0 {
 			service.responsesByKey.LoadOrStore(request.header.Get(keyHeader), response)
 		}
 		_, _ = writer.Write(response)
 		return
 	case BadGateway, InternalError:
-		service.recorder.EndCall(request.callIndex, history.Failed, 0)
+		service.recorder.EndCall(request.callIndex, history.Failed, 0, nil)
 		http.Error(writer, "injected failure", failureStatusCodes[fault])
 		return
 	case RateLimit:
-		service.recorder.EndCall(request.callIndex, history.Rejected, 0)
+		service.recorder.EndCall(request.callIndex, history.Rejected, 0, nil)
 		if request.callIndex%2 == 0 {
 			writer.Header().Set("Retry-After", "1")
 		}
@@ -209,7 +219,7 @@ func (service *Service) sendResponse(ctx context.Context, writer http.ResponseWr
 	if fault == Hang || fault == HangMidBody {
 		<-ctx.Done()
 	}
-	service.recorder.EndCall(request.callIndex, history.Aborted, 0)
+	service.recorder.EndCall(request.callIndex, history.Aborted, 0, nil)
 	panic(http.ErrAbortHandler)
 }
 

@@ -54,6 +54,8 @@ type Town struct {
 	OutputBytes int
 	// HasLargeValues puts every public and private value above 1 KiB, except those that are null.
 	HasLargeValues bool
+	// HasIdlePeriods makes half of the responses declare an idle period, and private a list that grows and is edited.
+	HasIdlePeriods bool
 	// CacheSize, if positive, divides the latency by 4 when the agent had one of the last CacheSize calls.
 	CacheSize int
 	// HitCount counts the calls that this shortened.
@@ -61,6 +63,16 @@ type Town struct {
 
 	stragglerReleased atomic.Bool
 	lastCallIndexes   sync.Map // by agent id
+}
+
+// GetRules returns TownRules. With idle periods it adds a max_neighbors that applies in the plaza,
+// and at times elsewhere, so that a neighbor's move can wake an agent.
+func (town *Town) GetRules() history.Rules {
+	rules := TownRules
+	if town.HasIdlePeriods {
+		rules.MaxNeighborCount = 3
+	}
+	return rules
 }
 
 // ReleaseStraggler lets the straggler catch up with the other agents.
@@ -117,13 +129,14 @@ func (town *Town) ComputeResponse(ctx context.Context, request *Request) ([]byte
 		return nil, err
 	}
 	var fields []string
-	dx, dy := random.Int64N(2*MaxSpeed+1)-MaxSpeed, random.Int64N(2*MaxSpeed+1)-MaxSpeed
-	x, y := request.Agent.X+dx, request.Agent.Y+dy
-	if dx*dx+dy*dy <= MaxSpeed*MaxSpeed && min(x, y) >= 0 && max(x, y) < town.getAreaSize(request.Agent.ID) {
-		fields = append(fields, fmt.Sprintf(`"x": %d, "y": %d`, x, y))
+	position, hasMoved := town.drawMove(random, request.Agent.ID, [2]int64{request.Agent.X, request.Agent.Y})
+	if hasMoved {
+		fields = append(fields, fmt.Sprintf(`"x": %d, "y": %d`, position[0], position[1]))
 	}
 	for _, name := range []string{"public", "private"} {
 		switch draw := random.IntN(100); {
+		case town.HasIdlePeriods && name == "private" && draw >= 3:
+			fields = append(fields, `"private": `+string(editMemories(random, request.Agent.ID, request.Agent.Private)))
 		case draw < 1:
 			fields = append(fields, fmt.Sprintf(`%q: %s`, name, generateValue(random, largeValueBytes)))
 		case draw < 3:
@@ -135,7 +148,24 @@ func (town *Town) ComputeResponse(ctx context.Context, request *Request) ([]byte
 	if town.Varying || random.IntN(10) > 0 {
 		fields = append(fields, fmt.Sprintf(`"output": %s`, generateValue(random, town.OutputBytes)))
 	}
+	if town.HasIdlePeriods && request.Agent.ID != stragglerID && random.IntN(2) == 0 {
+		period, err := town.drawIdlePeriod(random, request.Agent.ID, position)
+		if err != nil {
+			return nil, err
+		}
+		fields = append(fields, `"idle": `+string(period))
+	}
 	return []byte("{" + strings.Join(fields, ", ") + "}"), nil
+}
+
+// drawMove returns from and false if the drawn move is too long or leaves the agent's area.
+func (town *Town) drawMove(random *rand.Rand, id string, from [2]int64) ([2]int64, bool) {
+	dx, dy := random.Int64N(2*MaxSpeed+1)-MaxSpeed, random.Int64N(2*MaxSpeed+1)-MaxSpeed
+	x, y := from[0]+dx, from[1]+dy
+	if dx*dx+dy*dy <= MaxSpeed*MaxSpeed && min(x, y) >= 0 && max(x, y) < town.getAreaSize(id) {
+		return [2]int64{x, y}, true
+	}
+	return from, false
 }
 
 func (town *Town) delayResponse(ctx context.Context, request *Request, random *rand.Rand) error {

@@ -44,7 +44,7 @@ func FetchPath(ctx context.Context, server, path string) (statusCode int, body [
 	return response.StatusCode, body, err
 }
 
-// startReaders starts a status reader, a record reader and a snapshot reader for each server.
+// startReaders starts one reader of each kind for each server.
 func (observer *Observer) startReaders(ctx context.Context) {
 	for serverIndex := range observer.config.GetServers() {
 		startReader := func(interval time.Duration, read func(context.Context, string, *rand.Rand)) {
@@ -58,6 +58,9 @@ func (observer *Observer) startReaders(ctx context.Context) {
 		startReader(statusInterval, observer.readStatus)
 		startReader(recordInterval, observer.readRecord)
 		startReader(snapshotInterval, observer.readSnapshot)
+		if town := observer.config.Scenario.Town; town != nil && town.HasIdlePeriods {
+			startReader(recordInterval, observer.readInput)
+		}
 	}
 }
 
@@ -85,6 +88,15 @@ func (observer *Observer) readRecord(ctx context.Context, server string, random 
 	case 2:
 		key.Step = random.IntN(key.Step + 1)
 	}
+	observer.readAgentStep(ctx, server, key, random)
+}
+
+// readInput reads a state that the model has just received, and which must therefore be saved.
+func (observer *Observer) readInput(ctx context.Context, server string, random *rand.Rand) {
+	observer.readAgentStep(ctx, server, observer.recorder.GetFrontier().LastInput, random)
+}
+
+func (observer *Observer) readAgentStep(ctx context.Context, server string, key history.AgentStep, random *rand.Rand) {
 	if key.Agent != "" {
 		path := fmt.Sprintf("agents/%s/steps/%d", url.PathEscape(key.Agent), key.Step)
 		observer.recordRead(ctx, server, key, path, random)

@@ -33,18 +33,18 @@ type Scenario struct {
 
 // NewTownScenario returns the scenario of town.
 func NewTownScenario(town *modelservice.Town) Scenario {
-	rules := modelservice.TownRules
+	rules := town.GetRules()
 	document := map[string]any{
 		"seed": rules.Seed, "radius": rules.Radius, "max_speed": modelservice.MaxSpeed,
-		"world":  map[string]any{"width": modelservice.WorldSize, "height": modelservice.WorldSize},
-		"agents": map[string]any{"file": "agents.jsonl"},
-		"model":  map[string]any{"kind": "http"},
+		"max_neighbors": rules.MaxNeighborCount,
+		"world":         map[string]any{"width": modelservice.WorldSize, "height": modelservice.WorldSize},
+		"agents":        map[string]any{"file": "agents.jsonl"},
+		"model":         map[string]any{"kind": "http"},
 	}
 	return Scenario{StepCount: town.StepCount, Town: town, ModelTimeout: time.Minute, rules: rules, document: document}
 }
 
-// ParseStubScenario parses a scenario with generated agents, the stub model,
-// the Euclidean metric and no max_neighbors.
+// ParseStubScenario parses a scenario with generated agents, the stub model and the Euclidean metric.
 func ParseStubScenario(text []byte) (Scenario, error) {
 	scenario := Scenario{ModelTimeout: time.Minute, rules: history.Rules{MaxSkew: modelservice.TownRules.MaxSkew}}
 	err := errors.Join(yaml.Unmarshal(text, &scenario.document), yaml.Unmarshal(text, &scenario.rules))

@@ -33,7 +33,7 @@ func (observer *Observer) SampleUsage(ctx context.Context, isExact bool) error {
 	if !isServed {
 		return fmt.Errorf("%s does not serve the run's status", status.Server)
 	}
-	observer.recorder.AddIdleStatus(status)
+	observer.recorder.AddQuiescentStatus(status)
 	return nil
 }
 

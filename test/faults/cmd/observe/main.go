@@ -35,19 +35,20 @@ var (
 	listen      = flag.String("listen", "127.0.0.1:0", "address of the model service, which has no authentication")
 	modelURL    = flag.String("model-url", "",
 		"URL at which workers reach the model service (default: from --listen)")
-	runID        = flag.String("run-id", fmt.Sprintf("observed-%d", time.Now().Unix()), "id of the new run")
-	duration     = flag.Duration("duration", time.Minute, "duration of the observation")
-	workload     = flag.String("workload", "plaza", "plaza or straggler")
-	varying      = flag.Bool("varying", true, "answer differently on every attempt")
-	agentCount   = flag.Int("agents", 1000, "agent count")
-	stepCount    = flag.Int("steps", 1_000_000, "step count")
-	latency      = flag.Duration("latency", 50*time.Millisecond, "mean latency of a call")
-	outputBytes  = flag.Int("output-bytes", 0, "padding in each output")
-	stubScenario = flag.String("stub-scenario", "", "scenario file for the product's stub, instead of --workload")
-	stubURL      = flag.String("stub-url", "", "URL of the stub service, with --stub-scenario")
-	speculative  = flag.Bool("speculative", false, "turn on hedging and prediction")
-	modelTimeout = flag.Duration("model-timeout", time.Minute, "model.timeout of the scenario")
-	maxStall     = flag.Duration("max-stall", 15*time.Second,
+	runID          = flag.String("run-id", fmt.Sprintf("observed-%d", time.Now().Unix()), "id of the new run")
+	duration       = flag.Duration("duration", time.Minute, "duration of the observation")
+	workload       = flag.String("workload", "plaza", "plaza or straggler")
+	varying        = flag.Bool("varying", true, "answer differently on every attempt")
+	agentCount     = flag.Int("agents", 1000, "agent count")
+	stepCount      = flag.Int("steps", 1_000_000, "step count")
+	latency        = flag.Duration("latency", 50*time.Millisecond, "mean latency of a call")
+	outputBytes    = flag.Int("output-bytes", 0, "padding in each output")
+	hasIdlePeriods = flag.Bool("idle", false, "declare idle periods, and edit large private values")
+	stubScenario   = flag.String("stub-scenario", "", "scenario file for the product's stub, instead of --workload")
+	stubURL        = flag.String("stub-url", "", "URL of the stub service, with --stub-scenario")
+	speculative    = flag.Bool("speculative", false, "turn on hedging and prediction")
+	modelTimeout   = flag.Duration("model-timeout", time.Minute, "model.timeout of the scenario")
+	maxStall       = flag.Duration("max-stall", 15*time.Second,
 		"longest permitted pause of min_step, outages of a majority included")
 	maxDuplicates = flag.Int("max-duplicates", history.Unlimited, "permitted duplicate calls; -1 is unlimited")
 )
@@ -67,8 +68,9 @@ func buildScenario() (observer.Scenario, modelservice.Model, error) {
 		return scenario, modelservice.Upstream(*stubURL), errors.Join(readError, err)
 	}
 	town := &modelservice.Town{Workload: modelservice.Workload(*workload), AgentCount: *agentCount,
-		StepCount: *stepCount,
-		Varying:   *varying, Latency: *latency, OutputBytes: *outputBytes}
+		HasIdlePeriods: *hasIdlePeriods,
+		StepCount:      *stepCount,
+		Varying:        *varying, Latency: *latency, OutputBytes: *outputBytes}
 	if town.Workload != modelservice.Plaza && town.Workload != modelservice.Straggler {
 		return observer.Scenario{}, nil, fmt.Errorf("--workload is %q, expected plaza or straggler", *workload)
 	}
