@@ -32,8 +32,14 @@ type shardHistory struct {
 // shardRun is one shard's part of a run.
 type shardRun struct {
 	// records is indexed by agent, then by step. It has the first write of each, resolved.
-	records              [][]*world.Record
+	records              [][]*agentState
 	generation, openTerm uint64
+}
+
+// agentState is a resolved record of one step, with the period that the model declared in or before it, or nil.
+type agentState struct {
+	world.Record
+	period *idlePeriod
 }
 
 type appliedEntry struct {
@@ -90,7 +96,7 @@ func (h *shardHistory) isCoveredBy(log raftlog.Contents) bool {
 		terms[len(terms)-1] == h.entries[len(h.entries)-1].term && log.State.LastIndex >= h.getAppliedIndex()
 }
 
-func (h history) getRecords(uid world.RunUID, agent world.AgentIndex) []*world.Record {
+func (h history) getRecords(uid world.RunUID, agent world.AgentIndex) []*agentState {
 	if run := h[agent.GetShard(len(h))].runs[uid]; run != nil {
 		return run.records[agent]
 	}
@@ -122,17 +128,17 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	switch kind := command.Kind.(type) {
 	case *pb.Command_CreateRun:
 		if _, isKnown := h.runs[world.RunUID(kind.CreateRun.RunUid)]; !isKnown {
-			h.runs[world.RunUID(kind.CreateRun.RunUid)] = &shardRun{records: make([][]*world.Record, s.agentCount)}
+			h.runs[world.RunUID(kind.CreateRun.RunUid)] = &shardRun{records: make([][]*agentState, s.agentCount)}
 		}
 	case *pb.Command_StageAgents:
 		if run := h.runs[world.RunUID(kind.StageAgents.Batch.RunUid)]; run != nil {
-			run.appendRecords(kind.StageAgents.Batch, func(*world.Record) {})
+			s.appendRecords(run, kind.StageAgents.Batch, func(*agentState) {})
 		}
 	case *pb.Command_SaveRecords:
 		for _, batch := range kind.SaveRecords.Batches {
 			run := h.runs[world.RunUID(batch.RunUid)]
 			if run != nil && run.generation == batch.Generation && run.openTerm == term {
-				run.appendRecords(batch, func(record *world.Record) { s.checkSavedRecord(shard, batch, record) })
+				s.appendRecords(run, batch, func(saved *agentState) { s.checkSavedRecord(shard, batch, saved) })
 			}
 		}
 	case *pb.Command_OpenRun:
@@ -166,17 +172,49 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	}
 }
 
-// appendRecords saves each record that is its agent's next step, and passes it to onSaved.
-func (run *shardRun) appendRecords(batch *pb.RecordBatch, onSaved func(*world.Record)) {
+// appendRecords saves each record that begins at its agent's next step, and passes each of its steps to onSaved.
+func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved func(*agentState)) {
 	for encoded := batch.Records; len(encoded) > 0; {
-		record := &world.Record{}
-		encoded = must(world.DecodeRecord(encoded, record))
-		if saved := &run.records[record.Agent]; int(record.Step) == len(*saved) {
-			*saved = append(*saved, record)
-			record.Private.Bytes = (*saved)[record.Private.Step].Private.Bytes
-			onSaved(record)
+		var record world.Record
+		encoded = must(world.DecodeRecord(encoded, &record))
+		saved := &run.records[record.Agent]
+		if int(record.Step) != len(*saved) {
+			continue
+		}
+		for _, state := range splitRecord(record) {
+			*saved = append(*saved, state)
+			if answer := s.responses[string(state.Output)]; state.IsSpan() {
+				state.period = (*saved)[state.Step-1].period
+				state.Public.Bytes = (*saved)[state.Public.Step].Public.Bytes
+			} else if state.period = answer.period; answer.private != nil {
+				state.Private.Bytes, state.PrivateDelta = answer.private, world.Delta{}
+			}
+			state.Private.Bytes = (*saved)[state.Private.Step].Private.Bytes
+			onSaved(state)
 		}
 	}
+}
+
+// splitRecord returns one state for each step of record.
+func splitRecord(record world.Record) (states []*agentState) {
+	if !record.IsSpan() {
+		return []*agentState{{Record: record}}
+	}
+	path, lastStep := record.Idle.Path, record.GetLastStep()
+	for record.IdleStepCount, record.Idle.Path = 1, nil; record.Step <= lastStep; record.Step++ {
+		states = append(states, &agentState{Record: record})
+		record.Position, path = path.Follow(record.Position, 1)
+	}
+	return states
+}
+
+func (run *shardRun) countIdleSteps() (count int64) {
+	for _, records := range run.records {
+		for _, record := range records {
+			count += int64(record.IdleStepCount)
+		}
+	}
+	return count
 }
 
 func (run *shardRun) countSavedSteps() (count int64) {

@@ -10,6 +10,7 @@ import (
 )
 
 // From firstCachingSeed, the model has a prefix cache and the town suits temporal blocks.
+// From firstIdleSeed, that holds for every tenth seed.
 const firstCachingSeed = 1_000_000_000
 
 // modelSettings describes the model service.
@@ -21,6 +22,12 @@ type modelSettings struct {
 	maxConnectDelay time.Duration
 	// cachedAgents is nil if the model has no prefix cache. Otherwise it has the agents of the latest calls.
 	cachedAgents []world.AgentIndex
+
+	// idleRate is the probability that a response declares a period, and neverWakeRate that this never wakes.
+	idleRate, neverWakeRate float64
+	hasLargePrivate         bool
+	// responses is nil before firstIdleSeed. Its key is the output, which is unique.
+	responses map[string]response
 }
 
 var failureOutcomes = []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_INVALID}
@@ -55,17 +62,25 @@ func (s *Simulation) drawRecord(t *task) *world.Record {
 		Public:  world.Value{Step: t.State.Public.Step, Bytes: previous.Public},
 		Private: world.Value{Step: t.Private.Step},
 	}
-	drawOffset := func() int32 { return int32(s.random.Int64N(2*rules.MaxSpeed+1) - rules.MaxSpeed) }
-	moved := world.Position{X: previous.Position.X + drawOffset(), Y: previous.Position.Y + drawOffset()}
-	if s.drawBool(s.changeRate) && rules.Contains(int64(moved.X), int64(moved.Y)) &&
-		rules.Metric.IsWithin(previous.Position, moved, rules.MaxSpeed) {
-		record.Position = moved
-	}
+	record.Position = s.drawMove(previous.Position, rules)
 	if s.drawBool(s.changeRate) {
 		record.Public = value
 	}
 	if s.drawBool(s.changeRate) {
 		record.Private = value
 	}
+	if s.responses != nil {
+		s.extendResponse(t, record)
+	}
 	return record
+}
+
+func (s *Simulation) drawMove(from world.Position, rules world.Rules) world.Position {
+	drawOffset := func() int32 { return int32(s.random.Int64N(2*rules.MaxSpeed+1) - rules.MaxSpeed) }
+	moved := world.Position{X: from.X + drawOffset(), Y: from.Y + drawOffset()}
+	if s.drawBool(s.changeRate) && rules.Contains(int64(moved.X), int64(moved.Y)) &&
+		rules.Metric.IsWithin(from, moved, rules.MaxSpeed) {
+		return moved
+	}
+	return from
 }

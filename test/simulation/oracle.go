@@ -55,63 +55,56 @@ func (s *Simulation) checkAcknowledged(shard int, firstIndex uint64, data []byte
 func (r *replica) checkProgress() {
 	for _, t := range r.towns {
 		if run := r.history[r.shard].runs[t.uid]; run != nil && r.history[0].catalog[t.uid].IsActive() {
-			if count := must(r.machine.GetProgress(t.uid)).SavedSteps; count != run.countSavedSteps() {
-				fail("wrong progress: node %d has saved %d steps in shard %d, expected %d",
-					r.node, count, r.shard, run.countSavedSteps())
+			actual := must(r.machine.GetProgress(t.uid))
+			if actual.SavedSteps != run.countSavedSteps() || actual.IdleSteps != run.countIdleSteps() {
+				fail("wrong progress: node %d has %d saved and %d idle steps in shard %d, expected %d and %d", r.node,
+					actual.SavedSteps, actual.IdleSteps, r.shard, run.countSavedSteps(), run.countIdleSteps())
 			}
 		}
 	}
 }
 
-func (s *Simulation) checkSkew(task *coordinator.Task) {
+// checkTask applies when the coordinator sends a task.
+func (s *Simulation) checkTask(task *coordinator.Task) {
 	if s.openTimes[task.Generation] <= s.getPartialRollbackTime() || !s.history[0].catalog[task.Run].IsVisible() {
 		return
 	}
-	lowest := s.history.getLowestClock(s.getTown(task.Run))
-	if task.Step-lowest > world.Step(task.Description.Spec.MaxSkew) {
-		fail("skew: step %d was dispatched while the lowest clock is %d", task.Step, lowest)
+	t := s.getTown(task.Run)
+	s.checkSkew(t, task.Step)
+	derived := s.deriveHistory(t, task.Step-1)
+	if derived.classifyStep(task.AgentStep) == idleStep {
+		fail("call of an idle step: step %d of agent %d of run %d was dispatched", task.Step, task.Agent, t.uid)
+	}
+	if !task.Predicted {
+		derived.checkInputIsSaved(task.AgentStep)
 	}
 }
 
-// checkSavedRecord requires a record's input to be the saved history at this moment. The first
-// such record after a partial rollback continues the run, so then every record must pass.
-func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, record *world.Record) {
+func (s *Simulation) checkSkew(t *town, step world.Step) {
+	if lowest := s.history.getLowestClock(t); step-lowest > world.Step(t.spec.MaxSkew) {
+		fail("skew: step %d was computed while the lowest clock is %d", step, lowest)
+	}
+}
+
+// checkSavedRecord requires a step to follow from the saved history at this moment. The first
+// such step after a partial rollback continues the run, so then every saved step must pass.
+func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *agentState) {
 	t := s.getTown(world.RunUID(batch.RunUid))
 	if s.mayMissRollback(shard, batch.Generation) || !s.history[0].catalog[t.uid].IsVisible() {
 		return
 	}
-	s.checkInput(t, record, "wrong input")
+	derived := s.deriveHistory(t, saved.Step-1)
+	if derived.checkState(saved, ""); saved.IsSpan() {
+		s.checkSkew(t, saved.Step)
+	} else {
+		derived.checkInputIsSaved(saved.AgentStep)
+	}
 	if rollbackTime := s.getPartialRollbackTime(); t.checkTime < rollbackTime &&
 		rollbackTime < s.openTimes[batch.Generation] {
-		t.checkTime = s.now
-		for agent := range world.AgentIndex(len(t.ids)) {
-			for _, earlier := range s.history.getRecords(t.uid, agent)[1:] {
-				s.checkInput(t, earlier, "continued from an inconsistent cut")
-			}
+		t.checkTime, derived = s.now, s.deriveHistory(t, world.Step(t.spec.Steps))
+		for _, earlier := range derived.listSavedStates() {
+			derived.checkState(earlier, "continued from an inconsistent cut: ")
 		}
-	}
-}
-
-// checkInput compares the record's input with the lockstep input among the agents that have saved the step before.
-func (s *Simulation) checkInput(t *town, record *world.Record, violationName string) {
-	var agents []world.Agent
-	var ownIndex world.AgentIndex
-	for agent := range world.AgentIndex(len(t.ids)) {
-		if agent == record.Agent {
-			ownIndex = world.AgentIndex(len(agents))
-		}
-		if records := s.history.getRecords(t.uid, agent); len(records) >= int(record.Step) {
-			state := records[record.Step-1]
-			agents = append(agents, world.Agent{
-				ID: t.ids[agent], Position: state.Position, Public: state.Public.Bytes, Private: state.Private.Bytes,
-			})
-		}
-	}
-	var input lockstep.Input
-	lockstep.NewSnapshot(t.getLockstepConfig(), record.Step-1, agents).BuildInput(&input, ownIndex)
-	if world.ComputeRequestDigest(&input.Request) != record.InputDigest {
-		fail("%s: step %d of agent %d of run %d was not computed from the saved history",
-			violationName, record.Step, record.Agent, t.uid)
 	}
 }
 
@@ -147,10 +140,15 @@ func (s *Simulation) checkFinalState(t *town) {
 	if lowest := s.history.getLowestClock(t); lowest < lastStep {
 		fail("false completion: the lowest clock of run %d is %d of %d", t.uid, lowest, lastStep)
 	}
+	derived := s.deriveHistory(t, lastStep)
+	for _, saved := range derived.listSavedStates() {
+		derived.checkState(saved, "")
+		s.counts[string(derived.classifyStep(saved.AgentStep))]++
+	}
 	verifier, expected := lockstep.NewVerifier(t.getLockstepConfig(), t.ids), make([][]byte, s.shardCount)
 	for step := range lastStep + 1 {
 		for agent := range world.AgentIndex(len(t.ids)) {
-			record, shard := s.history.getRecords(t.uid, agent)[step], agent.GetShard(s.shardCount)
+			record, shard := &s.history.getRecords(t.uid, agent)[step].Record, agent.GetShard(s.shardCount)
 			check(verifier.AddRecord(context.Background(), record))
 			expected[shard] = world.AppendRecord(expected[shard], record)
 		}

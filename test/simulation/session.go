@@ -60,7 +60,7 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 		var tasks []*task
 		for _, assigned := range output.Tasks {
 			if assigned.Session == receiver.id {
-				c.checkSkew(&assigned)
+				c.checkTask(&assigned)
 				tasks = append(tasks, newTask(receiver, assigned))
 			}
 		}

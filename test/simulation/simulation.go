@@ -34,11 +34,11 @@ type Simulation struct {
 	modelSettings
 	callLog
 
-	logger                *slog.Logger
-	shardCount, slotCount int
-	agentCount            int32
-	limits                consensus.Limits
-	servers               []*server
+	logger                        *slog.Logger
+	shardCount, slotCount         int
+	agentCount, firstRunStepCount int32
+	limits                        consensus.Limits
+	servers                       []*server
 	// everyWorker also has those that have exited.
 	workers, everyWorker []*worker
 	operators            []*operator
@@ -86,7 +86,7 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 	for index := range uint64(2 + s.random.IntN(maxWorkerCount-1)) {
 		s.startWorker(serverCount + 1 + index)
 	}
-	s.startOperator("first", stepCount)
+	s.startOperator("first", s.firstRunStepCount)
 	script(s)
 	s.heal()
 	if !s.runUntil(recoveryTimeout, func() bool { return s.findUnfinishedWork() == "" }) {
@@ -131,7 +131,11 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		// A long queue makes the dispatcher prefetch.
 		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
 	}
-	if seed >= firstCachingSeed {
+	if s.firstRunStepCount = stepCount; seed >= firstIdleSeed {
+		s.idleRate, s.neverWakeRate = drawElement(s, []float64{0.3, 0.6, 1}), drawElement(s, []float64{0, 0.3, 0.3, 0.9})
+		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount
+	}
+	if seed >= firstCachingSeed && (seed < firstIdleSeed || seed%10 == 0) {
 		s.agentCount += 24
 		s.cachedAgents = make([]world.AgentIndex, s.agentCount/3)
 	}

@@ -37,12 +37,20 @@ func getLog() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed) }
+
+func TestSeedsWithIdleSteps(t *testing.T) {
+	runSeeds(t, firstIdleSeed+*firstSeed,
+		string(idleStep), string(arrivalWake), string(publicWake), string(selectionWake))
+}
+
+// runSeeds requires that 200 or more seeds reach every fault, every common event and expectedEvents.
+func runSeeds(t *testing.T, first uint64, expectedEvents ...string) {
 	var mutex sync.Mutex
 	counts := map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && (*keepGoing || !t.Failed()); seed++ {
+	for seed := first; seed < first+*seedCount && (*keepGoing || !t.Failed()); seed++ {
 		group.Go(func() error {
 			result, err := Run(seed, getLog())
 			if err != nil {
@@ -57,12 +65,12 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d seeds from %d: %v", *seedCount, *firstSeed, counts)
+	t.Logf("%d seeds from %d: %v", *seedCount, first, counts)
 	if *seedCount >= 200 && !t.Failed() {
-		for _, name := range []string{
+		for _, name := range append(expectedEvents,
 			"installed checkpoint", "hedge", "confirmed prediction", "passed recheck", "failed recheck",
 			"raised budget", "coordinator restart", "refused run", "interrupted rewind", "reopening after a rollback",
-		} {
+		) {
 			require.Positive(t, counts[name], "no seed reached the event %q", name)
 		}
 		for _, fault := range faults {

@@ -36,7 +36,8 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 		HedgeBudget: drawElement(s, []float64{0, 0.5}), PredictionBudget: drawElement(s, []float64{0, 0.5}),
 	}
 	if s.drawBool(0.3) {
-		model.Budget = map[string]float64{pb.CallsUsage: float64(1 + s.random.Int32N(2*s.agentCount*stepCount))}
+		maxBudget := int32(float64(2*s.agentCount*stepCount) / (1 + 5*s.idleRate))
+		model.Budget = map[string]float64{pb.CallsUsage: float64(1 + s.random.Int32N(maxBudget))}
 	}
 	t := &town{uid: world.RunUID(firstRunUID + len(s.towns)), name: name, spec: &pb.RunSpec{
 		Steps: stepCount, AgentCount: s.agentCount, Width: int64(size), Height: int64(size), Model: model,

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"outstep/internal/world"
+	"outstep/internal/world/delta"
+)
+
+const (
+	// From firstIdleSeed, responses declare idle periods, and may edit large private values.
+	firstIdleSeed = 2_000_000_000
+	// idleRunStepCount exceeds the skew limit, and covers several blocks of spans.
+	idleRunStepCount = 100
+	maxPrivateBytes  = 4 * world.MaxInlineBytes
+)
+
+// response has the parts of an answer that a record encodes in another form. The oracle takes them from here.
+type response struct {
+	private []byte
+	period  *idlePeriod
+}
+
+type idlePeriod struct {
+	sourceStep, lastStep world.Step
+	neverWakes           bool
+	path                 []world.Position
+}
+
+// extendResponse draws the idle period and the large private value of a call's record.
+func (s *Simulation) extendResponse(t *task, record *world.Record) {
+	var drawn response
+	if s.hasLargePrivate && record.Private.Step == t.Step {
+		drawn.private = s.drawEdit(t.request.Agent.Private)
+		s.encodePrivate(t, record, drawn.private)
+	}
+	if s.drawBool(s.idleRate) {
+		drawn.period = s.drawIdlePeriod(record, t.Description.Spec.GetRules())
+	}
+	s.responses[string(record.Output)] = drawn
+}
+
+func (s *Simulation) drawIdlePeriod(record *world.Record, rules world.Rules) *idlePeriod {
+	length := 1 + s.random.IntN(drawElement(s, []int{2, 8, 8, 8, 8, 8, 40}))
+	if s.drawBool(0.01) {
+		length = world.MaxIdleSteps
+	}
+	period := &idlePeriod{record.Step, record.Step + world.Step(length), s.drawBool(s.neverWakeRate), nil}
+	record.Idle = world.IdlePeriod{SourceStep: record.Step, LastStep: period.lastStep, NeverWakes: period.neverWakes}
+	position, maxMoveCount := record.Position, min(length, idleRunStepCount)
+	for range drawElement(s, []int{0, s.random.IntN(maxMoveCount), maxMoveCount}) {
+		next := s.drawMove(position, rules)
+		record.Idle.Path, period.path = record.Idle.Path.AppendMove(position, next), append(period.path, next)
+		position = next
+	}
+	return period
+}
+
+// drawEdit returns a new JSON string. Mostly it replaces a short range of previous, or appends to it.
+func (s *Simulation) drawEdit(previous []byte) []byte {
+	if len(previous) < len(`""`) || len(previous) > maxPrivateBytes || s.drawBool(0.05) {
+		return fmt.Appendf(nil, `"%s"`, s.drawText(2*world.MaxInlineBytes))
+	}
+	start, end := len(previous)-1, len(previous)-1
+	if s.drawBool(0.5) {
+		start = 1 + s.random.IntN(end)
+		end = min(end, start+s.random.IntN(200))
+	}
+	return slices.Concat(previous[:start], s.drawText(200), previous[end:])
+}
+
+func (s *Simulation) drawText(maxBytes int) (text []byte) {
+	for range 1 + s.random.IntN(maxBytes/16) {
+		text = fmt.Appendf(text, "%016x", s.random.Uint64())
+	}
+	return text
+}
+
+func (s *Simulation) encodePrivate(t *task, record *world.Record, value []byte) {
+	record.Private.Bytes = value
+	_ = delta.Append
+}
