@@ -255,7 +255,7 @@ func (p *process) followShard(
 		}
 		onSteps(must(coordinator.DecodeSteps(message.Records)), message.Progress)
 	}
-	client.send(func() { source.serveFollow(client.peer, operation.Run, operation.FirstStep, onMessage) })
+	client.send(func() { source.serveFollow(client.peer, operation, onMessage) })
 	return client.close
 }
 

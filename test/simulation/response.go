@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"outstep/internal/world"
-	"outstep/internal/world/delta"
 )
 
 const (
@@ -33,7 +32,7 @@ func (s *Simulation) extendResponse(t *task, record *world.Record) {
 	var drawn response
 	if s.hasLargePrivate && record.Private.Step == t.Step {
 		drawn.private = s.drawEdit(t.request.Agent.Private)
-		s.encodePrivate(t, record, drawn.private)
+		t.encodePrivate(record, drawn.private)
 	}
 	if s.drawBool(s.idleRate) {
 		drawn.period = s.drawIdlePeriod(record, t.Description.Spec.GetRules())
@@ -75,9 +74,4 @@ func (s *Simulation) drawText(maxBytes int) (text []byte) {
 		text = fmt.Appendf(text, "%016x", s.random.Uint64())
 	}
 	return text
-}
-
-func (s *Simulation) encodePrivate(t *task, record *world.Record, value []byte) {
-	record.Private.Bytes = value
-	_ = delta.Append
 }

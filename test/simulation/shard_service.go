@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/storage/store"
 	"outstep/internal/world"
 )
@@ -78,22 +79,21 @@ type feed struct {
 }
 
 // serveFollow calls onMessage in the client's process, last with an error.
-func (r *replica) serveFollow(
-	end *socket, uid world.RunUID, firstStep world.Step, onMessage func(*pb.FollowResponse, error),
-) {
+func (r *replica) serveFollow(end *socket, request coordinator.Operation, onMessage func(*pb.FollowResponse, error)) {
 	r.requestRead(func(err error) {
 		if err != nil || !r.status.IsServing {
 			end.close()
 			return
 		}
-		f := &feed{socket: end, uid: uid, onMessage: onMessage}
+		f := &feed{socket: end, uid: request.Run, onMessage: onMessage}
 		f.getNext, f.stop = iter.Pull2(func(yield func(*pb.FollowResponse, error) bool) {
-			err := r.machine.FollowRun(context.Background(), uid, firstStep, func(response *pb.FollowResponse) error {
+			send := func(response *pb.FollowResponse) error {
 				if !yield(response, nil) {
 					return context.Canceled
 				}
 				return nil
-			})
+			}
+			err := r.machine.FollowRun(context.Background(), f.uid, request.FirstStep, send, request.KnownClocks...)
 			if !errors.Is(err, context.Canceled) {
 				yield(nil, err)
 			}

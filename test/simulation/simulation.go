@@ -16,6 +16,7 @@ import (
 
 	"outstep/internal/storage/consensus"
 	"outstep/internal/world"
+	"outstep/internal/world/delta"
 )
 
 const (
@@ -46,6 +47,7 @@ type Simulation struct {
 	towns   []*town
 	history history
 
+	privateCaches map[privateCacheKey]delta.Version
 	// referenceRate is the probability that a worker must fetch a value of an input.
 	referenceRate float64
 	// backgroundWriteRate is the probability that a leader proposes an extra entry at a tick.
@@ -90,6 +92,7 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 	script(s)
 	s.heal()
 	if !s.runUntil(recoveryTimeout, func() bool { return s.findUnfinishedWork() == "" }) {
+		s.logClocks()
 		fail("no progress: %s, %v after the last fault", s.findUnfinishedWork(), recoveryTimeout)
 	}
 	for _, t := range s.towns {
@@ -132,8 +135,10 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
 	}
 	if s.firstRunStepCount = stepCount; seed >= firstIdleSeed {
-		s.idleRate, s.neverWakeRate = drawElement(s, []float64{0.3, 0.6, 1}), drawElement(s, []float64{0, 0.3, 0.3, 0.9})
+		s.idleRate = drawElement(s, []float64{0.3, 0.6, 1})
+		s.neverWakeRate = drawElement(s, []float64{0, 0.3, 0.3, 0.9})
 		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount
+		s.privateCaches = map[privateCacheKey]delta.Version{}
 	}
 	if seed >= firstCachingSeed && (seed < firstIdleSeed || seed%10 == 0) {
 		s.agentCount += 24
@@ -181,6 +186,16 @@ func (s *Simulation) findUnfinishedWork() string {
 		return "the coordinator has a pending decision, operation or command"
 	}
 	return ""
+}
+
+func (s *Simulation) logClocks() {
+	for _, t := range s.towns {
+		var clocks []int
+		for agent := range world.AgentIndex(len(t.ids)) {
+			clocks = append(clocks, len(s.history.getRecords(t.uid, agent))-1)
+		}
+		s.logger.Info("clocks", "uid", t.uid, "state", s.history[0].catalog[t.uid].GetState(), "clocks", clocks)
+	}
 }
 
 // violation is the panic value that ends a simulation.

@@ -70,6 +70,7 @@ func runSeeds(t *testing.T, first uint64, expectedEvents ...string) {
 		for _, name := range append(expectedEvents,
 			"installed checkpoint", "hedge", "confirmed prediction", "passed recheck", "failed recheck",
 			"raised budget", "coordinator restart", "refused run", "interrupted rewind", "reopening after a rollback",
+			"standby takeover",
 		) {
 			require.Positive(t, counts[name], "no seed reached the event %q", name)
 		}

@@ -7,8 +7,10 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/storage/store"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
+	"outstep/internal/world/delta"
 )
 
 const (
@@ -25,8 +27,9 @@ type task struct {
 	handle     *calltable.Task
 	assignTime time.Duration
 
-	request       world.Request
-	requestDigest uint64
+	request        world.Request
+	requestDigest  uint64
+	privateVersion delta.Version
 	// missingValues are the values of request that are still to be fetched.
 	missingValues []valueReference
 	// isRunning holds from BeginCall to FinishCall, and isSent once the model has the request.
@@ -42,7 +45,7 @@ type task struct {
 }
 
 type valueReference struct {
-	key         *pb.ValueKey
+	store.ValueRequest
 	destination *[]byte
 }
 
@@ -77,11 +80,11 @@ func (t *task) copyState(destination *world.Agent, agent world.AgentIndex, state
 
 // copyValue sends some values by reference, as the coordinator does with large ones.
 func (t *task) copyValue(destination *[]byte, agent world.AgentIndex, value *world.Value, isPrivate bool) {
-	if !t.worker.drawBool(t.worker.referenceRate) {
+	if !t.worker.drawBool(t.worker.referenceRate) && value.Bytes != nil {
 		*destination = value.Bytes
 		return
 	}
-	key := &pb.ValueKey{Agent: int32(agent), Step: int32(value.Step), Private: isPrivate}
+	key := store.ValueRequest{AgentStep: world.AgentStep{Agent: agent, Step: value.Step}, IsPrivate: isPrivate}
 	t.missingValues = append(t.missingValues, valueReference{key, destination})
 }
 
@@ -104,15 +107,20 @@ func (t *task) loadInput() {
 
 func (t *task) fetchValue(missing valueReference) {
 	w := t.worker
-	var value []byte
-	source := w.drawLeader(world.AgentIndex(missing.key.Agent).GetShard(w.shardCount))
-	w.callReplica(source, func(r *replica, respond func(error)) {
-		keys := []*pb.ValueKey{missing.key}
-		respond(r.machine.FetchValues(t.Run, t.Generation, keys, func(response *pb.FetchValuesResponse) error {
-			value = response.Values[0]
+	var chain store.ValueChain
+	base := t.findBaseVersion()
+	missing.KnownStep = base.Step
+	w.callReplica(w.drawLeader(missing.Agent.GetShard(w.shardCount)), func(r *replica, respond func(error)) {
+		requests := []store.ValueRequest{missing.ValueRequest}
+		respond(r.machine.FetchValueChains(t.Run, t.Generation, requests, func(fetched store.ValueChain) error {
+			chain = fetched
 			return nil
 		}))
 	}, func(err error) {
+		value := chain.Base
+		if err == nil && missing.IsPrivate {
+			value, err = t.resolvePrivate(base, chain)
+		}
 		delay := w.drawRetryDelay()
 		if err == nil {
 			*missing.destination, t.missingValues, delay = value, t.missingValues[1:], 0
