@@ -17,11 +17,7 @@ import (
 const shortModelTimeout = 2 * time.Second
 
 var networkFaults = slices.Concat(
-	buildServerFaults("isolate", func(h *harness, server *cluster.Process) {
-		h.Isolate(server)
-		h.WaitUntil(server.Name+" reports that it has no quorum", func() bool { return !server.IsReady() })
-		requireProgressThenHeal(h)
-	}, options{}),
+	buildServerFaults("isolate", isolateServer, options{}),
 	buildPartitionFaults("block_bytes_from", cluster.BlockBytes),
 	buildPartitionFaults("block_bytes_to", func(server, other *cluster.Process) { cluster.BlockBytes(other, server) }),
 	buildPartitionFaults("block_connections_from", cluster.BlockConnections),
@@ -131,4 +127,10 @@ func proposeThroughPartition(h *harness) {
 	require.NoError(h.t, h.observer.RunCommand(ctx, "submit", path, "--run-id", "second"))
 	require.NoError(h.t, h.observer.RunCommand(ctx, "wait", "second"))
 	require.NoError(h.t, h.observer.RunCommand(ctx, "delete", "second"))
+}
+
+func isolateServer(h *harness, server *cluster.Process) {
+	h.Isolate(server)
+	h.WaitUntil(server.Name+" reports that it has no quorum", func() bool { return !server.IsReady() })
+	requireProgressThenHeal(h)
 }
