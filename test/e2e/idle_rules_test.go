@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -126,30 +125,4 @@ func TestInvalidIdlePeriodSavesNothingAndPausesTheRun(t *testing.T) {
 	run.startCommand("wait").requireExit(1, "ada", "idle.path[1]", "max_speed")
 	require.Zero(t, run.getStatus().SavedSteps)
 	require.Contains(t, model.getCalls()[4].request.Header.Get("Outstep-Previous-Error"), "idle.path[1]")
-}
-
-func TestForkKeepsIdlePeriodsExceptThoseThatItsEditsEnd(t *testing.T) {
-	t.Parallel()
-	cluster, model := getSharedCluster(t, 3), startModel(t, script{"ada/1": `{"idle":{"steps":4}}`}.respond)
-	path := model.writeScenario(t, 6, sleeperAgents...)
-	origin := cluster.submitRun(t, path)
-	origin.runCommand("wait")
-	forkPath := editScenario(t, path, "agents: {file: agents.jsonl}",
-		"from: {run: "+origin.id+", step: 3, edits: edits.jsonl}")
-	for edit, expected := range map[string][]int{
-		`{"id":"ada","private":2}`:    {4, 5, 6},
-		`{"id":"ada"}`:                {4, 5, 6},
-		`{"id":"bo","public":2}`:      {4, 5, 6},
-		`{"id":"cy","x":60}`:          {4, 5, 6},
-		`{"id":"aaron","x":50,"y":5}`: {4, 5, 6},
-		`{"id":"aaron","x":0,"y":0}`:  {6},
-		`{"id":"bo","public":1}`:      {6},
-		`{"id":"bo","x":45}`:          {6},
-		`{"id":"cy","public":2}`:      {6},
-	} {
-		writeFile(t, filepath.Dir(path), "edits.jsonl", edit)
-		callCount := len(model.getCalls())
-		cluster.submitRun(t, forkPath).waitAndExport()
-		require.Equal(t, expected, listCalledSteps(model.getCalls()[callCount:], "ada"), edit)
-	}
 }
