@@ -70,14 +70,21 @@ func TestIdleTownContinuesInForksOfForks(t *testing.T) {
 	run := cluster.submitRun(t, path)
 	run.runCommand("wait")
 	for _, step := range []int{1, 17, 31, 32, 32, 33, 70, 99} {
-		run = cluster.submitRun(t,
-			editScenario(t, path, "agents: {file: agents.jsonl}", fmt.Sprintf("from: {run: %s, step: %d}", run.id, step)))
-		run.waitAndExport()
-		requireLines(t, expected[(step+1)*diaryAgentCount:], run.runCommand("export", "--steps", fmt.Sprint(step+1, ":")))
+		run = requireFork(run, path, step, expected)
 	}
 }
 
-func TestIdleTownContinuesAfterARestoreAndWithMoreSteps(t *testing.T) {
+// requireFork requires that a fork of origin at step has the expected records from step+1 to diaryStepCount.
+func requireFork(origin *run, scenarioPath string, step int, expected []string) *run {
+	t, from := origin.t, fmt.Sprintf("from: {run: %s, step: %d}", origin.id, step)
+	fork := origin.cluster.submitRun(t, editScenario(t, scenarioPath, "agents: {file: agents.jsonl}", from),
+		"--set", fmt.Sprint("steps=", diaryStepCount))
+	fork.waitAndExport()
+	requireLines(t, expected[(step+1)*diaryAgentCount:], fork.runCommand("export", "--steps", fmt.Sprint(step+1, ":")))
+	return fork
+}
+
+func TestIdleTownContinuesAfterARestoreAndPastItsLastStep(t *testing.T) {
 	t.Parallel()
 	expected, callCount := diaryRules{}.runLockstep()
 	model, backupPath := startModel(t, respondWithDiary), filepath.Join(t.TempDir(), "town.backup")
@@ -90,11 +97,8 @@ func TestIdleTownContinuesAfterARestoreAndWithMoreSteps(t *testing.T) {
 	run.cluster.startCommand(t, "restore", backupPath).requireExit(0)
 	run.startSubmit(path, "--set", "model.budget.calls=null").requireExit(0)
 	run.runCommand("resume")
-	for _, stepCount := range []int{51, 64, diaryStepCount} {
-		run.runCommand("wait")
-		run.startSubmit(path, "--set", fmt.Sprint("steps=", stepCount)).requireExit(0)
-	}
-	requireLines(t, expected, run.waitAndExport())
+	requireLines(t, expected[:51*diaryAgentCount], run.waitAndExport())
+	requireFork(run, path, 50, expected)
 	require.Len(t, model.getCalls(), callCount)
 }
 

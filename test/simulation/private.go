@@ -44,5 +44,5 @@ func (t *task) encodePrivate(record *world.Record, value []byte) {
 	if t.privateVersion.Bytes == nil {
 		t.privateVersion = delta.NewFullVersion(t.Private)
 	}
-	t.worker.privateCaches[t.getCacheKey()] = t.privateVersion.EncodeNext(record, value)
+	t.worker.privateCaches[t.getCacheKey()] = t.privateVersion.EncodeNext(record, value, len(t.IDs))
 }
