@@ -90,6 +90,32 @@ var plantedBugs = []plantedBug{
 			"countReservedCalls() int64 {", "if run.isRunning() { return 1 << 30 }")),
 		"call_budget_kill_everything", getPlaza(oneOnThree), history.Spending,
 	},
+	{
+		plantBug("no_wake_by_max_neighbors",
+			replaceCode("schedule/scoreboard", "idle.go", "MaxNeighbors == 0", "Width > 0")),
+		"idle_none", getPlaza(oneOnThree), history.Lockstep,
+	},
+	{
+		plantBug("predicted_idle_step",
+			replaceCode("schedule/dispatch", "prediction.go", "run.board.IsIdle(agent)", "false")),
+		"idle_none", getSpeculativePlaza(oneOnThree), history.IdleCalls,
+	},
+	{
+		plantBug("unsaved_input", replaceCode("schedule/scoreboard", "check.go", "tile.requestInput(current)",
+			`func() world.AgentIndex {
+				if status.savedClock == current.step { return noAgent }
+				return tile.requestInput(current)
+			}()`)),
+		"idle_none", getPlaza(oneOnThree), history.SavedInputs,
+	},
+	{
+		// A call whose hedge has won leaves its own result in the worker's cache. Deltas
+		// are off, because one from a wrong base stops the run before its history is checked.
+		plantBug("unsaved_cached_private",
+			replaceCode("worker", "privatecache.go", " && value.Digest == reference.Digest", ""),
+			replaceCode("world/delta", "version.go", "; fits {", "; fits && false {")),
+		"idle_pause_worker", getSpeculativePlaza(oneOnThree), history.Lockstep,
+	},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -125,6 +125,36 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"lost reply", "schedule/coordinator/lifecycle.go",
 		"if !isChange {", "if err != nil {", "no progress: a request has no reply",
 	},
+	{
+		"idle: no wake by a public value", "schedule/scoreboard/idle.go",
+		"other.findState(current.step).Public.Step == current.step", "false", "missed wake",
+	},
+	{
+		"idle: no wake by an arrival", "schedule/scoreboard/idle.go",
+		"if previousCutoff.isNearer(", "if false && previousCutoff.isNearer(", "missed wake",
+	},
+	{"idle: no wake by max_neighbors", "schedule/scoreboard/idle.go", "MaxNeighbors == 0", "Width > 0", "missed wake"},
+	{
+		"idle: no wait for a save", "schedule/scoreboard/check.go",
+		"requestInput(current); unsaved != noAgent", "requestInput(current); false", "unsaved input",
+	},
+	{
+		"idle: predicted step", "schedule/dispatch/prediction.go",
+		"run.board.IsIdle(agent)", "false", "call of an idle step",
+	},
+	{"idle: prediction past the skew", "schedule/dispatch/prediction.go", "LowestSavedClock", "LowestClock", "skew"},
+	{
+		"idle: sleep past the skew", "schedule/scoreboard/idle.go",
+		"board.getThrottledClock()", "board.getThrottledClock()+1", "skew",
+	},
+	{
+		"idle: span without its path", "schedule/coordinator/spans.go",
+		"buffer = world.AppendRecord(", "span.Idle.Path = nil\nbuffer = world.AppendRecord(", "wrong idle step",
+	},
+	{
+		"idle: unchecked delta", "world/delta/delta.go",
+		"world.ComputeDigest(buffer[start:]) != script.digest", "start < 0", "wrong input",
+	},
 }
 
 // Without -plant-bugs, this only checks that each replacement still applies.
@@ -140,6 +170,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			overlayPath := writeOverlay(t, path, strings.Replace(source, bug.original, bug.replacement, 1))
 			command := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
 				"-skip", "WithinTimeout|Planted")
+			if strings.HasPrefix(bug.name, "idle: ") {
+				command.Args = append(command.Args, "-run", "IdleSteps", "-seed-count", "30")
+			}
 			if bug.violation != "" {
 				command.Args = append(command.Args, "-keep-going") // Another check may fail first.
 			}
