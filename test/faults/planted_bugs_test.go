@@ -105,7 +105,9 @@ var plantedBugs = []plantedBug{
 			`func() world.AgentIndex {
 				if status.savedClock == current.step { return noAgent }
 				return tile.requestInput(current)
-			}()`)),
+			}()`),
+			// A later save gives the readers more time to see a state missing.
+			replaceCode("schedule/dispatch", "idle.go", "max(minIdleSaveInterval,", "max(time.Minute,")),
 		"idle_none", getPlaza(oneOnThree), history.SavedInputs,
 	},
 	{
@@ -113,7 +115,7 @@ var plantedBugs = []plantedBug{
 		// are off, because one from a wrong base stops the run before its history is checked.
 		plantBug("unsaved_cached_private",
 			replaceCode("worker", "privatecache.go", " && value.Digest == reference.Digest", ""),
-			replaceCode("world/delta", "version.go", "; fits {", "; fits && false {")),
+			replaceCode("world/delta", "version.go", "!fits", "!fits || true")),
 		"idle_pause_worker", getSpeculativePlaza(oneOnThree), history.Lockstep,
 	},
 }
