@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/history"
+	"outstep/test/faults/modelservice"
 )
 
 // plantedBug is the product with one bug, the case that exposes it, and the property that it must violate.
@@ -108,7 +109,7 @@ var plantedBugs = []plantedBug{
 			}()`),
 			// A later save gives the readers more time to see a state missing.
 			replaceCode("schedule/dispatch", "idle.go", "max(minIdleSaveInterval,", "max(time.Minute,")),
-		"idle_none", getPlaza(oneOnThree), history.SavedInputs,
+		"idle_kill_follower", setting{oneOnThree, modelservice.Straggler, varyingModel, false}, history.SavedInputs,
 	},
 	{
 		// A call whose hedge has won leaves its own result in the worker's cache. Deltas
