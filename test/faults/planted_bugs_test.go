@@ -109,7 +109,7 @@ var plantedBugs = []plantedBug{
 			}()`),
 			// A later save gives the readers more time to see a state missing.
 			replaceCode("schedule/dispatch", "idle.go", "max(minIdleSaveInterval,", "max(time.Minute,")),
-		"idle_kill_follower", setting{oneOnThree, modelservice.Straggler, varyingModel, false}, history.SavedInputs,
+		"idle_slow_readers", setting{oneOnThree, modelservice.Straggler, varyingModel, false}, history.SavedInputs,
 	},
 	{
 		// A call whose hedge has won leaves its own result in the worker's cache. Deltas

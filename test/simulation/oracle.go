@@ -13,6 +13,7 @@ import (
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/storage/store"
 	"outstep/internal/world"
 )
 
@@ -156,7 +157,7 @@ func (s *Simulation) checkFinalState(t *town) {
 	check(verifier.Finish(lastStep))
 	for _, r := range s.listReplicas() {
 		var stored []byte
-		check(r.machine.ScanRecords(t.uid, 0, lastStep, func(batch *pb.RecordBatch) error {
+		check(r.machine.Scan(t.uid, store.ScanRequest{LastStep: lastStep}, func(batch *pb.RecordBatch) error {
 			stored = append(stored, batch.Records...)
 			return nil
 		}))

@@ -143,8 +143,8 @@ func (service *Service) recordRequest(request *Request, worker string) {
 	}
 	request.inputHash = history.HashInput(request.Seed, request.Step, request.Agent.HashOwn(), neighborHashes)
 	sampledID := request.Agent.ID
-	if index := int(request.inputHash % uint64(len(request.Neighbors)+1)); index < len(request.Neighbors) {
-		sampledID = request.Neighbors[index].ID
+	if count := uint64(len(request.Neighbors)); count > 0 {
+		sampledID = request.Neighbors[request.inputHash%count].ID
 	}
 	request.callIndex = service.recorder.StartCall(history.Call{
 		AgentStep:    history.AgentStep{Agent: unique.Make(request.Agent.ID).Value(), Step: request.Step},
