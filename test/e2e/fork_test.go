@@ -62,8 +62,13 @@ func TestForksAndRestoredRunsContinueIdlePeriods(t *testing.T) {
 func TestAForkEndsTheIdlePeriodsThatItsRulesChange(t *testing.T) {
 	t.Parallel()
 	respond := func(call *call) {
-		idle := map[string]string{"sleeper": `,"wake":"never"`, "walker": `,"path":[[61,0],[62,0],[63,0],[64,0],[66,0]]`}
-		call.sendResponse(http.StatusOK, `{"idle":{"steps":50`+map[int]string{1: idle[call.Agent.ID]}[call.Step]+`}}`)
+		options := ""
+		if call.Agent.ID == "sleeper" {
+			options = `,"wake":"never"`
+		} else if call.Agent.ID == "walker" && call.Step == 1 {
+			options = `,"path":[[61,0],[62,0],[63,0],[64,0],[66,0]]`
+		}
+		call.sendResponse(http.StatusOK, `{"idle":{"steps":50`+options+`}}`)
 	}
 	path := startModel(t, respond).writeScenario(t, 10,
 		`{"id":"a","x":0,"y":0}`, `{"id":"b","x":4,"y":0}`, `{"id":"sleeper","x":12,"y":0}`,

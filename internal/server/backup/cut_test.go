@@ -86,7 +86,8 @@ func simulateRun(random *rand.Rand, spec *pb.RunSpec) (records []world.Record) {
 		agent := world.AgentIndex(random.Int32N(spec.AgentCount))
 		switch next := board.GetSavedClock(agent) + 1; {
 		case isReady[agent]:
-			latestCalls[agent] = drawCall(random, spec, world.AgentStep{Agent: agent, Step: next}, board.GetState(agent))
+			key := world.AgentStep{Agent: agent, Step: next}
+			latestCalls[agent] = drawCall(random, spec, key, board.GetState(agent))
 			records, isReady[agent] = append(records, latestCalls[agent]), false
 		case board.GetClock(agent) >= next && random.IntN(3) == 0:
 			records = append(records, newSpan(latestCalls[agent], next, board.GetClock(agent)))

@@ -148,10 +148,10 @@ func measureApply(b *testing.B, store *Store, commands <-chan *pb.Command) {
 
 // measureScan checks every record of the steps against checksums.
 func measureScan(b *testing.B, store *Store, first, last world.Step, checksums []uint64) float64 {
-	actual := make([]uint64, len(checksums))
+	actual, request := make([]uint64, len(checksums)), ScanRequest{FirstStep: first, LastStep: last}
 	defer func() { require.Equal(b, checksums[first:last+1], actual[first:last+1]) }()
 	return measureSeconds(func() {
-		require.NoError(b, store.ScanRecords(testUID, first, last, func(batch *pb.RecordBatch) error {
+		require.NoError(b, store.Scan(testUID, request, func(batch *pb.RecordBatch) error {
 			return decodeRecords(batch.GetRecords(), func(record *world.Record, encoded []byte) error {
 				actual[record.Step] += xxhash.Sum64(encoded)
 				return nil

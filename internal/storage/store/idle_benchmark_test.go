@@ -76,7 +76,8 @@ func (town idleTown) buildRecord(random *rand.Rand, agent *idleAgent, record *wo
 	period := world.IdlePeriod{SourceStep: source, Path: record.Idle.Path[:0]}
 	period.LastStep = getCallStep(world.AgentStep{Agent: key.Agent, Step: source + periodSteps}) - 1
 	*record = world.Record{
-		AgentStep: key, Position: getPosition(key), Public: world.Value{Step: source}, Private: world.Value{Step: source},
+		AgentStep: key, Position: getPosition(key),
+		Public: world.Value{Step: source}, Private: world.Value{Step: source},
 	}
 	last := period.LastStep
 	if key.Step > source {
@@ -111,7 +112,8 @@ func (agent *idleAgent) replaceWithDelta(record *world.Record) {
 	if agent.depth = (agent.depth + 1) % int32(*depthFlag+1); agent.depth > 0 && previous != nil {
 		difference, _ := delta.Append(nil, previous, value, record.Private.Digest, math.MaxInt)
 		base := getCallStep(world.AgentStep{Agent: record.Agent, Step: record.Step - 1})
-		record.Private.Bytes, record.PrivateDelta = nil, world.Delta{Bytes: difference, BaseStep: base, Depth: agent.depth}
+		record.Private.Bytes = nil
+		record.PrivateDelta = world.Delta{Bytes: difference, BaseStep: base, Depth: agent.depth}
 	}
 }
 

@@ -109,7 +109,8 @@ func (reader *recordReader) advanceLookup(lookup *lookup, visit func(int, *world
 		lookup.key.Step--
 		return nil
 	}
-	if _, err := world.DecodeRecord(encoded, &reader.record); err != nil || reader.record.GetLastStep() < lookup.target {
+	_, err = world.DecodeRecord(encoded, &reader.record)
+	if err != nil || reader.record.GetLastStep() < lookup.target {
 		return reader.newMissingError(lookup.key.Agent, lookup.target)
 	}
 	lookup.target, err = visit(int(lookup.index), &reader.record)

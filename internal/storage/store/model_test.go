@@ -264,7 +264,8 @@ func (test *modelTest) compareStoredRecords(t *rapid.T, uid world.RunUID, run *m
 	for _, key := range slices.SortedFunc(maps.Keys(run.records), world.AgentStep.Compare) {
 		expected = append(expected, encodeRecords(run.records[key])...)
 	}
-	require.NoError(t, test.store.ScanStoredRecords(uid, run.first, run.last, func(batch *pb.RecordBatch) error {
+	request := ScanRequest{FirstStep: run.first, LastStep: run.last, AsStored: true, AllowUnsaved: true}
+	require.NoError(t, test.store.Scan(uid, request, func(batch *pb.RecordBatch) error {
 		require.Equal(t, run.rewindGeneration, batch.GetGeneration())
 		actual = append(actual, batch.GetRecords()...)
 		return nil
@@ -273,18 +274,17 @@ func (test *modelTest) compareStoredRecords(t *rapid.T, uid world.RunUID, run *m
 }
 
 func (test *modelTest) comparePointReads(t *rapid.T, uid world.RunUID, run *modelRun) {
-	var keys []*pb.ValueKey
+	var requests []ValueRequest
 	var expected, fetched [][]byte
 	for _, record := range run.listResolved(run.first, run.last) {
 		encoded, err := test.store.GetRecord(uid, record.AgentStep)
 		require.NoError(t, err)
 		require.Equal(t, encodeRecords(record), encoded)
-		keys = append(keys, &pb.ValueKey{Agent: int32(record.Agent), Step: int32(record.Public.Step)},
-			&pb.ValueKey{Agent: int32(record.Agent), Step: int32(record.Private.Step), Private: true})
+		requests = append(requests, ValueRequest{record.AgentStep, false, -1}, ValueRequest{record.AgentStep, true, -1})
 		expected = append(expected, record.Public.Bytes, record.Private.Bytes)
 	}
-	err := test.store.FetchValues(uid, run.getGeneration(), keys, func(response *pb.FetchValuesResponse) error {
-		fetched = append(fetched, response.GetValues()...)
+	err := test.store.FetchValueChains(uid, run.getGeneration(), requests, func(chain ValueChain) error {
+		fetched = append(fetched, chain.Base)
 		return nil
 	})
 	require.NoError(t, err)

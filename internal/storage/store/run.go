@@ -41,7 +41,7 @@ type run struct {
 		savedSteps int64
 		idleSteps  int64
 		usage      map[string]float64
-		// steps lists the last step of each record in the batch, and summaries holds them if the run has a subscription.
+		// steps has the last step of each of the batch's records. summaries is empty without a subscription.
 		steps     []world.AgentStep
 		summaries []byte
 	}

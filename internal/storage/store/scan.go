@@ -79,13 +79,6 @@ func (store *Store) ScanRecords(uid world.RunUID, first, last world.Step, send f
 	return store.Scan(uid, ScanRequest{FirstStep: first, LastStep: last}, send)
 }
 
-// ScanStoredRecords is Scan for the saved records of all agents, as stored.
-func (store *Store) ScanStoredRecords(
-	uid world.RunUID, first, last world.Step, send func(*pb.RecordBatch) error,
-) error {
-	return store.Scan(uid, ScanRequest{FirstStep: first, LastStep: last, AsStored: true, AllowUnsaved: true}, send)
-}
-
 func (store *Store) newScan(run *run, request ScanRequest) *scan {
 	return &scan{ScanRequest: request, store: store, run: run, agentCount: int64(run.getLocalAgentCount())}
 }

@@ -19,7 +19,7 @@ func TestAScanReturnsItsReadAheadBudgetAndFinishesWithoutAny(t *testing.T) {
 		makeStage(uid, 0, nil, makeSteps(agentCount, 0, 0, 0)...), makeSave(uid, records...))
 
 	errStopped := errors.New("stopped")
-	require.ErrorIs(t, store.ScanRecords(uid, 1, 1, func(*pb.RecordBatch) error {
+	require.ErrorIs(t, store.Scan(uid, ScanRequest{FirstStep: 1, LastStep: 1}, func(*pb.RecordBatch) error {
 		require.False(t, budget.TryAcquire(readAheadBudgetBytes), "the scan reads ahead without a reservation")
 		return errStopped
 	}), errStopped)

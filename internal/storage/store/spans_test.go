@@ -104,7 +104,8 @@ func (test *historyTest) drawRequest(lowest world.Step) ScanRequest {
 	omissionPeriod := []int{1, 3, 1000}[test.random.IntN(3)]
 	request := ScanRequest{
 		AsStored: drawFlag(2), AllowUnsaved: drawFlag(3), OmitPublic: drawFlag(omissionPeriod),
-		OmitPrivate: drawFlag(omissionPeriod), OmitOutput: drawFlag(omissionPeriod), OmitCosts: drawFlag(omissionPeriod),
+		OmitPrivate: drawFlag(omissionPeriod), OmitOutput: drawFlag(omissionPeriod),
+		OmitCosts: drawFlag(omissionPeriod),
 	}
 	if request.AllowUnsaved {
 		lowest = test.last

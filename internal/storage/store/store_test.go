@@ -167,7 +167,9 @@ func TestStreamsFailWhenInterrupted(t *testing.T) {
 		ErrClosed:      (*Store).Close,
 	} {
 		scanned, followed := openRun(t, makeConfig(vfs.NewMem())), openRun(t, makeConfig(vfs.NewMem()))
-		err := scanned.ScanRecords(testUID, 0, 9, func(*pb.RecordBatch) error { return interrupt(scanned) })
+		err := scanned.Scan(testUID, ScanRequest{LastStep: 9}, func(*pb.RecordBatch) error {
+			return interrupt(scanned)
+		})
 		require.ErrorIs(t, err, expected)
 		err = followed.FollowRun(t.Context(), testUID, 0, func(*pb.FollowResponse) error { return interrupt(followed) })
 		require.ErrorIs(t, err, expected)
@@ -239,7 +241,7 @@ func TestScanBoundsChunksOfLargeRecords(t *testing.T) {
 	}
 	applyCommands(t, store, makeCreate(testUID, 20, 0, 6), makeSave(testUID, stored...))
 	var scanned []byte
-	require.NoError(t, store.ScanRecords(testUID, 0, 6, func(batch *pb.RecordBatch) error {
+	require.NoError(t, store.Scan(testUID, ScanRequest{LastStep: 6}, func(batch *pb.RecordBatch) error {
 		require.LessOrEqual(t, len(batch.GetRecords()), maxSegmentBytes)
 		scanned = append(scanned, batch.GetRecords()...)
 		return nil
