@@ -66,12 +66,16 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 	record := makeRecord(2, 301, minSummarySavingBytes)
 	record.Private, record.InputDigest, record.Latency = world.Value{Step: 300}, 0x0102030405060708, 1e9
 	record.Usage = []world.Usage{{Name: "tokens", Amount: 812}}
+	edit := makeDelta(2, 300, 302, []byte(`"the previous value"`), []byte(`"the previous value, edited"`))
+	edit.Private.Digest, edit.PrivateDelta.ChainBytes = 0x1112131415161718, 50
+	edit.Idle = world.IdlePeriod{SourceStep: 302, LastStep: 305, NeverWakes: true, Path: world.Path{2, 1}}
 	rewind := &pb.Generation{Id: 0xbb, MinStep: 301}
 	applyCommands(t, store, makeDrop(9), makeCreate(testUID, 3, 300, 400),
 		makeStage(testUID, 0, []string{"ada", "bo", "cy"}, makeRecord(0, 300, 0), makeRecord(2, 300, 0)),
 		makeOpen(testUID, 0, &pb.Generation{Id: 0xaa, MinStep: 300}, 0),
 		makeFencedSave(testUID, 0xaa, record, makeRecord(2, 302, 0)),
 		makeRewind(testUID, 0xaa, rewind), newTerm, makeOpen(testUID, 0xbb, rewind, 1),
+		makeFencedSave(testUID, 0xbb, edit, makeSpan(2, 302, 303, 305)),
 		makePut(testUID, "town", pb.RunState_RUN_STATE_PAUSED),
 		&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: &pb.Roster{WorkerIds: []uint64{5}}}})
 	dump := dumpKeys(t, store)
