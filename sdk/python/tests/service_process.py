@@ -91,7 +91,8 @@ class Service:
     @functools.cached_property
     def port(self) -> int:
         assert self.process.stdout is not None
-        port = urllib.parse.urlparse(self.process.stdout.readline().split(" ")[-1]).port
+        line: str = self.process.stdout.readline()
+        port = urllib.parse.urlparse(line.split(" ")[-1]).port
         assert port is not None, self.read_log()
         return port
 
