@@ -11,7 +11,7 @@ const (
 	// 10 ms if a chain lies in maxDepth blocks, and has at most maxDeltasPerBlock deltas in each.
 	maxDepth          = 96
 	storeBlockBytes   = 32 << 10
-	maxDeltasPerBlock = 10
+	maxDeltasPerBlock = 8
 	// Composing fragmentsPerRead instructions takes as long as one such read.
 	fragmentsPerRead = 512
 	// Agents end their chains at depthSpread different depths, so that a town does not rewrite all values in one step.
