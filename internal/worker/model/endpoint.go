@@ -1,10 +1,14 @@
 package model
 
-import "sync/atomic"
+import (
+	"net/http"
+	"sync/atomic"
+)
 
 // endpoint is one URL of a model service.
 type endpoint struct {
 	credentials
+	transport http.RoundTripper
 	// name is the scheme and host, the only parts of url that messages may contain.
 	name string
 	// servesCompletions is true for kind openai.
