@@ -1,8 +1,9 @@
 // Package raftlog stores the Raft log of one shard in a set of segment files.
 //
-// Each Save appends one frame and syncs it, so every byte is written once.
+// Each Save appends one frame and syncs it, so every entry is written once.
 // A segment whose entries are all truncated is overwritten from its start, which
-// spares the fsync any change of file metadata. Frames have consecutive serial
+// spares the fsync any change of file metadata. For the same reason a new segment
+// is filled with zeros ahead of its frames. Frames have consecutive serial
 // numbers, and those, not the file names, order the segments.
 package raftlog
 
@@ -27,6 +28,8 @@ const (
 	// Obsolete segments beyond maxSpareCount are deleted instead of reused.
 	maxSpareCount = 16
 	pageSize      = 4096
+	// A new file grows in steps of 1/growthStepCount of a segment.
+	growthStepCount = 64
 )
 
 // Write is an atomic change to the log. Its fields are immutable.
@@ -56,8 +59,10 @@ type Log struct {
 	// segments is in the order of their frames. The last one is being written, through activeFile.
 	segments   []*segment
 	activeFile vfs.File
-	lastSerial uint64
-	buffer     []byte
+	// activeFileBytes is the length of activeFile.
+	activeFileBytes int64
+	lastSerial      uint64
+	buffer          []byte
 
 	// mutex guards the fields below against the writer. It is never held during I/O.
 	mutex   sync.Mutex
@@ -151,18 +156,28 @@ func (l *Log) appendFrame(write Write) error {
 	if err != nil {
 		return err
 	}
-	// A write that ended within an evicted page would first have to read that page.
 	end := active.size + int64(len(buffer))
-	buffer = append(buffer, make([]byte, -end&(pageSize-1))...)
+	buffer = append(buffer, make([]byte, l.computePadding(end))...)
 	if int64(cap(buffer)) <= 2*l.segmentBytes+pageSize {
 		l.buffer = buffer
 	}
 	if err := l.writeDurably(buffer, active.size); err != nil {
 		return err
 	}
+	l.activeFileBytes = max(l.activeFileBytes, active.size+int64(len(buffer)))
 	active.size = end
 	l.applyFrame(active, frame)
 	return nil
+}
+
+// computePadding returns the number of zeros to write after a frame that ends at offset end.
+func (l *Log) computePadding(end int64) int64 {
+	paddedEnd := end
+	if growthBytes := max(l.segmentBytes/growthStepCount, 1); end > l.activeFileBytes {
+		paddedEnd = (end + growthBytes - 1) / growthBytes * growthBytes
+	}
+	// A write that ended within an evicted page would first have to read that page.
+	return (paddedEnd+pageSize-1)/pageSize*pageSize - end
 }
 
 func (l *Log) applyFrame(segment *segment, frame frame) {
@@ -220,8 +235,13 @@ func (l *Log) openLastSegment() error {
 		return err
 	}
 	file, err := l.fs.OpenReadWrite(last.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.activeFile = file
+	info, err := file.Stat()
 	if err == nil {
-		l.activeFile = file
+		l.activeFileBytes = info.Size()
 	}
 	return err
 }

@@ -246,3 +246,17 @@ func TestSave_LeavesAHardLinkedCopyUnchanged(t *testing.T) {
 	appendEntries(copied, 11, 20)
 	appendEntries(source, 31, 31)
 }
+
+func TestSave_RarelyExtendsTheFile(t *testing.T) {
+	disk, fileSizes := vfs.NewMem(), map[int64]bool{}
+	for sequence := range uint64(1000) {
+		log, err := Open(disk, "/log", 2<<20)
+		require.NoError(t, err)
+		require.Equal(t, sequence, log.GetContents().State.Sequence)
+		require.NoError(t, log.Save(Write{State: &pb.ReplicaState{Sequence: sequence + 1}}))
+		info, err := disk.Stat(log.segments[0].path)
+		require.NoError(t, errors.Join(err, log.Close()))
+		fileSizes[info.Size()] = true
+	}
+	require.Equal(t, map[int64]bool{32 << 10: true, 64 << 10: true}, fileSizes)
+}
