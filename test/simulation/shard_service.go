@@ -93,7 +93,7 @@ func (r *replica) serveFollow(end *socket, request coordinator.Operation, onMess
 				}
 				return nil
 			}
-			err := r.machine.FollowRun(context.Background(), f.uid, request.FirstStep, send, request.KnownClocks...)
+			err := r.machine.FollowRun(context.Background(), f.uid, request.FirstStep, request.KnownClocks, send)
 			if !errors.Is(err, context.Canceled) {
 				yield(nil, err)
 			}

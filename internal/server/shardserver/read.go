@@ -162,6 +162,6 @@ func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_
 	// Without the barrier, the coordinator could not tell a lagging replica from a rolled-back shard.
 	return server.readLinearizable(stream.Context(), run.GetShard(), func(local *store.Store) error {
 		return local.FollowRun(
-			stream.Context(), getUID(run), world.Step(request.GetFirstStep()), send, request.GetKnownClocks()...)
+			stream.Context(), getUID(run), world.Step(request.GetFirstStep()), request.GetKnownClocks(), send)
 	})
 }

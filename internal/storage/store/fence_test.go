@@ -76,7 +76,7 @@ func TestFenceChangesReachWaitersAndFollowersWithoutDelay(t *testing.T) {
 		}
 		progress := make(chan *pb.Progress, 100)
 		followed := startCall(func(ctx context.Context) error {
-			return store.FollowRun(ctx, testUID, 3, func(response *pb.FollowResponse) error {
+			return store.FollowRun(ctx, testUID, 3, nil, func(response *pb.FollowResponse) error {
 				if response.GetProgress() != nil {
 					progress <- response.GetProgress()
 				}

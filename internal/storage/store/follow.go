@@ -61,8 +61,8 @@ func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []
 // agent, until an error occurs or ctx ends. It omits the steps that knownClocks covers, as in pb.FollowRequest.
 // Every clock must be at least firstStep. A change of generation or seal is sent at once.
 func (store *Store) FollowRun(
-	ctx context.Context, uid world.RunUID, firstStep world.Step, send func(*pb.FollowResponse) error,
-	knownClocks ...byte,
+	ctx context.Context, uid world.RunUID, firstStep world.Step, knownClocks []byte,
+	send func(*pb.FollowResponse) error,
 ) error {
 	return store.useRunWithClocks(uid, func(run *run) error {
 		subscription := &subscription{changed: contexts.NewSignal()}

@@ -147,13 +147,13 @@ func followStored(
 	store *Store, uid world.RunUID, first world.Step, receive func([]byte), knownClocks ...byte,
 ) (*pb.Progress, error) {
 	var progress *pb.Progress
-	err := store.FollowRun(context.Background(), uid, first, func(response *pb.FollowResponse) error {
+	err := store.FollowRun(context.Background(), uid, first, knownClocks, func(response *pb.FollowResponse) error {
 		receive(response.GetRecords())
 		if progress = response.GetProgress(); progress != nil {
 			return errStopFollowing
 		}
 		return nil
-	}, knownClocks...)
+	})
 	if errors.Is(err, errStopFollowing) {
 		err = nil
 	}

@@ -155,7 +155,7 @@ func (town idleTown) measureApply(b *testing.B, store *Store) {
 	go town.generateCommands(commands)
 	go func() {
 		_ = store.WaitForStep(ctx, testUID, world.AgentStep{Agent: AllAgents})
-		_ = store.FollowRun(ctx, testUID, 0, func(*pb.FollowResponse) error { return nil })
+		_ = store.FollowRun(ctx, testUID, 0, nil, func(*pb.FollowResponse) error { return nil })
 	}()
 	var seconds float64
 	reportCPUTime(b, "cpu-µs/step", stepCount, func() {

@@ -74,11 +74,6 @@ func (store *Store) Scan(uid world.RunUID, request ScanRequest, send func(*pb.Re
 	})
 }
 
-// ScanRecords is Scan for the resolved records of all agents.
-func (store *Store) ScanRecords(uid world.RunUID, first, last world.Step, send func(*pb.RecordBatch) error) error {
-	return store.Scan(uid, ScanRequest{FirstStep: first, LastStep: last}, send)
-}
-
 func (store *Store) newScan(run *run, request ScanRequest) *scan {
 	return &scan{ScanRequest: request, store: store, run: run, agentCount: int64(run.getLocalAgentCount())}
 }

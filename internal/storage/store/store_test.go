@@ -171,7 +171,9 @@ func TestStreamsFailWhenInterrupted(t *testing.T) {
 			return interrupt(scanned)
 		})
 		require.ErrorIs(t, err, expected)
-		err = followed.FollowRun(t.Context(), testUID, 0, func(*pb.FollowResponse) error { return interrupt(followed) })
+		err = followed.FollowRun(t.Context(), testUID, 0, nil, func(*pb.FollowResponse) error {
+			return interrupt(followed)
+		})
 		require.ErrorIs(t, err, expected)
 	}
 }
@@ -182,7 +184,7 @@ func TestFollowDeliversEachRecordOnceWhileApplying(t *testing.T) {
 	followRun := func() error {
 		var receivedCounts [testAgentCount]world.Step
 		savedSteps := int64((firstStep - 1) * testAgentCount)
-		return store.FollowRun(t.Context(), testUID, firstStep, func(response *pb.FollowResponse) error {
+		return store.FollowRun(t.Context(), testUID, firstStep, nil, func(response *pb.FollowResponse) error {
 			err := decodeRecords(response.GetRecords(), func(record *world.Record, _ []byte) error {
 				if expected := firstStep + receivedCounts[record.Agent]; record.Step != expected {
 					t.Errorf("received step %d of agent %d, expected step %d", record.Step, record.Agent, expected)
@@ -213,7 +215,7 @@ func TestFollowRepeatsProgressWhileIdleAndDropsSlowConsumer(t *testing.T) {
 	store := openRun(t, makeConfig(vfs.NewMem()))
 	const lastStep = 10 + maxBacklogBytes/world.MaxInlineBytes/testAgentCount
 	progressCount := 0
-	err := store.FollowRun(t.Context(), testUID, 9, func(response *pb.FollowResponse) error {
+	err := store.FollowRun(t.Context(), testUID, 9, nil, func(response *pb.FollowResponse) error {
 		if response.GetProgress() != nil {
 			progressCount++
 		}
