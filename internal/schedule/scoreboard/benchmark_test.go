@@ -113,7 +113,7 @@ func (town benchmarkTown) run(b *testing.B) {
 }
 
 // BenchmarkLoad replays a history in which one agent has stopped at step 0 and every other has moved at each step
-// that the rule allows. A standby pays replay-ms in advance, and a takeover only finish-ms. Use -benchtime 1x.
+// that its distance allows. A standby pays replay-ms in advance, and a takeover only finish-ms. Use -benchtime 1x.
 func BenchmarkLoad(b *testing.B) {
 	for _, size := range [][2]int{{200_000, 64}, {1_000_000, 2}, {1_000_000, 64}} {
 		b.Run(fmt.Sprintf("agents=%d/skew=%d", size[0], size[1]), func(b *testing.B) {
@@ -134,9 +134,10 @@ func measureLoad(b *testing.B, rules world.Rules, states []world.State) {
 	config.Execution = Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
 	board := New(config, states)
 	for clock := range rules.MaxSkew {
+		minDistance := int64(clock) * rules.GetReach(3)
 		for agent := world.AgentIndex(1); int(agent) < len(states); agent++ {
 			if state := board.GetState(agent); board.GetClock(agent) == clock &&
-				(clock == 0 || !rules.Metric.IsWithin(state.Position, states[0].Position, rules.GetReach(clock))) {
+				(clock == 0 || !rules.Metric.IsWithin(state.Position, states[0].Position, minDistance)) {
 				state.Position.X += int32(rules.MaxSpeed) * (1 - 2*int32(clock%2))
 				board.Advance(agent, state)
 			}

@@ -1,6 +1,7 @@
 package scoreboard
 
 import (
+	"math"
 	"slices"
 
 	"outstep/internal/world"
@@ -40,10 +41,11 @@ func (board *Scoreboard) hasDueChecks() bool {
 // do not see the steps that it derives. That only shows agents as slower, and their advance repeats the checks.
 func (board *Scoreboard) checkAgents(remainingWork int) {
 	for remainingWork > 0 && board.hasDueChecks() {
-		batch := board.takeDueChecks(min(maxChecksPerRound, 1+remainingWork/workPerCheck))
+		batch := board.takeDueChecks(min(maxChecksPerRound, 1+remainingWork/(2*workPerCheck)))
 		board.splitIntoTiles(batch)
 		for _, tile := range board.tiles {
-			tile.workLimit = remainingWork / len(batch) * len(tile.pending)
+			// Most tiles use far less than their share, so a crowded one may have twice that.
+			tile.workLimit = min(remainingWork/len(batch), math.MaxInt/2/len(batch)) * 2 * len(tile.pending)
 		}
 		board.runPhase((*tile).checkAgents)
 		idleCount := 0
@@ -76,7 +78,7 @@ func (board *Scoreboard) takeDueChecks(limit int) []location {
 
 // checkAgents is a search phase. It leaves the agents whose next step is idle in tile.pending.
 func (tile *tile) checkAgents() {
-	tile.work = workPerCheck * len(tile.pending)
+	tile.work = len(tile.pending)
 	// The cache misses of this short loop overlap.
 	agents := slices.DeleteFunc(takeAll(&tile.pending), func(queued location) bool {
 		status := &tile.board.agents[queued.agent]
@@ -86,7 +88,7 @@ func (tile *tile) checkAgents() {
 		if tile.checkAgent(current) {
 			tile.pending = append(tile.pending, current)
 		}
-		if tile.work > tile.workLimit {
+		if tile.work += workPerCheck; tile.work > tile.workLimit {
 			tile.unchecked = append(tile.unchecked, agents[index+1:]...)
 			return
 		}

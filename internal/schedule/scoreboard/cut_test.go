@@ -50,6 +50,8 @@ func TestFindsAMissingDependencyExactlyIfThePairwiseRuleDoes(t *testing.T) {
 			complete.Advance(agent, state)
 			if index < keptCount || agent.GetShard(shardCount) != 0 {
 				rolledBack.Advance(agent, state)
+				rolledBack.untrimmedStepCount += len(reference.clocks) // so that short histories are trimmed too
+				rolledBack.TrimHistories()
 				reference.clocks[agent]++
 			}
 		}

@@ -47,10 +47,9 @@ func drawPeriod(random *rand.Rand, rules world.Rules, step world.Step, position 
 	return period
 }
 
-func drawIdleReference(t *rapid.T, random *rand.Rand) *idleReference {
-	reference := &idleReference{
-		pairwiseReference: drawReference(t, random), periods: map[world.AgentStep]world.IdlePeriod{},
-	}
+// addIdlePeriods keeps only the initial states of town.
+func addIdlePeriods(town *pairwiseReference, random *rand.Rand) *idleReference {
+	reference := &idleReference{pairwiseReference: town, periods: map[world.AgentStep]world.IdlePeriod{}}
 	config, states := reference.config, reference.history[0]
 	reference.history = reference.history[:1]
 	periods := make([]world.IdlePeriod, len(states))
@@ -92,15 +91,54 @@ func (reference *idleReference) loadSavedSteps(t *rapid.T) *Scoreboard {
 		for step := reference.config.FirstStep + 1; step <= clock; step++ {
 			reference.saveStep(t, board, world.AgentStep{Agent: world.AgentIndex(agent), Step: step})
 		}
+		board.TrimHistories()
 	}
 	return board
+}
+
+// checkDerivedClocks applies the pairwise rule to the saved and derived steps. calls has the released steps.
+func (reference *idleReference) checkDerivedClocks(t *rapid.T, board *Scoreboard, calls []world.AgentStep) {
+	derived := *reference.pairwiseReference
+	derived.clocks = make([]world.Step, len(reference.clocks))
+	for agent := range derived.clocks {
+		derived.clocks[agent] = board.GetClock(world.AgentIndex(agent))
+	}
+	lastStep := min(reference.config.LastStep, slices.Min(reference.clocks)+reference.config.Rules.MaxSkew)
+	for agent, clock := range derived.clocks {
+		latest := world.AgentStep{Agent: world.AgentIndex(agent), Step: clock}
+		if clock > reference.clocks[agent] && !reference.neverWakes(latest) {
+			require.Empty(t, derived.listBlockersOfSavedStep(latest), "%v is derived", latest)
+		}
+		next := world.AgentStep{Agent: latest.Agent, Step: clock + 1}
+		if !board.IsSettled() || next.Step > lastStep || slices.Contains(calls, next) ||
+			!reference.neverWakes(next) && len(derived.listBlockers(agent)) > 0 {
+			continue
+		}
+		_, isCall := reference.periods[next]
+		input := append(reference.listInput(agent, next.Step), world.Neighbor{Agent: next.Agent})
+		require.True(t, isCall && slices.ContainsFunc(input, func(neighbor world.Neighbor) bool {
+			return reference.clocks[neighbor.Agent] < clock
+		}), "%v is neither derived nor released", next)
+	}
+}
+
+func (reference *idleReference) neverWakes(step world.AgentStep) bool {
+	for source := step; ; source.Step-- {
+		if period, isCall := reference.periods[source]; isCall {
+			return source != step && period.NeverWakes
+		}
+	}
 }
 
 func TestDerivesTheIdleStepsOfLockstepAcrossFailovers(t *testing.T) {
 	wakeCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		reference := drawIdleReference(t, random)
+		drawTown := drawReference
+		if rapid.Bool().Draw(t, "has_crowd_on_corner") {
+			drawTown = drawCornerTown
+		}
+		reference := addIdlePeriods(drawTown(t, random), random)
 		wakeCount += reference.wakeCount
 		board := reference.loadSavedSteps(t)
 		var unsaved []world.AgentStep
@@ -116,6 +154,9 @@ func TestDerivesTheIdleStepsOfLockstepAcrossFailovers(t *testing.T) {
 					return reference.clocks[neighbor.Agent] < call.Step-1 || !slices.Contains(actual, neighbor)
 				}), "the input of %v is unsaved or wrong", call)
 				unsaved = append(unsaved, call)
+			}
+			if random.IntN(8) == 0 {
+				reference.checkDerivedClocks(t, board, unsaved)
 			}
 			if random.IntN(20) == 0 {
 				board.RequestDeferredSteps()

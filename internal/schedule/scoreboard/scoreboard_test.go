@@ -74,7 +74,7 @@ func isRootWithin(a, b, margin int64) bool {
 }
 
 func drawRules(t *rapid.T) world.Rules {
-	sizes := rapid.SampledFrom([]int64{40, 12, 300, 1, 2, 5, world.MaxCoordinate - 1, world.MaxCoordinate})
+	sizes := rapid.SampledFrom([]int64{40, 12, 300, 256, 1, 2, 5, world.MaxCoordinate - 1, world.MaxCoordinate})
 	rules := world.Rules{
 		Width: sizes.Draw(t, "width"), Height: sizes.Draw(t, "height"),
 		Metric:       rapid.SampledFrom([]world.Metric{world.Euclidean, world.Chebyshev}).Draw(t, "metric"),

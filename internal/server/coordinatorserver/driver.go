@@ -17,8 +17,11 @@ import (
 	"outstep/internal/storage/store"
 )
 
-// actionQueueLength bounds both memory and the events handled between two decisions.
-const actionQueueLength = 256
+// The events handled between two decisions are bounded in number, and in time because one can have thousands of steps.
+const (
+	actionQueueLength = 256
+	maxHandleDuration = 4 * time.Millisecond
+)
 
 var execution = scoreboard.Execution{Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit}
 
@@ -101,7 +104,7 @@ func (driver *driver) runLoop() error {
 			driver.core.Handle(driver.now, coordinator.CommandApplied{})
 		}
 		action()
-		for range len(driver.actions) {
+		for count := len(driver.actions); count > 0 && time.Since(startTime) < driver.now+maxHandleDuration; count-- {
 			(<-driver.actions)()
 		}
 		output := driver.core.Decide(driver.now)
