@@ -81,8 +81,10 @@ type SaveRequest struct {
 	Batches []*RecordBatch `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
 	// If positive, this message is no request. It announces the size of a large one, which follows its grant.
 	AnnouncedBytes uint32 `protobuf:"varint,4,opt,name=announced_bytes,json=announcedBytes,proto3" json:"announced_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How long the leader may hold the request, so that it shares a log entry with later ones.
+	MaxDelayMicroseconds uint32 `protobuf:"varint,5,opt,name=max_delay_microseconds,json=maxDelayMicroseconds,proto3" json:"max_delay_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SaveRequest) Reset() {
@@ -132,6 +134,13 @@ func (x *SaveRequest) GetBatches() []*RecordBatch {
 func (x *SaveRequest) GetAnnouncedBytes() uint32 {
 	if x != nil {
 		return x.AnnouncedBytes
+	}
+	return 0
+}
+
+func (x *SaveRequest) GetMaxDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.MaxDelayMicroseconds
 	}
 	return 0
 }
@@ -1346,11 +1355,12 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
-	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\x8c\x01\n" +
+	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\xc2\x01\n" +
 	"\vSaveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x121\n" +
 	"\abatches\x18\x02 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\x12'\n" +
-	"\x0fannounced_bytes\x18\x04 \x01(\rR\x0eannouncedBytesJ\x04\b\x03\x10\x04R\x05epoch\"X\n" +
+	"\x0fannounced_bytes\x18\x04 \x01(\rR\x0eannouncedBytes\x124\n" +
+	"\x16max_delay_microseconds\x18\x05 \x01(\rR\x14maxDelayMicrosecondsJ\x04\b\x03\x10\x04R\x05epoch\"X\n" +
 	"\fSaveResponse\x122\n" +
 	"\x15applied_request_count\x18\x01 \x01(\x04R\x13appliedRequestCount\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\bR\x05grant\"#\n" +

@@ -72,7 +72,10 @@ func (stream *saveStream) sendRequests() {
 			continue
 		}
 		stream.addRequest(records)
-		request := &pb.SaveRequest{Shard: int32(stream.shard), Batches: calltable.BuildBatches(records)}
+		request := &pb.SaveRequest{
+			Shard: int32(stream.shard), Batches: calltable.BuildBatches(records),
+			MaxDelayMicroseconds: stream.session.maxSaveDelayMicroseconds.Load(),
+		}
 		if !stream.waitForGrant(request) || !stream.session.isAlive() || stream.client.Send(request) != nil {
 			return
 		}

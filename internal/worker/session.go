@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -49,6 +50,8 @@ type session struct {
 	lease   lease
 	savers  shardMap[*saver]
 	fetcher *fetcher
+	// maxSaveDelayMicroseconds is that of the latest message.
+	maxSaveDelayMicroseconds atomic.Uint32
 
 	// Used only by receiveMessages.
 	decoder     *inputcodec.Decoder
@@ -182,6 +185,7 @@ func (session *session) receiveMessages() error {
 
 func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
 	worker := session.worker
+	session.maxSaveDelayMicroseconds.Store(message.GetMaxSaveDelayMicroseconds())
 	for _, run := range message.GetRuns() {
 		settings := &runSettings{Run: run, modelDigest: run.GetSpec().GetModel().ComputeAnswerDigest()}
 		settings.caller, settings.err = model.NewCaller(run.GetSpec(), worker.config.Model)

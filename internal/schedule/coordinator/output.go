@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"outstep/internal/pb"
 	"outstep/internal/schedule/dispatch"
 	"outstep/internal/world"
@@ -8,7 +10,9 @@ import (
 
 // Output lists what the driver must do. Each session receives its part in the order of the fields.
 type Output struct {
-	Tasks             []Task
+	Tasks []Task
+	// MaxSaveDelay accompanies Tasks.
+	MaxSaveDelay      time.Duration
 	Confirms, Cancels []SessionCall
 	// EndedRuns and Barrier, unless 0, go to every session.
 	EndedRuns     []world.RunUID

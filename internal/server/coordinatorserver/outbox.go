@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
@@ -28,8 +29,9 @@ type outbox struct {
 	wake    contexts.Signal
 	hasSent atomic.Bool // since the last addHeartbeat
 
-	mutex sync.Mutex
-	tasks []coordinator.Task
+	mutex        sync.Mutex
+	tasks        []coordinator.Task
+	maxSaveDelay time.Duration
 	// controls holds the fields that the worker processes after the tasks.
 	controls *pb.CoordinatorMessage
 }
@@ -47,8 +49,8 @@ func (outbox *outbox) update(change func()) {
 	outbox.wake.Notify()
 }
 
-func (outbox *outbox) addTask(task *coordinator.Task) {
-	outbox.update(func() { outbox.tasks = append(outbox.tasks, *task) })
+func (outbox *outbox) addTask(task *coordinator.Task, maxSaveDelay time.Duration) {
+	outbox.update(func() { outbox.tasks, outbox.maxSaveDelay = append(outbox.tasks, *task), maxSaveDelay })
 }
 
 func (outbox *outbox) addConfirm(id dispatch.CallID) {
@@ -81,6 +83,7 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 	for contexts.Receive(ctx, outbox.wake) {
 		outbox.mutex.Lock()
 		last := outbox.controls
+		last.MaxSaveDelayMicroseconds = uint32(outbox.maxSaveDelay.Microseconds())
 		tasks, outbox.tasks, outbox.controls = outbox.tasks, tasks[:0], &pb.CoordinatorMessage{}
 		select {
 		case <-outbox.wake: // It announces what was just taken, and would cause an empty message.

@@ -104,7 +104,7 @@ func (driver *driver) sendToSessions(output *coordinator.Output) {
 	for index := range output.Tasks {
 		task := &output.Tasks[index]
 		if session := driver.sessions[task.Session]; session != nil {
-			session.outbox.addTask(task)
+			session.outbox.addTask(task, output.MaxSaveDelay)
 		}
 		if !task.Recheck {
 			callCount++

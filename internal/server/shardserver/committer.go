@@ -3,6 +3,7 @@ package shardserver
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -18,8 +19,10 @@ const (
 	// targetEntryBytes is the size at which a log entry takes no further command.
 	targetEntryBytes = 512 << 10
 	// maxPartialEntries is the number of unapplied entries at which commands wait
-	// to fill an entry. Below it, a command is proposed without delay.
+	// to fill an entry. Below it, a command is proposed as soon as it is due.
 	maxPartialEntries = 2
+	// maxCommandDelay bounds the delay that a client may allow.
+	maxCommandDelay = 100 * time.Millisecond
 )
 
 // proposal is a command on its way into the log of one term.
@@ -32,8 +35,8 @@ type proposal struct {
 }
 
 // committer orders the commands of all streams of a shard, and merges consecutive
-// SaveRecords commands into one log entry. It uses no timer: commands are merged
-// only while they would wait behind earlier entries anyway.
+// SaveRecords commands into one log entry. Commands are merged only while they would wait
+// behind earlier entries anyway, or while each of them allows a delay.
 type committer struct {
 	group       raftGroup
 	budget      *semaphore.Weighted
@@ -44,32 +47,60 @@ type committer struct {
 	queue          []proposal
 	queuedBytes    int64
 	unappliedCount int
+	// isDue is set once the delay of a queued command has passed, and until the queue is empty.
+	isDue bool
+	// dueTimer sets isDue at dueTime, which is zero while the timer is stopped.
+	dueTimer *time.Timer
+	dueTime  time.Time
 	// isProposing is true while a goroutine runs proposeQueued. There is at most one, which keeps the order.
 	isProposing bool
 }
 
 func newCommitter(group raftGroup, budgetBytes int64) *committer {
-	return &committer{group: group, budget: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes}
+	committer := &committer{group: group, budget: semaphore.NewWeighted(budgetBytes), budgetBytes: budgetBytes}
+	committer.dueTimer = time.AfterFunc(time.Hour, func() {
+		committer.updateQueue(func() { committer.isDue = len(committer.queue) > 0 })
+	})
+	committer.dueTimer.Stop()
+	return committer
 }
 
 // submitCommand blocks while the budget is exhausted. Unless it fails, done is
 // called with the outcome of the command's entry, and must not block.
 func (committer *committer) submitCommand(
-	ctx context.Context, term uint64, command *pb.Command, done func(error),
+	ctx context.Context, term uint64, command *pb.Command, maxDelay time.Duration, done func(error),
 ) error {
 	cost := min(int64(proto.Size(command)+proposalOverheadBytes), committer.budgetBytes)
 	if err := committer.budget.Acquire(ctx, cost); err != nil {
 		return err
 	}
+	committer.updateQueue(func() {
+		committer.queue = append(committer.queue, proposal{term, command, cost, done})
+		committer.queuedBytes += cost
+		committer.limitDelay(min(maxDelay, maxCommandDelay))
+	})
+	return nil
+}
+
+// updateQueue calls change under the mutex, and then proposes what has become due.
+func (committer *committer) updateQueue(change func()) {
 	committer.mutex.Lock()
-	committer.queue = append(committer.queue, proposal{term, command, cost, done})
-	committer.queuedBytes += cost
+	change()
 	shouldPropose := committer.claimProposer()
 	committer.mutex.Unlock()
 	if shouldPropose {
 		committer.proposeQueued()
 	}
-	return nil
+}
+
+// limitDelay makes the queue due within maxDelay, and at once if it would soon exhaust the budget.
+func (committer *committer) limitDelay(maxDelay time.Duration) {
+	if committer.isDue || maxDelay <= 0 || 2*committer.queuedBytes >= committer.budgetBytes {
+		committer.isDue = true
+	} else if dueTime := time.Now().Add(maxDelay); committer.dueTime.IsZero() || dueTime.Before(committer.dueTime) {
+		committer.dueTime = dueTime
+		committer.dueTimer.Reset(maxDelay)
+	}
 }
 
 // claimProposer reports whether the caller, which holds the mutex, must propose the next entry.
@@ -77,7 +108,8 @@ func (committer *committer) claimProposer() bool {
 	if committer.isProposing || len(committer.queue) == 0 {
 		return false
 	}
-	committer.isProposing = committer.unappliedCount < maxPartialEntries || committer.queuedBytes >= targetEntryBytes
+	committer.isProposing = committer.isDue && committer.unappliedCount < maxPartialEntries ||
+		committer.queuedBytes >= targetEntryBytes
 	return committer.isProposing
 }
 
@@ -105,6 +137,10 @@ func (committer *committer) dequeueEntry() (proposals []proposal, cost int64) {
 	proposals, committer.queue = committer.queue[:count], committer.queue[count:]
 	committer.queuedBytes -= cost
 	committer.unappliedCount++
+	if len(committer.queue) == 0 {
+		committer.isDue, committer.dueTime = false, time.Time{}
+		committer.dueTimer.Stop()
+	}
 	return proposals, cost
 }
 

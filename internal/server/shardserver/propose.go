@@ -2,6 +2,7 @@ package shardserver
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -9,11 +10,13 @@ import (
 	"outstep/internal/storage/store"
 )
 
-func (shard *localShard) submitCommand(ctx context.Context, term uint64, command *pb.Command, done func(error)) error {
+func (shard *localShard) submitCommand(
+	ctx context.Context, term uint64, command *pb.Command, maxDelay time.Duration, done func(error),
+) error {
 	if err := shard.useStore(func(local *store.Store) error { return local.ValidateCommand(command) }); err != nil {
 		return err
 	}
-	return shard.committer.submitCommand(ctx, term, command, done)
+	return shard.committer.submitCommand(ctx, term, command, maxDelay, done)
 }
 
 func (server *server) Propose(ctx context.Context, request *pb.ProposeRequest) (*emptypb.Empty, error) {
@@ -26,7 +29,7 @@ func (server *server) Propose(ctx context.Context, request *pb.ProposeRequest) (
 		return nil, err
 	}
 	result := make(chan error, 1)
-	if err := shard.submitCommand(ctx, term, request.GetCommand(), func(err error) { result <- err }); err != nil {
+	if err := shard.submitCommand(ctx, term, request.GetCommand(), 0, func(err error) { result <- err }); err != nil {
 		return nil, convertError(err)
 	}
 	select {

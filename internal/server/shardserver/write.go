@@ -131,9 +131,9 @@ func (stream *saveStream) submitRequest(ctx context.Context, request *pb.SaveReq
 	if err != nil {
 		return err
 	}
-	size := proto.Size(request)
+	size, maxDelay := proto.Size(request), time.Duration(request.GetMaxDelayMicroseconds())*time.Microsecond
 	unapplied.Add(1)
-	err = stream.shard.submitCommand(ctx, stream.term, makeSaveCommand(request.GetBatches()), func(err error) {
+	err = stream.shard.submitCommand(ctx, stream.term, makeSaveCommand(request.GetBatches()), maxDelay, func(err error) {
 		stream.finishRequest(runs, size, err)
 		unapplied.Done()
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -110,7 +111,7 @@ func TestCommitterMergesOnlyConsecutiveSavesOfOneTerm(t *testing.T) {
 	committer := newCommitter(group, proposalBudgetBytes)
 	submitCommands := func(term uint64, command *pb.Command, count int) {
 		for range count {
-			require.NoError(t, committer.submitCommand(t.Context(), term, command, func(error) {}))
+			require.NoError(t, committer.submitCommand(t.Context(), term, command, 0, func(error) {}))
 		}
 	}
 	save := makeSaveCommand(makeBatches(1))
@@ -134,7 +135,7 @@ func TestCommitterBlocksWhileBudgetIsExhausted(t *testing.T) {
 	group := newFakeGroup(t)
 	committer := newCommitter(group, 1)
 	submitCommand := func(ctx context.Context) error {
-		return committer.submitCommand(ctx, testTerm, makeSaveCommand(makeBatches(1)), func(error) {})
+		return committer.submitCommand(ctx, testTerm, makeSaveCommand(makeBatches(1)), 0, func(error) {})
 	}
 	require.NoError(t, submitCommand(t.Context()), "a command above the whole budget is accepted alone")
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
@@ -142,4 +143,34 @@ func TestCommitterBlocksWhileBudgetIsExhausted(t *testing.T) {
 	require.ErrorIs(t, submitCommand(ctx), context.DeadlineExceeded)
 	(<-group.proposed).done(replica.ErrNotLeader)
 	require.NoError(t, submitCommand(t.Context()))
+}
+
+func TestCommitterProposesAtTheEarliestDeadlineOfItsCommands(t *testing.T) {
+	const ms = time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{proposed: make(chan proposedEntry, 10)}
+		committer := newCommitter(group, proposalBudgetBytes)
+		for _, test := range []struct {
+			maxDelays     []time.Duration
+			recordBytes   int
+			expectedDelay time.Duration
+		}{
+			{[]time.Duration{9 * ms, 4 * ms, 7 * ms}, 1, 4 * ms},
+			{[]time.Duration{9 * ms, 0}, 1, 0},
+			{[]time.Duration{time.Hour}, 1, maxCommandDelay},
+			{[]time.Duration{9 * ms, 9 * ms}, targetEntryBytes / 2, 0},
+		} {
+			startTime := time.Now()
+			for _, maxDelay := range test.maxDelays {
+				save := makeSaveCommand([]*pb.RecordBatch{{Records: make([]byte, test.recordBytes)}})
+				require.NoError(t, committer.submitCommand(t.Context(), testTerm, save, maxDelay, func(error) {}))
+			}
+			entry, command := <-group.proposed, new(pb.Command)
+			require.Equal(t, test.expectedDelay, time.Since(startTime))
+			require.NoError(t, proto.Unmarshal(entry.data, command))
+			require.Len(t, command.GetSaveRecords().GetBatches(), len(test.maxDelays))
+			entry.done(nil)
+			synctest.Wait()
+		}
+	})
 }

@@ -1,0 +1,33 @@
+package dispatch
+
+import "time"
+
+// A commit costs the servers as much CPU time as several calls do. While more steps are queued than can start, a
+// saved step fills no slot, so its commit may wait for others. journal/step-latency.md has the measurements.
+const (
+	// maxSaveDelay is below commitTimeout, so the result of a lost worker is saved before its step is requeued.
+	maxSaveDelay = 10 * time.Millisecond
+	// The delay is at most 1/saveDelaysPerBacklog of the time for which the queue keeps the slots busy.
+	saveDelaysPerBacklog = 32
+)
+
+// GetSaveDelay returns the time by which commits may be delayed without idling a slot. It follows Decide.
+func (dispatcher *Dispatcher) GetSaveDelay() time.Duration {
+	delay := maxSaveDelay
+	for _, run := range dispatcher.runs {
+		if run.isRunning() {
+			delay = min(delay, run.getSaveDelay())
+		}
+	}
+	return delay
+}
+
+func (run *Run) getSaveDelay() time.Duration {
+	// Under a cache, the step that a commit releases is worth more than the queued ones.
+	runningCount := max(run.callCounts.running, 1)
+	if run.ready.count <= runningCount || run.reliesOnCache() {
+		return 0
+	}
+	backlog := float64(run.ready.count-runningCount) / float64(runningCount) * run.speculation.meanLatency.value
+	return time.Duration(min(backlog/saveDelaysPerBacklog, float64(maxSaveDelay)))
+}
