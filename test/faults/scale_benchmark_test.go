@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/analysis/stub"
+	"outstep/internal/rpc/api"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/history"
 )
@@ -140,7 +142,8 @@ func (c *scaleCluster) measureFailover() {
 }
 
 // BenchmarkLargeSubmission reports a small town's longest interval without a call, by itself and while 1,000,000
-// agents are submitted and started. Each of its calls waits for a commit and the coordinator. Use -benchtime=1x.
+// agents are submitted, inspected and controlled. Each of its calls waits for a commit and the coordinator.
+// Use -benchtime=1x.
 func BenchmarkLargeSubmission(b *testing.B) {
 	var mutex sync.Mutex
 	var longestGap time.Duration
@@ -169,8 +172,20 @@ func BenchmarkLargeSubmission(b *testing.B) {
 	b.ReportMetric(time.Since(startTime).Seconds(), "submit-s")
 	c.waitForStatus("large", func(status history.Status) bool { return status.SavedSteps > 20_000 })
 	b.ReportMetric(takeLongestGap(), "gap-during-ms")
-	for _, name := range []string{"small", "large"} {
-		c.runCommand("pause", name)
-		c.runCommand("verify", name)
+	for _, command := range []string{"status", "pause", "resume"} {
+		c.runCommand(command, "large")
+		b.ReportMetric(takeLongestGap(), "gap-"+command+"-ms")
 	}
+	statusCode, body := c.Servers[0].FetchPath("/v1/runs/large/map")
+	b.ReportMetric(takeLongestGap(), "gap-map-ms")
+	c.runCommand("cancel", "large")
+	b.ReportMetric(takeLongestGap(), "gap-cancel-ms")
+
+	require.Equal(b, http.StatusOK, statusCode)
+	var liveMap api.Map
+	require.NoError(b, json.Unmarshal(body, &liveMap))
+	require.Len(b, liveMap.Clocks, 1_000_000)
+	c.runCommand("pause", "small")
+	c.runCommand("verify", "small")
+	c.runCommand("verify", "large")
 }

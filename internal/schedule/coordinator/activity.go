@@ -64,18 +64,18 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 	}
 }
 
-// GetLiveMap returns each agent's latest position and clock.
-func (core *Core) GetLiveMap(uid world.RunUID) (*pb.LiveMap, error) {
+// GetLiveMap returns the latest position and clock of up to maxCount agents, from firstAgent on.
+func (core *Core) GetLiveMap(uid world.RunUID, firstAgent world.AgentIndex, maxCount int) (*pb.LiveMap, error) {
 	run, err := core.getLoadedRun(uid)
 	if err != nil {
 		return nil, err
 	}
-	count := len(run.load.ids)
+	count := min(maxCount, len(run.load.ids)-int(firstAgent))
 	liveMap := &pb.LiveMap{X: make([]int32, count), Y: make([]int32, count), Clocks: make([]int32, count)}
-	for agent := range world.AgentIndex(count) {
-		position := run.schedule.GetState(agent).Position
-		liveMap.X[agent], liveMap.Y[agent] = position.X, position.Y
-		liveMap.Clocks[agent] = int32(run.schedule.GetClock(agent))
+	for index := range world.AgentIndex(count) {
+		position := run.schedule.GetState(firstAgent + index).Position
+		liveMap.X[index], liveMap.Y[index] = position.X, position.Y
+		liveMap.Clocks[index] = int32(run.schedule.GetClock(firstAgent + index))
 	}
 	return liveMap, nil
 }

@@ -56,6 +56,7 @@ type Core struct {
 	dispatcher *dispatch.Dispatcher
 	// runs has every running or paused run.
 	runs             map[world.RunUID]*activeRun
+	advancedRuns     []*activeRun
 	valueBudgets     valueBudgets
 	standbyStepCount int64
 
@@ -99,10 +100,16 @@ func New(config Config) *Core {
 
 // Handle processes one event. Its consequences are in the next Output.
 func (core *Core) Handle(now time.Duration, event Event) {
-	if core.output.Err == nil {
-		core.now = now
-		event.applyTo(core)
+	if core.output.Err != nil {
+		return
 	}
+	core.now = now
+	switch event.(type) {
+	case StepsReceived, MessageReceived:
+	default:
+		core.observeNewProgress()
+	}
+	event.applyTo(core)
 }
 
 // Decide returns the consequences of the events since its last call. Calling it once
@@ -112,6 +119,7 @@ func (core *Core) Decide(now time.Duration) Output {
 		return Output{Err: core.output.Err}
 	}
 	core.now = now
+	core.observeNewProgress()
 	core.expireAbsentWorkers()
 	core.executeDecisions(core.dispatcher.Decide(now))
 	core.endDrainedSessions()

@@ -82,13 +82,11 @@ type feed struct {
 	spans      spanQueue
 }
 
-func (core *Core) followShard(run *activeRun, shard int) {
-	following := &operation{Operation: Operation{Kind: Follow, Shard: shard, Run: run.uid}, load: run.load}
-	skipKnownSteps := func() {
-		following.FirstStep = run.schedule.GetLowestSavedClock()
-		following.KnownClocks = run.load.values.encodeClocks(shard, core.shardCount, following.FirstStep)
-	}
-	skipKnownSteps()
+func (core *Core) followShard(run *activeRun, shard int, knownClocks []byte) {
+	following := &operation{load: run.load, Operation: Operation{
+		Kind: Follow, Shard: shard, Run: run.uid,
+		FirstStep: run.schedule.GetLowestSavedClock(), KnownClocks: knownClocks,
+	}}
 	following.onSteps = func(event StepsReceived) {
 		if event.Progress != nil {
 			following.FailureCount = 0
@@ -107,7 +105,8 @@ func (core *Core) followShard(run *activeRun, shard int) {
 			core.handleRollback(run, shard, fmt.Sprintf("has lost step %d", following.FirstStep))
 			return
 		}
-		skipKnownSteps()
+		following.FirstStep = run.schedule.GetLowestSavedClock()
+		following.KnownClocks = run.load.values.encodeClocks(shard, core.shardCount, following.FirstStep)
 		core.retryOperation(following)
 		// The likely cause is a new leader, which should not wait for the feed to find it sealed.
 		core.reopenShard(run, shard, 0)
@@ -176,7 +175,21 @@ func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress
 	} else {
 		core.continueSpans(run, shard, wasSealed)
 	}
-	core.observeProgress(run)
+	if !run.load.hasNewProgress {
+		run.load.hasNewProgress, core.advancedRuns = true, append(core.advancedRuns, run)
+	}
+}
+
+// observeNewProgress sums the shards' progress once for many feed messages. Only
+// those and the reports of calls, which read no sum, may be handled before it.
+func (core *Core) observeNewProgress() {
+	for _, run := range core.advancedRuns {
+		if run.load.hasNewProgress = false; run.load.phase == phaseLoaded {
+			core.observeProgress(run)
+		}
+	}
+	clear(core.advancedRuns)
+	core.advancedRuns = core.advancedRuns[:0]
 }
 
 // reopenShard has no effect on a shard that lacks a step that the feed has delivered. The steps

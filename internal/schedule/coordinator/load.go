@@ -47,6 +47,8 @@ type load struct {
 	ids    []string
 	feeds  []feed
 	values *valueTable
+	// hasNewProgress is set while the run is in Core.advancedRuns.
+	hasNewProgress bool
 
 	// inconsistency is set in phaseInconsistent.
 	inconsistency *Inconsistency
@@ -169,10 +171,10 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 	core.logger.Info("run loaded", "run", run.description.GetName(), "min_step", board.GetLowestSavedClock(),
 		"max_step", board.GetHighestClock(), "from_standby", mirror.config.Generation == 0)
 	load.phase, load.values = phaseLoaded, mirror.values
-	load.values.moveToBudgets(&core.valueBudgets, mirror.config.budgets)
-	run.schedule.Load(board)
+	load.values.moveToBudgets(&core.valueBudgets)
+	run.schedule.FinishLoad(mirror.prepared)
 	for shard := range load.feeds {
-		core.followShard(run, shard)
+		core.followShard(run, shard, mirror.knownClocks[shard])
 	}
 	core.observeProgress(run)
 	core.startRunIfReady(run)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/dispatch"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
@@ -36,6 +37,10 @@ type Mirror struct {
 	initialUpdates, laterUpdates []boardUpdate
 
 	inconsistency *Inconsistency
+
+	// Finish sets these, so that the Core visits no agent. knownClocks is indexed by shard.
+	prepared    dispatch.PreparedLoad
+	knownClocks [][]byte
 }
 
 // NewMirror returns an empty Mirror.
@@ -131,6 +136,11 @@ func (mirror *Mirror) Finish(ids []string) error {
 	}
 	if mirror.inconsistency == nil {
 		mirror.inconsistency = checkCut(board, ids, len(mirror.shards))
+	}
+	mirror.prepared = dispatch.PrepareLoad(mirror.config.Spec, board)
+	for shard := range mirror.shards {
+		clocks := mirror.values.encodeClocks(shard, len(mirror.shards), board.GetLowestSavedClock())
+		mirror.knownClocks = append(mirror.knownClocks, clocks)
 	}
 	return nil
 }

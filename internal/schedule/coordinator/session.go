@@ -91,6 +91,7 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 		core.dispatcher.FinishCall(core.now, sender.workerID, report)
 	}
 	if number := message.GetBarrier(); number != 0 {
+		core.observeNewProgress()
 		core.acknowledgeBarriers(sender.workerID, number)
 	}
 }

@@ -35,7 +35,9 @@ func (budgets valueBudgets) divide(count int) valueBudgets {
 // valueTable holds each agent's clock and private value, and accounts for the public
 // values in the scoreboard.
 type valueTable struct {
-	budgets   *valueBudgets
+	budgets *valueBudgets
+	// heldBytes is what the table has taken from budgets.
+	heldBytes valueBudgets
 	firstStep world.Step
 	agents    []agentValues
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.
@@ -60,13 +62,13 @@ type agentValues struct {
 
 func newValueTable(budgets *valueBudgets, agentCount int, firstStep world.Step) *valueTable {
 	agents := slices.Repeat([]agentValues{{clock: firstStep - 1}}, agentCount)
-	return &valueTable{budgets, firstStep, agents, nil, map[world.Step]byteBudget{}, firstStep}
+	return &valueTable{budgets, valueBudgets{}, firstStep, agents, nil, map[world.Step]byteBudget{}, firstStep}
 }
 
-// moveToBudgets charges shared for what the table has used of its allowance, and for all further values.
-func (table *valueTable) moveToBudgets(shared *valueBudgets, allowance valueBudgets) {
-	shared.public -= allowance.public - table.budgets.public
-	shared.private -= allowance.private - table.budgets.private
+// moveToBudgets charges shared for what the table holds, and for all further values.
+func (table *valueTable) moveToBudgets(shared *valueBudgets) {
+	shared.public -= table.heldBytes.public
+	shared.private -= table.heldBytes.private
 	table.budgets = shared
 }
 
@@ -83,6 +85,7 @@ func (table *valueTable) encodeClocks(shard, shardCount int, firstStep world.Ste
 func (table *valueTable) addStep(saved *SavedStep) world.State {
 	values := &table.agents[saved.Agent]
 	values.clock = saved.getLastStep()
+	previous := *table.budgets
 	isFirst := values.public == nil
 	if saved.Idle.IsDeclared() && (saved.IdleStepCount == 0 || isFirst) {
 		if table.cursors == nil {
@@ -104,6 +107,8 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 		table.budgets.public.admit(values.public)
 		values.publicStep, values.publicBytes = saved.Public.Step, byteBudget(len(values.public.Bytes))
 	}
+	table.heldBytes.public += previous.public - table.budgets.public
+	table.heldBytes.private += previous.private - table.budgets.private
 	return world.State{Position: saved.Position, Public: values.public}
 }
 
@@ -115,17 +120,13 @@ func (table *valueTable) releaseReplaced(lowestClock world.Step) {
 	for step, size := range table.replacedBytes {
 		if step <= lowestClock {
 			table.budgets.public += size
+			table.heldBytes.public -= size
 			delete(table.replacedBytes, step)
 		}
 	}
 }
 
 func (table *valueTable) releaseAll() {
-	table.releaseReplaced(world.MaxStep)
-	for _, values := range table.agents {
-		if values.public != nil {
-			table.budgets.public += values.publicBytes
-			table.budgets.private += byteBudget(len(values.private.Bytes))
-		}
-	}
+	table.budgets.public += table.heldBytes.public
+	table.budgets.private += table.heldBytes.private
 }

@@ -46,7 +46,7 @@ func (run *Run) adoptCachedValues(holder *worker) {
 			return false
 		}
 		for index, agent := range values.GetAgents() {
-			if uint(agent) < uint(len(run.agents)) && index < len(values.GetSteps()) {
+			if run.acceptAnnouncedAgent(world.AgentIndex(agent)) && index < len(values.GetSteps()) {
 				run.SetFetchesPrivate(world.AgentIndex(agent), true)
 				run.agents[agent].affinity.addWorker(holder, world.Step(values.GetSteps()[index]))
 			}

@@ -125,6 +125,11 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 	} else if previous.isHeld() && !state.isHeld() {
 		delete(call.worker.calls, call.id)
 	}
+	if state == callDisconnected {
+		call.run.disconnectedCalls[call] = struct{}{}
+	} else if previous == callDisconnected {
+		delete(call.run.disconnectedCalls, call)
+	}
 	if state.isAttached() && !previous.isAttached() {
 		call.run.attachCall(call)
 	} else if previous.isAttached() && !state.isAttached() {

@@ -72,9 +72,9 @@ const maxStartsPerDecision = 256
 
 // Dispatcher schedules the calls of all runs on all workers.
 type Dispatcher struct {
-	runs     []*Run
-	workers  map[WorkerID]*worker
-	machines map[string]*machine
+	runs, activeRuns []*Run
+	workers          map[WorkerID]*worker
+	machines         map[string]*machine
 	// endpoints has those of all runs.
 	endpoints map[endpointKey]*endpoint
 	pool      workerPool
@@ -129,28 +129,29 @@ func (dispatcher *Dispatcher) GetStatistics() Statistics { return dispatcher.sta
 func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.decisionTime = now
 	dispatcher.timers.fireExpired(now)
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		run.collectReadySteps()
 		run.requestIdleSave(now)
 	}
 	dispatcher.cancelBlockedRechecks()
 	dispatcher.recheckUnsavedResults(now)
 	dispatcher.startRechecks()
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		run.enforceBudgets()
 	}
 	dispatcher.checkEndpoints(now)
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
-		for _, run := range dispatcher.runs {
+		for _, run := range dispatcher.activeRuns {
 			run.speculation.startCalls(now)
 		}
 	}
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		run.renewReservation(now)
 		run.bottleneckMeter.setBottleneck(now, run.findBottleneck(now))
 	}
+	dispatcher.deactivateDormantRuns()
 
 	spare := dispatcher.returned
 	dispatcher.returned = dispatcher.pending
@@ -174,7 +175,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 		}
 	}
 	hasFreeSlot := dispatcher.pool.peek() != nil
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
 		addDeadline(run.getLedgerDeadline())
 		addDeadline(run.nextIdleSaveTime, run.hasDeferredIdleSteps())
@@ -207,7 +208,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 // max-min fair. Ties go to the run that has waited longest.
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
 	var best *Run
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		if run.ready.count == 0 || run.getNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
 			!run.hasOpenRoute(now, isPrefetch) && run.findProbe(now, isPrefetch) < 0 || !run.hasCapacity() {
 			continue

@@ -107,7 +107,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 		return
 	}
 	dispatcher.nextHealthCheckTime = now + healthCheckInterval
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() {
 			typicalLatency := run.getTypicalLatency()
 			run.checkRoutes(now, typicalLatency)

@@ -25,6 +25,7 @@ func (run *Run) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
 
 // AdvanceIdle reports that the agent's idle steps up to saved.Step were saved. It returns false if they are not idle.
 func (run *Run) AdvanceIdle(saved world.AgentStep) bool {
+	run.activate()
 	previousClock := run.board.GetSavedClock(saved.Agent)
 	if !run.board.AdvanceIdle(saved) {
 		return false

@@ -147,6 +147,7 @@ func (ledger *ledger) deleteExpiredAccounts(now time.Duration) {
 // PrepareLedger returns the next version of the ledger. The caller writes every version to the
 // run's catalog entry, in order, and then calls HandleLedgerSaved. A paused run reserves nothing.
 func (run *Run) PrepareLedger() *pb.Ledger {
+	run.activate()
 	ledger, reservedCount := &run.ledger, run.getReservationSize()
 	ledger.totals.Version++
 	ledger.hasChanges = false
@@ -205,6 +206,7 @@ func (run *Run) requireLedgerSave() bool {
 	if !ledger.hasChanges && len(ledger.prepared) == 0 && ledger.saved.size == 0 {
 		return false
 	}
+	run.activate()
 	ledger.requiredVersion = ledger.totals.Version + 1
 	return true
 }

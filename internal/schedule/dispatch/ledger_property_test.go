@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -337,6 +338,9 @@ func (cluster *billingCluster) step() {
 }
 
 func (cluster *billingCluster) checkBounds() error {
+	if slices.ContainsFunc(cluster.getLeader().runs, needsActivation) {
+		return errors.New("a run that is not dormant is missing from activeRuns")
+	}
 	limit := cmp.Or(cluster.budget[pb.CallsUsage], math.Inf(1))
 	if tokens := cluster.budget["tokens"]; tokens > 0 {
 		limit = max(tokens/tokensPerCall+1, float64(minTrialCalls*cluster.trialCount))

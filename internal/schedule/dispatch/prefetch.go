@@ -59,7 +59,7 @@ func (run *Run) canPrefetch() bool {
 	return run.ready.count >= minReadyCount &&
 		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
 		len(run.usagePacers) == 0 && !run.hasSaturatedRoute &&
-		!slices.ContainsFunc(run.dispatcher.runs, func(other *Run) bool { return other != run && !other.paused })
+		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
 }
 
 // startWaitingCall mirrors what the worker did when a call ended, so that ages exclude the wait.

@@ -129,6 +129,7 @@ func (cluster *faultyCluster) reconnectWorker(worker WorkerID, hasCrashed bool) 
 }
 
 func (cluster *faultyCluster) executeDecisions() {
+	require.False(cluster.t, slices.ContainsFunc(cluster.dispatcher.runs, needsActivation))
 	board, decisions := cluster.run.board, cluster.dispatcher.Decide(cluster.now)
 	defer requeueLostCalls(cluster.dispatcher, decisions)
 	for _, start := range decisions.Starts {

@@ -18,7 +18,8 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	adopted := &call{id: CallID(announced.GetCallId()), startTime: now, worker: worker, kind: kindAnnounced}
 	adopted.Agent, adopted.Step = world.AgentIndex(announced.GetAgent()), world.Step(announced.GetStep())
 	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
-	if run != nil && adopted.Agent >= 0 && int(adopted.Agent) < len(run.agents) {
+	if run != nil && run.acceptAnnouncedAgent(adopted.Agent) {
+		run.activate()
 		adopted.run, adopted.endpoint = run, run.findEndpoint(announced.GetUrlIndex(), worker)
 	}
 	if !announced.GetFinished() {

@@ -48,6 +48,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	state := &run.agents[failed.Agent]
 	if state.retry == nil {
 		state.retry = &retryState{}
+		run.retries[state.retry] = struct{}{}
 	}
 	retry := state.retry
 	run.countFailure(now, retry, failed, report)

@@ -23,13 +23,21 @@ type Run struct {
 	board           *scoreboard.Scoreboard
 	savedStepCount  int64
 	started, paused bool
+	// isActive is set while the run is in Dispatcher.activeRuns, and after RemoveRun.
+	isActive bool
 
+	// agents is nil until Load, or until a worker announces one of them.
 	agents      []agentState
 	ready       readyQueue
 	readyBuffer []world.AgentIndex
 	sampler     gainSampler
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
+	// retries holds each agentState.retry that is not nil.
+	retries           map[*retryState]struct{}
+	attachedCallCount int
+	// disconnectedCalls holds the attached calls that no worker holds.
+	disconnectedCalls map[*call]struct{}
 
 	idleBuffer       []world.AgentStep
 	nextIdleSaveTime time.Duration
@@ -77,15 +85,19 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	run := &Run{
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
-		agents:          make([]agentState, spec.GetAgentCount()),
+		retries: map[*retryState]struct{}{}, disconnectedCalls: map[*call]struct{}{},
 		ready:           newReadyQueue(int(spec.GetAgentCount())),
 		delayedAgents:   map[world.AgentIndex]bool{},
 		ledger:          newLedger(entry.GetLedger()),
 		inheritedLimits: entry.GetLedger().GetEndpointLimits(),
 	}
-	run.entry = &pb.Run{Spec: &pb.RunSpec{}, UnsavedUsage: entry.GetUnsavedUsage(), Ledger: run.ledger.totals}
+	run.entry = &pb.Run{
+		Spec:         &pb.RunSpec{AgentCount: spec.GetAgentCount(), FirstStep: spec.GetFirstStep()},
+		UnsavedUsage: entry.GetUnsavedUsage(), Ledger: run.ledger.totals,
+	}
 	run.speculation = newSpeculation(run)
 	dispatcher.runs = append(dispatcher.runs, run)
+	run.activate()
 	run.SetModel(spec.GetModel())
 	run.SetReruns(entry.GetReruns())
 	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
@@ -98,8 +110,8 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 
 // RemoveRun cancels the run's calls and forgets it. It may be added again with its latest prepared ledger.
 func (dispatcher *Dispatcher) RemoveRun(run *Run) {
-	for agent := range run.agents {
-		for call := range run.listCalls(world.AgentIndex(agent)) {
+	for _, agent := range run.listAgentsWithCalls() {
+		for call := range run.listCalls(agent) {
 			run.cancelCall(call)
 		}
 	}
@@ -109,7 +121,9 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 		}
 	}
 	run.releaseWaiters(math.MaxUint64)
-	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, func(other *Run) bool { return other == run })
+	isRemoved := func(other *Run) bool { return other == run }
+	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, isRemoved)
+	dispatcher.activeRuns, run.isActive = slices.DeleteFunc(dispatcher.activeRuns, isRemoved), true
 	dispatcher.deleteUnusedEndpoints()
 }
 
@@ -122,16 +136,6 @@ func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run {
 	return nil
 }
 
-// Load hands over a scoreboard on which DrainReady has not been called. Its clocks
-// may differ. From then on the run is its only owner.
-func (run *Run) Load(board *scoreboard.Scoreboard) {
-	run.board, run.rules = board, board.GetRules()
-	for agent := range world.AgentIndex(len(run.agents)) {
-		run.savedStepCount += int64(board.GetSavedClock(agent) - run.firstStep)
-		run.settleCalls(agent)
-	}
-}
-
 // Start allows calls, after Load. To repeat no call, the caller first lets every
 // worker announce its calls, and then reports every step saved up to that moment.
 func (run *Run) Start() {
@@ -139,6 +143,7 @@ func (run *Run) Start() {
 		return
 	}
 	run.started = true
+	run.activate()
 	// This adds the calls of records that are older than the ledger.
 	run.ledger.totals.Calls = run.countCalls() - run.ledger.totals.ReservedCalls
 	run.resetBudgetBaseline()
@@ -181,12 +186,11 @@ func (run *Run) Resume() {
 		return
 	}
 	run.paused, run.lastBilledFailure = false, Pause{}
+	run.activate()
 	run.endPauses()
 	run.resetBudgetBaseline()
-	for agent := range run.agents {
-		if retry := run.agents[agent].retry; retry != nil {
-			retry.failureCount, retry.billedFailureCount, retry.invalidCount = 0, 0, 0
-		}
+	for retry := range run.retries {
+		retry.failureCount, retry.billedFailureCount, retry.invalidCount = 0, 0, 0
 	}
 }
 
@@ -200,12 +204,16 @@ func (run *Run) requestPause(pause Pause) {
 
 // Advance reports that the agent's next step was saved with the given state.
 func (run *Run) Advance(agent world.AgentIndex, state world.State) {
+	run.activate()
 	run.dequeueStep(agent)
 	run.speculation.observeStep(agent, state)
 	run.board.Advance(agent, state)
 	run.savedStepCount++
-	delete(run.delayedAgents, agent)
 	previous := &run.agents[agent]
+	if previous.retry != nil {
+		delete(run.delayedAgents, agent)
+		delete(run.retries, previous.retry)
+	}
 	if previous.calls != nil {
 		previous.affinity.lastUseTick = run.getTick()
 	}

@@ -14,7 +14,7 @@ const (
 // GetSaveDelay returns the time by which commits may be delayed without idling a slot. It follows Decide.
 func (dispatcher *Dispatcher) GetSaveDelay() time.Duration {
 	delay := maxSaveDelay
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() {
 			delay = min(delay, run.getSaveDelay())
 		}

@@ -221,7 +221,7 @@ func (speculation *speculation) preemptCalls(count int) int {
 // endpoint, beyond the slots that earlier cancellations are about to free.
 func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 	shortage := 0
-	for _, run := range dispatcher.runs {
+	for _, run := range dispatcher.activeRuns {
 		demand, counts := run.ready.count, &run.callCounts
 		if !run.isRunning() || run.getNextStartTime() > now {
 			demand = 0
@@ -233,9 +233,9 @@ func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 		shortage += demand - counts.canceled
 	}
 	isWaiting := func(run *Run) bool { return run.ready.count > 0 && !run.hasOpenRoute(now, false) }
-	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.callCounts.speculative > 0 }) &&
-		slices.ContainsFunc(dispatcher.runs, isWaiting) {
-		for _, run := range dispatcher.runs {
+	if slices.ContainsFunc(dispatcher.activeRuns, func(run *Run) bool { return run.callCounts.speculative > 0 }) &&
+		slices.ContainsFunc(dispatcher.activeRuns, isWaiting) {
+		for _, run := range dispatcher.activeRuns {
 			shortage -= run.speculation.preemptCalls(shortage)
 		}
 	}

@@ -72,6 +72,7 @@ func (run *Run) attachCall(call *call) {
 	state := &run.agents[call.Agent]
 	call.next, state.calls = state.calls, call
 	state.attempted = true
+	run.attachedCallCount++
 	run.updateAffinity(call)
 	if state.queued && call.Step == run.getNextStep(call.Agent) {
 		run.dequeueStep(call.Agent)
@@ -84,4 +85,5 @@ func (run *Run) detachCall(call *call) {
 		link = &(*link).next
 	}
 	*link, call.next = call.next, nil
+	run.attachedCallCount--
 }

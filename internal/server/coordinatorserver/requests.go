@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/contexts"
@@ -122,9 +123,19 @@ func (service *Service) ExplainAgent(ctx context.Context, request *pb.ExplainAge
 	})
 }
 
-// GetLiveMap returns each agent's latest position and clock.
+// GetLiveMap returns each agent's latest position and clock. The loop decides between two pages.
 func (service *Service) GetLiveMap(ctx context.Context, request *pb.GetLiveMapRequest) (*pb.LiveMap, error) {
-	return inspectCore(ctx, service, func(core *coordinator.Core, _ time.Duration) (*pb.LiveMap, error) {
-		return core.GetLiveMap(world.RunUID(request.GetRunUid()))
-	})
+	const agentsPerPage = 1 << 15
+	for liveMap := new(pb.LiveMap); ; {
+		firstAgent := world.AgentIndex(len(liveMap.GetX()))
+		page, err := inspectCore(ctx, service, func(core *coordinator.Core, _ time.Duration) (*pb.LiveMap, error) {
+			return core.GetLiveMap(world.RunUID(request.GetRunUid()), firstAgent, agentsPerPage)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if proto.Merge(liveMap, page); len(page.GetX()) < agentsPerPage {
+			return liveMap, nil
+		}
+	}
 }

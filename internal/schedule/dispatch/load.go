@@ -1,0 +1,71 @@
+package dispatch
+
+import (
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/scoreboard"
+	"outstep/internal/world"
+)
+
+// PreparedLoad is the part of a load whose cost grows with the number of agents.
+type PreparedLoad struct {
+	board          *scoreboard.Scoreboard
+	agents         []agentState
+	savedStepCount int64
+}
+
+// PrepareLoad needs no dispatcher, so it can run beside one. DrainReady must not have been called
+// on board, whose clocks may differ. The result is its only owner.
+func PrepareLoad(spec *pb.RunSpec, board *scoreboard.Scoreboard) PreparedLoad {
+	prepared := PreparedLoad{board: board, agents: make([]agentState, spec.GetAgentCount())}
+	for agent := range world.AgentIndex(spec.GetAgentCount()) {
+		prepared.savedStepCount += int64(board.GetSavedClock(agent)) - int64(spec.GetFirstStep())
+		prepared.agents[agent].released = false // takes the page faults
+	}
+	return prepared
+}
+
+// Load is PrepareLoad and FinishLoad.
+func (run *Run) Load(board *scoreboard.Scoreboard) {
+	run.FinishLoad(PrepareLoad(run.entry.GetSpec(), board))
+}
+
+// FinishLoad takes over the scoreboard. Its cost depends on the number of calls.
+func (run *Run) FinishLoad(prepared PreparedLoad) {
+	run.activate()
+	run.board, run.rules, run.savedStepCount = prepared.board, prepared.board.GetRules(), prepared.savedStepCount
+	if run.agents == nil {
+		run.agents = prepared.agents
+	}
+	for _, agent := range run.listAgentsWithCalls() {
+		run.settleCalls(agent)
+	}
+}
+
+// acceptAnnouncedAgent reports whether the run has an agent of this index, which may be used even before the load.
+func (run *Run) acceptAnnouncedAgent(agent world.AgentIndex) bool {
+	if run.agents == nil {
+		run.agents = make([]agentState, run.entry.GetSpec().GetAgentCount())
+	}
+	return 0 <= agent && int(agent) < len(run.agents)
+}
+
+// listAgentsWithCalls returns, in order, the agents that have an attached call.
+func (run *Run) listAgentsWithCalls() (agents []world.AgentIndex) {
+	if run.attachedCallCount == 0 {
+		return nil
+	}
+	for call := range run.disconnectedCalls {
+		agents = append(agents, call.Agent)
+	}
+	for _, worker := range run.dispatcher.workers {
+		for _, call := range worker.calls {
+			if call.run == run && call.state.isAttached() {
+				agents = append(agents, call.Agent)
+			}
+		}
+	}
+	slices.Sort(agents)
+	return slices.Compact(agents)
+}
