@@ -32,6 +32,22 @@ func (router *Router) GetLeaderConnection(shard int) grpc.ClientConnInterface {
 	})
 }
 
+// CallIfLeader calls call if this server is the shard's leader, and cancels it when the shard gets another.
+func (router *Router) CallIfLeader(
+	ctx context.Context, shard int, call func(context.Context) error,
+) (isLeader bool, err error) {
+	if leader, _ := router.routes.getLeader(shard); leader != router.selfID {
+		return false, nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go router.cancelOnNewLeader(ctx, shard, router.selfID, cancel)
+	if err = call(ctx); err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return true, err
+}
+
 func (router *Router) openCall(ctx context.Context, nodeID uint64) (*Link, error) {
 	known, exists := router.getPath(nodeID)
 	if !exists {

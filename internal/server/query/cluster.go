@@ -38,6 +38,8 @@ type Cluster struct {
 	config Config
 	// readers has an entry for each node.
 	readers map[uint64]shardReader
+	// localService is nil until SetLocalService.
+	localService rpc.ShardServiceServer
 	// fallbacks maps a shard to its latest fallbackReplica.
 	fallbacks sync.Map
 
@@ -58,7 +60,7 @@ func New(config Config) *Cluster {
 
 // SetLocalService makes reads of this node's replicas function calls instead of RPCs. It must precede the first read.
 func (cluster *Cluster) SetLocalService(service rpc.ShardServiceServer) {
-	cluster.readers[cluster.config.NodeID] = service
+	cluster.readers[cluster.config.NodeID], cluster.localService = service, service
 }
 
 // GetRouting returns this server's routing table.

@@ -20,11 +20,18 @@ const replicaFollowInterval = 20 * time.Millisecond
 
 // FollowShard passes the messages of one Follow stream to handle. It reads from the shard's leader, so that a slow
 // follower does not set the pace. It always ends with an error: that of handle, or a new leader, or silence.
-// Time spent in handle does not count as silence.
+// Time spent in handle does not count as silence. It requires SetLocalService.
 func (cluster *Cluster) FollowShard(
 	ctx context.Context, request *pb.FollowRequest, handle func(*pb.FollowResponse) error,
 ) error {
-	return followStream(ctx, cluster.getLeaderClient(int(request.GetRun().GetShard())), request, handle)
+	shard := int(request.GetRun().GetShard())
+	isLocal, err := cluster.config.Router.CallIfLeader(ctx, shard, func(ctx context.Context) error {
+		return cluster.localService.Follow(request, newCallbackStream(ctx, handle))
+	})
+	if isLocal {
+		return err
+	}
+	return followStream(ctx, cluster.getLeaderClient(shard), request, handle)
 }
 
 // FollowReplica is FollowShard for a stream that should outlast the coordinator's server, and need not be prompt.
