@@ -55,7 +55,7 @@ type agentValues struct {
 	// queuedClock, which is at least clock, is the last step that is saved or in a spanQueue.
 	queuedClock world.Step
 	publicStep  world.Step
-	publicBytes byteBudget
+	publicBytes int32
 	public      *world.Value
 	private     world.Value
 }
@@ -101,11 +101,11 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 	}
 	if isFirst || saved.Public.Step == saved.Step {
 		if !isFirst {
-			table.replacedBytes[saved.Step] += values.publicBytes
+			table.replacedBytes[saved.Step] += byteBudget(values.publicBytes)
 		}
 		values.public = new(saved.Public)
 		table.budgets.public.admit(values.public)
-		values.publicStep, values.publicBytes = saved.Public.Step, byteBudget(len(values.public.Bytes))
+		values.publicStep, values.publicBytes = saved.Public.Step, int32(len(values.public.Bytes))
 	}
 	table.heldBytes.public += previous.public - table.budgets.public
 	table.heldBytes.private += previous.private - table.budgets.private

@@ -15,8 +15,6 @@ type affinity struct {
 	// Both are indexes of Run.routes, and valid if routeVersion is the run's. homeIndex depends only on the agent
 	// and the set of endpoints, so a new coordinator computes the same. lastIndex belongs to the latest call.
 	homeIndex, lastIndex, routeVersion int32
-	// fetchesPrivate is set if a worker that lacks the agent's private value must read it from a shard.
-	fetchesPrivate bool
 	// heldStep is the step of the value that workers[0] has announced or is computing.
 	heldStep world.Step
 	// workers[0] made the latest call, and workers[1] is the one before it, which lacks only some deltas.
@@ -57,7 +55,7 @@ func (run *Run) adoptCachedValues(holder *worker) {
 
 // SetFetchesPrivate says whether the agent's tasks carry only a reference to its private value.
 func (run *Run) SetFetchesPrivate(agent world.AgentIndex, fetchesPrivate bool) {
-	run.agents[agent].affinity.fetchesPrivate = fetchesPrivate
+	run.agents[agent].fetchesPrivate = fetchesPrivate
 }
 
 // getAffinity returns the agent's affinity for the run's current routes, of which there must be at least one.

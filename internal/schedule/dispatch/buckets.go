@@ -77,6 +77,15 @@ func (queue *bucketQueue) pop(lowestClock, maxStep world.Step) (first world.Agen
 	return first, ok
 }
 
+// listNextAgents returns the entries of step's first region.
+func (queue *bucketQueue) listNextAgents(step world.Step) []world.AgentIndex {
+	bucket := &queue.buckets[step%world.MaxSkew]
+	if len(bucket.regions) == 0 {
+		return nil
+	}
+	return bucket.agents[bucket.regions[0]]
+}
+
 // findLowestStep removes entries until the first is valid, and returns its step, or 0.
 func (queue *bucketQueue) findLowestStep(
 	lowestClock, maxStep world.Step, isValid func(world.AgentStep) bool,

@@ -36,7 +36,7 @@ func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, 
 			isLoadBounded(home.callCount, next.callCount) {
 			target.route = home
 		}
-		target.worker = affinity.selectWorker(target.route, isPrefetch)
+		target.worker = run.agents[step.Agent].selectWorker(target.route, isPrefetch)
 	}
 	if target.worker == nil {
 		target.worker = target.pool.take(isPrefetch)
@@ -45,19 +45,19 @@ func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, 
 }
 
 // selectWorker returns a worker that has room and has lately run the agent, or nil.
-func (affinity *affinity) selectWorker(target route, isPrefetch bool) *worker {
+func (state *agentState) selectWorker(target route, isPrefetch bool) *worker {
 	other := target.pool.peekNext(isPrefetch)
-	for _, holder := range affinity.workers {
+	for _, holder := range state.affinity.workers {
 		if target.canUseWorker(holder) && holder.hasRoom(isPrefetch) {
 			busySlotCount := holder.busySlotCount
-			if affinity.fetchesPrivate {
+			if state.fetchesPrivate {
 				busySlotCount -= callsPerFetch
 			}
 			if isLoadBounded(busySlotCount, other.busySlotCount*holder.slotCount/other.slotCount) {
 				return holder
 			}
 		}
-		if !affinity.fetchesPrivate {
+		if !state.fetchesPrivate {
 			break
 		}
 	}
@@ -122,7 +122,7 @@ func (run *Run) parkStep(now time.Duration, step world.AgentStep, isPrefetch boo
 		return false
 	case !last.isOpen(now, isPrefetch):
 		parked.add(step, run.getTick(), resource{endpoint: last.endpoint})
-	case affinity.fetchesPrivate && last.canUseWorker(previous) && !previous.hasRoom(isPrefetch) &&
+	case run.agents[step.Agent].fetchesPrivate && last.canUseWorker(previous) && !previous.hasRoom(isPrefetch) &&
 		parked.countFor(resource{worker: previous}) < previous.slotCount/slotsPerParkedStep:
 		parked.add(step, run.getTick(), resource{worker: previous})
 	default:

@@ -15,3 +15,13 @@ func (run *Run) PreloadAgent(agent world.AgentIndex) {
 		run.dispatcher.preloadSum += int64(call.Step) + int64(call.state) // in different cache lines
 	}
 }
+
+// preloadQueue follows the removal of an entry from the bucket of step.
+func (run *Run) preloadQueue(step world.Step) {
+	const batchSize = 16
+	if agents := run.ready.buckets.listNextAgents(step); len(agents)%batchSize == 0 {
+		for _, agent := range agents[:min(batchSize, len(agents))] {
+			run.PreloadAgent(agent)
+		}
+	}
+}

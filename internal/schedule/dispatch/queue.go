@@ -89,7 +89,7 @@ func (run *Run) popUnsampled() (step world.AgentStep, isWarm, ok bool) {
 	}
 	if queue.blocks.IsEmpty() {
 		step, ok = queue.buckets.pop(run.board.GetLowestClock(), run.lastStep)
-		if !ok || !run.isQueued(step) || !run.startBlock(step) {
+		if run.preloadQueue(step.Step); !ok || !run.isQueued(step) || !run.startBlock(step) {
 			return step, false, ok
 		}
 	}

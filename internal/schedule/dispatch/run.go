@@ -217,6 +217,8 @@ func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 	if previous.calls != nil {
 		previous.affinity.lastUseTick = run.getTick()
 	}
-	run.agents[agent] = agentState{calls: previous.calls, affinity: previous.affinity}
+	run.agents[agent] = agentState{
+		calls: previous.calls, fetchesPrivate: previous.fetchesPrivate, affinity: previous.affinity,
+	}
 	run.settleCalls(agent)
 }

@@ -17,8 +17,12 @@ type agentState struct {
 	released  bool // by the scoreboard
 	queued    bool
 	attempted bool
-	// affinity outlasts the step. It is here to share a CPU cache line.
-	affinity affinity
+
+	// The other fields outlast the step. They are here because all of them fill one CPU cache line.
+
+	// fetchesPrivate is set if a worker that lacks the agent's private value must read it from a shard.
+	fetchesPrivate bool
+	affinity       affinity
 }
 
 func (run *Run) getNextStep(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) + 1 }

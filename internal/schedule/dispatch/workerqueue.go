@@ -24,7 +24,7 @@ type workerQueue [holderCount]stepHeap
 // pushForHolders lets the workers that hold the agent's private value start step out of turn.
 func (run *Run) pushForHolders(step world.AgentStep) {
 	affinity, queues := &run.agents[step.Agent].affinity, run.ready.byWorker
-	if !affinity.fetchesPrivate {
+	if !run.agents[step.Agent].fetchesPrivate {
 		return
 	}
 	for rank, holder := range affinity.workers {

@@ -3,7 +3,6 @@ package coordinatorserver
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"outstep/internal/contexts"
@@ -18,6 +17,12 @@ import (
 // message renews a worker's lease, so a large one on a slow link would end the session.
 const messageTargetBytes = 256 << 10
 
+// heartbeatInterval without a message to a worker is followed by an empty one.
+const heartbeatInterval = 450 * time.Millisecond
+
+// preloadedTaskCount inputs fit in the first-level CPU cache.
+const preloadedTaskCount = 8
+
 // neighborBufferPool recycles Task.Neighbors, which dominates allocation in a crowd (journal/optimizations.md).
 var neighborBufferPool = sync.Pool{New: func() any { return new([]world.Neighbor) }}
 
@@ -26,8 +31,7 @@ func getNeighborBuffer() []world.Neighbor { return *neighborBufferPool.Get().(*[
 // outbox queues a session's messages, so that a slow worker never blocks the
 // loop. Its size is bounded by the worker's slot count.
 type outbox struct {
-	wake    contexts.Signal
-	hasSent atomic.Bool // since the last addHeartbeat
+	wake contexts.Signal
 
 	mutex        sync.Mutex
 	tasks        []coordinator.Task
@@ -70,16 +74,12 @@ func (outbox *outbox) addBroadcast(endedRuns []world.RunUID, barrier uint64) {
 	})
 }
 
-func (outbox *outbox) addHeartbeat() {
-	if !outbox.hasSent.Swap(false) {
-		outbox.wake.Notify()
-	}
-}
-
 // sendMessages sends what is queued until send fails or ctx is canceled.
 func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.CoordinatorMessage) error) error {
 	encoder := taskEncoder{inputs: inputcodec.NewEncoder(), sentRuns: map[world.RunUID]*pb.RunSpec{}}
 	var tasks []coordinator.Task
+	heartbeat := time.AfterFunc(heartbeatInterval, outbox.wake.Notify)
+	defer heartbeat.Stop()
 	for contexts.Receive(ctx, outbox.wake) {
 		outbox.mutex.Lock()
 		last := outbox.controls
@@ -92,8 +92,12 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 		outbox.mutex.Unlock()
 
 		inputBytes := 0
+		last.Tasks = make([]*pb.Task, 0, len(tasks))
 		for index := range tasks {
 			task := &tasks[index]
+			if index%preloadedTaskCount == 0 {
+				preloadInputs(tasks[index:min(index+preloadedTaskCount, len(tasks))])
+			}
 			if inputBytes >= messageTargetBytes {
 				if err := send(&pb.CoordinatorMessage{Runs: last.Runs, Tasks: last.Tasks}); err != nil {
 					return err
@@ -111,9 +115,19 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 		if err := send(last); err != nil {
 			return err
 		}
-		outbox.hasSent.Store(true)
+		heartbeat.Reset(heartbeatInterval)
 	}
 	return context.Cause(ctx)
+}
+
+func getInput(task *coordinator.Task) inputcodec.Input {
+	return inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors}
+}
+
+func preloadInputs(tasks []coordinator.Task) {
+	for index := range tasks {
+		inputcodec.Preload(tasks[index].IDs, tasks[index].Agent, getInput(&tasks[index]))
+	}
 }
 
 // taskEncoder remembers what a session has already received.
@@ -127,11 +141,10 @@ func (encoder *taskEncoder) appendTask(message *pb.CoordinatorMessage, task *coo
 		encoder.sentRuns[task.Run] = task.Description.GetSpec()
 		message.Runs = append(message.Runs, task.Description)
 	}
-	input := inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors}
 	message.Tasks = append(message.Tasks, &pb.Task{
 		CallId: uint64(task.Call), RunUid: uint64(task.Run), Agent: int32(task.Agent), Step: int32(task.Step),
 		KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted,
 		Recheck: task.Recheck, Generation: task.Generation, UrlIndex: task.URLIndex,
-		Input: encoder.inputs.Encode(task.Run, task.IDs, task.AgentStep, input),
+		Input: encoder.inputs.Encode(task.Run, task.IDs, task.AgentStep, getInput(task)),
 	})
 }

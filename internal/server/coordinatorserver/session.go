@@ -5,21 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/silence"
 	"outstep/internal/schedule/coordinator"
 )
-
-// heartbeatInterval without a message to a worker is followed by an empty one.
-const heartbeatInterval = 250 * time.Millisecond
 
 var (
 	errDrained  = errors.New("the worker is drained")
@@ -59,9 +54,7 @@ func (service *Service) Schedule(stream rpc.CoordinatorService_ScheduleServer) e
 	// Returning from the handler unblocks both goroutines.
 	go func() { end(session.outbox.sendMessages(ctx, stream.Send)) }()
 	go func() { end(driver.receiveMessages(session, stream.Recv)) }()
-	for contexts.Sleep(ctx, heartbeatInterval) {
-		session.outbox.addHeartbeat()
-	}
+	<-ctx.Done()
 	cause := context.Cause(ctx)
 	closed := coordinator.SessionClosed{Session: session.id, WasSilent: errors.Is(cause, errSilent)}
 	driver.postAction(func() {
