@@ -27,8 +27,9 @@ func (session *fakeSession) sendStep(step world.Step, private world.Value) {
 	input := newTestInput()
 	input.Private = private
 	session.outgoing <- &pb.CoordinatorMessage{Tasks: []*pb.Task{{
-		CallId: session.generation<<8 | uint64(step), RunUid: testUID, Step: int32(step), Generation: session.generation,
-		Input: session.encoder.Encode(testUID, testIDs, world.AgentStep{Step: step}, input),
+		CallId: session.generation<<8 | uint64(step), RunUid: testUID, Step: int32(step),
+		Generation: session.generation,
+		Input:      session.encoder.Encode(testUID, testIDs, world.AgentStep{Step: step}, input),
 	}}}
 }
 

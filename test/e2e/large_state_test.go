@@ -70,7 +70,8 @@ func (town *memoryTown) writeScenario(t testing.TB) string {
 		_, _ = io.ReadFull(request.Body, body)
 		var step, agent int
 		_, _ = fmt.Fscanf(bytes.NewReader(body), `{"run":"town","seed":1,"step":%d,"agent":{"id":"a%d"`, &step, &agent)
-		if _, rest, _ := bytes.Cut(body, []byte(`"private":`)); !bytes.HasPrefix(rest, town.buildPrivate(agent, step-1)) {
+		_, rest, _ := bytes.Cut(body, []byte(`"private":`))
+		if !bytes.HasPrefix(rest, town.buildPrivate(agent, step-1)) {
 			wrongInputCount.Add(1)
 		}
 		_, _ = writer.Write(slices.Concat([]byte(`{"private":`), town.buildPrivate(agent, step), []byte("}")))

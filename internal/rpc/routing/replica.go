@@ -12,7 +12,8 @@ import (
 const (
 	// A follower that is frozen, cut off or slow delays a read by at most this, since the leader can serve it.
 	followerTimeout = 500 * time.Millisecond
-	// A follower in another region is not used.
+	// A follower in another region is not used. A busy machine delays single probes too, so it gets several.
+	followerProbeCount    = 4
 	maxExtraRoundTripTime = 20 * time.Millisecond
 	// leaderPeriod is the time from a follower's failure to the next choice of a replica.
 	leaderPeriod = 20 * time.Second
@@ -53,19 +54,23 @@ func (router *Router) chooseVoter(shard int) *server {
 func (router *Router) useFollower(
 	ctx context.Context, follower *server, leader uint64, serve func(*Link, *silence.Timer) error,
 ) {
-	if follower == nil {
-		return
-	}
-	maxRoundTripTime := maxExtraRoundTripTime
-	if known, exists := router.getPath(leader); exists {
-		maxRoundTripTime += time.Duration(known.server.roundTripTime.Load())
-	}
-	probeCtx, cancel := context.WithTimeout(ctx, maxRoundTripTime)
-	defer cancel()
-	if found, ok := router.probeNode(probeCtx, follower.nodeID.Load(), follower); ok {
+	if found, ok := router.probeFollower(ctx, follower, leader); ok {
 		link := router.openLink(ctx, found)
 		timer := silence.NewTimer(followerTimeout, func() { link.Fail(errSilent) })
 		link.Fail(serve(link, timer))
 		timer.Stop()
 	}
+}
+
+func (router *Router) probeFollower(ctx context.Context, follower *server, leader uint64) (found path, ok bool) {
+	maxRoundTripTime := maxExtraRoundTripTime
+	if known, exists := router.getPath(leader); exists {
+		maxRoundTripTime += time.Duration(known.server.roundTripTime.Load())
+	}
+	for count := 0; follower != nil && !ok && count < followerProbeCount; count++ {
+		probeCtx, cancel := context.WithTimeout(ctx, maxRoundTripTime)
+		found, ok = router.probeNode(probeCtx, follower.nodeID.Load(), follower)
+		cancel()
+	}
+	return found, ok
 }

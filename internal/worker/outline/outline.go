@@ -104,7 +104,8 @@ func (scan *scan) getLastCheckpointOffset() int {
 // skipCopy skips what it can of a range that the text shares with the earlier value, which has checkpoints.
 func (scan *scan) skipCopy(checkpoints []lexer, copied delta.Copy) {
 	findCheckpoint := func(minOffset int) int {
-		return sort.Search(len(checkpoints), func(index int) bool { return int(checkpoints[index].offset) >= minOffset })
+		isReached := func(index int) bool { return int(checkpoints[index].offset) >= minOffset }
+		return sort.Search(len(checkpoints), isReached)
 	}
 	shift := int32(copied.Offset - copied.BaseOffset)
 	inside := checkpoints[findCheckpoint(copied.BaseOffset):findCheckpoint(copied.BaseOffset+copied.Length+1)]

@@ -19,7 +19,8 @@ var (
 	}
 	// editParts can change the meaning of everything that follows them.
 	editParts = append([]string{
-		`"`, `\`, `\u`, `","`, `":"`, `":`, `,"`, "\xc3", "\xa9", "\x01", " ", "0", "-", ".", "e", "],[", "},{", "null,",
+		`"`, `\`, `\u`, `","`, `":"`, `":`, `,"`, "\xc3", "\xa9", "\x01",
+		" ", "0", "-", ".", "e", "],[", "},{", "null,",
 	}, stringParts...)
 )
 

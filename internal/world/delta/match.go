@@ -37,7 +37,8 @@ func FindCopies(base, value []byte) []Copy {
 	for offset := 0; offset+blockBytes <= len(value) && len(base) >= blockBytes; {
 		// Most edits replace bytes in place, so the previous copy's alignment is tried first.
 		word, aligned := loadWord(value, offset), offset+matcher.last.BaseOffset-matcher.last.Offset
-		isCopied := aligned+blockBytes <= len(base) && loadWord(base, aligned) == word && matcher.tryCopy(offset, aligned)
+		isCopied := aligned+blockBytes <= len(base) && loadWord(base, aligned) == word &&
+			matcher.tryCopy(offset, aligned)
 		if !isCopied {
 			if matcher.searchedBytes >= matcher.nextIndexBytes {
 				matcher.growIndex()
