@@ -36,13 +36,16 @@ func (task *task) fetchValues(ctx context.Context, references []valueReference) 
 	key := valueKey{history: task.getHistory(), agent: task.Agent, step: task.PrivateStep, private: true}
 	if known := &task.private; known.Bytes != nil && known.Step < task.PrivateStep {
 		key.knownStep, key.hasKnownStep = known.Step, true
+	} else if known.isOwnDelta && known.Step == task.PrivateStep && task.input.Private.Digest == 0 {
+		// A new coordinator lacks the digests of older records. The saved delta alone decides.
+		key.knownStep, key.hasKnownStep = known.baseStep, true
 	}
 	var full []byte
 	var deltas [][]byte
 	if err := fetcher.resolveReferences(ctx, append(references, valueReference{key, &full, &deltas})); err != nil {
 		return err
 	}
-	version, err := task.private.ApplyChain(task.input.Private, full, deltas)
+	version, err := task.private.resolveChain(task.input.Private, full, deltas)
 	if errors.Is(err, delta.ErrMismatch) && key.hasKnownStep {
 		task.private = privateValue{}
 		return task.fetchValues(ctx, nil)
@@ -54,11 +57,20 @@ func (task *task) fetchValues(ctx context.Context, references []valueReference) 
 	return nil
 }
 
+func (value *privateValue) resolveChain(reference world.Value, full []byte, deltas [][]byte) (delta.Version, error) {
+	if len(deltas) > 0 {
+		if reference.Digest = delta.GetDigest(deltas[len(deltas)-1]); value.isSaved(0, reference) {
+			return value.Version, nil
+		}
+	}
+	return value.ApplyChain(reference, full, deltas)
+}
+
 // encodePrivate sets the record's private value, and caches the result for the agent's next call.
 func (task *task) encodePrivate(record *world.Record, result *model.Result) {
 	next, agentCount := task.private, int(task.settings.GetSpec().GetAgentCount())
 	if next.Version = next.EncodeNext(record, result.Private, agentCount); next.Step == task.Step {
-		next.generation = 0
+		next.generation, next.isOwnDelta, next.baseStep = 0, record.HasDelta(), record.PrivateDelta.BaseStep
 	} else if result.PrivateOutline.GetValue() == nil {
 		return
 	}

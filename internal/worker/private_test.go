@@ -84,7 +84,6 @@ func TestPrivate_OwnResultIsNotUsedWithoutProofThatItWasSaved(t *testing.T) {
 	winner := buildMemory("win", "one")
 	for name, reference := range map[string]world.Value{
 		"another result won":                referToValue(5, winner),
-		"the digest is unknown":             {Step: 5},
 		"the winner kept the earlier value": referToValue(3, winner),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -94,6 +93,24 @@ func TestPrivate_OwnResultIsNotUsedWithoutProofThatItWasSaved(t *testing.T) {
 			record := cluster.answerCall(winner, buildMemory("win", "next"))
 			_, err := delta.ApplyRecord(nil, world.Value{Step: reference.Step, Bytes: winner}, record)
 			require.NoError(t, err)
+		})
+	}
+}
+
+func TestPrivate_WithoutADigestTheSavedDeltaDecides(t *testing.T) {
+	for _, winner := range []string{"own", "other"} {
+		t.Run(winner, func(t *testing.T) {
+			cluster, session, _ := startWithOwnResult(t)
+			initial, saved := buildMemory("one", "one"), buildMemory("own", "one")
+			if winner == "other" {
+				saved = buildMemory("one", "win")
+			}
+			session.sendStep(6, world.Value{Step: 5})
+			require.Equal(t, new(int32(0)), cluster.answerFetch(nil, initial, saved))
+			if winner == "other" {
+				require.Nil(t, cluster.answerFetch(initial, initial, saved))
+			}
+			cluster.answerCall(saved, saved)
 		})
 	}
 }

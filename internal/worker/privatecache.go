@@ -24,6 +24,9 @@ type privateValue struct {
 	delta.Version
 	// generation is the one in which a shard has sent the version, or 0.
 	generation uint64
+	// If isOwnDelta, this process has encoded the version as a delta from the value of baseStep.
+	isOwnDelta bool
+	baseStep   world.Step
 	// outline describes this version, an earlier one, or none.
 	outline outline.Outline
 }

@@ -26,6 +26,17 @@ func readProcessIO(b *testing.B, processID int) procfs.ProcIO {
 	return counters
 }
 
+func (run *largeRun) readWorkerSeconds() (seconds float64) {
+	for _, worker := range run.Workers {
+		process, err := procfs.NewProc(worker.GetPID())
+		require.NoError(run.t, err)
+		status, err := process.Stat()
+		require.NoError(run.t, err)
+		seconds += status.CPUTime()
+	}
+	return seconds
+}
+
 // BenchmarkLargePrivate needs TMPDIR on a disk, since the kernel counts no writes to tmpfs.
 func BenchmarkLargePrivate(b *testing.B) {
 	b.Run("edit", newEditedTown(200, 100).measureRun)
@@ -38,6 +49,7 @@ func (town *memoryTown) measureRun(b *testing.B) {
 		startTime := time.Now()
 		run.completeScenario(path)
 		b.ReportMetric(time.Since(startTime).Seconds(), "wall-s")
+		b.ReportMetric(run.readWorkerSeconds()*1e6/float64(town.agentCount*town.stepCount), "worker-µs/call")
 		run.runCommand("verify", "town")
 
 		var latencies []float64

@@ -67,6 +67,12 @@ func ApplyRecord(buffer []byte, previous world.Value, record *world.Record) ([]b
 	return buffer, nil
 }
 
+// GetDigest returns the digest of the value that delta makes, or 0 if it is malformed.
+func GetDigest(delta []byte) uint64 {
+	script, _ := decodeScript(delta)
+	return script.digest
+}
+
 // editScript is a decoded delta, or the composition of several.
 type editScript struct {
 	fragments     []fragment // contiguous, and none is empty
