@@ -59,6 +59,21 @@ worker on an overloaded machine, gave 95.5, 96.7, 100.2 against 96.7, 98.9, 93.7
 
 About 55% of what remains is in `net/http`'s three goroutines and their system calls.
 
+## A third pass: I/O on the calling goroutine
+
+At 300,000 calls/s, each 10 µs is three cores, so the synchronous client was weighed again. Clients alone, on one thread with 250 goroutines,
+requests of 2 KB and a load average of 85:
+
+| Client | CPU per call, µs | Kept |
+| --- | --- | --- |
+| `http.Transport` | 42, 49, 40 | For TLS and proxies |
+| `Request.Write` and `http.ReadResponse` on the calling goroutine | 23, 28, 27 | For plain HTTP, with a connection pool |
+| fasthttp v1.80.0 | 19, 19, 21 | No. Its client takes no context, and a worker must cancel calls and know whether a request was sent. |
+
+In `outstep bench examples/town.yaml --steps 6 --time-scale 0 --workers 2 --slots 250`, alternating, a worker's CPU per call fell from 76.9, 83.8 and
+81.2 µs to **60.9, 58.2 and 59.8**. A request of up to 32 KiB is now also one write instead of two. Of the rest, 30% is system calls, 12% allocation, and 11% formatting
+and parsing HTTP.
+
 ## Where a dependent call waits
 
 Timestamps at each stage, in `town` with 12,000 agents, 30 steps, time scale 0.2 and 14 x 1,000 slots, all processes on one machine. The

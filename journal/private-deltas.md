@@ -1,0 +1,107 @@
+# Deltas of private values
+
+## Problem
+
+A model service receives and returns an agent's whole `private` value, and every change was replicated and stored whole. An 8 B edit to
+100 KiB, 200 agents and 100 steps wrote 11.7 GB. Each call also fetched the whole value from the shard's leader, and validated it twice.
+
+All times are from a 32-core AMD EPYC virtual machine with a load average of 40 to 100.
+
+## Codec
+
+`go test ./internal/world/delta -run '^$' -bench . -cpu 1` has every alternative. The value is a list of 1,000 JSON objects, 200 KB. Cells are
+bytes a delta / µs to encode one / ms to resolve a chain of 96, the best of three runs. Only the copy columns include a digest, at 8 B and about 12 µs.
+
+| Change | Zstandard, old value as dictionary | Trim prefix and suffix | Trim, then Zstandard | **Copy and insert** | Copy, then Zstandard |
+| --- | --- | --- | --- | --- | --- |
+| Append an entry of 200 B | 141 / 978 / 0.4 | 208 / 3 / 0.2 | 153 / 8 / 0.4 | 204 / 20 / 0.1 | 170 / 25 / 0.3 |
+| One edit of 8 B | 120 / 930 / 0.3 | 15 / 4 / 0.2 | 28 / 4 / 0.2 | 27 / 18 / 0.1 | 40 / 18 / 0.1 |
+| Eight edits of 8 B, most with a shift | 252 / 981 / 0.5 | 155,466 / 12 / 0.4 | 219 / 873 / 0.6 | 115 / 25 / 0.4 | 128 / 29 / 0.4 |
+| Drop the first entry and append one | 139 / 1,024 / 0.4 | 200,283 / 14 / 0.6 | 140 / 1,043 / 0.6 | 211 / 19 / 0.1 | 175 / 24 / 0.3 |
+| Move ten entries to the end | 170 / 1,024 / 0.4 | 183,254 / 17 / 0.5 | 166 / 1,061 / 0.6 | 115 / 35 / 0.6 | 127 / 37 / 0.6 |
+| Shuffle all entries | 3,298 / 1,042 / 2.8 | 200,303 / 15 / 0.6 | 3,299 / 1,069 / 3.0 | 12,437 / 714 / 14.9 | 6,238 / 952 / 18.2 |
+| Replace all entries | 40,162 / 1,727 / 25.9 | 200,223 / 17 / 0.5 | 40,162 / 1,730 / 27.7 | 195,781 / 157 / 5.1 | 41,714 / 916 / 25.7 |
+
+- Zstandard indexes its dictionary at every call, which costs several times all the rest of the call.
+- Trimming fails on any two distant changes, such as a counter before a growing list.
+- Compressing the instructions gains a sixth on appends, and the store compresses its blocks anyway.
+- Copies can be composed, so a read builds only the last value. Applying them in turn takes 1.2 ms for appends, and 6.3 ms for shuffles, the one case
+  in which it wins. There a delta counts once more toward its chain's depth for each 512 instructions.
+
+The matcher indexes the old value in pages, starting at the edit and only as far as the search continues. Its first version probed every
+byte of an insert, which was 39% of a worker's profile with appends of 2 KB. It also sped up only within one insert, so accidental matches
+held an unrelated value at 4.4 ms. The stride now grows with the insert and with the total of inserts. That took a shuffle's delta from 6.9 KB to 12.4 KB.
+
+## When to store a full value
+
+| Rule | Reason |
+| --- | --- |
+| The value has at most 1 KiB | It travels through the coordinator, which never sees a delta. |
+| The delta exceeds 3/4 of the value, or the chain would exceed twice the value | A read moves at most twice what it returns. |
+| The chain would exceed 81 to 96 deltas, by agent | An uncached piece costs the store about 0.1 ms, and a point read may take 10 ms. |
+
+The last limit grows up to 8 times in a town so small that a store block holds several steps. Without that, 10 agents whose values grow to 220 KB
+of random text in 5,000 steps took 110 MiB a replica. With it they take 26 MiB, Raft log included. A factor of 10 gave 23 MiB, and a median read of
+6.0 ms instead of 4.5. A delta against the last full value would avoid those rewrites, but every streaming reader would then hold two values an agent. It was not built.
+
+## Proving that a cached value is the saved one
+
+A worker's own result may have lost to a hedge or a retry, or have been rolled back. So its agent and step prove nothing.
+
+| Option | Outcome |
+| --- | --- |
+| The save's acknowledgment names the winner | Not built. It is delayed by up to 250 ms, and says nothing after a rollback. |
+| A conditional fetch | Not built. It costs a round trip and a read at every call. |
+| **The record has the value's digest, and the feed and the task pass it on** | Chosen. It costs 8 B, and holds across sessions and generations. |
+
+Each delta also has the digest of its result. So any older cached version may serve as the base of a fetch: if it was not the saved one, the
+result is refused and the worker fetches the whole chain. After a failover the coordinator lacks the digest of a value that last changed
+before the step from which it loaded, so the worker fetches that step's delta alone, for its digest.
+
+## Keeping the caches warm
+
+A miss reads a whole chain. The planner ran one day of `daily` (20,000 agents, 1,000 slots, 2 ms a round trip, 8 ms a commit), with every value counted as
+large and caches unlimited. Cells are wall seconds, then the percentage of calls whose worker had the current version / had none of the last ten.
+
+| A free worker first takes | 1,000 x 1 slot | 50 x 20 | 8 x 125 |
+| --- | --- | --- | --- |
+| The lowest step; an agent stays if its worker has room | 1,041; 18 / 82 | 1,041; 27 / 64 | 1,041; 35 / 29 |
+| Its own agents among the lowest step | 1,041; 51 / 49 | 1,041; 80 / 18 | 1,041; 88 / 8 |
+| Its own, up to 16 steps ahead | 1,044; 70 / 30 | 1,047; 92 / 7 | 1,048; 96 / 3 |
+| The same, and then those that it ran before their last worker | 1,044; 67 / 21 | 1,047; 92 / 6 | 1,047; 96 / 2 |
+| The same, 32 steps ahead | 1,044; 67 / 21 | 1,057; 93 / 5 | 1,060; 97 / 2 |
+| **The same, 4 steps ahead** | 1,042; 64 / 23 | 1,042; 89 / 8 | 1,042; 94 / 4 |
+
+A longer lead hardly helps one-slot workers: a slot never idles, so a worker without a ready agent of its own takes another's. On real processes
+(`daily-2000`, 576 steps, 200 B a step, time scale 0, 4 x 25 slots), 89% of the calls with a large value hit, 7% had another version and 3% had none.
+
+## Passes over a value of 200 KB
+
+A call must send and receive the value, hash the request and the new value, compare the new value with the old, and copy it into the request and the cache.
+At about 17 GB/s for XXH64, 40 GB/s for a comparison and 10 GB/s for a copy, the part outside the kernel has a roofline of about 70 µs.
+
+| Pass | Before | Now |
+| --- | --- | --- |
+| Read the response | Grows a new buffer | A pooled buffer |
+| Write the request | Through a copy buffer | Directly |
+| Validate, compact and copy | A validation, then 293 µs to compact, since any space in a string triggered that | 48 µs, with the allocation |
+| Encode the record | Copies the value, twice more on its way out | 23 µs for the digest and the delta |
+
+Package `outline` keeps the parser's state at every 512 bytes of the old value, and removes the unchanged ranges that return to their
+starting state. The JSON library validates the rest. A first value takes 490 µs, and a response with whitespace inside `private` takes the old path.
+
+## Public values of a crowd
+
+The cache already held twice the largest input, but evicted during the first one. And where each agent sees 200 of 3,000 values of 16 KiB, 300 tasks
+fetched 51,279 values. The cache now grows by each value that it had to fetch again, which brings that below 6,000. Workers spread over a shard's
+voters. With one probe of 20 ms to rule out a distant follower, the leader of a busy machine still sent 54% of the bytes; with four, 35% to 37%.
+
+## Results
+
+`go test ./test/e2e -run '^$' -bench 'LargePrivate|CrowdFetch' -benchtime 1x`, with random text. The old figures for the private values come from other text.
+
+| Case | de8214a | Now |
+| --- | --- | --- |
+| 8 B edit to 100 KiB | 11.7 GB written | 258 MB by three servers; point read p50 1.8 to 2.4 ms, p99 4.4 to 8.8 ms |
+| 10 agents, 5,000 appends | 249 MiB a replica | 26 MiB; point read p50 4.5 ms, p99 10.7 ms |
+| 3,000 agents of 3 KiB, 200 one-slot workers, bound 9 s | 10 GB from the leader; 24 s | 737 to 784 MB from the busiest server; 11.6 s. At a508113: 2,189 MB; 14.2 s |
