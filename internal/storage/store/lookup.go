@@ -134,12 +134,23 @@ func (reader *recordReader) visitPrivateChains(
 	lookups []lookup, visit func(index int, record *world.Record) (bool, error),
 ) error {
 	return reader.visitRecords(lookups, func(index int, record *world.Record) (world.Step, error) {
-		if record.Private.Step < record.Step {
-			return record.Private.Step, nil
+		if record.Private.Step == record.Step {
+			if needsBase, err := visit(index, record); err != nil || !needsBase {
+				return noStep, err
+			}
 		}
-		if needsBase, err := visit(index, record); err != nil || !needsBase || !record.HasDelta() {
-			return noStep, err
-		}
-		return record.PrivateDelta.BaseStep, nil
+		return getPrivateReference(record), nil
 	})
+}
+
+// getPrivateReference returns the earlier step that the record's private value depends on, or noStep.
+func getPrivateReference(record *world.Record) world.Step {
+	switch {
+	case record.Private.Step < record.Step:
+		return record.Private.Step
+	case record.HasDelta():
+		return record.PrivateDelta.BaseStep
+	default:
+		return noStep
+	}
 }

@@ -72,7 +72,7 @@ func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) erro
 func (store *Store) GetRecord(uid world.RunUID, step world.AgentStep) (encoded []byte, err error) {
 	err = store.useRunWithClocks(uid, func(run *run) error {
 		if err = store.callLocked(func() error { return run.checkRecordSaved(step) }); err == nil {
-			encoded, err = store.readRecord(run, step, ScanRequest{})
+			encoded, err = store.readRecord(run, step)
 		}
 		return err
 	})
@@ -86,10 +86,10 @@ func (run *run) checkRecordSaved(step world.AgentStep) error {
 	return run.checkSaved(step)
 }
 
-// readRecord returns a published step, resolved, without the parts that request omits.
-func (store *Store) readRecord(run *run, step world.AgentStep, request ScanRequest) ([]byte, error) {
-	request.FirstStep, request.LastStep = step.Step, step.Step
-	scan := store.newScan(run, request)
+// readRecord returns a published step, resolved.
+func (store *Store) readRecord(run *run, step world.AgentStep) ([]byte, error) {
+	scan := store.newScan(run, ScanRequest{FirstStep: step.Step, LastStep: step.Step})
+	scan.isPointRead = true
 	ordinal := scan.getOrdinal(step)
 	segment := scan.readSegment(ordinal, ordinal+1, 0)
 	return segment.chunk, segment.err

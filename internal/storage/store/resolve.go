@@ -141,6 +141,8 @@ func (resolution *resolution) readPrivateChains(reader *recordReader) error {
 			}
 		}
 	}
+	stopPrefetch := func() {}
+	defer func() { stopPrefetch() }()
 	return reader.visitPrivateChains(resolution.lookups, func(index int, source *world.Record) (bool, error) {
 		record := &resolution.records[index]
 		switch {
@@ -152,6 +154,9 @@ func (resolution *resolution) readPrivateChains(reader *recordReader) error {
 		case resolution.isSummary:
 			return false, nil
 		default:
+			if resolution.isPointRead && record.deltas == nil && source.PrivateDelta.Depth >= minPrefetchDepth {
+				stopPrefetch = resolution.store.startPrefetch(resolution.run, source.AgentStep)
+			}
 			record.deltas = append(record.deltas, resolution.copyBytes(source.PrivateDelta.Bytes))
 		}
 		return true, resolution.checkHeldBytes()

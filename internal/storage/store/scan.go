@@ -36,6 +36,8 @@ type scan struct {
 	agentCount int64
 	// isSummary reduces each record to its summary.
 	isSummary bool
+	// isPointRead prefetches a long chain of deltas. Other scans are parallel by their segments.
+	isPointRead bool
 	// clocks, if not nil, excludes each agent's later steps.
 	clocks []world.Step
 	// knownClocks, unless empty, excludes each agent's steps up to FirstStep plus its byte.
