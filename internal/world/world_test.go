@@ -27,20 +27,90 @@ func TestRecordEncodingIsStable(t *testing.T) {
 	require.Equal(t, "next", string(remaining))
 }
 
+// sampleCall has every section, and sampleSpan is a part of its idle period.
+var (
+	sampleCall = Record{
+		AgentStep: AgentStep{Agent: 1, Step: 9}, Position: Position{X: 1, Y: 2},
+		Public: Value{Step: 9, Bytes: []byte(`1`)}, Private: Value{Step: 9, Digest: 7},
+		PrivateDelta: Delta{Bytes: []byte("d"), BaseStep: 3, Depth: 4, ChainBytes: 5},
+		Idle:         IdlePeriod{SourceStep: 9, LastStep: 40, NeverWakes: true, Path: Path{2, 1, 4, 0}},
+	}
+	sampleSpan = Record{
+		AgentStep: AgentStep{Agent: 1, Step: 10}, Position: Position{X: 2, Y: 1},
+		Public: Value{Step: 9}, Private: Value{Step: 9}, IdleStepCount: 22,
+		Idle: IdlePeriod{SourceStep: 9, LastStep: 40, NeverWakes: true, Path: Path{4, 0}},
+	}
+	sampleRecords = []Record{sampleRecord, sampleCall, sampleSpan}
+)
+
+func TestSectionEncodingsAreStable(t *testing.T) {
+	const zeros = "\x00\x00\x00\x00\x00\x00\x00"
+	const call = "\x81\x80\x80\x38\x09\x01\x02\x00\x00\x00" + "\x00" + zeros + "\x011\x00\x00\x00" +
+		"\x00\x00\x1f\x01\x04\x02\x01\x04\x00" + "\x07" + zeros + "\x06\x04\x05\x01d"
+	const span = "\x81\x80\x80\x08\x0a\x02\x01\x01\x01\x00" + "\x00" + zeros + "\x00\x00\x00\x00" +
+		"\x16\x01\x1e\x01\x02\x04\x00"
+	records, batch := []Record{sampleCall, sampleSpan, sampleRecord}, []byte(nil)
+	for _, record := range records {
+		batch = AppendRecord(batch, &record)
+	}
+	require.Equal(t, AppendRecord([]byte(call+span), &sampleRecord), batch)
+
+	var decoded Record // No section of one record may remain in the next.
+	for _, expected := range records {
+		var err error
+		batch, err = DecodeRecord(batch, &decoded)
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded)
+	}
+}
+
+func TestDecodeRecordRefusesImpossibleSections(t *testing.T) {
+	for name, corrupt := range map[string]func(call, span *Record){
+		"unknown section":       func(call, _ *Record) { call.Agent |= sectionLimit },
+		"empty period":          func(call, _ *Record) { call.Idle.LastStep = call.Step },
+		"period above limit":    func(call, _ *Record) { call.Idle.LastStep = call.Step + MaxIdleSteps + 1 },
+		"period of other call":  func(call, _ *Record) { call.Idle.SourceStep-- },
+		"incomplete move":       func(call, _ *Record) { call.Idle.Path = Path{2} },
+		"negative coordinate":   func(call, _ *Record) { call.Idle.Path = Path{3, 0} },
+		"delta of itself":       func(call, _ *Record) { call.PrivateDelta.BaseStep = call.Step },
+		"delta without change":  func(call, _ *Record) { call.Private.Step-- },
+		"depth above limit":     func(call, _ *Record) { call.PrivateDelta.Depth = MaxDeltaDepth + 1 },
+		"span past its block":   func(_, span *Record) { span.IdleStepCount++ },
+		"span past its period":  func(_, span *Record) { span.Idle.LastStep = span.GetLastStep() - 1 },
+		"span declaring itself": func(_, span *Record) { span.Idle.SourceStep = span.Step },
+	} {
+		call, span := sampleCall, sampleSpan
+		corrupt(&call, &span)
+		remaining, err := DecodeRecord(AppendRecord(AppendRecord(nil, &call), &span), &Record{})
+		if err == nil {
+			_, err = DecodeRecord(remaining, &Record{})
+		}
+		require.ErrorIs(t, err, ErrMalformedRecord, name)
+	}
+}
+
 func TestDecodeRecordRefusesEveryTruncation(t *testing.T) {
-	encoded := AppendRecord(nil, &sampleRecord)
-	for size := range len(encoded) {
-		_, err := DecodeRecord(encoded[:size], &Record{})
-		require.ErrorIs(t, err, ErrMalformedRecord, "size %d", size)
+	for _, record := range sampleRecords {
+		encoded := AppendRecord(nil, &record)
+		for size := range len(encoded) {
+			_, err := DecodeRecord(encoded[:size], &Record{})
+			require.ErrorIs(t, err, ErrMalformedRecord, "size %d", size)
+		}
 	}
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add(AppendRecord(nil, &sampleRecord))
+	for _, record := range sampleRecords {
+		f.Add(AppendRecord(nil, &record))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Record
 		if _, err := DecodeRecord(data, &first); err != nil {
 			return
+		}
+		if first.ValidateStored(0) == nil && first.IsSpan() {
+			first.ClipSpan(first.Step+first.IdleStepCount/2, first.GetLastStep())
+			require.NoError(t, first.ValidateStored(0))
 		}
 		encoded := AppendRecord(nil, &first)
 		remaining, err := DecodeRecord(encoded, &second)
