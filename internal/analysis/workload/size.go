@@ -2,7 +2,9 @@ package workload
 
 import (
 	"bytes"
+	"sync/atomic"
 
+	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
@@ -32,20 +34,20 @@ func (generator *Generator) estimateRecordBytes(trace *Trace) float64 {
 	if !generator.town.DeclaresIdleSteps() {
 		frames, agentCount = frames[:min(1, len(frames))], trace.AgentCount // all steps are alike
 	}
-	var meter sizeMeter
-	var initialBytes, stepBytes int
-	for index := range agentCount {
-		agent := world.AgentIndex(index * trace.AgentCount / agentCount)
+	var initialBytes, stepBytes atomic.Int64
+	_ = lockstep.ForEachAgent(agentCount, 0, func(meter *sizeMeter, index world.AgentIndex) error {
+		agent := world.AgentIndex(int(index) * trace.AgentCount / agentCount)
 		initial := &generator.agents[agent]
 		record := world.Record{
 			AgentStep: world.AgentStep{Agent: agent}, Position: initial.Position,
 			Public: world.Value{Bytes: initial.Public}, Private: world.Value{Bytes: initial.Private},
 		}
-		initialBytes += meter.measureRecord(record)
-		stepBytes += generator.measureSteps(&meter, record, frames)
-	}
-	totalStepBytes := float64(stepBytes) * float64(len(trace.Frames)-1) / float64(max(1, len(frames)))
-	return (float64(initialBytes) + totalStepBytes) / float64(agentCount*len(trace.Frames))
+		initialBytes.Add(int64(meter.measureRecord(record)))
+		stepBytes.Add(int64(generator.measureSteps(meter, record, frames)))
+		return nil
+	})
+	totalStepBytes := float64(stepBytes.Load()) * float64(len(trace.Frames)-1) / float64(max(1, len(frames)))
+	return (float64(initialBytes.Load()) + totalStepBytes) / float64(agentCount*len(trace.Frames))
 }
 
 // measureSteps returns the size of the steps after record. It omits the neighbors
