@@ -60,10 +60,14 @@ func printPlan(writer io.Writer, plan *planner.Plan, hasBackend bool) error {
 		}
 		fmt.Fprintf(writer, "At %s slots, model.%s with budget %g %s: %s for %+.1f%% calls%s.\n",
 			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation,
-			formatSeconds(trial.WallSeconds),
-			100*(float64(trial.CallCount)/float64(largest.CallCount)-1), assumption)
+			formatSeconds(trial.WallSeconds), computeExtraCallPercent(trial.CallCount, largest.CallCount), assumption)
 	}
 	return nil
+}
+
+// computeExtraCallPercent allows for a run whose steps are all idle.
+func computeExtraCallPercent(callCount, baseCallCount int64) float64 {
+	return 100 * float64(callCount-baseCallCount) / float64(max(1, baseCallCount))
 }
 
 func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
@@ -74,7 +78,7 @@ func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
 	for _, forecast := range plan.Forecasts {
 		rows = append(rows, []string{
 			formatCount(forecast.SlotCount), fmt.Sprintf("%.1f%%", 100*forecast.AttainedShare),
-			fmt.Sprintf("%.2f%%", 100*float64(forecast.CallCount-neededCallCount)/float64(max(1, neededCallCount))),
+			fmt.Sprintf("%.2f%%", computeExtraCallPercent(forecast.CallCount, neededCallCount)),
 			fmt.Sprintf("%.3f", float64(forecast.RejectionCount)/float64(max(1, forecast.CallCount))),
 			fmt.Sprintf("%.1f%%", 100*forecast.GetHitShare()), fmt.Sprintf("%.1f steps", forecast.MeanSnapshotLag),
 			formatBaseline(forecast.ReversingLockstepSeconds, forecast),

@@ -55,3 +55,15 @@ func TestPlanRefusesBadInput(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestAPlanWithoutCallsPrintsOnlyFiniteNumbers(t *testing.T) {
+	outcome := planner.Outcome{WallSeconds: 1}
+	plan := &planner.Plan{
+		AgentCount: 2, StepCount: 5, SimulatedStepCount: 5, IdleStepCount: 10,
+		Forecasts: []planner.Forecast{{Outcome: outcome}}, Trials: []planner.Trial{{Outcome: outcome}},
+	}
+	var output bytes.Buffer
+	require.NoError(t, printPlan(&output, plan, true))
+	require.NotRegexp(t, "NaN|Inf", output.String())
+	require.Contains(t, output.String(), "for +0.0% calls")
+}
