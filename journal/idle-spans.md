@@ -80,6 +80,28 @@ One run each. A chain's pieces lie in different steps, so in a large run each lo
 had 22.0 MB, against 24.0 MB in the store. For runs without idle steps, three pairs of `BenchmarkRun` before and after gave 6.4 to 6.9 and
 6.2 to 6.7 µs a written record, 1.8 to 2.0 and 1.9 to 2.0 µs a scanned one, and 1.1 to 1.3 and 1.3 to 1.4 µs a record of the feed.
 
+### Prefetching a chain
+
+The first row misses 10 ms. In its profile, 85% of the time loads blocks, two thirds of that for values, and 65% is Zstandard alone. The loads
+were serial, because a delta names only its predecessor. But a reference can be followed from any step, so four goroutines now walk older ranges of
+32 steps and leave their blocks in the cache. The table has the first workload, with three alternating runs of 300 reads in each series, at load
+averages of 45 to 85. Only rows of one series are comparable.
+
+| Series | Read | p50, ms | p99, ms | Cost |
+| --- | --- | --- | --- | --- |
+| 1 | Serial | 5.9 to 6.1 | 18 to 26 | |
+| 1 | **Prefetch** | 2.6 to 3.6 | 9.1 to 12 | 34 to 46% more CPU a read |
+| 2 | Prefetch | 2.7 to 3.4 | 8.2 to 20 | |
+| 2 | Prefetch with 7 goroutines | 2.7 to 3.5 | 12 to 19 | |
+| 3 | Serial, on one core | 7.7 to 8.7 | 31 to 37 | |
+| 3 | The same with 8 KiB blocks instead of 32 | 4.1 to 4.2 | 14 to 16 | 3% more space; 5.5 instead of 4.3 µs of CPU a written step, in one run each |
+| 3 | Prefetch | 4.4 to 5.1 | 16 to 18 | |
+| 3 | Prefetch and 8 KiB blocks | 3.2 to 3.5 | 9.9 to 11 | |
+
+Smaller blocks gain about as much as the prefetch, but every write pays for them, so they were not kept. The prefetch takes its goroutines from the scans'
+read-ahead budget, so a busy server reads serially. In the 200-agent town, whose blocks are soon cached, it raises p50 from 0.24 to 0.33 ms
+to 0.43 to 0.47 ms, and lowers p99 from 4.5 to 5.3 ms to 2.6 to 4.5 ms.
+
 ## Backups
 
 A span arrives with its first step, but whether its later steps are in the cut depends on calls that arrive afterwards. Expanding the spans
