@@ -199,7 +199,8 @@ Each row uses at least 98% of its quota. Small quotas still pay for the polls of
 An outage at the very start matched its predecessor with 0 calls and set the rate to 0, so a quota has at least 5.
 
 **Token buckets.** After the first rejection and its pause, slow start began at 16 calls/s while the full bucket overflowed. It now begins at the
-calls in flight divided by 1 s plus the pause. On a run of 107 s, four seeds rose from 90.6 to 91.7% to 92.0 to 93.3%.
+calls in flight divided by 1 s plus the pause. On a run of 107 s, four seeds rose from 90.6 to 91.7% to 92.0 to 93.3%. Real processes gave 93.3%
+in one run on a loaded machine, after 91.4%.
 
 A bucket of 3 mean calls with `Retry-After` is no fault of the throttle. One large call overdraws it, and the next is rejected. A search over all
 constant rates gave at best 62%, 74%, 64% and 79% for 100, 30, 30 and 10 calls/s with pauses of 1, 1, 2 and 2 s. The throttle gets 68% on a case like the last.

@@ -1,7 +1,7 @@
 # Measuring a real model server
 
 The planner's figures assume that a cache hit takes 0.35 of a miss, and that a hedge redraws half of the log-latency variance.
-`tools/llama/benchmark` measures both on llama.cpp 9222 with the trained weights of SmolLM2-135M-Instruct. Every time below is from one run
+`tools/llama/benchmark` measures both on llama.cpp 9222 with the trained weights of SmolLM2-135M-Instruct. Except in the last section, every time is from one run
 with 6 threads, on a 32-core machine with a load average of 15 to 145, so only the token counts and hit shares are reliable.
 
 ## The server
@@ -33,7 +33,7 @@ favor the cache.
 
 The server has 2 slots and RAM for 6 more prompts. A sweep over 8 agents hit in 32 of 32 calls after the first step.
 
-## Results
+## First results, on a loaded machine
 
 | Figure | Value |
 | --- | --- |
@@ -46,3 +46,25 @@ hedging. A hedge has the same `seed`, and these replies vary little in length, s
 
 With 32 slots, the whole town waits in the server's queue at first, where the dispatcher cannot order it. Admission control lowers the
 number of open calls only after much of this short run has passed. At a hit ratio of 0.38, 16% of hits are worth 1.1x.
+
+## On an idle machine
+
+The planner predicted 1.26x for those 8 steps. The difference was the order in which the first calls arrive; see
+[admission-control.md](admission-control.md#bursts-arrive-out-of-order) and [temporal-blocking.md](temporal-blocking.md#small-towns).
+The town and the server are unchanged, but the run now has 16 steps, because every order misses throughout the first two. Commit b6008e0:
+
+| Order | Wall time, s | Hits |
+| --- | --- | --- |
+| `lowest_step` | 899 | 0% |
+| Lockstep with a reversing sweep | 753 | 23% |
+| `auto` | 501, 503 | 71%, 71% |
+
+That is 1.79x and 1.50x, where the planner's model gives 1.63x for the first. The real agents still had 2.9 neighbors on average, as in
+their households of 4. The four servers started together, so the slower two ended on a quieter machine.
+
+The first 32 calls need about 56 s of the 60 s timeout. Four of `lowest_step`'s timed out and were repeated, which is under 1% of its
+calls. Repeats were not counted for `auto`.
+
+With one call at a time, a hit took 0.65 s and a miss 1.65 s, a ratio of 0.40. The redraw share was 0.93 from 63 pairs, with a standard error
+of about 0.13. Two other servers were running on other cores meanwhile. These replies hardly vary in length, so the little variance that there is comes from the
+machine. It does not confirm the assumed 0.5 for replies of varying length.
