@@ -21,7 +21,10 @@ type SavedStep struct {
 func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved.IdleStepCount-1, 0) }
 
 // DecodeSteps decodes the records of a pb.FollowResponse. It needs no Core, so feeds can call it concurrently.
-func DecodeSteps(batch []byte) (steps []SavedStep, err error) {
+func DecodeSteps(batch []byte) ([]SavedStep, error) { return AppendSteps(nil, batch) }
+
+// AppendSteps is DecodeSteps with a buffer. A Core retains no SavedStep after Handle, but a Mirror may.
+func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 	for record := new(world.Record); len(batch) > 0; {
 		if batch, err = world.DecodeRecord(batch, record); err != nil {
 			return nil, err

@@ -87,6 +87,7 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 	for _, id := range message.GetDiscardedCallIds() {
 		core.dispatcher.DiscardCall(core.now, sender.workerID, dispatch.CallID(id))
 	}
+	core.dispatcher.PreloadCalls(sender.workerID, message.GetReports())
 	for _, report := range message.GetReports() {
 		core.dispatcher.FinishCall(core.now, sender.workerID, report)
 	}

@@ -72,6 +72,9 @@ type call struct {
 	kind  callKind
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
+	// These two belong to callIndex.
+	indexInWorker int32
+	nextInBucket  *call
 	// prediction is set while kind is kindPrediction.
 	prediction *prediction
 	// usage is nil while the call's cost is unknown.
@@ -121,9 +124,9 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 		dispatcher.offerWorker(call.worker)
 	}
 	if state.isHeld() && !previous.isHeld() {
-		call.worker.calls[call.id] = call
+		dispatcher.heldCalls.addCall(call)
 	} else if previous.isHeld() && !state.isHeld() {
-		delete(call.worker.calls, call.id)
+		dispatcher.heldCalls.removeCall(call)
 	}
 	if state == callDisconnected {
 		call.run.disconnectedCalls[call] = struct{}{}
@@ -195,10 +198,7 @@ func (dispatcher *Dispatcher) abortCall(call *call, unreportedState callState) {
 
 // findCall returns the call if the worker's current session holds it, or else nil.
 func (dispatcher *Dispatcher) findCall(id WorkerID, callID CallID) *call {
-	if worker := dispatcher.workers[id]; worker != nil {
-		return worker.calls[callID]
-	}
-	return nil
+	return dispatcher.heldCalls.findCall(dispatcher.workers[id], callID)
 }
 
 // FinishCall processes a worker's report. The slot is free at once; a successful

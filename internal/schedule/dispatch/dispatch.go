@@ -78,6 +78,7 @@ type Dispatcher struct {
 	// endpoints has those of all runs.
 	endpoints map[endpointKey]*endpoint
 	pool      workerPool
+	heldCalls callIndex
 	timers    timerHeap
 	random    *rand.Rand
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.

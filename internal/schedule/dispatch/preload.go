@@ -1,6 +1,9 @@
 package dispatch
 
-import "outstep/internal/world"
+import (
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
 
 // The state of an agent or a call has left the CPU caches by its next event, and processing an event takes too
 // many instructions for the cache misses of consecutive ones to overlap. They do overlap in a short loop that
@@ -22,6 +25,16 @@ func (run *Run) preloadQueue(step world.Step) {
 	if agents := run.ready.buckets.listNextAgents(step); len(agents)%batchSize == 0 {
 		for _, agent := range agents[:min(batchSize, len(agents))] {
 			run.PreloadAgent(agent)
+		}
+	}
+}
+
+// PreloadCalls is PreloadAgent for FinishCall.
+func (dispatcher *Dispatcher) PreloadCalls(id WorkerID, reports []*pb.CallReport) {
+	holder := dispatcher.workers[id]
+	for _, report := range reports {
+		if call := dispatcher.heldCalls.findCall(holder, CallID(report.GetCallId())); call != nil {
+			dispatcher.preloadSum += int64(call.state) + report.GetLatencyMicroseconds()
 		}
 	}
 }

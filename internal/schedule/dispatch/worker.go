@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -49,7 +48,7 @@ type worker struct {
 	// slotCount is announcedSlotCount while the session is active, and then 0.
 	slotCount, announcedSlotCount int
 	// calls has those whose state isHeld.
-	calls map[CallID]*call
+	calls []*call
 	// cachedValues has the announced values of the runs that are not added.
 	cachedValues []*pb.CachedValues
 
@@ -66,7 +65,7 @@ type worker struct {
 }
 
 func (worker *worker) listCalls() []*call {
-	return slices.SortedFunc(maps.Values(worker.calls), compareCallIDs)
+	return slices.SortedFunc(slices.Values(worker.calls), compareCallIDs)
 }
 
 // AddWorker begins a worker's session, replacing an earlier one, and adopts the calls that it announces.
@@ -85,8 +84,8 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 		id: id, name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
 		slotCount: slotCount, announcedSlotCount: slotCount, machine: dispatcher.joinMachine(announcement.GetMachine()),
 		roundTripTime: announcement.GetRoundTripTime().AsDuration(),
-		calls:         map[CallID]*call{}, callCounts: map[world.RunUID]int64{},
-		cachedValues: slices.Clone(announcement.GetCachedValues()),
+		callCounts:    map[world.RunUID]int64{},
+		cachedValues:  slices.Clone(announcement.GetCachedValues()),
 	}
 	for uid, callCount := range announcement.GetCallCounts() {
 		added.callCounts[world.RunUID(uid)] = callCount

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/bits"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -19,6 +20,8 @@ import (
 
 // minLoggedFailureCount exceeds the failures that an ordinary failover causes.
 const minLoggedFailureCount = 64
+
+var stepBufferPool = sync.Pool{New: func() any { return new([]coordinator.SavedStep) }}
 
 // proposeCommand proposes to shard 0 within the driver's term. A failure leaves the outcome
 // unknown, so it stops the driver. onApplied must not block.
@@ -123,13 +126,17 @@ func (driver *driver) followShard(ctx context.Context, operation coordinator.Ope
 	request := newFollowRequest(operation.Shard, operation.Run, operation.FirstStep)
 	request.KnownClocks = operation.KnownClocks
 	return driver.cluster.FollowShard(ctx, request, func(response *pb.FollowResponse) error {
-		steps, err := coordinator.DecodeSteps(response.GetRecords())
-		if err == nil {
-			followedSteps.Add(float64(len(steps)))
-			driver.postEvent(coordinator.StepsReceived{
-				Operation: operation.ID, Steps: steps, Progress: response.GetProgress(),
-			})
+		steps := stepBufferPool.Get().(*[]coordinator.SavedStep)
+		var err error
+		if *steps, err = coordinator.AppendSteps((*steps)[:0], response.GetRecords()); err != nil {
+			return err
 		}
-		return err
+		followedSteps.Add(float64(len(*steps)))
+		event := coordinator.StepsReceived{Operation: operation.ID, Steps: *steps, Progress: response.GetProgress()}
+		driver.postAction(func() {
+			driver.core.Handle(driver.now, event)
+			stepBufferPool.Put(steps)
+		})
+		return nil
 	})
 }
