@@ -156,28 +156,39 @@ func (l *Log) appendFrame(write Write) error {
 	if err != nil {
 		return err
 	}
+	// A write that ended within an evicted page would first have to read that page.
 	end := active.size + int64(len(buffer))
-	buffer = append(buffer, make([]byte, l.computePadding(end))...)
+	buffer = append(buffer, make([]byte, -end&(pageSize-1))...)
 	if int64(cap(buffer)) <= 2*l.segmentBytes+pageSize {
 		l.buffer = buffer
+	}
+	if err := l.growFile(active.size, int64(len(buffer))); err != nil {
+		return err
 	}
 	if err := l.writeDurably(buffer, active.size); err != nil {
 		return err
 	}
-	l.activeFileBytes = max(l.activeFileBytes, active.size+int64(len(buffer)))
 	active.size = end
 	l.applyFrame(active, frame)
 	return nil
 }
 
-// computePadding returns the number of zeros to write after a frame that ends at offset end.
-func (l *Log) computePadding(end int64) int64 {
-	paddedEnd := end
-	if growthBytes := max(l.segmentBytes/growthStepCount, 1); end > l.activeFileBytes {
-		paddedEnd = (end + growthBytes - 1) / growthBytes * growthBytes
+// growFile precedes a write that ends at a page boundary. If that is small and extends the file, zeros follow it.
+func (l *Log) growFile(offset, size int64) error {
+	growthBytes := l.segmentBytes / growthStepCount
+	if offset+size <= l.activeFileBytes {
+		return nil
 	}
-	// A write that ended within an evicted page would first have to read that page.
-	return (paddedEnd+pageSize-1)/pageSize*pageSize - end
+	if l.activeFileBytes = offset + size; size > growthBytes/4 {
+		return nil
+	}
+	// One large write would create a large folio in the page cache, and each later frame would dirty all of it.
+	for zeros := make([]byte, pageSize); l.activeFileBytes < offset+growthBytes; l.activeFileBytes += pageSize {
+		if _, err := l.activeFile.WriteAt(zeros, l.activeFileBytes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Log) applyFrame(segment *segment, frame frame) {
