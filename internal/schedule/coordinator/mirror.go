@@ -64,6 +64,9 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	if expected := mirror.config.Generation; expected != 0 {
 		finding = checkGeneration(progress, expected)
 	}
+	if mirror.board != nil {
+		mirror.preloadBoard(steps)
+	}
 	if finding == "" {
 		finding = view.acceptSteps(mirror.values, steps, progress, func(update boardUpdate) string {
 			if update.Step == mirror.GetFirstStep() {

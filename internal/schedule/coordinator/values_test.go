@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,8 @@ func TestValueTableHoldsValuesPastTheBudgetByReference(t *testing.T) {
 
 	table.releaseAll()
 	require.Equal(t, valueBudgets{public: 8, private: 4}, budgets)
+}
+
+func TestAgentValuesFitTheCacheLineThatIsPreloaded(t *testing.T) {
+	require.LessOrEqual(t, int(reflect.TypeFor[agentValues]().Size()), 64)
 }

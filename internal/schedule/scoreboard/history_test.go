@@ -1,6 +1,7 @@
 package scoreboard
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +79,8 @@ func TestCutCheckSeesTheNearestNeighborThatNoLaggardReaches(t *testing.T) {
 	board := loadRow(100, 1, []int32{0}, []int32{100, 100, 100, 100, 100}, []int32{150, 151, 150, 151, 150})
 	_, _, found := board.FindMissingDependency()
 	require.False(t, found)
+}
+
+func TestAgentStatusFitsTheCacheLinesThatArePreloaded(t *testing.T) {
+	require.LessOrEqual(t, int(reflect.TypeFor[agentStatus]().Size()), 128)
 }
