@@ -11,7 +11,8 @@ import (
 
 const (
 	feedTimeout = 3 * feedHeartbeatInterval
-	// maxIdleDecisionCount bounds the consecutive decisions that have no event and a deadline in the past.
+	// maxIdleDecisionCount bounds the consecutive decisions that have
+	// no event, derive no idle step and leave a deadline in the past.
 	maxIdleDecisionCount = 100
 )
 
@@ -30,6 +31,7 @@ type coordinatorDriver struct {
 	isDecisionDue     bool
 	timerDeadline     time.Duration
 	idleDecisionCount int
+	clockSum          int32
 
 	unappliedCommandCount int
 
@@ -143,6 +145,9 @@ func (c *coordinatorDriver) decide() {
 
 func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 	if deadline <= c.now {
+		if sum := c.sumClocks(); sum != c.clockSum {
+			c.clockSum, c.idleDecisionCount = sum, 0
+		}
 		if c.idleDecisionCount++; c.idleDecisionCount > maxIdleDecisionCount {
 			fail("busy loop: the deadline of the coordinator on node %d stays in the past", c.node)
 		}
@@ -151,6 +156,17 @@ func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 		c.timerDeadline = deadline
 		c.schedule(deadline-c.now, c.scheduleDecision)
 	}
+}
+
+// sumClocks includes derived steps.
+func (c *coordinatorDriver) sumClocks() (sum int32) {
+	for _, t := range c.towns {
+		liveMap, _ := c.core.GetLiveMap(t.uid, 0, len(t.ids)) // A run that is not loaded has no clocks.
+		for _, clock := range liveMap.GetClocks() {
+			sum += clock
+		}
+	}
+	return sum
 }
 
 func (c *coordinatorDriver) executeOutput(output *coordinator.Output) {

@@ -152,6 +152,10 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"buffer = world.AppendRecord(", "span.Idle.Path = nil\nbuffer = world.AppendRecord(", "wrong idle step",
 	},
 	{
+		"idle: never settled", "schedule/scoreboard/check.go",
+		"&& !board.hasDueChecks()", "&& board.GetLowestClock() == board.GetLowestSavedClock()", "busy loop",
+	},
+	{
 		"idle: unchecked delta", "world/delta/delta.go",
 		"world.ComputeDigest(buffer[start:]) != script.digest", "start < 0", "wrong input",
 	},
