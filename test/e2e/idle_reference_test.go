@@ -122,7 +122,9 @@ func (rules diaryRules) findNeighbors(agents []diaryAgent, own diaryAgent) (neig
 			neighbors = append(neighbors, other.visibleState)
 		}
 	}
-	slices.SortStableFunc(neighbors, func(a, b visibleState) int { return getSquaredDistance(a) - getSquaredDistance(b) })
+	slices.SortStableFunc(neighbors, func(a, b visibleState) int {
+		return getSquaredDistance(a) - getSquaredDistance(b)
+	})
 	neighbors = neighbors[:min(len(neighbors), cmp.Or(rules.maxNeighborCount, diaryAgentCount))]
 	slices.SortFunc(neighbors, func(a, b visibleState) int { return cmp.Compare(a.ID, b.ID) })
 	return neighbors

@@ -40,11 +40,13 @@ func TestIdlePeriodEndsExactlyWhenTheProtocolSays(t *testing.T) {
 		maxNeighbors int
 		expected     []int
 	}{
-		"end of the period":   {script{"ada/1": `{"idle":{"steps":3}}`}, 0, []int{1, 5, 6}},
-		"end of the run":      {script{}, 0, []int{1}},
-		"arrival":             {script{"cy/4": `{"x":60}`}, 0, []int{1, 5, 6}},
-		"arrival when idle":   {script{"cy/3": `{"idle":{"steps":9,"path":[[60,0]]}}`}, 0, []int{1, 5, 6}},
-		"own walk":            {script{"ada/1": `{"idle":{"steps":9,"path":[[50,0],[50,0],[51,0]]}}`}, 0, []int{1, 5, 6}},
+		"end of the period": {script{"ada/1": `{"idle":{"steps":3}}`}, 0, []int{1, 5, 6}},
+		"end of the run":    {script{}, 0, []int{1}},
+		"arrival":           {script{"cy/4": `{"x":60}`}, 0, []int{1, 5, 6}},
+		"arrival when idle": {script{"cy/3": `{"idle":{"steps":9,"path":[[60,0]]}}`}, 0, []int{1, 5, 6}},
+		"own walk": {
+			script{"ada/1": `{"idle":{"steps":9,"path":[[50,0],[50,0],[51,0]]}}`}, 0, []int{1, 5, 6},
+		},
 		"new public":          {script{"bo/4": `{"public":1.0}`}, 0, []int{1, 5, 6}},
 		"change in same step": {script{"bo/1": `{"public":2}`, "ada/2": longSleep}, 0, []int{1, 2}},
 		"return":              {script{"bo/3": `{"x":39}`, "bo/4": `{"x":40}`}, 0, []int{1, 5, 6}},

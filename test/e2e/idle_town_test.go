@@ -50,7 +50,8 @@ func TestIdleTownWithSpeculationServesLockstepThroughEveryRead(t *testing.T) {
 		requireLines(t, expected[index:index+1], run.fetchBody(path))
 	}
 	for step := range diaryStepCount + 1 {
-		requireLines(t, expected[step*diaryAgentCount:][:diaryAgentCount], run.fetchBody(fmt.Sprint("/snapshots/", step)))
+		snapshot := run.fetchBody(fmt.Sprint("/snapshots/", step))
+		requireLines(t, expected[step*diaryAgentCount:][:diaryAgentCount], snapshot)
 	}
 	requireLines(t, expected, run.waitAndExport())
 	requireLines(t, expected[45*diaryAgentCount:], run.runCommand("export", "--steps", "45:"))

@@ -71,15 +71,15 @@ func (d *derivation) classifyStep(step world.AgentStep) stepKind {
 	} else if period.neverWakes {
 		return idleStep
 	}
-	wereWithinRadius := d.findStatesWithinRadius(step.Agent, step.Step-2)
+	previousStates := d.findStatesWithinRadius(step.Agent, step.Step-2)
 	for _, neighbor := range d.findNeighbors(step.Agent, step.Step-1) {
-		rank := slices.IndexFunc(wereWithinRadius, func(other *agentState) bool { return other.Agent == neighbor.Agent })
+		rank := slices.IndexFunc(previousStates, func(other *agentState) bool { return other.Agent == neighbor.Agent })
 		switch {
 		case rank < 0:
 			return arrivalWake
 		case d.rules.MaxNeighbors > 0 && rank >= d.rules.MaxNeighbors:
 			return selectionWake
-		case !bytes.Equal(neighbor.Public.Bytes, wereWithinRadius[rank].Public.Bytes):
+		case !bytes.Equal(neighbor.Public.Bytes, previousStates[rank].Public.Bytes):
 			return publicWake
 		}
 	}

@@ -147,7 +147,8 @@ func (checker *checker) checkLockstep() {
 func (checker *checker) checkInputs() {
 	for call, agent := range checker.iterateExportedCalls {
 		// A call's input holds the states of the step before.
-		if call.InputHash == checker.replayed[call.Step][agent].inputHash || checker.Rollback.covers(call.Step-1, call.Start) {
+		if call.InputHash == checker.replayed[call.Step][agent].inputHash ||
+			checker.Rollback.covers(call.Step-1, call.Start) {
 			continue
 		}
 		checker.MispredictedCount++

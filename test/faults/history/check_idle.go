@@ -38,7 +38,8 @@ func (checker *checker) replayIdlePeriods(agent int) {
 	sourceStep := 0
 	for step := 1; step < len(checker.replayed); step++ {
 		current := &checker.replayed[step][agent]
-		current.isIdle = period != nil && step <= sourceStep+period.StepCount && !checker.countWake(period, current.change)
+		current.isIdle = period != nil && step <= sourceStep+period.StepCount &&
+			!checker.countWake(period, current.change)
 		if !current.isIdle {
 			period, sourceStep = current.period, step
 			continue
@@ -103,7 +104,8 @@ func (checker *checker) checkIdleStepCounts() {
 		idleCount := idleCounts[status.MinStep]
 		callCount := status.MinStep*len(checker.Export.ids) - idleCount
 		if status.IdleSteps < idleCount || status.CountSavedCalls() < callCount {
-			checker.addViolation(Accounting, "%s reported %d idle steps of %d at %v, but steps 1 to %d have %d and %d calls",
+			checker.addViolation(Accounting,
+				"%s reported %d idle steps of %d at %v, but steps 1 to %d have %d and %d calls",
 				status.Server, status.IdleSteps, status.SavedSteps, status.End, status.MinStep, idleCount, callCount)
 		}
 	}
@@ -123,7 +125,8 @@ func (checker *checker) checkInputsWereSaved() {
 	}
 	for _, read := range checker.Reads {
 		if call := firstCalls[read.AgentStep]; call != nil && read.isDenied() && call.Start < read.Start {
-			checker.addViolation(SavedInputs, "%v: it was in the input of call %v at %v", read, call.AgentStep, call.Start)
+			checker.addViolation(SavedInputs, "%v: it was in the input of call %v at %v",
+				read, call.AgentStep, call.Start)
 		}
 	}
 }
