@@ -102,6 +102,6 @@ voters. With one probe of 20 ms to rule out a distant follower, the leader of a 
 
 | Case | de8214a | Now |
 | --- | --- | --- |
-| 8 B edit to 100 KiB | 11.7 GB written | 258 MB by three servers; point read p50 1.8 to 2.4 ms, p99 4.4 to 8.8 ms |
+| 8 B edit to 100 KiB | 11.7 GB written | 274 to 280 MB by three servers; point read p50 3.0 ms, p99 7.7 to 9.1 ms |
 | 10 agents, 5,000 appends | 249 MiB a replica | 26 MiB; point read p50 4.5 ms, p99 10.7 ms |
 | 3,000 agents of 3 KiB, 200 one-slot workers, bound 9 s | 10 GB from the leader; 24 s | 737 to 784 MB from the busiest server; 11.6 s. At a508113: 2,189 MB; 14.2 s |
