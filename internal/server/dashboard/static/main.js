@@ -56,8 +56,8 @@ async function loadStatus() {
   } else if (previous.uid !== run.uid) {
     location.reload();
   }
-  throughput.addSample(run.saved_steps);
-  renderRun(run, throughput.getRate());
+  throughput.addSample(run.saved_steps, run.saved_steps - run.idle_steps);
+  renderRun(run, throughput.getRate("savedSteps"), throughput.getRate("savedCalls"));
 }
 
 const refreshStatus = coalesceCalls(async () => {

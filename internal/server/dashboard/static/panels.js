@@ -18,28 +18,31 @@ export function renderRunList(runs, selectedID) {
   updateChildren("runs", ...runs.map(({ id }) => createElement("option", { defaultSelected: id === selectedID }, id)));
 }
 
-/** stepsPerSecond is null until two samples exist. */
-export function renderRun(run, stepsPerSecond) {
+/** The rates are null until two samples exist. */
+export function renderRun(run, stepsPerSecond, callsPerSecond) {
   const totalSteps = run.agent_count * (run.steps - run.first_step);
   const fraction = totalSteps === 0 ? 1 : run.saved_steps / totalSteps;
   document.title = `${formatPercent(fraction)} ${run.id} · outstep`;
   Object.assign(getElement("state"), { textContent: run.state, className: `badge ${classesByState[run.state]}` });
   getElement("progress").value = fraction;
   getElement("progress-text").textContent =
-    `${formatCount(run.saved_steps)} of ${formatCount(totalSteps)} steps saved (${formatPercent(fraction)})`;
+    `${formatCount(run.saved_steps)} of ${formatCount(totalSteps)} steps saved (${formatPercent(fraction)})` +
+    (run.idle_steps > 0 ? `, ${formatCount(run.idle_steps)} of them idle` : "");
   getElement("run-error").textContent = [
     run.reason,
     run.rejected_response && `Rejected response: ${run.rejected_response}`,
     run.last_error && `Last error: ${run.last_error}`,
     run.stalled_seconds > stallNoticeSeconds && `No step has been saved for ${formatDuration(run.stalled_seconds)}.`,
   ].filter(Boolean).join("\n");
-  renderFigures(run, stepsPerSecond, totalSteps - run.saved_steps);
+  // Calls take the time, so the estimate assumes their share so far and their recent rate.
+  const expectedRate = callsPerSecond > 0 ? callsPerSecond * run.saved_steps / (run.saved_steps - run.idle_steps) : stepsPerSecond;
+  renderFigures(run, stepsPerSecond, (totalSteps - run.saved_steps) / expectedRate);
   const blockers = run.activity?.blocking_steps ?? [];
   const isUnknown = !run.activity && run.state === "running";
   updateChildren("blockers", blockers.length > 0 ? createStepTable(blockers) : createNote(isUnknown ? "No coordinator answers." : "Nothing."));
 }
 
-function renderFigures(run, stepsPerSecond, remainingSteps) {
+function renderFigures(run, stepsPerSecond, remainingSeconds) {
   const { slot_count: slotCount = 0, busy_slot_count: busyCount = 0, worker_count: workerCount = 0 } = run.activity ?? {};
   const { calls = 0, ...otherUsage } = run.usage;
   const hasRate = run.state === "running" && stepsPerSecond !== null;
@@ -50,7 +53,7 @@ function renderFigures(run, stepsPerSecond, remainingSteps) {
     ["Bottleneck", run.activity?.bottleneck || absent, bottleneckDetails[run.activity?.bottleneck] ?? ""],
     ["World step", formatCount(run.min_step), `of ${formatCount(run.steps)}`],
     ["Clock skew", formatCount(run.max_step - run.min_step), `of at most ${run.max_skew}`],
-    ["Time left", hasRate && stepsPerSecond > 0 ? formatDuration(remainingSteps / stepsPerSecond) : absent, "at the current rate"],
+    ["Time left", hasRate && stepsPerSecond > 0 ? formatDuration(remainingSeconds) : absent, "at the current rate"],
     ["Model calls", formatCount(calls),
       Object.entries(otherUsage).map(([name, amount]) => `${amount.toLocaleString("en-US")} ${name}`).join(", ")],
   ];

@@ -6,23 +6,24 @@ import { formatCount, formatDuration } from "./format.js";
 const chartSeconds = 180;
 const averagedSampleCount = 15;
 
-const computeRate = (earlier, later) => Math.max(0, later.savedSteps - earlier.savedSteps) / (later.seconds - earlier.seconds);
+const computeRate = (earlier, later, counter = "savedSteps") =>
+  Math.max(0, later[counter] - earlier[counter]) / (later.seconds - earlier.seconds);
 
 export class ThroughputChart {
   #samples = [];
 
-  addSample(savedSteps) {
+  addSample(savedSteps, savedCalls) {
     const seconds = performance.now() / 1000;
-    this.#samples = [...this.#samples.filter((sample) => sample.seconds >= seconds - chartSeconds), { seconds, savedSteps }];
+    this.#samples = [...this.#samples.filter((sample) => sample.seconds >= seconds - chartSeconds), { seconds, savedSteps, savedCalls }];
     if (this.#samples.length > 2) {
       this.#drawChart();
     }
   }
 
-  /** Returns the recent steps per second, or null before the second sample. */
-  getRate() {
+  /** Returns the recent growth per second of "savedSteps" or "savedCalls", or null before the second sample. */
+  getRate(counter) {
     const recent = this.#samples.slice(-averagedSampleCount);
-    return recent.length < 2 ? null : computeRate(recent[0], recent.at(-1));
+    return recent.length < 2 ? null : computeRate(recent[0], recent.at(-1), counter);
   }
 
   #drawChart() {
