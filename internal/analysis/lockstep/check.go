@@ -77,6 +77,9 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	if previous == nil {
 		return "", nil
 	}
+	if !record.IsSpan() { // Only a span can omit its public value.
+		record.Public.Bytes = getValueOrNull(record.Public.Bytes)
+	}
 	if cause := batch.resolvePrivate(private.value, record); cause != "" || record.Step <= config.LastTrustedStep {
 		return cause, nil
 	}

@@ -73,6 +73,7 @@ func TestVerifierNamesAWrongIdleStep(t *testing.T) {
 	}{
 		// Public.Step is left unchanged, so only the bytes show the change.
 		"has another public value":  {func(s steps) { s[4][1].Public.Bytes = []byte("1") }, false, 5},
+		`neighbor "b" is new or`:    {func(s steps) { s[4][1].Public.Bytes = nil }, false, 5}, // null in a call
 		"no idle period covers it":  {func(s steps) { s[8][0].IdleStepCount = 1 }, false, 8},
 		"saved as a call":           {func(s steps) { s[4][0].IdleStepCount = 0 }, false, 4},
 		"leads to (0, 1)":           {func(s steps) { s[2][0].Position.Y = 0 }, false, 2},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,17 @@ func TestRunRefusesABackendThatRetainsStateFromAnEarlierRun(t *testing.T) {
 		_, err = runOnStub(t, service, keepRecords)
 		require.ErrorContains(t, err, "restart the stub")
 	}
+}
+
+func TestRunRefusesAStatusThatMiscountsIdleSteps(t *testing.T) {
+	loaded, err := scenario.Load("../../../examples/scale/asleep.yaml", "steps=5", "agents.generate.count=20")
+	require.NoError(t, err)
+	target := &memoryTarget{loaded: loaded, service: http.NotFoundHandler(), corrupt: slices.Clone[[]world.Record]}
+	require.NoError(t, target.SubmitRun(t.Context()))
+	config := Config{Target: target, RunName: "bench", Scenario: loaded}
+	require.NoError(t, checkRecords(t.Context(), config, &Report{AgentCount: 20, StepCount: 5, IdleStepCount: 80}))
+	err = checkRecords(t.Context(), config, &Report{AgentCount: 20, StepCount: 5, IdleStepCount: 79})
+	require.ErrorContains(t, err, "80 records are idle, but the run status has idle_steps 79")
 }
 
 func TestRunRefusesWrongRecords(t *testing.T) {
