@@ -49,7 +49,8 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [reads](reads.md): the latency of linearizable reads, and choosing a replica.
 - [server-memory](server-memory.md): bounding the bytes of reads, saves and uploads in flight.
 - [export](export.md): one record stream for JSON Lines and Parquet.
-- [verification](verification.md): the memory of `verify`, and charging a rerun to the budget.
+- [bulk-reads](bulk-reads.md): filters on the servers, parallel streams, and moving records as they are stored.
+- [verification](verification.md): the memory and speed of `verify`, idle steps, and charging a rerun to the budget.
 
 ## Interfaces and security
 

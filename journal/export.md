@@ -1,9 +1,7 @@
 # Export formats
 
 The target is 500,000 records/s. Servers send records in their stored encoding and the client converts them, so one route serves
-`export`, `verify`, `input` and `from`, and an export takes little CPU from a live run. The stream is ordered and dense, so the client always
-knows the next record: it resumes a broken stream on another server, and cannot mistake a short one for a complete one. The price is
-that `--agent` and `--fields` filter on the client.
+`export`, `verify`, `input` and `from`, and an export takes little CPU from a live run. [bulk-reads.md](bulk-reads.md) covers the transfer.
 
 ## Encoder speed
 

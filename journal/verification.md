@@ -40,6 +40,57 @@ Batches are now 4 times as large, and the grid is built in the background. Three
 By themselves, the larger batches cut the reader's CPU time in `BenchmarkVerifier/town` from 1,670-1,840 ms to 1,700-1,760 ms, which is
 within the noise.
 
+## Idle steps and deltas
+
+The scheduler wakes an agent by comparing the steps at which `public` values changed. The reference compares the bytes, so a wrong change
+step shows as a difference. It keeps the previous step's grid, and no neighbor lists, which would take 36 MB for one crowd of 3,000: without
+`max_neighbors`, one distance test tells whether a neighbor is new. The test needs two earlier steps, so `--steps a:b` reads from `a - 2`.
+
+`daily` has 10^8 steps with a mean `private` of 100 KB, or 10 TB if resolved. So the verifier takes values as they are stored. An idle step
+touches no `private` byte, and a delta is applied by the goroutine that checks its record. Applying them in the reader was rejected
+unbuilt: 1.1 TB on one core takes about 6 minutes. Since values are no longer read through their references, the references are checked.
+
+`verify --rerun`, which does what `bench` does, with `GOMAXPROCS=8` at load averages of 45 to 140:
+
+| Run | Records | Calls | Wall time | CPU time | Peak memory |
+| --- | --- | --- | --- | --- | --- |
+| `daily`, 300 steps | 6.0 million | about 640,000 | 6.6 s | 29 s | |
+| `daily`, 400 agents, 5,000 steps | 2.0 million | 88,488 | 7.2, 8.5 s | 19, 54 s | |
+| `daily`, 4,000 agents that reach 200 KB in 100 steps | 404,000 | 31,001 | 2.5, 2.8, 3.2 s | 7.8 to 8.5 s | 828 MiB |
+| `asleep`, 5,000 steps, a call every 101 | 100 million | 1 million | 22 s | 94 s | |
+| `million`, 6 steps | 7.0 million | 6 million | 8.9, 9.4 s; 1.3 s for each further step | 47, 52 s | 958 MiB |
+
+The whole of `daily` was not checked here. Its 10.6 million calls at the third row's 260 µs each would take 6 minutes on 8 busy cores.
+
+## Nearest neighbors
+
+With `max_neighbors: 8` and a world-sized radius, all agents shared one cell and each query sorted all 20,000. A finer grid would fail the same way
+on a crowd inside one cell. A query whose cells hold more than `max_neighbors` agents now uses a k-d tree. Each node knows its lowest id, so ties are
+pruned too, even with all agents on one point. `BenchmarkNearestNeighbors` takes 0.4 to 1.5 µs an agent for four layouts, the build included. `verify` of
+3 such steps takes 0.18, 0.23 and 0.37 s; before, it had not finished after 30 s.
+
+## Cache misses
+
+Id order is unrelated to position, so each neighbor costs misses for its bucket, state, id and `public`: about half of the time of a rerun of
+1,000,000 agents. A query now touches all of its buckets, and then all of its neighbors' bytes, before it uses any.
+
+| `BenchmarkVerifier`, 1,000 records/s | Without | With |
+| --- | --- | --- |
+| `town`, 8 cores, only the neighbors' bytes | 1,577, 1,623, 1,724 | 1,637, 1,720, 1,776 |
+| `million`, 4 cores, both; one simultaneous pair | 626 | 797 |
+| The same with the model | 347 | 418 |
+
+The first row nearly made us drop it. Checking in spatial order would remove most misses, but a rerun would then hold a second snapshot of `private` values.
+
+The whole command on 80 steps of `town`, alternating with the first release at a load average near 90, in seconds:
+
+| Cores | First release | Now |
+| --- | --- | --- |
+| 8 | 0.90, 1.50, 0.90, 1.03 | 1.08, 0.88, 0.94, 1.01 |
+| 32 | 1.01, 1.10, 1.49, 1.32 | 1.00, 1.12, 1.09, 1.18 |
+
+The wall times are equal within the noise. The client uses about 10% more CPU time.
+
 ## Reruns and budgets
 
 `verify --rerun` calls the model from the client, where no budget applied.
