@@ -44,6 +44,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 - [record-store](record-store.md): key layout, compression and write amplification.
 - [idle-spans](idle-spans.md): storing, reading and backing up idle steps and deltas.
+- [private-deltas](private-deltas.md): the delta codec, and proving and keeping warm the values that workers cache.
 - [many-runs](many-runs.md): making finished and deleted runs cost nothing.
 - [record-reads](record-reads.md): parallel scans, and summaries that shorten a failover.
 - [reads](reads.md): the latency of linearizable reads, and choosing a replica.
