@@ -41,3 +41,7 @@ request, and a 409 is a violation. Violations with the planted bug, one run each
 | The busy-loop check, in 4 of 1,000 seeds | The check was wrong. Under a tiny work limit, over 100 decisions in a row can derive steps without an event. It now counts only decisions that advance no clock, and a planted bug shows that it still fails. |
 
 Both product bugs confuse the two kinds of clock.
+
+Of the first 1,500 seeds, 1,499 pass. Seed 2,000,001,210 misses the 2 minutes allowed after the last fault without stalling: its 34 agents make
+over 2,500 calls under a budget that the operator raises in small increments, and are at steps 94 to 99 of 100 when the time ends. That
+timeout was chosen for runs of 40 steps, and is unchanged.
