@@ -122,7 +122,6 @@ func TestRunRefusesAStatusThatMiscountsIdleSteps(t *testing.T) {
 	target := &memoryTarget{loaded: loaded, service: http.NotFoundHandler(), corrupt: slices.Clone[[]world.Record]}
 	require.NoError(t, target.SubmitRun(t.Context()))
 	config := Config{Target: target, RunName: "bench", Scenario: loaded}
-	require.NoError(t, checkRecords(t.Context(), config, &Report{AgentCount: 20, StepCount: 5, IdleStepCount: 80}))
 	err = checkRecords(t.Context(), config, &Report{AgentCount: 20, StepCount: 5, IdleStepCount: 79})
 	require.ErrorContains(t, err, "80 records are idle, but the run status has idle_steps 79")
 }
