@@ -24,8 +24,8 @@ func TestOutputsDoNotDependOnTheExecutor(t *testing.T) {
 	}
 	digests := map[uint64]bool{}
 	for _, executor := range []scoreboard.Executor{nil, runShuffled, forkjoin.Run} {
-		replay := newReplay(t, spec, trace, scoreboard.Execution{Executor: executor, MinSplitLoad: 4, WorkLimit: 20_000})
-		digest := xxhash.New()
+		execution := scoreboard.Execution{Executor: executor, MinSplitLoad: 4, WorkLimit: 20_000}
+		replay, digest := newReplay(t, spec, trace, execution), xxhash.New()
 		replay.onOutput = func(output *Output) {
 			for _, task := range output.Tasks {
 				fmt.Fprintln(digest, replay.tick, task.Assignment, task.AgentStep)

@@ -47,7 +47,9 @@ func (board *Scoreboard) archiveStates(agent world.AgentIndex) {
 	status := &board.agents[agent]
 	for step := board.getFirstUnarchivedStep(status); step < board.getFirstIndexedStep(status); {
 		position, target := status.findState(step).Position, &board.getLayer(step).archive
-		added := entry{location: location{position, agent, step}, previous: position, firstStep: step, changeStep: noStep}
+		added := entry{
+			location: location{position, agent, step}, previous: position, firstStep: step, changeStep: noStep,
+		}
 		if target.segments.getLeafSide(added.location) >= 2*segmentSteps*board.rules.MaxSpeed {
 			added.step += segmentSteps - 1 - step%segmentSteps
 			target.segments.insert(&added)

@@ -39,7 +39,7 @@ func isProductAtMost(a, b, c, d uint64) bool {
 }
 
 // findBlocker returns a laggard that blocks the step after center until that laggard advances, whatever other
-// agents do, or noAgent if none blocks it. isClear is the result of isClear.
+// agents do, or noAgent if none blocks it. It also reports whether center is clear.
 func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex, isClear bool) {
 	rules := &searcher.board.rules
 	if center.step <= searcher.board.getClearStep(&searcher.board.agents[center.agent]) {
@@ -60,8 +60,9 @@ func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex
 
 // isClear reports whether no laggard is near enough to need the states before center (history.go).
 //
-// Under MaxNeighbors, those states also determine cutoffs. That of a laggard's previous input depends on agents that
-// are now up to 2*MaxSpeed farther away, and that of a saved step within a laggard's reach on agents up to Radius farther.
+// Under MaxNeighbors, those states also determine two cutoffs. That of a laggard's previous input
+// depends on agents that are now up to 2*MaxSpeed farther from it. That of a saved step within
+// a laggard's reach, which FindMissingDependency needs, depends on agents up to Radius farther.
 func (searcher *searcher) isClear(center location) bool {
 	rules := &searcher.board.rules
 	search := blockerSearch{ceiling: rules.Radius}

@@ -46,7 +46,7 @@ func (tile *tile) findBlockedStates() {
 			if status.independentSteps>>(status.clock-step-1)&1 == 1 {
 				continue
 			}
-			state := location{status.findState(step).Position, suspect.agent, step}
+			state := tile.board.getPastLocation(suspect.agent, step)
 			blocker, isClear := tile.findBlocker(state)
 			if blocker != noAgent {
 				tile.pending = append(tile.pending, state)

@@ -31,7 +31,7 @@ type pastState struct {
 }
 
 func newHistory(step world.Step, state world.State) history {
-	return history{states: [3]world.State{state, state, state}, firstSteps: [3]world.Step{step, step, step}, clock: step}
+	return history{[3]world.State{state, state, state}, [3]world.Step{step, step, step}, step, nil}
 }
 
 // addStep advances the clock by one step. It may discard a state below clearStep-1, and trim must follow.

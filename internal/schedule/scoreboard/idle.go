@@ -81,7 +81,7 @@ func (searcher *searcher) isWoken(current location) bool {
 	if current.step == board.firstStep || current.step > board.frontier.root.highestChangeStep {
 		return false
 	}
-	previous := location{board.agents[current.agent].findState(current.step - 1).Position, current.agent, current.step - 1}
+	previous := board.getPastLocation(current.agent, current.step-1)
 	// Between two agents that have not changed, only the cutoff can make a difference.
 	var minChangeStep world.Step
 	if previous.Position == current.Position && board.rules.MaxNeighbors == 0 {
@@ -89,10 +89,10 @@ func (searcher *searcher) isWoken(current location) bool {
 	}
 	previousCutoff := searcher.findCutoff(previous)
 	for _, neighbor := range searcher.findNeighbors(current, minChangeStep) {
-		other := &board.agents[neighbor.Agent]
-		squaredDistance := board.rules.Metric.GetSquaredDistance(previous.Position, other.findState(previous.step).Position)
-		if previousCutoff.isNearer(rank{squaredDistance, neighbor.Agent}) ||
-			other.findState(current.step).Public.Step == current.step {
+		position := board.getPastLocation(neighbor.Agent, previous.step).Position
+		previousRank := rank{board.rules.Metric.GetSquaredDistance(previous.Position, position), neighbor.Agent}
+		if previousCutoff.isNearer(previousRank) ||
+			board.agents[neighbor.Agent].findState(current.step).Public.Step == current.step {
 			return true
 		}
 	}

@@ -81,7 +81,7 @@ func (tile *tile) removeClearAgents() {
 		}
 		status := &board.agents[current.agent]
 		step := current.step - world.Step(bits.TrailingZeros64(^status.independentSteps)) - 1
-		if step > board.getClearStep(status) && tile.isClear(location{status.findState(step).Position, current.agent, step}) {
+		if step > board.getClearStep(status) && tile.isClear(board.getPastLocation(current.agent, step)) {
 			status.clearStep = step
 			status.trim(step) // No search of this phase reads a history.
 		}

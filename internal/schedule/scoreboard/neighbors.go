@@ -151,8 +151,9 @@ func (search *neighborSearch) visit(current *node, area square, firstAgent world
 func matchEntries(entries []entry, center location, metric world.Metric, squaredCutoff int64) (matches uint) {
 	for index := range entries {
 		other := &entries[index]
-		slack := squaredCutoff - metric.GetSquaredDistance(center.Position, other.getPosition(center.step))
-		matches |= uint(1^getSignBit(slack|int64((center.step-other.firstStep)|(other.step-center.step)))) << (index & 63)
+		margin := squaredCutoff - metric.GetSquaredDistance(center.Position, other.getPosition(center.step))
+		stepMargin := (center.step - other.firstStep) | (other.step - center.step)
+		matches |= uint(1^getSignBit(margin|int64(stepMargin))) << (index & 63)
 	}
 	return matches
 }
@@ -171,7 +172,7 @@ func (search *neighborSearch) scanStates(entries []entry) {
 	}
 }
 
-// appendMatches stores single fields. Appending a whole Neighbor would add a write barrier and a copy through the stack.
+// appendMatches stores single fields. Appending a whole Neighbor would add a write barrier and a copy.
 func (search *neighborSearch) appendMatches(entries []entry, matches uint) {
 	count, center, minChangeStep := len(search.found), search.center, search.minChangeStep
 	found := slices.Grow(search.found, bits.OnesCount(matches))
@@ -189,7 +190,8 @@ func (search *neighborSearch) scanSegments(entries []entry) {
 	board, center := search.board, search.center
 	for index := range entries {
 		other := &entries[index]
-		if board.rules.Metric.GetSquaredDistance(center.Position, other.Position) > search.entryCutoff.squaredDistance ||
+		squaredDistance := board.rules.Metric.GetSquaredDistance(center.Position, other.Position)
+		if squaredDistance > search.entryCutoff.squaredDistance ||
 			!other.covers(center.step) || other.agent == center.agent {
 			continue
 		}

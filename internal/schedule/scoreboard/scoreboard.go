@@ -190,6 +190,11 @@ func (board *Scoreboard) getLocation(agent world.AgentIndex) location {
 	return location{status.states[0].Position, agent, status.clock}
 }
 
+// getPastLocation requires a step from getClearStep-1 to the agent's clock.
+func (board *Scoreboard) getPastLocation(agent world.AgentIndex, step world.Step) location {
+	return location{board.agents[agent].findState(step).Position, agent, step}
+}
+
 func (board *Scoreboard) getLayer(step world.Step) *layer {
 	return &board.layers[step-board.lowestSavedClock+1]
 }

@@ -109,7 +109,8 @@ func drawReference(t *rapid.T, random *rand.Rand) *pairwiseReference {
 	spread := rapid.SampledFrom([]int64{max(rules.Width, rules.Height) / 2, 3, 0}).Draw(t, "spread")
 	reference := &pairwiseReference{
 		config: Config{
-			Rules: rules, FirstStep: firstStep, LastStep: firstStep + world.Step(stepCount), Execution: drawExecution(t),
+			Rules: rules, FirstStep: firstStep, LastStep: firstStep + world.Step(stepCount),
+			Execution: drawExecution(t),
 		},
 		clocks: slices.Repeat([]world.Step{firstStep}, agentCount),
 	}

@@ -39,10 +39,11 @@ func drawCornerTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
 		clocks: make([]world.Step, agentCount), history: make([][]world.State, stepCount+1),
 	}
 	for agent := range agentCount {
-		position, speed := moveRandomly(random, rules, world.Position{X: side / 2, Y: side / 2}, 8), int32(rules.MaxSpeed)
+		position := moveRandomly(random, rules, world.Position{X: side / 2, Y: side / 2}, 8)
 		if agent%3 == 0 {
 			position = moveRandomly(random, rules, position, 4*rules.Radius)
 		}
+		speed := int32(rules.MaxSpeed)
 		direction := []world.Position{{X: speed}, {X: -speed}, {Y: speed}, {Y: -speed}}[random.IntN(4)]
 		for step := range int32(stepCount + 1) {
 			state := world.State{Position: position, Public: &world.Value{Step: world.Step(step)}}
@@ -98,7 +99,8 @@ func TestTilesReleaseWhatThePairwiseRuleDoesWithDelayedFeeds(t *testing.T) {
 func buildGrid(side int32, execution Execution) *Scoreboard {
 	states := make([]world.State, side*side)
 	for agent := range side * side {
-		states[agent] = world.State{Position: world.Position{X: agent % side * 10, Y: agent / side * 10}, Public: &world.Value{}}
+		position := world.Position{X: agent % side * 10, Y: agent / side * 10}
+		states[agent] = world.State{Position: position, Public: &world.Value{}}
 	}
 	rules := world.Rules{Width: 1024, Height: 1024, Radius: 10, MaxSpeed: 1, MaxSkew: world.MaxSkew}
 	return New(Config{Rules: rules, LastStep: 1000, Execution: execution}, states)
