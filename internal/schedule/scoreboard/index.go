@@ -105,7 +105,7 @@ func (board *Scoreboard) mergeUpdates() {
 
 func (board *Scoreboard) enqueueChecks(agents []location) {
 	for _, current := range agents {
-		if current.step < board.lastStep && (board.isOwned == nil || board.isOwned(current.Position)) {
+		if current.step < board.lastStep {
 			board.unchecked.push(current.step, current)
 		}
 	}

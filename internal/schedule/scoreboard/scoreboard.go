@@ -76,9 +76,6 @@ type Scoreboard struct {
 	unchecked stepQueue[location]
 	ready     stepQueue[world.AgentIndex]
 
-	// isOwned, unless nil, selects the agents that are checked.
-	isOwned func(world.Position) bool
-
 	idleSaves
 	tiling
 }
