@@ -13,6 +13,7 @@ import (
 var smallTilesBinary = &binary{name: "outstep-small-tiles", mainPackage: productPackage, substitutions: []substitution{
 	replaceCode("server/coordinatorserver", "driver.go",
 		"WorkLimit: scoreboard.DefaultWorkLimit", "WorkLimit: 4096, MinSplitLoad: 2"),
+	replaceCode("forkjoin", "forkjoin.go", "remainingWork/minWorkPerGoroutine", "remainingWork"),
 }}
 
 func TestFaultsWithSmallTiles(t *testing.T) {

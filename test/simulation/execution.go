@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"outstep/internal/schedule/scoreboard"
+	"outstep/test/fixtures/executors"
 )
 
 // drawExecution splits even a few agents into tiles, and runs those in a random order.
@@ -12,10 +13,6 @@ func drawExecution(seed uint64) scoreboard.Execution {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return scoreboard.Execution{
 		MinSplitLoad: 2, WorkLimit: []int{1, 1000, scoreboard.DefaultWorkLimit}[random.IntN(3)],
-		Executor: func(taskCount int, runTask func(index int)) {
-			for _, index := range random.Perm(taskCount) {
-				runTask(index)
-			}
-		},
+		Executor: executors.NewShuffled(random),
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/forkjoin"
 	"outstep/internal/schedule/scoreboard"
+	"outstep/test/fixtures/executors"
 )
 
 func TestOutputsDoNotDependOnTheExecutor(t *testing.T) {
@@ -18,12 +18,10 @@ func TestOutputsDoNotDependOnTheExecutor(t *testing.T) {
 	forkCount := 0
 	runShuffled := func(taskCount int, runTask func(index int)) {
 		forkCount++
-		for _, index := range rand.Perm(taskCount) {
-			runTask(index)
-		}
+		executors.NewShuffled(rand.New(rand.NewPCG(uint64(forkCount), 0)))(taskCount, runTask)
 	}
 	digests := map[uint64]bool{}
-	for _, executor := range []scoreboard.Executor{nil, runShuffled, forkjoin.Run} {
+	for _, executor := range []scoreboard.Executor{nil, runShuffled, executors.RunConcurrently} {
 		execution := scoreboard.Execution{Executor: executor, MinSplitLoad: 4, WorkLimit: 20_000}
 		replay, digest := newReplay(t, spec, trace, execution), xxhash.New()
 		replay.onOutput = func(output *Output) {

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"outstep/internal/forkjoin"
 	"outstep/internal/world"
+	"outstep/test/fixtures/executors"
 )
 
 // drawExecution makes every property test of the package run concurrent tiles, and stop at a work limit.
 func drawExecution(t *rapid.T) Execution {
 	return Execution{
-		Executor:     forkjoin.Run,
+		Executor:     executors.RunConcurrently,
 		MinSplitLoad: rapid.SampledFrom([]int{2, 8, 0}).Draw(t, "min_split_load"),
 		WorkLimit:    rapid.SampledFrom([]int{0, 3000, 1}).Draw(t, "work_limit"),
 	}
@@ -68,7 +68,7 @@ func TestTilesReleaseWhatThePairwiseRuleDoesWithDelayedFeeds(t *testing.T) {
 		reference := drawCornerTown(t, random)
 		reference.config.Execution.Executor = func(taskCount int, runTask func(index int)) {
 			maxTileCount = max(maxTileCount, taskCount)
-			forkjoin.Run(taskCount, runTask)
+			executors.RunConcurrently(taskCount, runTask)
 		}
 		feeds, leader := make([][]world.AgentIndex, 3), New(reference.config, reference.history[0])
 		for ready := drainUntilSettled(leader, nil); len(ready) > 0; ready = drainUntilSettled(leader, ready) {
