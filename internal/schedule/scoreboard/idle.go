@@ -89,10 +89,10 @@ func (searcher *searcher) isWoken(current location) bool {
 	}
 	previousCutoff := searcher.findCutoff(previous)
 	for _, neighbor := range searcher.findNeighbors(current, minChangeStep) {
-		position := board.getPastLocation(neighbor.Agent, previous.step).Position
+		other := &board.agents[neighbor.Agent]
+		position := other.findState(previous.step).Position
 		previousRank := rank{board.rules.Metric.GetSquaredDistance(previous.Position, position), neighbor.Agent}
-		if previousCutoff.isNearer(previousRank) ||
-			board.agents[neighbor.Agent].findState(current.step).Public.Step == current.step {
+		if previousCutoff.isNearer(previousRank) || other.findState(current.step).Public.Step == current.step {
 			return true
 		}
 	}
