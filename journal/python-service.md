@@ -18,10 +18,17 @@ decodes 190 bytes, runs an empty step in a task and can notice a disconnect.
 | uvicorn 0.59, httptools, uvloop | 14,588, 10,750, 10,559 | 1.0 |
 | granian 3.0, RSGI, uvloop | 26,914, 20,761, 23,006 | 1.5 |
 
-Granian is twice as fast a process and about 1.3 times a core, because its I/O runs in Rust threads. We chose aiohttp nevertheless.
-Granian 3 and uvicorn 0.59 need Python 3.11, and the guide promised 3.10. With aiohttp the package also owns the sockets and the
-processes, which the sections below depend on, and has a client for calls between processes. The `daily` town's step costs 600 to 850 µs in
-all, so the server is a seventh of it, and more processes are one flag.
+On this table we first chose aiohttp (commit 093e45e). That was wrong: on an idle 8-core virtual machine, the package then reached 6,504
+steps/s with `async def` and 5,852 and 6,126 with `def`, against a target of 8,000. The table charges uvicorn for a task that waits for the
+disconnect, and its requests are unrealistically small. CPU µs a step of bare handlers under `outstep run` with 1,000 slots, in two
+simultaneous runs at load 115, where only granian has that task:
+
+| aiohttp | uvicorn | granian | A minimal protocol on httptools |
+| --- | --- | --- | --- |
+| 86, 86 | 65, 66 | 53, 53, of which 19 in the Python thread | 27, 29 |
+
+Granian 3 needs Python 3.11 where the guide promised 3.10, calls its embedded server experimental, and binds its own socket, while
+the sections below need ours. So the package uses uvicorn's protocol class, with a callback for the disconnect.
 
 | Change | Effect by itself |
 | --- | --- |
@@ -29,14 +36,17 @@ all, so the server is a seventh of it, and more processes are one flag.
 | Run the step in the first attempt's task, and read a complete body without awaiting | 144 and 158 µs became 125 and 126 (`async def`); 165 and 186 became 154 and 155 (`def`); load 41 to 58 |
 
 The first version let aiohttp cancel the handler on a disconnect, so each call needed its own task and a future. Now a disconnect is a callback.
-What remains is mostly aiohttp. CPU time a step under `outstep run` with 256 slots, three simultaneous runs at load 100 to 136:
+Both rows were measured on aiohttp. The whole package, in one simultaneous run of 30,000 steps at load 22:
 
-| Service | µs |
-| --- | --- |
-| The old file | 649, 663, 563 |
-| The aiohttp handler of the first table | 115, 117, 123 |
-| The package, `async def` | 120, 119, 132 |
-| The package, `def` | 150, 149, 154 |
+| Server | Step | CPU µs a step | Steps/s |
+| --- | --- | --- | --- |
+| uvicorn | `async def` | 88 | 8,588 |
+| uvicorn | `def` | 141 | 5,573 |
+| aiohttp | `def` | 164 | 5,008 |
+| A minimal protocol on httptools | `def` | 81 | 9,121 |
+
+The last row replaces only `_http.py`. We did not keep it: it lacks timeouts, flow control and error responses, which we would have to
+maintain, and a step of the `daily` town costs 600 to 850 µs in all.
 
 ## JSON
 
@@ -91,6 +101,10 @@ With one listening socket, 20,000 `def` calls in four processes were invoked onc
 Linux caps a backlog at 4,096, starting threads slows accepting, and the other run had 20,433 overflows. With eight sockets on the port, a
 run had no overflow, and three of three had exactly 20,000 calls. `SO_REUSEPORT` would also let a second service share the port unnoticed,
 so a plain bind tests it first.
+
+On the virtual machine, one run then stopped at 19,901 open calls, which we could not reproduce. A 503 is the likely cause, because outstep then
+holds its concurrency, and two kinds were needless. A full process accepted and refused connections while others had room; now it defers to
+them. And starting thousands of threads could exceed the 2 s limit on the event loop's lag, which is now 10 s.
 
 ## The town against a lockstep loop
 

@@ -17,9 +17,9 @@ import (
 // directory and a --set value for the URL.
 func startPythonService(t *testing.T, arguments ...string) (directory, urlSetting string) {
 	t.Parallel()
-	const requirements = "import aiohttp, msgspec, sys, uvloop; assert sys.version_info >= (3, 10)"
+	const requirements = "import httptools, msgspec, sys, uvicorn, uvloop; assert sys.version_info >= (3, 10)"
 	if err := exec.Command("python3", "-c", requirements).Run(); err != nil {
-		t.Skipf("Python 3.10 or later with aiohttp, msgspec and uvloop is not installed: %v", err)
+		t.Skipf("Python 3.10 or later with the package's dependencies is not installed: %v", err)
 	}
 	directory = t.TempDir()
 	runOutstep(t, "init", directory)

@@ -87,4 +87,7 @@ class Workspace:
         result = subprocess.run([self._binary, *arguments], capture_output=True, text=True)
         if result.returncode != 0:
             sys.exit(f"outstep {arguments[0]} failed:\n{result.stdout}{result.stderr[-2000:]}")
+        for line in result.stderr.splitlines():
+            if "failed" in line:  # such as a refused call, with the limit that caused it
+                print(line, file=sys.stderr)
         return result.stdout

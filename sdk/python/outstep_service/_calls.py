@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
@@ -10,6 +9,7 @@ from typing import Any
 from ._capacity import Capacity
 from ._claims import Claims
 from ._execution import Cancellation, Reply, StepExecutor, create_error_reply
+from ._http import Connection
 from ._settings import Settings
 
 # How long a response that no worker received stays available to a retry.
@@ -19,21 +19,11 @@ _RETENTION_SECONDS = 60
 _CANCELED_REPLY = create_error_reply(HTTPStatus.INTERNAL_SERVER_ERROR, "the call was canceled")
 
 
-@dataclass(slots=True)
-class Attempt:
-    """One HTTP request."""
-
-    key: str | None
-    body: bytes
-    task: asyncio.Task[Any]
-    on_disconnect: Callable[[], object]
-
-
 @dataclass(slots=True, eq=False)
 class Call:
     """One invocation of the step function, shared by all attempts that have its key."""
 
-    key: str | None
+    key: bytes | None
     task: asyncio.Task[Any]  # of the first attempt, which outlives its connection
     start_time: float
     cancellation: Cancellation
@@ -63,10 +53,10 @@ class CallTable:
         self._claims = claims
         self._settings = settings
         self._loop = asyncio.get_running_loop()
-        self._calls_by_key: dict[str, Call] = {}
+        self._calls_by_key: dict[bytes, Call] = {}
         self._running_calls: set[Call] = set()
 
-    async def join_call(self, key: str) -> Reply | None:
+    async def join_call(self, key: bytes) -> Reply | None:
         """Return the reply of the call with `key`. If there is none, return None at once."""
         call = self._calls_by_key.get(key)
         if call is None:
@@ -90,22 +80,27 @@ class CallTable:
             self._detach_attempt(call)
         return call.reply
 
-    async def run_call(self, attempt: Attempt) -> Reply | None:
-        """Run a call whose key is not in the table. Return None if another process claims it."""
-        key = attempt.key
+    async def run_call(
+        self, key: bytes | None, body: bytes, connection: Connection
+    ) -> Reply | None:
+        """Run a new call, or return None if this or another process has one with `key`."""
+        if key in self._calls_by_key:
+            return None
         if key is not None and self._claims is not None and not self._claims.acquire_key(key):
             return None
-        call = Call(key, attempt.task, time.monotonic(), Cancellation())
+        task = asyncio.current_task(self._loop)
+        assert task is not None
+        call = Call(key, task, time.monotonic(), Cancellation())
         if key is not None:
             self._calls_by_key[key] = call
         if (reason := self._capacity.get_refusal_reason(len(self._running_calls))) is not None:
             self._remove_call(call)
             return create_error_reply(HTTPStatus.SERVICE_UNAVAILABLE, reason)
-        attempt.on_disconnect = lambda: self._detach_attempt(call)
+        connection.on_disconnect = lambda: self._detach_attempt(call)
         self._running_calls.add(call)
         reply = _CANCELED_REPLY
         try:
-            reply = await self._executor.compute_reply(attempt.body, call.cancellation)
+            reply = await self._executor.compute_reply(body, call.cancellation)
         finally:
             self._finish_call(call, reply)
         return reply

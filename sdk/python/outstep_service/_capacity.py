@@ -14,7 +14,8 @@ SPARE_CONNECTION_COUNT = 64
 MAX_THREAD_COUNT = 10_000
 
 _HEARTBEAT_SECONDS = 0.1
-_MAX_LAG_SECONDS = 2.0
+# Well below the default model.timeout, and above the lag of starting thousands of threads.
+_MAX_LAG_SECONDS = 10.0
 
 
 def raise_descriptor_limit() -> int:
@@ -43,7 +44,10 @@ class Capacity:
         if self.is_draining:
             return "the service is shutting down"
         if running_call_count >= self._max_call_count:
-            return f"the service process is at its limit of {self._max_call_count} concurrent calls"
+            return (
+                f"the service process is at its limit of {self._max_call_count} concurrent calls; "
+                "raise --processes, --max-calls or the hard limit on open files (ulimit -Hn)"
+            )
         lag_seconds = time.monotonic() - self._heartbeat_time
         if lag_seconds > _MAX_LAG_SECONDS:
             return (

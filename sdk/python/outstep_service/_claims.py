@@ -29,31 +29,31 @@ class Claims:
             for index in range(_FILE_COUNT)
         ]
 
-    def acquire_key(self, key: str) -> bool:
+    def acquire_key(self, key: bytes) -> bool:
         """Claim `key` unless another process holds a lock in its range."""
         descriptor, offset = self._locate_range(key)
-        return _try_lock(descriptor, fcntl.LOCK_EX, self._claim_length, offset)
+        return try_lock(descriptor, fcntl.LOCK_EX, self._claim_length, offset)
 
-    def release_key(self, key: str) -> None:
+    def release_key(self, key: bytes) -> None:
         descriptor, offset = self._locate_range(key)
         fcntl.lockf(descriptor, fcntl.LOCK_UN, self._claim_length, offset)
 
-    def find_owner(self, key: str) -> int | None:
+    def find_owner(self, key: bytes) -> int | None:
         """Return the index of the other process that claims `key`. The result may be outdated."""
         descriptor, offset = self._locate_range(key)
         for length in range(MAX_PROCESS_COUNT):
-            if _try_lock(descriptor, fcntl.LOCK_SH, 1, offset + length):
+            if try_lock(descriptor, fcntl.LOCK_SH, 1, offset + length):
                 fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, offset + length)
                 return length - 1 if length > 0 else None
         return MAX_PROCESS_COUNT - 1
 
-    def _locate_range(self, key: str) -> tuple[int, int]:
-        digest = hashlib.blake2s(key.encode(), digest_size=8).digest()
+    def _locate_range(self, key: bytes) -> tuple[int, int]:
+        digest = hashlib.blake2s(key, digest_size=8).digest()
         range_index, file_index = divmod(int.from_bytes(digest, "little") >> 4, _FILE_COUNT)
         return self._descriptors[file_index], range_index * MAX_PROCESS_COUNT
 
 
-def _try_lock(descriptor: int, mode: int, length: int, offset: int) -> bool:
+def try_lock(descriptor: int, mode: int, length: int, offset: int) -> bool:
     try:
         fcntl.lockf(descriptor, mode | fcntl.LOCK_NB, length, offset)
     except (BlockingIOError, PermissionError):  # POSIX allows either for a conflict

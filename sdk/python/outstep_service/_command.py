@@ -11,7 +11,7 @@ from collections.abc import Callable
 import uvloop
 
 from ._capacity import raise_descriptor_limit
-from ._connections import open_listeners
+from ._listeners import open_listeners
 from ._protocol import StepFunction
 from ._server import StepServer
 from ._settings import Settings, parse_settings

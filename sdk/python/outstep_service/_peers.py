@@ -1,38 +1,47 @@
-"""Joins an attempt to a call that another process of the service runs, over a Unix socket."""
+"""Joins an attempt to a call that another process of the service runs, over a Unix socket.
 
-from http import HTTPStatus
+The client sends the key and a newline. The owner sends _REPLY_HEADER and the body, or closes the
+socket if it has no such call. The client detaches by closing the socket.
+"""
+
+import asyncio
+import contextlib
+import struct
 from pathlib import Path
-
-import aiohttp
-from aiohttp import web
 
 from ._calls import CallTable
 from ._execution import Reply
 
-KEY_HEADER = "Idempotency-Key"
+_REPLY_HEADER = struct.Struct("!HQ")  # the status, and the length of the body
 
 
 def get_socket_path(directory: Path, process_index: int) -> str:
     return str(directory / f"{process_index}.sock")
 
 
-async def join_peer_call(socket_path: str, key: str) -> Reply | None:
+async def join_peer_call(socket_path: str, key: bytes) -> Reply | None:
     """Return the reply of the peer's call, or None if the peer has no such call or has died."""
-    connector, timeout = aiohttp.UnixConnector(socket_path), aiohttp.ClientTimeout(total=None)
     try:
-        async with (
-            aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
-            session.post("http://localhost/", headers={KEY_HEADER: key}) as response,
-        ):
-            if response.status == HTTPStatus.NOT_FOUND:
-                return None
-            return Reply(response.status, await response.read())
-    except aiohttp.ClientError:
+        reader, writer = await asyncio.open_unix_connection(socket_path)
+        with contextlib.closing(writer):
+            writer.write(key + b"\n")
+            status, length = _REPLY_HEADER.unpack(await reader.readexactly(_REPLY_HEADER.size))
+            return Reply(status, await reader.readexactly(length))
+    except (OSError, asyncio.IncompleteReadError):
         return None
 
 
-async def handle_peer_request(calls: CallTable, request: web.BaseRequest) -> web.Response:
-    reply = await calls.join_call(request.headers[KEY_HEADER])
-    if reply is None:
-        return web.Response(status=HTTPStatus.NOT_FOUND)
-    return web.Response(status=reply.status, body=reply.body)
+async def serve_peer(
+    calls: CallTable, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+) -> None:
+    async def send_reply(key: bytes) -> None:
+        if (reply := await calls.join_call(key)) is not None and not writer.is_closing():
+            writer.write(_REPLY_HEADER.pack(reply.status, len(reply.body)) + reply.body)
+        writer.close()
+
+    with contextlib.closing(writer), contextlib.suppress(OSError):
+        sender = asyncio.create_task(send_reply((await reader.readline())[:-1]))
+        try:
+            await reader.read()  # until either side closes
+        finally:
+            sender.cancel()

@@ -21,5 +21,5 @@ def start_service(tmp_path: Path) -> Iterator[StartService]:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(service.process.pid, signal.SIGKILL)
         service.process.communicate()
-        for message in ("Exception in callback", "never retrieved", "Error handling request"):
+        for message in ("Exception in callback", "never retrieved", "ASGI", "Unhandled exception"):
             assert message not in service.read_log()

@@ -24,6 +24,21 @@ def test_call_above_the_limit_is_refused_before_it_starts(
     assert service.call_step(key="c")[0] == 200
 
 
+def test_no_call_is_refused_while_a_process_has_room(start_service: StartService) -> None:
+    service = start_service(BLOCKED_STEPS["async"], "--processes=2", "--max-calls=5")
+    connections = [service.send_request()]
+    [slow_pid] = service.wait_for_events("start")
+    os.kill(slow_pid, signal.SIGSTOP)
+    connections += [service.send_request() for _ in range(9)]
+    service.wait_for_events("start", 6)
+    time.sleep(0.3)  # lets the full process accept as many as it will
+    os.kill(slow_pid, signal.SIGCONT)
+    service.wait_for_events("start", 10)
+    assert service.call_step()[0] == 503
+    service.release_steps()
+    assert [read_reply(connection)[0] for connection in connections] == [200] * 10
+
+
 def test_every_admitted_call_has_a_descriptor_for_its_model(start_service: StartService) -> None:
     service = start_service("""
         resource.setrlimit(resource.RLIMIT_NOFILE, (64, 300))
@@ -57,6 +72,7 @@ def test_call_whose_thread_cannot_start_is_refused(start_service: StartService) 
 
 def test_calls_behind_a_blocked_event_loop_are_refused(start_service: StartService) -> None:
     service = start_service("""
+        sys.modules["outstep_service._capacity"]._MAX_LAG_SECONDS = 2
         async def step(request):
             time.sleep(request.get("seconds", 0))
             return {}

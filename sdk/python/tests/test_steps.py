@@ -52,7 +52,7 @@ def test_invalid_request_does_not_reach_the_step(start_service: StartService) ->
     service = start_service("step = lambda request: record_event('start')")
     service.send_request(b"{", None, **{"Content-Length": "9"}).close()
     assert service.call_step(Origin="https://example.com")[0] == 403
-    assert service.call_step(key="é")[0] == 400
+    assert service.call_step(key="k" * 4097)[0] == 400
     for body in (b"", b"{", b"[]", b'{"a":"\xff"}', b"[" * 100_000):
         assert service.call_step(body)[0] == 400
     assert service.list_event_pids("start") == []
