@@ -45,6 +45,7 @@ Both rows were measured on aiohttp. The whole package, in one simultaneous run o
 | aiohttp | `def` | 164 | 5,008 |
 | A minimal protocol on httptools | `def` | 81 | 9,121 |
 
+Collection thresholds of 200,000 and 20,000 then gave 133 and 154 µs with `def`. The package uses 100,000, because garbage cycles wait that long.
 The last row replaces only `_http.py`. We did not keep it: it lacks timeouts, flow control and error responses, which we would have to
 maintain, and a step of the `daily` town costs 600 to 850 µs in all.
 

@@ -18,7 +18,7 @@ from ._settings import Settings, parse_settings
 from ._signals import ShutdownSignals
 from ._supervisor import CHILD_VARIABLE, serve_as_child, supervise_children
 
-_GC_THRESHOLDS = (20_000, 5, 2)
+_GC_THRESHOLDS = (100_000, 1, 1)
 
 
 def serve_steps(step: StepFunction, *, process_count: int = 1) -> None:
