@@ -35,6 +35,7 @@ type Command struct {
 	//	*Command_OpenRun
 	//	*Command_RewindRun
 	//	*Command_PutLedger
+	//	*Command_PutClusterMap
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -158,6 +159,15 @@ func (x *Command) GetPutLedger() *PutLedger {
 	return nil
 }
 
+func (x *Command) GetPutClusterMap() *ClusterMap {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutClusterMap); ok {
+			return x.PutClusterMap
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -202,6 +212,11 @@ type Command_PutLedger struct {
 	PutLedger *PutLedger `protobuf:"bytes,9,opt,name=put_ledger,json=putLedger,proto3,oneof"`
 }
 
+type Command_PutClusterMap struct {
+	// Shard 0 only.
+	PutClusterMap *ClusterMap `protobuf:"bytes,10,opt,name=put_cluster_map,json=putClusterMap,proto3,oneof"`
+}
+
 func (*Command_SaveRecords) isCommand_Kind() {}
 
 func (*Command_CreateRun) isCommand_Kind() {}
@@ -219,6 +234,8 @@ func (*Command_OpenRun) isCommand_Kind() {}
 func (*Command_RewindRun) isCommand_Kind() {}
 
 func (*Command_PutLedger) isCommand_Kind() {}
+
+func (*Command_PutClusterMap) isCommand_Kind() {}
 
 // PutLedger replaces the ledger of an active run's catalog entry, without rewriting its settings.
 type PutLedger struct {
@@ -828,7 +845,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x14outstep/v1/run.proto\"\xe5\x03\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x14outstep/v1/run.proto\"\xa7\x04\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -842,7 +859,9 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"rewind_run\x18\b \x01(\v2\x15.outstep.v1.RewindRunH\x00R\trewindRun\x126\n" +
 	"\n" +
-	"put_ledger\x18\t \x01(\v2\x15.outstep.v1.PutLedgerH\x00R\tputLedgerB\x06\n" +
+	"put_ledger\x18\t \x01(\v2\x15.outstep.v1.PutLedgerH\x00R\tputLedger\x12@\n" +
+	"\x0fput_cluster_map\x18\n" +
+	" \x01(\v2\x16.outstep.v1.ClusterMapH\x00R\rputClusterMapB\x06\n" +
 	"\x04kind\"P\n" +
 	"\tPutLedger\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
@@ -920,7 +939,8 @@ var file_outstep_v1_command_proto_goTypes = []any{
 	(*Lineage)(nil),     // 9: outstep.v1.Lineage
 	(*Roster)(nil),      // 10: outstep.v1.Roster
 	(*Run)(nil),         // 11: outstep.v1.Run
-	(*Ledger)(nil),      // 12: outstep.v1.Ledger
+	(*ClusterMap)(nil),  // 12: outstep.v1.ClusterMap
+	(*Ledger)(nil),      // 13: outstep.v1.Ledger
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	2,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
@@ -931,18 +951,19 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	6,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
 	7,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
 	1,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
-	12, // 8: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	3,  // 9: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	3,  // 10: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	8,  // 11: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	8,  // 12: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	8,  // 13: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	11, // 14: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
+	13, // 9: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	3,  // 10: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	3,  // 11: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	8,  // 12: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	8,  // 13: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	8,  // 14: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	11, // 15: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -950,6 +971,7 @@ func file_outstep_v1_command_proto_init() {
 	if File_outstep_v1_command_proto != nil {
 		return
 	}
+	file_outstep_v1_cluster_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_SaveRecords)(nil),
@@ -961,6 +983,7 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_OpenRun)(nil),
 		(*Command_RewindRun)(nil),
 		(*Command_PutLedger)(nil),
+		(*Command_PutClusterMap)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -128,60 +128,6 @@ func (Admission) EnumDescriptor() ([]byte, []int) {
 	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{1}
 }
 
-// ClusterLayout is fixed when a cluster is created.
-type ClusterLayout struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ascending.
-	NodeIds       []uint64 `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	ShardCount    int32    `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClusterLayout) Reset() {
-	*x = ClusterLayout{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClusterLayout) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClusterLayout) ProtoMessage() {}
-
-func (x *ClusterLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClusterLayout.ProtoReflect.Descriptor instead.
-func (*ClusterLayout) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *ClusterLayout) GetNodeIds() []uint64 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
-}
-
-func (x *ClusterLayout) GetShardCount() int32 {
-	if x != nil {
-		return x.ShardCount
-	}
-	return 0
-}
-
 type DeliverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First request only.
@@ -194,7 +140,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[1]
+	mi := &file_outstep_v1_replication_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +152,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[1]
+	mi := &file_outstep_v1_replication_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +165,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *DeliverRequest) GetHeader() *StreamHeader {
@@ -239,150 +185,6 @@ func (x *DeliverRequest) GetMessages() []*ReplicaMessage {
 func (x *DeliverRequest) GetReport() *NodeReport {
 	if x != nil {
 		return x.Report
-	}
-	return nil
-}
-
-type StreamHeader struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Always 2. The first release checks only this field, and later ones check the
-	// version in the call's metadata.
-	ProtocolVersion uint32         `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	From            uint64         `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To              uint64         `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Layout          *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
-	// -1 on a stream of reports.
-	Shard         int32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StreamHeader) Reset() {
-	*x = StreamHeader{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StreamHeader) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StreamHeader) ProtoMessage() {}
-
-func (x *StreamHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StreamHeader.ProtoReflect.Descriptor instead.
-func (*StreamHeader) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *StreamHeader) GetProtocolVersion() uint32 {
-	if x != nil {
-		return x.ProtocolVersion
-	}
-	return 0
-}
-
-func (x *StreamHeader) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *StreamHeader) GetTo() uint64 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
-func (x *StreamHeader) GetLayout() *ClusterLayout {
-	if x != nil {
-		return x.Layout
-	}
-	return nil
-}
-
-func (x *StreamHeader) GetShard() int32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-// NodeReport tells every server about the shards that it does not store.
-type NodeReport struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By shard.
-	Routes map[int32]*ShardRoute `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// As in NodeRecord.
-	BootstrappedShards []int32 `protobuf:"varint,2,rep,packed,name=bootstrapped_shards,json=bootstrappedShards,proto3" json:"bootstrapped_shards,omitempty"`
-	// By shard, the number of reports that the route has passed through. It is
-	// 0 for a route that comes from the sender's own replica.
-	HopCounts     map[int32]int32 `protobuf:"bytes,3,rep,name=hop_counts,json=hopCounts,proto3" json:"hop_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeReport) Reset() {
-	*x = NodeReport{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeReport) ProtoMessage() {}
-
-func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
-func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *NodeReport) GetRoutes() map[int32]*ShardRoute {
-	if x != nil {
-		return x.Routes
-	}
-	return nil
-}
-
-func (x *NodeReport) GetBootstrappedShards() []int32 {
-	if x != nil {
-		return x.BootstrappedShards
-	}
-	return nil
-}
-
-func (x *NodeReport) GetHopCounts() map[int32]int32 {
-	if x != nil {
-		return x.HopCounts
 	}
 	return nil
 }
@@ -407,7 +209,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[4]
+	mi := &file_outstep_v1_replication_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +221,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[4]
+	mi := &file_outstep_v1_replication_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +234,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ReplicaMessage) GetFrom() uint64 {
@@ -504,7 +306,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[5]
+	mi := &file_outstep_v1_replication_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +318,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[5]
+	mi := &file_outstep_v1_replication_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +331,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -634,7 +436,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[6]
+	mi := &file_outstep_v1_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +448,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[6]
+	mi := &file_outstep_v1_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +461,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaStatus) GetSerial() uint64 {
@@ -802,7 +604,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[7]
+	mi := &file_outstep_v1_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +616,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[7]
+	mi := &file_outstep_v1_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +629,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaState) GetTerm() uint64 {
@@ -907,7 +709,7 @@ type PeerWatermark struct {
 
 func (x *PeerWatermark) Reset() {
 	*x = PeerWatermark{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	mi := &file_outstep_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +721,7 @@ func (x *PeerWatermark) String() string {
 func (*PeerWatermark) ProtoMessage() {}
 
 func (x *PeerWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	mi := &file_outstep_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +734,7 @@ func (x *PeerWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerWatermark.ProtoReflect.Descriptor instead.
 func (*PeerWatermark) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerWatermark) GetNodeId() uint64 {
@@ -968,7 +770,7 @@ type TermHistory struct {
 
 func (x *TermHistory) Reset() {
 	*x = TermHistory{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[9]
+	mi := &file_outstep_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +782,7 @@ func (x *TermHistory) String() string {
 func (*TermHistory) ProtoMessage() {}
 
 func (x *TermHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[9]
+	mi := &file_outstep_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +795,7 @@ func (x *TermHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermHistory.ProtoReflect.Descriptor instead.
 func (*TermHistory) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TermHistory) GetTerms() []uint64 {
@@ -1022,7 +824,7 @@ type LogMetadata struct {
 
 func (x *LogMetadata) Reset() {
 	*x = LogMetadata{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[10]
+	mi := &file_outstep_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +836,7 @@ func (x *LogMetadata) String() string {
 func (*LogMetadata) ProtoMessage() {}
 
 func (x *LogMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[10]
+	mi := &file_outstep_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +849,7 @@ func (x *LogMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMetadata.ProtoReflect.Descriptor instead.
 func (*LogMetadata) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogMetadata) GetState() *ReplicaState {
@@ -1060,85 +862,6 @@ func (x *LogMetadata) GetState() *ReplicaState {
 func (x *LogMetadata) GetHistory() *TermHistory {
 	if x != nil {
 		return x.History
-	}
-	return nil
-}
-
-// NodeRecord is stored once for each data directory.
-type NodeRecord struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Layout *ClusterLayout         `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
-	// A file whose identity changes when the directory is copied.
-	MarkerName     string `protobuf:"bytes,3,opt,name=marker_name,json=markerName,proto3" json:"marker_name,omitempty"`
-	MarkerIdentity string `protobuf:"bytes,4,opt,name=marker_identity,json=markerIdentity,proto3" json:"marker_identity,omitempty"`
-	// The shards, local or not, that are known to have committed an entry. Ascending.
-	BootstrappedShards []int32 `protobuf:"varint,5,rep,packed,name=bootstrapped_shards,json=bootstrappedShards,proto3" json:"bootstrapped_shards,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *NodeRecord) Reset() {
-	*x = NodeRecord{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeRecord) ProtoMessage() {}
-
-func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
-func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *NodeRecord) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *NodeRecord) GetLayout() *ClusterLayout {
-	if x != nil {
-		return x.Layout
-	}
-	return nil
-}
-
-func (x *NodeRecord) GetMarkerName() string {
-	if x != nil {
-		return x.MarkerName
-	}
-	return ""
-}
-
-func (x *NodeRecord) GetMarkerIdentity() string {
-	if x != nil {
-		return x.MarkerIdentity
-	}
-	return ""
-}
-
-func (x *NodeRecord) GetBootstrappedShards() []int32 {
-	if x != nil {
-		return x.BootstrappedShards
 	}
 	return nil
 }
@@ -1158,7 +881,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[12]
+	mi := &file_outstep_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +893,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[12]
+	mi := &file_outstep_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +906,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointRequest) GetShard() int32 {
@@ -1228,7 +951,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[13]
+	mi := &file_outstep_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +963,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[13]
+	mi := &file_outstep_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +976,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckpointResponse) GetManifest() *CheckpointManifest {
@@ -1296,7 +1019,7 @@ type CheckpointManifest struct {
 
 func (x *CheckpointManifest) Reset() {
 	*x = CheckpointManifest{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[14]
+	mi := &file_outstep_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1031,7 @@ func (x *CheckpointManifest) String() string {
 func (*CheckpointManifest) ProtoMessage() {}
 
 func (x *CheckpointManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[14]
+	mi := &file_outstep_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1044,7 @@ func (x *CheckpointManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointManifest.ProtoReflect.Descriptor instead.
 func (*CheckpointManifest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointManifest) GetFiles() []*CheckpointFile {
@@ -1357,7 +1080,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[15]
+	mi := &file_outstep_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1092,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[15]
+	mi := &file_outstep_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1105,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1411,33 +1134,11 @@ var File_outstep_v1_replication_proto protoreflect.FileDescriptor
 const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/replication.proto\x12\n" +
-	"outstep.v1\x1a\x16outstep/v1/shard.proto\"K\n" +
-	"\rClusterLayout\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12\x1f\n" +
-	"\vshard_count\x18\x02 \x01(\x05R\n" +
-	"shardCount\"\xaa\x01\n" +
+	"outstep.v1\x1a\x15outstep/v1/node.proto\"\xaa\x01\n" +
 	"\x0eDeliverRequest\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.outstep.v1.StreamHeaderR\x06header\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.outstep.v1.ReplicaMessageR\bmessages\x12.\n" +
-	"\x06report\x18\x03 \x01(\v2\x16.outstep.v1.NodeReportR\x06report\"\xa6\x01\n" +
-	"\fStreamHeader\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\x121\n" +
-	"\x06layout\x18\x04 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\x05R\x05shard\"\xd0\x02\n" +
-	"\n" +
-	"NodeReport\x12:\n" +
-	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
-	"\x13bootstrapped_shards\x18\x02 \x03(\x05R\x12bootstrappedShards\x12D\n" +
-	"\n" +
-	"hop_counts\x18\x03 \x03(\v2%.outstep.v1.NodeReport.HopCountsEntryR\thopCounts\x1aQ\n" +
-	"\vRoutesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +
-	"\x0eHopCountsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xe6\x01\n" +
+	"\x06report\x18\x03 \x01(\v2\x16.outstep.v1.NodeReportR\x06report\"\xe6\x01\n" +
 	"\x0eReplicaMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1b\n" +
@@ -1503,15 +1204,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\rfirst_indexes\x18\x02 \x03(\x04R\ffirstIndexes\"p\n" +
 	"\vLogMetadata\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x121\n" +
-	"\ahistory\x18\x02 \x01(\v2\x17.outstep.v1.TermHistoryR\ahistory\"\xd3\x01\n" +
-	"\n" +
-	"NodeRecord\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
-	"\x06layout\x18\x02 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x12\x1f\n" +
-	"\vmarker_name\x18\x03 \x01(\tR\n" +
-	"markerName\x12'\n" +
-	"\x0fmarker_identity\x18\x04 \x01(\tR\x0emarkerIdentity\x12/\n" +
-	"\x13bootstrapped_shards\x18\x05 \x03(\x05R\x12bootstrappedShards\"\x92\x01\n" +
+	"\ahistory\x18\x02 \x01(\v2\x17.outstep.v1.TermHistoryR\ahistory\"\x92\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1557,54 +1250,44 @@ func file_outstep_v1_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_outstep_v1_replication_proto_goTypes = []any{
 	(ReplicaRole)(0),           // 0: outstep.v1.ReplicaRole
 	(Admission)(0),             // 1: outstep.v1.Admission
-	(*ClusterLayout)(nil),      // 2: outstep.v1.ClusterLayout
-	(*DeliverRequest)(nil),     // 3: outstep.v1.DeliverRequest
-	(*StreamHeader)(nil),       // 4: outstep.v1.StreamHeader
-	(*NodeReport)(nil),         // 5: outstep.v1.NodeReport
-	(*ReplicaMessage)(nil),     // 6: outstep.v1.ReplicaMessage
-	(*RaftMessage)(nil),        // 7: outstep.v1.RaftMessage
-	(*ReplicaStatus)(nil),      // 8: outstep.v1.ReplicaStatus
-	(*ReplicaState)(nil),       // 9: outstep.v1.ReplicaState
-	(*PeerWatermark)(nil),      // 10: outstep.v1.PeerWatermark
-	(*TermHistory)(nil),        // 11: outstep.v1.TermHistory
-	(*LogMetadata)(nil),        // 12: outstep.v1.LogMetadata
-	(*NodeRecord)(nil),         // 13: outstep.v1.NodeRecord
-	(*CheckpointRequest)(nil),  // 14: outstep.v1.CheckpointRequest
-	(*CheckpointResponse)(nil), // 15: outstep.v1.CheckpointResponse
-	(*CheckpointManifest)(nil), // 16: outstep.v1.CheckpointManifest
-	(*CheckpointFile)(nil),     // 17: outstep.v1.CheckpointFile
-	nil,                        // 18: outstep.v1.NodeReport.RoutesEntry
-	nil,                        // 19: outstep.v1.NodeReport.HopCountsEntry
-	(*ShardRoute)(nil),         // 20: outstep.v1.ShardRoute
+	(*DeliverRequest)(nil),     // 2: outstep.v1.DeliverRequest
+	(*ReplicaMessage)(nil),     // 3: outstep.v1.ReplicaMessage
+	(*RaftMessage)(nil),        // 4: outstep.v1.RaftMessage
+	(*ReplicaStatus)(nil),      // 5: outstep.v1.ReplicaStatus
+	(*ReplicaState)(nil),       // 6: outstep.v1.ReplicaState
+	(*PeerWatermark)(nil),      // 7: outstep.v1.PeerWatermark
+	(*TermHistory)(nil),        // 8: outstep.v1.TermHistory
+	(*LogMetadata)(nil),        // 9: outstep.v1.LogMetadata
+	(*CheckpointRequest)(nil),  // 10: outstep.v1.CheckpointRequest
+	(*CheckpointResponse)(nil), // 11: outstep.v1.CheckpointResponse
+	(*CheckpointManifest)(nil), // 12: outstep.v1.CheckpointManifest
+	(*CheckpointFile)(nil),     // 13: outstep.v1.CheckpointFile
+	(*StreamHeader)(nil),       // 14: outstep.v1.StreamHeader
+	(*NodeReport)(nil),         // 15: outstep.v1.NodeReport
 }
 var file_outstep_v1_replication_proto_depIdxs = []int32{
-	4,  // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
-	6,  // 1: outstep.v1.DeliverRequest.messages:type_name -> outstep.v1.ReplicaMessage
-	5,  // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
-	2,  // 3: outstep.v1.StreamHeader.layout:type_name -> outstep.v1.ClusterLayout
-	18, // 4: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
-	19, // 5: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
-	7,  // 6: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
-	8,  // 7: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
-	0,  // 8: outstep.v1.ReplicaStatus.role:type_name -> outstep.v1.ReplicaRole
-	1,  // 9: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
-	10, // 10: outstep.v1.ReplicaState.peers:type_name -> outstep.v1.PeerWatermark
-	9,  // 11: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
-	11, // 12: outstep.v1.LogMetadata.history:type_name -> outstep.v1.TermHistory
-	2,  // 13: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
-	16, // 14: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
-	17, // 15: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
-	11, // 16: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.TermHistory
-	20, // 17: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
+	3,  // 1: outstep.v1.DeliverRequest.messages:type_name -> outstep.v1.ReplicaMessage
+	15, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
+	4,  // 3: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
+	5,  // 4: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
+	0,  // 5: outstep.v1.ReplicaStatus.role:type_name -> outstep.v1.ReplicaRole
+	1,  // 6: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
+	7,  // 7: outstep.v1.ReplicaState.peers:type_name -> outstep.v1.PeerWatermark
+	6,  // 8: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
+	8,  // 9: outstep.v1.LogMetadata.history:type_name -> outstep.v1.TermHistory
+	12, // 10: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
+	13, // 11: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
+	8,  // 12: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.TermHistory
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_replication_proto_init() }
@@ -1612,14 +1295,14 @@ func file_outstep_v1_replication_proto_init() {
 	if File_outstep_v1_replication_proto != nil {
 		return
 	}
-	file_outstep_v1_shard_proto_init()
+	file_outstep_v1_node_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_replication_proto_rawDesc), len(file_outstep_v1_replication_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1158,7 +1158,13 @@ type Routing struct {
 	// The sender.
 	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Indexed by shard. The leader of shard 0 is the coordinator.
-	Shards        []*ShardRoute `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardRoute `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Those of the sender's cluster map that are not removed. Empty until it has joined a cluster.
+	Servers []*Server `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
+	// ClusterMap.version.
+	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// ClusterMap.cluster_id.
+	ClusterId     uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,17 +1213,40 @@ func (x *Routing) GetShards() []*ShardRoute {
 	return nil
 }
 
+func (x *Routing) GetServers() []*Server {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *Routing) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Routing) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 type ShardRoute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node id, or 0 while unknown.
 	Leader uint64 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Of two routes with a leader, the one with the higher term is newer.
 	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// The nodes on which the shard is placed.
-	Replicas      []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
-	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The nodes that have a member of the shard's Raft group and, in a Routing, those that should. Ascending.
+	Replicas []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Voters   []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// ShardPlacement.version, if the leader has committed a configuration of exactly those nodes, or else 0.
+	ReachedVersion uint64 `protobuf:"varint,5,opt,name=reached_version,json=reachedVersion,proto3" json:"reached_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardRoute) Reset() {
@@ -1276,6 +1305,13 @@ func (x *ShardRoute) GetVoters() []uint64 {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *ShardRoute) GetReachedVersion() uint64 {
+	if x != nil {
+		return x.ReachedVersion
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -1352,7 +1388,7 @@ var File_outstep_v1_shard_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/shard.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\xc2\x01\n" +
@@ -1452,16 +1488,22 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\fmin_interval\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vminInterval\"\\\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"_\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\xcd\x01\n" +
 	"\aRouting\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12.\n" +
-	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shardsJ\x04\b\x03\x10\x04R\x05epoch\"l\n" +
+	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shards\x12,\n" +
+	"\aservers\x18\x04 \x03(\v2\x12.outstep.v1.ServerR\aservers\x12\x1f\n" +
+	"\vmap_version\x18\x05 \x01(\x04R\n" +
+	"mapVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x03\x10\x04R\x05epoch\"\x95\x01\n" +
 	"\n" +
 	"ShardRoute\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x04R\x06voters\"\xa3\x01\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12'\n" +
+	"\x0freached_version\x18\x05 \x01(\x04R\x0ereachedVersion\"\xa3\x01\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\arouting\x18\x01 \x01(\v2\x13.outstep.v1.RoutingR\arouting\x12\x14\n" +
@@ -1510,6 +1552,7 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*Run)(nil),                 // 24: outstep.v1.Run
 	(*durationpb.Duration)(nil), // 25: google.protobuf.Duration
 	(*Lineage)(nil),             // 26: outstep.v1.Lineage
+	(*Server)(nil),              // 27: outstep.v1.Server
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
 	22, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
@@ -1529,13 +1572,14 @@ var file_outstep_v1_shard_proto_depIdxs = []int32{
 	25, // 14: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
 	8,  // 15: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
 	18, // 16: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	17, // 17: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	14, // 18: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	27, // 17: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
+	17, // 18: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	14, // 19: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }
@@ -1543,6 +1587,7 @@ func file_outstep_v1_shard_proto_init() {
 	if File_outstep_v1_shard_proto != nil {
 		return
 	}
+	file_outstep_v1_cluster_proto_init()
 	file_outstep_v1_command_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_shard_proto_msgTypes[12].OneofWrappers = []any{}
