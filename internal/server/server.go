@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	router := routing.NewServerRouter(config.NodeID, peers, host.GetRouting)
 	defer router.Close()
 	cluster := query.New(query.Config{
-		NodeID: config.NodeID, Addresses: config.Peers, Router: router,
+		NodeID: config.NodeID, GetAddresses: peers.GetAddresses, Router: router,
 		GetRouting: func() *pb.Routing {
 			table, _ := host.GetRouting()
 			return table

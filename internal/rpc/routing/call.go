@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -69,6 +70,8 @@ func (link *Link) endCall(err error) error {
 	case codes.Canceled:
 		if cause := context.Cause(link.ctx); errors.Is(cause, errSilent) || errors.Is(cause, errLeaderChanged) {
 			err = cause
+		} else if cause == nil {
+			err = cmp.Or(link.path.server.connection.GetCloseError(), err)
 		}
 	}
 	link.Fail(err)

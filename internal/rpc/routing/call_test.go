@@ -44,7 +44,7 @@ func TestCall_IsRefusedWhenRelaysFormALoop(t *testing.T) {
 	cluster := startCluster(t, 3)
 	for id, relayID := range map[uint64]uint64{1: 2, 2: 1} {
 		router := cluster.nodes[id].router
-		router.paths.Store(uint64(3), knownPath{path{3, router.servers[relayID-1], 1}, time.Now().Add(time.Hour)})
+		router.paths.Store(uint64(3), knownPath{path{3, router.getServers()[relayID-1], 1}, time.Now().Add(time.Hour)})
 	}
 	client := rpc.NewShardServiceClient(cluster.nodes[1].router.GetNodeConnection(3))
 	_, err := client.GetNodeStatus(t.Context(), &emptypb.Empty{})

@@ -107,7 +107,8 @@ func (router *Router) refreshPath(nodeID uint64) {
 func (router *Router) searchPaths(nodeID uint64) (relayed path, ok bool) {
 	ctx, cancel := context.WithTimeout(router.ctx, relayDelay+probeTimeout)
 	defer cancel()
-	direct := slices.DeleteFunc(slices.Clone(router.servers), func(server *server) bool {
+	servers := router.getServers()
+	direct := slices.DeleteFunc(slices.Clone(servers), func(server *server) bool {
 		id := server.nodeID.Load()
 		return id != nodeID && id != 0
 	})
@@ -115,8 +116,8 @@ func (router *Router) searchPaths(nodeID uint64) (relayed path, ok bool) {
 	if previous, exists := router.getPath(nodeID); len(direct) == 0 || exists && previous.isRelayed() {
 		delay = 0
 	}
-	answers := make(chan path, len(router.servers))
-	for _, server := range router.servers {
+	answers := make(chan path, len(servers))
+	for _, server := range servers {
 		go func() {
 			id := router.waitForNodeID(ctx, server)
 			if id == nodeID || id != router.selfID && contexts.Sleep(ctx, delay) {

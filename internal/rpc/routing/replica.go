@@ -41,9 +41,9 @@ func (router *Router) FollowReplica(
 
 // chooseVoter returns a random server that is a voter of the shard, or nil.
 func (router *Router) chooseVoter(shard int) *server {
-	voters := router.routes.getVoters(shard)
-	for _, index := range rand.Perm(len(router.servers)) {
-		if server := router.servers[index]; slices.Contains(voters, server.nodeID.Load()) {
+	voters, servers := router.routes.getVoters(shard), router.getServers()
+	for _, index := range rand.Perm(len(servers)) {
+		if server := servers[index]; slices.Contains(voters, server.nodeID.Load()) {
 			return server
 		}
 	}

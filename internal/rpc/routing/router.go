@@ -25,8 +25,9 @@ import (
 type Router struct {
 	rejected chan struct{} // nil on a server
 	// selfID is 0 in a worker.
-	selfID  uint64
-	servers []*server
+	selfID uint64
+	// servers points to an immutable slice.
+	servers atomic.Pointer[[]*server]
 	routes  routeSource
 
 	// ctx ends with Close.
@@ -81,19 +82,48 @@ func getRoute(table *pb.Routing, shard int) *pb.ShardRoute {
 	return nil
 }
 
-// NewServerRouter returns the router of node selfID. Close also closes the connections of peers.
+// NewServerRouter returns the router of node selfID, which follows the changes of peers.
+// Close also closes their connections.
 func NewServerRouter(selfID uint64, peers *transport.Peers, getTable TableFunc) *Router {
 	router := &Router{selfID: selfID, routes: getTable}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
-	addresses := peers.GetAddresses()
+	table, _ := getTable()
+	peers.AddObserver(func() { router.adoptPeers(peers, len(table.GetShards())) })
+	return router
+}
+
+// adoptPeers keeps each path whose server is unchanged, and gives every other peer its direct path.
+func (router *Router) adoptPeers(peers *transport.Peers, shardCount int) {
+	previous, addresses := router.getServers(), peers.GetAddresses()
+	var servers []*server
 	for _, nodeID := range slices.Sorted(maps.Keys(addresses)) {
 		peer := &server{address: addresses[nodeID], connection: peers.GetConnection(nodeID)}
 		peer.nodeID.Store(nodeID)
-		router.servers = append(router.servers, peer)
-		table, _ := getTable()
-		router.paths.Store(nodeID, knownPath{path: path{nodeID, peer, len(table.GetShards())}})
+		index := slices.IndexFunc(previous, func(known *server) bool { return known.connection == peer.connection })
+		if index >= 0 {
+			peer = previous[index]
+		}
+		servers = append(servers, peer)
 	}
-	return router
+	router.servers.Store(&servers)
+	for _, peer := range servers {
+		nodeID := peer.nodeID.Load()
+		if known, _ := router.getPath(nodeID); !slices.Contains(servers, known.server) {
+			router.paths.Store(nodeID, knownPath{path: path{nodeID, peer, shardCount}})
+		}
+	}
+	for _, peer := range previous {
+		if _, remains := addresses[peer.nodeID.Load()]; !remains {
+			router.paths.Delete(peer.nodeID.Load())
+		}
+	}
+}
+
+func (router *Router) getServers() []*server {
+	if servers := router.servers.Load(); servers != nil {
+		return *servers
+	}
+	return nil
 }
 
 // NewWorkerRouter returns a router that dials only addresses, and learns the routes from them.
@@ -106,9 +136,9 @@ func NewWorkerRouter(addresses []string, security transport.Security) (*Router, 
 			router.Close()
 			return nil, fmt.Errorf("server %q: %w", address, err)
 		}
-		router.servers = append(router.servers, &server{address: address, connection: connection})
+		router.servers.Store(new(append(router.getServers(), &server{address: address, connection: connection})))
 	}
-	router.routes = watchTables(router.ctx, router.servers, func() { close(router.rejected) })
+	router.routes = watchTables(router.ctx, router.getServers(), func() { close(router.rejected) })
 	return router, nil
 }
 
@@ -119,7 +149,7 @@ func (router *Router) GetRejection() <-chan struct{} { return router.rejected }
 // Close fails every call and ends the router's goroutines.
 func (router *Router) Close() {
 	router.cancel()
-	for _, server := range router.servers {
+	for _, server := range router.getServers() {
 		server.connection.Close()
 	}
 }

@@ -2,9 +2,12 @@ package transport
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
 
 	"outstep/internal/rpc"
 )
@@ -45,6 +48,15 @@ var trafficClasses = map[string]trafficClass{
 type Connection struct {
 	// channels is indexed by trafficClass.
 	channels []*channel
+	// closeError is the result of every new call once it is set. Without channels it is set from the start.
+	closeError atomic.Pointer[error]
+}
+
+// newClosedConnection returns a connection whose calls fail with UNAVAILABLE and reason.
+func newClosedConnection(reason string) *Connection {
+	connection := &Connection{}
+	connection.closeError.Store(new(status.Error(codes.Unavailable, reason)))
+	return connection
 }
 
 // channel has one TCP connection at a time.
@@ -57,6 +69,9 @@ type channel struct {
 func (connection *Connection) Invoke(
 	ctx context.Context, method string, request, response any, options ...grpc.CallOption,
 ) error {
+	if err := connection.GetCloseError(); err != nil {
+		return err
+	}
 	return connection.selectChannel(method).Invoke(ctx, method, request, response, options...)
 }
 
@@ -64,6 +79,9 @@ func (connection *Connection) Invoke(
 func (connection *Connection) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
+	if err := connection.GetCloseError(); err != nil {
+		return nil, err
+	}
 	return connection.selectChannel(method).NewStream(ctx, description, method, options...)
 }
 
@@ -82,7 +100,9 @@ func (connection *Connection) selectChannel(method string) *channel {
 // CheckSocket replaces the TCP connection that carries method unless it answers soon. It does not block. It is for
 // a caller whose response is late although the server is up, as when a firewall has dropped one flow.
 func (connection *Connection) CheckSocket(method string) {
-	connection.selectChannel(method).monitor.startCheck()
+	if connection.GetCloseError() == nil {
+		connection.selectChannel(method).monitor.startCheck()
+	}
 }
 
 // Reconnect ends the backoff of failed TCP connections, for a caller that knows the server to be up.
@@ -99,8 +119,17 @@ func (channel *channel) endBackoff() {
 	}
 }
 
-// Close fails every call.
+// GetCloseError returns nil unless the connection is closed, and then an UNAVAILABLE status.
+func (connection *Connection) GetCloseError() error {
+	if err := connection.closeError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Close fails the calls in progress with CANCELED, and later ones with UNAVAILABLE.
 func (connection *Connection) Close() {
+	connection.closeError.Store(new(status.Error(codes.Unavailable, "the server's address is no longer in use")))
 	for _, channel := range connection.channels {
 		channel.Close()
 	}

@@ -3,8 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
-	"maps"
 	"net"
 	"strconv"
 	"time"
@@ -107,36 +105,3 @@ func (headers requestHeaders) GetRequestMetadata(context.Context, ...string) (ma
 
 // RequireTransportSecurity is false because GetClientTLS has made that decision.
 func (requestHeaders) RequireTransportSecurity() bool { return false }
-
-// Peers holds one connection to each server of a cluster. It is immutable.
-type Peers struct {
-	addresses   map[uint64]string
-	connections map[uint64]*Connection
-}
-
-// NewPeers dials each address; the keys are node ids.
-func NewPeers(addresses map[uint64]string, security Security) (*Peers, error) {
-	peers := &Peers{addresses: maps.Clone(addresses), connections: map[uint64]*Connection{}}
-	for nodeID, address := range addresses {
-		connection, err := Dial(address, security, PeerProtocol)
-		if err != nil {
-			peers.Close()
-			return nil, fmt.Errorf("peer %d: %w", nodeID, err)
-		}
-		peers.connections[nodeID] = connection
-	}
-	return peers, nil
-}
-
-// GetConnection returns nil for an unknown nodeID.
-func (peers *Peers) GetConnection(nodeID uint64) *Connection { return peers.connections[nodeID] }
-
-// GetAddresses returns a copy of the addresses by node id.
-func (peers *Peers) GetAddresses() map[uint64]string { return maps.Clone(peers.addresses) }
-
-// Close closes every connection.
-func (peers *Peers) Close() {
-	for _, connection := range peers.connections {
-		connection.Close()
-	}
-}

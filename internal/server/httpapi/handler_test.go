@@ -32,7 +32,9 @@ import (
 func newTestHandler(t *testing.T, token string) *handler {
 	t.Helper()
 	return NewHandler(Config{
-		Cluster:  query.New(query.Config{GetRouting: fakeshards.NewRouting(0, 1)}),
+		Cluster: query.New(query.Config{
+			GetRouting: fakeshards.NewRouting(0, 1), GetAddresses: func() map[uint64]string { return nil },
+		}),
 		Security: transport.Security{Token: token}, IsReady: func() bool {
 			return false
 		},

@@ -7,7 +7,6 @@ package query
 
 import (
 	"context"
-	"maps"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -27,17 +26,17 @@ const maxCachedIDTables = 8
 // Config describes the node from which a Cluster reads.
 type Config struct {
 	NodeID uint64
-	// Addresses has an entry for each node.
-	Addresses  map[uint64]string
-	Router     *routing.Router
-	GetRouting func() *pb.Routing
+	// GetAddresses returns an entry for each current node.
+	GetAddresses func() map[uint64]string
+	Router       *routing.Router
+	GetRouting   func() *pb.Routing
 }
 
 // Cluster is safe for concurrent use.
 type Cluster struct {
 	config Config
-	// readers has an entry for each node.
-	readers map[uint64]shardReader
+	// readers maps a node id to its *remoteReader, or to the local service.
+	readers sync.Map
 	// localService is nil until SetLocalService.
 	localService rpc.ShardServiceServer
 	// fallbacks maps a shard to its latest fallbackReplica.
@@ -51,23 +50,29 @@ type Cluster struct {
 // New returns the view of the cluster from one node.
 func New(config Config) *Cluster {
 	idTables, _ := lru.New[world.RunUID, []string](maxCachedIDTables) // Fails only for a size below 1.
-	cluster := &Cluster{config: config, readers: map[uint64]shardReader{}, idTables: idTables}
-	for nodeID := range config.Addresses {
-		cluster.readers[nodeID] = remoteReader{cluster.getClient(nodeID)}
+	return &Cluster{config: config, idTables: idTables}
+}
+
+// getReader returns equal values for equal ids.
+func (cluster *Cluster) getReader(nodeID uint64) shardReader {
+	reader, exists := cluster.readers.Load(nodeID)
+	if !exists {
+		reader, _ = cluster.readers.LoadOrStore(nodeID, &remoteReader{cluster.getClient(nodeID)})
 	}
-	return cluster
+	return reader.(shardReader)
 }
 
 // SetLocalService makes reads of this node's replicas function calls instead of RPCs. It must precede the first read.
 func (cluster *Cluster) SetLocalService(service rpc.ShardServiceServer) {
-	cluster.readers[cluster.config.NodeID], cluster.localService = service, service
+	cluster.readers.Store(cluster.config.NodeID, service)
+	cluster.localService = service
 }
 
 // GetRouting returns this server's routing table.
 func (cluster *Cluster) GetRouting() *pb.Routing { return cluster.config.GetRouting() }
 
 // GetAddresses returns the address of each node.
-func (cluster *Cluster) GetAddresses() map[uint64]string { return maps.Clone(cluster.config.Addresses) }
+func (cluster *Cluster) GetAddresses() map[uint64]string { return cluster.config.GetAddresses() }
 
 // GetCoordinator returns a client for the leader of shard 0. It fails at once if none is known.
 func (cluster *Cluster) GetCoordinator() (rpc.CoordinatorServiceClient, error) {

@@ -42,7 +42,8 @@ func runInVirtualTime(t *testing.T, test func(*testing.T, *fixture)) {
 		f.run = f.state.SubmitRun(testUID, testAgentCount)
 		f.state.SetClocks(testClock)
 		for index, node := range []*fakeshards.Node{&f.local, &f.follower, &f.leader} {
-			node.State, f.readers[uint64(index+1)] = &f.state, node
+			node.State = &f.state
+			f.readers.Store(uint64(index+1), node)
 		}
 		test(t, f)
 		time.Sleep(time.Minute) // synctest fails on any goroutine that is left.
@@ -289,7 +290,7 @@ func TestRemoteStreamsReportTheirEndAndTheirFailure(t *testing.T) {
 	router := routing.NewServerRouter(1, peers, func() (*pb.Routing, <-chan struct{}) { return getRouting(), nil })
 	t.Cleanup(router.Close)
 
-	cluster := New(Config{NodeID: 1, Addresses: addresses, Router: router, GetRouting: getRouting})
+	cluster := New(Config{NodeID: 1, GetAddresses: peers.GetAddresses, Router: router, GetRouting: getRouting})
 	ids, err := cluster.GetAgentIDs(t.Context(), testUID)
 	require.NoError(t, err)
 	require.Len(t, ids, testAgentCount)

@@ -50,7 +50,10 @@ func (cluster *Cluster) listReplicas(shard int) []uint64 {
 // avoidReplica makes the replica after reader, in placement order, the first to be asked.
 func (cluster *Cluster) avoidReplica(shard int, reader shardReader) {
 	nodes := cluster.GetRouting().GetShards()[shard].GetReplicas()
-	index := slices.IndexFunc(nodes, func(nodeID uint64) bool { return cluster.readers[nodeID] == reader })
+	if len(nodes) == 0 {
+		return
+	}
+	index := slices.IndexFunc(nodes, func(nodeID uint64) bool { return cluster.getReader(nodeID) == reader })
 	cluster.fallbacks.Store(shard, fallbackReplica{nodes[(index+1)%len(nodes)], time.Now()})
 }
 
@@ -83,7 +86,7 @@ func readShard[Result any](
 	askReplica := func(nodeID uint64) {
 		// Even the first retry is delayed, because the failure has already added another replica.
 		for backoff := routing.NewRequestBackoff(); ctx.Err() == nil; contexts.Sleep(ctx, backoff.TakeDelay()) {
-			result, err := read(ctx, cluster.readers[nodeID])
+			result, err := read(ctx, cluster.getReader(nodeID))
 			if ctx.Err() != nil {
 				return // An earlier failure names the cause better.
 			}
@@ -96,23 +99,26 @@ func readShard[Result any](
 			}
 		}
 	}
-	replicas, last := cluster.listReplicas(shard), answer{err: context.DeadlineExceeded}
-	for remaining := replicas; ; {
-		var fallback <-chan time.Time
-		if len(remaining) > 0 {
-			go askReplica(remaining[0])
-			remaining, fallback = remaining[1:], time.After(fallbackDelay)
+	var asked []uint64
+	for last := (answer{err: context.DeadlineExceeded}); ; {
+		// The list is read again, because the shard may move during the read.
+		for _, nodeID := range cluster.listReplicas(shard) {
+			if !slices.Contains(asked, nodeID) {
+				asked = append(asked, nodeID)
+				go askReplica(nodeID)
+				break
+			}
 		}
 		select {
 		case last = <-answers:
 			if !isConclusive(last.err) {
 				continue
 			}
-			if wait == 0 && last.nodeID != replicas[0] {
+			if wait == 0 && last.nodeID != asked[0] {
 				cluster.fallbacks.Store(shard, fallbackReplica{last.nodeID, time.Now()})
 			}
 			return last.result, last.err
-		case <-fallback:
+		case <-time.After(fallbackDelay):
 		case <-ctx.Done():
 			var none Result
 			return none, newUnavailableError(shard, last.err)
