@@ -329,7 +329,9 @@ type ShardPlacement struct {
 	// Empty unless the shard is moving. Then it has the last nodes that its Raft group is known to have had.
 	PreviousNodeIds []uint64 `protobuf:"varint,2,rep,packed,name=previous_node_ids,json=previousNodeIds,proto3" json:"previous_node_ids,omitempty"`
 	// The version of the map that last changed the set of node_ids.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The previous nodes that are being replaced because they are down.
+	FailedNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=failed_node_ids,json=failedNodeIds,proto3" json:"failed_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *ShardPlacement) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *ShardPlacement) GetFailedNodeIds() []uint64 {
+	if x != nil {
+		return x.FailedNodeIds
+	}
+	return nil
 }
 
 // MembershipChange is an operator's request. Repeating it changes nothing.
@@ -804,11 +813,12 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12-\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.outstep.v1.ServerStateR\x05state\x12)\n" +
-	"\x10reported_address\x18\x05 \x01(\tR\x0freportedAddress\"q\n" +
+	"\x10reported_address\x18\x05 \x01(\tR\x0freportedAddress\"\x99\x01\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\x12*\n" +
 	"\x11previous_node_ids\x18\x02 \x03(\x04R\x0fpreviousNodeIds\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x9f\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12&\n" +
+	"\x0ffailed_node_ids\x18\x04 \x03(\x04R\rfailedNodeIds\"\x9f\x01\n" +
 	"\x10MembershipChange\x127\n" +
 	"\radded_servers\x18\x01 \x03(\v2\x12.outstep.v1.ServerR\faddedServers\x12-\n" +
 	"\x12decommissioned_ids\x18\x02 \x03(\x04R\x11decommissionedIds\x12#\n" +

@@ -1245,8 +1245,10 @@ type ShardRoute struct {
 	Voters   []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// ShardPlacement.version, if the leader has committed a configuration of exactly those nodes, or else 0.
 	ReachedVersion uint64 `protobuf:"varint,5,opt,name=reached_version,json=reachedVersion,proto3" json:"reached_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The route originates at the leader. A follower may know an older configuration.
+	IsFromLeader  bool `protobuf:"varint,6,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRoute) Reset() {
@@ -1312,6 +1314,13 @@ func (x *ShardRoute) GetReachedVersion() uint64 {
 		return x.ReachedVersion
 	}
 	return 0
+}
+
+func (x *ShardRoute) GetIsFromLeader() bool {
+	if x != nil {
+		return x.IsFromLeader
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -1496,14 +1505,15 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x03\x10\x04R\x05epoch\"\x95\x01\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x03\x10\x04R\x05epoch\"\xbb\x01\n" +
 	"\n" +
 	"ShardRoute\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12'\n" +
-	"\x0freached_version\x18\x05 \x01(\x04R\x0ereachedVersion\"\xa3\x01\n" +
+	"\x0freached_version\x18\x05 \x01(\x04R\x0ereachedVersion\x12$\n" +
+	"\x0eis_from_leader\x18\x06 \x01(\bR\fisFromLeader\"\xa3\x01\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\arouting\x18\x01 \x01(\v2\x13.outstep.v1.RoutingR\arouting\x12\x14\n" +

@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+)
+
+var (
+	// ErrNotMember refuses a server that an operator may still add.
+	ErrNotMember = errors.New("is not a member of the cluster")
+	// ErrRemoved refuses a server for good. The refusal should carry the map, for the server's AdoptMap.
+	ErrRemoved = errors.New("was removed from the cluster")
+)
+
+func newRemovalError(id uint64) error {
+	return fmt.Errorf("node %d %w; to use its machine again, add it under a new id with an empty data directory",
+		id, ErrRemoved)
+}
+
+// HandleReport records a peer's report until ForgetReport, or returns the reason to refuse the peer.
+func (c *Core) HandleReport(peerID uint64, report *pb.NodeReport) error {
+	c.ForgetReport(peerID)
+	if err := c.checkSettings(peerID, report); err != nil {
+		return err
+	}
+	if !isRemoved(findServer(c.clusterMap, peerID)) {
+		c.AdoptMap(report.GetMap())
+	}
+	switch server := findServer(c.clusterMap, peerID); {
+	case c.clusterMap != nil && server == nil:
+		return fmt.Errorf("node %d %w; add it with `outstep cluster add`", peerID, ErrNotMember)
+	case isRemoved(server):
+		return newRemovalError(peerID)
+	}
+	c.reports[peerID] = report
+	return nil
+}
+
+// GetReport returns a peer's valid report, or nil.
+func (c *Core) GetReport(peerID uint64) *pb.NodeReport { return c.reports[peerID] }
+
+// ForgetReport is called when a peer's stream has ended, or has been silent for ReportTimeout.
+func (c *Core) ForgetReport(peerID uint64) { delete(c.reports, peerID) }
+
+// AdoptMap replaces the cluster map if candidate is a later one of the same cluster.
+func (c *Core) AdoptMap(candidate *pb.ClusterMap) {
+	previous, self := c.clusterMap, findServer(candidate, c.config.NodeID)
+	if self == nil || CompareMaps(candidate, previous) <= 0 || len(candidate.Shards) != c.config.ShardCount ||
+		previous != nil && !isSameCluster(previous, candidate) {
+		return
+	}
+	c.clusterMap = candidate
+	switch {
+	case !isRemoved(self) || c.stopCause != nil:
+	case previous != nil && previous.RecoveryCount == candidate.RecoveryCount:
+		c.stopCause = ErrDecommissioned
+	default:
+		c.stopCause = newRemovalError(self.Id)
+	}
+}
+
+// MayShareCluster reports whether two cluster ids can be those of one cluster. 0 is an unknown id.
+func MayShareCluster(a, b uint64) bool { return a == 0 || b == 0 || a == b }
+
+func isSameCluster(a, b *pb.ClusterMap) bool {
+	return MayShareCluster(a.ClusterId, b.ClusterId) && proto.Equal(a.InitialLayout, b.InitialLayout)
+}
+
+// checkSettings compares command lines only until there is a map, since --peers does not follow later changes.
+func (c *Core) checkSettings(peerID uint64, report *pb.NodeReport) error {
+	switch ownMap, peerMap := c.clusterMap, report.GetMap(); {
+	case ownMap == nil && peerMap == nil:
+		if own, peer := resolveLayout(c.layout), resolveLayout(report.GetLayout()); !proto.Equal(own, peer) {
+			return fmt.Errorf("node %d has %s, but node %d has %s",
+				c.config.NodeID, describeLayout(own), peerID, describeLayout(peer))
+		}
+	case ownMap == nil:
+		return checkLayout(peerMap, c.config.NodeID, c.layout)
+	case peerMap == nil:
+		return checkLayout(ownMap, peerID, report.GetLayout())
+	case !isSameCluster(ownMap, peerMap):
+		return fmt.Errorf("the data directory of node %d belongs to a different cluster than that of node %d; "+
+			"check --data-dir and --peers", peerID, c.config.NodeID)
+	}
+	return nil
+}
+
+func describeLayout(layout *pb.ClusterLayout) string {
+	return fmt.Sprintf("node ids %v, --shards %d and --replicas %d",
+		layout.NodeIds, layout.ShardCount, layout.ReplicaCount)
+}
+
+// checkLayout checks a node's command line. That with which the cluster was created stays valid.
+func checkLayout(clusterMap *pb.ClusterMap, nodeID uint64, layout *pb.ClusterLayout) error {
+	initial := clusterMap.GetInitialLayout()
+	if layout.GetShardCount() != initial.GetShardCount() {
+		return fmt.Errorf("the cluster has --shards %d, but node %d has --shards %d; these settings cannot change",
+			initial.GetShardCount(), nodeID, layout.GetShardCount())
+	}
+	if !slices.Contains([]int32{0, initial.GetReplicaCount(), clusterMap.ReplicaCount}, layout.GetReplicaCount()) {
+		return fmt.Errorf("the cluster has %d replicas of each shard, but node %d has --replicas %d; "+
+			"omit the flag, which only applies to a new cluster", clusterMap.ReplicaCount, nodeID, layout.ReplicaCount)
+	}
+	return nil
+}
+
+// tryFoundCluster creates the first map once every initial peer reports that it has none either. Only the lowest
+// node id does, so there is one such map.
+func (c *Core) tryFoundCluster() {
+	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay {
+		return
+	}
+	for _, id := range c.layout.NodeIds {
+		if report := c.reports[id]; report == nil || report.Map != nil {
+			return
+		}
+	}
+	c.clusterMap = newInitialMap(resolveLayout(c.layout), c.getServerReport)
+}

@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/pb"
+)
+
+// stableUptime ends an outage. A server that crashes sooner after each start counts as staying down.
+const stableUptime = 5 * time.Second
+
+// liveness is tracked by every server, so that a new leader of shard 0 need not start counting again.
+type liveness struct {
+	// isUp holds if this server hears the other, or hears a third that does.
+	isUp bool
+	// downtime excludes the time without a leader of shard 0, during which this server may be the one that is cut off.
+	uptime, downtime time.Duration
+}
+
+func (c *Core) updateLiveness(elapsed time.Duration) {
+	isHeard := map[uint64]bool{c.config.NodeID: true}
+	for _, report := range c.reports {
+		for _, id := range report.HeardNodeIds {
+			isHeard[id] = true
+		}
+	}
+	updated := map[uint64]liveness{}
+	for _, server := range listMembers(c.clusterMap) {
+		entry := c.liveness[server.Id]
+		if entry.isUp {
+			entry.uptime += elapsed
+		} else if c.getRoute(0).GetLeader() != 0 {
+			entry.downtime += elapsed
+		}
+		if entry.uptime >= stableUptime {
+			entry.downtime = 0
+		}
+		if entry.isUp = isHeard[server.Id]; !entry.isUp {
+			entry.uptime = 0
+		}
+		updated[server.Id] = entry
+	}
+	c.liveness = updated
+}
+
+func (c *Core) isUp(id uint64) bool { return c.liveness[id].isUp }
+
+// hasFailed reports whether a server has been down for long enough to rebuild its replicas.
+func (c *Core) hasFailed(id uint64) bool {
+	return !c.isUp(id) && c.config.HealingDelay > 0 && c.liveness[id].downtime >= c.config.HealingDelay
+}
+
+// GetHealth returns this server's view of the cluster.
+func (c *Core) GetHealth() *pb.ClusterHealth {
+	health := &pb.ClusterHealth{Map: c.clusterMap, HealDelay: durationpb.New(c.config.HealingDelay)}
+	for _, server := range listMembers(c.clusterMap) {
+		entry := &pb.ServerHealth{Id: server.Id, IsUp: c.isUp(server.Id), Report: c.getServerReport(server.Id)}
+		if !entry.IsUp {
+			entry.Downtime = durationpb.New(c.liveness[server.Id].downtime)
+		}
+		health.Servers = append(health.Servers, entry)
+	}
+	return health
+}

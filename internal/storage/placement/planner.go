@@ -1,0 +1,232 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"outstep/internal/pb"
+)
+
+const (
+	// maxIncomingCount bounds the replicas that move to one server at a time.
+	maxIncomingCount = 2
+	// maxDiskReserve stays free on a move's target. It is twice the amount at which the coordinator pauses runs.
+	maxDiskReserve = 2 << 30
+)
+
+// planner makes the automatic changes of one version of the map.
+type planner struct {
+	balancer
+	core *Core
+	// incoming lists the shards that are moving to each node.
+	incoming map[uint64][]int
+	// shardBytes has the size of each shard's largest replica.
+	shardBytes map[int]uint64
+}
+
+func newPlanner(core *Core, next *pb.ClusterMap) *planner {
+	p := &planner{balancer: newBalancer(next), core: core, incoming: map[uint64][]int{}, shardBytes: map[int]uint64{}}
+	for _, report := range core.reports {
+		for shard, size := range report.GetServer().GetReplicaBytes() {
+			p.shardBytes[int(shard)] = max(p.shardBytes[int(shard)], size)
+		}
+	}
+	return p
+}
+
+// planChanges starts the most urgent moves first, since the targets take only a few at a time.
+func (p *planner) planChanges() {
+	p.trackMoves()
+	p.updateServers()
+	shards := p.listShardsByRisk()
+	for _, plan := range []func(index int){p.cancelHealing, p.healShard, p.resizeShard, p.drainShard, p.balanceShard} {
+		for _, index := range shards {
+			plan(index)
+		}
+	}
+	if !slices.ContainsFunc(p.next.Shards, isMoving) {
+		balanceLeaders(p.next)
+	}
+}
+
+// trackMoves ends the moves that the leaders have completed, and counts the others.
+func (p *planner) trackMoves() {
+	for index, shard := range p.next.Shards {
+		if p.core.getRoute(index).GetReachedVersion() == shard.Version {
+			shard.PreviousNodeIds, shard.FailedNodeIds = nil, nil
+		}
+		for _, id := range shard.NodeIds {
+			if isJoining(shard, id) {
+				p.incoming[id] = append(p.incoming[id], index)
+			}
+		}
+	}
+}
+
+func (p *planner) updateServers() {
+	for _, server := range listMembers(p.next) {
+		report := p.core.getServerReport(server.Id)
+		if report != nil {
+			// The address with which an operator added the server may be a proxy's, so it outlasts the first report.
+			if server.Address == "" || server.ReportedAddress != "" && server.ReportedAddress != report.Address {
+				server.Address = report.Address
+			}
+			server.ReportedAddress, server.Zone = report.Address, report.Zone
+		}
+		needsServer := func(shard *pb.ShardPlacement) bool { return involvesNode(shard, server.Id) }
+		if !isActive(server) && len(report.GetReplicaBytes()) == 0 && !slices.ContainsFunc(p.next.Shards, needsServer) {
+			server.State = pb.ServerState_SERVER_STATE_REMOVED
+		}
+	}
+}
+
+// listShardsByRisk returns the shards that have a leader to move them, those with the fewest running voters first.
+func (p *planner) listShardsByRisk() (shards []int) {
+	voterCounts := make([]int, len(p.next.Shards))
+	for index := range p.next.Shards {
+		if p.core.getRoute(index).GetIsFromLeader() {
+			shards = append(shards, index)
+			voterCounts[index] = len(p.selectNodes(index, p.isRunningVoter))
+		}
+	}
+	slices.SortStableFunc(shards, func(a, b int) int { return cmp.Compare(voterCounts[a], voterCounts[b]) })
+	return shards
+}
+
+// nodeFilter tests a node with respect to the shard of this index.
+type nodeFilter func(index int, id uint64) bool
+
+func (p *planner) isRunningVoter(index int, id uint64) bool {
+	return p.core.isUp(id) && slices.Contains(p.core.getRoute(index).Voters, id)
+}
+
+func (p *planner) lacksRunningVoter(index int, id uint64) bool { return !p.isRunningVoter(index, id) }
+
+func (p *planner) isFollower(index int, id uint64) bool { return id != p.core.getRoute(index).Leader }
+
+// selectNodes returns the desired nodes of a shard that pass filter.
+func (p *planner) selectNodes(index int, filter nodeFilter) []uint64 {
+	nodeIDs := slices.Clone(p.next.Shards[index].NodeIds)
+	return slices.DeleteFunc(nodeIDs, func(id uint64) bool { return !filter(index, id) })
+}
+
+// selectSources returns those of the nodes that pass filter whose loss disturbs the shard least. The leader goes
+// last, so that it hands over only once, and to a node that stays.
+func (p *planner) selectSources(index int, filter nodeFilter) []uint64 {
+	for _, isPreferred := range []nodeFilter{p.lacksRunningVoter, p.isFollower} {
+		passesBoth := func(index int, id uint64) bool { return filter(index, id) && isPreferred(index, id) }
+		if sources := p.selectNodes(index, passesBoth); len(sources) > 0 {
+			return sources
+		}
+	}
+	return p.selectNodes(index, filter)
+}
+
+// cancelHealing takes back a failed node that votes again before its replacement does.
+func (p *planner) cancelHealing(index int) {
+	shard := p.next.Shards[index]
+	for _, id := range shard.FailedNodeIds {
+		replacements := p.selectNodes(index, func(index int, id uint64) bool {
+			return isJoining(shard, id) && !p.isRunningVoter(index, id)
+		})
+		if p.isRunningVoter(index, id) && isActive(findServer(p.next, id)) {
+			p.tryMove(index, replacements, []uint64{id})
+		}
+	}
+}
+
+// healShard does not wait for an earlier move, whose target may be the node that has failed.
+func (p *planner) healShard(index int) {
+	shard := p.next.Shards[index]
+	for _, id := range shard.NodeIds {
+		if p.core.hasFailed(id) && p.tryMove(index, []uint64{id}, p.listTargets(index)) &&
+			slices.Contains(shard.PreviousNodeIds, id) {
+			shard.FailedNodeIds = sortUnion(shard.FailedNodeIds, []uint64{id})
+		}
+	}
+}
+
+func (p *planner) resizeShard(index int) {
+	shard, none := p.next.Shards[index], []uint64{0}
+	for range int(p.next.ReplicaCount) - len(shard.NodeIds) {
+		p.tryMove(index, none, p.listTargets(index))
+	}
+	for range len(shard.NodeIds) - int(p.next.ReplicaCount) {
+		sources := p.selectSources(index, p.isLeaving)
+		if len(sources) == 0 {
+			sources = p.selectSources(index, func(int, uint64) bool { return true })
+		}
+		p.tryMove(index, sources, none)
+	}
+}
+
+func (p *planner) isLeaving(_ int, id uint64) bool { return !isActive(findServer(p.next, id)) }
+
+// drainShard replaces one decommissioned node at a time, or at once the target of a move that has become one.
+func (p *planner) drainShard(index int) {
+	shard := p.next.Shards[index]
+	sources := p.selectSources(index, func(index int, id uint64) bool {
+		return p.isLeaving(index, id) && (!isMoving(shard) || isJoining(shard, id))
+	})
+	if len(sources) > 0 {
+		p.tryMove(index, sources, p.listTargets(index))
+	}
+}
+
+// balanceShard moves only a healthy shard, and never the coordinator.
+func (p *planner) balanceShard(index int) {
+	if isMoving(p.next.Shards[index]) || len(p.selectNodes(index, p.lacksRunningVoter)) > 0 ||
+		len(p.selectNodes(index, p.isLeaving)) > 0 {
+		return
+	}
+	sources := p.selectNodes(index, p.isFollower)
+	if index != 0 {
+		sources = append(sources, p.next.Shards[index].NodeIds...) // The followers come first, and so win ties.
+	}
+	if best, _ := p.chooseMove(index, sources, p.listTargets(index)); best.isImprovement() {
+		p.applyMove(best)
+	}
+}
+
+// listTargets returns the nodes that can take a replica of the shard now. A node that still votes in it needs no copy.
+func (p *planner) listTargets(index int) (targets []uint64) {
+	for _, server := range p.next.Servers {
+		switch {
+		case !isActive(server) || slices.Contains(p.next.Shards[index].NodeIds, server.Id):
+		case p.isRunningVoter(index, server.Id):
+			return []uint64{server.Id}
+		case p.canReceive(index, server.Id):
+			targets = append(targets, server.Id)
+		}
+	}
+	return targets
+}
+
+func (p *planner) canReceive(index int, id uint64) bool {
+	report := p.core.reports[id]
+	if report.GetMap() == nil || !slices.Contains(report.HeardNodeIds, p.core.getRoute(index).Leader) {
+		return false
+	}
+	size := p.shardBytes[index]
+	for _, other := range p.incoming[id] {
+		size += p.shardBytes[other]
+	}
+	// A quarter more covers the shards' growth during the copy, and their compactions.
+	neededBytes := size + size/4 + min(maxDiskReserve, report.Server.GetTotalDiskBytes()/2)
+	return len(p.incoming[id]) < maxIncomingCount && report.Server.GetFreeDiskBytes() > neededBytes &&
+		p.replicaCounts[id] < int(report.Server.GetMaxReplicaCount())
+}
+
+// tryMove starts the cheapest move from one of sources to one of targets, and reports whether there is one.
+func (p *planner) tryMove(index int, sources, targets []uint64) bool {
+	best, exists := p.chooseMove(index, sources, targets)
+	if exists {
+		p.applyMove(best)
+	}
+	return exists
+}
+
+func (p *planner) applyMove(chosen move) {
+	startMove(p.next.Shards[chosen.shard], p.countMove(chosen), p.next.Version)
+	p.incoming[chosen.target] = append(p.incoming[chosen.target], chosen.shard)
+}

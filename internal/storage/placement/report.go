@@ -1,0 +1,107 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"outstep/internal/pb"
+)
+
+// maxHopCount is the number of reports through which a route may pass.
+//
+// Servers pass on each other's routes, so one that is cut off from a shard's replicas still learns its leader. A
+// route must not outlive its origin, though. Each server keeps only its peers' latest reports, and its hop count is
+// one more than the lowest among them. Once no replica reports the route, the lowest hop count in the cluster
+// therefore grows with every exchange, and changed reports are exchanged at once.
+const maxHopCount = 4
+
+// buildReport combines what the local replicas know with the peers' reports.
+func (c *Core) buildReport(input Input) *pb.NodeReport {
+	own := &pb.NodeReport{
+		Map: c.clusterMap, Layout: c.layout, Routes: map[int32]*pb.ShardRoute{}, HopCounts: map[int32]int32{},
+		Server: &pb.ServerReport{
+			Address: c.config.Addresses[c.config.NodeID], Zone: c.config.Zone,
+			FreeDiskBytes: input.FreeDiskBytes, TotalDiskBytes: input.TotalDiskBytes,
+			MaxReplicaCount: int32(input.MaxReplicaCount), ReplicaBytes: map[int32]uint64{},
+		},
+	}
+	own.Server.IsReady = IsServerReady(c.clusterMap, c.config.NodeID, func(shard int) bool {
+		return input.Replicas[shard].IsReady
+	})
+	bootstrapped := slices.Clone(c.bootstrappedShards)
+	for shard, replica := range input.Replicas {
+		own.Routes[int32(shard)] = c.buildRoute(shard, replica)
+		own.Server.ReplicaBytes[int32(shard)] = replica.SizeBytes
+		if replica.GroupID != 0 {
+			bootstrapped = append(bootstrapped, int32(shard))
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.reports)) {
+		if report := c.reports[id]; id != c.config.NodeID {
+			own.HeardNodeIds = append(own.HeardNodeIds, id)
+			bootstrapped = append(bootstrapped, report.BootstrappedShards...)
+			mergeRoutes(own, report)
+		}
+	}
+	own.BootstrappedShards = sortUnion(bootstrapped)
+	return own
+}
+
+func (c *Core) buildRoute(shard int, replica Replica) *pb.ShardRoute {
+	route := &pb.ShardRoute{
+		Leader: replica.Leader, Term: replica.Term, IsFromLeader: replica.IsLeading,
+		Voters: sortUnion(replica.Voters), Replicas: sortUnion(replica.Members),
+	}
+	if desired := c.clusterMap.Shards[shard]; replica.IsSettled && hasExactNodes(route, desired.NodeIds) {
+		route.ReachedVersion = desired.Version
+	}
+	return route
+}
+
+// hasExactNodes reports whether a shard's leader has a voter on each of nodeIDs, and no other member.
+func hasExactNodes(route *pb.ShardRoute, nodeIDs []uint64) bool {
+	return route.GetIsFromLeader() && slices.Equal(route.Voters, sortUnion(nodeIDs)) &&
+		slices.Equal(route.Replicas, route.Voters)
+}
+
+// mergeRoutes gives own each route of a peer's report that is better: one with a leader, then the
+// higher term, then the leader's own, then the fewer hops.
+func mergeRoutes(own, peer *pb.NodeReport) {
+	for shard, route := range peer.Routes {
+		known, hopCount := own.Routes[shard], peer.HopCounts[shard]+1
+		order := cmp.Or(
+			compareBools(route.GetLeader() != 0, known.GetLeader() != 0),
+			cmp.Compare(route.GetTerm(), known.GetTerm()),
+			compareBools(route.GetIsFromLeader(), known.GetIsFromLeader()),
+			cmp.Compare(own.HopCounts[shard], hopCount),
+		)
+		if hopCount <= maxHopCount && (known == nil || order > 0) {
+			own.Routes[shard], own.HopCounts[shard] = route, hopCount
+		}
+	}
+}
+
+// getRoute returns the best route as of the last Update, or nil.
+func (c *Core) getRoute(shard int) *pb.ShardRoute {
+	return c.reports[c.config.NodeID].GetRoutes()[int32(shard)]
+}
+
+// getServerReport returns nil for a server that this one does not hear directly.
+func (c *Core) getServerReport(id uint64) *pb.ServerReport { return c.reports[id].GetServer() }
+
+func (c *Core) buildRouting() *pb.Routing {
+	routing := &pb.Routing{
+		NodeId: c.config.NodeID, Servers: listMembers(c.clusterMap),
+		MapVersion: c.clusterMap.GetVersion(), ClusterId: c.clusterMap.GetClusterId(),
+	}
+	for shard := range c.config.ShardCount {
+		route := c.getRoute(shard)
+		published := &pb.ShardRoute{Leader: route.GetLeader(), Term: route.GetTerm(), Voters: route.GetVoters()}
+		if c.clusterMap != nil {
+			published.Replicas = sortUnion(route.GetReplicas(), c.clusterMap.Shards[shard].NodeIds)
+		}
+		routing.Shards = append(routing.Shards, published)
+	}
+	return routing
+}
