@@ -53,6 +53,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&options.local.SlotCount, "slots", 125, "give each worker `N` slots")
 	flags.IntVar(&options.local.ServerCount, "server-count", 3, "start `N` servers")
 	flags.IntVar(&options.local.ShardCount, "shards", 1, "create `N` shards")
+	addReplicasFlag(command, &options.local.ReplicaCount)
 	flags.IntVar(&options.local.StubCount, "stub-count", 0, "start `N` stubs (default: as many as the slots need)")
 	flags.StringVar(&options.local.Directory, "temp-dir", ".",
 		"keep the servers' data in a temporary directory under `DIR`")
@@ -66,7 +67,7 @@ func newBenchCommand() *cobra.Command {
 		"time from the last blocking response to the dependent call")
 	command.MarkFlagsRequiredTogether("servers", "stubs")
 	for _, localFlag := range []string{
-		"slots", "server-count", "shards", "stub-count", "temp-dir", "time-scale", "redraw-share",
+		"slots", "server-count", "shards", "replicas", "stub-count", "temp-dir", "time-scale", "redraw-share",
 	} {
 		command.MarkFlagsMutuallyExclusive("servers", localFlag)
 	}
@@ -105,7 +106,7 @@ func (options *benchOptions) validateFlags() error {
 		settings.ValidateRunName(options.runName),
 		checkRange("workers", options.local.WorkerCount, 1, maxWorkerCount),
 		checkRange("slots", options.local.SlotCount, 1, worker.MaxSlotCount),
-		checkRange("server-count", options.local.ServerCount, 3, 64),
+		checkRange("server-count", options.local.ServerCount, max(minServerCount, options.local.ReplicaCount), 64),
 		checkRange("shards", options.local.ShardCount, 1, replica.MaxShardCount),
 		checkRange("stub-count", options.local.StubCount, 0, 64),
 	)

@@ -10,7 +10,7 @@ import (
 )
 
 func printPlan(writer io.Writer, plan *planner.Plan, hasBackend bool) error {
-	fmt.Fprintf(writer, "%s agents, %s steps, %s of records on each of 3 replicas before compression\n\n",
+	fmt.Fprintf(writer, "%s agents, %s steps, %s of records on each replica before compression\n\n",
 		formatCount(plan.AgentCount), formatCount(plan.StepCount), humanize.Bytes(uint64(plan.StoredBytes)))
 	if plan.IdleStepCount > 0 {
 		fmt.Fprintf(writer, "%.1f%% of the steps are idle and need no call, in the baselines too.\n\n",

@@ -2,17 +2,25 @@ package cli
 
 import (
 	"cmp"
+	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/internal/rpc/api"
 	"outstep/internal/server"
 	"outstep/internal/storage/replica"
 )
 
-const minServerCount = 3
+const (
+	minServerCount      = 3
+	defaultHealingDelay = time.Minute
+)
+
+var zonePattern = regexp.MustCompile(`^[!-~]{0,64}$`)
 
 func init() { registerCommand(newServerCommand) }
 
@@ -23,6 +31,7 @@ func newServerCommand() *cobra.Command {
 		Long: `Run one of the replicated servers.
 
 The same command line serves the first start, a restart, and a restart on an empty or restored disk.
+A server joins a running cluster once outstep cluster add has named it.
 SIGTERM hands over leadership and stops.`,
 		GroupID: groupCluster,
 		Args:    cobra.NoArgs,
@@ -34,8 +43,12 @@ SIGTERM hands over leadership and stops.`,
 	flags.Uint64Var(&config.NodeID, "id", 0, "this server's id `N` in --peers")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "keep this server's replicas in `DIR`")
 	flags.StringVar(&config.Listen, "listen", "", "listen on `HOST:PORT` (default: this server's address in --peers)")
-	flags.IntVar(&config.ShardCount, "shards", 1, "use `N` groups of three replicas; fixed when the cluster is created")
-	peers := flags.String("peers", "", "every server, this one included, as `ID=HOST:PORT,...`")
+	flags.IntVar(&config.ShardCount, "shards", 1, "use `N` replicated groups; fixed when the cluster is created")
+	addReplicasFlag(command, &config.ReplicaCount)
+	flags.StringVar(&config.Zone, "zone", "", "keep a shard's replicas off servers that share this `LABEL`, if possible")
+	flags.DurationVar(&config.HealingDelay, "healing-delay", defaultHealingDelay,
+		"rebuild the replicas of a server that has been down for this long; 0 means never")
+	peers := flags.String("peers", "", "the cluster's servers, this one included, as `ID=HOST:PORT,...`")
 	requireFlags(command, "id", "data-dir", "peers")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if config.Peers, err = parsePeers(*peers); err != nil {
@@ -46,6 +59,13 @@ SIGTERM hands over leadership and stops.`,
 		}
 		if config.DataDirectory == "" {
 			return newInputError("--data-dir must not be empty")
+		}
+		if !zonePattern.MatchString(config.Zone) {
+			return newInputError("--zone must be at most 64 printable ASCII characters without spaces, got %.80q",
+				config.Zone)
+		}
+		if config.HealingDelay < 0 {
+			return newInputError("--healing-delay must not be negative, got %v", config.HealingDelay)
 		}
 		config.Listen = cmp.Or(config.Listen, config.Peers[config.NodeID])
 		config.Security, err = security.loadSecurity()
@@ -60,21 +80,55 @@ SIGTERM hands over leadership and stops.`,
 	return command
 }
 
+// addReplicasFlag leaves replicaCount at 0 without the flag.
+func addReplicasFlag(command *cobra.Command, replicaCount *int) {
+	command.Flags().Func("replicas",
+		"create each shard with `N` replicas, 3 or 5 (default 5 with five or more servers, else 3)",
+		func(text string) (err error) {
+			*replicaCount, err = parseReplicaCount(text)
+			return err
+		})
+}
+
+func parseReplicaCount(text string) (int, error) {
+	if text != "3" && text != "5" {
+		return 0, newInputError("the replica count must be 3 or 5, got %q", text)
+	}
+	return strconv.Atoi(text)
+}
+
+func parseServerID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || id == 0 || id > api.MaxServerID {
+		return 0, newInputError("a server id must be an integer from 1 to %d, got %q", api.MaxServerID, text)
+	}
+	return id, nil
+}
+
 func parsePeers(list string) (map[uint64]string, error) {
-	peers, isListed := map[uint64]string{}, map[string]bool{}
-	for entry := range strings.SplitSeq(list, ",") {
-		idText, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
-		id, err := strconv.ParseUint(idText, 10, 53) // exact in JSON
-		if err != nil || id == 0 || checkAddresses("peers", address) != nil {
-			return nil, newInputError("--peers: expected ID=HOST:PORT with a positive ID, got %q", entry)
-		}
-		if peers[id] != "" || isListed[address] {
-			return nil, newInputError("--peers: the id or the address of %q is listed twice", entry)
-		}
-		peers[id], isListed[address] = address, true
+	peers, err := parseServerList(list)
+	if err != nil {
+		return nil, newInputError("--peers: %w", err)
 	}
 	if len(peers) < minServerCount {
 		return nil, newInputError("--peers must list at least %d servers, got %d", minServerCount, len(peers))
 	}
 	return peers, nil
+}
+
+// parseServerList parses ID=HOST:PORT,...
+func parseServerList(list string) (map[uint64]string, error) {
+	addresses, isListed := map[uint64]string{}, map[string]bool{}
+	for entry := range strings.SplitSeq(list, ",") {
+		idText, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
+		id, err := parseServerID(idText)
+		if err != nil || checkAddresses("peers", address) != nil {
+			return nil, newInputError("expected ID=HOST:PORT with a positive ID, got %q", entry)
+		}
+		if addresses[id] != "" || isListed[address] {
+			return nil, newInputError("the id or the address of %q is listed twice", entry)
+		}
+		addresses[id], isListed[address] = address, true
+	}
+	return addresses, nil
 }

@@ -38,7 +38,12 @@ type Config struct {
 	// Peers maps the id of every node, this one included, to its address.
 	Peers      map[uint64]string
 	ShardCount int
-	Security   transport.Security
+	// ReplicaCount is 3, 5, or 0 for the cluster's count or the default.
+	ReplicaCount int
+	Zone         string
+	// HealingDelay is the downtime after which a server's replicas are rebuilt on others. 0 means never.
+	HealingDelay time.Duration
+	Security     transport.Security
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 }

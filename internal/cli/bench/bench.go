@@ -36,8 +36,8 @@ type Config struct {
 	// StubURLs reaches, once each, every stub that the workers call. These stubs serve no other run.
 	StubURLs []string
 	// SlotCount is the total of all workers.
-	ServerCount, ShardCount, WorkerCount, SlotCount int
-	ServerProbes, WorkerProbes, StubProbes          []Probe
+	ServerCount, ShardCount, ReplicaCount, WorkerCount, SlotCount int
+	ServerProbes, WorkerProbes, StubProbes                        []Probe
 
 	// MeasureReads and MeasureDispatch add latency figures. They are off by default
 	// because reads add load and timings take memory. Turn them on when latency,
@@ -59,7 +59,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		AgentCount: int(spec.AgentCount), StepCount: int(spec.Steps), MaxSkew: int(spec.MaxSkew),
 		Options:     before.Options,
 		HedgeBudget: spec.Model.HedgeBudget, PredictionBudget: spec.Model.PredictionBudget,
-		ServerCount: config.ServerCount, ShardCount: config.ShardCount,
+		ServerCount: config.ServerCount, ShardCount: config.ShardCount, ReplicaCount: config.ReplicaCount,
 		WorkerCount: config.WorkerCount, SlotCount: config.SlotCount,
 		progressTracker: baseline.NewProgressTracker(int(spec.AgentCount)),
 	}

@@ -30,7 +30,8 @@ func NewConfig(
 				Target: &clusterTarget{connection, api.RunReference{ID: runName}, loaded}, RunName: runName,
 				Scenario:    loaded,
 				ServerCount: len(cluster.Nodes), ShardCount: len(cluster.Shards),
-				WorkerCount: cluster.WorkerCount, SlotCount: cluster.SlotCount,
+				ReplicaCount: len(cluster.Shards[0].Replicas),
+				WorkerCount:  cluster.WorkerCount, SlotCount: cluster.SlotCount,
 			}, nil
 		}
 		if time.Since(startTime) > maxOutage {

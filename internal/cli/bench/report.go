@@ -27,6 +27,7 @@ type Report struct {
 	PredictionBudget float64 `json:"prediction_budget"`
 	ServerCount      int     `json:"servers"`
 	ShardCount       int     `json:"shards"`
+	ReplicaCount     int     `json:"replicas"`
 	WorkerCount      int     `json:"workers"`
 
 	SubmitSeconds float64 `json:"submit_seconds"`
@@ -133,8 +134,8 @@ func (report *Report) WriteText(output io.Writer) error {
 		}
 		writeRow("backend", "%s", encoded)
 	}
-	writeRow("cluster", "servers %d, shards %d, workers %d, slots %d",
-		report.ServerCount, report.ShardCount, report.WorkerCount, report.SlotCount)
+	writeRow("cluster", "servers %d, shards %d, replicas %d, workers %d, slots %d",
+		report.ServerCount, report.ShardCount, report.ReplicaCount, report.WorkerCount, report.SlotCount)
 	writeRow("wall time", "%.2f s, after %.2f s to submit", report.WallSeconds, report.SubmitSeconds)
 	writeRow("saved steps/s", "%.0f; by tenth %.0f", report.StepsPerSecond, report.TenthRates)
 	if report.hasBaselines() {

@@ -33,6 +33,8 @@ type Config struct {
 	// ServerCount and ShardCount are fixed when Directory is created. A value of
 	// 0 selects the saved count, or 3 servers and 1 shard for a new directory.
 	ServerCount, ShardCount int
+	// ReplicaCount, unless 0, is the servers' --replicas.
+	ReplicaCount int
 	// WorkerCount workers are started, with SlotCount slots each.
 	WorkerCount, SlotCount int
 	StubCount              int
@@ -131,13 +133,16 @@ func (cluster *Cluster) startServers() error {
 	}
 	// Every shard has a majority while at most one server is down.
 	group := &processGroup{maxFailedCount: 1, fail: cluster.fail}
+	layoutFlags := []string{"--peers", strings.Join(peers, ","), "--shards", strconv.Itoa(layout.ShardCount)}
+	if cluster.config.ReplicaCount != 0 {
+		layoutFlags = append(layoutFlags, "--replicas", strconv.Itoa(cluster.config.ReplicaCount))
+	}
 	for index, endpoint := range endpoints {
 		name := fmt.Sprint("server-", index+1)
 		server := cluster.newProcess(name, group, slices.Concat([]string{
 			"server", "--id", strconv.Itoa(index + 1), "--data-dir", filepath.Join(cluster.directory.path, name),
-			"--listen", endpoint.listenAddress, "--peers", strings.Join(peers, ","),
-			"--shards", strconv.Itoa(layout.ShardCount),
-		}, cluster.config.SecurityFlags))
+			"--listen", endpoint.listenAddress,
+		}, layoutFlags, cluster.config.SecurityFlags))
 		server.Address = endpoint.dialAddress
 		// The directory stays locked until its last server has exited, even if this process is killed.
 		server.inheritedFiles = []*os.File{cluster.directory.ownerLock}

@@ -1,0 +1,116 @@
+package api
+
+// MaxServerID is the highest integer that every JSON parser reads exactly.
+const MaxServerID = 1<<53 - 1
+
+// The values of ClusterHealth.Status.
+const (
+	// HealthHealthy means that every active server is ready, and that every shard has its full redundancy.
+	HealthHealthy  = "healthy"
+	HealthDegraded = "degraded"
+	// HealthUnavailable means that some shard cannot save steps.
+	HealthUnavailable = "unavailable"
+)
+
+// The values of ServerHealth.State.
+const (
+	ServerActive          = "active"
+	ServerDecommissioning = "decommissioning"
+	ServerRemoved         = "removed"
+)
+
+// ServerAddress is the address at which the cluster knows a server.
+type ServerAddress struct {
+	ID      uint64 `json:"id"`
+	Address string `json:"address"`
+}
+
+// ServerList is the response to GET /v1/cluster/servers.
+type ServerList struct {
+	// ServerID is the server that answered.
+	ServerID uint64 `json:"server_id"`
+	// ClusterID is 0 until that server has joined a cluster.
+	ClusterID  uint64 `json:"cluster_id,string"`
+	MapVersion uint64 `json:"map_version"`
+	// Servers omits the removed ones.
+	Servers []ServerAddress `json:"servers"`
+}
+
+// MembershipChange is the body of POST /v1/cluster/membership.
+type MembershipChange struct {
+	Added             []ServerAddress `json:"add"`
+	DecommissionedIDs []uint64        `json:"decommission"`
+	// ReplicaCount is 0 to keep the count.
+	ReplicaCount int32 `json:"replica_count"`
+}
+
+// MembershipResult is the response to a MembershipChange.
+type MembershipResult struct {
+	// MapVersion and every later version include the change.
+	MapVersion uint64 `json:"map_version"`
+}
+
+// RecoveryRequest is the body of POST /v1/cluster/recover.
+type RecoveryRequest struct {
+	LostIDs []uint64 `json:"lost"`
+	// DryRun is required, so that an omission cannot discard steps.
+	DryRun *bool `json:"dry_run"`
+}
+
+// Recovery is the response to a RecoveryRequest.
+type Recovery struct {
+	// Shards have lost their majority.
+	Shards []int32 `json:"shards"`
+}
+
+// ClusterHealth is the response to GET /v1/cluster/health: the view of server ServerID.
+type ClusterHealth struct {
+	Status string `json:"status"`
+	// Problems is empty exactly if Status is HealthHealthy.
+	Problems []string `json:"problems"`
+	// ToleratedFailures is the minimum over the shards.
+	ToleratedFailures   int            `json:"tolerated_failures"`
+	ServerID            uint64         `json:"server_id"`
+	MapVersion          uint64         `json:"map_version"`
+	ReplicaCount        int            `json:"replica_count"`
+	HealingDelaySeconds float64        `json:"healing_delay_seconds"`
+	Servers             []ServerHealth `json:"servers"`
+	Shards              []ShardHealth  `json:"shards"`
+}
+
+// CountMovingShards returns the number of moves in progress.
+func (health *ClusterHealth) CountMovingShards() (count int) {
+	for _, shard := range health.Shards {
+		if shard.IsMoving {
+			count++
+		}
+	}
+	return count
+}
+
+// ServerHealth describes a server. The fields from IsReady on are zero unless it is heard directly.
+type ServerHealth struct {
+	ServerAddress
+	Zone        string  `json:"zone"`
+	State       string  `json:"state"`
+	IsUp        bool    `json:"up"`
+	DownSeconds float64 `json:"down_seconds"`
+	// ReplicaCount includes the replicas that are moving to or from the server.
+	ReplicaCount  int    `json:"replica_count"`
+	LeaderCount   int    `json:"leader_count"`
+	IsReady       bool   `json:"ready"`
+	StoredBytes   uint64 `json:"stored_bytes"`
+	FreeDiskBytes uint64 `json:"free_disk_bytes"`
+}
+
+// ShardHealth describes a shard. Leader is 0 while unknown.
+type ShardHealth struct {
+	ID     int      `json:"id"`
+	Leader uint64   `json:"leader"`
+	Voters []uint64 `json:"voters"`
+	// DesiredIDs become the voters once the shard has stopped moving.
+	DesiredIDs []uint64 `json:"desired"`
+	IsMoving   bool     `json:"moving"`
+	// ToleratedFailures is the number of further voters whose failure leaves a majority, or -1 without one.
+	ToleratedFailures int `json:"tolerated_failures"`
+}
