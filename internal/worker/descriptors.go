@@ -10,6 +10,9 @@ import (
 // processFileCount covers the standard streams, the poller, certificates and name resolution.
 const processFileCount = 16
 
+// learnedFileCount is the share of the spare descriptors that idle model connections leave to learned servers.
+const learnedFileCount = 32 * transport.SocketsPerWorker
+
 // countSpareFiles returns the number of file descriptors that remain with every slot in a call.
 func countSpareFiles(limit filelimit.Limit, config Config) (int, error) {
 	requiredCount := processFileCount + len(config.Servers)*transport.SocketsPerWorker + config.SlotCount

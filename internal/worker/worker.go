@@ -51,7 +51,7 @@ var ErrClusterWithoutToken = fmt.Errorf("%w: this worker has model credentials, 
 
 // Config configures a worker. Only Servers and SlotCount are required.
 type Config struct {
-	// Servers holds the only server addresses that the worker dials.
+	// Servers holds the addresses from which the worker learns those of the other servers.
 	Servers []string
 	// SlotCount is the number of concurrent model calls.
 	SlotCount int
@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	model.LimitIdleConnections(spareFileCount)
+	model.LimitIdleConnections(spareFileCount - learnedFileCount)
 	if config.Name == "" {
 		host, _ := os.Hostname() // the pid alone is still a usable name
 		config.Name = fmt.Sprintf("%s:%d", host, os.Getpid())

@@ -47,10 +47,14 @@ func (node *testNode) getTable() (*pb.Routing, <-chan struct{}) {
 }
 
 func (node *testNode) setRoutes(routes ...*pb.ShardRoute) {
+	node.setTable(&pb.Routing{NodeId: node.id, Shards: routes})
+}
+
+func (node *testNode) setTable(table *pb.Routing) {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	close(node.changed)
-	node.table, node.changed = &pb.Routing{NodeId: node.id, Shards: routes}, make(chan struct{})
+	node.table, node.changed = table, make(chan struct{})
 }
 
 func (node *testNode) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_WatchRoutingServer) error {

@@ -8,7 +8,6 @@ package routing
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -126,19 +125,15 @@ func (router *Router) getServers() []*server {
 	return nil
 }
 
-// NewWorkerRouter returns a router that dials only addresses, and learns the routes from them.
+// NewWorkerRouter returns a router that dials addresses, and learns the routes and the other servers from them.
 func NewWorkerRouter(addresses []string, security transport.Security) (*Router, error) {
 	router := &Router{rejected: make(chan struct{})}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
-	for _, address := range addresses {
-		connection, err := transport.Dial(address, security, transport.WorkerProtocol)
-		if err != nil {
-			router.Close()
-			return nil, fmt.Errorf("server %q: %w", address, err)
-		}
-		router.servers.Store(new(append(router.getServers(), &server{address: address, connection: connection})))
+	var err error
+	if router.routes, err = watchTables(router, addresses, security); err != nil {
+		router.Close()
+		return nil, err
 	}
-	router.routes = watchTables(router.ctx, router.getServers(), func() { close(router.rejected) })
 	return router, nil
 }
 

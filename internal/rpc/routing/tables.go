@@ -17,6 +17,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/discovery"
 	"outstep/internal/rpc/silence"
 	"outstep/internal/rpc/transport"
 )
@@ -28,21 +29,28 @@ const (
 )
 
 // watchedTables is the routeSource of a worker. It merges the tables that the servers are streaming now and
-// remembers nothing else, so it follows a cluster that was restored to lower terms or replaced.
+// remembers no route, so it follows a cluster that was restored to lower terms or replaced.
 type watchedTables struct {
+	router        *Router
+	security      transport.Security
 	revalidations rate.Sometimes
-	// onRejected is called if every server turns out to have no token before it has sent a table.
-	onRejected     func()
-	rejectionCount atomic.Int64
+	// unrejectedCount is the number of given servers, less those that had no token before their first table.
+	unrejectedCount atomic.Int64
 
-	mutex   sync.Mutex
-	watches []*tableWatch
+	mutex     sync.Mutex
+	watches   []*tableWatch
+	directory *discovery.Directory
+	// learned is the latest result of directory.ListLearned.
+	learned []string
 	// changed is closed and replaced when a table changes.
 	changed chan struct{}
 }
 
 type tableWatch struct {
-	server *server
+	server    *server
+	isLearned bool
+	// end also closes the server's connection.
+	end context.CancelFunc
 
 	// Guarded by watchedTables.mutex.
 	table *pb.Routing
@@ -50,17 +58,21 @@ type tableWatch struct {
 	endStream context.CancelFunc
 }
 
-func watchTables(ctx context.Context, servers []*server, onRejected func()) *watchedTables {
+func watchTables(router *Router, addresses []string, security transport.Security) (*watchedTables, error) {
 	tables := &watchedTables{
-		revalidations: rate.Sometimes{Interval: probeTimeout}, onRejected: onRejected, changed: make(chan struct{}),
+		router: router, security: security, revalidations: rate.Sometimes{Interval: probeTimeout},
+		directory: discovery.NewDirectory(addresses, security), changed: make(chan struct{}),
 	}
-	for _, server := range servers {
-		tables.watches = append(tables.watches, &tableWatch{server: server})
+	tables.unrejectedCount.Store(int64(len(addresses)))
+	tables.mutex.Lock()
+	defer tables.mutex.Unlock()
+	for _, address := range addresses {
+		if err := tables.addWatch(address, false); err != nil {
+			return nil, err
+		}
 	}
-	for _, watch := range tables.watches {
-		go tables.maintainWatch(ctx, watch)
-	}
-	return tables
+	tables.publishServers()
+	return tables, nil
 }
 
 func (tables *watchedTables) getLeader(shard int) (uint64, <-chan struct{}) {
@@ -103,8 +115,8 @@ func (tables *watchedTables) revalidate() {
 func (tables *watchedTables) maintainWatch(ctx context.Context, watch *tableWatch) {
 	backoff, loggedCode := NewBackoff(minWatchDelay, maxWatchDelay), codes.OK
 	countRejection := sync.OnceFunc(func() {
-		if tables.rejectionCount.Add(1) == int64(len(tables.watches)) {
-			tables.onRejected()
+		if !watch.isLearned && tables.unrejectedCount.Add(-1) == 0 {
+			close(tables.router.rejected)
 		}
 	})
 	for ctx.Err() == nil {
@@ -142,7 +154,6 @@ func (tables *watchedTables) receiveTables(
 	expiry.Stop()
 	for ; err == nil; table, err = stream.Recv() {
 		hasAnswered = true
-		watch.server.nodeID.Store(table.GetNodeId())
 		tables.setTable(watch, table, cancel)
 	}
 	if ctx.Err() != nil {
@@ -160,7 +171,17 @@ func (tables *watchedTables) hasTable(watch *tableWatch) bool {
 func (tables *watchedTables) setTable(watch *tableWatch, table *pb.Routing, endStream context.CancelFunc) {
 	tables.mutex.Lock()
 	defer tables.mutex.Unlock()
+	switch address := watch.server.address; {
+	case table == nil:
+		tables.directory.RecordFailure(address)
+	case tables.directory.AddList(address, discovery.BuildServerList(table)):
+		watch.server.nodeID.Store(table.GetNodeId())
+	default:
+		table = nil
+		watch.server.nodeID.Store(0) // No path leads through a server without an id.
+	}
 	watch.table, watch.endStream = table, endStream
+	tables.updateLearned()
 	close(tables.changed)
 	tables.changed = make(chan struct{})
 }

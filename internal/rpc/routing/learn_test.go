@@ -1,0 +1,83 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/transport"
+)
+
+// listServers makes the given nodes list serverIDs, at the addresses that the worker can reach.
+func (cluster *testCluster) listServers(nodeIDs []uint64, clusterID, version, leader uint64, serverIDs ...uint64) {
+	for _, nodeID := range nodeIDs {
+		table := &pb.Routing{
+			NodeId: nodeID, ClusterId: clusterID, MapVersion: version,
+			Shards: []*pb.ShardRoute{{Leader: leader, Term: 10 + version}},
+		}
+		for _, id := range serverIDs {
+			table.Servers = append(table.Servers, &pb.Server{Id: id, Address: cluster.getProxy(workerID, id).Address})
+		}
+		cluster.nodes[nodeID].setTable(table)
+	}
+}
+
+func TestFollowLeader_OutlivesEveryGivenServer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	cluster.listServers([]uint64{1, 2}, 7, 1, 2, 1, 2)
+	links := cluster.startWorker(1)
+	router := receiveLink(t, links, 2, false).router
+
+	cluster.getProxy(workerID, 1).IsBlocked.Store(true)
+	cluster.listServers([]uint64{3, 2}, 7, 2, 3, 3)
+	receiveLink(t, links, 3, false)
+	require.Len(t, router.getServers(), 2, "node 2 is forgotten")
+}
+
+func TestFollowLeader_IgnoresAnotherClusterAtALearnedAddress(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2)
+	cluster.listServers([]uint64{1}, 7, 1, 1, 1, 2)
+	cluster.listServers([]uint64{2}, 8, 5, 2, 2)
+	link := receiveLink(t, cluster.startWorker(1), 1, false)
+	time.Sleep(responseDelayBeforeProbe)
+	require.NoError(t, link.Context().Err())
+}
+
+func TestNodeConnection_FollowsTheChangesOfPeers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2)
+	peers, err := transport.NewPeers(nil, transport.Security{})
+	require.NoError(t, err)
+	router := NewServerRouter(1, peers, cluster.nodes[1].getTable)
+	defer router.Close()
+	client := rpc.NewShardServiceClient(router.GetNodeConnection(2))
+	callNode := func() codes.Code {
+		_, err := client.GetNodeStatus(t.Context(), &emptypb.Empty{})
+		return status.Code(err)
+	}
+	require.Equal(t, codes.Unavailable, callNode())
+
+	err = peers.SetAddresses(map[uint64]string{2: cluster.getProxy(1, 2).Address, 3: "no port"})
+	require.ErrorContains(t, err, "peer 3")
+	stream, err := client.Save(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, peers.SetAddresses(map[uint64]string{2: cluster.getProxy(1, 2).Address}))
+	_, err = exchangeMessage(stream, 0)
+	require.NoError(t, err, "an unchanged peer keeps its calls")
+
+	require.NoError(t, peers.SetAddresses(map[uint64]string{2: cluster.getProxy(2, 2).Address}))
+	_, err = stream.Recv()
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.Equal(t, codes.OK, callNode())
+
+	require.NoError(t, peers.SetAddresses(nil))
+	require.Equal(t, codes.Unavailable, callNode())
+}
