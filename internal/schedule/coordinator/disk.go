@@ -28,7 +28,12 @@ func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) s
 	for shard, route := range routing.GetShards() {
 		var shortages []string
 		healthyCount := 0
-		for _, node := range route.GetReplicas() {
+		// A replica that is still moving in is no part of a majority.
+		voters := route.GetVoters()
+		if len(voters) == 0 {
+			voters = route.GetReplicas()
+		}
+		for _, node := range voters {
 			switch status := statuses[node]; {
 			case status == nil:
 			case status.GetFreeDiskBytes() < min(maxDiskReserve, status.GetTotalDiskBytes()/4):
@@ -38,7 +43,7 @@ func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) s
 				healthyCount++
 			}
 		}
-		if len(shortages) > 0 && healthyCount <= len(route.GetReplicas())/2 {
+		if len(shortages) > 0 && healthyCount <= len(voters)/2 {
 			return fmt.Sprintf("the disks of shard %d are nearly full (%s); free disk space, then resume the run",
 				shard, strings.Join(shortages, ", "))
 		}

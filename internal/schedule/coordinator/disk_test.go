@@ -19,4 +19,10 @@ func TestFindDiskShortage(t *testing.T) {
 	require.Contains(t, findDiskShortage(routing, statuses{1: healthy, 2: healthy, 3: full, 4: full}), "shard 1")
 	require.Contains(t, findDiskShortage(routing, statuses{1: full, 3: healthy, 4: healthy}),
 		"node 1 has 512 MiB free")
+
+	routing.Shards = []*pb.ShardRoute{{Replicas: []uint64{1, 2, 3, 4, 5}, Voters: []uint64{1, 2, 3, 4, 5}}}
+	twoFull := statuses{1: full, 2: full, 3: healthy, 4: healthy, 5: healthy}
+	require.Empty(t, findDiskShortage(routing, twoFull))
+	routing.Shards[0].Voters = []uint64{1, 2, 3}
+	require.Contains(t, findDiskShortage(routing, twoFull), "shard 0")
 }

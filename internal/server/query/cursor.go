@@ -21,8 +21,8 @@ const (
 	// scanSilenceTimeout is the wait for a batch after which a scan moves to another
 	// replica. It grows by this much with each failure, since all of them may be slow.
 	scanSilenceTimeout = time.Second
-	// maxScanFailureCount gives each of three replicas two attempts at a record.
-	maxScanFailureCount = 6
+	// scanAttemptsPerReplica bounds the attempts at one record.
+	scanAttemptsPerReplica = 2
 )
 
 var (
@@ -76,7 +76,7 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, cause error, failur
 	if isConclusive(cause) {
 		return cause
 	}
-	if ctx.Err() != nil || failureCount >= maxScanFailureCount {
+	if ctx.Err() != nil || failureCount >= scanAttemptsPerReplica*len(cursor.cluster.listReplicas(cursor.shard)) {
 		return newUnavailableError(cursor.shard, cause)
 	}
 	cursor.cluster.avoidReplica(cursor.shard, cursor.stream.reader)

@@ -31,6 +31,7 @@ type fallbackReplica struct {
 }
 
 // listReplicas returns the shard's nodes: a recent fallback first, then this node, then the leader.
+// Nodes that do not vote come last, since they may have no data yet.
 func (cluster *Cluster) listReplicas(shard int) []uint64 {
 	var fallbackID uint64
 	value, ok := cluster.fallbacks.Load(shard)
@@ -38,13 +39,22 @@ func (cluster *Cluster) listReplicas(shard int) []uint64 {
 		fallbackID = value.(fallbackReplica).nodeID
 	}
 	route := cluster.GetRouting().GetShards()[shard]
-	nodes := slices.Clone(route.GetReplicas())
-	for _, preferred := range []uint64{route.GetLeader(), cluster.config.NodeID, fallbackID} {
-		if index := slices.Index(nodes, preferred); index > 0 {
-			nodes = slices.Insert(slices.Delete(nodes, index, index+1), 0, preferred)
+	getRank := func(nodeID uint64) int {
+		switch {
+		case nodeID == fallbackID:
+			return 0
+		case len(route.GetVoters()) > 0 && !slices.Contains(route.GetVoters(), nodeID):
+			return 4
+		case nodeID == cluster.config.NodeID:
+			return 1
+		case nodeID == route.GetLeader():
+			return 2
+		default:
+			return 3
 		}
 	}
-	return nodes
+	return slices.SortedStableFunc(slices.Values(route.GetReplicas()),
+		func(a, b uint64) int { return getRank(a) - getRank(b) })
 }
 
 // avoidReplica makes the replica after reader, in placement order, the first to be asked.
