@@ -232,6 +232,48 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         default: *error
+  /v1/cluster/health:
+    get:
+      summary: Get the redundancy of each shard and the state of each server
+      responses:
+        "200":
+          description: This server's view, whatever the status
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ClusterHealth"}
+        default: *error
+  /v1/cluster/servers:
+    get:
+      summary: List the addresses of the servers, without contacting any
+      responses:
+        "200":
+          description: This server's copy of the cluster map
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ServerList"}
+        default: *error
+  /v1/cluster/membership:
+    post:
+      summary: Add or decommission servers, or change the replica count
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}}
+      responses:
+        "200":
+          description: The change is saved. Replicas move afterwards
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MembershipResult"}
+        default: *error
+  /v1/cluster/recover:
+    post:
+      summary: Remove lost servers without a quorum, and discard the steps that only they held
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryRequest"}}}}
+      responses:
+        "200":
+          description: The shards that have lost their majority
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recovery"}
+        default: *error
   /healthz:
     get: {summary: Check that the process is alive, security: [], responses: *empty}
   /readyz:
@@ -427,3 +469,72 @@ components:
         leader: {type: integer}
         voters: *integers
         replicas: *integers
+    ClusterHealth:
+      type: object
+      properties:
+        status: {type: string, enum: [healthy, degraded, unavailable]}
+        problems: {type: array, items: {type: string}, description: Empty exactly if the cluster is healthy}
+        tolerated_failures: {type: integer, description: The minimum over the shards}
+        server_id: &answering {type: integer, description: The server that answered}
+        map_version: {type: integer}
+        replica_count: {type: integer}
+        healing_delay_seconds: {type: number, description: 0 means never}
+        servers: {type: array, items: {$ref: "#/components/schemas/ServerHealth"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardHealth"}}
+    ServerHealth:
+      type: object
+      properties:
+        id: {type: integer}
+        address: {type: string}
+        zone: {type: string}
+        state: {type: string, enum: [active, decommissioning, removed], description: A removed server is safe to switch off}
+        up: {type: boolean}
+        down_seconds: {type: number, description: The downtime that counts toward the healing delay}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        ready: {type: boolean, description: This and the byte counts are zero unless the server is heard directly}
+        stored_bytes: {type: integer}
+        free_disk_bytes: {type: integer}
+    ShardHealth:
+      type: object
+      properties:
+        id: {type: integer}
+        leader: {type: integer}
+        voters: *integers
+        desired: *integers
+        moving: {type: boolean}
+        tolerated_failures: {type: integer, description: "Further voters whose failure leaves a majority, or -1 without one"}
+    ServerAddress:
+      type: object
+      properties:
+        id: {type: integer, minimum: 1, maximum: 9007199254740991}
+        address: {type: string}
+    ServerList:
+      type: object
+      properties:
+        server_id: *answering
+        cluster_id: {type: string, description: '"0" until the server has joined a cluster'}
+        map_version: {type: integer}
+        servers: &addresses {type: array, items: {$ref: "#/components/schemas/ServerAddress"}}
+    MembershipChange:
+      type: object
+      additionalProperties: false
+      properties:
+        add: *addresses
+        decommission: *integers
+        replica_count: {type: integer, description: "3 or 5, or 0 to keep the count"}
+    MembershipResult:
+      type: object
+      properties:
+        map_version: {type: integer, description: This version and every later one include the change}
+    RecoveryRequest:
+      type: object
+      additionalProperties: false
+      required: [lost, dry_run]
+      properties:
+        lost: *integers
+        dry_run: {type: boolean}
+    Recovery:
+      type: object
+      properties:
+        shards: *integers

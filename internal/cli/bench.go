@@ -191,6 +191,9 @@ func (options *benchOptions) buildConfig(
 	if err != nil {
 		return bench.Config{}, inputError{err}
 	}
+	if len(options.servers) > 0 {
+		connection.FollowServers(ctx)
+	}
 	slog.Info("waiting for the cluster", "servers", servers, "workers", options.local.WorkerCount, "run",
 		options.runName)
 	config, err := bench.NewConfig(ctx, connection, options.runName, loaded, options.local.WorkerCount)

@@ -51,12 +51,17 @@ type connectionFlags struct {
 }
 
 func (flags *connectionFlags) register(command *cobra.Command) {
-	flags.servers.register(command)
+	flags.registerServers(command)
 	command.Flags().StringVar(&flags.dataDirectory, "data-dir", "",
 		"use the data directory `DIR` of an outstep run (default "+defaultDataDirectory+", without --servers)")
+	command.MarkFlagsMutuallyExclusive("servers", "data-dir")
+}
+
+// registerServers is register without --data-dir.
+func (flags *connectionFlags) registerServers(command *cobra.Command) {
+	flags.servers.register(command)
 	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultTimeout,
 		"give up when no server has answered for this long")
-	command.MarkFlagsMutuallyExclusive("servers", "data-dir")
 	flags.security.register(command)
 }
 
@@ -76,7 +81,8 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 	}
 	var opened connection
 	var addresses []string
-	if flags.dataDirectory == "" && flags.servers != "" {
+	usesServers := flags.dataDirectory == "" && flags.servers != ""
+	if usesServers {
 		if addresses, err = flags.servers.parseAddresses(); err != nil {
 			return err
 		}
@@ -96,6 +102,9 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 		return inputError{err}
 	}
 	opened.Timeout = flags.timeout
+	if usesServers {
+		defer opened.FollowServers(ctx)()
+	}
 	return use(ctx, opened)
 }
 

@@ -96,7 +96,7 @@ func newRootCommand() *cobra.Command {
 		&cobra.Group{ID: groupSimulate, Title: "Simulate on this machine:"},
 		&cobra.Group{ID: groupInspect, Title: "Inspect runs and results:"},
 		&cobra.Group{ID: groupControl, Title: "Control runs:"},
-		&cobra.Group{ID: groupCluster, Title: "Start the processes of a cluster:"},
+		&cobra.Group{ID: groupCluster, Title: "Run a cluster:"},
 	)
 	for _, build := range commandBuilders {
 		root.AddCommand(build())

@@ -14,6 +14,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/discovery"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/silence"
 	"outstep/internal/rpc/transport"
@@ -43,12 +45,19 @@ type Client struct {
 	// Timeout is how long a request is repeated while no server answers it.
 	Timeout time.Duration
 
-	servers        []string
+	givenServers   []string
 	scheme         string
 	authorization  string
 	transport      http.RoundTripper
 	silenceTimeout time.Duration
-	preferredIndex atomic.Int64 // the server that answered last
+	// servers points to an immutable slice, in the order of preference.
+	servers atomic.Pointer[[]string]
+	// lastServer is the server that answered last.
+	lastServer atomic.Pointer[string]
+
+	// discoveryMutex guards directory.
+	discoveryMutex sync.Mutex
+	directory      *discovery.Directory
 }
 
 // New returns a client for one or more HOST:PORT addresses.
@@ -57,16 +66,18 @@ func New(servers []string, security transport.Security) (*Client, error) {
 		return nil, errors.New("at least one server address is required")
 	}
 	client := &Client{
-		Timeout: DefaultTimeout, servers: servers, authorization: security.GetAuthorization(),
-		silenceTimeout: defaultSilenceTimeout,
+		Timeout: DefaultTimeout, givenServers: servers, authorization: security.GetAuthorization(),
+		silenceTimeout: defaultSilenceTimeout, directory: discovery.NewDirectory(servers, security),
 	}
+	client.servers.Store(&servers)
+	client.lastServer.Store(&servers[0])
 	var err error
 	client.scheme, client.transport, err = newTransport(servers, security)
 	return client, err
 }
 
-// GetURL returns the base URL of the first server.
-func (client *Client) GetURL() string { return client.scheme + "://" + client.servers[0] }
+// GetURL returns the base URL of the server that answered last, or else of the first.
+func (client *Client) GetURL() string { return client.scheme + "://" + *client.lastServer.Load() }
 
 // HasCode reports whether err is a server's refusal with the given code.
 func HasCode(err error, code string) bool {
@@ -96,28 +107,28 @@ type permanentError struct{ error }
 
 func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	deadline, silenceTimeout := time.Now().Add(client.Timeout), client.silenceTimeout
-	firstIndex, failures := int(client.preferredIndex.Load()), make([]error, len(client.servers))
-	if index := slices.Index(client.servers, request.firstServer); index >= 0 {
-		firstIndex = index
+	backoff, failures := routing.NewRequestBackoff(), map[string]error{}
+	// attempted has the servers of the current round. The list is read anew for each attempt, since a stream may
+	// outlast every server that was known at its start.
+	var attempted []string
+	listRemaining := func() []string {
+		return slices.DeleteFunc(client.listAttempts(request.firstServer, *client.lastServer.Load()),
+			func(server string) bool { return slices.Contains(attempted, server) })
 	}
-	backoff := routing.NewRequestBackoff()
-	for attemptCount, restartCount := 1, 0; ; attemptCount++ {
-		index := (firstIndex + attemptCount - 1) % len(client.servers)
-		err := client.sendAttempt(ctx, client.servers[index], request, silenceTimeout)
+	for remaining, restartCount := listRemaining(), 0; ; {
+		server := remaining[0]
+		err := client.sendAttempt(ctx, server, request, silenceTimeout)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
 		if refusal, ok := errors.AsType[*api.Error](err); err == nil || ok && refusal.Code != api.CodeUnavailable {
-			client.preferredIndex.Store(int64(index))
+			client.lastServer.Store(&server)
 			return err
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		failures[index] = fmt.Errorf("  %s: %w", client.servers[index], err)
-		if err := checkTLSFailures(failures); err != nil {
-			return err
-		}
+		failures[server], attempted = err, append(attempted, server)
 		if errors.Is(err, silence.ErrTimeout) {
 			silenceTimeout += client.silenceTimeout // the request may just be slow
 		}
@@ -125,13 +136,30 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 			restartCount++
 			deadline, request.hasAdvanced = time.Now().Add(client.Timeout), false
 		}
-		if attemptCount >= len(client.servers) && time.Now().After(deadline) {
-			return fmt.Errorf("%w within %v:\n%w", ErrUnavailable, client.Timeout, errors.Join(failures...))
+		if err := client.checkFailures(failures, deadline); err != nil {
+			return err
 		}
-		if attemptCount%len(client.servers) == 0 {
+		if remaining = listRemaining(); len(remaining) == 0 {
 			backoff.Wait(ctx)
+			attempted = nil
+			remaining = listRemaining()
 		}
 	}
+}
+
+// checkFailures returns the error with which a request gives up, which is never before each server has failed.
+func (client *Client) checkFailures(failuresByServer map[string]error, deadline time.Time) error {
+	var failures []error
+	for _, server := range client.getServers() {
+		if failuresByServer[server] == nil {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("  %s: %w", server, failuresByServer[server]))
+	}
+	if err := checkTLSFailures(failures); err != nil || !time.Now().After(deadline) {
+		return err
+	}
+	return fmt.Errorf("%w within %v:\n%w", ErrUnavailable, client.Timeout, errors.Join(failures...))
 }
 
 func (client *Client) sendAttempt(

@@ -65,8 +65,8 @@ func TestTimeoutNamesTheFailureOfEachServer(t *testing.T) {
 	client.Timeout = 0
 	_, err := client.GetCluster(t.Context())
 	require.ErrorIs(t, err, ErrUnavailable)
-	require.ErrorContains(t, err, client.servers[0]+": unexpected response with status 404")
-	require.ErrorContains(t, err, client.servers[1]+": refused as unavailable")
+	require.ErrorContains(t, err, client.getServers()[0]+": unexpected response with status 404")
+	require.ErrorContains(t, err, client.getServers()[1]+": refused as unavailable")
 }
 
 func TestTheTokenIsNeverSentUnencryptedOffLoopback(t *testing.T) {

@@ -46,7 +46,7 @@ func startScanServers(t *testing.T, agentCount, shardCount int, servers ...*scan
 	client := newTestClient(t, handlers...)
 	for _, server := range servers {
 		server.t, server.agentCount = t, agentCount
-		server.cluster = buildCluster(client.servers, shardCount, len(servers))
+		server.cluster = buildCluster(client.getServers(), shardCount, len(servers))
 	}
 	return client
 }

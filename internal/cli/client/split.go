@@ -25,14 +25,14 @@ type scanPart struct {
 
 func (client *Client) splitScan(ctx context.Context, selection api.Selection, agentCount int) ([]scanPart, error) {
 	recordCount := int64(selection.CountAgents(agentCount)) * int64(selection.LastStep-selection.FirstStep+1)
-	if len(client.servers) == 1 || recordCount < minSplitRecords {
+	if len(client.getServers()) == 1 || recordCount < minSplitRecords {
 		return []scanPart{{ScanRequest: api.ScanRequest{Selection: selection}}}, nil
 	}
 	cluster, err := client.GetCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return assignParts(selection, agentCount, cluster, client.servers), nil
+	return assignParts(selection, agentCount, cluster, client.getServers()), nil
 }
 
 // assignParts spreads the shards over the servers that store them, so that a record crosses the network once. With
@@ -66,7 +66,7 @@ func assignParts(selection api.Selection, agentCount int, cluster *api.Cluster, 
 }
 
 // listBestServers returns the servers with a ready replica of shard, or else those not known to be unready, or else
-// all. It returns no other address of the cluster, because the user has entrusted the token only to servers.
+// all.
 func listBestServers(cluster *api.Cluster, shard api.Shard, servers []string) []string {
 	var replicas, others []string
 	for _, server := range servers {

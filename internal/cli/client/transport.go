@@ -12,7 +12,7 @@ import (
 
 const maxIdleConnectionCount = 64
 
-// newTransport uses no proxy, so the token reaches only the given servers.
+// newTransport uses no proxy, so the token reaches only the servers.
 func newTransport(
 	servers []string, security transport.Security,
 ) (scheme string, httpTransport *http.Transport, err error) {

@@ -8,8 +8,6 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/query"
@@ -65,9 +63,13 @@ func NewHandler(config Config) http.Handler {
 		{"POST", "/v1/runs/{run}/rewind", handler.bindRun(handler.serveRewind)},
 		{"GET", "/v1/runs", handler.serveRunList},
 		{"GET", "/v1/cluster", handler.serveCluster},
+		{"GET", "/v1/cluster/health", handler.serveClusterHealth},
+		{"GET", "/v1/cluster/servers", handler.serveServerList},
+		{"POST", "/v1/cluster/membership", handler.serveMembershipChange},
+		{"POST", "/v1/cluster/recover", handler.serveRecovery},
 		{"GET", "/healthz", serveHealth},
 		{"GET", "/readyz", handler.serveReadiness},
-		{"GET", "/metrics", adaptHandler(promhttp.Handler().ServeHTTP)},
+		{"GET", "/metrics", handler.serveMetrics},
 		{"GET", "/debug/pprof/profile", adaptHandler(pprof.Profile)},
 		{"GET", "/debug/pprof/trace", adaptHandler(pprof.Trace)},
 		{"GET", "/debug/pprof/{name}", adaptHandler(pprof.Index)},

@@ -22,6 +22,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/query"
 	"outstep/internal/world"
@@ -31,9 +32,13 @@ import (
 // newTestHandler returns a handler that serves only routes which read no shard. Package e2e tests the others.
 func newTestHandler(t *testing.T, token string) *handler {
 	t.Helper()
+	peers, err := transport.NewPeers(nil, transport.Security{})
+	require.NoError(t, err)
+	router := routing.NewServerRouter(1, peers, func() (*pb.Routing, <-chan struct{}) { return nil, nil })
+	t.Cleanup(router.Close)
 	return NewHandler(Config{
 		Cluster: query.New(query.Config{
-			GetRouting: fakeshards.NewRouting(0, 1), GetAddresses: func() map[uint64]string { return nil },
+			GetRouting: fakeshards.NewRouting(0, 1), GetAddresses: peers.GetAddresses, Router: router,
 		}),
 		Security: transport.Security{Token: token}, IsReady: func() bool {
 			return false
@@ -134,7 +139,9 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{},
 		api.StepStatus{},
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
-		api.Rewind{}, api.ScanRequest{},
+		api.Rewind{}, api.ScanRequest{}, api.ServerAddress{}, api.ServerList{}, api.MembershipChange{},
+		api.MembershipResult{}, api.RecoveryRequest{}, api.Recovery{}, api.ClusterHealth{}, api.ServerHealth{},
+		api.ShardHealth{},
 	} {
 		examples[reflect.TypeOf(value).Name()], err = json.Marshal(value)
 		require.NoError(t, err)

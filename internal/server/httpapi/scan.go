@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-json-experiment/json"
-
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
@@ -55,13 +53,9 @@ func appendFrame(buffer, encoded []byte) []byte {
 func (handler *handler) readScanRequest(
 	writer http.ResponseWriter, request *http.Request, run *pb.Run,
 ) (*api.ScanRequest, error) {
-	body, err := readSmallBody(writer, request)
-	if err != nil {
-		return nil, err
-	}
 	scan := &api.ScanRequest{}
-	if err := json.Unmarshal(body, scan, json.RejectUnknownMembers(true)); err != nil {
-		return nil, newError(api.CodeInvalidArgument, "the body is not a scan request: %.300v", err)
+	if err := readJSONBody(writer, request, scan); err != nil {
+		return nil, err
 	}
 	if _, _, err := parseStepRange(run, fmt.Sprint(scan.FirstStep), fmt.Sprint(scan.LastStep)); err != nil {
 		return nil, err

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
+)
+
+func TestARequestOutlivesEveryGivenServerAndAvoidsAnotherCluster(t *testing.T) {
+	var listed []api.ServerAddress
+	var servers []*httptest.Server
+	var foreignRequestCount atomic.Int64
+	for index, clusterID := range []uint64{7, 8, 7} {
+		id := uint64(index + 1)
+		serve := func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/cluster/servers" {
+				_ = json.MarshalWrite(writer, api.ServerList{ServerID: id, ClusterID: clusterID, Servers: listed})
+				return
+			}
+			if serveStatus(writer, request); clusterID == 8 {
+				foreignRequestCount.Add(1)
+			}
+		}
+		server := httptest.NewServer(http.HandlerFunc(serve))
+		t.Cleanup(server.Close)
+		servers = append(servers, server)
+		listed = append(listed, api.ServerAddress{ID: id, Address: server.Listener.Addr().String()})
+	}
+	client, err := New([]string{listed[0].Address}, transport.Security{})
+	require.NoError(t, err)
+	client.DiscoverServers(t.Context())
+	servers[0].Close()
+
+	defer client.FollowServers(t.Context())()
+	_, err = client.GetRun(t.Context(), testRun)
+	require.NoError(t, err)
+	require.Zero(t, foreignRequestCount.Load())
+	require.Equal(t, []string{listed[2].Address, listed[0].Address}, client.getServers())
+	require.Equal(t, servers[2].URL, client.GetURL())
+}
+
+func TestTheHealthOfAServerThatIsCutOffIsNotFinal(t *testing.T) {
+	newHandler := func(status string, tolerance int) http.HandlerFunc {
+		return func(writer http.ResponseWriter, _ *http.Request) {
+			_ = json.MarshalWrite(writer, api.ClusterHealth{Status: status, ToleratedFailures: tolerance})
+		}
+	}
+	isolated := newHandler(api.HealthUnavailable, -1)
+	for expected, other := range map[string]http.HandlerFunc{
+		api.HealthDegraded: newHandler(api.HealthDegraded, 0), api.HealthUnavailable: http.NotFound,
+	} {
+		health, err := newTestClient(t, isolated, other).GetClusterHealth(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, health.Status)
+	}
+}

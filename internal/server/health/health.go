@@ -1,0 +1,128 @@
+// Package health derives the redundancy of a cluster from one server's view, and exports it as metrics.
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+)
+
+var stateNames = map[pb.ServerState]string{
+	pb.ServerState_SERVER_STATE_ACTIVE:          api.ServerActive,
+	pb.ServerState_SERVER_STATE_DECOMMISSIONING: api.ServerDecommissioning,
+	pb.ServerState_SERVER_STATE_REMOVED:         api.ServerRemoved,
+}
+
+// AssessCluster combines a server's view, which must have a map, with its routing table.
+func AssessCluster(view *pb.ClusterHealth, table *pb.Routing) *api.ClusterHealth {
+	clusterMap := view.GetMap()
+	health := &api.ClusterHealth{
+		Status: api.HealthHealthy, ServerID: table.GetNodeId(), MapVersion: clusterMap.GetVersion(),
+		ReplicaCount:        int(clusterMap.GetReplicaCount()),
+		HealingDelaySeconds: view.GetHealDelay().AsDuration().Seconds(),
+	}
+	observations := map[uint64]*pb.ServerHealth{}
+	for _, observed := range view.GetServers() {
+		observations[observed.GetId()] = observed
+	}
+	fullTolerance := (health.ReplicaCount - 1) / 2
+	health.ToleratedFailures = fullTolerance
+	for _, listed := range clusterMap.GetServers() {
+		server := assessServer(listed, observations[listed.GetId()], table)
+		health.Servers = append(health.Servers, server)
+		switch {
+		case server.State != api.ServerActive:
+		case !server.IsUp:
+			addProblem(health, "server %d is down", server.ID)
+		case observations[server.ID].GetReport() == nil:
+			addProblem(health, "server %d is up, but server %d does not hear it", server.ID, health.ServerID)
+		case !server.IsReady:
+			addProblem(health, "server %d is not ready", server.ID)
+		}
+	}
+	for index, placement := range clusterMap.GetShards() {
+		shard := assessShard(index, placement, table.GetShards()[index], observations)
+		health.Shards = append(health.Shards, shard)
+		health.ToleratedFailures = min(health.ToleratedFailures, shard.ToleratedFailures)
+	}
+	for tolerance := health.ToleratedFailures; tolerance < fullTolerance; tolerance++ {
+		addShardProblem(health, tolerance)
+	}
+	if health.ToleratedFailures < 0 {
+		health.Status = api.HealthUnavailable
+	}
+	return health
+}
+
+func addProblem(health *api.ClusterHealth, format string, arguments ...any) {
+	health.Status, health.Problems = api.HealthDegraded, append(health.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// addShardProblem reports the shards, if any, that have the given reduced tolerance.
+func addShardProblem(health *api.ClusterHealth, tolerance int) {
+	shardCount := 0
+	for _, shard := range health.Shards {
+		if shard.ToleratedFailures == tolerance {
+			shardCount++
+		}
+	}
+	conditions := map[int]string{
+		-1: "without a leader or a majority", 0: "that survive no further failure", 1: "that survive only 1 failure",
+	}
+	if shardCount > 0 {
+		addProblem(health, "shards %s: %d of %d", conditions[tolerance], shardCount, len(health.Shards))
+	}
+}
+
+func assessServer(listed *pb.Server, observed *pb.ServerHealth, table *pb.Routing) api.ServerHealth {
+	report := observed.GetReport()
+	server := api.ServerHealth{
+		ServerAddress: api.ServerAddress{ID: listed.GetId(), Address: listed.GetAddress()},
+		Zone:          listed.GetZone(), State: stateNames[listed.GetState()],
+		IsUp: observed.GetIsUp(), DownSeconds: observed.GetDowntime().AsDuration().Seconds(),
+		IsReady: report.GetIsReady(), FreeDiskBytes: report.GetFreeDiskBytes(),
+	}
+	for _, byteCount := range report.GetReplicaBytes() {
+		server.StoredBytes += byteCount
+	}
+	for _, route := range table.GetShards() {
+		if slices.Contains(route.GetReplicas(), server.ID) {
+			server.ReplicaCount++
+		}
+		if route.GetLeader() == server.ID {
+			server.LeaderCount++
+		}
+	}
+	return server
+}
+
+// assessShard errs on the low side, since operators switch servers off on the strength of it. A voter counts only if
+// its server is ready, although the replica that is not ready may be that of another shard.
+func assessShard(
+	index int, placement *pb.ShardPlacement, route *pb.ShardRoute, observations map[uint64]*pb.ServerHealth,
+) api.ShardHealth {
+	shard := api.ShardHealth{
+		ID: index, Leader: route.GetLeader(), Voters: route.GetVoters(), ToleratedFailures: -1,
+		DesiredIDs: slices.Sorted(slices.Values(placement.GetNodeIds())),
+		IsMoving:   len(placement.GetPreviousNodeIds()) > 0,
+	}
+	upCount, readyCount := 0, 0
+	for _, id := range shard.Voters {
+		if observed := observations[id]; observed.GetIsUp() {
+			if upCount++; observed.GetReport().GetIsReady() {
+				readyCount++
+			}
+		}
+	}
+	// Voters omits a member whose disk was replaced, which still counts toward the size of a majority.
+	groupSize := len(shard.DesiredIDs)
+	if shard.IsMoving {
+		groupSize = min(groupSize, len(placement.GetPreviousNodeIds()))
+	}
+	if majority := max(groupSize, len(shard.Voters))/2 + 1; shard.Leader != 0 && upCount >= majority {
+		shard.ToleratedFailures = max(readyCount-majority, 0)
+	}
+	return shard
+}

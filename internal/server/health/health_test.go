@@ -1,0 +1,56 @@
+package health
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+)
+
+func TestToleratedFailuresCountOnlyReadyVoters(t *testing.T) {
+	type ids = []uint64
+	three, five := ids{1, 2, 3}, ids{1, 2, 3, 4, 5}
+	for name, test := range map[string]struct {
+		desired, previous, voters, down, unready ids
+		expectedStatus                           string
+		expectedTolerance                        int
+	}{
+		"three replicas":        {three, nil, three, nil, nil, api.HealthHealthy, 1},
+		"five replicas":         {five, nil, five, nil, nil, api.HealthHealthy, 2},
+		"a spare is down":       {three, nil, three, ids{5}, nil, api.HealthDegraded, 1},
+		"one of five is down":   {five, nil, five, ids{5}, nil, api.HealthDegraded, 1},
+		"down and catching up":  {five, nil, five, ids{5}, ids{4}, api.HealthDegraded, 0},
+		"two disks replaced":    {five, nil, three, nil, nil, api.HealthDegraded, 0},
+		"another shard unready": {three, nil, three, nil, three, api.HealthDegraded, 0},
+		"a majority is down":    {three, nil, three, ids{2, 3}, nil, api.HealthUnavailable, -1},
+		"a learner is no voter": {ids{1, 2, 4}, three, three, ids{3}, nil, api.HealthDegraded, 0},
+		"four voters in a move": {ids{1, 2, 4}, three, ids{1, 2, 3, 4}, nil, nil, api.HealthHealthy, 1},
+		"growing to five":       {five, three, three, nil, nil, api.HealthDegraded, 1},
+	} {
+		view := &pb.ClusterHealth{Map: &pb.ClusterMap{
+			ReplicaCount: int32(len(test.desired)),
+			Shards:       []*pb.ShardPlacement{{NodeIds: test.desired, PreviousNodeIds: test.previous}},
+			Servers:      []*pb.Server{{Id: 9, State: pb.ServerState_SERVER_STATE_REMOVED}},
+		}}
+		for _, id := range five {
+			view.Map.Servers = append(view.Map.Servers, &pb.Server{Id: id})
+			view.Servers = append(view.Servers, &pb.ServerHealth{
+				Id: id, IsUp: !slices.Contains(test.down, id),
+				Report: &pb.ServerReport{IsReady: !slices.Contains(test.unready, id)},
+			})
+		}
+		route := &pb.ShardRoute{Leader: 1, Voters: test.voters}
+		table := &pb.Routing{Shards: []*pb.ShardRoute{route}}
+		health := AssessCluster(view, table)
+		require.Equal(t, test.expectedStatus, health.Status, name)
+		require.Equal(t, test.expectedTolerance, health.ToleratedFailures, name)
+		require.Equal(t, test.expectedStatus == api.HealthHealthy, len(health.Problems) == 0, name)
+		require.Equal(t, min(len(test.previous), 1), health.CountMovingShards(), name)
+
+		route.Leader = 0
+		require.Equal(t, api.HealthUnavailable, AssessCluster(view, table).Status, name)
+	}
+}

@@ -1,0 +1,117 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"regexp"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/discovery"
+	"outstep/internal/server/health"
+)
+
+// addressPattern admits nothing that a URL would read as a user, a path or a query. Its group is the port.
+var addressPattern = regexp.MustCompile(`^(?:[\w.-]{1,253}|\[[[:xdigit:]:.]{2,45}\]):(\d{1,5})$`)
+
+func (handler *handler) serveServerList(writer http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(writer, discovery.BuildServerList(handler.Cluster.GetRouting()))
+}
+
+func (handler *handler) assessCluster(ctx context.Context) (*api.ClusterHealth, error) {
+	ctx, cancel := context.WithTimeout(ctx, softStateTimeout)
+	defer cancel()
+	view, err := handler.Cluster.GetHealth(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if view.GetMap() == nil {
+		return nil, newError(api.CodeUnavailable, "this server has not joined a cluster yet")
+	}
+	return health.AssessCluster(view, handler.Cluster.GetRouting()), nil
+}
+
+func (handler *handler) serveClusterHealth(writer http.ResponseWriter, request *http.Request) error {
+	assessment, err := handler.assessCluster(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, assessment)
+}
+
+func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) error {
+	gatherers := prometheus.Gatherers{prometheus.DefaultGatherer}
+	if assessment, err := handler.assessCluster(request.Context()); err == nil {
+		gatherers = append(gatherers, health.BuildMetrics(assessment))
+	}
+	promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	return nil
+}
+
+func (handler *handler) serveMembershipChange(writer http.ResponseWriter, request *http.Request) error {
+	var body api.MembershipChange
+	if err := readJSONBody(writer, request, &body); err != nil {
+		return err
+	}
+	change := &pb.MembershipChange{DecommissionedIds: body.DecommissionedIDs, ReplicaCount: body.ReplicaCount}
+	for _, server := range body.Added {
+		if err := handler.checkNewServer(server); err != nil {
+			return err
+		}
+		change.AddedServers = append(change.AddedServers, &pb.Server{Id: server.ID, Address: server.Address})
+	}
+	clusterMap, err := handler.Cluster.ChangeMembership(request.Context(), change)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, api.MembershipResult{MapVersion: clusterMap.GetVersion()})
+}
+
+func (handler *handler) checkNewServer(server api.ServerAddress) error {
+	if server.ID == 0 || server.ID > api.MaxServerID {
+		return newError(api.CodeInvalidArgument, "id must be between 1 and %d, got %d", api.MaxServerID, server.ID)
+	}
+	match := addressPattern.FindStringSubmatch(server.Address)
+	if match == nil {
+		return newError(api.CodeInvalidArgument, "address must have the form HOST:PORT, got %.300q", server.Address)
+	}
+	if port, err := strconv.ParseUint(match[1], 10, 16); err != nil || port == 0 {
+		return newError(api.CodeInvalidArgument, "the port of %s must be between 1 and 65535", server.Address)
+	}
+	if _, err := handler.Security.GetClientTLS(server.Address); err != nil {
+		return newError(api.CodeInvalidArgument, "the servers cannot dial server %d: %v", server.ID, err)
+	}
+	return nil
+}
+
+func (handler *handler) serveRecovery(writer http.ResponseWriter, request *http.Request) error {
+	var body api.RecoveryRequest
+	if err := readJSONBody(writer, request, &body); err != nil {
+		return err
+	}
+	if body.DryRun == nil || len(body.LostIDs) == 0 {
+		return newError(api.CodeInvalidArgument, "the body must have dry_run, and at least one id in lost")
+	}
+	response, err := handler.Cluster.RecoverCluster(request.Context(),
+		&pb.RecoveryRequest{LostIds: body.LostIDs, DryRun: *body.DryRun})
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, api.Recovery{Shards: response.GetShards()})
+}
+
+func readJSONBody(writer http.ResponseWriter, request *http.Request, value any) error {
+	encoded, err := readSmallBody(writer, request)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(encoded, value, json.RejectUnknownMembers(true)); err != nil {
+		return newError(api.CodeInvalidArgument, "the body is invalid: %.300s", err)
+	}
+	return nil
+}
