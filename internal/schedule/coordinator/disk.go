@@ -21,32 +21,36 @@ func (event DisksMeasured) applyTo(core *Core) {
 	}
 }
 
-// findDiskShortage returns a pause reason if the loss of the nearly full disks
-// would leave a shard without a majority. A node that does not answer counts as
-// lost, since a full disk stops its server.
+// findDiskShortage returns a pause reason if the loss of the nearly full disks would leave a shard without a majority.
 func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) string {
 	for shard, route := range routing.GetShards() {
-		var shortages []string
-		healthyCount := 0
-		// A replica that is still moving in is no part of a majority.
-		voters := route.GetVoters()
-		if len(voters) == 0 {
-			voters = route.GetReplicas()
-		}
-		for _, node := range voters {
-			switch status := statuses[node]; {
-			case status == nil:
-			case status.GetFreeDiskBytes() < min(maxDiskReserve, status.GetTotalDiskBytes()/4):
-				free := humanize.IBytes(status.GetFreeDiskBytes())
-				shortages = append(shortages, fmt.Sprintf("node %d has %s free", node, free))
-			default:
-				healthyCount++
+		// Raft's voters lie between these sets: one includes nodes that are moving in, and one omits replaced disks.
+		for _, nodes := range [][]uint64{route.GetReplicas(), route.GetVoters()} {
+			if shortages := listCriticalShortages(nodes, statuses); len(shortages) > 0 {
+				return fmt.Sprintf("the disks of shard %d are nearly full (%s); free disk space, then resume the run",
+					shard, strings.Join(shortages, ", "))
 			}
-		}
-		if len(shortages) > 0 && healthyCount <= len(voters)/2 {
-			return fmt.Sprintf("the disks of shard %d are nearly full (%s); free disk space, then resume the run",
-				shard, strings.Join(shortages, ", "))
 		}
 	}
 	return ""
+}
+
+// listCriticalShortages describes the nearly full disks, unless the other nodes are a majority.
+// A node that does not answer counts as lost, since a full disk stops its server.
+func listCriticalShortages(nodes []uint64, statuses map[uint64]*pb.NodeStatus) (shortages []string) {
+	healthyCount := 0
+	for _, node := range nodes {
+		switch status := statuses[node]; {
+		case status == nil:
+		case status.GetFreeDiskBytes() < min(maxDiskReserve, status.GetTotalDiskBytes()/4):
+			free := humanize.IBytes(status.GetFreeDiskBytes())
+			shortages = append(shortages, fmt.Sprintf("node %d has %s free", node, free))
+		default:
+			healthyCount++
+		}
+	}
+	if healthyCount > len(nodes)/2 {
+		return nil
+	}
+	return shortages
 }
