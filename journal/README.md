@@ -30,6 +30,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [peak-rate](peak-rate.md): what limited the highest rate, and the changes that recovered it.
 - [crowd-inputs](crowd-inputs.md): sending long neighbor lists as references into a table.
 - [routing](routing.md): one client for leaders and relays; traffic classes and descriptor limits.
+- [discovery](discovery.md): which learned addresses get the token, and how health is counted.
 
 ## Replication and recovery
 
