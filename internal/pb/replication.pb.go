@@ -21,57 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ReplicaRole int32
-
-const (
-	// The disk is empty or may have been rolled back. Takes no part in Raft.
-	ReplicaRole_REPLICA_ROLE_RECOVERING ReplicaRole = 0
-	// Has heard from both peers and receives the log.
-	ReplicaRole_REPLICA_ROLE_LEARNER ReplicaRole = 1
-	ReplicaRole_REPLICA_ROLE_VOTER   ReplicaRole = 2
-)
-
-// Enum value maps for ReplicaRole.
-var (
-	ReplicaRole_name = map[int32]string{
-		0: "REPLICA_ROLE_RECOVERING",
-		1: "REPLICA_ROLE_LEARNER",
-		2: "REPLICA_ROLE_VOTER",
-	}
-	ReplicaRole_value = map[string]int32{
-		"REPLICA_ROLE_RECOVERING": 0,
-		"REPLICA_ROLE_LEARNER":    1,
-		"REPLICA_ROLE_VOTER":      2,
-	}
-)
-
-func (x ReplicaRole) Enum() *ReplicaRole {
-	p := new(ReplicaRole)
-	*p = x
-	return p
-}
-
-func (x ReplicaRole) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ReplicaRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_outstep_v1_replication_proto_enumTypes[0].Descriptor()
-}
-
-func (ReplicaRole) Type() protoreflect.EnumType {
-	return &file_outstep_v1_replication_proto_enumTypes[0]
-}
-
-func (x ReplicaRole) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ReplicaRole.Descriptor instead.
-func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{0}
-}
-
 // Admission is the result of one replica's validation of another's disk.
 type Admission int32
 
@@ -112,11 +61,11 @@ func (x Admission) String() string {
 }
 
 func (Admission) Descriptor() protoreflect.EnumDescriptor {
-	return file_outstep_v1_replication_proto_enumTypes[1].Descriptor()
+	return file_outstep_v1_replication_proto_enumTypes[0].Descriptor()
 }
 
 func (Admission) Type() protoreflect.EnumType {
-	return &file_outstep_v1_replication_proto_enumTypes[1]
+	return &file_outstep_v1_replication_proto_enumTypes[0]
 }
 
 func (x Admission) Number() protoreflect.EnumNumber {
@@ -125,7 +74,7 @@ func (x Admission) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Admission.Descriptor instead.
 func (Admission) EnumDescriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{0}
 }
 
 type DeliverRequest struct {
@@ -192,8 +141,12 @@ func (x *DeliverRequest) GetReport() *NodeReport {
 // ReplicaMessage travels between two replicas of a shard.
 type ReplicaMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Node ids.
+	From       uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To         uint64 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	FromRaftId uint64 `protobuf:"fixed64,8,opt,name=from_raft_id,json=fromRaftId,proto3" json:"from_raft_id,omitempty"`
+	// The recipient's Raft id as the sender knows it, or 0.
+	ToRaftId uint64 `protobuf:"fixed64,9,opt,name=to_raft_id,json=toRaftId,proto3" json:"to_raft_id,omitempty"`
 	// Random, and new at each start of a server.
 	FromBoot uint64 `protobuf:"fixed64,3,opt,name=from_boot,json=fromBoot,proto3" json:"from_boot,omitempty"`
 	// The recipient's boot that the sender has accepted, or 0.
@@ -251,6 +204,20 @@ func (x *ReplicaMessage) GetTo() uint64 {
 	return 0
 }
 
+func (x *ReplicaMessage) GetFromRaftId() uint64 {
+	if x != nil {
+		return x.FromRaftId
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetToRaftId() uint64 {
+	if x != nil {
+		return x.ToRaftId
+	}
+	return 0
+}
+
 func (x *ReplicaMessage) GetFromBoot() uint64 {
 	if x != nil {
 		return x.FromBoot
@@ -298,8 +265,10 @@ type RaftMessage struct {
 	RejectHint uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
 	// Parallel lists for the entries from index + 1 on.
-	EntryTerms    []uint64 `protobuf:"varint,9,rep,packed,name=entry_terms,json=entryTerms,proto3" json:"entry_terms,omitempty"`
-	EntryData     [][]byte `protobuf:"bytes,10,rep,name=entry_data,json=entryData,proto3" json:"entry_data,omitempty"`
+	EntryTerms []uint64 `protobuf:"varint,9,rep,packed,name=entry_terms,json=entryTerms,proto3" json:"entry_terms,omitempty"`
+	EntryData  [][]byte `protobuf:"bytes,10,rep,name=entry_data,json=entryData,proto3" json:"entry_data,omitempty"`
+	// The log indexes of those entries that change the configuration.
+	ChangeIndexes []uint64 `protobuf:"varint,11,rep,packed,name=change_indexes,json=changeIndexes,proto3" json:"change_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,29 +373,243 @@ func (x *RaftMessage) GetEntryData() [][]byte {
 	return nil
 }
 
+func (x *RaftMessage) GetChangeIndexes() []uint64 {
+	if x != nil {
+		return x.ChangeIndexes
+	}
+	return nil
+}
+
+// ShardMember is one disk of one node in a shard's Raft group.
+type ShardMember struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RaftId uint64                 `protobuf:"fixed64,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	NodeId uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Otherwise it is a learner.
+	IsVoter       bool `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMember) Reset() {
+	*x = ShardMember{}
+	mi := &file_outstep_v1_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMember) ProtoMessage() {}
+
+func (x *ShardMember) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMember.ProtoReflect.Descriptor instead.
+func (*ShardMember) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardMember) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *ShardMember) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ShardMember) GetIsVoter() bool {
+	if x != nil {
+		return x.IsVoter
+	}
+	return false
+}
+
+// ShardConfiguration is the membership after a log entry. That entry is a raftpb.ConfChange with this as its context.
+type ShardConfiguration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the entry. Both are 0 for the members of a log of data directory 2.
+	Index   uint64         `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term    uint64         `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Members []*ShardMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// Random if the entry founds an epoch, and otherwise 0.
+	EpochId       uint64 `protobuf:"fixed64,4,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardConfiguration) Reset() {
+	*x = ShardConfiguration{}
+	mi := &file_outstep_v1_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardConfiguration) ProtoMessage() {}
+
+func (x *ShardConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardConfiguration.ProtoReflect.Descriptor instead.
+func (*ShardConfiguration) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardConfiguration) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardConfiguration) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ShardConfiguration) GetMembers() []*ShardMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ShardConfiguration) GetEpochId() uint64 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
+}
+
+// ShardEpoch identifies a founding entry.
+type ShardEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardEpoch) Reset() {
+	*x = ShardEpoch{}
+	mi := &file_outstep_v1_replication_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardEpoch) ProtoMessage() {}
+
+func (x *ShardEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_replication_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardEpoch.ProtoReflect.Descriptor instead.
+func (*ShardEpoch) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShardEpoch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ShardEpoch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardEpoch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Orders the statuses of one boot.
 	Serial uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The sender accepts a new boot of the recipient once it echoes this value.
-	Challenge uint64      `protobuf:"fixed64,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Echo      uint64      `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
-	Role      ReplicaRole `protobuf:"varint,4,opt,name=role,proto3,enum=outstep.v1.ReplicaRole" json:"role,omitempty"`
-	Term      uint64      `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	IsLeader  bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	Challenge uint64 `protobuf:"fixed64,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Echo      uint64 `protobuf:"fixed64,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The sender needs the recipient's statuses.
+	IsRecipientRequired bool   `protobuf:"varint,4,opt,name=is_recipient_required,json=isRecipientRequired,proto3" json:"is_recipient_required,omitempty"`
+	Term                uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	IsLeader            bool   `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The last entry, durable or not.
-	LastTerm    uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex   uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	CommitTerm  uint64 `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
-	CommitIndex uint64 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// The term of entry 1 once that is committed, which identifies the cluster.
-	BootstrapTerm uint64 `protobuf:"varint,11,opt,name=bootstrap_term,json=bootstrapTerm,proto3" json:"bootstrap_term,omitempty"`
-	// ReplicaState.sequence when this boot, or its latest recovery, began.
+	LastTerm     uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CommitTerm   uint64 `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitIndex  uint64 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,24,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Identifies the shard of one cluster, or is 0 while unknown.
+	GroupId uint64 `protobuf:"fixed64,11,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The number of epochs in the log, and the id of the last.
+	EpochCount uint32 `protobuf:"varint,18,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
+	EpochId    uint64 `protobuf:"fixed64,19,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	// As of commit_index.
+	Configuration *ShardConfiguration `protobuf:"bytes,20,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// ReplicaState.sequence when this boot began.
 	BaseSequence uint64 `protobuf:"varint,12,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
-	// About the recipient's boot to_boot.
-	Admission               Admission `protobuf:"varint,13,opt,name=admission,proto3,enum=outstep.v1.Admission" json:"admission,omitempty"`
-	SequenceWatermark       uint64    `protobuf:"varint,14,opt,name=sequence_watermark,json=sequenceWatermark,proto3" json:"sequence_watermark,omitempty"`
-	StorageDelayNanoseconds int64     `protobuf:"varint,15,opt,name=storage_delay_nanoseconds,json=storageDelayNanoseconds,proto3" json:"storage_delay_nanoseconds,omitempty"`
+	// About the recipient's to_boot and to_raft_id.
+	Admission    Admission `protobuf:"varint,13,opt,name=admission,proto3,enum=outstep.v1.Admission" json:"admission,omitempty"`
+	DesiredNodes []uint64  `protobuf:"varint,14,rep,packed,name=desired_nodes,json=desiredNodes,proto3" json:"desired_nodes,omitempty"`
+	// The node that should found a new epoch, or 0 if Raft may yet elect a leader.
+	Founder uint64 `protobuf:"varint,21,opt,name=founder,proto3" json:"founder,omitempty"`
+	// Random while the sender proposes to found an epoch, and otherwise 0.
+	ProposedEpochId uint64 `protobuf:"fixed64,22,opt,name=proposed_epoch_id,json=proposedEpochId,proto3" json:"proposed_epoch_id,omitempty"`
+	// The proposal for which the sender has durably retired its previous Raft id.
+	AcceptedEpochId         uint64 `protobuf:"fixed64,23,opt,name=accepted_epoch_id,json=acceptedEpochId,proto3" json:"accepted_epoch_id,omitempty"`
+	StorageDelayNanoseconds int64  `protobuf:"varint,15,opt,name=storage_delay_nanoseconds,json=storageDelayNanoseconds,proto3" json:"storage_delay_nanoseconds,omitempty"`
 	// The sender recently gave up leadership because its storage was slow.
 	WasSlow       bool `protobuf:"varint,16,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
 	IsDraining    bool `protobuf:"varint,17,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
@@ -436,7 +619,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[3]
+	mi := &file_outstep_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +631,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[3]
+	mi := &file_outstep_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +644,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetSerial() uint64 {
@@ -485,11 +668,11 @@ func (x *ReplicaStatus) GetEcho() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetRole() ReplicaRole {
+func (x *ReplicaStatus) GetIsRecipientRequired() bool {
 	if x != nil {
-		return x.Role
+		return x.IsRecipientRequired
 	}
-	return ReplicaRole_REPLICA_ROLE_RECOVERING
+	return false
 }
 
 func (x *ReplicaStatus) GetTerm() uint64 {
@@ -534,11 +717,39 @@ func (x *ReplicaStatus) GetCommitIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetBootstrapTerm() uint64 {
+func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 	if x != nil {
-		return x.BootstrapTerm
+		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetEpochCount() uint32 {
+	if x != nil {
+		return x.EpochCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetEpochId() uint64 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetConfiguration() *ShardConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetBaseSequence() uint64 {
@@ -555,9 +766,30 @@ func (x *ReplicaStatus) GetAdmission() Admission {
 	return Admission_ADMISSION_PENDING
 }
 
-func (x *ReplicaStatus) GetSequenceWatermark() uint64 {
+func (x *ReplicaStatus) GetDesiredNodes() []uint64 {
 	if x != nil {
-		return x.SequenceWatermark
+		return x.DesiredNodes
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetFounder() uint64 {
+	if x != nil {
+		return x.Founder
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetProposedEpochId() uint64 {
+	if x != nil {
+		return x.ProposedEpochId
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetAcceptedEpochId() uint64 {
+	if x != nil {
+		return x.AcceptedEpochId
 	}
 	return 0
 }
@@ -592,19 +824,23 @@ type ReplicaState struct {
 	// The log holds the entries in (truncated_index, last_index].
 	TruncatedIndex uint64 `protobuf:"varint,4,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
 	LastIndex      uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	IsVoter        bool   `protobuf:"varint,6,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	// 0 if the disk has none, or has retired it.
+	RaftId uint64 `protobuf:"fixed64,10,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// Grows with every write on which a peer may rely.
-	Sequence uint64           `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Peers    []*PeerWatermark `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
+	Sequence   uint64           `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Watermarks []*PeerWatermark `protobuf:"bytes,11,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Names the state machine's directory. Grows with every installed checkpoint.
-	StateNumber   uint64 `protobuf:"varint,9,opt,name=state_number,json=stateNumber,proto3" json:"state_number,omitempty"`
+	StateNumber uint64 `protobuf:"varint,9,opt,name=state_number,json=stateNumber,proto3" json:"state_number,omitempty"`
+	// Data directory 2 has these in place of raft_id and watermarks. Its Raft ids are node ids.
+	LegacyIsVoter bool             `protobuf:"varint,6,opt,name=legacy_is_voter,json=legacyIsVoter,proto3" json:"legacy_is_voter,omitempty"`
+	LegacyPeers   []*PeerWatermark `protobuf:"bytes,8,rep,name=legacy_peers,json=legacyPeers,proto3" json:"legacy_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[4]
+	mi := &file_outstep_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +852,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[4]
+	mi := &file_outstep_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +865,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaState) GetTerm() uint64 {
@@ -667,11 +903,11 @@ func (x *ReplicaState) GetLastIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaState) GetIsVoter() bool {
+func (x *ReplicaState) GetRaftId() uint64 {
 	if x != nil {
-		return x.IsVoter
+		return x.RaftId
 	}
-	return false
+	return 0
 }
 
 func (x *ReplicaState) GetSequence() uint64 {
@@ -681,9 +917,9 @@ func (x *ReplicaState) GetSequence() uint64 {
 	return 0
 }
 
-func (x *ReplicaState) GetPeers() []*PeerWatermark {
+func (x *ReplicaState) GetWatermarks() []*PeerWatermark {
 	if x != nil {
-		return x.Peers
+		return x.Watermarks
 	}
 	return nil
 }
@@ -695,10 +931,24 @@ func (x *ReplicaState) GetStateNumber() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetLegacyIsVoter() bool {
+	if x != nil {
+		return x.LegacyIsVoter
+	}
+	return false
+}
+
+func (x *ReplicaState) GetLegacyPeers() []*PeerWatermark {
+	if x != nil {
+		return x.LegacyPeers
+	}
+	return nil
+}
+
 // PeerWatermark is the evidence by which a peer's rollback is detected.
 type PeerWatermark struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	RaftId uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	// The latest boot that passed the check.
 	Boot uint64 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The highest sequence that the peer has announced.
@@ -709,7 +959,7 @@ type PeerWatermark struct {
 
 func (x *PeerWatermark) Reset() {
 	*x = PeerWatermark{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[5]
+	mi := &file_outstep_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +971,7 @@ func (x *PeerWatermark) String() string {
 func (*PeerWatermark) ProtoMessage() {}
 
 func (x *PeerWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[5]
+	mi := &file_outstep_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,12 +984,12 @@ func (x *PeerWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerWatermark.ProtoReflect.Descriptor instead.
 func (*PeerWatermark) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *PeerWatermark) GetNodeId() uint64 {
+func (x *PeerWatermark) GetRaftId() uint64 {
 	if x != nil {
-		return x.NodeId
+		return x.RaftId
 	}
 	return 0
 }
@@ -758,31 +1008,35 @@ func (x *PeerWatermark) GetSequence() uint64 {
 	return 0
 }
 
-// TermHistory gives the term of every entry, truncated ones included.
-type TermHistory struct {
+// LogHistory describes the entries of a log, truncated ones included.
+type LogHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Parallel and ascending: terms[i] begins at first_indexes[i].
-	Terms         []uint64 `protobuf:"varint,1,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	FirstIndexes  []uint64 `protobuf:"varint,2,rep,packed,name=first_indexes,json=firstIndexes,proto3" json:"first_indexes,omitempty"`
+	Terms        []uint64 `protobuf:"varint,1,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	FirstIndexes []uint64 `protobuf:"varint,2,rep,packed,name=first_indexes,json=firstIndexes,proto3" json:"first_indexes,omitempty"`
+	// Ascending, committed or not. The first is at or before the truncated index, unless the replica has yet to learn it.
+	Configurations []*ShardConfiguration `protobuf:"bytes,3,rep,name=configurations,proto3" json:"configurations,omitempty"`
+	// Ascending.
+	Epochs        []*ShardEpoch `protobuf:"bytes,4,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TermHistory) Reset() {
-	*x = TermHistory{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[6]
+func (x *LogHistory) Reset() {
+	*x = LogHistory{}
+	mi := &file_outstep_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TermHistory) String() string {
+func (x *LogHistory) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TermHistory) ProtoMessage() {}
+func (*LogHistory) ProtoMessage() {}
 
-func (x *TermHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[6]
+func (x *LogHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,21 +1047,35 @@ func (x *TermHistory) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TermHistory.ProtoReflect.Descriptor instead.
-func (*TermHistory) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{6}
+// Deprecated: Use LogHistory.ProtoReflect.Descriptor instead.
+func (*LogHistory) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *TermHistory) GetTerms() []uint64 {
+func (x *LogHistory) GetTerms() []uint64 {
 	if x != nil {
 		return x.Terms
 	}
 	return nil
 }
 
-func (x *TermHistory) GetFirstIndexes() []uint64 {
+func (x *LogHistory) GetFirstIndexes() []uint64 {
 	if x != nil {
 		return x.FirstIndexes
+	}
+	return nil
+}
+
+func (x *LogHistory) GetConfigurations() []*ShardConfiguration {
+	if x != nil {
+		return x.Configurations
+	}
+	return nil
+}
+
+func (x *LogHistory) GetEpochs() []*ShardEpoch {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -817,14 +1085,14 @@ type LogMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ReplicaState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Present if it changed, and in the first frame of a segment.
-	History       *TermHistory `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	History       *LogHistory `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogMetadata) Reset() {
 	*x = LogMetadata{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[7]
+	mi := &file_outstep_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1104,7 @@ func (x *LogMetadata) String() string {
 func (*LogMetadata) ProtoMessage() {}
 
 func (x *LogMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[7]
+	mi := &file_outstep_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1117,7 @@ func (x *LogMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMetadata.ProtoReflect.Descriptor instead.
 func (*LogMetadata) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogMetadata) GetState() *ReplicaState {
@@ -859,7 +1127,7 @@ func (x *LogMetadata) GetState() *ReplicaState {
 	return nil
 }
 
-func (x *LogMetadata) GetHistory() *TermHistory {
+func (x *LogMetadata) GetHistory() *LogHistory {
 	if x != nil {
 		return x.History
 	}
@@ -881,7 +1149,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	mi := &file_outstep_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1161,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[8]
+	mi := &file_outstep_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1174,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointRequest) GetShard() int32 {
@@ -951,7 +1219,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[9]
+	mi := &file_outstep_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1231,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[9]
+	mi := &file_outstep_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1244,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointResponse) GetManifest() *CheckpointManifest {
@@ -1011,15 +1279,15 @@ type CheckpointManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*CheckpointFile      `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	// Both were read after the checkpoint was created.
-	SourceTerm    uint64       `protobuf:"varint,2,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
-	History       *TermHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	SourceTerm    uint64      `protobuf:"varint,2,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	History       *LogHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointManifest) Reset() {
 	*x = CheckpointManifest{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[10]
+	mi := &file_outstep_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1299,7 @@ func (x *CheckpointManifest) String() string {
 func (*CheckpointManifest) ProtoMessage() {}
 
 func (x *CheckpointManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[10]
+	mi := &file_outstep_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1312,7 @@ func (x *CheckpointManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointManifest.ProtoReflect.Descriptor instead.
 func (*CheckpointManifest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointManifest) GetFiles() []*CheckpointFile {
@@ -1061,7 +1329,7 @@ func (x *CheckpointManifest) GetSourceTerm() uint64 {
 	return 0
 }
 
-func (x *CheckpointManifest) GetHistory() *TermHistory {
+func (x *CheckpointManifest) GetHistory() *LogHistory {
 	if x != nil {
 		return x.History
 	}
@@ -1080,7 +1348,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_outstep_v1_replication_proto_msgTypes[11]
+	mi := &file_outstep_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1360,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_replication_proto_msgTypes[11]
+	mi := &file_outstep_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1373,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1138,15 +1406,19 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x0eDeliverRequest\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.outstep.v1.StreamHeaderR\x06header\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.outstep.v1.ReplicaMessageR\bmessages\x12.\n" +
-	"\x06report\x18\x03 \x01(\v2\x16.outstep.v1.NodeReportR\x06report\"\xe6\x01\n" +
+	"\x06report\x18\x03 \x01(\v2\x16.outstep.v1.NodeReportR\x06report\"\xa6\x02\n" +
 	"\x0eReplicaMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1b\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12 \n" +
+	"\ffrom_raft_id\x18\b \x01(\x06R\n" +
+	"fromRaftId\x12\x1c\n" +
+	"\n" +
+	"to_raft_id\x18\t \x01(\x06R\btoRaftId\x12\x1b\n" +
 	"\tfrom_boot\x18\x03 \x01(\x06R\bfromBoot\x12\x17\n" +
 	"\ato_boot\x18\x04 \x01(\x06R\x06toBoot\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12+\n" +
 	"\x04raft\x18\x06 \x01(\v2\x17.outstep.v1.RaftMessageR\x04raft\x121\n" +
-	"\x06status\x18\a \x01(\v2\x19.outstep.v1.ReplicaStatusR\x06status\"\x91\x02\n" +
+	"\x06status\x18\a \x01(\v2\x19.outstep.v1.ReplicaStatusR\x06status\"\xb8\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1161,12 +1433,27 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"entryTerms\x12\x1d\n" +
 	"\n" +
 	"entry_data\x18\n" +
-	" \x03(\fR\tentryData\"\xdf\x04\n" +
+	" \x03(\fR\tentryData\x12%\n" +
+	"\x0echange_indexes\x18\v \x03(\x04R\rchangeIndexes\"Z\n" +
+	"\vShardMember\x12\x17\n" +
+	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x19\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\x8c\x01\n" +
+	"\x12ShardConfiguration\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x121\n" +
+	"\amembers\x18\x03 \x03(\v2\x17.outstep.v1.ShardMemberR\amembers\x12\x19\n" +
+	"\bepoch_id\x18\x04 \x01(\x06R\aepochId\"F\n" +
+	"\n" +
+	"ShardEpoch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe9\x06\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
-	"\x04echo\x18\x03 \x01(\x06R\x04echo\x12+\n" +
-	"\x04role\x18\x04 \x01(\x0e2\x17.outstep.v1.ReplicaRoleR\x04role\x12\x12\n" +
+	"\x04echo\x18\x03 \x01(\x06R\x04echo\x122\n" +
+	"\x15is_recipient_required\x18\x04 \x01(\bR\x13isRecipientRequired\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1175,36 +1462,52 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\vcommit_term\x18\t \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x18\n" +
-	" \x01(\x04R\vcommitIndex\x12%\n" +
-	"\x0ebootstrap_term\x18\v \x01(\x04R\rbootstrapTerm\x12#\n" +
+	" \x01(\x04R\vcommitIndex\x12#\n" +
+	"\rapplied_index\x18\x18 \x01(\x04R\fappliedIndex\x12\x19\n" +
+	"\bgroup_id\x18\v \x01(\x06R\agroupId\x12\x1f\n" +
+	"\vepoch_count\x18\x12 \x01(\rR\n" +
+	"epochCount\x12\x19\n" +
+	"\bepoch_id\x18\x13 \x01(\x06R\aepochId\x12D\n" +
+	"\rconfiguration\x18\x14 \x01(\v2\x1e.outstep.v1.ShardConfigurationR\rconfiguration\x12#\n" +
 	"\rbase_sequence\x18\f \x01(\x04R\fbaseSequence\x123\n" +
-	"\tadmission\x18\r \x01(\x0e2\x15.outstep.v1.AdmissionR\tadmission\x12-\n" +
-	"\x12sequence_watermark\x18\x0e \x01(\x04R\x11sequenceWatermark\x12:\n" +
+	"\tadmission\x18\r \x01(\x0e2\x15.outstep.v1.AdmissionR\tadmission\x12#\n" +
+	"\rdesired_nodes\x18\x0e \x03(\x04R\fdesiredNodes\x12\x18\n" +
+	"\afounder\x18\x15 \x01(\x04R\afounder\x12*\n" +
+	"\x11proposed_epoch_id\x18\x16 \x01(\x06R\x0fproposedEpochId\x12*\n" +
+	"\x11accepted_epoch_id\x18\x17 \x01(\x06R\x0facceptedEpochId\x12:\n" +
 	"\x19storage_delay_nanoseconds\x18\x0f \x01(\x03R\x17storageDelayNanoseconds\x12\x19\n" +
 	"\bwas_slow\x18\x10 \x01(\bR\awasSlow\x12\x1f\n" +
 	"\vis_draining\x18\x11 \x01(\bR\n" +
-	"isDraining\"\xa1\x02\n" +
+	"isDraining\"\x8f\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12'\n" +
 	"\x0ftruncated_index\x18\x04 \x01(\x04R\x0etruncatedIndex\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x19\n" +
-	"\bis_voter\x18\x06 \x01(\bR\aisVoter\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\x12/\n" +
-	"\x05peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\x05peers\x12!\n" +
-	"\fstate_number\x18\t \x01(\x04R\vstateNumber\"X\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x17\n" +
+	"\araft_id\x18\n" +
+	" \x01(\x06R\x06raftId\x12\x1a\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x129\n" +
+	"\n" +
+	"watermarks\x18\v \x03(\v2\x19.outstep.v1.PeerWatermarkR\n" +
+	"watermarks\x12!\n" +
+	"\fstate_number\x18\t \x01(\x04R\vstateNumber\x12&\n" +
+	"\x0flegacy_is_voter\x18\x06 \x01(\bR\rlegacyIsVoter\x12<\n" +
+	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeers\"X\n" +
 	"\rPeerWatermark\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
+	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"H\n" +
-	"\vTermHistory\x12\x14\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xbf\x01\n" +
+	"\n" +
+	"LogHistory\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12#\n" +
-	"\rfirst_indexes\x18\x02 \x03(\x04R\ffirstIndexes\"p\n" +
+	"\rfirst_indexes\x18\x02 \x03(\x04R\ffirstIndexes\x12F\n" +
+	"\x0econfigurations\x18\x03 \x03(\v2\x1e.outstep.v1.ShardConfigurationR\x0econfigurations\x12.\n" +
+	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"o\n" +
 	"\vLogMetadata\x12.\n" +
-	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x121\n" +
-	"\ahistory\x18\x02 \x01(\v2\x17.outstep.v1.TermHistoryR\ahistory\"\x92\x01\n" +
+	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x120\n" +
+	"\ahistory\x18\x02 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\"\x92\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1216,20 +1519,16 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\bmanifest\x18\x01 \x01(\v2\x1e.outstep.v1.CheckpointManifestR\bmanifest\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x9a\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x99\x01\n" +
 	"\x12CheckpointManifest\x120\n" +
 	"\x05files\x18\x01 \x03(\v2\x1a.outstep.v1.CheckpointFileR\x05files\x12\x1f\n" +
 	"\vsource_term\x18\x02 \x01(\x04R\n" +
-	"sourceTerm\x121\n" +
-	"\ahistory\x18\x03 \x01(\v2\x17.outstep.v1.TermHistoryR\ahistory\"R\n" +
+	"sourceTerm\x120\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\"R\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\tR\aversion*\\\n" +
-	"\vReplicaRole\x12\x1b\n" +
-	"\x17REPLICA_ROLE_RECOVERING\x10\x00\x12\x18\n" +
-	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x16\n" +
-	"\x12REPLICA_ROLE_VOTER\x10\x02*\x89\x01\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion*\x89\x01\n" +
 	"\tAdmission\x12\x15\n" +
 	"\x11ADMISSION_PENDING\x10\x00\x12\x15\n" +
 	"\x11ADMISSION_GRANTED\x10\x01\x12\x19\n" +
@@ -1249,45 +1548,51 @@ func file_outstep_v1_replication_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_replication_proto_rawDescData
 }
 
-var file_outstep_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_outstep_v1_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_outstep_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_outstep_v1_replication_proto_goTypes = []any{
-	(ReplicaRole)(0),           // 0: outstep.v1.ReplicaRole
-	(Admission)(0),             // 1: outstep.v1.Admission
-	(*DeliverRequest)(nil),     // 2: outstep.v1.DeliverRequest
-	(*ReplicaMessage)(nil),     // 3: outstep.v1.ReplicaMessage
-	(*RaftMessage)(nil),        // 4: outstep.v1.RaftMessage
-	(*ReplicaStatus)(nil),      // 5: outstep.v1.ReplicaStatus
-	(*ReplicaState)(nil),       // 6: outstep.v1.ReplicaState
-	(*PeerWatermark)(nil),      // 7: outstep.v1.PeerWatermark
-	(*TermHistory)(nil),        // 8: outstep.v1.TermHistory
-	(*LogMetadata)(nil),        // 9: outstep.v1.LogMetadata
-	(*CheckpointRequest)(nil),  // 10: outstep.v1.CheckpointRequest
-	(*CheckpointResponse)(nil), // 11: outstep.v1.CheckpointResponse
-	(*CheckpointManifest)(nil), // 12: outstep.v1.CheckpointManifest
-	(*CheckpointFile)(nil),     // 13: outstep.v1.CheckpointFile
-	(*StreamHeader)(nil),       // 14: outstep.v1.StreamHeader
-	(*NodeReport)(nil),         // 15: outstep.v1.NodeReport
+	(Admission)(0),             // 0: outstep.v1.Admission
+	(*DeliverRequest)(nil),     // 1: outstep.v1.DeliverRequest
+	(*ReplicaMessage)(nil),     // 2: outstep.v1.ReplicaMessage
+	(*RaftMessage)(nil),        // 3: outstep.v1.RaftMessage
+	(*ShardMember)(nil),        // 4: outstep.v1.ShardMember
+	(*ShardConfiguration)(nil), // 5: outstep.v1.ShardConfiguration
+	(*ShardEpoch)(nil),         // 6: outstep.v1.ShardEpoch
+	(*ReplicaStatus)(nil),      // 7: outstep.v1.ReplicaStatus
+	(*ReplicaState)(nil),       // 8: outstep.v1.ReplicaState
+	(*PeerWatermark)(nil),      // 9: outstep.v1.PeerWatermark
+	(*LogHistory)(nil),         // 10: outstep.v1.LogHistory
+	(*LogMetadata)(nil),        // 11: outstep.v1.LogMetadata
+	(*CheckpointRequest)(nil),  // 12: outstep.v1.CheckpointRequest
+	(*CheckpointResponse)(nil), // 13: outstep.v1.CheckpointResponse
+	(*CheckpointManifest)(nil), // 14: outstep.v1.CheckpointManifest
+	(*CheckpointFile)(nil),     // 15: outstep.v1.CheckpointFile
+	(*StreamHeader)(nil),       // 16: outstep.v1.StreamHeader
+	(*NodeReport)(nil),         // 17: outstep.v1.NodeReport
 }
 var file_outstep_v1_replication_proto_depIdxs = []int32{
-	14, // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
-	3,  // 1: outstep.v1.DeliverRequest.messages:type_name -> outstep.v1.ReplicaMessage
-	15, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
-	4,  // 3: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
-	5,  // 4: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
-	0,  // 5: outstep.v1.ReplicaStatus.role:type_name -> outstep.v1.ReplicaRole
-	1,  // 6: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
-	7,  // 7: outstep.v1.ReplicaState.peers:type_name -> outstep.v1.PeerWatermark
-	6,  // 8: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
-	8,  // 9: outstep.v1.LogMetadata.history:type_name -> outstep.v1.TermHistory
-	12, // 10: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
-	13, // 11: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
-	8,  // 12: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.TermHistory
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	16, // 0: outstep.v1.DeliverRequest.header:type_name -> outstep.v1.StreamHeader
+	2,  // 1: outstep.v1.DeliverRequest.messages:type_name -> outstep.v1.ReplicaMessage
+	17, // 2: outstep.v1.DeliverRequest.report:type_name -> outstep.v1.NodeReport
+	3,  // 3: outstep.v1.ReplicaMessage.raft:type_name -> outstep.v1.RaftMessage
+	7,  // 4: outstep.v1.ReplicaMessage.status:type_name -> outstep.v1.ReplicaStatus
+	4,  // 5: outstep.v1.ShardConfiguration.members:type_name -> outstep.v1.ShardMember
+	5,  // 6: outstep.v1.ReplicaStatus.configuration:type_name -> outstep.v1.ShardConfiguration
+	0,  // 7: outstep.v1.ReplicaStatus.admission:type_name -> outstep.v1.Admission
+	9,  // 8: outstep.v1.ReplicaState.watermarks:type_name -> outstep.v1.PeerWatermark
+	9,  // 9: outstep.v1.ReplicaState.legacy_peers:type_name -> outstep.v1.PeerWatermark
+	5,  // 10: outstep.v1.LogHistory.configurations:type_name -> outstep.v1.ShardConfiguration
+	6,  // 11: outstep.v1.LogHistory.epochs:type_name -> outstep.v1.ShardEpoch
+	8,  // 12: outstep.v1.LogMetadata.state:type_name -> outstep.v1.ReplicaState
+	10, // 13: outstep.v1.LogMetadata.history:type_name -> outstep.v1.LogHistory
+	14, // 14: outstep.v1.CheckpointResponse.manifest:type_name -> outstep.v1.CheckpointManifest
+	15, // 15: outstep.v1.CheckpointManifest.files:type_name -> outstep.v1.CheckpointFile
+	10, // 16: outstep.v1.CheckpointManifest.history:type_name -> outstep.v1.LogHistory
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_replication_proto_init() }
@@ -1301,8 +1606,8 @@ func file_outstep_v1_replication_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_replication_proto_rawDesc), len(file_outstep_v1_replication_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   12,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/raftlog"
 )
 
@@ -184,13 +185,25 @@ func (s *Simulation) slowDisk(target *server) bool {
 	return true
 }
 
+// isVoter reports whether a log's committed configuration has its own Raft id as a voter.
+func isVoter(log raftlog.Contents) (isVoter bool) {
+	for _, configuration := range log.History.Configurations {
+		if configuration.Index <= log.State.Commit {
+			isVoter = slices.ContainsFunc(configuration.Members, func(member *pb.ShardMember) bool {
+				return member.IsVoter && member.RaftId == log.State.RaftId
+			})
+		}
+	}
+	return isVoter
+}
+
 // areOthersIntact reports whether both other servers have durably recovered from any loss of data.
 func (s *Simulation) areOthersIntact(target *server) bool {
 	areIntact := true
 	for _, server := range s.servers {
 		for shard := 0; shard < s.shardCount && server != target; shard++ {
 			s.visitLog(server, shard, func(log *raftlog.Log) {
-				areIntact = areIntact && log.GetContents().State.IsVoter
+				areIntact = areIntact && isVoter(log.GetContents())
 			})
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/store"
 	"outstep/internal/world"
 )
@@ -25,7 +26,7 @@ func (s *Simulation) observeEntry(shard int, entry *raftpb.Entry) appliedEntry {
 	h, observed := s.history[shard], appliedEntry{term: entry.GetTerm(), checksum: xxhash.Sum64(entry.Data)}
 	if entry.GetIndex() == h.getAppliedIndex()+1 {
 		command := &pb.Command{}
-		check(proto.Unmarshal(entry.Data, command))
+		check(proto.Unmarshal(consensus.GetCommand(entry), command))
 		observed.deletesRecords = command.GetRewindRun() != nil || command.GetDropRun() != 0
 		h.entries = append(h.entries, observed)
 		s.applyCommand(shard, observed.term, command)

@@ -20,47 +20,32 @@ var plantBugs = flag.Bool("plant-bugs", false, "compile and run the simulation o
 var plantedBugs = []struct{ name, file, original, replacement, violation string }{
 	{"skipped fsync", "storage/raftlog/raftlog.go", "l.activeFile.SyncData()", "error(nil)", ""},
 	{
-		"acknowledgment before fsync", "storage/consensus/storage.go",
-		"if len(c.writes) > 0 {\n\t\twrite =",
-		"if len(c.writes) > 0 && message.GetTo() == c.config.NodeID {\n\t\twrite =", "",
+		"acknowledgment before fsync", "storage/consensus/writer.go",
+		"if len(w.writes) > 0 {", "if len(w.writes) > 0 && message.GetTo() == w.self.raftID {", "",
 	},
-	{"vote from an empty disk", "storage/consensus/core.go", "if state.IsVoter {", "if true {", ""},
+	{"one Raft id for all disks", "storage/consensus/local.go", "1<<62 | r.random.Uint64()>>2", "r.nodeID", ""},
 	{
-		"vote before catching up", "storage/consensus/recovery.go",
-		"isKnown && !last.isBefore(target)", "isKnown && target == target", "",
-	},
-	{
-		"recovery without the peers' terms", "storage/consensus/recovery.go",
-		"max(c.term, first.Term, second.Term)", "c.term", "",
+		"founding from the preferred log", "storage/consensus/founding.go",
+		"greatest.isBefore(last) || last == greatest && isPreferred", "isPreferred", "",
 	},
 	{
-		"stale match index after a restart", "storage/consensus/session.go",
-		"if c.isLeader() {\n\t\t// Raft assumes", "if false {\n\t\t// Raft assumes", "",
+		"messages of an earlier boot", "storage/consensus/session.go",
+		"message.FromBoot != peer.boot || message.ToBoot != t.self.bootID ||", "", "",
 	},
 	{
-		"messages of an earlier boot", "storage/consensus/messages.go",
-		"message.FromBoot == peer.boot && message.ToBoot == c.config.BootID && ", "", "",
+		"truncation above the durable index", "storage/consensus/core.go",
+		"c.applier.flushedIndex", "c.applier.appliedIndex", "",
 	},
-	{
-		"truncation above the durable index", "storage/consensus/storage.go",
-		"index := min(c.flushedIndex,", "index := min(c.appliedIndex,", "",
-	},
-	{
-		"read before apply", "storage/consensus/reads.go",
-		"c.reads[count].index <= c.appliedIndex", "c.reads[count].index <= c.commit", "",
-	},
+	{"read before apply", "storage/consensus/reads.go", "<= q.applier.appliedIndex", "<= q.self.commit", ""},
 	{
 		"acknowledgment of a dropped proposal", "storage/consensus/proposals.go",
-		"range c.proposals {\n\t\tproposal.Done(ErrNotLeader)", "range c.proposals {\n\t\tproposal.Done(nil)", "",
+		"range q.proposals {\n\t\tproposal.Done(ErrNotLeader)", "range q.proposals {\n\t\tproposal.Done(nil)", "",
 	},
 	{
-		"lost acknowledgment of a checkpoint", "storage/consensus/messages.go",
-		"message = &pb.RaftMessage{Type: int32(raftpb.MsgApp), Term: message.Term}", "return", "",
+		"lost acknowledgment of a checkpoint", "storage/consensus/checkpoint.go",
+		"notice.GetIndex())\n\t\tc.self.step(notice)", "notice.GetIndex())", "",
 	},
-	{
-		"no rollback detection", "storage/consensus/session.go",
-		"status.BaseSequence < peer.requiredSequence", "false", "",
-	},
+	{"no rollback detection", "storage/consensus/watermarks.go", "peer.status.BaseSequence < known.sequence", "false", ""},
 	{
 		"off-by-one reach", "schedule/scoreboard/blocker.go",
 		"int64(search.clock-step) *", "int64(search.clock-step-1) *", "",

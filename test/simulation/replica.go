@@ -44,11 +44,12 @@ func (s *Simulation) startReplica(server *server, shard int) *replica {
 		Limits: s.limits, Logger: s.logger.With("node", server.id, "shard", shard),
 		Log: contents, AppliedIndex: r.machine.GetAppliedIndex(),
 	}
-	for i := range config.Replicas {
-		config.Replicas[i] = uint64((shard+i)%serverCount + 1)
+	placement := consensus.Placement{MayBootstrap: true}
+	for i := range serverCount {
+		placement.Nodes = append(placement.Nodes, uint64((shard+i)%serverCount+1))
 	}
 	r.core = must(consensus.New(config))
-	r.core.SetBootstrapAllowed(true)
+	r.core.SetPlacement(placement)
 	s.repeat(consensus.TickInterval, func() bool {
 		if r.isRunning() {
 			r.handle(r.core.Tick)
@@ -133,7 +134,7 @@ func (r *replica) checkDurable(message *pb.ReplicaMessage) {
 		return
 	}
 	state := r.log.GetContents().State
-	isInTerm := state.LastIndex >= message.Raft.Index && (kind == raftpb.MsgAppResp || state.Vote == message.To)
+	isInTerm := state.LastIndex >= message.Raft.Index && (kind == raftpb.MsgAppResp || state.Vote == message.ToRaftId)
 	if state.Term < message.Raft.Term || state.Term == message.Raft.Term && !isInTerm {
 		fail("early acknowledgment: node %d sent %v for index %d before it was durable",
 			r.node, kind, message.Raft.Index)
@@ -164,7 +165,7 @@ func (r *replica) applyEntries(committed []*raftpb.Entry) {
 		applied := r.observeEntry(r.shard, entry)
 		r.record(r.node, applied.checksum)
 		deletesRecords = deletesRecords || applied.deletesRecords
-		entries[i] = statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
+		entries[i] = statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: consensus.GetCommand(entry)}
 	}
 	if check(r.machine.Apply(entries)); deletesRecords {
 		check(r.machine.ReclaimDisk())

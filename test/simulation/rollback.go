@@ -78,7 +78,7 @@ func (s *Simulation) restoreShard(source *snapshot, shard int, isCopy bool) (las
 		server.disk[shard] = source.disks[index][shard : shard+1].copySynced()[0]
 		s.visitLog(server, shard, func(log *raftlog.Log) {
 			if lastIndex = max(lastIndex, log.GetContents().State.LastIndex); isCopy {
-				check(log.RevokeVote())
+				check(log.RetireRaftID())
 			}
 		})
 	}

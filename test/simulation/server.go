@@ -11,7 +11,7 @@ import (
 	"outstep/internal/storage/raftlog"
 )
 
-const serverCount = consensus.ReplicaCount
+const serverCount = consensus.MinReplicaCount
 
 type server struct {
 	id        uint64
@@ -146,7 +146,7 @@ func (s *Simulation) visitLog(server *server, shard int, visit func(*raftlog.Log
 // markAsCopy does to a stopped server's disk what a host does when its marker file has changed.
 func (s *Simulation) markAsCopy(server *server) {
 	for shard := range s.shardCount {
-		s.visitLog(server, shard, func(log *raftlog.Log) { check(log.RevokeVote()) })
+		s.visitLog(server, shard, func(log *raftlog.Log) { check(log.RetireRaftID()) })
 	}
 }
 

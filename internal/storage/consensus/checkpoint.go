@@ -1,9 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
@@ -12,6 +9,7 @@ import (
 // Fetch asks the driver to copy a peer's state machine durably into the
 // directory of StateNumber. The current state machine stays in use.
 type Fetch struct {
+	// Source is a node id.
 	Source      uint64
 	StateNumber uint64
 }
@@ -22,10 +20,21 @@ type Checkpoint struct {
 	// SourceTerm and History are the results of the source's DescribeLog, called
 	// after the checkpoint was created.
 	SourceTerm uint64
-	History    *pb.TermHistory
+	History    *pb.LogHistory
 }
 
-type checkpointState struct {
+// checkpointFetcher supplies the data of the leader's snapshot messages.
+//
+// The leader sends only a notice that its log begins after some index, and repeats it with every probe. The follower
+// fetches a checkpoint at its own pace and attaches it to a later notice. The library allows for that: its leader
+// accepts whichever index the follower then acknowledges.
+type checkpointFetcher struct {
+	self     *localReplica
+	sessions *sessionTable
+	writer   *logWriter
+	applier  *applier
+
+	// isFetching holds from the request until the checkpoint is installed or discarded.
 	isFetching bool
 	// source is kept across attempts, because only its files can be resumed.
 	source  *peer
@@ -33,49 +42,66 @@ type checkpointState struct {
 }
 
 // DescribeLog returns the current term and the immutable history of the log.
-func (c *Core) DescribeLog() (term uint64, history *pb.TermHistory) {
-	return c.term, c.log.history
-}
-
-// requestCheckpoint handles a leader's notice that its log begins after truncatedIndex.
-func (c *Core) requestCheckpoint(leader *peer, truncatedIndex uint64) {
-	// Unfinished writes and tasks may still refer to the previous checkpoint.
-	if c.isFetching || len(c.writes) > 0 || len(c.tasks) > 0 {
-		return
-	}
-	if c.source == nil || !c.isLiveVoter(c.source) || c.source.status.CommitIndex < truncatedIndex {
-		c.source = leader
-	}
-	c.isFetching, c.isServing, c.isCaughtUp = true, false, false
-	c.output.Fetch = &Fetch{Source: c.source.id, StateNumber: c.stateNumber + 1}
+func (c *Core) DescribeLog() (term uint64, history *pb.LogHistory) {
+	return c.self.term, c.self.log.history
 }
 
 // HandleFetched reports the end of the requested fetch; checkpoint is nil if it
 // failed. A fetched checkpoint is later named by exactly one Task.
 func (c *Core) HandleFetched(checkpoint *Checkpoint) {
-	c.fetched, c.isFetching = checkpoint, checkpoint != nil
+	c.fetcher.fetched, c.fetcher.isFetching = checkpoint, checkpoint != nil
 }
 
-// offerCheckpoint presents the fetched checkpoint to Raft as a snapshot from the
-// leader. Any leader from the source's term on holds the entries that it covers.
-func (c *Core) offerCheckpoint() {
-	if c.fetched == nil || c.leader == raft.None || c.term < c.fetched.SourceTerm {
+func (c *Core) handleSnapshotNotice(leader *peer, notice *raftpb.Message) {
+	c.drainReady()
+	switch fetched := c.fetcher.fetched; {
+	case notice.GetIndex() <= c.self.commit:
+		// The acknowledgment of a checkpoint was lost. Raft answers with the commit index.
+		notice.Snapshot = makeSnapshot(c.self.log.history, notice.GetIndex())
+		c.self.step(notice)
+	case notice.GetTerm() < c.self.term:
+	case fetched == nil:
+		c.reads.stopServing()
+		c.fetcher.requestFetch(leader, notice.GetIndex())
+	// Any leader from the source's term on holds the entries that the checkpoint covers. The checkpoint must not
+	// truncate entries that a task has yet to read.
+	case notice.GetTerm() >= fetched.SourceTerm && !c.applier.isReadingLog():
+		notice.Snapshot = makeSnapshot(fetched.History, fetched.AppliedIndex)
+		c.self.step(notice)
+		if c.drainReady(); c.fetcher.fetched != nil {
+			c.fetcher.discard()
+		}
+	}
+}
+
+func (f *checkpointFetcher) requestFetch(leader *peer, truncatedIndex uint64) {
+	// Unfinished writes and tasks may still refer to the previous checkpoint.
+	if f.isFetching || !f.writer.isIdle() || !f.applier.isIdle() {
 		return
 	}
-	// The checkpoint would truncate the entries that such a task has yet to read.
-	if slices.ContainsFunc(c.tasks, func(task pendingTask) bool { return task.readsLog }) {
-		return
+	if !f.sessions.isLiveVoter(f.source) || f.source.status.AppliedIndex < truncatedIndex ||
+		findMember(f.source.status.Configuration, f.self.raftID) == nil {
+		f.source = leader
 	}
-	stateNumber, index := c.stateNumber, c.fetched.AppliedIndex
-	if !c.isLeader() {
-		c.step(&raftpb.Message{
-			Type: raftpb.MsgSnap.Enum(), From: new(c.leader), To: &c.config.NodeID, Term: new(c.term),
-			Snapshot: c.log.makeSnapshot(position{term: findTerm(c.fetched.History, index), index: index}),
-		})
-		c.drainReady()
+	f.isFetching = true
+	f.self.output.Fetch = &Fetch{Source: f.source.nodeID, StateNumber: f.writer.stateNumber + 1}
+}
+
+// takeHistory ends the fetch, once Raft has accepted the checkpoint.
+func (f *checkpointFetcher) takeHistory() *pb.LogHistory {
+	history := f.fetched.History
+	f.fetched, f.isFetching = nil, false
+	return history
+}
+
+// discardIfObsolete covers a fetch that no notice follows, because a new leader still has the entries.
+func (f *checkpointFetcher) discardIfObsolete() {
+	if f.fetched != nil && f.fetched.AppliedIndex <= f.self.commit {
+		f.discard()
 	}
-	if c.stateNumber == stateNumber {
-		c.issueTask(Task{Kind: DiscardCheckpoint}, c.issuedIndex, nil)
-	}
-	c.fetched, c.isFetching = nil, false
+}
+
+func (f *checkpointFetcher) discard() {
+	f.applier.issueTask(Task{Kind: DiscardCheckpoint}, f.applier.issuedIndex, nil)
+	f.fetched, f.isFetching = nil, false
 }

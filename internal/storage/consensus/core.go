@@ -1,5 +1,10 @@
-// Package consensus is the protocol of one replica of one shard: etcd Raft, and
-// the guard that keeps it safe when a disk is lost or rolled back.
+// Package consensus is the protocol of one replica of one shard: etcd Raft, the changes of its membership, and the
+// guards that keep it safe when a disk is lost or rolled back.
+//
+// Raft assumes that a member never forgets a vote or an acknowledgment. So a member is a disk, not a server: a disk
+// that is empty, copied or rolled back takes a new random Raft id, and to Raft the old one has crashed forever. The
+// leader then replaces it like any member that is no longer desired (reconfigure.go). Only the loss of a majority
+// needs a step outside Raft (founding.go).
 //
 // A Core has no goroutine, clock, file or socket. Its driver passes in events, calls
 // TakeOutput, performs the I/O that the output lists and reports its completion.
@@ -7,21 +12,12 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"outstep/internal/pb"
-	"outstep/internal/storage/raftlog"
 )
-
-// ReplicaCount is the number of replicas of every shard.
-const ReplicaCount = 3
 
 // TickInterval is the period at which the driver calls Tick. Timeouts count
 // ticks, so a process that was paused or starved does not blame its peers.
@@ -32,286 +28,283 @@ const (
 	heartbeatTicks = ticksPerSecond / 10
 	// silenceTicks without a message mean that a peer is unreachable.
 	silenceTicks = ticksPerSecond
+	// haltTicks is how long a replica keeps sending its status before it stops.
+	haltTicks = ticksPerSecond
 )
 
-const (
-	roleRecovering = pb.ReplicaRole_REPLICA_ROLE_RECOVERING
-	roleLearner    = pb.ReplicaRole_REPLICA_ROLE_LEARNER
-	roleVoter      = pb.ReplicaRole_REPLICA_ROLE_VOTER
-)
-
-var (
-	// ErrNotLeader ends a proposal, which a later leader may still commit.
-	ErrNotLeader = errors.New("this replica is not the leader of the shard")
-	// ErrUnavailable ends a read barrier.
-	ErrUnavailable = errors.New("this replica is not caught up with a quorum of the shard")
-)
-
-// Limits bounds the memory and disk space of a replica, in bytes.
-type Limits struct {
-	// MessageBytes bounds the entries of a message that has more than one.
-	MessageBytes uint64
-	// InflightBytes bounds the entries that a follower has not acknowledged,
-	// and also those that the leader has accepted and not applied.
-	InflightBytes uint64
-	// BacklogBytes of committed, unapplied entries make a follower refuse more.
-	BacklogBytes uint64
-	// CacheBytes bounds the recent entries that are kept in memory.
-	CacheBytes uint64
-	// UnflushedBytes of applied entries cause a flush, which bounds replay at restart.
-	UnflushedBytes uint64
-	// RetainedBytes bounds the log that is kept for a peer that is behind.
-	RetainedBytes uint64
-	// SegmentBytes is the size at which a file of the log is full.
-	SegmentBytes uint64
-}
-
-// Config describes a replica at the start of its process.
-type Config struct {
-	NodeID uint64
-	// Replicas lists the shard's nodes, the preferred leader first.
-	Replicas [ReplicaCount]uint64
-	// Rebalance returns leadership to the preferred leader when that is healthy.
-	Rebalance bool
-	// BootID is random, not 0, and new at each start. It also seeds the timeouts.
-	BootID uint64
-	Limits Limits
-	Logger *slog.Logger
-
-	Log raftlog.Contents
-	// AppliedIndex is the state machine's, and is durable.
-	AppliedIndex uint64
-}
-
-// Output lists the I/O that the driver must start.
-type Output struct {
-	// Messages may be lost, duplicated and reordered.
-	Messages []*pb.ReplicaMessage
-	// Writes are made durable in order, and reported to HandleWritten.
-	Writes []raftlog.Write
-	// LogReads are performed in any order, and reported to HandleLogRead.
-	LogReads []LogRead
-	// Tasks are run in order, and reported to HandleTasksDone.
-	Tasks []Task
-	// Flush requests a flush of the state machine, reported to HandleFlushed.
-	Flush bool
-	// Fetch, unless nil, requests a checkpoint, reported to HandleFetched.
-	Fetch *Fetch
-	// Err, unless nil, stops the replica. The other fields are then empty.
-	Err error
-}
-
-// TaskKind selects the operation of a Task.
-type TaskKind int
-
-const (
-	// ApplyEntries applies Task.Entries, after Task.LoadEntries.
-	ApplyEntries TaskKind = iota
-	// InstallCheckpoint replaces the state machine with the fetched one.
-	InstallCheckpoint
-	// DiscardCheckpoint deletes the fetched state machine.
-	DiscardCheckpoint
-)
-
-// Task is an operation on the state machine.
-type Task struct {
-	Kind    TaskKind
-	Entries []*raftpb.Entry
-}
-
-// Status is the externally visible state of a replica.
-type Status struct {
-	Term uint64
-	// Leader is 0 while unknown.
-	Leader uint64
-	// IsLeading holds once this replica is the leader and has applied an entry of Term.
-	IsLeading bool
-	// IsServing holds once this replica votes and has caught up. It outlasts the quorum.
-	IsServing bool
-	// IsReady holds while this replica votes and has caught up with the current leader.
-	IsReady bool
-	// IsBootstrapped holds once an entry is known to be committed.
-	IsBootstrapped bool
-	// IsDrained holds after Drain, once stopping this replica interrupts no handover.
-	IsDrained bool
-	// IsVoter is parallel to Config.Replicas.
-	IsVoter [ReplicaCount]bool
-}
-
-// Core is one replica. It is not safe for concurrent use.
+// Core is one replica. It owns the Raft node and passes events to its parts, each of which uses only parts that are
+// listed before it. It is not safe for concurrent use.
 type Core struct {
-	config Config
-	logger *slog.Logger
-	random *rand.Rand
-	output Output
+	self         *localReplica
+	sessions     *sessionTable
+	sender       *sender
+	writer       *logWriter
+	applier      *applier
+	proposals    *proposalQueue
+	reads        *readQueue
+	fetcher      *checkpointFetcher
+	roster       *roster
+	handover     *handoverPolicy
+	election     *electionTimer
+	reconfigurer *reconfigurer
+	founding     *founding
 
-	tick int
-	now  time.Duration
-
-	role pb.ReplicaRole
-	// node is nil while the replica is recovering or halting.
-	node *raft.RawNode
-	// These fields and log mirror node as of its latest Ready.
-	term, vote, commit uint64
-	leader             uint64
-	raftState          raft.StateType
-	log                *logView
-
-	peers [ReplicaCount - 1]*peer
-
-	storageState
-	sessionState
-	recoveryState
-	electionState
-	handoverState
-	proposalState
-	readState
-	checkpointState
+	// isReviewDue keeps reviewMembership off the path of ordinary entries.
+	isReviewDue bool
+	// isRestartDue holds if an issued entry has a configuration that no single change leads to.
+	isRestartDue bool
+	isRemoved    bool
+	// haltError, unless nil, stops the replica at haltTick.
+	haltError error
+	haltTick  int
 }
 
 // New returns a replica in the state that config.Log describes.
 func New(config Config) (*Core, error) {
-	state := config.Log.State
+	contents := migrateLog(config.Log, config.NodeID)
+	state := contents.State
 	if config.AppliedIndex < state.TruncatedIndex || config.AppliedIndex > state.LastIndex {
 		return nil, fmt.Errorf("the store is at index %d but the Raft log covers %d to %d, "+
 			"so the data directory is corrupt, was copied while in use, or was restored over newer files; %s",
 			config.AppliedIndex, state.TruncatedIndex, state.LastIndex, RebuildAdvice)
 	}
-	c := &Core{
-		config: config,
-		logger: config.Logger,
+	self := &localReplica{
+		nodeID: config.NodeID, bootID: config.BootID, limits: config.Limits, logger: config.Logger,
 		random: rand.New(rand.NewPCG(config.BootID, config.NodeID)),
-		term:   state.Term,
-		vote:   state.Vote,
-		commit: max(state.Commit, config.AppliedIndex),
-		log:    newLogView(config),
+		raftID: state.RaftId, term: state.Term, vote: state.Vote, commit: max(state.Commit, config.AppliedIndex),
+		log: newLogView(contents), durableSequence: state.Sequence,
 	}
-	c.saved, c.stateNumber = state, state.StateNumber
-	c.sequence, c.durableSequence, c.baseSequence = state.Sequence, state.Sequence, state.Sequence
-	c.issuedIndex, c.appliedIndex, c.flushedIndex = config.AppliedIndex, config.AppliedIndex, config.AppliedIndex
-	c.lastReadID = config.BootID
-	c.createPeers(state.Peers)
-	if state.IsVoter {
-		c.role = roleVoter
-		c.startRaft()
+	// An id that the log does not list may have been added and removed since, if the disk was rolled back.
+	hasInheritedID := self.isMember()
+	if !hasInheritedID {
+		self.raftID = self.drawRaftID()
 	}
+	c := &Core{self: self, sessions: newSessionTable(self, state), isReviewDue: true}
+	c.sender = &sender{self: self, sessions: c.sessions}
+	c.writer = &logWriter{
+		self: self, sender: c.sender, watermarks: c.sessions.watermarks,
+		saved: state, savedHistory: config.Log.History, sequence: state.Sequence, stateNumber: state.StateNumber,
+	}
+	c.applier = newApplier(self, config.AppliedIndex)
+	c.proposals = &proposalQueue{self: self, applier: c.applier}
+	c.reads = &readQueue{self: self, applier: c.applier, lastID: config.BootID}
+	c.fetcher = &checkpointFetcher{self: self, sessions: c.sessions, writer: c.writer, applier: c.applier}
+	c.roster = &roster{self: self, sessions: c.sessions}
+	c.handover = &handoverPolicy{self: self, sessions: c.sessions, isRebalancing: config.Rebalance}
+	c.election = newElectionTimer(self, c.sessions, c.handover, hasInheritedID)
+	c.reconfigurer = &reconfigurer{self: self, sessions: c.sessions, roster: c.roster, handover: c.handover}
+	c.founding = &founding{self: self, sessions: c.sessions, roster: c.roster}
+	c.roster.refresh()
+	c.startRaft()
 	return c, nil
-}
-
-// RebuildAdvice ends the message of an error that concerns one server's data.
-const RebuildAdvice = "move the directory away and restart the server to rebuild it from its peers"
-
-func (c *Core) startRaft() {
-	c.log.initialState = &raftpb.HardState{Term: new(c.term), Vote: new(c.vote), Commit: new(c.commit)}
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        c.config.NodeID,
-		ElectionTick:              silenceTicks,
-		HeartbeatTick:             heartbeatTicks,
-		Storage:                   c.log,
-		Applied:                   c.issuedIndex,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             c.config.Limits.MessageBytes,
-		MaxCommittedSizePerReady:  c.config.Limits.InflightBytes,
-		MaxInflightMsgs:           1024,
-		MaxInflightBytes:          c.config.Limits.InflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		Logger:                    quietLogger,
-	})
-	c.node = node
-	c.output.Err = errors.Join(c.output.Err, err)
-	c.scheduleCampaign()
-}
-
-// stopRaft abandons the Raft node. Writes and tasks that were issued still complete.
-func (c *Core) stopRaft() {
-	c.drainReady()
-	c.node = nil
-	c.dropResponses()
-	c.isServing = false
-	c.observeLeader(raft.None, raft.StateFollower)
 }
 
 // Close fails every proposal and read barrier, now and from now on. Other events
 // may still be passed in, but TakeOutput must not be called.
 func (c *Core) Close() {
-	c.node, c.role = nil, roleRecovering
-	c.stopRaft()
-	c.finishReads(len(c.reads), ErrUnavailable)
+	c.self.node = nil
+	c.leaveGroup()
 }
 
 // SetTime gives the monotonic time of the events that follow. It is used only
 // to measure the delay of storage.
 func (c *Core) SetTime(now time.Duration) {
-	c.now = now
+	c.self.now = now
+}
+
+// SetPlacement gives the nodes toward which the shard moves.
+func (c *Core) SetPlacement(placement Placement) {
+	isFirst := !c.self.placement.isKnown() && placement.isKnown()
+	if c.self.placement, c.isReviewDue = placement, true; isFirst {
+		c.election.scheduleCampaign()
+	}
+}
+
+// SetLimits replaces Config.Limits. Raft keeps its own bounds on messages until it restarts.
+func (c *Core) SetLimits(limits Limits) {
+	c.self.limits = limits
+}
+
+// Propose queues a proposal. The caller bounds the size of its unfinished proposals.
+func (c *Core) Propose(proposal Proposal) {
+	c.proposals.add(proposal)
+}
+
+// RequestRead calls done with nil once every entry that was committed before
+// this call has been applied here, or with ErrUnavailable. done must not call the Core.
+func (c *Core) RequestRead(done func(error)) {
+	c.reads.add(done)
+}
+
+// Drain makes the replica give up leadership and never seek it again.
+func (c *Core) Drain() {
+	c.drainReady()
+	c.self.isDraining = true
+	c.sessions.announceStatus()
+	if c.self.isLeader() {
+		c.handover.considerHandover()
+	}
+}
+
+// HandleWritten reports that the next writeCount writes are durable.
+func (c *Core) HandleWritten(writeCount int) {
+	if checkpointIndex := c.writer.completeWrites(writeCount); checkpointIndex != 0 {
+		c.applier.issueTask(Task{Kind: InstallCheckpoint}, checkpointIndex, nil)
+	}
+}
+
+// HandleLogRead reports the result of read. entries is empty if the log no longer holds them. The append
+// is then dropped, as the network might drop it.
+func (c *Core) HandleLogRead(read LogRead, entries []*raftpb.Entry) {
+	c.sender.resumeAppends(read, entries)
+}
+
+// HandleTasksDone reports that the next taskCount tasks have run, and the state
+// machine's durable index after them.
+func (c *Core) HandleTasksDone(taskCount int, durableIndex uint64) {
+	c.applier.completeTasks(taskCount, durableIndex)
+	if c.isLeading() {
+		c.reads.startServing()
+	}
+	c.proposals.completeApplied()
+	c.reads.completeApplied()
+}
+
+// HandleFlushed reports the end of the requested flush.
+func (c *Core) HandleFlushed(durableIndex uint64) {
+	c.applier.completeFlush(durableIndex)
 }
 
 // Tick advances every timeout by TickInterval.
 func (c *Core) Tick() {
 	c.drainReady()
-	c.tick++
-	c.tickSessions()
-	c.tickRecovery()
-	c.tickReads()
-	if c.node != nil {
-		c.tickStorage()
-		c.tickHandover()
-		c.tickElection()
+	c.self.tick++
+	c.isReviewDue = true
+	c.sender.sendCommitNotices()
+	c.sessions.tick()
+	c.reads.expireReads()
+	if c.haltError != nil && c.self.tick >= c.haltTick {
+		c.self.output.Err = c.haltError
 	}
+	if c.self.node == nil {
+		return
+	}
+	c.applier.flushIfDue()
+	c.writer.releaseEntries(c.sessions.getReplicatedIndex(), c.applier.issuedIndex, c.applier.flushedIndex)
+	c.writer.saveStateIfDue()
+	c.fetcher.discardIfObsolete()
+	c.founding.logObstacle()
+	c.handover.observeDelays(c.writer.getDelay(), c.applier.getDelay())
+	c.tickRaft()
 }
 
 // TakeOutput acts on the events since the previous call. Calling it once for
 // many events batches their proposals, reads, writes and messages.
 func (c *Core) TakeOutput() Output {
 	c.drainReady()
-	c.advanceRecovery()
-	if c.node != nil {
-		c.offerCheckpoint()
-		c.campaignIfDue()
-		c.submitProposals()
-		c.submitReads()
+	if c.isReviewDue && c.isActive() {
+		c.isReviewDue = false
+		c.reviewMembership()
+	}
+	if c.restartRaftIfDue(); c.self.node != nil {
+		if c.writer.isIdle() {
+			c.election.campaignIfDue()
+		}
+		c.proposals.submitQueued()
+		c.reads.submitQueued()
 		c.drainReady()
 	}
-	c.sendStatuses()
-	if c.output.Err != nil {
-		return Output{Err: c.output.Err}
+	if !c.isRemoved {
+		c.sessions.sendStatuses(c.describeReplica)
 	}
-	output := c.output
-	c.output = Output{}
+	output := c.self.output
+	if output.Err != nil {
+		return Output{Err: output.Err}
+	}
+	c.self.output = Output{}
 	return output
 }
 
 // GetStatus returns the state as of the latest TakeOutput.
 func (c *Core) GetStatus() Status {
-	status := Status{
-		Term:           c.term,
-		Leader:         c.leader,
+	groupID := getGroupID(c.self.log.history, c.self.commit)
+	return Status{Membership: c.roster.membership, Role: Role{
+		Term:           c.self.term,
+		Leader:         c.self.leaderNodeID,
+		GroupID:        groupID,
 		IsLeading:      c.isLeading(),
-		IsServing:      c.isServing,
-		IsReady:        c.isServing && c.isCaughtUp,
-		IsBootstrapped: c.commit > 0,
-		IsDrained:      c.isDrained(),
-	}
-	for i, id := range c.config.Replicas {
-		if peer := c.findPeer(id); peer != nil {
-			status.IsVoter[i] = peer.status == nil || peer.isAdmittedVoter()
-		} else {
-			status.IsVoter[i] = c.role == roleVoter
-		}
-	}
-	return status
+		IsServing:      c.reads.isServing,
+		IsReady:        c.reads.isCaughtUp,
+		IsBootstrapped: groupID != 0,
+		IsDrained:      c.handover.isDrained(),
+		IsRemoved:      c.isRemoved,
+	}}
 }
 
-func (c *Core) isLeader() bool {
-	return c.raftState == raft.StateLeader
+func (c *Core) isActive() bool {
+	return c.haltError == nil && !c.isRemoved
 }
 
 func (c *Core) isLeading() bool {
-	return c.isLeader() && c.log.getTerm(c.appliedIndex) == c.term
+	return c.self.isLeader() && c.self.log.getTerm(c.applier.appliedIndex) == c.self.term
 }
 
-// step passes a message to Raft, whose only errors say that it ignored the message.
-func (c *Core) step(message *raftpb.Message) {
-	_ = c.node.Step(message)
+// reviewMembership takes the next step, if any, toward a group on the desired nodes.
+func (c *Core) reviewMembership() {
+	c.roster.refresh()
+	switch {
+	case c.roster.isObsolete():
+		c.self.logger.Info("this replica was removed from the shard")
+		c.leaveGroup()
+		c.isRemoved = true
+		return
+	case c.roster.isExpelled():
+		c.retireRaftID()
+	case c.isLeading() && c.self.log.getLastConfiguration().GetIndex() <= c.applier.appliedIndex:
+		c.reconfigurer.proposeNextChange()
+		c.drainReady()
+	}
+	switch step, epochID := c.founding.chooseStep(); step {
+	case acceptProposal:
+		c.retireRaftID()
+		c.founding.acceptedEpochID = epochID
+	case appendFoundingEntry:
+		c.foundEpoch(epochID)
+	}
+}
+
+// retireRaftID makes the replica a new member with a head start: its log is one that a learner could have received.
+// Raft restarts only once the new id is durable.
+func (c *Core) retireRaftID() {
+	c.leaveGroup()
+	c.self.raftID = c.self.drawRaftID()
+	c.election.trustDisk()
+	c.founding.reset()
+	c.writer.issueWrite(nil)
+	c.sessions.announceStatus()
+}
+
+// foundEpoch appends an entry that is committed by definition, as the configuration of a new Raft group is.
+func (c *Core) foundEpoch(epochID uint64) {
+	c.retireRaftID()
+	entry, err := c.founding.makeEntry(epochID)
+	c.self.failOnError(err)
+	c.self.term, c.self.vote, c.self.commit = entry.GetTerm(), c.self.raftID, entry.GetIndex()
+	c.writer.savePromise([]*raftpb.Entry{entry})
+	c.election.campaignNow()
+}
+
+func (c *Core) halt(err error) {
+	if c.haltError == nil {
+		c.leaveGroup()
+		c.haltError, c.haltTick = err, c.self.tick+haltTicks
+		c.sessions.announceStatus()
+	}
+}
+
+// leaveGroup stops Raft and the serving of reads.
+func (c *Core) leaveGroup() {
+	c.stopRaft()
+	c.self.configuration = nil
+	c.reads.stopServing()
 }

@@ -1,11 +1,6 @@
 package consensus
 
-import (
-	"slices"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "go.etcd.io/raft/v3"
 
 // Only a leader's Raft node is ticked. The core times elections itself, because
 // the library's timeouts cannot be seeded or cut short when a connection closes.
@@ -19,99 +14,103 @@ const (
 	// An election that does not end gets twice the time, up to maxElectionTicks,
 	// since it takes two consecutive fsyncs however slow the disks are.
 	maxElectionTicks = 16 * ticksPerSecond
+	// startupTicks is how long a restarted voter waits for an unreachable peer,
+	// which might know that its disk was rolled back, before it votes.
+	startupTicks = 3 * ticksPerSecond / 2
 )
 
-type electionState struct {
+// electionTimer decides when a replica campaigns and whether it may vote.
+type electionTimer struct {
+	self     *localReplica
+	sessions *sessionTable
+	handover *handoverPolicy
+
 	campaignTick  int
 	electionTicks int
-	// leaderTick is when a leader was last known.
-	leaderTick int
+	// Before trustTick the disk may yet turn out to be rolled back.
+	trustTick int
 }
 
-// HandleDisconnect reports that a peer's connection has closed, as it does at
-// once when the peer's process dies. A false report costs at most a pre-vote.
-func (c *Core) HandleDisconnect(nodeID uint64) {
-	c.drainReady()
-	if peer := c.findPeer(nodeID); peer != nil {
-		peer.statusTick = c.tick - silenceTicks
-		if nodeID == c.leader {
-			c.forgetLeader()
+func newElectionTimer(
+	self *localReplica, sessions *sessionTable, handover *handoverPolicy, hasInheritedID bool,
+) *electionTimer {
+	timer := &electionTimer{self: self, sessions: sessions, handover: handover}
+	if hasInheritedID {
+		timer.trustTick = startupTicks
+	}
+	timer.scheduleCampaign()
+	return timer
+}
+
+// trustDisk is called for a new Raft id, which has no promises to forget.
+func (e *electionTimer) trustDisk() {
+	e.trustTick = 0
+}
+
+// mayVoteFor reports whether Raft may consider a candidate whose log ends at last.
+//
+// After a start, every other voter must have checked the disk, and the candidate must reach their logs. The second
+// condition covers a rollback by one write that no peer has heard of, as a leader's last write can be.
+func (e *electionTimer) mayVoteFor(last position) bool {
+	if e.self.tick >= e.trustTick {
+		return true
+	}
+	for _, member := range e.self.getCommittedConfiguration().GetMembers() {
+		if !member.IsVoter || member.NodeId == e.self.nodeID {
+			continue
+		}
+		peer := e.sessions.findByNodeID(member.NodeId)
+		if !peer.isConnected() || peer.isVoter() && last.isBefore(peer.getPosition()) {
+			return false
 		}
 	}
+	return true
 }
 
-func (c *Core) forgetLeader() {
-	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+func (e *electionTimer) mayCampaign() bool {
+	return e.self.isVoter() && !e.self.isDraining && e.mayVoteFor(e.self.log.getPosition())
 }
 
-// observeLeader is called when the term, the leader or the Raft state has changed.
-func (c *Core) observeLeader(leader uint64, state raft.StateType) {
-	if c.isLeader() {
-		c.announceStatus()
+func (e *electionTimer) forgetLeader() {
+	if e.self.node != nil {
+		_ = e.self.node.ForgetLeader() // It never fails.
 	}
-	if leader != raft.None {
-		c.electionTicks, c.leaderTick = 0, c.tick
-		c.logger.Info("leader is known", "leader", leader, "term", c.term)
-	} else if c.leader != raft.None {
-		c.scheduleCampaign()
-	}
-	c.leader, c.raftState = leader, state
-	c.isCaughtUp, c.slowTicks, c.rebalanceTicks = false, 0, 0
-	c.failProposals()
-	c.resendReads()
 }
 
 // scheduleCampaign orders the replicas by preference, without the lost leader.
-func (c *Core) scheduleCampaign() {
-	rank := slices.Index(c.config.Replicas[:], c.config.NodeID)
-	if slices.Contains(c.config.Replicas[:rank], c.leader) {
+func (e *electionTimer) scheduleCampaign() {
+	placement := e.self.placement
+	rank := placement.getRank(e.self.nodeID)
+	if !placement.includes(e.self.nodeID) {
+		rank += e.self.random.IntN(MinReplicaCount)
+	}
+	if placement.getRank(e.self.leaderNodeID) < rank {
 		rank--
 	}
-	if c.wasSlow() || c.isLeader() {
-		rank += ReplicaCount
+	if e.handover.wasSlow() || e.self.isLeader() {
+		rank += max(len(placement.Nodes), MinReplicaCount)
 	}
-	c.campaignTick = c.tick + 1 + rank*staggerTicks
+	e.campaignTick = e.self.tick + 1 + rank*staggerTicks
 }
 
-// awaitElection leaves time for the election in which this replica has voted.
-func (c *Core) awaitElection() {
-	c.electionTicks = min(max(2*c.electionTicks, silenceTicks/2, int(4*c.storageDelay/TickInterval)), maxElectionTicks)
-	c.campaignTick = c.tick + c.electionTicks + c.random.IntN(c.electionTicks)
+// postponeCampaign leaves time for an election in progress, or for a leader to be heard again.
+func (e *electionTimer) postponeCampaign() {
+	storageTicks := int(4 * e.handover.storageDelay / TickInterval)
+	e.electionTicks = min(max(2*e.electionTicks, silenceTicks/2, storageTicks), maxElectionTicks)
+	e.campaignTick = e.self.tick + e.electionTicks + e.self.random.IntN(e.electionTicks)
 }
 
-func (c *Core) mayCampaign() bool {
-	return c.role == roleVoter && !c.isDraining && c.mayVoteFor(c.log.getPosition())
+func (e *electionTimer) resetBackoff() {
+	e.electionTicks = 0
 }
 
-func (c *Core) campaignIfDue() {
-	if c.leader == raft.None && c.tick >= c.campaignTick && len(c.writes) == 0 && c.mayCampaign() {
-		c.campaignTick = c.tick + retryTicks + c.random.IntN(retryTicks)
-		_ = c.node.Campaign() // It never fails.
-	}
+func (e *electionTimer) campaignNow() {
+	e.campaignTick = e.self.tick
 }
 
-func (c *Core) tickElection() {
-	if c.leader == raft.None {
-		return
-	}
-	c.leaderTick = c.tick
-	switch {
-	case !c.isLeader():
-		if c.tick-c.findPeer(c.leader).raftTick > silenceTicks {
-			c.logger.Warn("the leader is silent", "leader", c.leader)
-			c.forgetLeader()
-		}
-	case c.tick-max(c.peers[0].raftTick, c.peers[1].raftTick) > silenceTicks:
-		// The library's own check takes up to two periods: one to clear the peers'
-		// activity flags, and one to find them clear.
-		c.logger.Warn("both followers are silent; giving up leadership")
-		for range 2 {
-			c.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-		}
-	default:
-		if c.tick%heartbeatTicks == 0 {
-			c.releaseHeldResponses()
-		}
-		c.node.Tick()
+func (e *electionTimer) campaignIfDue() {
+	if e.self.leader == raft.None && e.self.tick >= e.campaignTick && e.mayCampaign() {
+		e.campaignTick = e.self.tick + retryTicks + e.self.random.IntN(retryTicks)
+		_ = e.self.node.Campaign() // It never fails.
 	}
 }

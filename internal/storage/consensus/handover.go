@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 
 // A leader applies only what its own log holds durably, so its storage sets the
 // pace of the shard. It hands over if its storage delay stays above
-// minSlowDelay and slowFactor times that of each follower for slowTimeoutTicks.
+// minSlowDelay and slowFactor times that of a quorum of followers for slowTimeoutTicks.
 const (
 	minSlowDelay     = 15 * time.Millisecond
 	slowFactor       = 8
@@ -23,8 +24,12 @@ const (
 	rebalanceTimeoutTicks = 3 * ticksPerSecond
 )
 
-type handoverState struct {
-	isDraining bool
+// handoverPolicy decides when a leader hands over, and to whom.
+type handoverPolicy struct {
+	self          *localReplica
+	sessions      *sessionTable
+	isRebalancing bool
+
 	// delaySamples has the age of the oldest unfinished operation at each recent
 	// tick. storageDelay is their median.
 	delaySamples [ticksPerSecond]time.Duration
@@ -36,27 +41,27 @@ type handoverState struct {
 	recentCommit uint64
 }
 
-// Drain makes the replica give up leadership and never seek it again.
-func (c *Core) Drain() {
-	c.drainReady()
-	c.isDraining = true
-	c.announceStatus()
-	if c.isLeader() {
-		c.considerHandover()
-	}
+func (h *handoverPolicy) isDrained() bool {
+	self := h.self
+	hasOtherLeader := self.leader != raft.None && !self.isLeader()
+	isStaying := func(peer *peer) bool { return h.sessions.isLiveVoter(peer) && !peer.status.IsDraining }
+	return self.isDraining && (hasOtherLeader || !self.isVoter() || !slices.ContainsFunc(h.sessions.peers, isStaying))
 }
 
-func (c *Core) isDrained() bool {
-	hasOtherLeader := c.leader != raft.None && !c.isLeader()
-	return c.isDraining && (hasOtherLeader || c.role != roleVoter || !slices.ContainsFunc(c.peers[:], c.canLead))
+// canLead requires that the peer has applied the configuration. The library ignores a handover to a follower with an
+// unapplied change, and the leader then accepts no proposal for an election timeout.
+func (h *handoverPolicy) canLead(peer *peer) bool {
+	return h.sessions.isLiveVoter(peer) && !peer.status.IsDraining &&
+		peer.status.AppliedIndex >= h.self.configuration.Index &&
+		findMember(h.self.configuration, peer.raftID).GetIsVoter()
 }
 
-func (c *Core) canLead(peer *peer) bool {
-	return c.isLiveVoter(peer) && !peer.status.IsDraining
+func (h *handoverPolicy) wasSlow() bool {
+	return h.self.tick < h.slowUntilTick
 }
 
-func (c *Core) wasSlow() bool {
-	return c.tick < c.slowUntilTick
+func (h *handoverPolicy) resetStreaks() {
+	h.slowTicks, h.rebalanceTicks = 0, 0
 }
 
 func (p *peer) getStorageDelay() time.Duration {
@@ -67,62 +72,89 @@ func isMuchSlower(delay, otherDelay time.Duration) bool {
 	return delay > max(minSlowDelay, slowFactor*otherDelay)
 }
 
-func (c *Core) tickHandover() {
-	var delay time.Duration
-	if len(c.writes) > 0 {
-		delay = c.now - c.writes[0].issuedAt
-	}
-	if len(c.tasks) > 0 {
-		delay = max(delay, (c.now-c.tasks[0].issuedAt)/applyDelayDivisor)
-	}
-	c.delaySamples[c.tick%len(c.delaySamples)] = delay
-	if c.tick%heartbeatTicks != 0 {
+// observeDelays is called at each tick.
+func (h *handoverPolicy) observeDelays(writeDelay, applyDelay time.Duration) {
+	h.delaySamples[h.self.tick%len(h.delaySamples)] = max(writeDelay, applyDelay/applyDelayDivisor)
+	if h.self.tick%heartbeatTicks != 0 {
 		return
 	}
-	sorted := c.delaySamples
+	sorted := h.delaySamples
 	slices.Sort(sorted[:])
-	c.storageDelay = sorted[len(sorted)/2]
-	if c.isLeader() {
-		c.considerHandover()
+	h.storageDelay = sorted[len(sorted)/2]
+	if h.self.isLeader() {
+		h.considerHandover()
 	}
-	c.recentCommit = c.commit
+	h.recentCommit = h.self.commit
 }
 
-// listSuccessors returns the followers that could take over at once, best first.
-func (c *Core) listSuccessors() []*peer {
-	var successors []*peer
-	c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if peer := c.findPeer(id); peer != nil && c.canLead(peer) && progress.Match >= c.recentCommit {
-			successors = append(successors, peer)
+// listCurrentPeers returns the live members that have acknowledged recentCommit and the leader's configuration.
+func (h *handoverPolicy) listCurrentPeers() (peers []*peer) {
+	minIndex := max(h.recentCommit, h.self.configuration.Index)
+	h.self.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if peer := h.sessions.findByRaftID(raftID); h.sessions.isLive(peer) && progress.Match >= minIndex {
+			peers = append(peers, peer)
 		}
 	})
-	if len(successors) == 2 && (successors[0].status.WasSlow ||
-		isMuchSlower(successors[0].getStorageDelay(), successors[1].getStorageDelay())) {
-		slices.Reverse(successors)
-	}
-	return successors
+	return peers
 }
 
-func (c *Core) considerHandover() {
-	successors := c.listSuccessors()
-	isSlow := len(successors) > 0 && !successors[0].status.WasSlow
-	for _, peer := range successors {
-		isSlow = isSlow && isMuchSlower(c.storageDelay, peer.getStorageDelay())
+// listSuccessors returns the followers that could take over at once: those with fast storage first, by preference.
+func (h *handoverPolicy) listSuccessors() []*peer {
+	successors := slices.DeleteFunc(h.listCurrentPeers(), func(peer *peer) bool { return !h.canLead(peer) })
+	slices.SortStableFunc(successors, func(a, b *peer) int {
+		return cmp.Compare(h.self.placement.getRank(a.nodeID), h.self.placement.getRank(b.nodeID))
+	})
+	var fast, slow []*peer
+	for _, successor := range successors {
+		isFaster := func(other *peer) bool { return isMuchSlower(successor.getStorageDelay(), other.getStorageDelay()) }
+		if successor.status.WasSlow || slices.ContainsFunc(successors, isFaster) {
+			slow = append(slow, successor)
+		} else {
+			fast = append(fast, successor)
+		}
 	}
-	preferred := c.findPeer(c.config.Replicas[0])
-	isMisplaced := c.config.Rebalance && slices.Contains(successors, preferred) &&
-		!preferred.status.WasSlow && !isMuchSlower(preferred.getStorageDelay(), c.storageDelay)
-	c.slowTicks, c.rebalanceTicks = extendStreak(c.slowTicks, isSlow), extendStreak(c.rebalanceTicks, isMisplaced)
+	return append(fast, slow...)
+}
+
+// isSlow reports whether the shard would be much faster under the first of successors.
+func (h *handoverPolicy) isSlow(successors []*peer) bool {
+	fasterCount := 0
+	for _, peer := range successors {
+		if isMuchSlower(h.storageDelay, peer.getStorageDelay()) {
+			fasterCount++
+		}
+	}
+	return len(successors) > 0 && !successors[0].status.WasSlow &&
+		fasterCount >= min(len(successors), getQuorum(len(h.self.configuration.Members)))
+}
+
+func (h *handoverPolicy) considerHandover() {
+	successors := h.listSuccessors()
+	isMisplaced := h.isRebalancing && len(successors) > 0 && h.self.placement.isKnown() &&
+		successors[0].nodeID == h.self.placement.Nodes[0] &&
+		!successors[0].status.WasSlow && !isMuchSlower(successors[0].getStorageDelay(), h.storageDelay)
+	h.slowTicks = extendStreak(h.slowTicks, h.isSlow(successors))
+	h.rebalanceTicks = extendStreak(h.rebalanceTicks, isMisplaced)
 
 	switch {
-	case len(successors) == 0 || c.isTransferring():
-	case c.isDraining:
-		c.transferLeadership(successors[0], "the server is stopping")
-	case c.slowTicks >= slowTimeoutTicks:
-		c.slowUntilTick = c.tick + slowPenaltyTicks
-		c.transferLeadership(successors[0], "storage is slow")
-	case c.rebalanceTicks >= rebalanceTimeoutTicks:
-		c.transferLeadership(preferred, "the preferred leader is back")
+	case len(successors) == 0 || h.isTransferring() || h.self.log.getLastConfiguration() != h.self.configuration:
+	case h.self.isDraining:
+		h.transferLeadership(successors[0], "the server is stopping")
+	case h.slowTicks >= slowTimeoutTicks:
+		h.slowUntilTick = h.self.tick + slowPenaltyTicks
+		h.transferLeadership(successors[0], "storage is slow")
+	case h.rebalanceTicks >= rebalanceTimeoutTicks:
+		h.transferLeadership(successors[0], "the preferred leader is back")
+	}
+}
+
+// handOverToDesiredNode precedes the removal of the leader, which its successor then proposes.
+func (h *handoverPolicy) handOverToDesiredNode() {
+	for _, successor := range h.listSuccessors() {
+		if h.self.placement.includes(successor.nodeID) {
+			h.transferLeadership(successor, "the replica is moving to another server")
+			return
+		}
 	}
 }
 
@@ -133,13 +165,13 @@ func extendStreak(ticks int, holds bool) int {
 	return ticks + heartbeatTicks
 }
 
-func (c *Core) isTransferring() bool {
-	return c.node.BasicStatus().LeadTransferee != raft.None
+func (h *handoverPolicy) isTransferring() bool {
+	return h.self.node.BasicStatus().LeadTransferee != raft.None
 }
 
-func (c *Core) transferLeadership(successor *peer, reason string) {
-	c.logger.Info("handing over leadership",
-		"successor", successor.id, "reason", reason, "storage_delay", c.storageDelay)
-	c.slowTicks, c.rebalanceTicks = 0, 0
-	c.node.TransferLeader(successor.id)
+func (h *handoverPolicy) transferLeadership(successor *peer, reason string) {
+	h.self.logger.Info("handing over leadership",
+		"successor", successor.nodeID, "reason", reason, "storage_delay", h.storageDelay)
+	h.resetStreaks()
+	h.self.node.TransferLeader(successor.raftID)
 }

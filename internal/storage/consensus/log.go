@@ -2,12 +2,14 @@ package consensus
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/raftlog"
 )
 
 // entryOverhead is added to the size of each entry, so that limits in bytes
@@ -27,13 +29,14 @@ func (p position) isBefore(other position) bool {
 // logView implements raft.Storage. It includes the writes that are still in
 // flight, which is safe because Raft reads only entries reported as durable.
 type logView struct {
-	initialState *raftpb.HardState
-	membership   *raftpb.ConfState
+	// initialState and initialConfState are what a new Raft node starts from.
+	initialState     *raftpb.HardState
+	initialConfState *raftpb.ConfState
 
 	// The log holds the entries in (truncatedIndex, lastIndex].
 	truncatedIndex, lastIndex uint64
 	// history is replaced, never modified, because writes share it.
-	history *pb.TermHistory
+	history *pb.LogHistory
 	// offsets[i] - offsets[0] is the size of the entries in (truncatedIndex, truncatedIndex + i].
 	offsets []uint64
 	// cache is a suffix of the log.
@@ -42,15 +45,14 @@ type logView struct {
 	zeros []byte
 }
 
-func newLogView(config Config) *logView {
+func newLogView(contents raftlog.Contents) *logView {
 	view := &logView{
-		membership:     &raftpb.ConfState{Voters: config.Replicas[:], AutoLeave: new(false)},
-		truncatedIndex: config.Log.State.TruncatedIndex,
-		lastIndex:      config.Log.State.LastIndex,
-		history:        config.Log.History,
+		truncatedIndex: contents.State.TruncatedIndex,
+		lastIndex:      contents.State.LastIndex,
+		history:        contents.History,
 		offsets:        []uint64{0},
 	}
-	for _, size := range config.Log.DataSizes {
+	for _, size := range contents.DataSizes {
 		view.appendOffset(size)
 	}
 	return view
@@ -60,27 +62,6 @@ func (v *logView) appendOffset(dataSize int) {
 	v.offsets = append(v.offsets, v.offsets[len(v.offsets)-1]+uint64(dataSize)+entryOverhead)
 }
 
-// countTerms returns the number of terms that begin at or before index.
-func countTerms(history *pb.TermHistory, index uint64) int {
-	count, _ := slices.BinarySearch(history.FirstIndexes, index+1)
-	return count
-}
-
-func findTerm(history *pb.TermHistory, index uint64) uint64 {
-	if count := countTerms(history, index); count > 0 {
-		return history.Terms[count-1]
-	}
-	return 0
-}
-
-// copyHistory returns the history of the entries up to and including lastIndex.
-func copyHistory(history *pb.TermHistory, lastIndex uint64) *pb.TermHistory {
-	count := countTerms(history, lastIndex)
-	return &pb.TermHistory{
-		Terms: slices.Clone(history.Terms[:count]), FirstIndexes: slices.Clone(history.FirstIndexes[:count]),
-	}
-}
-
 // getTerm accepts any index up to lastIndex, truncated or not.
 func (v *logView) getTerm(index uint64) uint64 {
 	return findTerm(v.history, index)
@@ -88,6 +69,15 @@ func (v *logView) getTerm(index uint64) uint64 {
 
 func (v *logView) getPosition() position {
 	return position{term: v.getTerm(v.lastIndex), index: v.lastIndex}
+}
+
+// findConfiguration returns the configuration after the entry at index, or nil if the log does not have it.
+func (v *logView) findConfiguration(index uint64) *pb.ShardConfiguration {
+	return findConfiguration(v.history, index)
+}
+
+func (v *logView) getLastConfiguration() *pb.ShardConfiguration {
+	return v.findConfiguration(v.lastIndex)
 }
 
 // getSize returns the size of the entries in (low, high] that are not truncated.
@@ -107,7 +97,7 @@ func (v *logView) findSuffix(maxBytes uint64) uint64 {
 }
 
 // appendEntries replaces the log from the index of the first entry on.
-func (v *logView) appendEntries(entries []*raftpb.Entry) {
+func (v *logView) appendEntries(entries []*raftpb.Entry) (err error) {
 	if keptIndex := entries[0].GetIndex() - 1; keptIndex < v.lastIndex {
 		v.history = copyHistory(v.history, keptIndex)
 		v.offsets = v.offsets[:keptIndex-v.truncatedIndex+1]
@@ -120,9 +110,29 @@ func (v *logView) appendEntries(entries []*raftpb.Entry) {
 			v.history.Terms = append(v.history.Terms, entry.GetTerm())
 			v.history.FirstIndexes = append(v.history.FirstIndexes, v.lastIndex)
 		}
+		if entry.GetType() == raftpb.EntryConfChange {
+			err = errors.Join(err, v.appendConfiguration(entry))
+		}
 		v.appendOffset(len(entry.Data))
 	}
 	v.cache = append(v.cache, entries...)
+	return err
+}
+
+// appendConfiguration also drops the configurations that only truncated entries were under.
+func (v *logView) appendConfiguration(entry *raftpb.Entry) error {
+	configuration, err := decodeConfiguration(entry)
+	if err != nil {
+		return err
+	}
+	v.history = copyHistory(v.history, v.lastIndex)
+	obsoleteCount := max(0, countUpTo(v.history.Configurations, v.truncatedIndex)-1)
+	v.history.Configurations = append(v.history.Configurations[obsoleteCount:], configuration)
+	if configuration.EpochId != 0 {
+		v.history.Epochs = append(v.history.Epochs,
+			&pb.ShardEpoch{Id: configuration.EpochId, Index: configuration.Index, Term: configuration.Term})
+	}
+	return nil
 }
 
 // evict removes the entries up to and including index from the cache.
@@ -140,19 +150,13 @@ func (v *logView) truncate(index uint64) {
 }
 
 // reset makes the log an empty continuation of a checkpoint at index.
-func (v *logView) reset(index uint64, history *pb.TermHistory) {
+func (v *logView) reset(index uint64, history *pb.LogHistory) {
 	v.truncatedIndex, v.lastIndex = index, index
 	v.history, v.offsets, v.cache = copyHistory(history, index), []uint64{0}, nil
 }
 
-func (v *logView) makeSnapshot(at position) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: v.membership, Index: new(at.index), Term: new(at.term),
-	}}
-}
-
 func (v *logView) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return v.initialState, v.membership, nil
+	return v.initialState, v.initialConfState, nil
 }
 
 func (v *logView) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
@@ -183,7 +187,7 @@ func (v *logView) LastIndex() (uint64, error) { return v.lastIndex, nil }
 
 // Snapshot has no data: its message only tells a follower to fetch a checkpoint.
 func (v *logView) Snapshot() (*raftpb.Snapshot, error) {
-	return v.makeSnapshot(position{term: v.getTerm(v.truncatedIndex), index: v.truncatedIndex}), nil
+	return makeSnapshot(v.history, v.truncatedIndex), nil
 }
 
 // dropFront removes the first count elements of a queue and releases what they reference.

@@ -13,8 +13,11 @@ import (
 // differs only in its data. Entries leave Raft in two ways, and the data is loaded at both: an append
 // waits for a LogRead, and a task reads on the goroutine that applies it.
 
-// placeholderType marks a placeholder by its address.
-var placeholderType = raftpb.EntryNormal.Enum()
+// These types mark a placeholder by their addresses.
+var (
+	normalPlaceholderType = raftpb.EntryNormal.Enum()
+	changePlaceholderType = raftpb.EntryConfChange.Enum()
+)
 
 // LogRead asks the driver for the durable entries in [Low, High). Each follower has at most one at a time.
 type LogRead struct {
@@ -29,8 +32,12 @@ func (v *logView) makePlaceholders(low, high uint64) []*raftpb.Entry {
 		if size > len(v.zeros) {
 			v.zeros = make([]byte, size)
 		}
+		entryType := normalPlaceholderType
+		if v.findConfiguration(index).GetIndex() == index {
+			entryType = changePlaceholderType
+		}
 		entries = append(entries, &raftpb.Entry{
-			Index: new(index), Term: new(v.getTerm(index)), Type: placeholderType, Data: v.zeros[:size],
+			Index: new(index), Term: new(v.getTerm(index)), Type: entryType, Data: v.zeros[:size],
 		})
 	}
 	return entries
@@ -38,7 +45,8 @@ func (v *logView) makePlaceholders(low, high uint64) []*raftpb.Entry {
 
 // countPlaceholders relies on the cache being a suffix of the log: placeholders come first.
 func countPlaceholders(entries []*raftpb.Entry) (count int) {
-	for count < len(entries) && entries[count].Type == placeholderType {
+	for count < len(entries) &&
+		(entries[count].Type == normalPlaceholderType || entries[count].Type == changePlaceholderType) {
 		count++
 	}
 	return count
@@ -61,9 +69,16 @@ func (task *Task) LoadEntries(read func(low, high uint64) ([]*raftpb.Entry, erro
 	return err
 }
 
+// GetCommand returns the data that the state machine receives for an entry. A configuration change has none.
+func GetCommand(entry *raftpb.Entry) []byte {
+	if entry.GetType() == raftpb.EntryConfChange {
+		return nil
+	}
+	return entry.Data
+}
+
 // deferAppend reports whether message has to wait for its own LogRead or behind another append's.
-func (c *Core) deferAppend(message *raftpb.Message) bool {
-	peer := c.findPeer(message.GetTo())
+func (s *sender) deferAppend(peer *peer, message *raftpb.Message) bool {
 	if peer.loadingAppend != nil {
 		// An append supersedes those from its index on, so Raft's flow control bounds the queue.
 		isSuperseded := func(queued *raftpb.Message) bool { return queued.GetIndex() >= message.GetIndex() }
@@ -72,27 +87,26 @@ func (c *Core) deferAppend(message *raftpb.Message) bool {
 	}
 	count := countPlaceholders(message.Entries)
 	if count > 0 {
-		low := message.GetIndex() + 1
+		low, output := message.GetIndex()+1, &s.self.output
 		peer.loadingAppend = message
-		c.output.LogReads = append(c.output.LogReads, LogRead{Low: low, High: low + uint64(count), peer: peer})
+		output.LogReads = append(output.LogReads, LogRead{Low: low, High: low + uint64(count), peer: peer})
 	}
 	return count > 0
 }
 
-// HandleLogRead reports the result of read. entries is empty if the log no longer holds them. The append
-// is then dropped, as the network might drop it.
-func (c *Core) HandleLogRead(read LogRead, entries []*raftpb.Entry) {
+// resumeAppends sends the appends that waited for read.
+func (s *sender) resumeAppends(read LogRead, entries []*raftpb.Entry) {
 	loaded, queued := read.peer.loadingAppend, read.peer.queuedAppends
 	read.peer.loadingAppend, read.peer.queuedAppends = nil, nil
 	// A leader only appends to its log, so within its term an index always denotes the same entry.
-	isCurrent := func(message *raftpb.Message) bool { return c.isLeader() && message.GetTerm() == c.term }
+	isCurrent := func(message *raftpb.Message) bool { return s.self.isLeader() && message.GetTerm() == s.self.term }
 	if len(entries) > 0 && isCurrent(loaded) {
 		copy(loaded.Entries, entries)
-		c.sendLoadedMessage(loaded)
+		s.sendLoadedMessage(read.peer, loaded)
 	}
 	for _, message := range queued {
 		if isCurrent(message) {
-			c.sendRaftMessage(message)
+			s.sendRaftMessage(message)
 		}
 	}
 }

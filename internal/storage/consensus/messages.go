@@ -1,8 +1,7 @@
 package consensus
 
 import (
-	"io"
-	"log"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,83 +9,129 @@ import (
 	"outstep/internal/pb"
 )
 
-// raftLogger keeps the library's panics and skips the formatting of its notices.
-type raftLogger struct{ raft.Logger }
-
-func (raftLogger) Infof(string, ...any) {}
-
-var quietLogger = raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
-
 // HandleMessage processes a message from a peer. It does not modify message.
 func (c *Core) HandleMessage(message *pb.ReplicaMessage) {
-	peer := c.findPeer(message.From)
-	switch {
-	case peer == nil:
-	case message.Status != nil:
-		c.handleStatus(peer, message)
-	case message.FromBoot == peer.boot && message.ToBoot == c.config.BootID && peer.admission == admissionGranted:
-		c.advanceWatermark(peer, message.Sequence)
-		if c.node != nil && message.Raft != nil && len(message.Raft.EntryTerms) == len(message.Raft.EntryData) {
-			c.handleRaftMessage(peer, message.Raft)
+	if message.Status != nil {
+		c.handleStatus(message)
+	} else if peer := c.sessions.acceptRaftMessage(message); peer != nil && c.self.node != nil &&
+		message.Raft != nil && len(message.Raft.EntryTerms) == len(message.Raft.EntryData) {
+		c.handleRaftMessage(peer, decodeRaftMessage(message))
+	}
+}
+
+// HandleDisconnect reports that a peer's connection has closed, as it does at
+// once when the peer's process dies. A false report costs at most a pre-vote.
+func (c *Core) HandleDisconnect(nodeID uint64) {
+	c.drainReady()
+	if peer := c.sessions.findByNodeID(nodeID); peer != nil {
+		peer.statusTick = c.self.tick - silenceTicks
+		if nodeID == c.self.leaderNodeID {
+			c.election.forgetLeader()
 		}
 	}
 }
 
-func (c *Core) handleRaftMessage(peer *peer, message *pb.RaftMessage) {
-	// A peer sends these two even if it hears nothing from this replica.
-	if message.Type != int32(raftpb.MsgPreVote) && message.Type != int32(raftpb.MsgReadIndex) {
-		peer.raftTick = c.tick
+// describeReplica returns the fields of a status that are the same for every peer.
+func (c *Core) describeReplica() *pb.ReplicaStatus {
+	self, history := c.self, c.self.log.history
+	status := &pb.ReplicaStatus{
+		Term: self.term, IsLeader: self.isLeader(),
+		LastTerm: self.log.getPosition().term, LastIndex: self.log.lastIndex,
+		CommitTerm: self.log.getTerm(self.commit), CommitIndex: self.commit, AppliedIndex: c.applier.appliedIndex,
+		GroupId:    getGroupID(history, self.commit),
+		EpochCount: uint32(len(history.Epochs)), EpochId: getLast(history.Epochs).GetId(),
+		Configuration: self.getCommittedConfiguration(), DesiredNodes: self.placement.Nodes,
+		StorageDelayNanoseconds: int64(c.handover.storageDelay),
+		WasSlow:                 c.handover.wasSlow(), IsDraining: self.isDraining,
 	}
-	if c.contradictsLog(message) {
-		peer.admission = admissionDiverged
-		c.haltOnDivergence(peer)
+	c.founding.describeState(status)
+	return status
+}
+
+func (c *Core) handleStatus(message *pb.ReplicaMessage) {
+	c.drainReady()
+	self, status, peer := c.self, message.Status, c.sessions.acceptStatus(message)
+	if peer == nil || !c.isActive() {
 		return
 	}
-	switch raftpb.MessageType(message.Type) {
+	c.isReviewDue = true
+	switch err := c.sessions.checkRefusals(peer); {
+	case err != nil:
+		c.halt(err)
+	case peer.ownAdmission == admissionRolledBack && message.ToRaftId == self.raftID:
+		self.logger.Warn("the data directory was rolled back: a peer remembers later writes", "peer", peer.nodeID)
+		c.retireRaftID()
+	case peer.nodeID == self.leaderNodeID:
+		if peer.raftID != self.leader || !status.IsLeader && status.Term >= self.term && status.LastTerm >= self.term {
+			c.election.forgetLeader()
+		}
+	case self.leader == raft.None && peer.isConnected():
+		c.learnCommittedChange(status.Configuration)
+	}
+}
+
+// learnCommittedChange takes a peer's word that the last change in the log is committed. Raft spreads that only through
+// a leader, and without it none may be electable: the greatest log can be that of a promoted learner that does not know
+// it, or of a voter that still waits for the vote of a removed one.
+func (c *Core) learnCommittedChange(committed *pb.ShardConfiguration) {
+	last := c.self.log.getLastConfiguration()
+	if last.GetIndex() > c.self.commit && committed.GetIndex() == last.Index && committed.Term == last.Term {
+		c.stopRaft()
+		c.self.commit = last.Index
+		c.writer.issueWrite(nil)
+	}
+}
+
+func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
+	// A peer sends these two even if it hears nothing from this replica.
+	if message.GetType() != raftpb.MsgPreVote && message.GetType() != raftpb.MsgReadIndex {
+		peer.raftTick = c.self.tick
+	}
+	if contradictsLog(message, c.self) {
+		peer.admission = admissionDiverged
+		c.halt(makeDivergenceError(peer))
+		return
+	}
+	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !c.mayVoteFor(position{term: message.LogTerm, index: message.Index}) {
+		if !c.election.mayVoteFor(position{term: message.GetLogTerm(), index: message.GetIndex()}) {
 			return
 		}
 	case raftpb.MsgVoteResp:
-		if message.Reject && message.Term == c.term {
-			c.scheduleCampaign() // A split vote need not wait for the election timeout.
+		if message.GetReject() && message.GetTerm() == c.self.term {
+			c.election.scheduleCampaign() // A split vote need not wait for the election timeout.
 		}
 	case raftpb.MsgTimeoutNow:
-		if c.drainReady(); !c.mayCampaign() {
+		if c.drainReady(); !c.election.mayCampaign() {
 			return
 		}
 	case raftpb.MsgApp:
-		if len(message.EntryData) > 0 && c.log.getSize(c.appliedIndex, c.commit) > c.config.Limits.BacklogBytes {
+		if len(message.Entries) > 0 && c.applier.getUnappliedBytes(c.self.commit) > c.self.limits.BacklogBytes {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if !message.Reject {
-			peer.acknowledgedIndex = message.Index
+		if !message.GetReject() {
+			peer.acknowledgedIndex = message.GetIndex()
 		}
 	case raftpb.MsgHeartbeatResp:
-		if peer.acknowledgedIndex < c.recentCommit {
+		if peer.acknowledgedIndex < c.handover.recentCommit {
 			peer.heldResponse = message
 			return
 		}
 	case raftpb.MsgSnap:
-		if message.Index > c.commit {
-			c.requestCheckpoint(peer, message.Index)
-			return
-		}
-		// The acknowledgment of a checkpoint was lost. Raft answers an append
-		// below the commit index with that index.
-		message = &pb.RaftMessage{Type: int32(raftpb.MsgApp), Term: message.Term}
+		c.handleSnapshotNotice(peer, message)
+		return
 	}
-	c.step(decodeRaftMessage(message, peer.id, c.config.NodeID))
+	c.self.step(message)
 }
 
 // releaseHeldResponses runs once in each heartbeat interval. Raft answers every
 // heartbeat response of a lagging follower with a full message of entries, and
 // every batch of reads causes a heartbeat, so reads would otherwise flood it.
 func (c *Core) releaseHeldResponses() {
-	for _, peer := range c.peers {
+	for _, peer := range c.sessions.peers {
 		if peer.heldResponse != nil {
-			c.step(decodeRaftMessage(peer.heldResponse, peer.id, c.config.NodeID))
+			c.self.step(peer.heldResponse)
 			peer.heldResponse = nil
 		}
 	}
@@ -94,113 +139,42 @@ func (c *Core) releaseHeldResponses() {
 
 // contradictsLog reports whether a message is impossible among replicas that
 // share one history. Raft would panic on it or acknowledge the wrong entries.
-func (c *Core) contradictsLog(message *pb.RaftMessage) bool {
-	if message.Term < c.term {
+func contradictsLog(message *raftpb.Message, self *localReplica) bool {
+	if message.GetTerm() < self.term {
 		return false
 	}
-	switch raftpb.MessageType(message.Type) {
+	switch message.GetType() {
 	case raftpb.MsgApp:
-		index, term := message.Index, message.LogTerm
-		if index > c.commit {
+		index, term := message.GetIndex(), message.GetLogTerm()
+		if index > self.commit {
 			return false
 		}
-		if count := min(c.commit-index, uint64(len(message.EntryTerms))); count > 0 {
-			index, term = index+count, message.EntryTerms[count-1]
+		if count := min(self.commit-index, uint64(len(message.Entries))); count > 0 {
+			index, term = index+count, message.Entries[count-1].GetTerm()
 		}
-		return c.log.getTerm(index) != term
+		return self.log.getTerm(index) != term
 	case raftpb.MsgAppResp:
-		return c.isLeader() && message.Term == c.term && !message.Reject && message.Index > c.log.lastIndex
+		return self.isLeader() && message.GetTerm() == self.term && !message.GetReject() &&
+			message.GetIndex() > self.log.lastIndex
 	case raftpb.MsgHeartbeat:
-		return message.Commit > c.log.lastIndex
+		return message.GetCommit() > self.log.lastIndex
 	}
 	return false
 }
 
-func (c *Core) sendRaftMessage(message *raftpb.Message) {
-	switch message.GetType() {
-	case raftpb.MsgVote:
-		// A candidate could otherwise win with its peers' votes alone, send entries,
-		// lose its unsynced term in a crash, and lead the same term a second time.
-		c.deliverWhenDurable(message)
-		return
-	case raftpb.MsgSnap:
-		// The follower fetches at its own pace. The leader just keeps probing it.
-		message.Index = message.Snapshot.Metadata.Index
-		c.node.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
-	case raftpb.MsgApp:
-		if c.deferAppend(message) {
-			return
-		}
-	}
-	c.sendLoadedMessage(message)
-}
-
-// sendLoadedMessage sends a message that has no placeholders.
-func (c *Core) sendLoadedMessage(message *raftpb.Message) {
-	encoded, peer := c.encodeRaftMessage(message), c.findPeer(message.GetTo())
-	switch {
-	case encoded == nil:
-	case message.GetType() != raftpb.MsgApp:
-		c.sendCommitNotice(peer)
-		c.send(encoded)
-	case message.GetIndex() == c.log.lastIndex:
-		peer.commitNotice = encoded
-	default:
-		peer.commitNotice = nil
-		c.send(encoded)
-	}
-}
-
-func (c *Core) sendCommitNotice(peer *peer) {
-	if peer.commitNotice != nil {
-		c.send(peer.commitNotice)
-		peer.commitNotice = nil
-	}
-}
-
-func (c *Core) send(message *pb.ReplicaMessage) {
-	if message.Raft.GetCommit() != 0 {
-		// Raft also commits an entry that only the followers have synced. If one of them then loses
-		// its disk, the other may have reported its log before it received the entry, and the leader
-		// may crash before its fsync. No recovery target would cover the entry, so none may apply it yet.
-		message.Raft.Commit = min(message.Raft.Commit, c.getSyncedIndex())
-	}
-	message.Sequence = c.durableSequence
-	c.output.Messages = append(c.output.Messages, message)
-}
-
-func (c *Core) makeEnvelope(peer *peer) *pb.ReplicaMessage {
-	return &pb.ReplicaMessage{From: c.config.NodeID, To: peer.id, FromBoot: c.config.BootID, ToBoot: peer.boot}
-}
-
-// encodeRaftMessage addresses a message to its recipient's current boot. It
-// returns nil if the recipient is not admitted or the message is a forwarded one.
-func (c *Core) encodeRaftMessage(message *raftpb.Message) *pb.ReplicaMessage {
-	peer := c.findPeer(message.GetTo())
-	if peer.admission != admissionGranted || message.GetFrom() != c.config.NodeID {
-		return nil
-	}
-	envelope := c.makeEnvelope(peer)
-	envelope.Raft = &pb.RaftMessage{
-		Type: int32(message.GetType()), Term: message.GetTerm(),
-		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
-		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
-		EntryTerms: make([]uint64, len(message.Entries)), EntryData: make([][]byte, len(message.Entries)),
-	}
-	for i, entry := range message.Entries {
-		envelope.Raft.EntryTerms[i], envelope.Raft.EntryData[i] = entry.GetTerm(), entry.Data
-	}
-	return envelope
-}
-
-func decodeRaftMessage(message *pb.RaftMessage, from, to uint64) *raftpb.Message {
+func decodeRaftMessage(envelope *pb.ReplicaMessage) *raftpb.Message {
+	message := envelope.Raft
 	entries := make([]*raftpb.Entry, len(message.EntryData))
 	for i, data := range message.EntryData {
-		entries[i] = &raftpb.Entry{Index: new(message.Index + 1 + uint64(i)), Term: &message.EntryTerms[i], Data: data}
+		index := message.Index + 1 + uint64(i)
+		entries[i] = &raftpb.Entry{Index: &index, Term: &message.EntryTerms[i], Data: data}
+		if slices.Contains(message.ChangeIndexes, index) {
+			entries[i].Type = raftpb.EntryConfChange.Enum()
+		}
 	}
 	return &raftpb.Message{
-		Type: (*raftpb.MessageType)(&message.Type), From: &from, To: &to, Term: &message.Term,
-		LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
+		Type: (*raftpb.MessageType)(&message.Type), From: &envelope.FromRaftId, To: &envelope.ToRaftId,
+		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
 		Reject: &message.Reject, RejectHint: &message.RejectHint, Context: message.Context,
 		Entries: entries,
 	}

@@ -10,61 +10,60 @@ type Proposal struct {
 	// Done is called once: with nil after the entry is applied, or with ErrNotLeader.
 	// It must not call the Core. If a proposal fails, so do all later ones of its term.
 	Done func(error)
+
+	// index is set once the entry is in the log.
+	index uint64
 }
 
-type proposalState struct {
-	// proposals holds the unfinished proposals of this term in order. The first
-	// submittedCount are in the log, at the indexes up to lastSubmittedIndex.
-	proposals          []Proposal
-	submittedCount     int
-	lastSubmittedIndex uint64
+// proposalQueue batches a leader's proposals and reports their results.
+type proposalQueue struct {
+	self    *localReplica
+	applier *applier
+
+	// proposals holds the unfinished proposals of this term in order. The first submittedCount are in the log.
+	proposals      []Proposal
+	submittedCount int
 }
 
-// Propose queues a proposal. The caller bounds the size of its unfinished proposals.
-func (c *Core) Propose(proposal Proposal) {
-	if !c.isLeader() || proposal.Term != c.term {
+func (q *proposalQueue) add(proposal Proposal) {
+	if !q.self.isLeader() || proposal.Term != q.self.term {
 		proposal.Done(ErrNotLeader)
 		return
 	}
-	c.proposals = append(c.proposals, proposal)
+	q.proposals = append(q.proposals, proposal)
 }
 
-// submitProposals passes the queued proposals to Raft as one batch. They stay
+// submitQueued passes the queued proposals to Raft as one batch. They stay
 // queued during a handover, so that none is lost if it is aborted.
-func (c *Core) submitProposals() {
-	queued := c.proposals[c.submittedCount:]
-	size := c.log.getSize(c.appliedIndex, c.log.lastIndex)
-	if len(queued) == 0 || size >= c.config.Limits.InflightBytes {
-		return
-	}
+func (q *proposalQueue) submitQueued() {
+	queued, lastIndex := q.proposals[q.submittedCount:], q.self.log.lastIndex
+	size := q.applier.getUnappliedBytes(lastIndex)
 	var entries []*raftpb.Entry
-	for i := 0; i < len(queued) && size < c.config.Limits.InflightBytes; i++ {
+	for i := 0; i < len(queued) && size < q.self.limits.InflightBytes; i++ {
 		entries = append(entries, &raftpb.Entry{Data: queued[i].Data})
 		size += uint64(len(queued[i].Data)) + entryOverhead
 	}
-	if c.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &c.config.NodeID, Entries: entries}) != nil {
+	if len(entries) == 0 || !q.self.proposeEntries(entries...) {
 		return
 	}
 	for i := range entries {
-		queued[i].Data = nil
+		queued[i].Data, queued[i].index = nil, lastIndex+1+uint64(i)
 	}
-	c.submittedCount += len(entries)
-	c.lastSubmittedIndex = c.log.lastIndex + uint64(len(entries))
+	q.submittedCount += len(entries)
 }
 
-func (c *Core) completeProposals() {
-	unappliedCount := int(c.lastSubmittedIndex - min(c.lastSubmittedIndex, c.appliedIndex))
-	count := max(0, c.submittedCount-unappliedCount)
-	for _, proposal := range c.proposals[:count] {
-		proposal.Done(nil)
+func (q *proposalQueue) completeApplied() {
+	count := 0
+	for ; count < q.submittedCount && q.proposals[count].index <= q.applier.appliedIndex; count++ {
+		q.proposals[count].Done(nil)
 	}
-	c.proposals = dropFront(c.proposals, count)
-	c.submittedCount -= count
+	q.proposals = dropFront(q.proposals, count)
+	q.submittedCount -= count
 }
 
-func (c *Core) failProposals() {
-	for _, proposal := range c.proposals {
+func (q *proposalQueue) failAll() {
+	for _, proposal := range q.proposals {
 		proposal.Done(ErrNotLeader)
 	}
-	c.proposalState = proposalState{}
+	q.proposals, q.submittedCount = nil, 0
 }

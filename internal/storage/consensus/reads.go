@@ -14,16 +14,22 @@ const (
 	leaderlessTicks = ticksPerSecond / 2
 )
 
-// readState batches read barriers. One ReadIndex request is outstanding at a
+// readQueue batches read barriers. One ReadIndex request is outstanding at a
 // time, and it covers the reads that arrived before it was first sent.
-type readState struct {
+type readQueue struct {
+	self    *localReplica
+	applier *applier
+
 	// reads is in order of arrival. reads[:confirmedCount] wait for their index to
-	// be applied, and reads[confirmedCount:requestedCount] for request lastReadID.
+	// be applied, and reads[confirmedCount:requestedCount] for request lastID.
 	reads                          []pendingRead
 	confirmedCount, requestedCount int
-	lastReadID                     uint64
+	lastID                         uint64
 	resendTick                     int
+	// leaderTick is when a leader was last known.
+	leaderTick int
 
+	// isCaughtUp implies isServing.
 	isServing, isCaughtUp bool
 	isCheckingCatchUp     bool
 }
@@ -34,81 +40,91 @@ type pendingRead struct {
 	done        func(error)
 }
 
-// RequestRead calls done with nil once every entry that was committed before
-// this call has been applied here, or with ErrUnavailable. done must not call the Core.
-func (c *Core) RequestRead(done func(error)) {
-	if c.role != roleVoter || c.isLeaderless() {
+func (q *readQueue) add(done func(error)) {
+	if !q.self.isVoter() || q.isLeaderless() {
 		done(ErrUnavailable)
 		return
 	}
-	c.reads = append(c.reads, pendingRead{arrivalTick: c.tick, done: done})
+	q.reads = append(q.reads, pendingRead{arrivalTick: q.self.tick, done: done})
 }
 
-func (c *Core) isLeaderless() bool {
-	return c.leader == raft.None && c.tick-c.leaderTick > leaderlessTicks
+func (q *readQueue) isLeaderless() bool {
+	return q.self.leader == raft.None && q.self.tick-q.leaderTick > leaderlessTicks
 }
 
-func (c *Core) submitReads() {
-	if c.leader == raft.None {
+func (q *readQueue) startServing() {
+	q.isServing, q.isCaughtUp = true, true
+}
+
+func (q *readQueue) stopServing() {
+	q.isServing, q.isCaughtUp = false, false
+	q.finishReads(len(q.reads), ErrUnavailable)
+}
+
+func (q *readQueue) observeLeader() {
+	if q.isCaughtUp, q.resendTick = false, q.self.tick; q.self.leader != raft.None {
+		q.leaderTick = q.self.tick
+	}
+}
+
+func (q *readQueue) submitQueued() {
+	if q.self.leader == raft.None {
 		return
 	}
-	if !c.isCaughtUp && !c.isCheckingCatchUp && c.role == roleVoter {
-		c.isCheckingCatchUp = true
-		c.RequestRead(func(err error) {
-			c.isCheckingCatchUp = false
-			if err == nil && c.role == roleVoter && c.leader != raft.None {
-				c.isServing, c.isCaughtUp = true, true
+	if !q.isCaughtUp && !q.isCheckingCatchUp && q.self.isVoter() {
+		q.isCheckingCatchUp = true
+		q.add(func(err error) {
+			if q.isCheckingCatchUp = false; err == nil && q.self.isVoter() && q.self.leader != raft.None {
+				q.startServing()
 			}
 		})
 	}
-	if c.requestedCount == c.confirmedCount && len(c.reads) > c.requestedCount {
-		c.lastReadID++
-		c.requestedCount = len(c.reads)
-		c.resendReads()
+	if q.requestedCount == q.confirmedCount && len(q.reads) > q.requestedCount {
+		q.lastID++
+		q.requestedCount, q.resendTick = len(q.reads), q.self.tick
 	}
-	if c.requestedCount > c.confirmedCount && c.tick >= c.resendTick {
-		c.resendTick = c.tick + readRetryTicks
-		c.node.ReadIndex(binary.BigEndian.AppendUint64(nil, c.lastReadID))
+	if q.requestedCount > q.confirmedCount && q.self.tick >= q.resendTick {
+		q.resendTick = q.self.tick + readRetryTicks
+		q.self.node.ReadIndex(binary.BigEndian.AppendUint64(nil, q.lastID))
 	}
 }
 
-func (c *Core) resendReads() {
-	c.resendTick = c.tick
-}
-
-func (c *Core) confirmReads(states []raft.ReadState) {
+func (q *readQueue) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
-		if binary.BigEndian.Uint64(state.RequestCtx) != c.lastReadID {
+		if binary.BigEndian.Uint64(state.RequestCtx) != q.lastID {
 			continue
 		}
-		for ; c.confirmedCount < c.requestedCount; c.confirmedCount++ {
-			c.reads[c.confirmedCount].index = state.Index
+		for ; q.confirmedCount < q.requestedCount; q.confirmedCount++ {
+			q.reads[q.confirmedCount].index = state.Index
 		}
-		c.completeReads()
+		q.completeApplied()
 	}
 }
 
-func (c *Core) completeReads() {
+func (q *readQueue) completeApplied() {
 	count := 0
-	for count < c.confirmedCount && c.reads[count].index <= c.appliedIndex {
+	for count < q.confirmedCount && q.reads[count].index <= q.applier.appliedIndex {
 		count++
 	}
-	c.finishReads(count, nil)
+	q.finishReads(count, nil)
 }
 
-func (c *Core) tickReads() {
+func (q *readQueue) expireReads() {
+	if q.self.leader != raft.None {
+		q.leaderTick = q.self.tick
+	}
 	count := 0
-	for count < len(c.reads) && (c.isLeaderless() || c.tick-c.reads[count].arrivalTick > readTimeoutTicks) {
+	for count < len(q.reads) && (q.isLeaderless() || q.self.tick-q.reads[count].arrivalTick > readTimeoutTicks) {
 		count++
 	}
-	c.isCaughtUp = c.isCaughtUp && count == 0
-	c.finishReads(count, ErrUnavailable)
+	q.isCaughtUp = q.isCaughtUp && count == 0
+	q.finishReads(count, ErrUnavailable)
 }
 
-func (c *Core) finishReads(count int, err error) {
-	for _, read := range c.reads[:count] {
+func (q *readQueue) finishReads(count int, err error) {
+	for _, read := range q.reads[:count] {
 		read.done(err)
 	}
-	c.reads = dropFront(c.reads, count)
-	c.confirmedCount, c.requestedCount = max(0, c.confirmedCount-count), max(0, c.requestedCount-count)
+	q.reads = dropFront(q.reads, count)
+	q.confirmedCount, q.requestedCount = max(0, q.confirmedCount-count), max(0, q.requestedCount-count)
 }

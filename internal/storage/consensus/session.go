@@ -1,73 +1,55 @@
 package consensus
 
 import (
-	"fmt"
+	"math"
+	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
 )
 
-// Replicas exchange statuses before any Raft message, and then periodically. Recovery (recovery.go)
-// needs two things from this handshake.
+// lingerTicks is how long a session lasts once neither side requires it.
+const lingerTicks = 2 * silenceTicks
+
+// sessionTable exchanges statuses with other replicas, before any Raft message and then periodically. It calls the
+// nodes that the roster requires, and answers those that require this one: a lagging replica may not know its leader,
+// and a removed one has to learn of its removal.
 //
-// Fencing: no message of a replica's earlier process may take effect after a peer has answered the new
-// one. So each start draws a random boot id, every message names the boots of both ends, and a replica
-// accepts one boot of each peer at a time. An empty disk has no counter by which boots could be ordered,
-// so a boot proves that it is the latest by echoing a challenge, which is redrawn whenever a boot is
-// accepted. An earlier boot has ended by then, and none of its delayed messages can contain the value.
-//
-// Rollback detection: a disk that was reverted in place is valid in itself, so only a peer can tell.
-// Every write on which a peer may rely increments the replica's sequence, and every message carries the
-// durable sequence. A peer that counted a vote or an acknowledgment therefore has a watermark at or
-// above the write that recorded it. An intact disk never starts below a sequence that it announced; a
-// boot that does has lost writes, and is refused until it has recovered.
+// A session fences a peer's earlier processes, whose delayed messages may stem from a state that its disk has since
+// lost. Each start draws a random boot id, every message names the boots of both ends, and a replica accepts one boot
+// of each node at a time. An empty disk has no counter by which boots could be ordered, so a boot proves that it is the
+// latest by echoing a challenge, which is redrawn whenever a boot is accepted. An earlier boot has ended by then, and
+// none of its delayed messages can contain the value.
+type sessionTable struct {
+	self       *localReplica
+	watermarks *watermarkTable
 
-const (
-	admissionPending      = pb.Admission_ADMISSION_PENDING
-	admissionGranted      = pb.Admission_ADMISSION_GRANTED
-	admissionRolledBack   = pb.Admission_ADMISSION_ROLLED_BACK
-	admissionWrongCluster = pb.Admission_ADMISSION_WRONG_CLUSTER
-	admissionDiverged     = pb.Admission_ADMISSION_DIVERGED
-)
-
-// haltTicks is how long a replica keeps sending its status before it stops.
-const haltTicks = ticksPerSecond
-
-type sessionState struct {
-	statusSerial        uint64
-	baseSequence        uint64
-	hasUnsavedWatermark bool
-	// haltError, unless nil, stops the replica at haltTick.
-	haltError error
-	haltTick  int
+	peers        []*peer
+	statusSerial uint64
+	baseSequence uint64
 }
 
+// peer is the replica on another node.
 type peer struct {
-	id uint64
-	// boot is the accepted boot, and status its latest status. Both are zero at first.
-	boot   uint64
-	status *pb.ReplicaStatus
+	nodeID uint64
+	// boot is the accepted boot, and status and raftID are from its latest status. All are zero at first.
+	boot, raftID uint64
+	status       *pb.ReplicaStatus
 	// challenge is the value that a new boot of the peer must echo, and echo is the peer's own challenge.
 	challenge, echo uint64
-	// admission is about the peer. ownAdmission is the peer's, about this boot.
+	// admission is about the peer. ownAdmission is the peer's, about this replica.
 	admission, ownAdmission pb.Admission
-	// reportedPosition is the least position that boot has reported since it accepted this boot.
-	reportedPosition position
 
-	// checkedBoot and sequence are saved as pb.PeerWatermark.
-	checkedBoot, sequence uint64
-	// requiredSequence is what earlier boots than the accepted one announced.
-	requiredSequence uint64
+	isRequired, isStatusDue bool
+	// The ticks of the latest status, the latest Raft message, and the latest need of either side for the session.
+	statusTick, raftTick, requiredTick int
 
-	// The ticks of the latest status and the latest Raft message.
-	statusTick, raftTick int
-	isStatusDue          bool
-
-	// acknowledgedIndex is from the latest append that boot accepted. While that is
+	// acknowledgedIndex is from the latest append that raftID accepted. While that is
 	// not recent, heldResponse keeps its latest heartbeat response from Raft.
 	acknowledgedIndex uint64
-	heldResponse      *pb.RaftMessage
+	heldResponse      *raftpb.Message
 	// commitNotice is an append without entries. It waits for the next tick or
 	// message, since under load the next append makes it and its response redundant.
 	commitNotice *pb.ReplicaMessage
@@ -76,189 +58,188 @@ type peer struct {
 	queuedAppends []*raftpb.Message
 }
 
-func (p *peer) isAdmittedVoter() bool {
-	return p.admission == admissionGranted && p.status.Role == roleVoter
-}
-
-// isConnected reports whether the peer and this replica have admitted each other.
+// isConnected reports whether the peer, which may be nil, and this replica have admitted each other.
 func (p *peer) isConnected() bool {
-	return p.admission == admissionGranted && p.ownAdmission == admissionGranted
+	return p != nil && p.admission == admissionGranted && p.ownAdmission == admissionGranted
 }
 
-func (p *peer) encodeWatermark() *pb.PeerWatermark {
-	return &pb.PeerWatermark{NodeId: p.id, Boot: p.checkedBoot, Sequence: p.sequence}
+// isVoter reports the peer's own view.
+func (p *peer) isVoter() bool {
+	return findMember(p.status.GetConfiguration(), p.raftID).GetIsVoter()
 }
 
-func (c *Core) createPeers(watermarks []*pb.PeerWatermark) {
-	peers := c.peers[:0]
-	for _, id := range c.config.Replicas {
-		if id != c.config.NodeID {
-			peers = append(peers, &peer{id: id, challenge: c.random.Uint64(), isStatusDue: true})
-		}
-	}
-	for _, watermark := range watermarks {
-		peer := c.findPeer(watermark.NodeId)
-		peer.checkedBoot, peer.sequence = watermark.Boot, watermark.Sequence
-	}
+func (p *peer) getPosition() position {
+	return position{term: p.status.LastTerm, index: p.status.LastIndex}
 }
 
-func (c *Core) findPeer(id uint64) *peer {
-	for _, peer := range c.peers {
-		if peer.id == id {
-			return peer
-		}
+func newSessionTable(self *localReplica, state *pb.ReplicaState) *sessionTable {
+	return &sessionTable{self: self, watermarks: newWatermarkTable(state.Watermarks), baseSequence: state.Sequence}
+}
+
+func (t *sessionTable) findPeer(matches func(*peer) bool) *peer {
+	if i := slices.IndexFunc(t.peers, matches); i >= 0 {
+		return t.peers[i]
 	}
 	return nil
 }
 
-func (c *Core) isLiveVoter(peer *peer) bool {
-	return peer.isAdmittedVoter() && c.tick-peer.statusTick < silenceTicks/2
+func (t *sessionTable) findByNodeID(nodeID uint64) *peer {
+	return t.findPeer(func(peer *peer) bool { return peer.nodeID == nodeID })
 }
 
-func (c *Core) handleStatus(peer *peer, message *pb.ReplicaMessage) {
-	status := message.Status
-	if message.FromBoot == peer.boot && status.Serial <= peer.status.GetSerial() {
-		return
+func (t *sessionTable) findByRaftID(raftID uint64) *peer {
+	return t.findPeer(func(peer *peer) bool { return peer.raftID == raftID && raftID != raft.None })
+}
+
+// getNodeID returns 0 if no session has raftID.
+func (t *sessionTable) getNodeID(raftID uint64) uint64 {
+	if peer := t.findByRaftID(raftID); peer != nil {
+		return peer.nodeID
+	} else if raftID == t.self.raftID {
+		return t.self.nodeID
+	}
+	return 0
+}
+
+func (t *sessionTable) openSession(nodeID uint64) *peer {
+	opened := t.findByNodeID(nodeID)
+	if opened == nil {
+		opened = &peer{nodeID: nodeID, challenge: t.self.random.Uint64(), isStatusDue: true}
+		t.peers = append(t.peers, opened)
+	}
+	opened.requiredTick = t.self.tick
+	return opened
+}
+
+// requireNodes replaces the set of nodes that this replica calls.
+func (t *sessionTable) requireNodes(nodeIDs []uint64) {
+	for _, peer := range t.peers {
+		peer.isRequired = false
+	}
+	for _, nodeID := range nodeIDs {
+		if nodeID != t.self.nodeID {
+			t.openSession(nodeID).isRequired = true
+		}
+	}
+}
+
+func (t *sessionTable) isLive(peer *peer) bool {
+	return peer.isConnected() && t.self.tick-peer.statusTick < silenceTicks/2
+}
+
+func (t *sessionTable) isLiveVoter(peer *peer) bool {
+	return t.isLive(peer) && peer.isVoter()
+}
+
+// isResponsive reports whether raftID is this replica or has recently sent a Raft message.
+func (t *sessionTable) isResponsive(raftID uint64) bool {
+	peer := t.findByRaftID(raftID)
+	return raftID == t.self.raftID || peer != nil && t.self.tick-peer.raftTick <= silenceTicks
+}
+
+func (t *sessionTable) hasResponsiveQuorum() bool {
+	return hasQuorum(t.self.configuration, func(voter *pb.ShardMember) bool { return t.isResponsive(voter.RaftId) })
+}
+
+// getReplicatedIndex returns the index up to which no required peer needs the log.
+func (t *sessionTable) getReplicatedIndex() uint64 {
+	index := uint64(math.MaxUint64)
+	for _, peer := range t.peers {
+		if peer.isRequired {
+			index = min(index, peer.status.GetCommitIndex())
+		}
+	}
+	return index
+}
+
+// acceptStatus returns the sender, or nil if the status is outdated or its boot is not yet proven to be the latest.
+func (t *sessionTable) acceptStatus(message *pb.ReplicaMessage) *peer {
+	peer, status := t.findByNodeID(message.From), message.Status
+	if status.IsRecipientRequired {
+		peer = t.openSession(message.From)
+	}
+	if peer == nil || message.FromBoot == peer.boot && status.Serial <= peer.status.GetSerial() {
+		return nil
 	}
 	if peer.echo != status.Challenge {
 		peer.echo, peer.isStatusDue = status.Challenge, true
 	}
-	c.drainReady()
 	if message.FromBoot != peer.boot {
 		if status.Echo != peer.challenge {
-			return
+			return nil
 		}
-		c.acceptBoot(peer, message.FromBoot)
+		t.acceptBoot(peer, message.FromBoot)
 	}
-	peer.status, peer.statusTick = status, c.tick
-	if admission := c.validatePeer(peer); admission != peer.admission {
-		peer.admission, peer.isStatusDue = admission, true
-		if admission != admissionGranted {
-			c.logger.Warn("refusing a peer because of the state of its disk", "peer", peer.id, "admission", admission)
-		}
+	if message.FromRaftId != peer.raftID {
+		peer.raftID, peer.acknowledgedIndex, peer.heldResponse, peer.isStatusDue = message.FromRaftId, 0, nil, true
 	}
-	if peer.admission == admissionGranted && status.Role != roleRecovering {
-		peer.checkedBoot = peer.boot
-		c.advanceWatermark(peer, message.Sequence)
+	peer.status, peer.statusTick = status, t.self.tick
+	if t.updateAdmission(peer); peer.admission == admissionGranted {
+		t.watermarks.advance(peer, message.Sequence)
 	}
-	if message.ToBoot == c.config.BootID {
-		last := position{term: status.LastTerm, index: status.LastIndex}
-		if peer.ownAdmission == admissionPending || last.isBefore(peer.reportedPosition) {
-			peer.reportedPosition = last
-		}
+	if message.ToBoot == t.self.bootID && message.ToRaftId == t.self.raftID {
 		peer.ownAdmission = status.Admission
 	}
-	c.handleRefusals(peer)
-	if peer.id == c.leader && !status.IsLeader && status.Term >= c.term && status.LastTerm >= c.term {
-		c.forgetLeader()
+	return peer
+}
+
+func (t *sessionTable) acceptBoot(peer *peer, boot uint64) {
+	peer.boot, peer.challenge = boot, t.self.random.Uint64()
+	peer.admission, peer.ownAdmission, peer.heldResponse = admissionPending, admissionPending, nil
+	if t.self.isLeader() && peer.raftID != raft.None {
+		t.self.node.ReportUnreachable(peer.raftID) // The appends in flight are lost.
 	}
 }
 
-func (c *Core) acceptBoot(peer *peer, boot uint64) {
-	peer.boot, peer.challenge = boot, c.random.Uint64()
-	peer.admission, peer.ownAdmission = admissionPending, admissionPending
-	peer.acknowledgedIndex, peer.heldResponse = 0, nil
-	peer.requiredSequence = peer.sequence
-	if boot == peer.checkedBoot {
-		peer.requiredSequence = 0
+// acceptRaftMessage returns the sender, or nil unless the message belongs to the current session.
+func (t *sessionTable) acceptRaftMessage(message *pb.ReplicaMessage) *peer {
+	peer := t.findByNodeID(message.From)
+	if peer == nil || peer.admission != admissionGranted ||
+		message.FromBoot != peer.boot || message.ToBoot != t.self.bootID ||
+		message.FromRaftId != peer.raftID || message.ToRaftId != t.self.raftID {
+		return nil
 	}
-	if c.isLeader() {
-		// Raft assumes that a follower never loses what it acknowledged. Removing and
-		// adding the peer, here only, clears that record. In between the quorum is
-		// both remaining replicas, which is also a majority of all three.
-		for _, change := range []raftpb.ConfChangeType{raftpb.ConfChangeRemoveNode, raftpb.ConfChangeAddNode} {
-			c.node.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: &peer.id})
-		}
+	t.watermarks.advance(peer, message.Sequence)
+	return peer
+}
+
+func (t *sessionTable) tick() {
+	if t.self.tick%heartbeatTicks == 0 {
+		t.peers = slices.DeleteFunc(t.peers, func(p *peer) bool { return t.self.tick-p.requiredTick > lingerTicks })
+		t.announceStatus()
 	}
 }
 
-func (c *Core) validatePeer(peer *peer) pb.Admission {
-	status := peer.status
-	switch {
-	case c.commit > 0 && status.BootstrapTerm != 0 && status.BootstrapTerm != c.log.getTerm(1):
-		return admissionWrongCluster
-	case peer.admission == admissionDiverged,
-		status.CommitIndex <= c.commit && status.CommitTerm != c.log.getTerm(status.CommitIndex):
-		return admissionDiverged
-	case status.Role != roleRecovering && status.BaseSequence < peer.requiredSequence:
-		return admissionRolledBack
-	}
-	return admissionGranted
-}
-
-// handleRefusals never lets a disk of another cluster, or a recovering one, stop the healthy replicas.
-func (c *Core) handleRefusals(peer *peer) {
-	switch {
-	case c.haltError != nil:
-	case c.peers[0].admission == admissionWrongCluster && c.peers[1].admission == admissionWrongCluster:
-		c.halt(fmt.Errorf("the data directory belongs to a different cluster than those of nodes %d and %d; "+
-			"check --data-dir and --peers, or %s", c.peers[0].id, c.peers[1].id, RebuildAdvice))
-	case peer.admission == admissionDiverged || peer.ownAdmission == admissionDiverged:
-		if peer.status.Role == roleVoter || c.role != roleVoter {
-			c.haltOnDivergence(peer)
-		}
-	case peer.ownAdmission == admissionRolledBack && c.role != roleRecovering &&
-		peer.status.SequenceWatermark > c.baseSequence:
-		c.logger.Warn("the data directory was rolled back: a peer remembers later writes", "peer", peer.id)
-		c.startRecovery()
-	}
-}
-
-func (c *Core) advanceWatermark(peer *peer, sequence uint64) {
-	if sequence > peer.sequence {
-		peer.checkedBoot, peer.sequence, c.hasUnsavedWatermark = peer.boot, sequence, true
-	}
-}
-
-func (c *Core) haltOnDivergence(peer *peer) {
-	c.halt(fmt.Errorf("the saved history has diverged from that of node %d, "+
-		"because a data directory was rolled back or restored; "+
-		"choose the history to keep, move away the data directories that hold the other, and restart", peer.id))
-}
-
-func (c *Core) halt(err error) {
-	c.stopRaft()
-	c.haltError, c.haltTick = err, c.tick+haltTicks
-	c.announceStatus()
-}
-
-func (c *Core) tickSessions() {
-	for _, peer := range c.peers {
-		c.sendCommitNotice(peer)
-	}
-	if c.tick%heartbeatTicks == 0 {
-		c.announceStatus()
-	}
-	if c.haltError != nil && c.tick >= c.haltTick {
-		c.output.Err = c.haltError
-	}
-}
-
-func (c *Core) announceStatus() {
-	for _, peer := range c.peers {
+func (t *sessionTable) announceStatus() {
+	for _, peer := range t.peers {
 		peer.isStatusDue = true
 	}
 }
 
-func (c *Core) sendStatuses() {
-	for _, peer := range c.peers {
+// sendStatuses completes the result of describeReplica for each peer that is due.
+func (t *sessionTable) sendStatuses(describeReplica func() *pb.ReplicaStatus) {
+	for _, peer := range t.peers {
 		if !peer.isStatusDue {
 			continue
 		}
 		peer.isStatusDue = false
-		c.statusSerial++
-		envelope := c.makeEnvelope(peer)
-		envelope.Status = &pb.ReplicaStatus{
-			Serial: c.statusSerial, Challenge: peer.challenge, Echo: peer.echo,
-			Role: c.role, Term: c.term, IsLeader: c.isLeader(),
-			LastTerm: c.log.getPosition().term, LastIndex: c.log.lastIndex,
-			CommitTerm: c.log.getTerm(c.commit), CommitIndex: c.commit,
-			BootstrapTerm: c.log.getTerm(min(c.commit, 1)),
-			BaseSequence:  c.baseSequence,
-			Admission:     peer.admission, SequenceWatermark: peer.sequence,
-			StorageDelayNanoseconds: int64(c.storageDelay),
-			WasSlow:                 c.wasSlow(), IsDraining: c.isDraining,
-		}
-		c.send(envelope)
+		t.statusSerial++
+		envelope, status := t.makeEnvelope(peer), describeReplica()
+		status.Serial, status.Challenge, status.Echo = t.statusSerial, peer.challenge, peer.echo
+		status.BaseSequence, status.Admission = t.baseSequence, peer.admission
+		status.IsRecipientRequired, envelope.Status = peer.isRequired, status
+		t.send(envelope)
 	}
+}
+
+func (t *sessionTable) makeEnvelope(peer *peer) *pb.ReplicaMessage {
+	return &pb.ReplicaMessage{
+		From: t.self.nodeID, FromBoot: t.self.bootID, FromRaftId: t.self.raftID,
+		To: peer.nodeID, ToBoot: peer.boot, ToRaftId: peer.raftID,
+	}
+}
+
+func (t *sessionTable) send(message *pb.ReplicaMessage) {
+	message.Sequence = t.self.durableSequence
+	t.self.output.Messages = append(t.self.output.Messages, message)
 }

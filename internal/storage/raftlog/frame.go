@@ -19,9 +19,11 @@ import (
 //	entry    dataSize:4 term:8 data
 //
 // Checksums are XXH64. The header's is XORed with the frame's offset in its file.
+// dataSize includes confChangeFlag if the entry changes the configuration.
 const (
 	headerSize      = 32
 	entryHeaderSize = 12
+	confChangeFlag  = 1 << 31
 )
 
 // magic is not valid UTF-8, so no JSON value in an entry contains it.
@@ -34,7 +36,7 @@ type frame struct {
 	// offset is that of the header in its file.
 	offset    int64
 	state     *pb.ReplicaState
-	history   *pb.TermHistory
+	history   *pb.LogHistory
 	locations []location
 }
 
@@ -60,8 +62,11 @@ func encodeFrame(buffer []byte, segment *segment, serial uint64, write Write) ([
 	littleEndian.PutUint32(buffer[headerSize:], uint32(len(buffer)-headerSize-4))
 	locations := make([]location, len(write.Entries))
 	for i, entry := range write.Entries {
-		start := len(buffer)
-		buffer = littleEndian.AppendUint32(buffer, uint32(len(entry.Data)))
+		start, dataSize := len(buffer), uint32(len(entry.Data))
+		if entry.GetType() == raftpb.EntryConfChange {
+			dataSize |= confChangeFlag
+		}
+		buffer = littleEndian.AppendUint32(buffer, dataSize)
 		buffer = append(littleEndian.AppendUint64(buffer, entry.GetTerm()), entry.Data...)
 		locations[i] = locateEntry(segment, segment.size+int64(start), buffer[start:])
 	}
@@ -102,7 +107,7 @@ func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 		}
 		decoded := frame{serial: serial, offset: segment.size, state: metadata.State, history: metadata.History}
 		for start < size {
-			end := start + entryHeaderSize + int(littleEndian.Uint32(rest[start:]))
+			end := start + entryHeaderSize + int(littleEndian.Uint32(rest[start:])&^confChangeFlag)
 			location := locateEntry(segment, segment.size+int64(start), rest[start:end])
 			decoded.locations = append(decoded.locations, location)
 			start = end
@@ -128,6 +133,9 @@ func decodeEntry(encoded []byte, location location, index uint64) (*raftpb.Entry
 		return nil, fmt.Errorf("%w: checksum mismatch at offset %d of %s",
 			errCorrupt, location.offset, location.segment.path)
 	}
-	term := littleEndian.Uint64(encoded[4:])
-	return &raftpb.Entry{Index: &index, Term: &term, Data: encoded[entryHeaderSize:]}, nil
+	entry := &raftpb.Entry{Index: &index, Term: new(littleEndian.Uint64(encoded[4:])), Data: encoded[entryHeaderSize:]}
+	if littleEndian.Uint32(encoded)&confChangeFlag != 0 {
+		entry.Type = raftpb.EntryConfChange.Enum()
+	}
+	return entry, nil
 }

@@ -39,13 +39,13 @@ type Write struct {
 	// State also truncates the log to (State.TruncatedIndex, State.LastIndex].
 	State *pb.ReplicaState
 	// History is nil if it is unchanged.
-	History *pb.TermHistory
+	History *pb.LogHistory
 }
 
 // Contents summarizes the durable log. Its fields are immutable.
 type Contents struct {
 	State   *pb.ReplicaState
-	History *pb.TermHistory
+	History *pb.LogHistory
 	// DataSizes has the data length of each entry from State.TruncatedIndex + 1 on.
 	DataSizes []int
 }
@@ -67,7 +67,7 @@ type Log struct {
 	// mutex guards the fields below against the writer. It is never held during I/O.
 	mutex   sync.Mutex
 	state   *pb.ReplicaState
-	history *pb.TermHistory
+	history *pb.LogHistory
 	// locations ends with that of entry state.LastIndex.
 	locations []location
 }
@@ -85,7 +85,7 @@ type segment struct {
 func Open(fs vfs.FS, directory string, segmentBytes int64) (*Log, error) {
 	l := &Log{
 		fs: fs, directory: directory, segmentBytes: segmentBytes,
-		state: &pb.ReplicaState{}, history: &pb.TermHistory{},
+		state: &pb.ReplicaState{}, history: &pb.LogHistory{},
 	}
 	if err := l.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open Raft log: %w", err), l.Close())
@@ -118,10 +118,10 @@ func (l *Log) Save(writes ...Write) error {
 	return datadir.WrapIOError("writing the Raft log", l.appendFrame(mergeWrites(writes)))
 }
 
-// RevokeVote makes the replica recover from its peers before it votes again.
-func (l *Log) RevokeVote() error {
+// RetireRaftID makes the replica join its shard as a new member. It keeps the entries.
+func (l *Log) RetireRaftID() error {
 	state := proto.CloneOf(l.state)
-	state.IsVoter = false
+	state.RaftId, state.LegacyIsVoter = 0, false
 	return l.Save(Write{State: state})
 }
 

@@ -23,11 +23,11 @@ const testSegmentBytes = 3 * pageSize
 // model is a log in memory. Its methods return copies.
 type model struct {
 	state   *pb.ReplicaState
-	history *pb.TermHistory
+	history *pb.LogHistory
 	entries []*raftpb.Entry
 }
 
-var emptyModel = model{state: &pb.ReplicaState{}, history: &pb.TermHistory{}}
+var emptyModel = model{state: &pb.ReplicaState{}, history: &pb.LogHistory{}}
 
 // drawWrite appends, replaces a suffix, truncates a prefix or resets the log.
 func (m model) drawWrite(random *rand.Rand) (model, Write) {
@@ -44,7 +44,7 @@ func (m model) drawWrite(random *rand.Rand) (model, Write) {
 		entries = nil
 		write.State.TruncatedIndex += uint64(2 * count)
 	case 5:
-		write.History = &pb.TermHistory{Terms: []uint64{write.State.Sequence}}
+		write.History = &pb.LogHistory{Terms: []uint64{write.State.Sequence}}
 		m.history = write.History
 	}
 	for range random.IntN(4) {

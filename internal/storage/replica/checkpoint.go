@@ -84,7 +84,7 @@ func (g *Group[M]) copyCheckpoint(
 	if err := stream.Send(&pb.CheckpointRequest{Shard: int32(g.shard)}); err != nil {
 		return nil, err
 	}
-	manifest, err := receiver.Receive(timedStream{stream, timer})
+	manifest, err := receiver.Receive(throttledReceiver{timedStream{stream, timer}, g.host.transferLimiter})
 	if err != nil {
 		return nil, errors.Join(context.Cause(ctx), err)
 	}
@@ -125,7 +125,7 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	}
 	select {
 	case <-described:
-		return transfer.Send(stream, fs, directory, manifest)
+		return transfer.Send(throttledSender{stream, g.host.transferLimiter}, fs, directory, manifest)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"outstep/internal/storage/consensus"
@@ -20,26 +21,20 @@ func (g *Group[M]) deferCallback(done func(error)) func(error) {
 	return func(err error) { g.callbacks = append(g.callbacks, callback{done: done, err: err}) }
 }
 
-func (g *Group[M]) start(startOnHost startFunc) {
+// run runs the replica until ctx ends, and waits for its goroutines. A fatal error fails the host.
+func (g *Group[M]) run(ctx context.Context) {
+	var goroutines sync.WaitGroup
 	start := func(run func(context.Context) error) {
-		startOnHost(func(ctx context.Context) error {
+		goroutines.Go(func() {
 			if err := run(ctx); err != nil {
-				return fmt.Errorf("shard %d: %w", g.shard, err)
+				g.host.Fail(fmt.Errorf("shard %d: %w", g.shard, err))
 			}
-			return nil
 		})
 	}
 	start(func(ctx context.Context) error { return g.runCore(ctx, start) })
 	start(func(ctx context.Context) error { return g.writes.consume(ctx, g.saveWrites) })
 	start(func(ctx context.Context) error { return g.tasks.consume(ctx, g.runTasks) })
-	for id, outbox := range g.outboxes {
-		start(func(ctx context.Context) error {
-			return g.host.links.maintainStream(ctx, id, g.shard, deliver, outbox.control.sendMessages)
-		})
-		start(func(ctx context.Context) error {
-			return g.host.links.maintainStream(ctx, id, g.shard, deliverEntries, outbox.appends.sendMessages)
-		})
-	}
+	goroutines.Wait()
 }
 
 func (g *Group[M]) runCore(ctx context.Context, start startFunc) error {
@@ -64,6 +59,7 @@ func (g *Group[M]) runCore(ctx context.Context, start startFunc) error {
 		}
 		if isTick {
 			g.core.Tick()
+			g.closeIdleStreams()
 		}
 		output := g.core.TakeOutput()
 		if output.Err != nil {
@@ -81,12 +77,12 @@ func (g *Group[M]) stopCore() {
 	for _, event := range g.events.take(nil) {
 		event(g.core)
 	}
-	g.publishStatus(consensus.Status{IsDrained: true})
+	g.publishStatus(consensus.Status{Role: consensus.Role{IsDrained: true}})
 }
 
 func (g *Group[M]) dispatchOutput(output consensus.Output, start startFunc) {
 	for _, message := range output.Messages {
-		g.outboxes[message.To].enqueueMessage(message)
+		g.sendMessage(message, start)
 	}
 	g.writes.push(output.Writes...)
 	g.tasks.push(output.Tasks...)
@@ -102,7 +98,7 @@ func (g *Group[M]) dispatchOutput(output consensus.Output, start startFunc) {
 }
 
 func (g *Group[M]) publishStatus(status consensus.Status) {
-	if previous := g.view.Load(); status != previous.Status {
+	if previous := g.view.Load(); !status.Equal(previous.Status) {
 		view := &groupView{Status: status, replaced: make(chan struct{}), leadershipChanged: previous.leadershipChanged}
 		if status.Term != previous.Term || status.IsLeading != previous.IsLeading {
 			view.leadershipChanged = make(chan struct{})
@@ -157,7 +153,7 @@ func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 			}
 			for _, entry := range task.Entries {
 				entries = append(entries, statemachine.Entry{
-					Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data,
+					Index: entry.GetIndex(), Term: entry.GetTerm(), Data: consensus.GetCommand(entry),
 				})
 			}
 			if i+1 == taskCount || tasks[i+1].Kind != consensus.ApplyEntries {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/raftlog"
@@ -30,12 +29,12 @@ type Group[M statemachine.StateMachine] struct {
 	events *queue[func(*consensus.Core)]
 	writes *queue[raftlog.Write]
 	tasks  *queue[consensus.Task]
-	// outboxes has an entry for each other replica.
-	outboxes map[uint64]*outbox
 
-	// core and callbacks belong to the goroutine of runCore.
+	// These belong to the goroutine of runCore.
 	core      *consensus.Core
 	callbacks []callback
+	// streams has an entry for each node that the core has recently addressed.
+	streams map[uint64]*peerStreams
 
 	// fetchBackoff belongs to fetchCheckpoint, of which the core requests one at a time.
 	fetchBackoff *routing.Backoff
@@ -59,20 +58,13 @@ type readBarrier struct {
 func newGroup[M statemachine.StateMachine](host *Host[M], shard int) *Group[M] {
 	g := &Group[M]{
 		host: host, shard: shard,
-		logger:   slog.With("node", host.config.NodeID, "shard", shard),
-		events:   newQueue[func(*consensus.Core)](),
-		writes:   newQueue[raftlog.Write](),
-		tasks:    newQueue[consensus.Task](),
-		outboxes: map[uint64]*outbox{},
+		logger:  slog.With("node", host.config.NodeID, "shard", shard),
+		events:  newQueue[func(*consensus.Core)](),
+		writes:  newQueue[raftlog.Write](),
+		tasks:   newQueue[consensus.Task](),
+		streams: map[uint64]*peerStreams{},
 
 		fetchBackoff: routing.NewBackoff(minFetchDelay, maxFetchDelay),
-	}
-	for _, id := range host.placement[shard] {
-		if id != host.config.NodeID {
-			g.outboxes[id] = newOutbox(func() {
-				host.config.GetConnection(id).CheckSocket(rpc.ReplicationService_DeliverEntries_FullMethodName)
-			})
-		}
 	}
 	g.view.Store(&groupView{replaced: make(chan struct{}), leadershipChanged: make(chan struct{})})
 	return g
@@ -84,7 +76,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		return err
 	}
 	if isCopy {
-		if err := g.log.RevokeVote(); err != nil {
+		if err := g.log.RetireRaftID(); err != nil {
 			return err
 		}
 	}
@@ -93,8 +85,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		return err
 	}
 	g.core, err = consensus.New(consensus.Config{
-		NodeID:   g.host.config.NodeID,
-		Replicas: g.host.placement[g.shard],
+		NodeID: g.host.config.NodeID,
 		// Moving the leader of shard 0 would move the coordinator.
 		Rebalance:    g.shard != 0,
 		BootID:       max(rand.Uint64(), 1),
@@ -118,6 +109,14 @@ func (g *Group[M]) close() (err error) {
 		err = errors.Join(err, g.log.Close())
 	}
 	return err
+}
+
+func (g *Group[M]) setPlacement(placement consensus.Placement) {
+	g.events.push(func(core *consensus.Core) { core.SetPlacement(placement) })
+}
+
+func (g *Group[M]) setLimits(limits consensus.Limits) {
+	g.events.push(func(core *consensus.Core) { core.SetLimits(limits) })
 }
 
 // GetStateMachine returns the state machine once this replica votes and has

@@ -56,8 +56,8 @@ type Config[M statemachine.StateMachine] struct {
 
 func (config Config[M]) validate() error {
 	switch ids := config.NodeIDs; {
-	case len(ids) < consensus.ReplicaCount:
-		return fmt.Errorf("a cluster needs at least %d nodes, got %d", consensus.ReplicaCount, len(ids))
+	case len(ids) < consensus.MinReplicaCount:
+		return fmt.Errorf("a cluster needs at least %d nodes, got %d", consensus.MinReplicaCount, len(ids))
 	case ids[0] == 0 || ids[len(ids)-1] >= 1<<53:
 		return fmt.Errorf("node ids must be from 1 to 2^53 - 1, got %v", ids)
 	case !slices.Contains(ids, config.NodeID):
@@ -93,6 +93,8 @@ type Host[M statemachine.StateMachine] struct {
 	links       *peerLinks
 	reporter    *reporter[M]
 
+	transferLimiter *transferLimiter
+
 	// failure ends with the first fatal error as its cause.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -120,6 +122,7 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	h.links = &peerLinks{
 		nodeID: config.NodeID, layout: h.layout, getConnection: config.GetConnection, refusals: map[uint64]time.Time{},
 	}
+	h.transferLimiter = newTransferLimiter()
 	h.failure, h.fail = context.WithCancelCause(context.Background())
 	loaded := make(chan error, 1)
 	go func() {
@@ -223,7 +226,7 @@ func (h *Host[M]) Run(ctx context.Context) error {
 	}
 	h.reporter.start(start)
 	for _, group := range h.localGroups {
-		group.start(start)
+		goroutines.Go(func() { group.run(ctx) })
 	}
 	closed := make(chan error, 1)
 	go func() {

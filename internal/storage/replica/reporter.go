@@ -147,7 +147,7 @@ func (r *reporter[M]) refresh() error {
 	hasAllReports := len(peerReports) == len(r.host.config.NodeIDs)-1
 	for _, group := range r.host.localGroups {
 		isBootstrapAllowed := hasAllReports && !slices.Contains(own.BootstrappedShards, int32(group.shard))
-		group.events.push(func(core *consensus.Core) { core.SetBootstrapAllowed(isBootstrapAllowed) })
+		group.setPlacement(consensus.Placement{Nodes: r.host.placement[group.shard][:], MayBootstrap: isBootstrapAllowed})
 	}
 	if slices.Equal(r.record.BootstrappedShards, own.BootstrappedShards) {
 		return nil
@@ -165,14 +165,7 @@ func (r *reporter[M]) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
 	}
 	for _, group := range r.host.localGroups {
 		view := group.view.Load()
-		route := &pb.ShardRoute{Leader: view.Leader, Term: view.Term}
-		for i, id := range r.host.placement[group.shard] {
-			if view.IsVoter[i] {
-				route.Voters = append(route.Voters, id)
-			}
-		}
-		slices.Sort(route.Voters)
-		routes[int32(group.shard)] = route
+		routes[int32(group.shard)] = &pb.ShardRoute{Leader: view.Leader, Term: view.Term, Voters: view.Voters}
 		if view.IsBootstrapped {
 			bootstrapped = append(bootstrapped, int32(group.shard))
 		}

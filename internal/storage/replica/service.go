@@ -5,7 +5,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/rpc"
-	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -35,26 +34,6 @@ func (s *service[M]) Deliver(stream rpc.ReplicationService_DeliverServer) error 
 
 func (s *service[M]) DeliverEntries(stream rpc.ReplicationService_DeliverEntriesServer) error {
 	return s.Deliver(stream)
-}
-
-func (g *Group[M]) receiveMessages(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
-	outbox := g.outboxes[peerID]
-	if outbox == nil {
-		return status.Errorf(codes.InvalidArgument, "shard %d is not placed on node %d", g.shard, peerID)
-	}
-	defer g.events.push(func(core *consensus.Core) { core.HandleDisconnect(peerID) })
-	for {
-		request, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		g.events.push(func(core *consensus.Core) {
-			for _, message := range request.Messages {
-				outbox.observeMessage(message)
-				core.HandleMessage(message)
-			}
-		})
-	}
 }
 
 func (s *service[M]) FetchCheckpoint(stream rpc.ReplicationService_FetchCheckpointServer) error {

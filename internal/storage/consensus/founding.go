@@ -1,0 +1,204 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"outstep/internal/pb"
+)
+
+// logIntervalTicks separates the log messages of a replica that cannot join a group.
+const logIntervalTicks = 5 * ticksPerSecond
+
+// founding starts a new Raft group, an epoch, from the greatest surviving log. That is the only way forward once a
+// majority of the voters' Raft ids is retired, as after a copy of all directories. A new shard is the case in which
+// all logs are empty. The participants are all desired nodes and the nodes of all members, except abandoned ones:
+//
+//  1. A replica that hears every participant, knows no leader and cannot be elected names a founder: the holder of
+//     the greatest log.
+//  2. A replica that all participants name proposes a random epoch id.
+//  3. Each participant that still names it retires its Raft id, durably, and then reports that it has accepted.
+//  4. Once all have, the founder retires its own id and appends a founding entry, in a term above all of theirs. The
+//     entry lists the new ids as voters, and counts as committed.
+//
+// Step 1 reads statuses that may be stale, so it only avoids needless foundings. Safety follows from the other steps.
+//
+// The old group has ended: each of its ids is retired, lost or abandoned, so it can neither elect nor commit. A new id
+// receives no entries, so the logs that the founder compares in step 4 are final.
+//
+// No entry is lost that a quorum acknowledged and one of them still holds. That replica's log ends at or after the
+// entry. So does the greatest log, which therefore contains it, by the argument that shows it for Raft's leaders.
+//
+// The new group keeps the founder's log: a replica campaigns only once it has applied a configuration with its id,
+// and the first such entry follows that log. It serves nothing before an election and a commit by a new quorum.
+//
+// Foundings do not compete: accepting a later proposal retires the ids of the earlier one. If its entry was written,
+// its founder takes part again, with the greatest log.
+//
+// What remains is a group that has moved on, unknown to a stale replica whose former peers answer with empty disks.
+// Therefore all participants must agree on the desired nodes, which include a majority of the actual voters.
+type founding struct {
+	self     *localReplica
+	sessions *sessionTable
+	roster   *roster
+
+	// These are 0 or as in pb.ReplicaStatus.
+	founder, proposedEpochID, acceptedEpochID uint64
+}
+
+type foundingStep int
+
+const (
+	noFoundingStep foundingStep = iota
+	acceptProposal
+	appendFoundingEntry
+)
+
+func (f *founding) reset() {
+	f.proposedEpochID, f.acceptedEpochID = 0, 0
+}
+
+func (f *founding) describeState(status *pb.ReplicaStatus) {
+	status.Founder, status.ProposedEpochId = f.founder, f.proposedEpochID
+	if f.self.node != nil { // Raft has restarted, so the new id is durable.
+		status.AcceptedEpochId = f.acceptedEpochID
+	}
+}
+
+// chooseStep performs steps 1 and 2, and returns step 3 or 4 for the Core to perform.
+func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
+	if f.self.leader != raft.None {
+		f.reset()
+	}
+	if founder := f.chooseFounder(); founder != f.founder {
+		f.founder = founder
+		f.sessions.announceStatus()
+	}
+	if founder := f.sessions.findByNodeID(f.founder); founder != nil {
+		if epochID := founder.status.ProposedEpochId; epochID != 0 && epochID != f.acceptedEpochID {
+			return acceptProposal, epochID
+		}
+	}
+	if f.founder != f.self.nodeID {
+		return noFoundingStep, 0
+	}
+	switch participants := f.listParticipants(); {
+	case slices.ContainsFunc(participants, func(p *peer) bool { return p.status.Founder != f.founder }):
+	case f.proposedEpochID == 0:
+		f.proposedEpochID = max(f.self.random.Uint64(), 1)
+		f.sessions.announceStatus()
+	case !slices.ContainsFunc(participants, func(p *peer) bool { return p.status.AcceptedEpochId != f.proposedEpochID }):
+		return appendFoundingEntry, f.proposedEpochID
+	}
+	return noFoundingStep, 0
+}
+
+// listParticipants omits this replica.
+func (f *founding) listParticipants() (participants []*peer) {
+	for _, peer := range f.sessions.peers {
+		if peer.isRequired && (f.sessions.isLive(peer) || !slices.Contains(f.self.placement.AbandonedNodes, peer.nodeID)) {
+			participants = append(participants, peer)
+		}
+	}
+	return participants
+}
+
+// listMissingNodes returns the participants that are silent or disagree on the desired nodes.
+func (f *founding) listMissingNodes() (nodeIDs []uint64) {
+	for _, peer := range f.listParticipants() {
+		if !f.sessions.isLive(peer) || !slices.Equal(peer.status.DesiredNodes, f.self.placement.Nodes) {
+			nodeIDs = append(nodeIDs, peer.nodeID)
+		}
+	}
+	return nodeIDs
+}
+
+// isElectable reports whether a quorum of the live voters would vote for this replica.
+func (f *founding) isElectable() bool {
+	self, newest := f.self, f.roster.newest
+	return newest == self.getCommittedConfiguration() && findMember(newest, self.raftID).GetIsVoter() &&
+		hasQuorum(newest, func(voter *pb.ShardMember) bool {
+			peer := f.sessions.findByRaftID(voter.RaftId)
+			return voter.RaftId == self.raftID ||
+				f.sessions.isLive(peer) && !self.log.getPosition().isBefore(peer.getPosition())
+		})
+}
+
+// chooseFounder returns 0 unless the conditions of step 1 hold.
+func (f *founding) chooseFounder() uint64 {
+	self, placement := f.self, f.self.placement
+	if self.leader != raft.None || !placement.isKnown() || len(f.listMissingNodes()) > 0 || f.isElectable() {
+		return 0
+	}
+	founder, greatest := self.nodeID, self.log.getPosition()
+	for _, peer := range f.sessions.peers {
+		if !f.sessions.isLive(peer) {
+			continue
+		}
+		isPreferred := cmp.Or(cmp.Compare(placement.getRank(peer.nodeID), placement.getRank(founder)),
+			cmp.Compare(peer.nodeID, founder)) < 0
+		if last := peer.getPosition(); greatest.isBefore(last) || last == greatest && isPreferred {
+			founder, greatest = peer.nodeID, last
+		}
+	}
+	voterNodes := f.listVoterNodes(founder)
+	runningNodes := slices.DeleteFunc(slices.Clone(voterNodes), func(id uint64) bool { return f.findRaftID(id) == 0 })
+	if greatest.index == 0 && !placement.MayBootstrap || len(runningNodes) < getQuorum(len(voterNodes)) {
+		return 0
+	}
+	return founder
+}
+
+func (f *founding) listVoterNodes(founder uint64) []uint64 {
+	if f.self.placement.includes(founder) {
+		return f.self.placement.Nodes
+	}
+	return append([]uint64{founder}, f.self.placement.Nodes...)
+}
+
+// findRaftID returns 0 if the node has no live replica.
+func (f *founding) findRaftID(nodeID uint64) uint64 {
+	if peer := f.sessions.findByNodeID(nodeID); f.sessions.isLive(peer) {
+		return peer.raftID
+	} else if nodeID == f.self.nodeID {
+		return f.self.raftID
+	}
+	return 0
+}
+
+// makeEntry gives a desired node that is abandoned a Raft id that no disk has, so that it counts toward the quorum.
+func (f *founding) makeEntry(epochID uint64) (*raftpb.Entry, error) {
+	self, term, configuration := f.self, f.self.term, &pb.ShardConfiguration{EpochId: epochID}
+	for _, peer := range f.listParticipants() {
+		term = max(term, peer.status.Term)
+	}
+	for _, nodeID := range f.listVoterNodes(self.nodeID) {
+		configuration.Members = append(configuration.Members,
+			&pb.ShardMember{RaftId: cmp.Or(f.findRaftID(nodeID), self.drawRaftID()), NodeId: nodeID, IsVoter: true})
+	}
+	if getGroupID(self.log.history, self.commit) != 0 {
+		self.logger.Warn("a majority of the replicas was lost, copied or restored; continuing from the greatest log",
+			"index", self.log.lastIndex)
+	}
+	entry, err := encodeChange(&raftpb.ConfChange{}, configuration)
+	entry.Term, entry.Index = new(term+1), new(self.log.lastIndex+1)
+	return entry, err
+}
+
+// logObstacle periodically explains why a replica without a Raft group cannot proceed.
+func (f *founding) logObstacle() {
+	self := f.self
+	if self.tick%logIntervalTicks != 0 || self.leader != raft.None || self.isMember() || !self.placement.isKnown() {
+		return
+	}
+	if missingNodes := f.listMissingNodes(); len(missingNodes) > 0 {
+		self.logger.Warn("the replica is new, copied or restored; waiting for a leader, or else for all peers",
+			"missing_peers", missingNodes)
+	} else if f.roster.newest == nil {
+		self.logger.Warn("all replicas are empty; " +
+			"a shard is created only when every server is reachable and none knows it to have existed")
+	}
+}

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"slices"
+
+	"outstep/internal/pb"
+)
+
+// reconfigurer moves a leader's configuration toward the desired nodes, one member at a time. The same steps replace a
+// disk, heal a shard, move a replica and change the number of replicas.
+type reconfigurer struct {
+	self     *localReplica
+	sessions *sessionTable
+	roster   *roster
+	handover *handoverPolicy
+}
+
+// memberHealth is ordered from the member that is removed first to the one that is removed last.
+type memberHealth int
+
+const (
+	memberDown memberHealth = iota
+	memberLagging
+	memberCurrent
+	memberLeading
+)
+
+type memberState struct {
+	*pb.ShardMember
+	health memberHealth
+	// isSurplus holds if the node is not desired or the disk is retired.
+	isSurplus bool
+}
+
+// memberChange has one non-nil field, or none if nothing can change now.
+type memberChange struct {
+	added, promoted, removed *pb.ShardMember
+}
+
+// planChange chooses the next change, given the replicas on desired nodes that are not yet members.
+//
+// A voter is removed only if desiredCount voters remain, or one less and a learner that is ready for promotion. For an
+// odd desiredCount the quorum is the same in both cases, so an entry is never committed on fewer disks than promised.
+//
+// Between promoting and removing, the order that tolerates one more failure wins. With three live voters that is to
+// promote first (3 of 4 instead of 2 of 2). With one of them down it is to remove first (2 of 2 instead of 3 of the 3
+// that are up).
+func planChange(members []memberState, joiners []*pb.ShardMember, desiredCount int) memberChange {
+	var outgoing *memberState
+	var incoming *pb.ShardMember
+	voterCount, currentCount := 0, 0
+	for _, member := range members {
+		switch {
+		case member.IsVoter:
+			if voterCount++; member.health >= memberCurrent {
+				currentCount++
+			}
+			if member.isSurplus && (outgoing == nil || member.health < outgoing.health) {
+				outgoing = &member
+			}
+		case member.isSurplus:
+			return memberChange{removed: member.ShardMember}
+		case member.health == memberCurrent:
+			incoming = member.ShardMember
+		}
+	}
+	if len(joiners) > 0 {
+		return memberChange{added: joiners[0]}
+	}
+	if outgoing != nil {
+		if outgoing.health >= memberCurrent {
+			currentCount--
+		}
+		isReplaceable := voterCount == desiredCount && incoming != nil && outgoing.health == memberDown
+		if (voterCount > desiredCount || isReplaceable) && currentCount >= getQuorum(voterCount-1) {
+			return memberChange{removed: outgoing.ShardMember}
+		}
+	}
+	return memberChange{promoted: incoming}
+}
+
+// proposeNextChange requires a leader that has applied an entry of its term and every change in its log. The library
+// would otherwise replace the entry with an empty one.
+func (r *reconfigurer) proposeNextChange() {
+	self, current := r.self, r.self.configuration
+	if !self.placement.isKnown() || r.isSettled() || self.isDraining || r.handover.isTransferring() {
+		return
+	}
+	next := &pb.ShardConfiguration{Members: slices.Clone(current.Members)}
+	switch change := planChange(r.assessMembers(), r.listJoiners(), len(self.placement.Nodes)); {
+	case change.added != nil:
+		self.logger.Info("adding a learner", "peer", change.added.NodeId)
+		next.Members = append(next.Members, change.added)
+	case change.promoted != nil:
+		self.logger.Info("promoting a learner", "peer", change.promoted.NodeId)
+		next.Members[slices.Index(next.Members, change.promoted)] = &pb.ShardMember{
+			RaftId: change.promoted.RaftId, NodeId: change.promoted.NodeId, IsVoter: true,
+		}
+	case change.removed == nil:
+		return
+	case change.removed.RaftId == self.raftID:
+		r.handover.handOverToDesiredNode()
+		return
+	default:
+		self.logger.Info("removing a member", "peer", change.removed.NodeId)
+		next.Members = slices.DeleteFunc(next.Members, func(m *pb.ShardMember) bool { return m == change.removed })
+	}
+	entry, err := encodeChange(describeChange(current, next), next)
+	self.failOnError(err)
+	self.proposeEntries(entry)
+}
+
+func (r *reconfigurer) isSurplus(member *pb.ShardMember) bool {
+	return !r.self.placement.includes(member.NodeId) || r.roster.isRetired(member)
+}
+
+func (r *reconfigurer) isSettled() bool {
+	members := r.self.configuration.Members
+	return len(members) == len(r.self.placement.Nodes) &&
+		!slices.ContainsFunc(members, func(m *pb.ShardMember) bool { return !m.IsVoter || r.isSurplus(m) })
+}
+
+func (r *reconfigurer) assessMembers() (members []memberState) {
+	currentPeers := r.handover.listCurrentPeers()
+	for _, member := range r.self.configuration.Members {
+		state := memberState{ShardMember: member, isSurplus: r.isSurplus(member)}
+		switch peer := r.sessions.findByRaftID(member.RaftId); {
+		case member.RaftId == r.self.raftID:
+			state.health = memberLeading
+		case !r.sessions.isLive(peer) || peer.status.IsDraining:
+			state.health = memberDown
+		case slices.Contains(currentPeers, peer):
+			state.health = memberCurrent
+		default:
+			state.health = memberLagging
+		}
+		members = append(members, state)
+	}
+	return members
+}
+
+// listJoiners omits a replica that still takes itself for a member. It retires that Raft id once it learns better.
+func (r *reconfigurer) listJoiners() (joiners []*pb.ShardMember) {
+	for _, nodeID := range r.self.placement.Nodes {
+		if peer := r.sessions.findByNodeID(nodeID); r.sessions.isLive(peer) &&
+			findMember(r.self.configuration, peer.raftID) == nil &&
+			findMember(peer.status.Configuration, peer.raftID) == nil {
+			joiners = append(joiners, &pb.ShardMember{RaftId: peer.raftID, NodeId: nodeID})
+		}
+	}
+	return joiners
+}

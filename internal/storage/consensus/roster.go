@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"slices"
+
+	"outstep/internal/pb"
+)
+
+// roster combines the replica's own log with its peers' statuses into a view of the membership. Raft never uses it.
+type roster struct {
+	self     *localReplica
+	sessions *sessionTable
+
+	// newest is the newest committed configuration of this replica and its connected peers, or nil.
+	newest     *pb.ShardConfiguration
+	membership Membership
+	// joinedRaftID is the latest Raft id under which this replica has been a member.
+	joinedRaftID uint64
+}
+
+func (r *roster) refresh() {
+	self := r.self
+	if self.isMember() {
+		r.joinedRaftID = self.raftID
+	}
+	r.newest = self.getCommittedConfiguration()
+	for _, peer := range r.sessions.peers {
+		reported := peer.status.GetConfiguration()
+		if peer.isConnected() && (r.newest == nil || reported.GetIndex() > r.newest.Index) {
+			r.newest = reported
+		}
+	}
+	r.membership = Membership{
+		ConfigurationIndex: r.newest.GetIndex(),
+		Members:            listNodes(r.newest, isAnyMember),
+		Voters:             listNodes(r.newest, func(m *pb.ShardMember) bool { return m.IsVoter && !r.isRetired(m) }),
+		Learners:           listNodes(r.newest, func(m *pb.ShardMember) bool { return !m.IsVoter && !r.isRetired(m) }),
+	}
+	r.sessions.requireNodes(r.listRequiredNodes())
+	r.sessions.watermarks.dropOldest(r.newest)
+}
+
+func isAnyMember(*pb.ShardMember) bool { return true }
+
+func listNodes(configuration *pb.ShardConfiguration, matches func(*pb.ShardMember) bool) (nodeIDs []uint64) {
+	for _, member := range configuration.GetMembers() {
+		if matches(member) {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
+}
+
+// listRequiredNodes returns, with repetitions, the nodes that are desired, are members or may have become members.
+func (r *roster) listRequiredNodes() []uint64 {
+	nodeIDs := slices.Concat(r.self.placement.Nodes, r.membership.Members)
+	if last := r.self.log.getLastConfiguration(); last.GetIndex() > r.newest.GetIndex() {
+		nodeIDs = append(nodeIDs, listNodes(last, isAnyMember)...)
+	}
+	return nodeIDs
+}
+
+// isRetired reports whether the member's node was last seen with another disk, or with this one rolled back.
+func (r *roster) isRetired(member *pb.ShardMember) bool {
+	if member.NodeId == r.self.nodeID {
+		return member.RaftId != r.self.raftID
+	}
+	peer := r.sessions.findByNodeID(member.NodeId)
+	return peer != nil && peer.status != nil && (peer.raftID != member.RaftId || peer.admission == admissionRolledBack)
+}
+
+// isConfirmed reports whether a quorum of other replicas knows that the newest configuration is committed. Until then
+// an election may still need the vote of the member that it removed.
+func (r *roster) isConfirmed() bool {
+	return hasQuorum(r.newest, func(voter *pb.ShardMember) bool {
+		peer := r.sessions.findByRaftID(voter.RaftId)
+		return r.sessions.isLiveVoter(peer) && peer.status.Configuration.Index == r.newest.Index
+	})
+}
+
+// isExpelled reports whether this replica's Raft id has been removed. A founding retires all earlier ids, so a disk
+// that returns after one needs no confirmation: with others of its epoch it could elect a second leader.
+func (r *roster) isExpelled() bool {
+	hasLaterEpoch := func(peer *peer) bool {
+		return peer.isConnected() && int(peer.status.EpochCount) > len(r.self.log.history.Epochs)
+	}
+	return r.joinedRaftID == r.self.raftID && findMember(r.newest, r.self.raftID) == nil &&
+		(r.isConfirmed() || slices.ContainsFunc(r.sessions.peers, hasLaterEpoch))
+}
+
+// isObsolete reports whether the shard needs no replica on this node.
+func (r *roster) isObsolete() bool {
+	return r.self.placement.isKnown() && !slices.Contains(r.listRequiredNodes(), r.self.nodeID) && r.isConfirmed()
+}
