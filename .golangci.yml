@@ -17,6 +17,7 @@ linters:
             - "**/internal/pb/**"
             - "**/internal/schedule/**"
             - "**/internal/storage/consensus/**"
+            - "**/internal/storage/placement/**"
             - "**/internal/worker/calltable/**"
             - "**/internal/analysis/backend/**"
             - "!$test"
@@ -83,7 +84,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path-except: "^internal/(world|pb|schedule|storage/consensus|worker/calltable|analysis/backend)/"}
+      - {linters: [forbidigo], path-except: "^internal/(world|pb|schedule|storage/(consensus|placement)|worker/calltable|analysis/backend)/"}
       - {linters: [forbidigo], path: _test\.go$}
 issues: {max-issues-per-linter: 0, max-same-issues: 0}
 formatters:

@@ -12,12 +12,14 @@ import (
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/rpc/api"
 	"outstep/internal/server"
+	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
 )
 
 const (
-	minServerCount      = 3
-	defaultHealingDelay = time.Minute
+	minServerCount = placement.MinReplicaCount
+	// foundingDelay outlasts the longest pause between a peer's connection attempts.
+	foundingDelay = 750 * time.Millisecond
 )
 
 var zonePattern = regexp.MustCompile(`^[!-~]{0,64}$`)
@@ -37,6 +39,9 @@ SIGTERM hands over leadership and stops.`,
 		Args:    cobra.NoArgs,
 	}
 	config := server.Config{ListenConfig: localcluster.GetListenConfig()}
+	if !localcluster.IsChild() {
+		config.FoundingDelay = foundingDelay
+	}
 	var security securityFlags
 	security.register(command)
 	flags := command.Flags()
@@ -46,7 +51,7 @@ SIGTERM hands over leadership and stops.`,
 	flags.IntVar(&config.ShardCount, "shards", 1, "use `N` replicated groups; fixed when the cluster is created")
 	addReplicasFlag(command, &config.ReplicaCount)
 	flags.StringVar(&config.Zone, "zone", "", "keep a shard's replicas off servers that share this `LABEL`, if possible")
-	flags.DurationVar(&config.HealingDelay, "healing-delay", defaultHealingDelay,
+	flags.DurationVar(&config.HealingDelay, "healing-delay", placement.DefaultHealingDelay,
 		"rebuild the replicas of a server that has been down for this long; 0 means never")
 	peers := flags.String("peers", "", "the cluster's servers, this one included, as `ID=HOST:PORT,...`")
 	requireFlags(command, "id", "data-dir", "peers")
@@ -66,6 +71,9 @@ SIGTERM hands over leadership and stops.`,
 		}
 		if config.HealingDelay < 0 {
 			return newInputError("--healing-delay must not be negative, got %v", config.HealingDelay)
+		}
+		if err := placement.CheckReplicaCount(config.ReplicaCount, len(config.Peers)); err != nil {
+			return newInputError("--replicas and --peers: %w", err)
 		}
 		config.Listen = cmp.Or(config.Listen, config.Peers[config.NodeID])
 		config.Security, err = security.loadSecurity()

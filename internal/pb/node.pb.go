@@ -25,10 +25,9 @@ type StreamHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Always 2. The first release checks only this field, and later ones check the
 	// version in the call's metadata.
-	ProtocolVersion uint32         `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	From            uint64         `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To              uint64         `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	Layout          *ClusterLayout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	ProtocolVersion uint32 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	From            uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To              uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// -1 on a stream of reports.
 	Shard int32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// As in the sender's cluster map.
@@ -86,13 +85,6 @@ func (x *StreamHeader) GetTo() uint64 {
 		return x.To
 	}
 	return 0
-}
-
-func (x *StreamHeader) GetLayout() *ClusterLayout {
-	if x != nil {
-		return x.Layout
-	}
-	return nil
 }
 
 func (x *StreamHeader) GetShard() int32 {
@@ -303,15 +295,14 @@ var File_outstep_v1_node_proto protoreflect.FileDescriptor
 const file_outstep_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/node.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x16outstep/v1/shard.proto\"\xc5\x01\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x16outstep/v1/shard.proto\"\x98\x01\n" +
 	"\fStreamHeader\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\x121\n" +
-	"\x06layout\x18\x04 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x12\x14\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\x85\x04\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x04\x10\x05\"\x85\x04\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -357,26 +348,25 @@ var file_outstep_v1_node_proto_goTypes = []any{
 	(*NodeRecord)(nil),    // 2: outstep.v1.NodeRecord
 	nil,                   // 3: outstep.v1.NodeReport.RoutesEntry
 	nil,                   // 4: outstep.v1.NodeReport.HopCountsEntry
-	(*ClusterLayout)(nil), // 5: outstep.v1.ClusterLayout
-	(*ClusterMap)(nil),    // 6: outstep.v1.ClusterMap
+	(*ClusterMap)(nil),    // 5: outstep.v1.ClusterMap
+	(*ClusterLayout)(nil), // 6: outstep.v1.ClusterLayout
 	(*ServerReport)(nil),  // 7: outstep.v1.ServerReport
 	(*ShardRoute)(nil),    // 8: outstep.v1.ShardRoute
 }
 var file_outstep_v1_node_proto_depIdxs = []int32{
-	5, // 0: outstep.v1.StreamHeader.layout:type_name -> outstep.v1.ClusterLayout
-	3, // 1: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
-	4, // 2: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
-	6, // 3: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
-	5, // 4: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
-	7, // 5: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
-	5, // 6: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
-	6, // 7: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
-	8, // 8: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3, // 0: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
+	4, // 1: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
+	5, // 2: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
+	6, // 3: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
+	7, // 4: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
+	6, // 5: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
+	5, // 6: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
+	8, // 7: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_node_proto_init() }

@@ -28,6 +28,8 @@ type fileBudget struct {
 	// cachedFileCount is the number of table and blob files that the stores may keep open between reads.
 	cachedFileCount int
 	sockets         transport.SocketLimits
+	// spareCount is the number of files by which the fixed needs may still grow.
+	spareCount int
 }
 
 // divideFiles first covers the fixed needs. Of the rest, an eighth each goes to the stores' file cache, to the files
@@ -46,7 +48,7 @@ func divideFiles(limit filelimit.Limit, nodeCount, localShardCount int) (fileBud
 	clientCount := dividedCount - 3*share
 	return fileBudget{cachedFileCount: share, sockets: transport.SocketLimits{
 		MaxOpenCount: clientCount + incomingCount + share, MaxClientCount: clientCount, FileLimit: limit,
-	}}, nil
+	}, spareCount: dividedCount - minDividedFileCount}, nil
 }
 
 // streamingPaths matches the transfers that last for as long as a slow client takes.

@@ -6,10 +6,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
-	"slices"
 	"syscall"
 	"time"
 
@@ -25,6 +23,7 @@ import (
 	"outstep/internal/server/httpapi"
 	"outstep/internal/server/query"
 	"outstep/internal/server/shardserver"
+	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
 )
@@ -35,7 +34,7 @@ type Config struct {
 	DataDirectory string
 	Listen        string
 	ListenConfig  net.ListenConfig
-	// Peers maps the id of every node, this one included, to its address.
+	// Peers has the addresses of this node and others, by id. A new cluster consists of exactly these.
 	Peers      map[uint64]string
 	ShardCount int
 	// ReplicaCount is 3, 5, or 0 for the cluster's count or the default.
@@ -43,31 +42,25 @@ type Config struct {
 	Zone         string
 	// HealingDelay is the downtime after which a server's replicas are rebuilt on others. 0 means never.
 	HealingDelay time.Duration
-	Security     transport.Security
+	// FoundingDelay is as in placement.Config.
+	FoundingDelay time.Duration
+	Security      transport.Security
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 }
 
-func (config Config) listNodeIDs() []uint64 { return slices.Sorted(maps.Keys(config.Peers)) }
-
 // Run serves until ctx is canceled, and then hands over its leaderships. It
-// returns an error if a disk or the listener fails.
+// returns nil once the node is decommissioned, and an error if a disk or the listener fails.
 func Run(ctx context.Context, config Config) error {
 	syscall.Umask(0o077) // Pebble creates its files with mode 0666.
 	getHeapBallast()
 
-	localShardCount := len(replica.ListLocalShards(config.NodeID, config.listNodeIDs(), config.ShardCount))
-	files, err := divideFiles(filelimit.Get(), len(config.Peers), localShardCount)
-	if err != nil {
-		return err
-	}
 	listener, err := transport.ListenWithConfig(config.ListenConfig, config.Listen, config.Security)
 	if err != nil {
 		return err
 	}
 	defer listener.HTTP.Close()
 	defer listener.GRPC.Close()
-	go listener.AcceptConnections(files.sockets)
 	peers, err := transport.NewPeers(config.Peers, config.Security)
 	if err != nil {
 		return err
@@ -78,10 +71,11 @@ func Run(ctx context.Context, config Config) error {
 	nodeCtx, stopNode := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopNode(nil)
 	storeCtx, failStore := context.WithCancelCause(context.Background()) // A store can fail before host exists.
-	host, err := openHost(config, peers, store.NewResources(localShardCount, files.cachedFileCount), failStore)
+	host, err := openHost(config, peers, &resourceBudget{limit: filelimit.Get(), listener: listener}, failStore)
 	if err != nil {
 		return err
 	}
+	go listener.AcceptConnections()
 	defer context.AfterFunc(storeCtx, func() { host.Fail(context.Cause(storeCtx)) })()
 	router := routing.NewServerRouter(config.NodeID, peers, host.GetRouting)
 	defer router.Close()
@@ -94,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	shardService := shardserver.New(host, config.FS, config.DataDirectory)
 	cluster.SetLocalService(shardService)
-	coordinatorService := coordinatorserver.New(host.GetGroup(0), cluster)
+	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster)
 
 	grpcServer := transport.NewServer(config.Security, router.GetRelayOptions()...)
 	defer grpcServer.Stop()
@@ -133,16 +127,21 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func openHost(
-	config Config, peers *transport.Peers, resources *store.Resources, onFatal func(error),
+	config Config, peers *transport.Peers, budget *resourceBudget, onFatal func(error),
 ) (*replica.Host[*store.Store], error) {
 	return replica.Open(replica.Config[*store.Store]{
-		NodeID: config.NodeID, NodeIDs: config.listNodeIDs(), ShardCount: config.ShardCount,
+		Config: placement.Config{
+			NodeID: config.NodeID, Addresses: config.Peers, Zone: config.Zone,
+			ShardCount: config.ShardCount, ReplicaCount: config.ReplicaCount,
+			HealingDelay: config.HealingDelay, FoundingDelay: config.FoundingDelay,
+		},
+		SetAddresses: peers.SetAddresses, Resize: budget.resize, LoadClusterMap: (*store.Store).GetClusterMap,
 		Directory: config.DataDirectory, FS: config.FS,
 		GetConnection: func(nodeID uint64) replica.Connection { return peers.GetConnection(nodeID) },
 		OpenStateMachine: func(shard int, directory string) (*store.Store, error) {
 			return store.Open(store.Config{
 				Directory: directory, FS: config.FS, Shard: shard, ShardCount: config.ShardCount,
-				Resources: resources, OnFatal: onFatal,
+				Resources: budget.stores, OnFatal: onFatal,
 			})
 		},
 	})

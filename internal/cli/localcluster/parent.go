@@ -29,9 +29,12 @@ func (pipe *parentPipe) close() {
 	pipe.writeEnd.Close()
 }
 
+// IsChild reports whether a Cluster has started this process.
+func IsChild() bool { return os.Getenv(childVariable) != "" }
+
 // ExitWithParent makes a child of a Cluster exit when its parent does. It has no effect in other processes.
 func ExitWithParent() {
-	if os.Getenv(childVariable) == "" {
+	if !IsChild() {
 		return
 	}
 	go func() {

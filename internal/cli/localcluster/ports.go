@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"os"
 	"strconv"
 	"syscall"
 
@@ -22,7 +21,7 @@ type portReservations []int
 
 // GetListenConfig returns the options with which this process, if it is a child, can use its reserved ports.
 func GetListenConfig() (config net.ListenConfig) {
-	if os.Getenv(childVariable) != "" {
+	if IsChild() {
 		config.Control = func(_, _ string, socket syscall.RawConn) error { return controlSocket(socket, sharePort) }
 	}
 	return config

@@ -23,7 +23,8 @@ const (
 type Listener struct {
 	GRPC, HTTP net.Listener
 
-	socket net.Listener
+	socket  net.Listener
+	sockets *socketTable
 	// tlsConfig is nil for plaintext.
 	tlsConfig                        *tls.Config
 	grpcConnections, httpConnections chan net.Conn
@@ -46,7 +47,7 @@ func ListenWithConfig(config net.ListenConfig, address string, security Security
 	if err != nil {
 		return nil, err
 	}
-	listener := &Listener{socket: socket, tlsConfig: tlsConfig}
+	listener := &Listener{socket: socket, sockets: newSocketTable(SocketLimits{}), tlsConfig: tlsConfig}
 	listener.ctx, listener.cancel = context.WithCancel(context.Background())
 	listener.grpcConnections, listener.httpConnections = make(chan net.Conn), make(chan net.Conn)
 	listener.GRPC = &protocolListener{listener, listener.grpcConnections}
@@ -66,9 +67,16 @@ func (listener *Listener) Close() error {
 	return nil
 }
 
-// AcceptConnections feeds GRPC and HTTP until the listener is closed.
-func (listener *Listener) AcceptConnections(limits SocketLimits) {
-	sockets := newSocketTable(limits)
+// SetLimits applies to later connections. It closes no admitted one.
+func (listener *Listener) SetLimits(limits SocketLimits) {
+	listener.sockets.mutex.Lock()
+	defer listener.sockets.mutex.Unlock()
+	listener.sockets.limits = limits
+}
+
+// AcceptConnections feeds GRPC and HTTP until the listener is closed. SetLimits must precede it.
+func (listener *Listener) AcceptConnections() {
+	sockets := listener.sockets
 	for {
 		connection, err := listener.socket.Accept()
 		switch {

@@ -29,7 +29,7 @@ var execution = scoreboard.Execution{Executor: forkjoin.Run, WorkLimit: scoreboa
 type driver struct {
 	ctx        context.Context
 	stop       context.CancelCauseFunc
-	group      *replica.Group[*store.Store]
+	group      *replica.Handle[*store.Store]
 	cluster    *query.Cluster
 	standbys   *standbySet
 	term       uint64

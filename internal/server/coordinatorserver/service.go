@@ -29,7 +29,7 @@ var errNotCoordinator = status.Error(codes.Unavailable, "this server is not the 
 // Service implements rpc.CoordinatorServiceServer on every server.
 type Service struct {
 	rpc.UnimplementedCoordinatorServiceServer
-	group    *replica.Group[*store.Store]
+	group    *replica.Handle[*store.Store]
 	cluster  *query.Cluster
 	uploads  submission.Admission
 	standbys *standbySet
@@ -39,9 +39,8 @@ type Service struct {
 	changed chan struct{} // closed when current changes
 }
 
-// New returns a service that refuses requests until Run gains leadership. group is
-// this server's replica of shard 0, or nil.
-func New(group *replica.Group[*store.Store], cluster *query.Cluster) *Service {
+// New returns a service that refuses requests until Run gains leadership. group is shard 0.
+func New(group *replica.Handle[*store.Store], cluster *query.Cluster) *Service {
 	return &Service{
 		group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{}),
 		standbys: &standbySet{group: group, cluster: cluster},
@@ -50,9 +49,6 @@ func New(group *replica.Group[*store.Store], cluster *query.Cluster) *Service {
 
 // Run coordinates whenever this server leads shard 0, until ctx is canceled.
 func (service *Service) Run(ctx context.Context) {
-	if service.group == nil {
-		return
-	}
 	go service.standbys.followRoster(ctx)
 	for backoff := routing.NewRequestBackoff(); ctx.Err() == nil; {
 		if term, isLeader, changed := service.group.GetLeadership(); isLeader {

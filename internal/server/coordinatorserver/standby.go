@@ -20,7 +20,7 @@ const rosterPollInterval = time.Second
 
 // standbySet keeps a Mirror of each of the roster's standby runs, while this server follows in shard 0.
 type standbySet struct {
-	group   *replica.Group[*store.Store]
+	group   *replica.Handle[*store.Store]
 	cluster *query.Cluster
 	// feeders maps a world.RunUID to a *mirrorFeeder.
 	feeders sync.Map
@@ -30,6 +30,7 @@ func (set *standbySet) followRoster(ctx context.Context) {
 	for contexts.Sleep(ctx, rosterPollInterval) {
 		localStore, ok := set.group.GetStateMachine()
 		if !ok {
+			set.removeFeeders(nil) // Shard 0 may have moved away.
 			continue
 		}
 		if roster, err := localStore.GetRoster(); err == nil {

@@ -29,9 +29,9 @@ const (
 type proposal struct {
 	term    uint64
 	command *pb.Command
-	// cost is the share of the budget that the proposal holds until done is called.
-	cost int64
-	done func(error)
+	// cost is the command's size, and weight the share of the budget that it holds until done is called.
+	cost, weight int64
+	done         func(error)
 }
 
 // committer orders the commands of all streams of a shard, and merges consecutive
@@ -46,6 +46,7 @@ type committer struct {
 	mutex          sync.Mutex
 	queue          []proposal
 	queuedBytes    int64
+	queuedWeight   int64
 	unappliedCount int
 	// isDue is set once the delay of a queued command has passed, and until the queue is empty.
 	isDue bool
@@ -71,12 +72,14 @@ func (committer *committer) submitCommand(
 	ctx context.Context, term uint64, command *pb.Command, maxDelay time.Duration, done func(error),
 ) error {
 	cost := min(int64(proto.Size(command)+proposalOverheadBytes), committer.budgetBytes)
-	if err := committer.budget.Acquire(ctx, cost); err != nil {
+	weight := computeWeight(committer.group, cost, committer.budgetBytes)
+	if err := committer.budget.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	committer.updateQueue(func() {
-		committer.queue = append(committer.queue, proposal{term, command, cost, done})
+		committer.queue = append(committer.queue, proposal{term, command, cost, weight, done})
 		committer.queuedBytes += cost
+		committer.queuedWeight += weight
 		committer.limitDelay(min(maxDelay, maxCommandDelay))
 	})
 	return nil
@@ -95,7 +98,7 @@ func (committer *committer) updateQueue(change func()) {
 
 // limitDelay makes the queue due within maxDelay, and at once if it would soon exhaust the budget.
 func (committer *committer) limitDelay(maxDelay time.Duration) {
-	if committer.isDue || maxDelay <= 0 || 2*committer.queuedBytes >= committer.budgetBytes {
+	if committer.isDue || maxDelay <= 0 || 2*committer.queuedWeight >= committer.budgetBytes {
 		committer.isDue = true
 	} else if dueTime := time.Now().Add(maxDelay); committer.dueTime.IsZero() || dueTime.Before(committer.dueTime) {
 		committer.dueTime = dueTime
@@ -117,25 +120,27 @@ func (committer *committer) proposeQueued() {
 	committer.mutex.Lock()
 	defer committer.mutex.Unlock()
 	for more := true; more; more = committer.claimProposer() {
-		proposals, cost := committer.dequeueEntry()
+		proposals, weight := committer.dequeueEntry()
 		committer.mutex.Unlock()
-		committer.proposeEntry(proposals, cost)
+		committer.proposeEntry(proposals, weight)
 		committer.mutex.Lock()
 		committer.isProposing = false
 	}
 }
 
-func (committer *committer) dequeueEntry() (proposals []proposal, cost int64) {
+func (committer *committer) dequeueEntry() (proposals []proposal, weight int64) {
 	first, count := committer.queue[0], 1
-	for cost = first.cost; count < len(committer.queue) && cost < targetEntryBytes; count++ {
+	cost := first.cost
+	for weight = first.weight; count < len(committer.queue) && cost < targetEntryBytes; count++ {
 		next := committer.queue[count]
 		if next.term != first.term || first.command.GetSaveRecords() == nil || next.command.GetSaveRecords() == nil {
 			break
 		}
-		cost += next.cost
+		cost, weight = cost+next.cost, weight+next.weight
 	}
 	proposals, committer.queue = committer.queue[:count], committer.queue[count:]
 	committer.queuedBytes -= cost
+	committer.queuedWeight -= weight
 	committer.unappliedCount++
 	if len(committer.queue) == 0 {
 		committer.isDue, committer.dueTime = false, time.Time{}
@@ -144,13 +149,13 @@ func (committer *committer) dequeueEntry() (proposals []proposal, cost int64) {
 	return proposals, cost
 }
 
-func (committer *committer) proposeEntry(proposals []proposal, cost int64) {
+func (committer *committer) proposeEntry(proposals []proposal, weight int64) {
 	finishEntry := func(err error) {
 		for _, proposal := range proposals {
 			proposal.done(err)
 		}
 		clear(proposals) // The queue shares their backing array.
-		committer.budget.Release(cost)
+		committer.budget.Release(weight)
 		committer.mutex.Lock()
 		defer committer.mutex.Unlock()
 		if committer.unappliedCount--; committer.claimProposer() {

@@ -56,6 +56,8 @@ func newFakeGroup(t *testing.T) *fakeGroup {
 	return &fakeGroup{store: local, proposed: make(chan proposedEntry, 1000), leadershipEnded: make(chan struct{})}
 }
 
+func (*fakeGroup) CountLocalReplicas() int { return 1 }
+
 func (group *fakeGroup) GetStateMachine() (*store.Store, bool) { return group.store, true }
 
 func (group *fakeGroup) GetLeadership() (uint64, bool, <-chan struct{}) {
@@ -115,7 +117,7 @@ func startService(t *testing.T) (rpc.ShardServiceClient, *fakeGroup) {
 	require.NoError(t, err)
 	grpcServer := grpc.NewServer()
 	service := newServer()
-	service.shards[0] = newLocalShard(0, group, 1)
+	service.shards[0] = newLocalShard(0, group)
 	rpc.RegisterShardServiceServer(grpcServer, service)
 	go func() { _ = grpcServer.Serve(listener) }()
 	t.Cleanup(grpcServer.Stop)

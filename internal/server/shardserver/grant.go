@@ -22,11 +22,11 @@ func (stream *saveStream) receiveAnnounced(
 	ctx context.Context, announcement *pb.SaveRequest,
 ) (request *pb.SaveRequest, release func(), err error) {
 	shard := stream.shard
-	size := min(int64(announcement.GetAnnouncedBytes()), shard.grantBytes)
-	if err := shard.grants.Acquire(ctx, size); err != nil {
+	weight := computeWeight(shard.group, int64(announcement.GetAnnouncedBytes()), grantBudgetBytes)
+	if err := shard.grants.Acquire(ctx, weight); err != nil {
 		return nil, nil, err
 	}
-	release = sync.OnceFunc(func() { shard.grants.Release(size) })
+	release = sync.OnceFunc(func() { shard.grants.Release(weight) })
 	defer time.AfterFunc(grantTimeout, release).Stop()
 	stream.grantDue.Notify()
 	if request, err = stream.Recv(); err != nil {

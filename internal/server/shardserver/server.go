@@ -18,31 +18,36 @@ import (
 	"outstep/internal/storage/store"
 )
 
-// raftGroup is the part of *replica.Group that the service uses.
+// raftGroup is the part of *replica.Handle that the service uses.
 type raftGroup interface {
+	CountLocalReplicas() int
 	GetStateMachine() (*store.Store, bool)
 	GetLeadership() (term uint64, ok bool, changed <-chan struct{})
 	Propose(term uint64, data []byte, done func(error))
 	WaitReadBarrier(ctx context.Context) error
 }
 
-// localShard is the replica of one shard on this server.
+// localShard serves one shard whenever this server has a replica of it.
 type localShard struct {
 	id        int
 	group     raftGroup
 	committer *committer
-	// grants has grantBytes.
-	grants     *semaphore.Weighted
-	grantBytes int64
+	// grants has grantBudgetBytes.
+	grants *semaphore.Weighted
 }
 
-// newLocalShard gives each of shardCount shards its own budgets, so that a stalled one does not block the others.
-func newLocalShard(id int, group raftGroup, shardCount int) *localShard {
-	grantBytes := int64(grantBudgetBytes / shardCount)
+func newLocalShard(id int, group raftGroup) *localShard {
 	return &localShard{
-		id: id, group: group, committer: newCommitter(group, int64(proposalBudgetBytes/shardCount)),
-		grants: semaphore.NewWeighted(grantBytes), grantBytes: grantBytes,
+		id: id, group: group, committer: newCommitter(group, proposalBudgetBytes),
+		grants: semaphore.NewWeighted(grantBudgetBytes),
 	}
+}
+
+// computeWeight returns what size bytes take from a shard's semaphore of budgetBytes. Each shard has its own, so that
+// a stalled one does not block the others. A byte counts once for each local replica, which leaves every shard an
+// equal part of the server's budget as replicas come and go.
+func computeWeight(group raftGroup, size, budgetBytes int64) int64 {
+	return min(size*int64(max(group.CountLocalReplicas(), 1)), budgetBytes)
 }
 
 type server struct {
@@ -74,14 +79,8 @@ func New(host *replica.Host[*store.Store], fs vfs.FS, dataDirectory string) rpc.
 	server.host, server.fs, server.dataDirectory = host, fs, dataDirectory
 	routing, _ := host.GetRouting()
 	server.shardCount = len(routing.GetShards())
-	groups := map[int]raftGroup{}
-	for id := range routing.GetShards() {
-		if group := host.GetGroup(id); group != nil {
-			groups[id] = group
-		}
-	}
-	for id, group := range groups {
-		server.shards[int32(id)] = newLocalShard(id, group, len(groups))
+	for id := range server.shardCount {
+		server.shards[int32(id)] = newLocalShard(id, host.GetHandle(id))
 	}
 	return server
 }
@@ -113,7 +112,7 @@ func (server *server) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeSt
 }
 
 func (server *server) getShard(id int32) (*localShard, error) {
-	if shard := server.shards[id]; shard != nil {
+	if shard := server.shards[id]; shard != nil && shard.group.CountLocalReplicas() > 0 {
 		return shard, nil
 	}
 	return nil, status.Errorf(codes.Unavailable, "this server has no replica of shard %d", id)

@@ -7,6 +7,7 @@
 //	shard-K/log/            the Raft log
 //	shard-K/state-N/        the state machine; N + 1 receives a checkpoint
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
+//	deleted-ID/             a removed replica, while its files are being deleted
 package datadir
 
 import (
@@ -17,7 +18,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,7 +34,9 @@ const (
 	// formatHint follows formatLine. The first release quotes 100 bytes of the file, and then advises a rebuild.
 	formatHint = "If this version is refused, keep the data and upgrade outstep.\n"
 
-	shardPrefix = "shard-"
+	shardPrefix   = "shard-"
+	statePrefix   = "state-"
+	deletedPrefix = "deleted-"
 )
 
 // Directory is a locked data directory.
@@ -152,7 +154,7 @@ func (d *Directory) getShardPath(shard int) string {
 
 // GetStatePath returns the directory of a shard's state machine. stateNumber counts the installed checkpoints.
 func (d *Directory) GetStatePath(shard int, stateNumber uint64) string {
-	return d.fs.PathJoin(d.getShardPath(shard), fmt.Sprint("state-", stateNumber))
+	return d.fs.PathJoin(d.getShardPath(shard), fmt.Sprint(statePrefix, stateNumber))
 }
 
 // ChooseOutgoingPath returns an unused path for a checkpoint.
@@ -168,19 +170,4 @@ func (d *Directory) CleanShard(shard int, stateNumber uint64) error {
 	return RemoveMatching(d.fs, path, func(name string) bool {
 		return !slices.Contains(kept, d.fs.PathJoin(path, name))
 	})
-}
-
-func isShardName(name string) bool {
-	return strings.HasPrefix(name, shardPrefix)
-}
-
-// HasShards reports whether any shard's directory exists.
-func (d *Directory) HasShards() (bool, error) {
-	names, err := d.fs.List(d.path)
-	return slices.ContainsFunc(names, isShardName), err
-}
-
-// RemoveShards deletes every shard's directory.
-func (d *Directory) RemoveShards() error {
-	return RemoveMatching(d.fs, d.path, isShardName)
 }

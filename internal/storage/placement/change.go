@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/consensus"
 )
 
 const (
@@ -21,7 +23,9 @@ const (
 // the map in its state machine. The driver proposes one map at a time, and passes each committed one to AdoptMap.
 //
 // The map has an operator's change, or with a nil change the automatic ones. An error refuses the change.
-func (c *Core) ProposeMap(leader Replica, stored *pb.ClusterMap, change *pb.MembershipChange) (*pb.ClusterMap, error) {
+func (c *Core) ProposeMap(
+	leader consensus.Status, stored *pb.ClusterMap, change *pb.MembershipChange,
+) (*pb.ClusterMap, error) {
 	c.AdoptMap(stored)
 	next := newSuccessor(c.clusterMap)
 	if change == nil {
@@ -44,7 +48,7 @@ func applyChange(next *pb.ClusterMap, change *pb.MembershipChange) error {
 			return err
 		}
 	}
-	needsServers := change.ReplicaCount > next.ReplicaCount
+	needsServers := change.ReplicaCount != 0 && change.ReplicaCount != next.ReplicaCount
 	for _, id := range change.DecommissionedIds {
 		switch server := findServer(next, id); {
 		case server == nil:
@@ -53,17 +57,20 @@ func applyChange(next *pb.ClusterMap, change *pb.MembershipChange) error {
 			server.State, needsServers = pb.ServerState_SERVER_STATE_DECOMMISSIONING, true
 		}
 	}
-	switch change.ReplicaCount {
-	case 0:
-	case MinReplicaCount, MaxReplicaCount:
-		next.ReplicaCount = change.ReplicaCount
-	default:
-		return fmt.Errorf("the replica count must be %d or %d, got %d",
-			MinReplicaCount, MaxReplicaCount, change.ReplicaCount)
+	if next.ReplicaCount = cmp.Or(change.ReplicaCount, next.ReplicaCount); needsServers {
+		return CheckReplicaCount(int(next.ReplicaCount), countActiveServers(next))
 	}
-	if activeCount := countActiveServers(next); needsServers && activeCount < int(next.ReplicaCount) {
-		return fmt.Errorf("the cluster would have %d active servers for %d replicas of each shard; add servers first",
-			activeCount, next.ReplicaCount)
+	return nil
+}
+
+// CheckReplicaCount accepts 0, and a supported count for which there are enough active servers.
+func CheckReplicaCount(replicaCount, serverCount int) error {
+	switch {
+	case !slices.Contains([]int{0, MinReplicaCount, MaxReplicaCount}, replicaCount):
+		return fmt.Errorf("the replica count must be %d or %d, got %d", MinReplicaCount, MaxReplicaCount, replicaCount)
+	case replicaCount > serverCount:
+		return fmt.Errorf("%d replicas of each shard need as many active servers, but there would be %d",
+			replicaCount, serverCount)
 	}
 	return nil
 }

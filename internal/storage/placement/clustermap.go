@@ -7,11 +7,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/consensus"
 )
 
 // The supported numbers of replicas of each shard.
 const (
-	MinReplicaCount = 3
+	MinReplicaCount = consensus.MinReplicaCount
 	MaxReplicaCount = 5
 )
 

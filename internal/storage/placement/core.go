@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/consensus"
 )
 
 const (
@@ -58,30 +59,25 @@ type Input struct {
 	MaxReplicaCount int
 }
 
-// Replica is the status of a local replica. Its ids are node ids.
+// Replica describes a local replica.
 type Replica struct {
-	Term, Leader uint64
-	// Members includes Voters.
-	Voters, Members []uint64
-	// GroupID identifies the shard's history. It is 0 until the shard has committed an entry.
-	GroupID uint64
-	// IsSettled holds on a leader that has no configuration change to make or to commit.
-	IsLeading, IsSettled, IsReady bool
-	SizeBytes                     uint64
+	consensus.Status
+	SizeBytes uint64
 }
 
 // State is what a server should store, run and announce. It is immutable.
 type State struct {
 	// Report goes to every other node in Addresses. Its Map and BootstrappedShards belong in the NodeRecord, and
-	// must be durable before a replica is created.
+	// must be durable before RequiredShards and Placements take effect.
 	Report  *pb.NodeReport
 	Routing *pb.Routing
 	// Addresses has every server of the cluster, by node id.
 	Addresses map[uint64]string
-	// Assignments has the replicas that the server must have, by shard.
-	Assignments map[int]Assignment
-	// ObsoleteShards lists the local replicas to delete.
-	ObsoleteShards []int
+	// RequiredShards lists the replicas to create, unless they exist. A replica is deleted only when its own status
+	// has IsRemoved, never on the word of the map.
+	RequiredShards []int
+	// Placements has an entry for each required or existing replica, by shard.
+	Placements map[int]consensus.Placement
 	// ExpectedReplicaCount is the number of replicas among which to divide memory and file descriptors.
 	ExpectedReplicaCount int
 	// Err, unless nil, stops the server once the map is durable.
@@ -149,8 +145,8 @@ func (c *Core) Update(input Input) *State {
 	c.updateLiveness(elapsed)
 
 	state := &State{Report: own, Routing: c.buildRouting(), Addresses: c.listAddresses(), Err: c.stopCause}
-	state.Assignments, state.ObsoleteShards = c.assignReplicas(input.Replicas)
-	state.ExpectedReplicaCount = max(len(state.Assignments), c.getEvenShare())
+	state.Placements, state.RequiredShards = c.assignReplicas(input.Replicas)
+	state.ExpectedReplicaCount = max(len(state.Placements), c.getEvenShare())
 	return state
 }
 

@@ -47,6 +47,9 @@ func (c *Core) GetReport(peerID uint64) *pb.NodeReport { return c.reports[peerID
 // ForgetReport is called when a peer's stream has ended, or has been silent for ReportTimeout.
 func (c *Core) ForgetReport(peerID uint64) { delete(c.reports, peerID) }
 
+// GetMap returns the latest cluster map, or nil until the server has joined a cluster.
+func (c *Core) GetMap() *pb.ClusterMap { return c.clusterMap }
+
 // AdoptMap replaces the cluster map if candidate is a later one of the same cluster.
 func (c *Core) AdoptMap(candidate *pb.ClusterMap) {
 	previous, self := c.clusterMap, findServer(candidate, c.config.NodeID)

@@ -47,9 +47,10 @@ func (c *Core) updateLiveness(elapsed time.Duration) {
 
 func (c *Core) isUp(id uint64) bool { return c.liveness[id].isUp }
 
-// hasFailed reports whether a server has been down for long enough to rebuild its replicas.
+// hasFailed reports whether a server has been down for long enough to rebuild its replicas, or was declared lost.
 func (c *Core) hasFailed(id uint64) bool {
-	return !c.isUp(id) && c.config.HealingDelay > 0 && c.liveness[id].downtime >= c.config.HealingDelay
+	return !IsMember(c.clusterMap, id) ||
+		!c.isUp(id) && c.config.HealingDelay > 0 && c.liveness[id].downtime >= c.config.HealingDelay
 }
 
 // GetHealth returns this server's view of the cluster.

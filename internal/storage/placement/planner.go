@@ -173,10 +173,10 @@ func (p *planner) drainShard(index int) {
 	}
 }
 
-// balanceShard moves only a healthy shard, and never the coordinator.
+// balanceShard moves only a healthy shard, and never the coordinator. It waits for drains, which shift the counts.
 func (p *planner) balanceShard(index int) {
 	if isMoving(p.next.Shards[index]) || len(p.selectNodes(index, p.lacksRunningVoter)) > 0 ||
-		len(p.selectNodes(index, p.isLeaving)) > 0 {
+		countActiveServers(p.next) < len(listMembers(p.next)) {
 		return
 	}
 	sources := p.selectNodes(index, p.isFollower)
@@ -220,10 +220,20 @@ func (p *planner) canReceive(index int, id uint64) bool {
 // tryMove starts the cheapest move from one of sources to one of targets, and reports whether there is one.
 func (p *planner) tryMove(index int, sources, targets []uint64) bool {
 	best, exists := p.chooseMove(index, sources, targets)
-	if exists {
+	if exists = exists && p.keepsMajority(best); exists {
 		p.applyMove(best)
 	}
 	return exists
+}
+
+// keepsMajority reports whether the desired nodes would still include a majority of the shard's voters. A group is
+// founded anew only with the answers of all desired nodes, and they then cannot all be unaware of a live quorum.
+func (p *planner) keepsMajority(chosen move) bool {
+	voters := p.core.getRoute(chosen.shard).Voters
+	kept := p.selectNodes(chosen.shard, func(_ int, id uint64) bool {
+		return id != chosen.source && slices.Contains(voters, id)
+	})
+	return !slices.Contains(voters, chosen.source) || slices.Contains(voters, chosen.target) || len(kept) > len(voters)/2
 }
 
 func (p *planner) applyMove(chosen move) {

@@ -12,7 +12,7 @@ import (
 var ErrStarting = errors.New("this server has not joined the cluster, or has not had time to hear from its peers")
 
 // RecoverCluster removes lost servers without shard 0, which may have no quorum. It returns the shards that have no
-// leader. Their replicas then see the lost nodes as vacant, and continue from the greatest surviving log.
+// leader. Their replicas then stop waiting for the lost nodes, and continue from the greatest surviving log.
 //
 // Every other server must be up, so that this one has the latest surviving map. The new map has a higher
 // RecoveryCount than any that the lost servers can hold, so one that returns after all adopts it and stops.
@@ -29,14 +29,15 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 	for _, id := range request.LostIds {
 		findServer(next, id).State = pb.ServerState_SERVER_STATE_REMOVED
 	}
-	for index, shard := range next.Shards {
-		if !dropRemovedNodes(next, shard) {
-			return nil, fmt.Errorf("shard %d has no replica on the remaining servers; "+
-				"create a new cluster and restore the backups", index)
+	b := newBalancer(next)
+	for index := range next.Shards {
+		if c.getRoute(index).GetLeader() != 0 {
+			continue
 		}
-		if c.getRoute(index).GetLeader() == 0 {
-			response.Shards = append(response.Shards, int32(index))
+		if err := b.restoreMajority(index); err != nil {
+			return nil, err
 		}
+		response.Shards = append(response.Shards, int32(index))
 	}
 	if len(response.Shards) == 0 {
 		return nil, errors.New("every shard has a leader, so no recovery is needed; decommission the lost servers")
@@ -70,17 +71,36 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 	return nil
 }
 
-// dropRemovedNodes reports whether the shard has a node left.
-func dropRemovedNodes(next *pb.ClusterMap, shard *pb.ShardPlacement) bool {
-	for _, nodeIDs := range [][]uint64{shard.NodeIds, shard.PreviousNodeIds} {
-		survivors := slices.DeleteFunc(slices.Clone(nodeIDs), func(id uint64) bool { return !IsMember(next, id) })
-		if len(survivors) == 0 {
-			continue
+// restoreMajority changes as few of a shard's desired nodes as it takes for most of them to be survivors.
+// Healing replaces the other lost ones once the shard has a leader.
+func (b balancer) restoreMajority(index int) error {
+	shard := b.next.Shards[index]
+	var survivors, holders []uint64
+	for _, server := range listMembers(b.next) {
+		if survivors = append(survivors, server.Id); involvesNode(shard, server.Id) {
+			holders = append(holders, server.Id)
 		}
-		if !slices.Equal(survivors, shard.NodeIds) {
-			startMove(shard, survivors, next.Version)
-		}
-		return true
 	}
-	return false
+	if len(holders) == 0 {
+		return fmt.Errorf("shard %d has no replica on the remaining servers; "+
+			"create a new cluster and restore the backups", index)
+	}
+	for {
+		lost := slices.DeleteFunc(slices.Clone(shard.NodeIds), func(id uint64) bool { return IsMember(b.next, id) })
+		if 2*len(lost) < len(shard.NodeIds) {
+			return nil
+		}
+		chosen, exists := b.chooseMove(index, lost, holders)
+		if !exists {
+			chosen, exists = b.chooseMove(index, lost, survivors)
+		}
+		if !exists && len(shard.NodeIds) > MinReplicaCount {
+			chosen, exists = move{shard: index, source: lost[0]}, true
+		}
+		if !exists {
+			return fmt.Errorf("a step must be saved on two servers, but only one remains; start a server with "+
+				"--id %d on an empty data directory, and name only the others as lost", lost[0])
+		}
+		startMove(shard, b.countMove(chosen), b.next.Version)
+	}
 }

@@ -33,7 +33,7 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 	for shard, replica := range input.Replicas {
 		own.Routes[int32(shard)] = c.buildRoute(shard, replica)
 		own.Server.ReplicaBytes[int32(shard)] = replica.SizeBytes
-		if replica.GroupID != 0 {
+		if replica.IsBootstrapped {
 			bootstrapped = append(bootstrapped, int32(shard))
 		}
 	}
@@ -51,9 +51,9 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 func (c *Core) buildRoute(shard int, replica Replica) *pb.ShardRoute {
 	route := &pb.ShardRoute{
 		Leader: replica.Leader, Term: replica.Term, IsFromLeader: replica.IsLeading,
-		Voters: sortUnion(replica.Voters), Replicas: sortUnion(replica.Members),
+		Voters: replica.Voters, Replicas: replica.Members,
 	}
-	if desired := c.clusterMap.Shards[shard]; replica.IsSettled && hasExactNodes(route, desired.NodeIds) {
+	if desired := c.clusterMap.Shards[shard]; hasExactNodes(route, desired.NodeIds) {
 		route.ReachedVersion = desired.Version
 	}
 	return route

@@ -22,11 +22,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/placement"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -56,6 +58,8 @@ type digestMachine struct {
 	mutex        sync.Mutex
 	state        digestState
 	durableIndex atomic.Uint64
+	// clusterMap is not stored, so the leader commits it again after a restart.
+	clusterMap atomic.Pointer[pb.ClusterMap]
 }
 
 func openDigestMachine(fileSystem vfs.FS, directory string) (*digestMachine, error) {
@@ -86,7 +90,10 @@ func (m *digestMachine) Apply(entries []statemachine.Entry) error {
 		if m.state.Index++; entry.Index != m.state.Index {
 			return fmt.Errorf("got entry %d, expected %d", entry.Index, m.state.Index)
 		}
-		if len(entry.Data) > 0 {
+		var command pb.Command
+		if proto.Unmarshal(entry.Data, &command) == nil && command.GetPutClusterMap() != nil {
+			m.clusterMap.Store(command.GetPutClusterMap())
+		} else if len(entry.Data) > 0 {
 			m.state.add(entry.Data)
 		}
 	}
@@ -125,13 +132,14 @@ func (m *digestMachine) Checkpoint(directory string) (uint64, error) {
 type testCluster struct {
 	t     testing.TB
 	nodes map[uint64]*testNode
+	// addresses maps the id of each running node to its address.
+	addresses sync.Map
 	// expected has the acknowledged entries of each shard.
 	expected []digestState
 }
 
 type testNode struct {
-	config  Config[*digestMachine]
-	address atomic.Pointer[string]
+	config Config[*digestMachine]
 	// These are nil while the node is stopped.
 	host   *Host[*digestMachine]
 	cancel context.CancelFunc
@@ -151,13 +159,31 @@ func createCluster(t testing.TB, nodeCount, shardCount int) *testCluster {
 		ids = append(ids, id+1)
 	}
 	for _, id := range ids {
-		c.nodes[id] = &testNode{config: Config[*digestMachine]{
-			NodeID: id, NodeIDs: ids, ShardCount: shardCount, Limits: smallLimits,
-			Directory: filepath.Join(t.TempDir(), "data"), FS: vfs.Default,
-		}}
+		c.createNode(id, ids...)
 	}
-	t.Cleanup(c.stopAll)
 	return c
+}
+
+// listAddresses returns placeholders, since dial goes by node id.
+func listAddresses(ids ...uint64) map[uint64]string {
+	addresses := map[uint64]string{}
+	for _, id := range ids {
+		addresses[id] = fmt.Sprintf("node-%d:7000", id)
+	}
+	return addresses
+}
+
+func (c *testCluster) createNode(id uint64, peerIDs ...uint64) {
+	c.nodes[id] = &testNode{config: Config[*digestMachine]{
+		Config: placement.Config{
+			NodeID: id, Addresses: listAddresses(peerIDs...), ShardCount: len(c.expected), ReplicaCount: 3,
+		},
+		Directory: filepath.Join(c.t.TempDir(), "data"), FS: vfs.Default, Limits: smallLimits,
+		SetAddresses:   func(map[uint64]string) error { return nil },
+		Resize:         func(int, int) (int, error) { return MaxShardCount, nil },
+		LoadClusterMap: func(machine *digestMachine) (*pb.ClusterMap, error) { return machine.clusterMap.Load(), nil },
+	}}
+	c.t.Cleanup(c.stopAll)
 }
 
 func startCluster(t testing.TB, nodeCount, shardCount int) *testCluster {
@@ -208,10 +234,8 @@ func (c *testCluster) dial(id uint64) *testConnection {
 			BaseDelay: 50 * time.Millisecond, MaxDelay: 500 * time.Millisecond, Multiplier: 2,
 		}}),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			if node := c.nodes[id]; node != nil {
-				if address := node.address.Load(); address != nil {
-					return new(net.Dialer).DialContext(ctx, "tcp", *address)
-				}
+			if address, isRunning := c.addresses.Load(id); isRunning {
+				return new(net.Dialer).DialContext(ctx, "tcp", address.(string))
 			}
 			return nil, errors.New("the node is stopped")
 		}))
@@ -222,7 +246,15 @@ func (c *testCluster) dial(id uint64) *testConnection {
 func (c *testCluster) tryStart(id uint64) error {
 	node := c.nodes[id]
 	config, connections := node.config, map[uint64]*testConnection{}
-	config.GetConnection = func(id uint64) Connection { return connections[id] }
+	var mutex sync.Mutex
+	config.GetConnection = func(id uint64) Connection {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if connections[id] == nil {
+			connections[id] = c.dial(id)
+		}
+		return connections[id]
+	}
 	config.OpenStateMachine = func(_ int, directory string) (*digestMachine, error) {
 		return openDigestMachine(config.FS, directory)
 	}
@@ -230,23 +262,20 @@ func (c *testCluster) tryStart(id uint64) error {
 	if err != nil {
 		return err
 	}
-	for _, peerID := range config.NodeIDs {
-		connections[peerID] = c.dial(peerID)
-	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	server := grpc.NewServer(grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(16<<20),
 		grpc.WaitForHandlers(true))
 	host.Register(server)
 	go func() { _ = server.Serve(listener) }()
-	node.address.Store(new(listener.Addr().String()))
+	c.addresses.Store(id, listener.Addr().String())
 
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	node.host, node.cancel, node.result = host, cancel, result
 	go func() {
 		err := host.Run(ctx)
-		node.address.Store(nil)
+		c.addresses.Delete(id)
 		server.Stop()
 		for _, connection := range connections {
 			connection.Close()
@@ -373,7 +402,8 @@ func (c *testCluster) requireConverged() {
 		if node.host == nil {
 			continue
 		}
-		for _, group := range node.host.localGroups {
+		c.waitUntil(fmt.Sprintf("node %d has joined", id), node.host.IsReady)
+		for _, group := range node.host.groups.getCurrent() {
 			var machine *digestMachine
 			c.waitUntil(fmt.Sprintf("node %d is ready", id), func() (ok bool) {
 				if node.host.IsReady() && group.WaitReadBarrier(context.Background()) == nil {

@@ -92,7 +92,7 @@ func TestHost_LostShardIsNotBootstrappedAgain(t *testing.T) {
 	c := startCluster(t, 6, 2)
 	c.write(1, 10)
 	c.waitUntil("node 1 knows of both shards", func() bool {
-		return len(c.nodes[1].host.reporter.outgoing.Load().report.BootstrappedShards) == 2
+		return len(c.nodes[1].host.getState().Report.BootstrappedShards) == 2
 	})
 	c.stop(4, 5, 6)
 	c.wipe(4, 5, 6)

@@ -21,6 +21,9 @@ func (g *Group[M]) deferCallback(done func(error)) func(error) {
 	return func(err error) { g.callbacks = append(g.callbacks, callback{done: done, err: err}) }
 }
 
+// startFunc runs a function in a goroutine of Group.run. Its error is fatal.
+type startFunc func(run func(context.Context) error)
+
 // run runs the replica until ctx ends, and waits for its goroutines. A fatal error fails the host.
 func (g *Group[M]) run(ctx context.Context) {
 	var goroutines sync.WaitGroup

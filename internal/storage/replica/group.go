@@ -89,7 +89,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		// Moving the leader of shard 0 would move the coordinator.
 		Rebalance:    g.shard != 0,
 		BootID:       max(rand.Uint64(), 1),
-		Limits:       g.host.config.Limits,
+		Limits:       g.host.getLimits(),
 		Logger:       g.logger,
 		Log:          contents,
 		AppliedIndex: g.machines.getCurrent().GetAppliedIndex(),

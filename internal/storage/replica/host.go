@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"outstep/internal/rpc"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/placement"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -41,57 +41,49 @@ var (
 
 // Config describes one server's part of a cluster.
 type Config[M statemachine.StateMachine] struct {
-	NodeID uint64
-	// NodeIDs lists every node, in any order.
-	NodeIDs    []uint64
-	ShardCount int
-	Directory  string
+	placement.Config
+	Directory string
 	// FS defaults to the operating system's.
-	FS               vfs.FS
-	GetConnection    func(nodeID uint64) Connection
+	FS vfs.FS
+	// SetAddresses gets every server of the cluster, before a routing table names a new one. It must not block.
+	SetAddresses func(addresses map[uint64]string) error
+	// GetConnection accepts any node id.
+	GetConnection func(nodeID uint64) Connection
+	// Resize is called before the number of servers or local replicas changes, and returns the most replicas that the
+	// server can have. It must not block. Its first call precedes OpenStateMachine, and only that one may fail.
+	Resize           func(serverCount, replicaCount int) (maxReplicaCount int, err error)
 	OpenStateMachine func(shard int, directory string) (M, error)
+	// LoadClusterMap returns the map of the last pb.Command with put_cluster_map that machine has applied, or nil.
+	LoadClusterMap func(machine M) (*pb.ClusterMap, error)
 	// Limits applies to each local replica. By default they share a fixed budget.
 	Limits consensus.Limits
 }
 
 func (config Config[M]) validate() error {
-	switch ids := config.NodeIDs; {
-	case len(ids) < consensus.MinReplicaCount:
-		return fmt.Errorf("a cluster needs at least %d nodes, got %d", consensus.MinReplicaCount, len(ids))
-	case ids[0] == 0 || ids[len(ids)-1] >= 1<<53:
-		return fmt.Errorf("node ids must be from 1 to 2^53 - 1, got %v", ids)
-	case !slices.Contains(ids, config.NodeID):
-		return fmt.Errorf("node id %d is not among the peers %v", config.NodeID, ids)
+	for id := range config.Addresses {
+		if id == 0 || id > placement.MaxNodeID {
+			return fmt.Errorf("node ids must be from 1 to 2^53 - 1, got %d", id)
+		}
+	}
+	switch nodeCount := len(config.Addresses); {
+	case nodeCount < placement.MinReplicaCount:
+		return fmt.Errorf("a cluster needs at least %d nodes, got %d", placement.MinReplicaCount, nodeCount)
+	case config.Addresses[config.NodeID] == "":
+		return fmt.Errorf("node id %d is not among the peers", config.NodeID)
 	case config.ShardCount < 1 || config.ShardCount > MaxShardCount:
 		return fmt.Errorf("the shard count must be from 1 to %d, got %d", MaxShardCount, config.ShardCount)
 	}
-	return nil
-}
-
-func divideBudget(localShardCount int) consensus.Limits {
-	divide := func(bytes uint64) uint64 { return max(bytes/uint64(max(localShardCount, 1)), 2<<20) }
-	return consensus.Limits{
-		MessageBytes:   512 << 10,
-		InflightBytes:  divide(24 << 20),
-		BacklogBytes:   divide(96 << 20),
-		CacheBytes:     divide(64 << 20),
-		UnflushedBytes: divide(192 << 20),
-		RetainedBytes:  divide(1 << 30),
-		SegmentBytes:   divide(16 << 20),
-	}
+	return placement.CheckReplicaCount(config.ReplicaCount, len(config.Addresses))
 }
 
 // Host runs the replicas that are placed on one server.
 type Host[M statemachine.StateMachine] struct {
-	config    Config[M]
-	layout    *pb.ClusterLayout
-	placement []replicaSet
-	directory *datadir.Directory
-	// groups is indexed by shard, with nil for the shards placed elsewhere.
-	groups      []*Group[M]
-	localGroups []*Group[M]
-	links       *peerLinks
-	reporter    *reporter[M]
+	config     Config[M]
+	directory  *datadir.Directory
+	links      *peerLinks
+	reporter   *reporter[M]
+	groups     *groupManager[M]
+	controller *controller[M]
 
 	transferLimiter *transferLimiter
 
@@ -102,31 +94,22 @@ type Host[M statemachine.StateMachine] struct {
 
 // Open locks and loads the data directory. Run must follow, and releases it.
 func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
-	config.NodeIDs = slices.Compact(slices.Sorted(slices.Values(config.NodeIDs)))
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
-	shards := ListLocalShards(config.NodeID, config.NodeIDs, config.ShardCount)
-	if config.Limits == (consensus.Limits{}) {
-		config.Limits = divideBudget(len(shards))
-	}
-	h := &Host[M]{
-		config:    config,
-		layout:    &pb.ClusterLayout{NodeIds: config.NodeIDs, ShardCount: int32(config.ShardCount)},
-		placement: placeShards(config.NodeIDs, config.ShardCount),
-		groups:    make([]*Group[M], config.ShardCount),
-	}
+	h := &Host[M]{config: config, transferLimiter: newTransferLimiter()}
 	h.links = &peerLinks{
-		nodeID: config.NodeID, layout: h.layout, getConnection: config.GetConnection, refusals: map[uint64]time.Time{},
+		nodeID: config.NodeID, getConnection: config.GetConnection, getState: h.getState,
+		adoptMap: func(clusterMap *pb.ClusterMap) { h.reporter.adoptMap(clusterMap) }, refusals: map[uint64]time.Time{},
 	}
-	h.transferLimiter = newTransferLimiter()
+	h.groups, h.controller = newGroupManager(h), newController(h)
 	h.failure, h.fail = context.WithCancelCause(context.Background())
 	loaded := make(chan error, 1)
 	go func() {
-		if err := h.load(shards); err != nil {
+		if err := h.load(); err != nil {
 			loaded <- errors.Join(err, h.closeStorage())
 		}
 		close(loaded)
@@ -160,41 +143,25 @@ func (h *Host[M]) awaitResult(result <-chan error) error {
 	return fmt.Errorf("data directory %s: %w", h.config.Directory, filelimit.AnnotateError(err))
 }
 
-// ListLocalShards returns the shards that have a replica on nodeID.
-func ListLocalShards(nodeID uint64, nodeIDs []uint64, shardCount int) []int {
-	var shards []int
-	for shard, replicas := range placeShards(slices.Sorted(slices.Values(nodeIDs)), shardCount) {
-		if slices.Contains(replicas[:], nodeID) {
-			shards = append(shards, shard)
-		}
-	}
-	return shards
-}
-
-func (h *Host[M]) load(shards []int) (err error) {
+func (h *Host[M]) load() (err error) {
 	if h.directory, err = datadir.Open(h.config.FS, h.config.Directory); err != nil {
 		return err
 	}
-	record, isCopy, err := h.checkIdentity()
+	identity, err := h.loadIdentity()
 	if err != nil {
+		return err
+	}
+	if h.reporter, err = newReporter(h, identity.core, identity.shards); err != nil {
 		return err
 	}
 	if err := h.directory.UpgradeFormat(); err != nil {
 		return err
 	}
-	h.reporter = newReporter(h, record)
-	for _, shard := range shards {
-		group := newGroup(h, shard)
-		h.groups[shard], h.localGroups = group, append(h.localGroups, group)
-		if err := group.open(isCopy); err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
-		}
-	}
-	return h.replaceMarker(record)
+	return h.groups.load(identity)
 }
 
 func (h *Host[M]) closeStorage() (err error) {
-	for _, group := range h.localGroups {
+	for _, group := range h.groups.getCurrent() {
 		err = errors.Join(err, group.close())
 	}
 	if h.directory != nil {
@@ -203,41 +170,37 @@ func (h *Host[M]) closeStorage() (err error) {
 	return err
 }
 
-// Register adds the service through which the other servers reach this one.
-// Its streams end only with their connections, so stop the server with Stop.
+// Register adds the services through which the other servers reach this one.
+// Their streams end only with their connections, so stop the server with Stop.
 func (h *Host[M]) Register(server *grpc.Server) {
 	rpc.RegisterReplicationServiceServer(server, &service[M]{host: h})
+	rpc.RegisterClusterServiceServer(server, h.controller)
 }
 
-// Run runs the replicas until ctx ends or a fatal error occurs, which it
-// returns. It closes the state machines and releases the data directory.
+// Run runs the replicas until ctx ends, the server is decommissioned, or a fatal error
+// occurs, which it returns. It closes the state machines and releases the data directory.
 func (h *Host[M]) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.failure, cancel)()
 
 	var goroutines sync.WaitGroup
-	start := func(run func(context.Context) error) {
+	for _, run := range []func(context.Context) error{h.reporter.run, h.groups.run, h.controller.run} {
 		goroutines.Go(func() {
+			defer cancel()
 			if err := run(ctx); err != nil {
 				h.Fail(err)
 			}
 		})
 	}
-	h.reporter.start(start)
-	for _, group := range h.localGroups {
-		goroutines.Go(func() { group.run(ctx) })
-	}
 	closed := make(chan error, 1)
 	go func() {
 		goroutines.Wait()
+		h.groups.goroutines.stopAll()
 		closed <- h.closeStorage()
 	}()
 	return h.awaitResult(closed)
 }
-
-// startFunc runs a function in a goroutine of Host.Run. Its error is fatal.
-type startFunc func(run func(context.Context) error)
 
 // Fail stops every replica and makes Run return err, unless an error came before.
 func (h *Host[M]) Fail(err error) {
@@ -250,10 +213,7 @@ func (h *Host[M]) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	defer context.AfterFunc(h.failure, cancel)()
-	for _, group := range h.localGroups {
-		group.events.push((*consensus.Core).Drain)
-	}
-	for _, group := range h.localGroups {
+	for _, group := range h.groups.drainAll() {
 		// The successor may need this replica's vote, so wait until it has won.
 		for view := group.view.Load(); !view.IsDrained; view = group.view.Load() {
 			select {
@@ -266,22 +226,38 @@ func (h *Host[M]) HandOver(ctx context.Context) {
 	}
 }
 
-// IsReady reports whether every local replica is caught up, voting and in a quorum.
+func (h *Host[M]) getState() *placement.State { return h.reporter.state.Load() }
+
+// getLimits returns the current share of each local replica.
+func (h *Host[M]) getLimits() consensus.Limits {
+	if h.config.Limits != (consensus.Limits{}) {
+		return h.config.Limits
+	}
+	replicaCount := uint64(max(h.getState().ExpectedReplicaCount, 1))
+	divide := func(bytes uint64) uint64 { return max(bytes/replicaCount, 2<<20) }
+	return consensus.Limits{
+		MessageBytes:   512 << 10,
+		InflightBytes:  divide(24 << 20),
+		BacklogBytes:   divide(96 << 20),
+		CacheBytes:     divide(64 << 20),
+		UnflushedBytes: divide(192 << 20),
+		RetainedBytes:  divide(1 << 30),
+		SegmentBytes:   divide(16 << 20),
+	}
+}
+
+// IsReady reports whether the server has joined its cluster, and each replica
+// that is not moving in or out is caught up, voting and in a quorum.
 func (h *Host[M]) IsReady() bool {
-	return !slices.ContainsFunc(h.localGroups, func(group *Group[M]) bool { return !group.view.Load().IsReady })
+	return placement.IsServerReady(h.getState().Report.Map, h.config.NodeID, func(shard int) bool {
+		group := h.GetGroup(shard)
+		return group != nil && group.view.Load().IsReady
+	})
 }
 
 // GetRouting returns the immutable routes of all shards, and a channel that is
 // closed when they change.
-func (h *Host[M]) GetRouting() (*pb.Routing, <-chan struct{}) {
-	table := h.reporter.table.Load()
-	return table.routing, table.replaced
-}
+func (h *Host[M]) GetRouting() (*pb.Routing, <-chan struct{}) { return h.reporter.table.load() }
 
-// GetGroup returns the local replica of a shard, or nil if there is none.
-func (h *Host[M]) GetGroup(shard int) *Group[M] {
-	if shard < 0 || shard >= len(h.groups) {
-		return nil
-	}
-	return h.groups[shard]
-}
+// GetGroup returns the local replica of a shard, or nil if there is none now.
+func (h *Host[M]) GetGroup(shard int) *Group[M] { return h.groups.getCurrent()[shard] }

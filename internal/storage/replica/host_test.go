@@ -12,28 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPlaceShards_BalancesReplicasAndLeaders(t *testing.T) {
-	var ids []uint64
-	for id := uint64(1); id <= 13; id++ {
-		if ids = append(ids, id); len(ids) < 3 {
-			continue
-		}
-		for shardCount := 1; shardCount <= 40; shardCount++ {
-			replicaCounts, leaderCounts := make([]int, len(ids)), make([]int, len(ids))
-			for _, replicas := range placeShards(ids, shardCount) {
-				require.Len(t, slices.Compact(slices.Sorted(slices.Values(replicas[:]))), 3)
-				leaderCounts[replicas[0]-1]++
-				for _, id := range replicas {
-					replicaCounts[id-1]++
-				}
-			}
-			for _, counts := range [][]int{replicaCounts, leaderCounts} {
-				require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 1, "%d shards: %v", shardCount, counts)
-			}
-		}
-	}
-}
-
 func TestHost_RoutesAllShardsWithBalancedLeaders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 6, 6)
@@ -42,12 +20,12 @@ func TestHost_RoutesAllShardsWithBalancedLeaders(t *testing.T) {
 	}
 	c.requireConverged()
 	for _, node := range c.nodes {
-		require.Len(t, node.host.localGroups, 3)
+		require.Len(t, node.host.groups.getCurrent(), 3)
 		c.waitUntil("every route names the preferred leader and three voters", func() bool {
 			routing, _ := node.host.GetRouting()
 			for shard, route := range routing.Shards {
 				if route.Leader == 0 || len(route.Voters) != 3 ||
-					(shard != 0 && route.Leader != node.host.placement[shard][0]) {
+					(shard != 0 && route.Leader != node.host.getState().Report.Map.Shards[shard].NodeIds[0]) {
 					return false
 				}
 			}
@@ -118,10 +96,12 @@ func TestOpen_RefusesMismatchedDirectory(t *testing.T) {
 	}{
 		"node id":     {func(config *Config[*digestMachine]) { config.NodeID = 2 }, "belongs to node 1"},
 		"shard count": {func(config *Config[*digestMachine]) { config.ShardCount = 3 }, "--shards 2, but"},
-		"node set": {func(config *Config[*digestMachine]) {
-			config.NodeIDs = []uint64{1, 2, 4}
-		}, "node ids [1 2 4]"},
-		"few nodes": {func(config *Config[*digestMachine]) { config.NodeIDs = []uint64{1, 2} }, "at least 3 nodes"},
+		"replica count": {func(config *Config[*digestMachine]) {
+			config.Addresses, config.ReplicaCount = listAddresses(1, 2, 3, 4, 5), 5
+		}, "node 1 has --replicas 5"},
+		"few nodes": {func(config *Config[*digestMachine]) {
+			config.Addresses = listAddresses(1, 2)
+		}, "at least 3 nodes"},
 		"format": {func(config *Config[*digestMachine]) {
 			require.NoError(t, os.WriteFile(filepath.Join(config.Directory, "FORMAT"), []byte("format 9"), 0o600))
 		}, `FORMAT file has "format 9"`},

@@ -6,69 +6,48 @@ import (
 	"io/fs"
 	"log/slog"
 
-	"google.golang.org/protobuf/proto"
-
 	"outstep/internal/pb"
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/placement"
 	"outstep/internal/storage/raftlog"
 )
 
-func describeLayout(layout *pb.ClusterLayout) string {
-	return fmt.Sprintf("node ids %v and --shards %d", layout.GetNodeIds(), layout.GetShardCount())
+// identity is what a data directory says about its server.
+type identity struct {
+	record *pb.NodeRecord
+	core   *placement.Core
+	// shards lists the stored replicas.
+	shards []int
+	// isCopy reports that the marker is not the file that the last start created.
+	isCopy bool
 }
 
-// checkIdentity checks that the directory is this node's, or claims it if it is
-// unused. isCopy reports that its marker is not the file that the last start created.
-func (h *Host[M]) checkIdentity() (record *pb.NodeRecord, isCopy bool, err error) {
-	record, err = h.directory.LoadNodeRecord()
-	switch {
-	case err != nil:
-	case record.NodeId == 0:
-		err = h.checkEmpty()
-	case record.NodeId != h.config.NodeID || !proto.Equal(record.Layout, h.layout):
-		err = h.discardUnusedLayout(record)
-	default:
-		isCopy, err = h.isCopy(record)
-		return record, isCopy, err
+// loadIdentity checks that the directory is this node's. One that has never joined a
+// cluster suits any command line, so that a mistyped first start is easy to correct.
+func (h *Host[M]) loadIdentity() (loaded identity, err error) {
+	if loaded.record, err = h.directory.LoadNodeRecord(); err != nil {
+		return loaded, err
 	}
-	if err != nil {
-		return nil, false, err
+	if loaded.core, err = placement.New(h.config.Config, loaded.record); err != nil {
+		return loaded, err
 	}
-	record = &pb.NodeRecord{NodeId: h.config.NodeID, Layout: h.layout}
-	return record, false, h.directory.SaveNodeRecord(record)
-}
-
-func (h *Host[M]) checkEmpty() error {
-	hasShards, err := h.directory.HasShards()
-	if hasShards {
-		return errors.New("it has stored shards but no NODE file; " + consensus.RebuildAdvice)
+	if loaded.shards, err = h.directory.ListShards(); err != nil {
+		return loaded, err
 	}
-	return err
+	for _, shard := range loaded.shards {
+		if shard >= len(loaded.core.GetMap().GetShards()) {
+			return loaded, fmt.Errorf("it stores shard %d but has no NODE file that lists it; %s",
+				shard, consensus.RebuildAdvice)
+		}
+	}
+	if loaded.record.NodeId = h.config.NodeID; len(loaded.shards) > 0 {
+		loaded.isCopy, err = h.isCopy(loaded.record)
+	}
+	return loaded, err
 }
 
 func (h *Host[M]) openLog(shard int) (*raftlog.Log, error) {
-	return raftlog.Open(h.config.FS, h.directory.GetLogPath(shard), int64(h.config.Limits.SegmentBytes))
-}
-
-// discardUnusedLayout refuses a changed configuration, unless the directory has
-// never joined a cluster: a mistyped first start must be easy to correct.
-func (h *Host[M]) discardUnusedLayout(record *pb.NodeRecord) error {
-	refusal := fmt.Errorf("it belongs to node %d of a cluster with %s, "+
-		"but this server is node %d with %s; these settings cannot change",
-		record.NodeId, describeLayout(record.Layout), h.config.NodeID, describeLayout(h.layout))
-	if len(record.BootstrappedShards) > 0 {
-		return refusal
-	}
-	for _, shard := range ListLocalShards(record.NodeId, record.Layout.NodeIds, int(record.Layout.ShardCount)) {
-		log, err := h.openLog(shard)
-		if err != nil {
-			return err
-		}
-		if err := log.Close(); err != nil || log.GetContents().State.Term != 0 {
-			return errors.Join(refusal, err)
-		}
-	}
-	return h.directory.RemoveShards()
+	return raftlog.Open(h.config.FS, h.directory.GetLogPath(shard), int64(h.getLimits().SegmentBytes))
 }
 
 func (h *Host[M]) isCopy(record *pb.NodeRecord) (bool, error) {

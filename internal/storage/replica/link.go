@@ -6,20 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
+	"outstep/internal/storage/placement"
 )
 
 const (
@@ -32,6 +31,8 @@ const (
 	maxReconnectDelay = 25 * time.Millisecond
 	// refusalDelay separates the attempts to reach a peer that is configured differently.
 	refusalDelay = 2 * time.Second
+	// refusalLifetime is how long a refusal counts.
+	refusalLifetime = 2 * refusalDelay
 )
 
 var errRefusedByMajority = errors.New("a majority of the cluster refuses this server")
@@ -47,12 +48,15 @@ type Connection interface {
 // end of a stream for the loss of its sender.
 type peerLinks struct {
 	nodeID        uint64
-	layout        *pb.ClusterLayout
 	getConnection func(nodeID uint64) Connection
+	getState      func() *placement.State
+	adoptMap      func(*pb.ClusterMap)
 
 	mutex sync.Mutex
 	// refusals has the time at which each peer last refused this node's configuration.
 	refusals map[uint64]time.Time
+	// deniedAt is when a cluster last answered that this node is not a member.
+	deniedAt time.Time
 }
 
 type deliverMethod func(
@@ -73,14 +77,10 @@ type streamSource func(ctx context.Context, send sendFunc) error
 func (l *peerLinks) maintainStream(
 	ctx context.Context, peerID uint64, shard int, method deliverMethod, source streamSource,
 ) error {
-	client := rpc.NewReplicationServiceClient(l.getConnection(peerID))
-	header := &pb.StreamHeader{
-		ProtocolVersion: streamHeaderVersion, From: l.nodeID, To: peerID, Layout: l.layout, Shard: int32(shard),
-	}
 	runStream := func() error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := method(client, ctx)
+		stream, err := method(rpc.NewReplicationServiceClient(l.getConnection(peerID)), ctx)
 		if err != nil {
 			return err
 		}
@@ -90,52 +90,86 @@ func (l *peerLinks) maintainStream(
 			result <- stream.RecvMsg(&emptypb.Empty{})
 			cancel()
 		}()
+		header := &pb.StreamHeader{
+			ProtocolVersion: streamHeaderVersion, From: l.nodeID, To: peerID, Shard: int32(shard),
+			ClusterId: l.getState().Routing.ClusterId,
+		}
 		if stream.Send(&pb.DeliverRequest{Header: header}) == nil {
 			_ = source(ctx, stream.Send) // A failed send ends the stream, whose status has the cause.
 		}
 		return <-result
 	}
 	for backoff := routing.NewBackoff(minReconnectDelay, maxReconnectDelay); ctx.Err() == nil; backoff.Wait(ctx) {
-		switch failure := status.Convert(runStream()); failure.Code() {
-		case codes.FailedPrecondition, codes.Unauthenticated:
-			if err := l.recordRefusal(peerID, failure.Message()); err != nil {
-				return err
-			}
-			contexts.Sleep(ctx, refusalDelay)
-		case codes.Unimplemented: // Another version, whose refusal of Deliver has the better message.
-			contexts.Sleep(ctx, refusalDelay)
+		if err := l.handleFailure(ctx, peerID, status.Convert(runStream())); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+// handleFailure delays the next attempt after a refusal. Its error is fatal.
+func (l *peerLinks) handleFailure(ctx context.Context, peerID uint64, failure *status.Status) error {
+	switch failure.Code() {
+	case codes.FailedPrecondition, codes.Unauthenticated:
+		if err := l.recordRefusal(peerID, failure.Message()); err != nil {
+			return err
+		}
+		contexts.Sleep(ctx, refusalDelay)
+	case codes.Unimplemented: // Another version, whose refusal of Deliver has the better message.
+		contexts.Sleep(ctx, refusalDelay)
+	case codes.PermissionDenied:
+		l.recordDenial(failure)
+		contexts.Sleep(ctx, placement.UpdateInterval)
+	}
+	return nil
+}
+
+// recordDenial handles the answer that this node has not been added yet, or has been removed. No peer sends reports
+// to a removed node, so the answer carries the map.
+func (l *peerLinks) recordDenial(denial *status.Status) {
+	for _, detail := range denial.Details() {
+		if clusterMap, ok := detail.(*pb.ClusterMap); ok {
+			l.adoptMap(clusterMap)
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.deniedAt) > refusalLifetime {
+		slog.Warn("the cluster does not accept this server", "reason", denial.Message())
+	}
+	l.deniedAt = time.Now()
+}
+
 // recordRefusal returns an error once a majority of the nodes refuses this one.
-// So a misconfigured server stops, and cannot stop the others.
+// So a misconfigured server stops, and cannot stop the others. Servers that wait to be
+// added may have different --peers, and do not stop each other.
 func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.refusals, func(_ uint64, at time.Time) bool { return time.Since(at) > 2*refusalDelay })
+	maps.DeleteFunc(l.refusals, func(_ uint64, at time.Time) bool { return time.Since(at) > refusalLifetime })
 	if _, isRepeated := l.refusals[peerID]; !isRepeated {
 		slog.Error("a peer refuses this server", "peer", peerID, "reason", reason)
 	}
 	l.refusals[peerID] = time.Now()
-	if len(l.refusals) > len(l.layout.NodeIds)/2 {
+	if len(l.refusals) > len(l.getState().Addresses)/2 && time.Since(l.deniedAt) > refusalLifetime {
 		return fmt.Errorf("%w: %s", errRefusedByMajority, reason)
 	}
 	return nil
 }
 
-// checkHeader refuses an incoming stream from a node that is configured differently.
+// checkHeader refuses an incoming stream that has reached the wrong node. A stream of reports is checked further by its
+// content, and tells a refused sender why. A shard's stream is only turned away.
 func (l *peerLinks) checkHeader(header *pb.StreamHeader) error {
-	switch {
-	case !proto.Equal(header.GetLayout(), l.layout):
-		return status.Errorf(codes.FailedPrecondition, "node %d has %s, but node %d has %s",
-			l.nodeID, describeLayout(l.layout), header.GetFrom(), describeLayout(header.GetLayout()))
-	case header.To != l.nodeID:
+	switch clusterMap := l.getState().Report.Map; {
+	case header.GetTo() != l.nodeID:
 		return status.Errorf(codes.FailedPrecondition,
-			"the address given in --peers for node %d belongs to node %d", header.To, l.nodeID)
-	case header.From == l.nodeID || !slices.Contains(l.layout.NodeIds, header.From):
-		return status.Errorf(codes.FailedPrecondition, "node %d is not a peer of node %d", header.From, l.nodeID)
+			"the address given in --peers for node %d belongs to node %d", header.GetTo(), l.nodeID)
+	case header.From == l.nodeID:
+		return status.Errorf(codes.FailedPrecondition, "two servers have --id %d", l.nodeID)
+	case header.Shard == reportShard:
+	case !placement.IsMember(clusterMap, header.From),
+		!placement.MayShareCluster(clusterMap.GetClusterId(), header.ClusterId):
+		return status.Errorf(codes.Unavailable, "node %d is not a peer of node %d", header.From, l.nodeID)
 	}
 	return nil
 }

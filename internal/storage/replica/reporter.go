@@ -2,65 +2,151 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/silence"
-	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/placement"
 	"outstep/internal/storage/statemachine"
 )
 
-const (
-	// A report is sent when it changes and every reportInterval, and is valid for reportTimeout.
-	reportInterval = 250 * time.Millisecond
-	reportTimeout  = 1500 * time.Millisecond
-)
+// joinLogInterval separates the log messages of a server that has not joined a cluster.
+const joinLogInterval = 5 * time.Second
 
-// reporter exchanges reports with every other server. From them it derives the
-// routes of all shards, and whether an empty shard may be bootstrapped.
+// reporter drives the server's placement.Core: it exchanges reports with every other server, and
+// publishes the resulting state.
 type reporter[M statemachine.StateMachine] struct {
 	host     *Host[M]
-	table    atomic.Pointer[routingTable]
-	outgoing atomic.Pointer[outgoingReport]
+	state    atomic.Pointer[placement.State]
+	table    *watched[*pb.Routing]
+	outgoing *watched[*pb.NodeReport]
 	isStale  contexts.Signal
-	// record belongs to the goroutine of run.
-	record *pb.NodeRecord
+	// maxReplicaCount belongs to the goroutine of run.
+	maxReplicaCount int
 
-	mutex   sync.Mutex
-	reports map[uint64]*pb.NodeReport
+	// mutex guards core. It is never held during I/O.
+	mutex sync.Mutex
+	core  *placement.Core
 }
 
-type routingTable struct {
-	routing  *pb.Routing
-	replaced chan struct{}
+func newReporter[M statemachine.StateMachine](
+	host *Host[M], core *placement.Core, storedShards []int,
+) (*reporter[M], error) {
+	r := &reporter[M]{
+		host: host, core: core, isStale: contexts.NewSignal(),
+		table: newWatched[*pb.Routing](nil), outgoing: newWatched[*pb.NodeReport](nil),
+	}
+	r.state.Store(&placement.State{})
+	replicas := map[int]placement.Replica{}
+	for _, shard := range storedShards {
+		replicas[shard] = placement.Replica{}
+	}
+	return r, r.publishState(core.Update(placement.Input{Replicas: replicas}))
 }
 
-type outgoingReport struct {
-	report   *pb.NodeReport
-	replaced chan struct{}
+// useCore calls use under the mutex. If use changes the core, isStale must be notified.
+func (r *reporter[M]) useCore(use func(*placement.Core)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	use(r.core)
 }
 
-func newReporter[M statemachine.StateMachine](host *Host[M], record *pb.NodeRecord) *reporter[M] {
-	r := &reporter[M]{host: host, record: record, isStale: contexts.NewSignal(), reports: map[uint64]*pb.NodeReport{}}
-	r.table.Store(&routingTable{routing: r.buildTable(nil), replaced: make(chan struct{})})
-	r.outgoing.Store(&outgoingReport{replaced: make(chan struct{})})
-	return r
+func (r *reporter[M]) adoptMap(clusterMap *pb.ClusterMap) {
+	r.useCore(func(core *placement.Core) { core.AdoptMap(clusterMap) })
+	r.isStale.Notify()
 }
 
-func (r *reporter[M]) start(start startFunc) {
-	start(r.run)
-	for _, id := range r.host.config.NodeIDs {
+func (r *reporter[M]) run(ctx context.Context) error {
+	senders := goroutineSet[uint64]{}
+	defer senders.stopAll()
+	updatedAt, loggedAt := time.Now(), time.Now()
+	for ; ctx.Err() == nil; awaitUpdateInterval(ctx, r.isStale) {
+		input := r.gatherInput()
+		input.Elapsed, updatedAt = time.Since(updatedAt), time.Now()
+		var state *placement.State
+		r.useCore(func(core *placement.Core) { state = core.Update(input) })
+		if err := r.publishState(state); err != nil {
+			return err
+		}
+		r.updateSenders(ctx, senders, state.Addresses)
+		if state.Report.Map == nil && time.Since(loggedAt) > joinLogInterval {
+			loggedAt = time.Now()
+			slog.Warn("the data directory is empty; waiting for a cluster to accept this server, "+
+				"or for every server in --peers to create one", "connected_peers", state.Report.HeardNodeIds)
+		}
+	}
+	return nil
+}
+
+func awaitUpdateInterval(ctx context.Context, changed <-chan struct{}) {
+	select {
+	case <-ctx.Done():
+	case <-changed:
+	case <-time.After(placement.UpdateInterval):
+	}
+}
+
+func (r *reporter[M]) gatherInput() placement.Input {
+	usage := r.host.groups.diskUsage.Load()
+	input := placement.Input{
+		Replicas:      map[int]placement.Replica{},
+		FreeDiskBytes: usage.freeBytes, TotalDiskBytes: usage.totalBytes, MaxReplicaCount: r.maxReplicaCount,
+	}
+	for shard, group := range r.host.groups.getCurrent() {
+		input.Replicas[shard] = placement.Replica{Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard]}
+	}
+	return input
+}
+
+func (r *reporter[M]) publishState(state *placement.State) (err error) {
+	previous := r.state.Load()
+	hasNewAddresses := !maps.Equal(state.Addresses, previous.Addresses)
+	if hasNewAddresses || state.ExpectedReplicaCount != previous.ExpectedReplicaCount {
+		if r.maxReplicaCount, err = r.host.config.Resize(len(state.Addresses), state.ExpectedReplicaCount); err != nil {
+			return err
+		}
+	}
+	if hasNewAddresses {
+		if err := r.host.config.SetAddresses(state.Addresses); err != nil {
+			slog.Error("cannot connect to a server of the cluster", "error", err)
+		}
+	}
+	r.state.Store(state)
+	storeIfChanged(r.outgoing, state.Report)
+	storeIfChanged(r.table, state.Routing)
+	r.host.groups.isStale.Notify()
+	return nil
+}
+
+func storeIfChanged[T proto.Message](destination *watched[T], value T) {
+	if previous, _ := destination.load(); !proto.Equal(previous, value) {
+		destination.store(value)
+	}
+}
+
+func (r *reporter[M]) updateSenders(ctx context.Context, senders goroutineSet[uint64], addresses map[uint64]string) {
+	for id := range senders {
+		if _, isMember := addresses[id]; !isMember {
+			senders.stop(id)
+		}
+	}
+	for id := range addresses {
 		if id != r.host.config.NodeID {
-			start(func(ctx context.Context) error {
-				return r.host.links.maintainStream(ctx, id, reportShard, deliver, r.sendReports)
+			senders.start(ctx, id, func(ctx context.Context) {
+				if err := r.host.links.maintainStream(ctx, id, reportShard, deliver, r.sendReports); err != nil {
+					r.host.Fail(err)
+				}
 			})
 		}
 	}
@@ -68,27 +154,23 @@ func (r *reporter[M]) start(start startFunc) {
 
 func (r *reporter[M]) sendReports(ctx context.Context, send sendFunc) error {
 	for ctx.Err() == nil {
-		outgoing := r.outgoing.Load()
-		if err := send(&pb.DeliverRequest{Report: outgoing.report}); err != nil {
+		report, replaced := r.outgoing.load()
+		if err := send(&pb.DeliverRequest{Report: report}); err != nil {
 			return err
 		}
-		awaitReportInterval(ctx, outgoing.replaced)
+		awaitUpdateInterval(ctx, replaced)
 	}
 	return nil
 }
 
-func awaitReportInterval(ctx context.Context, changed <-chan struct{}) {
-	select {
-	case <-ctx.Done():
-	case <-changed:
-	case <-time.After(reportInterval):
-	}
-}
-
 // receiveReports keeps a peer's latest report until its stream ends or falls silent.
 func (r *reporter[M]) receiveReports(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
-	defer r.setReport(peerID, nil)
-	expiry := silence.NewTimer(reportTimeout, func() { r.setReport(peerID, nil) })
+	forgetReport := func() {
+		r.useCore(func(core *placement.Core) { core.ForgetReport(peerID) })
+		r.isStale.Notify()
+	}
+	defer forgetReport()
+	expiry := silence.NewTimer(placement.ReportTimeout, forgetReport)
 	defer expiry.Stop()
 	for {
 		request, err := stream.Recv()
@@ -96,98 +178,29 @@ func (r *reporter[M]) receiveReports(peerID uint64, stream rpc.ReplicationServic
 			return err
 		}
 		expiry.Reset()
-		r.setReport(peerID, request.Report)
-	}
-}
-
-// setReport records a peer's report, or with nil that the peer has none.
-func (r *reporter[M]) setReport(peerID uint64, report *pb.NodeReport) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !proto.Equal(r.reports[peerID], report) {
-		r.isStale.Notify()
-	}
-	r.reports[peerID] = report
-}
-
-func (r *reporter[M]) listPeerReports() []*pb.NodeReport {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	var reports []*pb.NodeReport
-	for _, id := range slices.Sorted(maps.Keys(r.reports)) {
-		if report := r.reports[id]; report != nil {
-			reports = append(reports, report)
-		}
-	}
-	return reports
-}
-
-func (r *reporter[M]) run(ctx context.Context) error {
-	for ctx.Err() == nil {
-		if err := r.refresh(); err != nil {
+		if err := r.handleReport(peerID, request.Report); err != nil {
 			return err
 		}
-		awaitReportInterval(ctx, r.isStale)
 	}
-	return nil
 }
 
-func (r *reporter[M]) refresh() error {
-	peerReports := r.listPeerReports()
-	own := r.makeReport(peerReports)
-	if previous := r.outgoing.Load(); !proto.Equal(previous.report, own) {
-		r.outgoing.Store(&outgoingReport{report: own, replaced: make(chan struct{})})
-		close(previous.replaced)
+// handleReport returns the status with which to refuse the peer, which peerLinks.handleFailure reads.
+func (r *reporter[M]) handleReport(peerID uint64, report *pb.NodeReport) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !proto.Equal(r.core.GetReport(peerID), report) {
+		r.isStale.Notify()
 	}
-	routing := r.buildTable(own)
-	if previous := r.table.Load(); !proto.Equal(previous.routing, routing) {
-		r.table.Store(&routingTable{routing: routing, replaced: make(chan struct{})})
-		close(previous.replaced)
-	}
-	hasAllReports := len(peerReports) == len(r.host.config.NodeIDs)-1
-	for _, group := range r.host.localGroups {
-		isBootstrapAllowed := hasAllReports && !slices.Contains(own.BootstrappedShards, int32(group.shard))
-		group.setPlacement(consensus.Placement{Nodes: r.host.placement[group.shard][:], MayBootstrap: isBootstrapAllowed})
-	}
-	if slices.Equal(r.record.BootstrappedShards, own.BootstrappedShards) {
+	switch err := r.core.HandleReport(peerID, report); {
+	case err == nil:
 		return nil
-	}
-	r.record.BootstrappedShards = own.BootstrappedShards
-	return r.host.directory.SaveNodeRecord(r.record)
-}
-
-// makeReport combines what the local replicas know with peerReports.
-func (r *reporter[M]) makeReport(peerReports []*pb.NodeReport) *pb.NodeReport {
-	routes := map[int32]*pb.ShardRoute{}
-	bootstrapped := slices.Clone(r.record.BootstrappedShards)
-	for _, report := range peerReports {
-		bootstrapped = append(bootstrapped, report.BootstrappedShards...)
-	}
-	for _, group := range r.host.localGroups {
-		view := group.view.Load()
-		routes[int32(group.shard)] = &pb.ShardRoute{Leader: view.Leader, Term: view.Term, Voters: view.Voters}
-		if view.IsBootstrapped {
-			bootstrapped = append(bootstrapped, int32(group.shard))
+	case errors.Is(err, placement.ErrNotMember), errors.Is(err, placement.ErrRemoved):
+		refusal, err := status.New(codes.PermissionDenied, err.Error()).WithDetails(r.core.GetMap())
+		if err != nil {
+			return err
 		}
+		return refusal.Err()
+	default:
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	slices.Sort(bootstrapped)
-	own := &pb.NodeReport{
-		Routes: routes, HopCounts: map[int32]int32{}, BootstrappedShards: slices.Compact(bootstrapped),
-	}
-	for _, report := range peerReports {
-		mergeRoutes(own, report)
-	}
-	return own
-}
-
-func (r *reporter[M]) buildTable(own *pb.NodeReport) *pb.Routing {
-	routing := &pb.Routing{NodeId: r.host.config.NodeID}
-	for shard, replicas := range r.host.placement {
-		route := own.GetRoutes()[int32(shard)]
-		routing.Shards = append(routing.Shards, &pb.ShardRoute{
-			Leader: route.GetLeader(), Term: route.GetTerm(), Voters: route.GetVoters(),
-			Replicas: slices.Sorted(slices.Values(replicas[:])),
-		})
-	}
-	return routing
 }

@@ -52,5 +52,5 @@ func (s *service[M]) findGroup(shard int32) (*Group[M], error) {
 	if group := s.host.GetGroup(int(shard)); group != nil {
 		return group, nil
 	}
-	return nil, status.Errorf(codes.InvalidArgument, "shard %d is not placed on node %d", shard, s.host.config.NodeID)
+	return nil, status.Errorf(codes.Unavailable, "shard %d has no replica on node %d", shard, s.host.config.NodeID)
 }

@@ -80,6 +80,8 @@ func (update *update) applyCommand(command *pb.Command) error {
 		return writeMessage(update.batch, key, kind.PutLedger.GetLedger())
 	case *pb.Command_PutRoster:
 		return writeMessage(update.batch, []byte{prefixRoster}, kind.PutRoster)
+	case *pb.Command_PutClusterMap:
+		return writeMessage(update.batch, []byte{prefixMap}, kind.PutClusterMap)
 	default:
 		// Skipping the command would make this replica diverge.
 		return errors.New("unknown command kind, possibly written by a newer version")

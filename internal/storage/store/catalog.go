@@ -91,3 +91,15 @@ func (store *Store) GetRoster() (*pb.Roster, error) {
 		return readMessage(database, []byte{prefixRoster}, roster)
 	})
 }
+
+// GetClusterMap returns the saved cluster map, or nil if there is none.
+func (store *Store) GetClusterMap() (*pb.ClusterMap, error) {
+	clusterMap := new(pb.ClusterMap)
+	err := store.useDatabase(func(database *pebble.DB) error {
+		return readMessage(database, []byte{prefixMap}, clusterMap)
+	})
+	if err != nil || clusterMap.GetVersion() == 0 {
+		return nil, err
+	}
+	return clusterMap, nil
+}

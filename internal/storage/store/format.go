@@ -26,6 +26,7 @@ const (
 	prefixGarbage = 'h' // + log index, run UID: empty; each replica deletes it by itself
 	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
 	prefixLedger  = 'l' // + run UID: pb.Ledger
+	prefixMap     = 'm' // pb.ClusterMap
 	prefixRecord  = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
 )

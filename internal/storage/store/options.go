@@ -24,7 +24,7 @@ const (
 type Resources struct {
 	cache         *pebble.Cache
 	fileCache     *pebble.FileCache
-	memtableBytes uint64
+	memtableBytes atomic.Uint64
 	privateValues privateCache
 	lastStoreID   atomic.Uint64
 	// readAhead has readAheadBudgetBytes.
@@ -35,15 +35,20 @@ type Resources struct {
 // Together the stores keep at most cachedFileCount files open that no operation is using.
 func NewResources(localShardCount, cachedFileCount int) *Resources {
 	resources := &Resources{
-		cache:         pebble.NewCache(memoryBudgetBytes),
-		fileCache:     pebble.NewFileCache(1, cachedFileCount),
-		readAhead:     semaphore.NewWeighted(readAheadBudgetBytes),
-		memtableBytes: uint64(max(memtableBudgetBytes/memtablesPerStore/max(localShardCount, 1), minMemtableBytes)),
+		cache:     pebble.NewCache(memoryBudgetBytes),
+		fileCache: pebble.NewFileCache(1, cachedFileCount),
+		readAhead: semaphore.NewWeighted(readAheadBudgetBytes),
 	}
+	resources.SetStoreCount(localShardCount)
 	// Each open store holds its own references to the caches.
 	runtime.AddCleanup(resources, (*pebble.Cache).Unref, resources.cache)
 	runtime.AddCleanup(resources, (*pebble.FileCache).Unref, resources.fileCache)
 	return resources
+}
+
+// SetStoreCount sizes the memtables of the stores that open from now on. Pebble cannot resize those of an open one.
+func (resources *Resources) SetStoreCount(count int) {
+	resources.memtableBytes.Store(uint64(max(memtableBudgetBytes/memtablesPerStore/max(count, 1), minMemtableBytes)))
 }
 
 // makeOptions returns the settings that journal/record-store.md measures.
@@ -54,7 +59,7 @@ func (store *Store) makeOptions() *pebble.Options {
 		DisableWAL:                  true,
 		Cache:                       resources.cache,
 		FileCache:                   resources.fileCache,
-		MemTableSize:                resources.memtableBytes,
+		MemTableSize:                resources.memtableBytes.Load(),
 		MemTableStopWritesThreshold: memtablesPerStore,
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               1 << 30,

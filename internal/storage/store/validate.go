@@ -45,9 +45,9 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 			return newArgumentError("generation %016x of a rewind equals previous_generation", id)
 		}
 		return validateGeneration(kind.RewindRun.GetGeneration())
-	case *pb.Command_PutRun, *pb.Command_PutLedger, *pb.Command_PutRoster:
+	case *pb.Command_PutRun, *pb.Command_PutLedger, *pb.Command_PutRoster, *pb.Command_PutClusterMap:
 		if store.config.Shard != 0 {
-			return newArgumentError("shard %d stores neither the catalog nor the roster", store.config.Shard)
+			return newArgumentError("shard %d stores no catalog, roster or cluster map", store.config.Shard)
 		}
 	case *pb.Command_DropRun:
 	default:
