@@ -3,6 +3,8 @@
 package faults
 
 import (
+	"archive/zip"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -53,6 +55,8 @@ type substitution struct{ packagePath, file, original, replacement string }
 type binary struct {
 	name, mainPackage string
 	substitutions     []substitution
+	// commit, unless empty, is built instead of the working tree.
+	commit string
 
 	buildOnce  sync.Once
 	buildError error
@@ -61,6 +65,7 @@ type binary struct {
 var (
 	productBinary      = &binary{name: "outstep", mainPackage: productPackage}
 	faultyServerBinary = &binary{name: "faultyserver", mainPackage: faultyServerPackage}
+	firstReleaseBinary = &binary{name: "outstep-first-release", mainPackage: productPackage, commit: "de8214a"}
 	// In clockJumpBinary, the wall clock of each process jumps about twice a second
 	// to a pseudorandom offset of up to 13 days in either direction.
 	clockJumpBinary = &binary{name: "outstep-clock-jumps", mainPackage: productPackage, substitutions: []substitution{{
@@ -78,8 +83,29 @@ func (binary *binary) getPath(t testing.TB) string {
 			binary.buildError = binary.buildExecutable(path, t.TempDir())
 		}
 	})
+	if errors.Is(binary.buildError, errMissingCommit) {
+		t.Skip(binary.buildError)
+	}
 	require.NoError(t, binary.buildError)
 	return path
+}
+
+var errMissingCommit = errors.New("this test needs git and a clone with the complete history")
+
+func extractCommit(commit, directory string) error {
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
+		return fmt.Errorf("%w: commit %s: %w", errMissingCommit, commit, err)
+	}
+	// In a subdirectory, git archives only that subdirectory.
+	archive, err := exec.Command("git", "-C", "../..", "archive", "--format=zip", commit).Output()
+	if err != nil {
+		return fmt.Errorf("git archive %s: %w", commit, err)
+	}
+	files, err := zip.NewReader(bytes.NewReader(archive), int64(len(archive)))
+	if err != nil {
+		return err
+	}
+	return os.CopyFS(directory, files)
 }
 
 func (binary *binary) buildExecutable(path, overlayDirectory string) error {
@@ -110,6 +136,12 @@ func (binary *binary) buildExecutable(path, overlayDirectory string) error {
 	}
 	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s",
 		"-overlay", overlayPath, "-o", path, binary.mainPackage)
+	if binary.commit != "" {
+		command.Dir = filepath.Join(overlayDirectory, "source")
+		if err := extractCommit(binary.commit, command.Dir); err != nil {
+			return err
+		}
+	}
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w: %s", binary.name, err, output)
 	}

@@ -181,15 +181,17 @@ func corruptDisk(h *harness, filePattern string) {
 	}
 }
 
+func setDiskFaults(h *harness, injected faultyfs.Fault) {
+	for _, server := range h.Servers {
+		server.SetDiskFault(injected)
+	}
+}
+
 func fillAllDisks(h *harness) {
 	h.recorder.RecordOutage(func() {
-		for _, server := range h.Servers {
-			server.SetDiskFault(faultyfs.NearlyFull)
-		}
+		setDiskFaults(h, faultyfs.NearlyFull)
 		h.requirePause("disk")
-		for _, server := range h.Servers {
-			server.SetDiskFault(faultyfs.NoFault)
-		}
+		setDiskFaults(h, faultyfs.NoFault)
 		sleepThroughTimeouts()
 		h.controlRun("resume")
 	})

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -43,18 +44,34 @@ const (
 	cachingModel modelKind = "caching"
 )
 
-type topology struct{ shardCount, serverCount int }
+type topology struct{ shardCount, serverCount, replicaCount int }
 
 func (layout topology) String() string {
-	return fmt.Sprintf("%don%d", layout.shardCount, layout.serverCount)
+	name := fmt.Sprintf("%don%d", layout.shardCount, layout.serverCount)
+	if layout.replicaCount != 3 {
+		name += fmt.Sprint("r", layout.replicaCount)
+	}
+	return name
+}
+
+// listInitialVoters returns the ascending node ids of each shard in a new cluster without zones.
+func (layout topology) listInitialVoters() [][]int {
+	voters := make([][]int, layout.shardCount)
+	for shard := range voters {
+		for index := range layout.replicaCount {
+			voters[shard] = append(voters[shard], 1+(shard*layout.replicaCount+index)%layout.serverCount)
+		}
+		slices.Sort(voters[shard])
+	}
+	return voters
 }
 
 var (
-	oneOnThree   = topology{1, 3}
-	threeOnThree = topology{3, 3}
+	oneOnThree   = topology{1, 3, 3}
+	threeOnThree = topology{3, 3, 3}
 	// In fiveOnFive, no two shards have the same replicas. In sixOnSix, the shards have two disjoint sets of replicas.
-	fiveOnFive = topology{5, 5}
-	sixOnSix   = topology{6, 6}
+	fiveOnFive = topology{5, 5, 3}
+	sixOnSix   = topology{6, 6, 3}
 
 	topologies = []topology{oneOnThree, threeOnThree, sixOnSix}
 	workloads  = []modelservice.Workload{modelservice.Plaza, modelservice.Straggler}
@@ -83,6 +100,11 @@ type options struct {
 	latency, modelTimeout                                      time.Duration
 	cacheSize, urlCount                                        int
 	hasLargeValues, hasIdlePeriods                             bool
+
+	healingDelay, maxSavingPause time.Duration
+	zones                        []string
+	// hasMoves permits replicas to end on other servers than those of listInitialVoters.
+	hasMoves, hasDirectWorkers bool
 }
 
 // harness is a cluster with one observed run.
@@ -135,7 +157,9 @@ func (h *harness) startCluster() {
 	config := cluster.Config{
 		Binary: h.binary.getPath(h.t), Directory: h.directory,
 		ServerCount: h.serverCount, ShardCount: h.shardCount, SlotCount: h.getSlotsPerWorker(),
-		NewModelHandler: func(worker string) http.Handler { return h.service.NewHandler(worker) },
+		ReplicaCount: h.replicaCount, ServerFlags: h.listServerFlags(), Zones: h.zones,
+		HasDirectWorkers: h.hasDirectWorkers,
+		NewModelHandler:  func(worker string) http.Handler { return h.service.NewHandler(worker) },
 		LogEvent: func(format string, arguments ...any) {
 			fmt.Fprintf(events, "%s %.3fs %s\n",
 				time.Now().Format(time.StampMilli), h.recorder.GetTime().Seconds(), fmt.Sprintf(format, arguments...))
@@ -151,6 +175,17 @@ func (h *harness) startCluster() {
 	h.Cluster = cluster.Start(h.t, config)
 }
 
+// listServerFlags omits --replicas where the default must give h.replicaCount.
+func (h *harness) listServerFlags() (flags []string) {
+	if h.serverCount >= 5 && h.replicaCount == 3 && h.binary != firstReleaseBinary {
+		flags = append(flags, "--replicas", "3")
+	}
+	if h.healingDelay != 0 {
+		flags = append(flags, "--healing-delay", h.healingDelay.String())
+	}
+	return flags
+}
+
 // startRun starts the model and the workers. It restores the run from backupPath, or submits it if that is empty.
 func (h *harness) startRun(backupPath string) {
 	scenario := h.startModel()
@@ -159,7 +194,8 @@ func (h *harness) startRun(backupPath string) {
 	var err error
 	h.observer, err = observer.Start(h.t.Context(), h.recorder, observer.Config{
 		Binary: h.binary.getPath(h.t), GetServers: h.GetAddresses, Directory: h.directory,
-		RunID: runID, Scenario: scenario, BackupPath: backupPath,
+		GetActiveServers: func() []string { return cluster.ListAddresses(h.GetActiveServers()) },
+		RunID:            runID, Scenario: scenario, BackupPath: backupPath, MaxSavingPause: h.maxSavingPause,
 		MaxStall: maxStall, HasVariableSize: h.isBenchmark(), SlotCount: h.workerCount * h.getSlotsPerWorker(),
 	})
 	require.NoError(h.t, err)
@@ -284,6 +320,15 @@ func (h *harness) findFollower() *cluster.Process {
 	return followers[0]
 }
 
+// requireInitialPlacement requires that no replica has moved, or has begun to.
+func (h *harness) requireInitialPlacement(unreachable ...*cluster.Process) {
+	h.t.Helper()
+	expected := h.listInitialVoters()
+	for index, shard := range h.GetActiveServers(unreachable...)[0].WaitForHealth().Shards {
+		require.ElementsMatch(h.t, expected[index], shard.Desired, "shard %d has moved", index)
+	}
+}
+
 func (h *harness) getMaxDuplicateCount() int {
 	if h.speculative {
 		return history.Unlimited
@@ -300,6 +345,9 @@ func (h *harness) requirePromises() *history.Report {
 	h.t.Helper()
 	h.WaitUntilReady()
 	h.requireProgress()
+	if !h.hasMoves {
+		h.requireInitialPlacement()
+	}
 	report, err := h.checkHistory()
 	h.t.Log(report)
 	require.NoError(h.t, err)

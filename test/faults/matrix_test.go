@@ -55,7 +55,7 @@ func getSpeculativePlaza(layout topology) setting {
 
 func findFault(name string) fault {
 	candidates := slices.Clone(generalFaults)
-	for _, targeted := range slices.Concat(targetedFaults, listIdleCases()) {
+	for _, targeted := range slices.Concat(listMembershipCases(), targetedFaults, listIdleCases()) {
 		candidates = append(candidates, targeted.fault)
 	}
 	return candidates[slices.IndexFunc(candidates, func(candidate fault) bool { return candidate.name == name })]
@@ -118,7 +118,7 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(targetedFaults, listIdleCases())
+	matrix := slices.Concat(listMembershipCases(), targetedFaults, listIdleCases())
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

@@ -150,9 +150,7 @@ func injectRandomFault(h *harness, random *rand.Rand, erasable *cluster.Process)
 
 func repairFaults(h *harness) {
 	h.HealNetwork()
-	for _, server := range h.Servers {
-		server.SetDiskFault(faultyfs.NoFault)
-	}
+	setDiskFaults(h, faultyfs.NoFault)
 	for _, worker := range h.Workers {
 		worker.SendSignal(syscall.SIGCONT)
 	}

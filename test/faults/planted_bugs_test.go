@@ -145,7 +145,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // TestBinariesBuild is sequential, so that compilers do not compete with the parallel tests.
 func TestBinariesBuild(t *testing.T) {
 	skipUnlessFullCheck(t)
-	binaries := []*binary{productBinary, faultyServerBinary, clockJumpBinary, standbyBinary}
+	binaries := []*binary{productBinary, faultyServerBinary, clockJumpBinary, standbyBinary, firstReleaseBinary}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)
 	}

@@ -1,8 +1,8 @@
 //go:build linux
 
 // Package cluster runs real outstep processes on loopback and injects process,
-// network and disk faults. Every connection between two of them passes through
-// a proxy of its own. Clients connect directly, so they reach both sides of a partition.
+// network and disk faults. Each address on a command line is that of a proxy for this one
+// pair of processes. Clients connect directly, so they reach both sides of a partition.
 package cluster
 
 import (
@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +38,14 @@ type Config struct {
 	// Directory receives the data directories and logs.
 	Directory                          string
 	ServerCount, ShardCount, SlotCount int
+	// ReplicaCount is the expected number of voters of each shard. ServerFlags must select it, unless it is the default.
+	ReplicaCount int
+	ServerFlags  []string
+	// Zones, unless empty, has the --zone of each server.
+	Zones []string
+	// HasDirectWorkers gives workers the servers' own addresses, without which they learn no others on loopback.
+	// Such workers cannot be partitioned.
+	HasDirectWorkers bool
 	// Environment holds the environment variables of every process.
 	Environment []string
 	// NewModelHandler returns the model service of one worker.
@@ -52,9 +62,13 @@ type Cluster struct {
 	config    Config
 	processes []*Process
 	links     []*link
+	// linkMutex guards the inboundLinks of every process.
+	linkMutex sync.Mutex
 	// host is a loopback address that only this cluster uses, so a port stays free while its process is down.
 	host     string
 	lastPort int
+	// addresses has the address of each of Servers.
+	addresses atomic.Pointer[[]string]
 }
 
 // Start starts the servers and waits until they are ready. The end of the test stops every process.
@@ -62,10 +76,8 @@ func Start(t testing.TB, config Config) *Cluster {
 	cluster := &Cluster{t: t, config: config, lastPort: firstPort,
 		host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))}
 	t.Cleanup(cluster.stopProcesses)
-	for index := range config.ServerCount {
-		server := cluster.addProcess(fmt.Sprintf("server%d", index+1))
-		server.buildCommand = func() *exec.Cmd { return cluster.buildServerCommand(index) }
-		cluster.Servers = append(cluster.Servers, server)
+	for range config.ServerCount {
+		cluster.appendServer()
 	}
 	for _, server := range cluster.Servers {
 		cluster.AssignAddress(server)
@@ -78,9 +90,19 @@ func Start(t testing.TB, config Config) *Cluster {
 }
 
 func (cluster *Cluster) addProcess(name string) *Process {
-	process := &Process{Name: name, cluster: cluster, serverLinks: map[*Process]*link{}}
+	process := &Process{
+		Name: name, cluster: cluster, serverLinks: map[*Process]*link{}, inboundLinks: map[*Process]*link{},
+	}
 	cluster.processes = append(cluster.processes, process)
 	return process
+}
+
+func (cluster *Cluster) appendServer() *Process {
+	id := len(cluster.Servers) + 1
+	server := cluster.addProcess(fmt.Sprint("server", id))
+	server.ID, server.buildCommand = id, func() *exec.Cmd { return cluster.buildServerCommand(server) }
+	cluster.Servers = append(cluster.Servers, server)
+	return server
 }
 
 func (cluster *Cluster) allocateAddress() string {
@@ -96,10 +118,15 @@ func (cluster *Cluster) addLink() *link {
 
 // AssignAddress gives a stopped server a new address. Each other process learns it at its next start.
 func (cluster *Cluster) AssignAddress(server *Process) {
-	server.address.Store(new(cluster.allocateAddress()))
+	cluster.assignListenAddress(server)
 	for _, dialer := range cluster.GetOthers(server) {
-		dialer.serverLinks[server] = cluster.addLink()
+		cluster.addServerLink(dialer, server)
 	}
+}
+
+func (cluster *Cluster) assignListenAddress(server *Process) {
+	server.address = cluster.allocateAddress()
+	cluster.addresses.Store(new(ListAddresses(cluster.Servers)))
 }
 
 // GetOthers returns every server and worker except the excluded ones.
@@ -108,28 +135,36 @@ func (cluster *Cluster) GetOthers(excluded ...*Process) []*Process {
 		func(process *Process) bool { return slices.Contains(excluded, process) })
 }
 
-// GetAddresses returns the address of every server.
-func (cluster *Cluster) GetAddresses() []string {
-	var addresses []string
-	for _, server := range cluster.Servers {
+// GetAddresses returns the address of every server, retired ones included.
+func (cluster *Cluster) GetAddresses() []string { return *cluster.addresses.Load() }
+
+// ListAddresses returns the address of each of servers.
+func ListAddresses(servers []*Process) (addresses []string) {
+	for _, server := range servers {
 		addresses = append(addresses, server.GetAddress())
 	}
 	return addresses
 }
 
-func (cluster *Cluster) buildServerCommand(index int) *exec.Cmd {
-	server := cluster.Servers[index]
+// SetBinary replaces Config.Binary for each later start of a process.
+func (cluster *Cluster) SetBinary(path string) { cluster.config.Binary = path }
+
+func (cluster *Cluster) buildServerCommand(server *Process) *exec.Cmd {
 	var peers []string
-	for peerIndex, peer := range cluster.Servers {
-		address := server.GetAddress()
-		if peer != server {
-			address = server.serverLinks[peer].address
+	for _, peer := range cluster.Servers {
+		if peer == server {
+			peers = append(peers, fmt.Sprintf("%d=%s", peer.ID, server.GetAddress()))
+		} else if link := server.serverLinks[peer]; link != nil {
+			peers = append(peers, fmt.Sprintf("%d=%s", peer.ID, link.address))
 		}
-		peers = append(peers, fmt.Sprintf("%d=%s", peerIndex+1, address))
 	}
-	arguments := []string{"--id", strconv.Itoa(index + 1), "--data-dir", server.getPath(""), "--listen",
-		server.GetAddress(),
-		"--peers", strings.Join(peers, ","), "--shards", strconv.Itoa(cluster.config.ShardCount)}
+	arguments := append([]string{
+		"--id", strconv.Itoa(server.ID), "--data-dir", server.getPath(""), "--listen", server.GetAddress(),
+		"--peers", strings.Join(peers, ","), "--shards", strconv.Itoa(cluster.config.ShardCount),
+	}, cluster.config.ServerFlags...)
+	if len(cluster.config.Zones) > 0 {
+		arguments = append(arguments, "--zone", cluster.config.Zones[server.ID-1])
+	}
 	if cluster.config.FaultyServerBinary != "" {
 		return exec.Command(cluster.config.FaultyServerBinary,
 			append(arguments, "--fault-file", server.getPath(".fault"))...)
@@ -146,8 +181,10 @@ func (cluster *Cluster) StartWorkers(count int) {
 	for range count {
 		worker := cluster.addProcess(fmt.Sprintf("worker%d", len(cluster.Workers)+1))
 		cluster.Workers = append(cluster.Workers, worker)
-		for _, server := range cluster.Servers {
-			worker.serverLinks[server] = cluster.addLink()
+		if !cluster.config.HasDirectWorkers {
+			for _, server := range cluster.Servers {
+				cluster.addServerLink(worker, server)
+			}
 		}
 		worker.modelLink = cluster.addLink()
 		worker.modelAddress = cluster.StartHTTPServer(cluster.config.NewModelHandler(worker.Name))
@@ -157,10 +194,15 @@ func (cluster *Cluster) StartWorkers(count int) {
 	}
 }
 
+// buildWorkerCommand lists only the servers with which the cluster was created.
 func (cluster *Cluster) buildWorkerCommand(worker *Process) *exec.Cmd {
 	var servers []string
-	for _, server := range cluster.Servers {
-		servers = append(servers, worker.serverLinks[server].address)
+	for _, server := range cluster.Servers[:cluster.config.ServerCount] {
+		if cluster.config.HasDirectWorkers {
+			servers = append(servers, server.GetAddress())
+		} else {
+			servers = append(servers, worker.serverLinks[server].address)
+		}
 	}
 	command := exec.Command(cluster.config.Binary, "worker", "--servers", strings.Join(servers, ","), "--slots",
 		strconv.Itoa(cluster.config.SlotCount))
@@ -202,10 +244,10 @@ func (cluster *Cluster) WaitUntil(description string, condition func() bool) {
 	}
 }
 
-// RequireAllRunning fails the test if any process has exited.
+// RequireAllRunning fails the test if any process has exited, other than a retired server.
 func (cluster *Cluster) RequireAllRunning() {
 	for _, process := range cluster.processes {
-		require.True(cluster.t, process.IsRunning(), "%s exited unexpectedly", process.Name)
+		require.True(cluster.t, process.isRetired || process.IsRunning(), "%s exited unexpectedly", process.Name)
 	}
 }
 

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -26,6 +27,12 @@ func (process *Process) SetDiskFault(fault faultyfs.Fault) {
 func (process *Process) EraseDisk() {
 	process.cluster.config.LogEvent("erase the disk of %s", process.Name)
 	require.NoError(process.cluster.t, os.RemoveAll(process.getPath("")))
+}
+
+// HasReplica reports whether a server's data directory has a subdirectory for shard.
+func (process *Process) HasReplica(shard int) bool {
+	_, err := os.Stat(filepath.Join(process.getPath(""), fmt.Sprint("shard-", shard)))
+	return err == nil
 }
 
 // BackUpDisk copies the data directory of a stopped server.

@@ -2,23 +2,35 @@
 
 package cluster
 
-import "github.com/stretchr/testify/require"
+import (
+	"maps"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+)
+
+// addServerLink replaces the link on which dialer reaches server.
+func (cluster *Cluster) addServerLink(dialer, server *Process) {
+	cluster.linkMutex.Lock()
+	defer cluster.linkMutex.Unlock()
+	dialer.serverLinks[server] = cluster.addLink()
+	server.inboundLinks[dialer] = dialer.serverLinks[server]
+}
 
 func (cluster *Cluster) getInboundLinks(server *Process) []*link {
-	var links []*link
-	for _, dialer := range cluster.processes {
-		if link := dialer.serverLinks[server]; link != nil {
-			links = append(links, link)
-		}
-	}
-	return links
+	cluster.linkMutex.Lock()
+	defer cluster.linkMutex.Unlock()
+	return slices.Collect(maps.Values(server.inboundLinks))
 }
 
 func blockLink(dialer, target *Process, flows ...direction) {
-	if link := dialer.serverLinks[target]; link != nil {
-		for _, flow := range flows {
-			link.block(flow)
-		}
+	if target == dialer || target.ID == 0 {
+		return
+	}
+	link := dialer.serverLinks[target]
+	require.NotNil(dialer.cluster.t, link, "%s reaches %s without a proxy", dialer.Name, target.Name)
+	for _, flow := range flows {
+		link.block(flow)
 	}
 }
 
@@ -74,7 +86,11 @@ func (cluster *Cluster) HealNetwork() {
 
 func (cluster *Cluster) openLinks(worker *Process) {
 	require.NoError(cluster.t, worker.modelLink.open(worker.modelAddress))
-	for server, link := range worker.serverLinks {
+	cluster.openServerLinks(worker)
+}
+
+func (cluster *Cluster) openServerLinks(dialer *Process) {
+	for server, link := range dialer.serverLinks {
 		if server.IsRunning() {
 			require.NoError(cluster.t, link.open(server.GetAddress()))
 		}

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,11 +18,16 @@ import (
 // Process is a server, worker or stub service. It keeps its identity across restarts.
 type Process struct {
 	Name string
+	// ID is a server's node id.
+	ID int
 
-	cluster *Cluster
-	address atomic.Pointer[string]
-	// serverLinks holds the link on which this process dials each server other than itself.
-	serverLinks  map[*Process]*link
+	cluster   *Cluster
+	address   string
+	isRetired bool
+	// serverLinks holds the link on which this process dials each other server of its command line.
+	serverLinks map[*Process]*link
+	// inboundLinks holds the link on which each other process dials this one.
+	inboundLinks map[*Process]*link
 	modelLink    *link
 	modelAddress string
 	buildCommand func() *exec.Cmd
@@ -38,7 +42,7 @@ func (process *Process) getPath(suffix string) string {
 }
 
 // GetAddress returns the address on which the process listens.
-func (process *Process) GetAddress() string { return *process.address.Load() }
+func (process *Process) GetAddress() string { return process.address }
 
 // Start starts the process, which must not be running.
 func (process *Process) Start() {
@@ -47,11 +51,10 @@ func (process *Process) Start() {
 	require.NoError(t, err)
 	defer log.Close()
 	command, exited := process.buildCommand(), make(chan struct{})
-	inboundLinks := process.cluster.getInboundLinks(process)
 	command.Env = append(command.Env, process.cluster.config.Environment...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	for _, link := range inboundLinks {
+	for _, link := range process.cluster.getInboundLinks(process) {
 		require.NoError(t, link.open(process.GetAddress()))
 	}
 	process.cluster.config.LogEvent("start %s", process.Name)
@@ -59,7 +62,7 @@ func (process *Process) Start() {
 	process.command, process.exited = command, exited
 	go func() {
 		_ = command.Wait()
-		for _, link := range inboundLinks {
+		for _, link := range process.cluster.getInboundLinks(process) {
 			link.refuseConnections()
 		}
 		close(exited)

@@ -9,8 +9,6 @@ import (
 	"outstep/test/faults/observer"
 )
 
-const replicaCount = 3
-
 // Description is the response to GET /v1/cluster.
 type Description struct {
 	Shards []struct {
@@ -35,11 +33,12 @@ func (process *Process) IsReady() bool {
 	return statusCode == http.StatusOK
 }
 
-// WaitUntilReady waits until every server is ready, every worker is connected,
-// and every shard has a leader and three voters.
+// WaitUntilReady waits until every active server is ready, every worker is connected,
+// and every shard has a leader and all its voters.
 func (cluster *Cluster) WaitUntilReady() Description {
 	cluster.t.Helper()
-	for _, server := range cluster.Servers {
+	servers := cluster.GetActiveServers()
+	for _, server := range servers {
 		cluster.WaitUntil(server.Name+" is ready", func() bool {
 			cluster.RequireAllRunning()
 			return server.IsReady()
@@ -47,10 +46,10 @@ func (cluster *Cluster) WaitUntilReady() Description {
 	}
 	var description Description
 	cluster.WaitUntil("/v1/cluster lists every leader, voter and worker", func() bool {
-		statusCode, body := cluster.Servers[0].FetchPath("/v1/cluster")
+		statusCode, body := servers[0].FetchPath("/v1/cluster")
 		isComplete := statusCode == http.StatusOK && history.DecodeJSON(body, &description) == nil
 		for _, shard := range description.Shards {
-			isComplete = isComplete && shard.Leader != 0 && len(shard.Voters) == replicaCount
+			isComplete = isComplete && shard.Leader != 0 && len(shard.Voters) == cluster.getVoterCount()
 		}
 		return isComplete && description.WorkerCount == len(cluster.Workers)
 	})

@@ -13,7 +13,8 @@ const never = Time(math.MaxInt64)
 
 // Limits holds the inclusive bounds that depend on the injected faults.
 type Limits struct {
-	MaxStall time.Duration
+	// MaxStall applies to min_step, and MaxSavingPause, unless it is 0, to saved_steps.
+	MaxStall, MaxSavingPause time.Duration
 	// MaxDuplicateCount is 0 only if no worker was lost, and then the reported usage must be exact.
 	MaxDuplicateCount int
 	// SlotCount is the number of calls that may be in flight when a token budget is reached.
@@ -66,7 +67,7 @@ func Check(history History, limits Limits) *Report {
 	checker.checkStatusOrder()
 	checker.checkCompletion()
 	checker.checkSkew()
-	checker.checkProgress(limits.MaxStall)
+	checker.checkProgress(limits)
 	checker.checkHeaders()
 	checker.checkDuplicates(limits.MaxDuplicateCount)
 	checker.checkUsage(limits.MaxDuplicateCount == 0)
@@ -185,31 +186,6 @@ func isPremature(eventTime, answerTime Time) bool {
 	return answerTime != never && eventTime < answerTime
 }
 
-func (checker *checker) checkProgress(maxStall time.Duration) {
-	lastAdvance, minStep := checker.Observed.Start, 0
-	checkStall := func(end Time) {
-		stall := end - lastAdvance
-		for _, outage := range checker.Outages {
-			stall -= max(0, min(end, outage.End)-max(lastAdvance, outage.Start))
-		}
-		checker.LongestStall = max(checker.LongestStall, stall)
-		if stall > maxStall {
-			checker.addViolation(Progress, "min_step stayed at %d from %v to %v; the limit is %v",
-				minStep, lastAdvance, end, maxStall)
-		}
-	}
-	for _, status := range checker.Statuses {
-		if status.MinStep > minStep {
-			checkStall(status.End)
-			lastAdvance, minStep = status.End, status.MinStep
-		}
-		if status.State == "completed" {
-			return
-		}
-	}
-	checkStall(checker.Observed.End)
-}
-
 // checkHeaders assumes that the model sent no invalid response, after which the key changes.
 func (checker *checker) checkHeaders() {
 	byKey, keyByStep, attempts := map[uint64]*Call{}, map[AgentStep]uint64{}, map[[2]uint64]bool{}
@@ -229,7 +205,7 @@ func (checker *checker) checkHeaders() {
 				call.AgentStep, call.Worker, call.Start)
 		}
 		byKey[call.KeyHash], attempts[attempt] = call, true
-		if !checker.Rollback.covers(call.Step, call.Start) {
+		if !checker.mayBeForgotten(call) {
 			keyByStep[call.AgentStep] = call.KeyHash
 		}
 	}

@@ -86,11 +86,7 @@ func (checker *checker) checkRefusedReads() {
 }
 
 func (checker *checker) checkStatusOrder() {
-	var savedSteps timeline
-	for _, status := range checker.Statuses {
-		savedSteps = append(savedSteps, observation{status.End, status.SavedSteps})
-	}
-	savedSteps.accumulateMaximum()
+	savedSteps := checker.buildSavedSteps()
 	for _, status := range checker.Statuses {
 		if earlier := savedSteps.getValueBefore(status.Start); status.SavedSteps < earlier {
 			checker.addViolation(Durability, "saved_steps fell from %d to %d on %s at %v",

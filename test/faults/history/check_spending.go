@@ -5,9 +5,15 @@ import (
 	"time"
 )
 
-// mustBeCounted is true for a billed call, unless a rollback may have erased all trace of it.
+// mayBeForgotten reports whether a rollback, or a crash of the first release, may have erased all trace of call.
+func (history *History) mayBeForgotten(call *Call) bool {
+	upgrade := history.Upgrade
+	return history.Rollback.covers(call.Step, call.Start) ||
+		upgrade.HasLostCalls && call.Step > upgrade.MinStep && call.Start < upgrade.Time
+}
+
 func (history *History) mustBeCounted(call *Call) bool {
-	return call.Outcome != Rejected && !history.Rollback.covers(call.Step, call.Start)
+	return call.Outcome != Rejected && !history.mayBeForgotten(call)
 }
 
 // countCalls counts the calls that arrived before limit.
@@ -47,7 +53,7 @@ func (history *History) computeMaxOvercount() (callCount int) {
 // the lost workers' calls may be counted too. Nothing bounds the count after a rollback, or once calls
 // have been canceled on their way to the model, as happens to hedges and predictions.
 func (history *History) ValidateUsage(status Status, isExact bool) error {
-	isBounded := status.State != "canceled" && history.Rollback == Rollback{}
+	isBounded := status.State != "canceled" && history.Rollback == Rollback{} && !history.Upgrade.HasLostCalls
 	isExact = isExact && isBounded
 	billedCount, validCount := history.countCalls(status.Start)
 	calls, tokens := status.Usage.Calls, status.Usage.Tokens
@@ -89,7 +95,8 @@ func (checker *checker) checkLiveCallCounts() {
 		}
 	}
 	for _, status := range checker.Statuses {
-		if billedCount := billedCounts.getValueBefore(status.Start); status.Usage.Calls < float64(billedCount) {
+		billedCount := billedCounts.getValueBefore(status.Start)
+		if status.Usage.Calls < float64(billedCount) && status.Start >= checker.Upgrade.Time {
 			checker.addViolation(Accounting, "%s reported %v calls at %v, but the model had billed %d",
 				status.Server, status.Usage.Calls, status.Start, billedCount)
 		}

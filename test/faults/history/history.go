@@ -106,6 +106,15 @@ type Rollback struct {
 	KeptStep int
 }
 
+// Upgrade declares that the first release ran until Time. It used other idempotency keys, and counted a call only
+// once the call had ended. The zero value declares no upgrade.
+type Upgrade struct {
+	Time Time
+	// HasLostCalls is true if it crashed. That can have lost only calls for steps above MinStep.
+	HasLostCalls bool
+	MinStep      int
+}
+
 // WorkerLoss declares that workers crashed, or may have counted as crashed.
 type WorkerLoss struct {
 	// UnsentCallCount bounds the calls that they had been assigned, and that the model had not received.
@@ -147,6 +156,7 @@ type History struct {
 	QuiescentStatuses []Status
 	Budgets           []Budget // ordered by Start
 	Rollback          Rollback
+	Upgrade           Upgrade
 	WorkerLosses      []WorkerLoss
 
 	// Export is the saved history. Events at later steps are not compared with it.

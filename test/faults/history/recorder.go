@@ -102,6 +102,13 @@ func (recorder *Recorder) RecordRollback(keptStep int) {
 	recorder.history.Rollback, recorder.frontier.Status = Rollback{recorder.GetTime(), keptStep}, Status{}
 }
 
+// RecordUpgrade records that every process of the first release has stopped.
+func (recorder *Recorder) RecordUpgrade(hasLostCalls bool) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.history.Upgrade = Upgrade{recorder.GetTime(), hasLostCalls, recorder.frontier.Status.MinStep}
+}
+
 // RecordWorkerLoss raises the number of calls by which the run's count may be too high.
 func (recorder *Recorder) RecordWorkerLoss(loss WorkerLoss) {
 	recorder.mutex.Lock()

@@ -51,6 +51,8 @@ type Report struct {
 	MaxSkew int
 	// LongestStall is the longest period outside outages in which min_step did not advance.
 	LongestStall time.Duration
+	// LongestSavingPause is the same for saved_steps.
+	LongestSavingPause time.Duration
 }
 
 func (report *Report) addViolation(property Property, format string, arguments ...any) {
@@ -68,6 +70,7 @@ func (report *Report) String() string {
 	fmt.Fprintf(&text, "record_reads=%d snapshots=%d refusals=%d statuses=%d max_skew=%d longest_stall=%v",
 		report.ServedRecordCount, report.SnapshotCount, report.RefusalCount, report.StatusCount, report.MaxSkew,
 		report.LongestStall.Round(time.Millisecond))
+	fmt.Fprintf(&text, " longest_saving_pause=%v", report.LongestSavingPause.Round(time.Millisecond))
 	if report.IdleStepCount > 0 {
 		fmt.Fprintf(&text, " %+v", report.IdleCounts)
 	}

@@ -26,14 +26,18 @@ type Config struct {
 	// Binary is the path of the outstep executable, and ClientFlags are added to each of its commands.
 	Binary      string
 	ClientFlags []string
-	// GetServers returns the current address of every server.
+	// GetServers returns the current address of every server that the cluster has had. It may grow, but not shrink.
 	GetServers func() []string
+	// GetActiveServers returns those of GetServers that must serve the run. Readers do not call it.
+	GetActiveServers func() []string
 	// Directory receives the scenario's files.
 	Directory string
 	RunID     string
 	Scenario  Scenario
 	// MaxStall is the longest permitted period without progress.
 	MaxStall time.Duration
+	// MaxSavingPause, unless 0, is the longest permitted period in which saved_steps does not grow.
+	MaxSavingPause time.Duration
 	// HasVariableSize exempts two periods whose length grows with the agent count: the wait for
 	// a straggler's skew limit from MaxStall, and the wait for the last steps from checkTimeout.
 	// Each single step of either period must still take at most MaxStall.
@@ -63,7 +67,7 @@ func Start(ctx context.Context, recorder *history.Recorder, config Config) (*Obs
 	}
 	observer.start = recorder.GetTime()
 	ctx, observer.stopReaders = context.WithCancel(ctx)
-	observer.startReaders(ctx)
+	observer.readers.Go(func() { observer.followServers(ctx) })
 	if town := config.Scenario.Town; town != nil && town.Workload == modelservice.Straggler {
 		// The model withholds the straggler's first response until then, so min_step cannot advance.
 		getMaxStep := func(status history.Status) int { return status.MaxStep }
@@ -89,6 +93,9 @@ func (observer *Observer) submitScenario(ctx context.Context) error {
 	}
 	return observer.RunCommand(ctx, "submit", path, "--run-id", observer.config.RunID)
 }
+
+// SetBinary replaces Config.Binary for later commands.
+func (observer *Observer) SetBinary(path string) { observer.config.Binary = path }
 
 // RunCommand runs an outstep client command against all servers.
 func (observer *Observer) RunCommand(ctx context.Context, arguments ...string) error {
@@ -159,13 +166,13 @@ func (observer *Observer) Check(ctx context.Context, maxDuplicateCount int) (*hi
 	recorded.Export, recorded.IsUnreadable = export, isUnreadable
 	config.Scenario.describe(recorded)
 	limits := history.Limits{MaxStall: config.MaxStall, MaxDuplicateCount: maxDuplicateCount,
-		SlotCount: config.SlotCount}
+		MaxSavingPause: config.MaxSavingPause, SlotCount: config.SlotCount}
 	return history.Check(*recorded, limits), err
 }
 
-// compareExports exports the run through each server, and returns one of the exports if any succeeded.
+// compareExports exports the run through each active server, and returns one of the exports if any succeeded.
 func (observer *Observer) compareExports(ctx context.Context, lastStep int) (*history.Export, error) {
-	servers := observer.config.GetServers()
+	servers := observer.config.GetActiveServers()
 	exports, failures := make([]*history.Export, len(servers)), make([]error, len(servers))
 	var group sync.WaitGroup
 	for index, server := range servers {

@@ -44,23 +44,30 @@ func FetchPath(ctx context.Context, server, path string) (statusCode int, body [
 	return response.StatusCode, body, err
 }
 
-// startReaders starts one reader of each kind for each server.
-func (observer *Observer) startReaders(ctx context.Context) {
-	for serverIndex := range observer.config.GetServers() {
-		startReader := func(interval time.Duration, read func(context.Context, string, *rand.Rand)) {
-			random := rand.New(rand.NewPCG(uint64(serverIndex), uint64(interval)))
-			observer.readers.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(interval) {
-					read(ctx, observer.config.GetServers()[serverIndex], random)
-				}
-			})
+// followServers starts the readers of each server as it appears, until ctx ends.
+func (observer *Observer) followServers(ctx context.Context) {
+	for serverIndex := 0; ctx.Err() == nil; time.Sleep(statusInterval) {
+		for ; serverIndex < len(observer.config.GetServers()); serverIndex++ {
+			observer.startReaders(ctx, serverIndex)
 		}
-		startReader(statusInterval, observer.readStatus)
-		startReader(recordInterval, observer.readRecord)
-		startReader(snapshotInterval, observer.readSnapshot)
-		if town := observer.config.Scenario.Town; town != nil && town.HasIdlePeriods {
-			startReader(recordInterval, observer.readInput)
-		}
+	}
+}
+
+// startReaders starts one reader of each kind.
+func (observer *Observer) startReaders(ctx context.Context, serverIndex int) {
+	startReader := func(interval time.Duration, read func(context.Context, string, *rand.Rand)) {
+		random := rand.New(rand.NewPCG(uint64(serverIndex), uint64(interval)))
+		observer.readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(interval) {
+				read(ctx, observer.config.GetServers()[serverIndex], random)
+			}
+		})
+	}
+	startReader(statusInterval, observer.readStatus)
+	startReader(recordInterval, observer.readRecord)
+	startReader(snapshotInterval, observer.readSnapshot)
+	if town := observer.config.Scenario.Town; town != nil && town.HasIdlePeriods {
+		startReader(recordInterval, observer.readInput)
 	}
 }
 

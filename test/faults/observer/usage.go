@@ -27,7 +27,7 @@ func (observer *Observer) SampleUsage(ctx context.Context, isExact bool) error {
 	var status history.Status
 	var isServed bool
 	waitUntil(usageTimeout, func() bool {
-		status, isServed = observer.fetchStatus(ctx, observer.config.GetServers()[0])
+		status, isServed = observer.fetchStatus(ctx, observer.config.GetActiveServers()[0])
 		return isServed && observer.recorder.GetHistory().ValidateUsage(status, isExact) == nil
 	})
 	if !isServed {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"outstep/internal/server"
+	"outstep/internal/storage/placement"
 	"outstep/test/faults/faultyfs"
 )
 
@@ -26,6 +27,9 @@ func main() {
 	flag.StringVar(&config.DataDirectory, "data-dir", "", "data directory")
 	flag.StringVar(&config.Listen, "listen", "", "HOST:PORT")
 	flag.IntVar(&config.ShardCount, "shards", 1, "shard count")
+	flag.IntVar(&config.ReplicaCount, "replicas", 0, "replica count")
+	flag.StringVar(&config.Zone, "zone", "", "zone")
+	flag.DurationVar(&config.HealingDelay, "healing-delay", placement.DefaultHealingDelay, "downtime before healing")
 	flag.Func("peers", "ID=HOST:PORT,...", func(peers string) error {
 		for peer := range strings.SplitSeq(peers, ",") {
 			idText, address, _ := strings.Cut(peer, "=")

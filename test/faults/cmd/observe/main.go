@@ -1,7 +1,8 @@
 // Command observe checks the promises on a cluster that something else starts
 // and disrupts. It serves the recording model, submits a run, reads it from
-// every server for --duration or until SIGTERM, and checks the history. All
-// servers must be running again by then. The exit code is 1 if any check fails.
+// every server for --duration or until SIGTERM, and checks the history. It follows
+// servers that are added, and exports through those that are ready at the end.
+// The exit code is 1 if any check fails.
 package main
 
 import (
@@ -17,6 +18,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -25,13 +27,10 @@ import (
 	"outstep/test/faults/observer"
 )
 
-// minReportedStall is the shortest pause of saved_steps that is printed.
-const minReportedStall = 500 * time.Millisecond
-
 var (
 	binary      = flag.String("binary", "outstep", "path of the outstep executable")
 	clientFlags = flag.String("client-flags", "", "flags for each outstep command, such as --allow-plaintext")
-	servers     = flag.String("servers", "", "HOST:PORT,... of every server")
+	servers     = flag.String("servers", "", "HOST:PORT,... of the initial servers, as in their --peers")
 	listen      = flag.String("listen", "127.0.0.1:0", "address of the model service, which has no authentication")
 	modelURL    = flag.String("model-url", "",
 		"URL at which workers reach the model service (default: from --listen)")
@@ -50,7 +49,8 @@ var (
 	modelTimeout   = flag.Duration("model-timeout", time.Minute, "model.timeout of the scenario")
 	maxStall       = flag.Duration("max-stall", 15*time.Second,
 		"longest permitted pause of min_step, outages of a majority included")
-	maxDuplicates = flag.Int("max-duplicates", history.Unlimited, "permitted duplicate calls; -1 is unlimited")
+	maxSavingPause = flag.Duration("max-saving-pause", 0, "longest permitted pause of saved_steps; 0 is unlimited")
+	maxDuplicates  = flag.Int("max-duplicates", history.Unlimited, "permitted duplicate calls; -1 is unlimited")
 )
 
 func main() {
@@ -102,19 +102,22 @@ func observeRun() error {
 	recorder.RecordWorkerLoss(history.WorkerLoss{UnsentCallCount: math.MaxInt32})
 	fmt.Printf("recording began at Unix time %.3f\n", float64(time.Now().UnixMilli())/1000)
 	go func() { log.Fatal(http.Serve(listener, modelservice.New(recorder, model).NewHandler("a worker"))) }()
+	members := followServers(strings.Split(*servers, ","))
 	run, err := observer.Start(context.Background(), recorder, observer.Config{
 		Binary: *binary, ClientFlags: strings.Fields(*clientFlags), Directory: directory, RunID: *runID,
-		Scenario: scenario,
-		MaxStall: *maxStall, HasVariableSize: true,
-		GetServers: func() []string { return strings.Split(*servers, ",") },
+		Scenario: scenario, MaxStall: *maxStall, MaxSavingPause: *maxSavingPause, HasVariableSize: true,
+		GetServers: members.getAddresses, GetActiveServers: sync.OnceValue(members.findReadyAddresses),
 	})
 	if err != nil {
 		return err
 	}
 	printProgress(recorder)
+	printRates(recorder.GetHistory())
+	printPauses(recorder.GetHistory())
 	report, err := run.Check(context.Background(), *maxDuplicates)
-	printStalls(recorder.GetHistory().Statuses)
 	fmt.Println(report)
+	fmt.Printf("longest pause in saving: %.2fs\nrepeated calls: %d\n",
+		report.LongestSavingPause.Seconds(), report.DuplicateCount)
 	if len(report.ViolationCounts) > 0 {
 		err = errors.Join(err, fmt.Errorf("%d properties were violated", len(report.ViolationCounts)))
 	}
@@ -136,18 +139,5 @@ func printProgress(recorder *history.Recorder) {
 			log.Printf("state=%s min_step=%d max_step=%d saved_steps=%d",
 				status.State, status.MinStep, status.MaxStep, status.SavedSteps)
 		}
-	}
-}
-
-func printStalls(statuses []history.Status) {
-	var previous history.Status
-	for _, status := range statuses {
-		if status.SavedSteps <= previous.SavedSteps {
-			continue
-		}
-		if stall := status.End - previous.End; previous.SavedSteps > 0 && stall >= minReportedStall {
-			fmt.Printf("saved_steps paused at %.1fs for %.2fs\n", previous.End.Seconds(), stall.Seconds())
-		}
-		previous = status
 	}
 }

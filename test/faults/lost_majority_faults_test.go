@@ -1,0 +1,70 @@
+//go:build linux
+
+package faults
+
+import (
+	"strconv"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/faults/cluster"
+)
+
+var lostMajorityCases = []targetedFault{
+	{fault{"recover_from_lagging_replica", recoverFromLaggingReplica, withGrowth},
+		listPlazas(varyingModel, threeOnThree, fiveOnFive)},
+	{fault{"recover_from_greatest_log", recoverFromGreatestLog, withGrowth},
+		listPlazas(varyingModel, topology{3, 5, 5})},
+}
+
+// recoverCluster requires that survivor waits for the command, which must refuse to count it as lost.
+func recoverCluster(h *harness, survivor *cluster.Process, lost []*cluster.Process) {
+	cluster.Retire(lost...)
+	sleepThroughTimeouts()
+	require.False(h.t, survivor.IsReady(), "%s is ready without a majority", survivor.Name)
+	require.Error(h.t, h.runClusterCommand("recover", "--yes", strconv.Itoa(survivor.ID)))
+	h.controlCluster(lost, "recover", "--yes")
+	h.WaitUntilSettled()
+}
+
+// replaceLostServers requires that the cluster tolerates a failure again, and that no lost server can rejoin it.
+func replaceLostServers(h *harness, lost []*cluster.Process) {
+	for _, server := range lost {
+		h.requireRefusedReturn(server)
+	}
+	h.growCluster(len(lost))
+	h.WaitUntilSettled()
+	killServers(h, h.findLeader())
+}
+
+// recoverFromLaggingReplica leaves shard 0 with one replica, which lacks the latest steps.
+func recoverFromLaggingReplica(h *harness) {
+	lost, survivor, keptStep := h.Servers[:2], h.Servers[2], h.getStatus().MinStep
+	h.requireProgress()
+	cluster.Kill(survivor)
+	h.requireProgress()
+	h.recordOutageUntilProgress(func() {
+		cluster.Kill(lost...)
+		sleepThroughTimeouts()
+		h.recorder.RecordRollback(keptStep)
+		survivor.Start()
+		recoverCluster(h, survivor, lost)
+		repairCut(h, keptStep, rewindRun)
+	})
+	replaceLostServers(h, lost)
+}
+
+// recoverFromGreatestLog loses three of five replicas. Servers 1 and 2 lag, so every step that is saved without them
+// is on server 5. Servers 1 and 5 survive, and no step may be lost.
+func recoverFromGreatestLog(h *harness) {
+	lagging, lost := h.Servers[0], h.Servers[1:4]
+	cluster.Kill(h.Servers[:2]...)
+	h.requireProgress()
+	h.waitForAcknowledgedStep(h.getStatus().MinStep)
+	h.recordOutageUntilProgress(func() {
+		cluster.Kill(h.Servers[2:4]...)
+		lagging.Start()
+		recoverCluster(h, lagging, lost)
+	})
+	replaceLostServers(h, lost)
+}
