@@ -104,7 +104,8 @@ type options struct {
 	healingDelay, maxSavingPause time.Duration
 	zones                        []string
 	// hasMoves permits replicas to end on other servers than those of listInitialVoters.
-	hasMoves, hasDirectWorkers bool
+	hasMoves                               bool
+	hasDirectWorkers, startsOnFirstRelease bool
 }
 
 // harness is a cluster with one observed run.
@@ -148,6 +149,13 @@ func (h *harness) getSlotsPerWorker() int {
 	return h.slotCount
 }
 
+func (h *harness) getInitialBinaryPath() string {
+	if h.startsOnFirstRelease {
+		return firstReleaseBinary.getPath(h.t)
+	}
+	return h.binary.getPath(h.t)
+}
+
 // startCluster starts the servers of h.topology in a new directory.
 func (h *harness) startCluster() {
 	h.directory = createDirectory(h.t)
@@ -155,7 +163,7 @@ func (h *harness) startCluster() {
 	require.NoError(h.t, err)
 	h.t.Cleanup(func() { _ = events.Close() })
 	config := cluster.Config{
-		Binary: h.binary.getPath(h.t), Directory: h.directory,
+		Binary: h.getInitialBinaryPath(), Directory: h.directory,
 		ServerCount: h.serverCount, ShardCount: h.shardCount, SlotCount: h.getSlotsPerWorker(),
 		ReplicaCount: h.replicaCount, ServerFlags: h.listServerFlags(), Zones: h.zones,
 		HasDirectWorkers: h.hasDirectWorkers,
@@ -177,7 +185,7 @@ func (h *harness) startCluster() {
 
 // listServerFlags omits --replicas where the default must give h.replicaCount.
 func (h *harness) listServerFlags() (flags []string) {
-	if h.serverCount >= 5 && h.replicaCount == 3 && h.binary != firstReleaseBinary {
+	if h.serverCount >= 5 && h.replicaCount == 3 && !h.startsOnFirstRelease {
 		flags = append(flags, "--replicas", "3")
 	}
 	if h.healingDelay != 0 {
@@ -193,7 +201,7 @@ func (h *harness) startRun(backupPath string) {
 	h.WaitUntilReady()
 	var err error
 	h.observer, err = observer.Start(h.t.Context(), h.recorder, observer.Config{
-		Binary: h.binary.getPath(h.t), GetServers: h.GetAddresses, Directory: h.directory,
+		Binary: h.getInitialBinaryPath(), GetServers: h.GetAddresses, Directory: h.directory,
 		GetActiveServers: func() []string { return cluster.ListAddresses(h.GetActiveServers()) },
 		RunID:            runID, Scenario: scenario, BackupPath: backupPath, MaxSavingPause: h.maxSavingPause,
 		MaxStall: maxStall, HasVariableSize: h.isBenchmark(), SlotCount: h.workerCount * h.getSlotsPerWorker(),

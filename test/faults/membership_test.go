@@ -20,15 +20,16 @@ const maxSavingPause = 2 * time.Second
 // removalPattern matches the log of a server that has stopped because it is no longer a member.
 const removalPattern = "removed from the cluster|has been decommissioned"
 
+var membershipFaults = slices.Concat(
+	listMoveCases(), healingCases, growthCases, lostMajorityCases, upgradeCases, listFiveReplicaCases())
+
 // listMembershipCases gives every fourth case idle periods.
 func listMembershipCases() (cases []targetedFault) {
-	for _, row := range slices.Concat(
-		listMoveCases(), healingCases, growthCases, lostMajorityCases, upgradeCases, listFiveReplicaCases(),
-	) {
+	for _, row := range membershipFaults {
 		row.options.maxSavingPause = maxSavingPause
 		for _, selected := range row.settings {
 			injected := row.fault
-			if len(cases)%4 == 3 && injected.options.binary != firstReleaseBinary {
+			if len(cases)%4 == 3 && !injected.options.startsOnFirstRelease {
 				injected = addIdlePeriods(injected)
 			}
 			cases = append(cases, targetedFault{injected, []setting{selected}})

@@ -121,18 +121,22 @@ var plantedBugs = []plantedBug{
 	},
 }
 
+func (original fault) replaceBinary(planted *binary) fault {
+	if planted.mainPackage == faultyServerPackage {
+		original.options.serverBinary = planted
+	} else {
+		original.options.binary = planted
+	}
+	return original
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	for _, bug := range plantedBugs {
 		t.Run(bug.binary.name, func(t *testing.T) {
 			t.Parallel()
-			injected := findFault(bug.fault)
-			if bug.binary.mainPackage == faultyServerPackage {
-				injected.options.serverBinary = bug.binary
-			} else {
-				injected.options.binary = bug.binary
-			}
+			injected := findFault(bug.fault).replaceBinary(bug.binary)
 			h := startHarness(t, bug.setting, injected.options)
 			injected.inject(h)
 			report, err := h.checkHistory()
@@ -147,6 +151,9 @@ func TestBinariesBuild(t *testing.T) {
 	skipUnlessFullCheck(t)
 	binaries := []*binary{productBinary, faultyServerBinary, clockJumpBinary, standbyBinary, firstReleaseBinary}
 	for _, bug := range plantedBugs {
+		binaries = append(binaries, bug.binary)
+	}
+	for _, bug := range membershipBugs {
 		binaries = append(binaries, bug.binary)
 	}
 	for _, built := range binaries {

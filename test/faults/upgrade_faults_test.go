@@ -27,8 +27,8 @@ func buildUpgradeFault(name string, stop func(*harness)) fault {
 	return fault{"upgrade_" + name, func(h *harness) {
 		h.recordOutageUntilProgress(func() {
 			stop(h)
-			h.SetBinary(productBinary.getPath(h.t))
-			h.observer.SetBinary(productBinary.getPath(h.t))
+			h.SetBinary(h.binary.getPath(h.t))
+			h.observer.SetBinary(h.binary.getPath(h.t))
 			startProcesses(h.GetOthers()...)
 			h.WaitUntilSettled()
 			h.requireInitialPlacement()
@@ -38,7 +38,7 @@ func buildUpgradeFault(name string, stop func(*harness)) fault {
 		})
 		h.growCluster(2)
 		h.decommissionServers(h.Servers[0])
-	}, options{binary: firstReleaseBinary, hasMoves: true, hasDirectWorkers: true}}
+	}, options{startsOnFirstRelease: true, hasMoves: true, hasDirectWorkers: true}}
 }
 
 // stopFirstRelease follows the changelog's upgrade steps, which repeat no call.

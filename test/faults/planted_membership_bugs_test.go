@@ -1,0 +1,106 @@
+//go:build linux
+
+package faults
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// membershipBug may end its case before the history is checked, so it names the expected failure by a pattern.
+type membershipBug struct {
+	binary          *binary
+	fault           string
+	layout          topology
+	expectedPattern string
+}
+
+const (
+	stallPattern     = `min_step did not advance|a server reports the run's status`
+	lostStepsPattern = `VIOLATED \d+ times: promise 2`
+)
+
+var membershipBugs = []membershipBug{
+	{
+		plantBug("founding_without_all_peers", replaceCode("storage/consensus", "founding.go",
+			"|| !slices.Contains(f.self.placement.AbandonedNodes, peer.nodeID)", "|| f.self.tick < 2*ticksPerSecond")),
+		"two_empty_disks_without_leader", topology{1, 5, 5}, lostStepsPattern + "|exited unexpectedly",
+	},
+	{
+		plantBug("healing_without_delay", replaceCode("storage/placement", "liveness.go",
+			"downtime >= c.config.HealingDelay", "downtime > 0")),
+		"brief_outages", sixOnSix, `shard \d has moved`,
+	},
+	{
+		plantBug("ignored_zones", replaceCode("storage/placement", "balance.go", "sourceZone == targetZone", "true")),
+		"zone_outages", sixOnSix, stallPattern,
+	},
+	{
+		plantBug("removal_before_moves", replaceCode("storage/placement", "change.go",
+			"pb.ServerState_SERVER_STATE_DECOMMISSIONING", "pb.ServerState_SERVER_STATE_REMOVED")),
+		"grow_and_retire", oneOnThree, stallPattern,
+	},
+	{
+		plantBug("no_learned_addresses",
+			replaceCode("rpc/routing", "learn.go", "tables.directory.ListLearned()", "nil")),
+		"grow_and_retire", oneOnThree, stallPattern,
+	},
+	{
+		plantBug("upgrade_to_default_replicas", replaceCode("storage/placement", "core.go",
+			"return newInitialMap(layout,", "return newInitialMap(resolveLayout(old),"),
+			replaceCode("storage/placement", "core.go", "layout := &pb.ClusterLayout{", "_ = &pb.ClusterLayout{")),
+		"upgrade_stopped", fiveOnFive, "none has to move",
+	},
+}
+
+// failureRecorder collects a case's output instead of failing the test. The case needs a goroutine of its own.
+type failureRecorder struct {
+	testing.TB
+	output    strings.Builder
+	hasFailed bool
+}
+
+func (recorder *failureRecorder) Log(arguments ...any) { fmt.Fprintln(&recorder.output, arguments...) }
+
+func (recorder *failureRecorder) Errorf(format string, arguments ...any) {
+	recorder.hasFailed = true
+	recorder.Log(fmt.Sprintf(format, arguments...))
+}
+
+func (recorder *failureRecorder) Fatalf(format string, arguments ...any) {
+	recorder.Errorf(format, arguments...)
+	recorder.FailNow()
+}
+
+func (*failureRecorder) FailNow() { runtime.Goexit() }
+
+func TestPlantedMembershipBugsAreCaught(t *testing.T) {
+	skipUnlessFullCheck(t)
+	t.Parallel()
+	for _, bug := range membershipBugs {
+		t.Run(bug.binary.name, func(t *testing.T) {
+			t.Parallel()
+			injected, recorder := findFault(bug.fault).replaceBinary(bug.binary), &failureRecorder{TB: t}
+			if injected.options.startsOnFirstRelease {
+				firstReleaseBinary.getPath(t) // Only this goroutine may skip the test.
+			}
+			var hasStarted bool
+			var group sync.WaitGroup
+			group.Go(func() {
+				h := startHarness(recorder, getPlaza(bug.layout), injected.options)
+				hasStarted = true
+				injected.inject(h)
+				h.requirePromises()
+			})
+			group.Wait()
+			t.Log(recorder.output.String())
+			require.True(t, hasStarted && recorder.hasFailed, "the case must fail, and only after its fault")
+			require.Regexp(t, bug.expectedPattern, recorder.output.String())
+		})
+	}
+}
