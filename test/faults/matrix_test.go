@@ -118,11 +118,15 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(listMembershipCases(), targetedFaults, listIdleCases())
+	matrix := slices.Concat(targetedFaults, listIdleCases())
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}
-	for _, row := range matrix {
+	runCases(t, matrix)
+}
+
+func runCases(t *testing.T, cases []targetedFault) {
+	for _, row := range cases {
 		for _, selected := range row.settings {
 			t.Run(selected.String()+"-"+row.name, func(t *testing.T) {
 				t.Parallel()

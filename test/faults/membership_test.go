@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,12 @@ func listMembershipCases() (cases []targetedFault) {
 		}
 	}
 	return cases
+}
+
+func TestMembership(t *testing.T) {
+	skipUnlessFullCheck(t)
+	t.Parallel()
+	runCases(t, listMembershipCases())
 }
 
 // recordOutageUntilProgress is for an action that stops a majority. The recovery from it is not a minority's

@@ -51,8 +51,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		plantBug("vote_from_empty_disk",
-			insertAfter("storage/consensus", "core.go", "state := config.Log.State", "state.IsVoter = true"),
-			insertAfter("storage/consensus", "session.go", "validatePeer(peer *peer) pb.Admission {",
+			insertAfter("storage/consensus", "local.go", "drawRaftID() uint64 {", "if true { return r.nodeID }"),
+			insertAfter("storage/consensus", "admission.go", "validatePeer(peer *peer) pb.Admission {",
 				"if true { return admissionGranted }")),
 		"empty_disk_without_leader", getPlaza(oneOnThree), history.Durability,
 	},

@@ -79,7 +79,7 @@ func (recorder *failureRecorder) Fatalf(format string, arguments ...any) {
 
 func (*failureRecorder) FailNow() { runtime.Goexit() }
 
-func TestPlantedMembershipBugsAreCaught(t *testing.T) {
+func TestPlantedPlacementBugsAreCaught(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	for _, bug := range membershipBugs {
