@@ -48,6 +48,12 @@ func recoverFromLaggingReplica(h *harness) {
 		sleepThroughTimeouts()
 		h.recorder.RecordRollback(keptStep)
 		survivor.Start()
+		if h.serverCount == 3 {
+			// A recovery needs two servers, of which one may be empty.
+			lost[0].EraseDisk()
+			lost[0].Start()
+			lost = lost[1:]
+		}
 		recoverCluster(h, survivor, lost)
 		repairCut(h, keptStep, rewindRun)
 	})
