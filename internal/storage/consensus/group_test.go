@@ -28,7 +28,8 @@ type scriptedGroup struct {
 	lastBootID uint64
 	roundCount int
 	isDropped  func(*pb.ReplicaMessage) bool
-	// appliedTerms has the term of each index that any replica has applied.
+	// appliedTerms has the term of each index that any replica has applied, except founding entries: until
+	// the next entry commits, only the founder has one.
 	appliedTerms map[uint64]uint64
 }
 
@@ -216,7 +217,9 @@ func (group *scriptedGroup) performOutput(replica *scriptedReplica) {
 			if term, isApplied := group.appliedTerms[entry.GetIndex()]; isApplied {
 				require.Equal(group.t, term, entry.GetTerm(), "applied entry %d was replaced", entry.GetIndex())
 			}
-			group.appliedTerms[entry.GetIndex()] = entry.GetTerm()
+			if entry.GetIndex() != getLast(replica.self.log.history.Epochs).GetIndex() {
+				group.appliedTerms[entry.GetIndex()] = entry.GetTerm()
+			}
 		}
 		replica.HandleTasksDone(1, 0)
 	}
