@@ -1,5 +1,7 @@
 # Recovering a replica that lost its disk
 
+Option 1 has since replaced option 2; see [Raft membership](raft-membership.md). The detection of copies and rollbacks is unchanged.
+
 ## Problem
 
 A and B commit an entry while C is away. B comes back with an empty or older disk, A is down, and B votes for C. The entry is

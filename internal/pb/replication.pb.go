@@ -611,8 +611,10 @@ type ReplicaStatus struct {
 	AcceptedEpochId         uint64 `protobuf:"fixed64,23,opt,name=accepted_epoch_id,json=acceptedEpochId,proto3" json:"accepted_epoch_id,omitempty"`
 	StorageDelayNanoseconds int64  `protobuf:"varint,15,opt,name=storage_delay_nanoseconds,json=storageDelayNanoseconds,proto3" json:"storage_delay_nanoseconds,omitempty"`
 	// The sender recently gave up leadership because its storage was slow.
-	WasSlow       bool `protobuf:"varint,16,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
-	IsDraining    bool `protobuf:"varint,17,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	WasSlow    bool `protobuf:"varint,16,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
+	IsDraining bool `protobuf:"varint,17,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The sender would act on a handover.
+	MayCampaign   bool `protobuf:"varint,25,opt,name=may_campaign,json=mayCampaign,proto3" json:"may_campaign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +813,13 @@ func (x *ReplicaStatus) GetWasSlow() bool {
 func (x *ReplicaStatus) GetIsDraining() bool {
 	if x != nil {
 		return x.IsDraining
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetMayCampaign() bool {
+	if x != nil {
+		return x.MayCampaign
 	}
 	return false
 }
@@ -1138,6 +1147,8 @@ type CheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First request only.
 	Shard int32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The transfer may exceed the source's rate limit by a factor of 2^rate_exponent.
+	RateExponent uint32 `protobuf:"varint,5,opt,name=rate_exponent,json=rateExponent,proto3" json:"rate_exponent,omitempty"`
 	// An index into CheckpointManifest.files.
 	FileIndex int32 `protobuf:"varint,2,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
 	// Size and XXH64 of the receiver's partial copy, which is kept if it matches.
@@ -1180,6 +1191,13 @@ func (*CheckpointRequest) Descriptor() ([]byte, []int) {
 func (x *CheckpointRequest) GetShard() int32 {
 	if x != nil {
 		return x.Shard
+	}
+	return 0
+}
+
+func (x *CheckpointRequest) GetRateExponent() uint32 {
+	if x != nil {
+		return x.RateExponent
 	}
 	return 0
 }
@@ -1448,7 +1466,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xe9\x06\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x8c\a\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1478,7 +1496,8 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x19storage_delay_nanoseconds\x18\x0f \x01(\x03R\x17storageDelayNanoseconds\x12\x19\n" +
 	"\bwas_slow\x18\x10 \x01(\bR\awasSlow\x12\x1f\n" +
 	"\vis_draining\x18\x11 \x01(\bR\n" +
-	"isDraining\"\x8f\x03\n" +
+	"isDraining\x12!\n" +
+	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\"\x8f\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1507,9 +1526,10 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"o\n" +
 	"\vLogMetadata\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x120\n" +
-	"\ahistory\x18\x02 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\"\x92\x01\n" +
+	"\ahistory\x18\x02 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\"\xb7\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x1d\n" +
+	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12#\n" +
+	"\rrate_exponent\x18\x05 \x01(\rR\frateExponent\x12\x1d\n" +
 	"\n" +
 	"file_index\x18\x02 \x01(\x05R\tfileIndex\x12\x1f\n" +
 	"\vprefix_size\x18\x03 \x01(\x03R\n" +

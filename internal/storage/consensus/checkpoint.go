@@ -12,6 +12,8 @@ type Fetch struct {
 	// Source is a node id.
 	Source      uint64
 	StateNumber uint64
+	// IsUrgent holds for a voter, without which the shard may have no quorum.
+	IsUrgent bool
 }
 
 // Checkpoint describes a fetched state machine.
@@ -84,7 +86,10 @@ func (f *checkpointFetcher) requestFetch(leader *peer, truncatedIndex uint64) {
 		f.source = leader
 	}
 	f.isFetching = true
-	f.self.output.Fetch = &Fetch{Source: f.source.nodeID, StateNumber: f.writer.stateNumber + 1}
+	f.self.output.Fetch = &Fetch{
+		Source: f.source.nodeID, StateNumber: f.writer.stateNumber + 1,
+		IsUrgent: findMember(leader.status.Configuration, f.self.raftID).GetIsVoter(),
+	}
 }
 
 // takeHistory ends the fetch, once Raft has accepted the checkpoint.

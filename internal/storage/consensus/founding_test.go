@@ -39,6 +39,35 @@ func TestFoundingSurvivesAFaultOfAnyNodeAtAnyPoint(t *testing.T) {
 	}
 }
 
+func TestFoundingReplacesTheEntryOfAnAbandonedFounder(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.Raft != nil }
+	group.replicas[1].proposeRecord()
+	group.runTicks(1)
+	for id := uint64(1); id <= 3; id++ {
+		group.restartAsCopy(id, group.stopReplica(id))
+	}
+	group.runTicks(heartbeatTicks)
+	require.Len(t, group.stopReplica(1).GetContents().History.Epochs, 2)
+
+	clear(group.appliedTerms)
+	group.cutLinks()
+	group.setPlacement(Placement{Nodes: []uint64{4, 2, 3}, AbandonedNodes: []uint64{1}})
+	group.startEmpty(4)
+	group.requireSettled()
+}
+
+func TestFoundingWaitsUntilEveryRaftIDIsDurablyRetired(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.replicas[3].isDiskStalled = true
+	group.restartAsCopy(1, group.stopReplica(1))
+	group.startEmpty(2)
+	group.runTicks(3 * ticksPerSecond)
+	require.Len(t, group.replicas[1].self.log.history.Epochs, 1)
+	group.replicas[3].isDiskStalled = false
+	group.requireSettled()
+}
+
 func TestFoundingWaitsForEveryMemberUnlessItIsAbandoned(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	group.stopReplica(1)
@@ -65,18 +94,21 @@ func TestLastReplicaFoundsAGroupOnOtherNodesAndLeaves(t *testing.T) {
 	require.Equal(t, groupID, group.replicas[4].GetStatus().GroupID)
 }
 
+// Nodes 1 to 4 have left, and are cut off with outdated placements.
 func TestStaleReplicaFoundsNothingWithItsFormerPeers(t *testing.T) {
 	group := startScriptedGroup(t, 1, 2, 3)
 	stale := group.stopReplica(1)
-	for i, nodeIDs := range [][]uint64{{4, 2, 3}, {4, 5, 3}, {4, 5, 6}} {
+	for i, nodeIDs := range [][]uint64{{4, 2, 3}, {4, 5, 3}, {4, 5, 6}, {7, 5, 6}} {
 		group.setPlacement(Placement{Nodes: nodeIDs})
-		group.startEmpty(nodeIDs[i])
+		group.startEmpty(nodeIDs[i%3])
 		group.requireSettled()
 	}
-	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.From <= 3 != (message.To <= 3) }
-	group.startEmpty(2, 3)
+	group.isDropped = func(message *pb.ReplicaMessage) bool { return message.From <= 4 != (message.To <= 4) }
+	group.startEmpty(2, 3, 4)
 	group.restartReplica(1, stale)
-	group.replicas[1].SetPlacement(Placement{Nodes: []uint64{1, 2, 3}})
+	for id, nodeIDs := range map[uint64][]uint64{1: {1, 2, 3}, 2: {4, 2, 3}, 3: {4, 2, 3}} {
+		group.replicas[id].SetPlacement(Placement{Nodes: nodeIDs})
+	}
 	group.runTicks(5 * ticksPerSecond)
 	require.Len(t, stale.GetContents().History.Epochs, 1)
 
@@ -85,14 +117,18 @@ func TestStaleReplicaFoundsNothingWithItsFormerPeers(t *testing.T) {
 	group.requireSettled()
 }
 
-func TestDisksThatReturnAfterAFoundingJoinTheNewEpoch(t *testing.T) {
-	group := startScriptedGroup(t, 1, 2, 3)
-	second, third := group.stopReplica(2), group.stopReplica(3)
-	group.startEmpty(2, 3)
+func TestDisksThatReturnAfterAFoundingElectNoLeaderOfTheOldEpoch(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
+	disks := []*raftlog.Log{group.stopReplica(3), group.stopReplica(4), group.stopReplica(5)}
+	group.startEmpty(3, 4, 5)
 	group.requireSettled()
 
-	group.restartReplica(2, second)
-	group.restartReplica(3, third)
+	absent := group.stopReplica(2)
+	for i, disk := range disks {
+		group.restartReplica(uint64(3+i), disk)
+	}
+	require.False(t, group.commitEntry())
+	group.restartReplica(2, absent)
 	group.requireSettled()
 }
 

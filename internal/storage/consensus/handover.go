@@ -37,6 +37,8 @@ type handoverPolicy struct {
 	// slowTicks and rebalanceTicks count for how long each condition has held.
 	slowTicks, rebalanceTicks int
 	slowUntilTick             int
+	// retryTick spaces the attempts of a leader that is moving, since each blocks proposals until it times out.
+	retryTick int
 	// recentCommit is the commit index of one heartbeat interval ago.
 	recentCommit uint64
 }
@@ -51,7 +53,7 @@ func (h *handoverPolicy) isDrained() bool {
 // canLead requires that the peer has applied the configuration. The library ignores a handover to a follower with an
 // unapplied change, and the leader then accepts no proposal for an election timeout.
 func (h *handoverPolicy) canLead(peer *peer) bool {
-	return h.sessions.isLiveVoter(peer) && !peer.status.IsDraining &&
+	return h.sessions.isLive(peer) && peer.status.MayCampaign &&
 		peer.status.AppliedIndex >= h.self.configuration.Index &&
 		findMember(h.self.configuration, peer.raftID).GetIsVoter()
 }
@@ -151,7 +153,8 @@ func (h *handoverPolicy) considerHandover() {
 // handOverToDesiredNode precedes the removal of the leader, which its successor then proposes.
 func (h *handoverPolicy) handOverToDesiredNode() {
 	for _, successor := range h.listSuccessors() {
-		if h.self.placement.includes(successor.nodeID) {
+		if h.self.tick >= h.retryTick && h.self.placement.includes(successor.nodeID) {
+			h.retryTick = h.self.tick + rebalanceTimeoutTicks
 			h.transferLeadership(successor, "the replica is moving to another server")
 			return
 		}

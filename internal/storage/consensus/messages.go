@@ -43,6 +43,7 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 		Configuration: self.getCommittedConfiguration(), DesiredNodes: self.placement.Nodes,
 		StorageDelayNanoseconds: int64(c.handover.storageDelay),
 		WasSlow:                 c.handover.wasSlow(), IsDraining: self.isDraining,
+		MayCampaign: c.election.mayCampaign(),
 	}
 	c.founding.describeState(status)
 	return status

@@ -11,7 +11,8 @@ type roster struct {
 	self     *localReplica
 	sessions *sessionTable
 
-	// newest is the newest committed configuration of this replica and its connected peers, or nil.
+	// newest is the newest committed configuration of this replica and its live peers, or nil. That of
+	// a silent peer may be the entry of a founding that a later one has replaced.
 	newest     *pb.ShardConfiguration
 	membership Membership
 	// joinedRaftID is the latest Raft id under which this replica has been a member.
@@ -26,7 +27,7 @@ func (r *roster) refresh() {
 	r.newest = self.getCommittedConfiguration()
 	for _, peer := range r.sessions.peers {
 		reported := peer.status.GetConfiguration()
-		if peer.isConnected() && (r.newest == nil || reported.GetIndex() > r.newest.Index) {
+		if r.sessions.isLive(peer) && (r.newest == nil || reported.GetIndex() > r.newest.Index) {
 			r.newest = reported
 		}
 	}
@@ -83,7 +84,7 @@ func (r *roster) isConfirmed() bool {
 // that returns after one needs no confirmation: with others of its epoch it could elect a second leader.
 func (r *roster) isExpelled() bool {
 	hasLaterEpoch := func(peer *peer) bool {
-		return peer.isConnected() && int(peer.status.EpochCount) > len(r.self.log.history.Epochs)
+		return r.sessions.isLive(peer) && int(peer.status.EpochCount) > len(r.self.log.history.Epochs)
 	}
 	return r.joinedRaftID == r.self.raftID && findMember(r.newest, r.self.raftID) == nil &&
 		(r.isConfirmed() || slices.ContainsFunc(r.sessions.peers, hasLaterEpoch))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"outstep/internal/contexts"
@@ -16,11 +15,8 @@ import (
 )
 
 const (
-	// A checkpoint that took at most finalRoundDuration to copy is recent enough
-	// for the leader's log to continue it.
-	finalRoundDuration = time.Second
-	minFetchDelay      = 100 * time.Millisecond
-	maxFetchDelay      = time.Second
+	minFetchDelay = 100 * time.Millisecond
+	maxFetchDelay = time.Second
 	// fetchSilenceTimeout covers the creation of a checkpoint on a slow disk.
 	fetchSilenceTimeout = time.Minute
 )
@@ -61,19 +57,17 @@ func (g *Group[M]) fetchCheckpoint(ctx context.Context, fetch consensus.Fetch) e
 func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (*pb.CheckpointManifest, error) {
 	client := rpc.NewReplicationServiceClient(g.host.config.GetConnection(fetch.Source))
 	receiver := transfer.NewReceiver(g.host.config.FS, g.host.directory.GetStatePath(g.shard, fetch.StateNumber))
-	for previousDuration := time.Duration(math.MaxInt64); ; {
+	for pacer := newRoundPacer(fetch.IsUrgent); ; {
 		startTime := time.Now()
-		manifest, err := g.copyCheckpoint(ctx, client, receiver)
-		duration := time.Since(startTime)
-		if err != nil || duration <= finalRoundDuration || duration >= previousDuration {
+		manifest, err := g.copyCheckpoint(ctx, client, receiver, pacer.rateExponent)
+		if err != nil || pacer.finishRound(time.Since(startTime)) {
 			return manifest, err
 		}
-		previousDuration = duration
 	}
 }
 
 func (g *Group[M]) copyCheckpoint(
-	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver,
+	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver, rateExponent uint32,
 ) (*pb.CheckpointManifest, error) {
 	ctx, timer, cancel := silence.WithTimeout(ctx, fetchSilenceTimeout)
 	defer cancel()
@@ -84,7 +78,8 @@ func (g *Group[M]) copyCheckpoint(
 	if err := stream.Send(&pb.CheckpointRequest{Shard: int32(g.shard)}); err != nil {
 		return nil, err
 	}
-	manifest, err := receiver.Receive(throttledReceiver{timedStream{stream, timer}, g.host.transferLimiter})
+	limit := throttle{g.host.transferLimiter.incoming, rateExponent}
+	manifest, err := receiver.Receive(throttledReceiver{timedStream{stream, timer}, limit})
 	if err != nil {
 		return nil, errors.Join(context.Cause(ctx), err)
 	}
@@ -125,7 +120,8 @@ func (g *Group[M]) sendCheckpoint(ctx context.Context, stream transfer.SenderStr
 	}
 	select {
 	case <-described:
-		return transfer.Send(throttledSender{stream, g.host.transferLimiter}, fs, directory, manifest)
+		sender := &throttledSender{stream, throttle{limiter: g.host.transferLimiter.outgoing}}
+		return transfer.Send(sender, fs, directory, manifest)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

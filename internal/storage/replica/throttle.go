@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,6 +15,11 @@ const (
 	transferBytesPerSecond = 64 << 20
 	// transferBurstBytes exceeds a chunk, and is small enough for an fsync of the log to wait behind.
 	transferBurstBytes = 2 << 20
+	// unlimitedExponent makes every chunk count as 0 bytes.
+	unlimitedExponent = 32
+	// A checkpoint that took at most finalRoundDuration to copy is recent enough
+	// for the leader's log to continue it.
+	finalRoundDuration = time.Second
 )
 
 // transferLimiter bounds the rates at which one server sends and receives checkpoints, over all shards.
@@ -28,28 +34,77 @@ func newTransferLimiter() *transferLimiter {
 	}
 }
 
+// roundPacer lifts the rate limit as far as a copy needs to overtake the writes of its source.
+type roundPacer struct {
+	rateExponent     uint32
+	previousDuration time.Duration
+}
+
+func newRoundPacer(isUrgent bool) *roundPacer {
+	pacer := &roundPacer{previousDuration: math.MaxInt64}
+	if isUrgent {
+		pacer.rateExponent = unlimitedExponent
+	}
+	return pacer
+}
+
+// finishRound reports whether another round would gain nothing.
+func (p *roundPacer) finishRound(duration time.Duration) (isFinal bool) {
+	previousDuration := p.previousDuration
+	switch p.previousDuration = duration; {
+	case duration <= finalRoundDuration:
+		return true
+	case p.rateExponent == unlimitedExponent:
+		return duration >= previousDuration
+	case duration >= previousDuration:
+		p.rateExponent = unlimitedExponent
+	case duration > previousDuration/2:
+		p.rateExponent++
+	}
+	return false
+}
+
+// throttle lets one transfer exceed a shared limit by a factor of 2^rateExponent.
+type throttle struct {
+	limiter      *rate.Limiter
+	rateExponent uint32
+}
+
 // waitForChunk takes at most 8 ms for each concurrent transfer, so it need not be canceled.
-func waitForChunk(limiter *rate.Limiter, chunk *pb.CheckpointResponse) {
-	time.Sleep(limiter.ReserveN(time.Now(), min(len(chunk.GetData()), transferBurstBytes)).Delay())
+func (t throttle) waitForChunk(chunk *pb.CheckpointResponse) {
+	if size := min(len(chunk.GetData()), transferBurstBytes) >> t.rateExponent; size > 0 {
+		time.Sleep(t.limiter.ReserveN(time.Now(), size).Delay())
+	}
 }
 
 type throttledSender struct {
 	transfer.SenderStream
-	limiter *transferLimiter
+	throttle
 }
 
-func (stream throttledSender) Send(chunk *pb.CheckpointResponse) error {
-	waitForChunk(stream.limiter.outgoing, chunk)
+func (stream *throttledSender) Recv() (*pb.CheckpointRequest, error) {
+	request, err := stream.SenderStream.Recv()
+	stream.rateExponent = request.GetRateExponent()
+	return request, err
+}
+
+func (stream *throttledSender) Send(chunk *pb.CheckpointResponse) error {
+	stream.waitForChunk(chunk)
 	return stream.SenderStream.Send(chunk)
 }
 
 type throttledReceiver struct {
 	transfer.ReceiverStream
-	limiter *transferLimiter
+	throttle
+}
+
+func (stream throttledReceiver) Send(request *pb.CheckpointRequest) error {
+	request.RateExponent = stream.rateExponent
+	return stream.ReceiverStream.Send(request)
 }
 
 func (stream throttledReceiver) Recv() (*pb.CheckpointResponse, error) {
 	chunk, err := stream.ReceiverStream.Recv()
-	waitForChunk(stream.limiter.incoming, chunk)
+	stream.waitForChunk(chunk)
 	return chunk, err
 }
