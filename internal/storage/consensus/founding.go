@@ -85,12 +85,13 @@ func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	if f.founder != f.self.nodeID {
 		return noFoundingStep, 0
 	}
+	isPending := func(p *peer) bool { return p.status.AcceptedEpochId != f.proposedEpochID }
 	switch participants := f.listParticipants(); {
 	case slices.ContainsFunc(participants, func(p *peer) bool { return p.status.Founder != f.founder }):
 	case f.proposedEpochID == 0:
 		f.proposedEpochID = max(f.self.random.Uint64(), 1)
 		f.sessions.announceStatus()
-	case !slices.ContainsFunc(participants, func(p *peer) bool { return p.status.AcceptedEpochId != f.proposedEpochID }):
+	case !slices.ContainsFunc(participants, isPending):
 		return appendFoundingEntry, f.proposedEpochID
 	}
 	return noFoundingStep, 0
@@ -99,7 +100,8 @@ func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 // listParticipants omits this replica.
 func (f *founding) listParticipants() (participants []*peer) {
 	for _, peer := range f.sessions.peers {
-		if peer.isRequired && (f.sessions.isLive(peer) || !slices.Contains(f.self.placement.AbandonedNodes, peer.nodeID)) {
+		isAbandoned := slices.Contains(f.self.placement.AbandonedNodes, peer.nodeID)
+		if peer.isRequired && (f.sessions.isLive(peer) || !isAbandoned) {
 			participants = append(participants, peer)
 		}
 	}

@@ -55,6 +55,7 @@ func TestFoundingReplacesTheEntryOfAnAbandonedFounder(t *testing.T) {
 	group.setPlacement(Placement{Nodes: []uint64{4, 2, 3}, AbandonedNodes: []uint64{1}})
 	group.startEmpty(4)
 	group.requireSettled()
+	require.Len(t, group.findLeader().self.log.history.Epochs, 2)
 }
 
 func TestFoundingWaitsUntilEveryRaftIDIsDurablyRetired(t *testing.T) {
@@ -162,7 +163,7 @@ func (group *scriptedGroup) createLegacyDisk(id, lastIndex uint64, isVoter bool)
 		},
 	}
 	for index := uint64(1); index <= lastIndex; index++ {
-		write.Entries = append(write.Entries, &raftpb.Entry{Index: &index, Term: new(uint64(term)), Data: []byte("record")})
+		write.Entries = append(write.Entries, &raftpb.Entry{Index: &index, Term: new(uint64(term))})
 		group.appliedTerms[index] = term
 	}
 	disk := group.createDisk()

@@ -60,9 +60,10 @@ func (t *watermarkTable) advance(peer *peer, sequence uint64) {
 
 // dropOldest drops the watermarks of former members beyond the limit.
 func (t *watermarkTable) dropOldest(configuration *pb.ShardConfiguration) {
+	isFormer := func(known watermark) bool { return findMember(configuration, known.raftID) == nil }
 	excessCount := len(t.watermarks) - len(configuration.GetMembers()) - maxFormerMemberCount
 	for ; excessCount > 0; excessCount-- {
-		i := slices.IndexFunc(t.watermarks, func(w watermark) bool { return findMember(configuration, w.raftID) == nil })
+		i := slices.IndexFunc(t.watermarks, isFormer)
 		t.watermarks = slices.Delete(t.watermarks, i, i+1)
 	}
 }
