@@ -6,9 +6,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"outstep/internal/pb"
-	"outstep/internal/storage/raftlog"
 )
 
 const healthyDiskDelay = time.Millisecond
@@ -49,29 +46,40 @@ var faults = []fault{
 
 type faultState struct {
 	// backups has old images of each server's disk from the current history.
-	backups [serverCount + 1][]disk
+	backups [maxServerID + 1][]disk
 	// No fault begins before earliestFaultTime.
 	earliestFaultTime time.Duration
 }
 
 // injectFaults draws a subset of the faults and a rate, since a few kinds at a
-// high rate reach states that an even mix of all kinds does not.
-func (s *Simulation) injectFaults(duration time.Duration) {
-	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return s.drawBool(0.5) })
-	enabled = append(enabled, drawElement(s, faults))
+// high rate reach states that an even mix of all kinds does not. Half of the
+// faults follow a call of interrupt, and hit the server that it returns, if any.
+func (s *Simulation) injectFaults(duration time.Duration, faults []fault, interrupt func() *server) {
+	enabled := s.drawSubset(faults)
 	maxGap := s.drawLogDuration(300*time.Millisecond, 3*time.Second)
 	for end := s.now + duration; s.now < end; {
 		s.runFor(max(s.drawDuration(0, maxGap), s.earliestFaultTime-s.now))
 		target := drawElement(s, s.servers)
-		s.backups[target.id] = append(s.backups[target.id], s.takeSnapshot().disks[target.id-1])
+		s.backups[target.id] = append(s.backups[target.id], s.takeSnapshot().disks[target.id])
 		if s.drawBool(0.5) {
-			target = cmp.Or(s.interruptElection(), target)
+			target = cmp.Or(interrupt(), target)
 		}
-		if fault := drawElement(s, enabled); fault.inject(s, target) {
-			s.logger.Info("injected "+fault.name, "node", target.id)
-			s.counts[fault.name]++
-		}
+		s.injectFault(drawElement(s, enabled), target)
 	}
+}
+
+func (s *Simulation) drawSubset(faults []fault) []fault {
+	subset := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return s.drawBool(0.5) })
+	return append(subset, drawElement(s, faults))
+}
+
+func (s *Simulation) injectFault(fault fault, target *server) bool {
+	if s.isGone(target.id) || !fault.inject(s, target) {
+		return false
+	}
+	s.logger.Info("injected "+fault.name, "node", target.id)
+	s.counts[fault.name]++
+	return true
 }
 
 // interruptElection provokes an election and runs until a random one of its
@@ -81,7 +89,7 @@ func (s *Simulation) interruptElection() *server {
 	if leader := s.findLeader(0); leader != nil {
 		if s.drawBool(0.5) {
 			// The old leader is left behind, and stays connected to one peer.
-			follower := s.getServer(leader.server.id%serverCount + 1)
+			follower := s.servers[(slices.Index(s.servers, leader.server)+1)%len(s.servers)]
 			s.cutLinks([2]uint64{leader.server.id, follower.id}, [2]uint64{follower.id, leader.server.id})
 			leader.server.pauseFor(s.drawDuration(0, 500*time.Millisecond))
 		}
@@ -131,7 +139,7 @@ func (s *Simulation) drainOne(target *server) bool {
 }
 
 func (s *Simulation) drainServer(target *server) {
-	replicas := target.replicas
+	replicas := target.listReplicas()
 	for _, replica := range replicas {
 		replica.handle(replica.core.Drain)
 	}
@@ -182,93 +190,5 @@ func (s *Simulation) degradeNetwork(*server) bool {
 func (s *Simulation) slowDisk(target *server) bool {
 	target.diskDelay = s.drawLogDuration(10*time.Millisecond, time.Second)
 	s.schedule(s.drawDuration(0, 8*time.Second), func() { target.diskDelay = healthyDiskDelay })
-	return true
-}
-
-// isVoter reports whether a log's committed configuration has its own Raft id as a voter.
-func isVoter(log raftlog.Contents) (isVoter bool) {
-	for _, configuration := range log.History.Configurations {
-		if configuration.Index <= log.State.Commit {
-			isVoter = slices.ContainsFunc(configuration.Members, func(member *pb.ShardMember) bool {
-				return member.IsVoter && member.RaftId == log.State.RaftId
-			})
-		}
-	}
-	return isVoter
-}
-
-// areOthersIntact reports whether both other servers have durably recovered from any loss of data.
-func (s *Simulation) areOthersIntact(target *server) bool {
-	areIntact := true
-	for _, server := range s.servers {
-		for shard := 0; shard < s.shardCount && server != target; shard++ {
-			s.visitLog(server, shard, func(log *raftlog.Log) {
-				areIntact = areIntact && isVoter(log.GetContents())
-			})
-		}
-	}
-	return areIntact
-}
-
-func (s *Simulation) replaceDisk(target *server, images []disk) bool {
-	if len(images) == 0 || !s.areOthersIntact(target) {
-		return false
-	}
-	s.crashOne(target)
-	target.disk = drawElement(s, images).copySynced()
-	return true
-}
-
-func (s *Simulation) wipeOne(target *server) bool {
-	return s.replaceDisk(target, []disk{s.newDisk()})
-}
-
-func (s *Simulation) restoreCopy(target *server) bool {
-	if !s.replaceDisk(target, s.backups[target.id]) {
-		return false
-	}
-	s.markAsCopy(target)
-	return true
-}
-
-// rollBackSilently restores a block-level snapshot. Only the peers can detect
-// that, so they are kept reachable until the replica has recovered.
-func (s *Simulation) rollBackSilently(target *server) bool {
-	isPaused := func(r *replica) bool { return !r.isRunning() }
-	if slices.ContainsFunc(s.listReplicas(), isPaused) || !s.replaceDisk(target, s.backups[target.id]) {
-		return false
-	}
-	s.heal()
-	s.earliestFaultTime = s.now + 5*time.Second
-	return true
-}
-
-// wipeOthers loses nothing if the survivor's log has every applied entry.
-func (s *Simulation) wipeOthers(survivor *server) bool {
-	isComplete := true
-	for shard, history := range s.history {
-		s.visitLog(survivor, shard, func(log *raftlog.Log) {
-			isComplete = isComplete && history.isCoveredBy(log.GetContents())
-		})
-	}
-	if !isComplete {
-		return false
-	}
-	s.crashAll(nil)
-	for _, server := range s.servers {
-		if server != survivor {
-			server.disk = s.newDisk()
-		}
-	}
-	// The old disks may hold entries that were committed, never applied, and are now lost.
-	clear(s.backups[:])
-	return true
-}
-
-func (s *Simulation) copyAll(*server) bool {
-	s.crashAll(nil)
-	for _, server := range s.servers {
-		s.markAsCopy(server)
-	}
 	return true
 }

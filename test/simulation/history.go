@@ -19,6 +19,7 @@ type shardHistory struct {
 	// entries is indexed by log index - 1.
 	entries  []appliedEntry
 	ledTerms map[uint64]bool
+	groupHistory
 	// runs has nil for a dropped run.
 	runs map[world.RunUID]*shardRun
 	// The entries up to restoredIndex may have been written before a partial rollback.
@@ -27,6 +28,7 @@ type shardHistory struct {
 	// Only shard 0 has these. billedCounts omits the calls of a history that it has forgotten.
 	catalog      map[world.RunUID]*pb.Run
 	billedCounts map[world.RunUID]int64
+	clusterMap   *pb.ClusterMap
 }
 
 // shardRun is one shard's part of a run.
@@ -50,7 +52,7 @@ type appliedEntry struct {
 func newHistory(shardCount int) (empty history) {
 	for range shardCount {
 		empty = append(empty, &shardHistory{
-			ledTerms: map[uint64]bool{}, runs: map[world.RunUID]*shardRun{},
+			ledTerms: map[uint64]bool{}, groupHistory: newGroupHistory(), runs: map[world.RunUID]*shardRun{},
 			catalog: map[world.RunUID]*pb.Run{}, billedCounts: map[world.RunUID]int64{},
 		})
 	}
@@ -68,6 +70,7 @@ func (h *shardHistory) clone() *shardHistory {
 	cloned := &shardHistory{
 		entries: slices.Clip(h.entries), ledTerms: maps.Clone(h.ledTerms), runs: maps.Clone(h.runs),
 		restoredIndex: h.restoredIndex, catalog: maps.Clone(h.catalog), billedCounts: maps.Clone(h.billedCounts),
+		groupHistory: h.groupHistory.clone(), clusterMap: h.clusterMap,
 	}
 	for uid, run := range h.runs {
 		if run != nil {
@@ -165,6 +168,9 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	case *pb.Command_PutRun:
 		h.catalog[world.RunUID(kind.PutRun.Uid)] = kind.PutRun
 		s.checkCatalogEntry(kind.PutRun)
+	case *pb.Command_PutClusterMap:
+		s.checkClusterMap(h.clusterMap, kind.PutClusterMap)
+		h.clusterMap = kind.PutClusterMap
 	case *pb.Command_PutLedger:
 		entry := proto.CloneOf(h.catalog[world.RunUID(kind.PutLedger.RunUid)])
 		entry.Ledger, h.catalog[world.RunUID(entry.Uid)] = kind.PutLedger.Ledger, entry

@@ -87,11 +87,14 @@ func (r *replica) followRoster() {
 
 func (r *replica) readMinStep(uid world.RunUID) (minStep world.Step, ok bool) {
 	minStep = world.MaxStep
-	for _, local := range r.server.replicas {
-		if local.isDead {
+	for shard, source := range r.server.replicas {
+		if source == nil {
+			source = r.findLeader(shard)
+		}
+		if source == nil {
 			return 0, false
 		}
-		progress, err := local.machine.GetProgress(uid)
+		progress, err := source.machine.GetProgress(uid)
 		if err != nil {
 			return 0, false
 		}

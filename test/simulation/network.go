@@ -12,7 +12,7 @@ const (
 	// maxNetworkDelay applies to every message that suffers no fault.
 	maxNetworkDelay = 600 * time.Microsecond
 	// Servers are the nodes from 1, and the workers' machines follow them.
-	maxNode = serverCount + maxWorkerCount
+	maxNode = maxServerID + maxWorkerCount
 )
 
 // network carries streams and Raft messages. To the latter it is harsher than TCP: it also duplicates
@@ -51,14 +51,17 @@ func (s *Simulation) sendMessage(shard int, message *pb.ReplicaMessage) {
 	if s.isCut[message.From][message.To] || s.drawBool(s.faultRate) || s.isDropped != nil && s.isDropped(message) {
 		return
 	}
+	if !s.getServer(message.From).knowsPeer(message.To) {
+		return
+	}
 	for isSent := false; !isSent || s.drawBool(s.faultRate); isSent = true {
 		delay := s.drawNetworkDelay()
 		if s.drawBool(s.faultRate) {
 			delay = s.drawLogDuration(time.Millisecond, 4*time.Second)
 		}
 		s.schedule(delay, func() {
-			if replicas := s.getServer(message.To).replicas; replicas != nil {
-				replica := replicas[shard]
+			recipient := s.getServer(message.To)
+			if replica := recipient.getReplica(shard); replica != nil && recipient.knowsPeer(message.From) {
 				replica.handle(func() { replica.core.HandleMessage(message) })
 			}
 		})

@@ -18,7 +18,7 @@ import (
 	"outstep/internal/world"
 )
 
-// This file checks what is saved. calls.go checks what the model receives.
+// This file checks what is saved. calls.go checks what the model receives, and quorum.go where entries are saved.
 
 // observeEntry requires every replica to apply the same entry at an index.
 // A lost entry fails this check when its index is reused.
@@ -28,6 +28,7 @@ func (s *Simulation) observeEntry(shard int, entry *raftpb.Entry) appliedEntry {
 		command := &pb.Command{}
 		check(proto.Unmarshal(consensus.GetCommand(entry), command))
 		observed.deletesRecords = command.GetRewindRun() != nil || command.GetDropRun() != 0
+		s.checkCommit(shard, entry)
 		h.entries = append(h.entries, observed)
 		s.applyCommand(shard, observed.term, command)
 	}

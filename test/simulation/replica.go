@@ -25,6 +25,7 @@ type replica struct {
 	isOutputDue bool
 
 	log              *raftlog.Log
+	savedRaftID      uint64
 	machine, fetched *machine
 	writePipe        pipe
 	taskPipe         pipe
@@ -33,23 +34,23 @@ type replica struct {
 	standbys    []*mirrorFeeder
 }
 
-func (s *Simulation) startReplica(server *server, shard int) *replica {
+func (s *Simulation) startReplica(server *server, shard int) {
+	if server.disk.shards[shard] == nil {
+		server.disk.shards[shard] = vfs.NewCrashableMem()
+	}
 	log := s.openLog(server, shard)
 	contents := log.GetContents()
-	r := &replica{server: server, shard: shard, fs: server.disk[shard], log: log}
+	r := &replica{server: server, shard: shard, fs: server.disk.shards[shard], log: log}
 	r.process = &process{Simulation: s, node: server.id}
-	r.machine = r.openMachine(contents.State.StateNumber)
+	r.machine, r.savedRaftID = r.openMachine(contents.State.StateNumber), contents.State.RaftId
 	config := consensus.Config{
 		NodeID: server.id, Rebalance: shard != 0, BootID: max(1, s.random.Uint64()),
 		Limits: s.limits, Logger: s.logger.With("node", server.id, "shard", shard),
 		Log: contents, AppliedIndex: r.machine.GetAppliedIndex(),
 	}
-	placement := consensus.Placement{MayBootstrap: true}
-	for i := range serverCount {
-		placement.Nodes = append(placement.Nodes, uint64((shard+i)%serverCount+1))
+	if r.core, server.replicas[shard] = must(consensus.New(config)), r; !s.hasMembershipChanges {
+		r.core.SetPlacement(getFixedPlacement(shard))
 	}
-	r.core = must(consensus.New(config))
-	r.core.SetPlacement(placement)
 	s.repeat(consensus.TickInterval, func() bool {
 		if r.isRunning() {
 			r.handle(r.core.Tick)
@@ -63,7 +64,14 @@ func (s *Simulation) startReplica(server *server, shard int) *replica {
 		}
 		return shard == 0 && !r.isDead
 	})
-	return r
+}
+
+func getFixedPlacement(shard int) consensus.Placement {
+	placement := consensus.Placement{MayBootstrap: true}
+	for i := range fixedServerCount {
+		placement.Nodes = append(placement.Nodes, uint64((shard+i)%fixedServerCount+1))
+	}
+	return placement
 }
 
 func (r *replica) crash(closesConnections bool) {
@@ -96,6 +104,7 @@ func (r *replica) takeOutput() {
 	}
 	for _, message := range output.Messages {
 		r.checkDurable(message)
+		r.observeMessage(message)
 		r.sendMessage(r.shard, message)
 	}
 	if len(output.Writes) > 0 {
@@ -154,7 +163,7 @@ func (r *replica) useDisk(queue *pipe, delay time.Duration, operation, report fu
 func (r *replica) saveWrites(writes []raftlog.Write) {
 	if len(writes) > 0 {
 		r.useDisk(&r.writePipe, r.server.diskDelay,
-			func() { check(r.log.Save(writes...)) },
+			func() { check(r.log.Save(writes...)); r.observeWrites(writes) },
 			func() { r.core.HandleWritten(len(writes)) })
 	}
 }
@@ -164,6 +173,9 @@ func (r *replica) applyEntries(committed []*raftpb.Entry) {
 	for i, entry := range committed {
 		applied := r.observeEntry(r.shard, entry)
 		r.record(r.node, applied.checksum)
+		if entry.GetType() == raftpb.EntryConfChange {
+			r.reachStage(configurationApplied, r.server)
+		}
 		deletesRecords = deletesRecords || applied.deletesRecords
 		entries[i] = statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: consensus.GetCommand(entry)}
 	}
@@ -195,11 +207,11 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 	const outgoingPath = "/outgoing"
 	var checkpoint *consensus.Checkpoint
 	r.useDisk(new(pipe), r.drawLogDuration(5*time.Millisecond, time.Second), func() {
-		server := r.getServer(fetch.Source)
-		if server.replicas == nil || !r.isConnected(server.id, r.node) {
+		source, path := r.getServer(fetch.Source).getReplica(r.shard), getStatePath(fetch.StateNumber)
+		if source == nil || !r.isConnected(source.node, r.node) {
 			return
 		}
-		source, path := server.replicas[r.shard], getStatePath(fetch.StateNumber)
+		r.reachStage(checkpointFetched, r.server)
 		must(source.machine.Checkpoint(outgoingPath))
 		check(r.fs.RemoveAll(path))
 		must(vfs.Clone(source.fs, r.fs, outgoingPath, path, vfs.CloneSync))
@@ -214,7 +226,9 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 
 func (r *replica) observeStatus(status consensus.Status) {
 	previous := r.status
-	r.status = status
+	if r.status = status; r.server.host != nil && !status.Equal(previous) {
+		r.server.host.scheduleUpdate()
+	}
 	if status.IsLeading == previous.IsLeading && status.Term == previous.Term {
 		return
 	}

@@ -9,7 +9,11 @@ import (
 
 // snapshot is an image of all disks at one instant, with the history that they hold.
 type snapshot struct {
-	disks   []disk
+	time    time.Duration
+	servers []*server
+	plan    membershipPlan
+	// disks is indexed by node id.
+	disks   map[uint64]disk
 	history history
 }
 
@@ -23,9 +27,11 @@ type rollbackState struct {
 }
 
 func (s *Simulation) takeSnapshot() *snapshot {
-	taken := &snapshot{history: s.history.clone()}
+	taken := &snapshot{
+		time: s.now, servers: s.servers, plan: s.plan, disks: map[uint64]disk{}, history: s.history.clone(),
+	}
 	for _, server := range s.servers {
-		taken.disks = append(taken.disks, server.disk.copySynced())
+		taken.disks[server.id] = server.disk.copySynced()
 	}
 	s.snapshots = append(s.snapshots, taken)
 	return taken
@@ -74,8 +80,11 @@ func (s *Simulation) observeOpening(shard int, generation uint64) {
 
 // restoreShard replaces the files and the history of a shard whose replicas are stopped.
 func (s *Simulation) restoreShard(source *snapshot, shard int, isCopy bool) (lastIndex uint64) {
-	for index, server := range s.servers {
-		server.disk[shard] = source.disks[index][shard : shard+1].copySynced()[0]
+	for _, server := range s.servers {
+		server.disk.shards[shard] = nil
+	}
+	for _, server := range source.servers {
+		server.disk.shards[shard] = copySyncedFiles(source.disks[server.id].shards[shard])
 		s.visitLog(server, shard, func(log *raftlog.Log) {
 			if lastIndex = max(lastIndex, log.GetContents().State.LastIndex); isCopy {
 				check(log.RetireRaftID())
@@ -101,8 +110,16 @@ func (s *Simulation) restoreHistory(source *snapshot, shard int) {
 }
 
 // rollBackCluster discards what was saved since source, and must keep all that was saved before.
+// The cluster gets back the servers that it had then.
 func (s *Simulation) rollBackCluster(source *snapshot, isCopy bool) {
+	for _, added := range s.listOtherServers(source.servers...) {
+		s.removeServer(added, false)
+	}
+	s.servers, s.plan = source.servers, source.plan
 	s.crashAll(nil)
+	for _, server := range s.servers {
+		server.disk.record, server.disk.forgottenMap = source.disks[server.id].record, source.disks[server.id].forgottenMap
+	}
 	for shard := range s.shardCount {
 		s.restoreShard(source, shard, isCopy)
 	}
@@ -112,13 +129,18 @@ func (s *Simulation) rollBackCluster(source *snapshot, isCopy bool) {
 func (s *Simulation) rollBackShard(source *snapshot, shard int, outage time.Duration) {
 	running := slices.DeleteFunc(slices.Clone(s.servers), func(server *server) bool { return server.replicas == nil })
 	for _, server := range running {
-		server.replicas[shard].crash(s.drawBool(0.5))
+		if r := server.replicas[shard]; r != nil {
+			r.crash(s.drawBool(0.5))
+			server.replicas[shard] = nil
+		}
 	}
 	lastIndex := s.restoreShard(source, shard, s.drawBool(0.5))
 	s.history[shard].restoredIndex, s.partialRollbackTimes[shard] = lastIndex, s.now
 	for _, server := range running {
-		server.replicas[shard] = s.startReplica(server, shard)
-		server.replicas[shard].pauseFor(outage)
+		if server.disk.shards[shard] != nil || !s.hasMembershipChanges {
+			s.startReplica(server, shard)
+			server.replicas[shard].pauseFor(outage)
+		}
 	}
 }
 
@@ -141,9 +163,22 @@ func (s *Simulation) rollBackOneShard(target *server) bool {
 	if s.shardCount == 1 {
 		return false
 	}
-	s.rollBackShard(s.drawSnapshot(), s.random.IntN(s.shardCount), s.drawOutage())
+	source, shard := s.drawSnapshot(), s.random.IntN(s.shardCount)
+	if s.hasMembershipChanges && !s.mayRestoreUnderCurrentMap(source, shard) {
+		return false
+	}
+	s.rollBackShard(source, shard, s.drawOutage())
 	s.interruptRepair(target)
 	return true
+}
+
+// mayRestoreUnderCurrentMap requires a shard that existed in source, on this branch, and on members that will stay.
+func (s *Simulation) mayRestoreUnderCurrentMap(source *snapshot, shard int) bool {
+	return source.time > slices.Max(s.rollbackTimes) && len(source.history[shard].ledTerms) > 0 &&
+		!slices.ContainsFunc(source.servers, func(server *server) bool {
+			return source.disks[server.id].shards[shard] != nil &&
+				(server.disk.record.GetMap() == nil || server.wasDecommissioned)
+		})
 }
 
 // mixBranches restores the cluster, lets it recompute about as many steps as it lost, and puts back one old shard.

@@ -20,7 +20,7 @@ func runScenario(seed uint64, script func(s *Simulation, leader, follower, other
 		s.backgroundWriteRate = 0.5
 		s.runFor(s.drawDuration(2*time.Second, 3*time.Second))
 		id := s.findLeader(0).server.id
-		script(s, s.getServer(id), s.getServer(id%serverCount+1), s.getServer((id+1)%serverCount+1))
+		script(s, s.getServer(id), s.getServer(id%fixedServerCount+1), s.getServer((id+1)%fixedServerCount+1))
 		s.backgroundWriteRate = 0
 	})
 	return err
@@ -131,7 +131,7 @@ func TestUndetectedRollbackStopsTheShardWhenHistoriesMeet(t *testing.T) {
 			}
 			s.crashServer(leader, true)
 			s.crashServer(follower, true)
-			follower.disk = backup.disks[follower.id-1]
+			follower.disk = backup.disks[follower.id]
 			for shard := 0; shard < s.shardCount && isOracleReset; shard++ {
 				s.restoreHistory(backup, shard)
 			}

@@ -1,77 +1,103 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"outstep/internal/storage/consensus"
-	"outstep/internal/storage/raftlog"
+	"outstep/internal/storage/placement"
 )
 
-const serverCount = consensus.MinReplicaCount
+// fixedServerCount is the size of the cluster before firstMembershipSeed.
+const fixedServerCount = consensus.MinReplicaCount
 
 type server struct {
 	id        uint64
 	disk      disk
 	diskDelay time.Duration
-	// replicas is indexed by shard, and nil while the server is down.
+	// replicas is indexed by shard, and nil while the server is down. It has nil for a shard that the server lacks.
 	replicas []*replica
+
+	// These are set from firstMembershipSeed on. host is nil while the server is down.
+	config            placement.Config
+	host              *host
+	wasDecommissioned bool
 }
 
-// disk has a file system for each shard. So one shard can be rolled back
-// alone, as it can in a cluster in which it has its own servers.
-type disk []*vfs.MemFS
-
-func (s *Simulation) newDisk() (empty disk) {
-	for range s.shardCount {
-		empty = append(empty, vfs.NewCrashableMem())
-	}
-	return empty
+// createServer returns a stopped server with an empty disk and the next id.
+func (s *Simulation) createServer() *server {
+	created := &server{id: uint64(len(s.everyServer) + 1), disk: s.newDisk(), diskDelay: healthyDiskDelay}
+	s.servers, s.everyServer = append(slices.Clip(s.servers), created), append(s.everyServer, created)
+	return created
 }
 
-// copySynced returns the disk as it would be after a power loss.
-func (d disk) copySynced() (copied disk) {
-	for _, fs := range d {
-		copied = append(copied, fs.CrashClone(vfs.CrashCloneCfg{}))
-	}
-	return copied
+// removeServer stops a server and discards its disk.
+func (s *Simulation) removeServer(removed *server, closesConnections bool) {
+	s.logger.Info("server is gone", "node", removed.id)
+	s.crashServer(removed, closesConnections)
+	s.servers, removed.disk = s.listOtherServers(removed), s.newDisk()
+}
+
+func (s *Simulation) listOtherServers(excluded ...*server) []*server {
+	return slices.DeleteFunc(slices.Clone(s.servers), func(other *server) bool {
+		return slices.Contains(excluded, other)
+	})
 }
 
 func (s *Simulation) getServer(id uint64) *server {
-	return s.servers[id-1]
+	return s.everyServer[id-1]
 }
 
-func (s *Simulation) openLog(server *server, shard int) *raftlog.Log {
-	return must(raftlog.Open(server.disk[shard], "/log", int64(s.limits.SegmentBytes)))
+func (s *Simulation) isGone(id uint64) bool {
+	return !slices.Contains(s.servers, s.getServer(id))
 }
 
 func (s *Simulation) startServer(server *server) {
-	if server.replicas != nil {
+	if server.replicas != nil || s.isGone(server.id) {
 		return
 	}
 	s.logger.Info("start", "node", server.id)
+	if server.replicas = make([]*replica, s.shardCount); s.hasMembershipChanges {
+		s.startHost(server)
+		return
+	}
 	for shard := range s.shardCount {
-		server.replicas = append(server.replicas, s.startReplica(server, shard))
+		s.startReplica(server, shard)
 	}
 }
 
+// getReplica returns nil if the server is down or has no replica of the shard.
+func (server *server) getReplica(shard int) *replica {
+	if server.replicas == nil {
+		return nil
+	}
+	return server.replicas[shard]
+}
+
+func (server *server) listReplicas() []*replica {
+	return slices.DeleteFunc(slices.Clone(server.replicas), func(r *replica) bool { return r == nil })
+}
+
 func (server *server) pauseFor(duration time.Duration) {
-	for _, replica := range server.replicas {
+	for _, replica := range server.listReplicas() {
 		replica.pauseFor(duration)
+	}
+	if server.host != nil {
+		server.host.pauseFor(duration)
 	}
 }
 
 // crashServer cuts the server's power. If closesConnections, its peers notice at once.
 func (s *Simulation) crashServer(server *server, closesConnections bool) {
-	replicas := server.replicas
-	if replicas == nil {
+	if server.replicas == nil {
 		return
 	}
 	s.logger.Info("crash", "node", server.id)
-	server.replicas, server.disk = nil, server.disk.copySynced()
+	if server.host != nil {
+		server.host.kill(closesConnections)
+	}
+	replicas := server.listReplicas()
+	server.replicas, server.host, server.disk = nil, nil, server.disk.copySynced()
 	for _, replica := range replicas {
 		replica.crash(closesConnections)
 	}
@@ -87,12 +113,17 @@ func (s *Simulation) reportDisconnect(server *server) {
 			s.schedule(maxNetworkDelay, func() { peer.handle(func() { peer.core.HandleDisconnect(server.id) }) })
 		}
 	}
+	for _, peer := range s.listOtherServers(server) {
+		if h := peer.host; h != nil && s.isConnected(server.id, peer.id) {
+			h.runLater(maxNetworkDelay, func() { h.forgetReport(server.id) })
+		}
+	}
 }
 
 // listReplicas returns the replicas of all running servers.
 func (s *Simulation) listReplicas() (replicas []*replica) {
 	for _, server := range s.servers {
-		replicas = append(replicas, server.replicas...)
+		replicas = append(replicas, server.listReplicas()...)
 	}
 	return replicas
 }
@@ -100,10 +131,8 @@ func (s *Simulation) listReplicas() (replicas []*replica) {
 // findLeader returns the leader with the highest term, or nil.
 func (s *Simulation) findLeader(shard int) (leader *replica) {
 	for _, server := range s.servers {
-		if server.replicas == nil {
-			continue
-		}
-		if r := server.replicas[shard]; r.status.IsLeading && (leader == nil || r.status.Term > leader.status.Term) {
+		r := server.getReplica(shard)
+		if r != nil && r.status.IsLeading && (leader == nil || r.status.Term > leader.status.Term) {
 			leader = r
 		}
 	}
@@ -118,38 +147,13 @@ func (s *Simulation) drawLeader(shard int) *replica {
 	return s.findLeader(shard)
 }
 
-// drawReplica returns nil if it draws a server that is down.
+// drawReplica returns nil if it draws a server that is down or has no replica of the shard.
 func (s *Simulation) drawReplica(shard int) *replica {
-	if server := drawElement(s, s.servers); server.replicas != nil {
-		return server.replicas[shard]
-	}
-	return nil
+	return drawElement(s, s.servers).getReplica(shard)
 }
 
 func (s *Simulation) areReplicasCurrent() bool {
 	return !slices.ContainsFunc(s.listReplicas(), func(r *replica) bool {
 		return !r.status.IsReady || r.machine.GetAppliedIndex() < s.history[r.shard].getAppliedIndex()
 	})
-}
-
-// visitLog passes the durable log of a shard of a running or stopped server to visit.
-func (s *Simulation) visitLog(server *server, shard int, visit func(*raftlog.Log)) {
-	if server.replicas != nil && !server.replicas[shard].isDead {
-		visit(server.replicas[shard].log)
-		return
-	}
-	log := s.openLog(server, shard)
-	visit(log)
-	check(log.Close())
-}
-
-// markAsCopy does to a stopped server's disk what a host does when its marker file has changed.
-func (s *Simulation) markAsCopy(server *server) {
-	for shard := range s.shardCount {
-		s.visitLog(server, shard, func(log *raftlog.Log) { check(log.RetireRaftID()) })
-	}
-}
-
-func getStatePath(stateNumber uint64) string {
-	return fmt.Sprintf("/state-%d", stateNumber)
 }

@@ -1,6 +1,6 @@
 // Package simulation runs a cluster in virtual time, under faults drawn from a seed.
 //
-// The replica core, Raft log, record store, coordinator core and workers' call tables are
+// The replica core, Raft log, record store, placement core, coordinator core and workers' call tables are
 // the real ones, on in-memory disks that lose unsynced writes in a crash. What does I/O
 // around them is replaced, and so is the model service. Equal seeds give equal executions.
 package simulation
@@ -26,12 +26,13 @@ const (
 	recoveryTimeout = 2 * time.Minute
 )
 
-// Simulation is one cluster of three servers, with its workers, its runs and their operators.
+// Simulation is one cluster, with its workers, its runs and their operators.
 type Simulation struct {
 	scheduler
 	network
 	faultState
 	rollbackState
+	membershipState
 	modelSettings
 	callLog
 
@@ -39,7 +40,8 @@ type Simulation struct {
 	shardCount, slotCount         int
 	agentCount, firstRunStepCount int32
 	limits                        consensus.Limits
-	servers                       []*server
+	// servers is replaced, never modified. everyServer also has those that are lost or removed, in order of id.
+	servers, everyServer []*server
 	// everyWorker also has those that have exited.
 	workers, everyWorker []*worker
 	operators            []*operator
@@ -66,7 +68,13 @@ type Result struct {
 // Run simulates one seed. It returns the first violation of a promise as an
 // error, and writes the events to log unless that is nil.
 func Run(seed uint64, log io.Writer) (Result, error) {
-	return runScript(seed, log, func(s *Simulation) { s.injectFaults(faultDuration) })
+	return runScript(seed, log, func(s *Simulation) {
+		if s.hasMembershipChanges {
+			s.injectMembershipFaults()
+		} else {
+			s.injectFaults(faultDuration, faults, s.interruptElection)
+		}
+	})
 }
 
 // runScript starts a cluster, runs script, ends all faults and requires the run to complete.
@@ -86,11 +94,12 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 	}()
 	s.heal()
 	for index := range uint64(2 + s.random.IntN(maxWorkerCount-1)) {
-		s.startWorker(serverCount + 1 + index)
+		s.startWorker(maxServerID + 1 + index)
 	}
 	s.startOperator("first", s.firstRunStepCount)
 	script(s)
 	s.heal()
+	s.haveFaultsEnded = true
 	if !s.runUntil(recoveryTimeout, func() bool { return s.findUnfinishedWork() == "" }) {
 		s.logClocks()
 		fail("no progress: %s, %v after the last fault", s.findUnfinishedWork(), recoveryTimeout)
@@ -134,7 +143,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		// A long queue makes the dispatcher prefetch.
 		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
 	}
-	if s.firstRunStepCount = stepCount; seed >= firstIdleSeed {
+	if s.firstRunStepCount = stepCount; seed >= firstIdleSeed && (seed < firstMembershipSeed || seed%4 == 0) {
 		s.idleRate = drawElement(s, []float64{0.3, 0.6, 1})
 		s.neverWakeRate = drawElement(s, []float64{0, 0.3, 0.3, 0.9})
 		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount
@@ -147,8 +156,13 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 	s.history, s.openTimes = newHistory(s.shardCount), map[uint64]time.Duration{}
 	s.rollbackTimes, s.partialRollbackTimes = make([]time.Duration, s.shardCount), make([]time.Duration, s.shardCount)
 	s.callLog = callLog{calls: map[callKey][]*task{}, lossTimes: map[runStep]time.Duration{}}
-	for id := range uint64(serverCount) {
-		s.servers = append(s.servers, &server{id: id + 1, disk: s.newDisk()})
+	s.lastActors, s.minReplicaCount = map[stage]*server{}, fixedServerCount
+	if seed >= firstMembershipSeed {
+		s.drawCluster()
+		return s
+	}
+	for range fixedServerCount {
+		s.createServer()
 	}
 	return s
 }
@@ -174,18 +188,24 @@ func (s *Simulation) findUnfinishedWork() string {
 		return "there is no coordinator"
 	case len(c.replies) > 0:
 		return "a request has no reply"
-	case slices.ContainsFunc(s.operators, func(o *operator) bool { return !o.isDone() }):
+	case !s.areRunsComplete():
 		return "a run is not complete"
 	case len(s.history[0].catalog) > len(s.operators):
 		return "a staged or deleted run remains"
 	case slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isDraining }):
 		return "a worker is still draining"
+	case s.findUnfinishedChange() != "":
+		return s.findUnfinishedChange()
 	case !s.areReplicasCurrent():
 		return "a replica is behind"
 	case !c.isIdle():
 		return "the coordinator has a pending decision, operation or command"
 	}
 	return ""
+}
+
+func (s *Simulation) areRunsComplete() bool {
+	return !slices.ContainsFunc(s.operators, func(o *operator) bool { return !o.isDone() })
 }
 
 func (s *Simulation) logClocks() {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 
@@ -19,13 +20,15 @@ var (
 	keepGoing = flag.Bool("keep-going", false, "run the remaining seeds after a failure")
 	logEvents = flag.Bool("log-events", false, "write the faults, the calls and the servers' logs to stderr")
 
-	repeatedSeedCount = flag.Uint64("repeated-seed-count", 8, "the number of seeds of TestRun_IsDeterministic")
+	membershipSeedCount = flag.Uint64("membership-seed-count", 40, "the number of seeds with membership changes")
+	repeatedSeedCount   = flag.Uint64("repeated-seed-count", 8, "the number of seeds of TestRun_IsDeterministic")
 )
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The live heap is tiny, so collections would dominate.
 	if flag.Parse(); testing.Short() {
 		*seedCount, *repeatedSeedCount, *scenarioSeedCount = min(*seedCount, 5), 1, 1
+		*membershipSeedCount = min(*membershipSeedCount, 2)
 	}
 	os.Exit(m.Run())
 }
@@ -37,20 +40,34 @@ func getLog() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed) }
-
-func TestSeedsWithIdleSteps(t *testing.T) {
-	runSeeds(t, firstIdleSeed+*firstSeed,
-		string(idleStep), string(arrivalWake), string(publicWake), string(selectionWake))
+// commonEvents are reached by the seeds of a fixed cluster.
+var commonEvents = []string{
+	"installed checkpoint", "hedge", "confirmed prediction", "passed recheck", "failed recheck", "raised budget",
+	"coordinator restart", "refused run", "interrupted rewind", "reopening after a rollback", "standby takeover",
 }
 
-// runSeeds requires that 200 or more seeds reach every fault, every common event and expectedEvents.
-func runSeeds(t *testing.T, first uint64, expectedEvents ...string) {
+func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed, *seedCount, faults, commonEvents) }
+
+func TestSeedsWithIdleSteps(t *testing.T) {
+	runSeeds(t, firstIdleSeed+*firstSeed, *seedCount, faults, slices.Concat(commonEvents,
+		[]string{string(idleStep), string(arrivalWake), string(publicWake), string(selectionWake)}))
+}
+
+func TestSeedsWithMembershipChanges(t *testing.T) {
+	events := []string{"new epoch", "recovery command", "deleted replica", "exit after decommissioning"}
+	for _, stage := range slices.Concat(changeStages, foundingStages) {
+		events = append(events, "fault after "+string(stage))
+	}
+	runSeeds(t, firstMembershipSeed+*firstSeed, *membershipSeedCount, membershipFaults, events)
+}
+
+// runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.
+func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
 	var mutex sync.Mutex
 	counts := map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := first; seed < first+*seedCount && (*keepGoing || !t.Failed()); seed++ {
+	for seed := first; seed < first+seedCount && (*keepGoing || !t.Failed()); seed++ {
 		group.Go(func() error {
 			result, err := Run(seed, getLog())
 			if err != nil {
@@ -65,13 +82,9 @@ func runSeeds(t *testing.T, first uint64, expectedEvents ...string) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d seeds from %d: %v", *seedCount, first, counts)
-	if *seedCount >= 200 && !t.Failed() {
-		for _, name := range append(expectedEvents,
-			"installed checkpoint", "hedge", "confirmed prediction", "passed recheck", "failed recheck",
-			"raised budget", "coordinator restart", "refused run", "interrupted rewind", "reopening after a rollback",
-			"standby takeover",
-		) {
+	t.Logf("%d seeds from %d: %v", seedCount, first, counts)
+	if seedCount >= 200 && !t.Failed() {
+		for _, name := range expectedEvents {
 			require.Positive(t, counts[name], "no seed reached the event %q", name)
 		}
 		for _, fault := range faults {
@@ -91,14 +104,15 @@ func TestSeedsWithAPrefixCache(t *testing.T) {
 func TestRun_IsDeterministic(t *testing.T) {
 	t.Parallel()
 	traces := map[uint64]bool{}
-	for seed := range *repeatedSeedCount {
-		seed += *firstSeed
-		first, err := Run(seed, nil)
-		require.NoError(t, err)
-		second, err := Run(seed, nil)
-		require.NoError(t, err)
-		require.Equal(t, first, second, "seed %d", seed)
-		traces[first.Trace] = true
+	for offset := range *repeatedSeedCount {
+		for _, seed := range []uint64{*firstSeed + offset, firstMembershipSeed + *firstSeed + offset} {
+			first, err := Run(seed, nil)
+			require.NoError(t, err)
+			second, err := Run(seed, nil)
+			require.NoError(t, err)
+			require.Equal(t, first, second, "seed %d", seed)
+			traces[first.Trace] = true
+		}
 	}
-	require.Len(t, traces, int(*repeatedSeedCount))
+	require.Len(t, traces, 2*int(*repeatedSeedCount))
 }

@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"outstep/internal/pb"
+)
+
+// stage is a moment in a move or a founding. Most last for a millisecond, so a fault at a random time would miss them.
+type stage string
+
+const (
+	mapProposed          stage = "map proposed"
+	mapCommitted         stage = "map committed"
+	learnerSaved         stage = "addition of a learner saved"
+	checkpointFetched    stage = "checkpoint fetched"
+	promotionSaved       stage = "promotion saved"
+	handoverStarted      stage = "handover started"
+	removalSaved         stage = "removal saved"
+	configurationApplied stage = "configuration applied"
+	replicaDeleted       stage = "replica deleted"
+
+	founderNamed  stage = "founder named"
+	epochProposed stage = "epoch proposed"
+	epochAccepted stage = "epoch accepted"
+	foundingSaved stage = "founding entry saved"
+)
+
+var (
+	changeStages = []stage{
+		mapProposed, mapCommitted, learnerSaved, checkpointFetched, promotionSaved, handoverStarted, removalSaved,
+		configurationApplied, replicaDeleted,
+	}
+	foundingStages = []stage{founderNamed, epochProposed, epochAccepted, foundingSaved, configurationApplied}
+
+	savedChangeStages = map[raftpb.ConfChangeType]stage{
+		raftpb.ConfChangeAddLearnerNode: learnerSaved,
+		raftpb.ConfChangeAddNode:        promotionSaved,
+		raftpb.ConfChangeRemoveNode:     removalSaved,
+	}
+)
+
+func (s *Simulation) reachStage(reached stage, actor *server) {
+	s.lastActors[reached] = actor
+}
+
+// runUntilStage returns the next server to reach the stage, or nil.
+func (s *Simulation) runUntilStage(awaited stage, timeout time.Duration) *server {
+	delete(s.lastActors, awaited)
+	s.runUntil(timeout, func() bool { return s.lastActors[awaited] != nil })
+	return s.lastActors[awaited]
+}
+
+// interruptAtStage injects cause and runs until the stage. It returns the server that has reached it, another, or nil.
+func (s *Simulation) interruptAtStage(cause fault, awaited stage) *server {
+	if !s.injectFault(cause, drawElement(s, s.servers)) {
+		return nil
+	}
+	actor := s.runUntilStage(awaited, 3*time.Second)
+	if actor == nil {
+		return nil
+	}
+	if s.counts["fault after "+string(awaited)]++; s.drawBool(0.7) {
+		s.runFor(s.drawLogDuration(10*time.Microsecond, 20*time.Millisecond))
+	}
+	if s.drawBool(0.4) {
+		return drawElement(s, s.servers)
+	}
+	return actor
+}
+
+func (r *replica) observeMessage(message *pb.ReplicaMessage) {
+	switch status := message.Status; {
+	case status.GetIsLeader():
+		r.checkSoleLeader(message)
+	case status.GetAcceptedEpochId() != 0:
+		r.reachStage(epochAccepted, r.server)
+	case status.GetProposedEpochId() != 0:
+		r.reachStage(epochProposed, r.server)
+	case status.GetFounder() != 0:
+		r.reachStage(founderNamed, r.server)
+	case raftpb.MessageType(message.Raft.GetType()) == raftpb.MsgTimeoutNow:
+		r.reachStage(handoverStarted, r.server)
+	}
+}
