@@ -12,7 +12,7 @@ import (
 var ErrStarting = errors.New("this server has not joined the cluster, or has not had time to hear from its peers")
 
 // RecoverCluster removes lost servers without shard 0, which may have no quorum. It returns the shards that have no
-// leader. Their replicas then stop waiting for the lost nodes, and continue from the greatest surviving log.
+// quorum. Their replicas then stop waiting for the lost nodes, and continue from the greatest surviving log.
 //
 // Every other server must be up, so that this one has the latest surviving map. The new map has a higher
 // RecoveryCount than any that the lost servers can hold, so one that returns after all adopts it and stops.
@@ -30,8 +30,9 @@ func (c *Core) RecoverCluster(request *pb.RecoveryRequest) (*pb.RecoveryResponse
 		findServer(next, id).State = pb.ServerState_SERVER_STATE_REMOVED
 	}
 	b := newBalancer(next)
-	for index := range next.Shards {
-		if c.getRoute(index).GetLeader() != 0 {
+	for index, shard := range next.Shards {
+		// A route outlasts its leader's quorum, and a repeated request changes nothing.
+		if c.getRoute(index).GetLeader() != 0 && 2*len(listLostNodes(next, shard)) < len(shard.NodeIds) {
 			continue
 		}
 		if err := b.restoreMajority(index); err != nil {
@@ -71,6 +72,10 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 	return nil
 }
 
+func listLostNodes(clusterMap *pb.ClusterMap, shard *pb.ShardPlacement) []uint64 {
+	return slices.DeleteFunc(slices.Clone(shard.NodeIds), func(id uint64) bool { return IsMember(clusterMap, id) })
+}
+
 // restoreMajority changes as few of a shard's desired nodes as it takes for most of them to be survivors.
 // Healing replaces the other lost ones once the shard has a leader.
 func (b balancer) restoreMajority(index int) error {
@@ -86,7 +91,7 @@ func (b balancer) restoreMajority(index int) error {
 			"create a new cluster and restore the backups", index)
 	}
 	for {
-		lost := slices.DeleteFunc(slices.Clone(shard.NodeIds), func(id uint64) bool { return IsMember(b.next, id) })
+		lost := listLostNodes(b.next, shard)
 		if 2*len(lost) < len(shard.NodeIds) {
 			return nil
 		}
