@@ -245,6 +245,9 @@ paths:
   /v1/cluster/servers:
     get:
       summary: List the addresses of the servers, without contacting any
+      parameters:
+        - {name: wait, in: query, description: "How long to wait for a map_version other than known_version, such as 5s", schema: {type: string}}
+        - {name: known_version, in: query, schema: {type: integer, default: 0}}
       responses:
         "200":
           description: This server's copy of the cluster map

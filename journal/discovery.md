@@ -31,7 +31,11 @@ One pure `discovery.Directory` decides this for workers and commands. Each furth
 ## Commands
 
 A worker already streams routing tables, which now carry the list. For HTTP clients, a header on every response would have cost no request,
-but an export may go an hour without a new response. They poll `/v1/cluster/servers` each second instead, which contacts no other server.
+but an export may go an hour without a new response. The first version (cfc16a3) polled `/v1/cluster/servers` each second instead, on the guess that no
+cluster is replaced faster. A small one can be: in the end-to-end test, adding three servers and retiring three takes about a second. Each
+address is now long-polled. That was also the wrong first diagnosis of a stranded `wait` in that test. The cause was that `wait` built a new
+client for each status request, and so forgot what it had learned.
+
 The poll also verifies an address before any request uses it: three silent addresses would cost a request 5 + 10 + 15 s.
 
 A request used to rotate over the list that it started with. It now reads the list for each attempt.

@@ -29,7 +29,6 @@ Ctrl-C ends only the wait. To cancel the decommission, add the server again.`,
 	bindServerIDs(command, &ids)
 	skipsWait := command.Flags().Bool("no-wait", false, "return once the decommission has begun")
 	return bindCluster(command, func(ctx context.Context, cluster connection) error {
-		cluster.DiscoverServers(ctx) // Every given server may be about to leave.
 		result, err := cluster.ChangeMembership(ctx, api.MembershipChange{DecommissionedIDs: ids})
 		if err != nil {
 			return err

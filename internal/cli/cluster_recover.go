@@ -33,8 +33,7 @@ Every other server must be up. Without a terminal, --yes is required.`,
 			return err
 		}
 		if len(recovery.Shards) == 0 {
-			fmt.Fprintln(stdout, "No shard has lost its majority. Nothing was changed.")
-			command.PrintErrln("To remove a lost server: outstep cluster decommission ID")
+			fmt.Fprintln(stdout, "Those servers are already removed. Nothing was changed.")
 			return nil
 		}
 		fmt.Fprintf(stdout, "Lost servers: %s\nShards without a majority: %s\n",

@@ -15,6 +15,7 @@ import (
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
@@ -48,6 +49,9 @@ type connectionFlags struct {
 	// createsDirectory permits a new data directory, which gets shardCount shards. Only restore sets them.
 	createsDirectory bool
 	shardCount       int
+
+	// serversClient is the client for --servers. It lasts as long as the command, and so do the addresses it learns.
+	serversClient *client.Client
 }
 
 func (flags *connectionFlags) register(command *cobra.Command) {
@@ -75,37 +79,47 @@ type connection struct {
 
 // useConnection calls use with a client. The servers of a data directory run at least until use returns.
 func (flags *connectionFlags) useConnection(ctx context.Context, use func(context.Context, connection) error) error {
+	if flags.serversClient != nil {
+		return use(ctx, connection{Client: flags.serversClient})
+	}
 	security, err := flags.security.loadSecurity()
 	if err != nil {
 		return err
 	}
-	var opened connection
-	var addresses []string
-	usesServers := flags.dataDirectory == "" && flags.servers != ""
-	if usesServers {
-		if addresses, err = flags.servers.parseAddresses(); err != nil {
-			return err
-		}
-	} else {
-		attachment, err := flags.attachDirectory(ctx, security.Token == "")
+	if flags.dataDirectory == "" && flags.servers != "" {
+		addresses, err := flags.servers.parseAddresses()
 		if err != nil {
 			return err
 		}
-		defer attachment.Close(getAbortContext(ctx))
-		opened.generatedToken = attachment.GeneratedToken
-		security.Token = cmp.Or(opened.generatedToken, security.Token)
-		if addresses = attachment.ServerAddresses; attachment.Cluster != nil {
-			ctx, opened.isTemporary = attachment.Cluster.WatchFailure(ctx), true
+		if flags.serversClient, err = flags.newClient(addresses, security); err != nil {
+			return err
 		}
+		flags.serversClient.FollowServers(ctx)
+		return use(ctx, connection{Client: flags.serversClient})
 	}
-	if opened.Client, err = client.New(addresses, security); err != nil {
-		return inputError{err}
+	attachment, err := flags.attachDirectory(ctx, security.Token == "")
+	if err != nil {
+		return err
 	}
-	opened.Timeout = flags.timeout
-	if usesServers {
-		defer opened.FollowServers(ctx)()
+	defer attachment.Close(getAbortContext(ctx))
+	opened := connection{generatedToken: attachment.GeneratedToken}
+	security.Token = cmp.Or(opened.generatedToken, security.Token)
+	if attachment.Cluster != nil {
+		ctx, opened.isTemporary = attachment.Cluster.WatchFailure(ctx), true
+	}
+	if opened.Client, err = flags.newClient(attachment.ServerAddresses, security); err != nil {
+		return err
 	}
 	return use(ctx, opened)
+}
+
+func (flags *connectionFlags) newClient(addresses []string, security transport.Security) (*client.Client, error) {
+	created, err := client.New(addresses, security)
+	if err != nil {
+		return nil, inputError{err}
+	}
+	created.Timeout = flags.timeout
+	return created, nil
 }
 
 func (flags *connectionFlags) attachDirectory(

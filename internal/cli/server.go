@@ -50,7 +50,7 @@ SIGTERM hands over leadership and stops.`,
 	flags.StringVar(&config.Listen, "listen", "", "listen on `HOST:PORT` (default: this server's address in --peers)")
 	flags.IntVar(&config.ShardCount, "shards", 1, "use `N` replicated groups; fixed when the cluster is created")
 	addReplicasFlag(command, &config.ReplicaCount)
-	flags.StringVar(&config.Zone, "zone", "", "keep a shard's replicas off servers that share this `LABEL`, if possible")
+	flags.StringVar(&config.Zone, "zone", "", "spread a shard's replicas over servers that differ in this `LABEL`")
 	flags.DurationVar(&config.HealingDelay, "healing-delay", placement.DefaultHealingDelay,
 		"rebuild the replicas of a server that has been down for this long; 0 means never")
 	peers := flags.String("peers", "", "the cluster's servers, this one included, as `ID=HOST:PORT,...`")

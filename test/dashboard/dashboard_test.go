@@ -22,6 +22,7 @@ import (
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/world"
 )
@@ -174,4 +175,28 @@ func TestDashboardFollowsRunFromSignInToPlayback(t *testing.T) {
 	page.waitForText("#replicas", "unreachable")
 	cluster.Servers[0].Kill()
 	page.waitForText("#connection-error", "does not answer")
+}
+
+func TestDashboardContinuesOnAnotherServer(t *testing.T) {
+	page, cluster := startBrowser(t), startCluster(t)
+	addresses := cluster.GetServerAddresses()
+	connection, err := client.New(addresses, transport.Security{Token: token})
+	require.NoError(t, err)
+	page.runActions(chromedp.Navigate(connection.GetURL() + "/#token=" + token))
+	page.waitForText("#replicas", "1 failure")
+
+	// Server 4 never joins, so server 1 keeps its vote.
+	absent := httptest.NewServer(http.NotFoundHandler())
+	defer absent.Close()
+	_, err = connection.ChangeMembership(t.Context(), api.MembershipChange{
+		Added: []api.ServerAddress{{ID: 4, Address: absent.Listener.Addr().String()}}, DecommissionedIDs: []uint64{1},
+	})
+	require.NoError(t, err)
+	page.waitForValue("location.host", addresses[1])
+	page.waitForText("#alternatives", addresses[2])
+
+	cluster.Servers[1].Kill()
+	page.runActions(chromedp.Click("#alternatives button"))
+	page.waitForValue("location.host", addresses[2])
+	page.waitForText("#replicas", "decommissioning")
 }

@@ -10,18 +10,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// startOnTerminal starts a command for the run whose standard input is a terminal, on which input is typed.
-func (run *run) startOnTerminal(input string, arguments ...string) *process {
+// startOnTerminal starts a command whose standard input is a terminal, on which input is typed.
+func startOnTerminal(t *testing.T, input string, arguments ...string) *process {
 	controller, terminal, err := pty.Open()
-	require.NoError(run.t, err)
-	run.t.Cleanup(func() { controller.Close() })
+	require.NoError(t, err)
+	t.Cleanup(func() { controller.Close() })
 	defer terminal.Close()
 	_, err = controller.WriteString(input)
-	require.NoError(run.t, err)
-	servers := strings.Join(run.cluster.GetServerAddresses(), ",")
-	command := newOutstepCommand(run.t, append(arguments, run.id, "--servers", servers)...)
+	require.NoError(t, err)
+	command := newOutstepCommand(t, arguments...)
 	command.Stdin = terminal
-	return startProcess(run.t, command)
+	return startProcess(t, command)
+}
+
+func (run *run) startOnTerminal(input string, arguments ...string) *process {
+	servers := strings.Join(run.cluster.GetServerAddresses(), ",")
+	return startOnTerminal(run.t, input, append(arguments, run.id, "--servers", servers)...)
 }
 
 func TestCancelAndDeleteAskForConfirmationOnATerminal(t *testing.T) {

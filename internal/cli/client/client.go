@@ -14,7 +14,6 @@ import (
 	"net/textproto"
 	"net/url"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,7 +21,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"outstep/internal/rpc/api"
-	"outstep/internal/rpc/discovery"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/silence"
 	"outstep/internal/rpc/transport"
@@ -34,6 +32,7 @@ const (
 
 	// defaultSilenceTimeout exceeds the time in which a server without a quorum says so.
 	defaultSilenceTimeout = 5 * time.Second
+	singleAttemptTimeout  = 3 * time.Second
 	maxErrorBytes         = 64 << 10
 )
 
@@ -47,17 +46,13 @@ type Client struct {
 
 	givenServers   []string
 	scheme         string
-	authorization  string
+	security       transport.Security
 	transport      http.RoundTripper
 	silenceTimeout time.Duration
 	// servers points to an immutable slice, in the order of preference.
 	servers atomic.Pointer[[]string]
 	// lastServer is the server that answered last.
 	lastServer atomic.Pointer[string]
-
-	// discoveryMutex guards directory.
-	discoveryMutex sync.Mutex
-	directory      *discovery.Directory
 }
 
 // New returns a client for one or more HOST:PORT addresses.
@@ -66,8 +61,7 @@ func New(servers []string, security transport.Security) (*Client, error) {
 		return nil, errors.New("at least one server address is required")
 	}
 	client := &Client{
-		Timeout: DefaultTimeout, givenServers: servers, authorization: security.GetAuthorization(),
-		silenceTimeout: defaultSilenceTimeout, directory: discovery.NewDirectory(servers, security),
+		Timeout: DefaultTimeout, givenServers: servers, security: security, silenceTimeout: defaultSilenceTimeout,
 	}
 	client.servers.Store(&servers)
 	client.lastServer.Store(&servers[0])
@@ -78,6 +72,19 @@ func New(servers []string, security transport.Security) (*Client, error) {
 
 // GetURL returns the base URL of the server that answered last, or else of the first.
 func (client *Client) GetURL() string { return client.scheme + "://" + *client.lastServer.Load() }
+
+func (client *Client) getServers() []string { return *client.servers.Load() }
+
+// listAttempts returns every server once, beginning with the first of preferred that is one.
+func (client *Client) listAttempts(preferred ...string) []string {
+	servers := client.getServers()
+	for _, server := range preferred {
+		if index := slices.Index(servers, server); index >= 0 {
+			return slices.Concat([]string{server}, servers[:index], servers[index+1:])
+		}
+	}
+	return slices.Clone(servers)
+}
 
 // HasCode reports whether err is a server's refusal with the given code.
 func HasCode(err error, code string) bool {
@@ -179,8 +186,8 @@ func (client *Client) sendAttempt(
 		return permanentError{err}
 	}
 	httpRequest.Header.Set("Prefer", "processing") // asks for the interim responses
-	if client.authorization != "" {
-		httpRequest.Header.Set("Authorization", client.authorization)
+	if authorization := client.security.GetAuthorization(); authorization != "" {
+		httpRequest.Header.Set("Authorization", authorization)
 	}
 	if request.acceptsCompression && !transport.IsLoopback(server) {
 		httpRequest.Header.Set("Accept-Encoding", "zstd")
@@ -221,6 +228,16 @@ func requestJSON[Response any](ctx context.Context, client *Client, request requ
 		return nil, err
 	}
 	return response, nil
+}
+
+// fetchOnce returns the response of one server to a GET request, or nil.
+func fetchOnce[Response any](ctx context.Context, client *Client, server, path string) *Response {
+	response := new(Response)
+	readBody := func(body io.Reader) error { return json.UnmarshalRead(body, response) }
+	if client.sendAttempt(ctx, server, &request{path: path, readBody: readBody}, singleAttemptTimeout) != nil {
+		return nil
+	}
+	return response
 }
 
 // GetBody returns the whole response to a GET request for path, such as /metrics.

@@ -2,80 +2,90 @@ package client
 
 import (
 	"context"
-	"io"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
-	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/discovery"
+	"outstep/internal/rpc/routing"
 )
 
 const (
-	discoveryInterval = time.Second
-	discoveryTimeout  = 2 * time.Second
+	// listWait is how long a server holds a request for an unchanged list. It is below singleAttemptTimeout.
+	listWait          = time.Second
+	minListRetryDelay = 50 * time.Millisecond
 )
 
-// FollowServers keeps the client's servers current until stop is called or ctx ends.
-// Without it, only the given addresses are used.
-func (client *Client) FollowServers(ctx context.Context) (stop context.CancelFunc) {
-	ctx, stop = context.WithCancel(ctx)
-	go func() {
-		for ctx.Err() == nil {
-			client.DiscoverServers(ctx)
-			contexts.Sleep(ctx, discoveryInterval)
-		}
-	}()
-	return stop
+// serverFollower long-polls the server list of each known address.
+type serverFollower struct {
+	client *Client
+
+	mutex     sync.Mutex
+	directory *discovery.Directory
+	// isUsable has an entry for each address that is being polled.
+	isUsable map[string]bool
 }
 
-// DiscoverServers asks each known address once for the cluster's servers.
-//
-// A silent address costs a request 5 s or more. So requests use a learned address only while it answers here, and a
-// given one that does not is tried last.
-func (client *Client) DiscoverServers(ctx context.Context) {
-	client.discoveryMutex.Lock()
-	defer client.discoveryMutex.Unlock()
-	addresses := slices.Concat(client.givenServers, client.directory.ListLearned())
-	lists := make([]*api.ServerList, len(addresses))
-	var requests sync.WaitGroup
-	for index, address := range addresses {
-		requests.Go(func() { lists[index] = fetchOnce[api.ServerList](ctx, client, address, "/v1/cluster/servers") })
+// FollowServers keeps the client's servers current in the background, until ctx ends.
+// Without it, only the given addresses are used.
+func (client *Client) FollowServers(ctx context.Context) {
+	follower := &serverFollower{
+		client: client, directory: discovery.NewDirectory(client.givenServers, client.security),
+		isUsable: map[string]bool{},
 	}
-	requests.Wait()
-	var answering, silent []string
-	for index, address := range addresses {
-		if lists[index] != nil && client.directory.AddList(address, lists[index]) {
-			answering = append(answering, address)
-		} else if index < len(client.givenServers) {
-			client.directory.RecordFailure(address)
+	follower.mutex.Lock()
+	defer follower.mutex.Unlock()
+	follower.updateServers(ctx)
+}
+
+func (follower *serverFollower) listAddresses() []string {
+	return slices.Concat(follower.client.givenServers, follower.directory.ListLearned())
+}
+
+// updateServers requires the mutex. A silent address costs a request 5 s or more. So requests use a learned address
+// only while it answers the poll, and a given one that does not is tried last.
+func (follower *serverFollower) updateServers(ctx context.Context) {
+	var usable, silent []string
+	for index, address := range follower.listAddresses() {
+		isUsable, isPolled := follower.isUsable[address]
+		if !isPolled {
+			follower.isUsable[address] = false
+			go follower.pollServer(ctx, address)
+		}
+		if isUsable {
+			usable = append(usable, address)
+		} else if index < len(follower.client.givenServers) {
 			silent = append(silent, address)
 		}
 	}
-	client.servers.Store(new(append(answering, silent...)))
+	follower.client.servers.Store(new(append(usable, silent...)))
 }
 
-// fetchOnce returns the response of one server to a GET request, or nil.
-func fetchOnce[Response any](ctx context.Context, client *Client, server, path string) *Response {
-	response := new(Response)
-	readBody := func(body io.Reader) error { return json.UnmarshalRead(body, response) }
-	if client.sendAttempt(ctx, server, &request{path: path, readBody: readBody}, discoveryTimeout) != nil {
-		return nil
-	}
-	return response
-}
-
-func (client *Client) getServers() []string { return *client.servers.Load() }
-
-// listAttempts returns every server once, beginning with the first of preferred that is one.
-func (client *Client) listAttempts(preferred ...string) []string {
-	servers := client.getServers()
-	for _, server := range preferred {
-		if index := slices.Index(servers, server); index >= 0 {
-			return slices.Concat([]string{server}, servers[:index], servers[index+1:])
+func (follower *serverFollower) pollServer(ctx context.Context, address string) {
+	for backoff, query := routing.NewBackoff(minListRetryDelay, listWait), ""; ctx.Err() == nil; backoff.Wait(ctx) {
+		list := fetchOnce[api.ServerList](ctx, follower.client, address, "/v1/cluster/servers"+query)
+		if !follower.recordAnswer(ctx, address, list) {
+			return
+		}
+		if query = ""; list != nil {
+			query = fmt.Sprintf("?wait=%v&known_version=%d", listWait, list.MapVersion)
 		}
 	}
-	return slices.Clone(servers)
+}
+
+// recordAnswer takes a nil list for a failure.
+func (follower *serverFollower) recordAnswer(ctx context.Context, address string, list *api.ServerList) (isKnown bool) {
+	follower.mutex.Lock()
+	defer follower.mutex.Unlock()
+	if list == nil {
+		follower.directory.RecordFailure(address)
+	}
+	follower.isUsable[address] = list != nil && follower.directory.AddList(address, list)
+	follower.updateServers(ctx)
+	if isKnown = slices.Contains(follower.listAddresses(), address); !isKnown {
+		delete(follower.isUsable, address)
+	}
+	return isKnown
 }

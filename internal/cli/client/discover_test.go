@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
@@ -16,12 +17,15 @@ import (
 func TestARequestOutlivesEveryGivenServerAndAvoidsAnotherCluster(t *testing.T) {
 	var listed []api.ServerAddress
 	var servers []*httptest.Server
-	var foreignRequestCount atomic.Int64
+	var foreignPollCount, foreignRequestCount atomic.Int64
 	for index, clusterID := range []uint64{7, 8, 7} {
 		id := uint64(index + 1)
 		serve := func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/v1/cluster/servers" {
 				_ = json.MarshalWrite(writer, api.ServerList{ServerID: id, ClusterID: clusterID, Servers: listed})
+				if clusterID == 8 {
+					foreignPollCount.Add(1)
+				}
 				return
 			}
 			if serveStatus(writer, request); clusterID == 8 {
@@ -35,14 +39,14 @@ func TestARequestOutlivesEveryGivenServerAndAvoidsAnotherCluster(t *testing.T) {
 	}
 	client, err := New([]string{listed[0].Address}, transport.Security{})
 	require.NoError(t, err)
-	client.DiscoverServers(t.Context())
+	client.FollowServers(t.Context())
+	require.Eventually(t, func() bool { return foreignPollCount.Load() > 1 }, time.Minute, time.Millisecond)
 	servers[0].Close()
 
-	defer client.FollowServers(t.Context())()
 	_, err = client.GetRun(t.Context(), testRun)
 	require.NoError(t, err)
 	require.Zero(t, foreignRequestCount.Load())
-	require.Equal(t, []string{listed[2].Address, listed[0].Address}, client.getServers())
+	require.ElementsMatch(t, []string{listed[2].Address, listed[0].Address}, client.getServers())
 	require.Equal(t, servers[2].URL, client.GetURL())
 }
 

@@ -149,6 +149,12 @@ func (router *Router) Close() {
 	}
 }
 
+// GetTableChange returns a channel that is closed when a routing table is next replaced.
+func (router *Router) GetTableChange() <-chan struct{} {
+	_, changed := router.routes.getLeader(0)
+	return changed
+}
+
 // waitForLeader returns the shard's leader once it is known and differs from excluded, or 0 if ctx ends first.
 func (router *Router) waitForLeader(ctx context.Context, shard int, excluded uint64) uint64 {
 	for ctx.Err() == nil {
@@ -164,7 +170,7 @@ func (router *Router) waitForLeader(ctx context.Context, shard int, excluded uin
 // waitForNodeID returns the id of server, which arrives with its first table, or 0 if ctx ends first.
 func (router *Router) waitForNodeID(ctx context.Context, server *server) uint64 {
 	for {
-		_, changed := router.routes.getLeader(0)
+		changed := router.GetTableChange()
 		if nodeID := server.nodeID.Load(); nodeID != 0 || ctx.Err() != nil {
 			return nodeID
 		}

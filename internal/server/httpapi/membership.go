@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,8 +21,17 @@ import (
 // addressPattern admits nothing that a URL would read as a user, a path or a query. Its group is the port.
 var addressPattern = regexp.MustCompile(`^(?:[\w.-]{1,253}|\[[[:xdigit:]:.]{2,45}\]):(\d{1,5})$`)
 
-func (handler *handler) serveServerList(writer http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(writer, discovery.BuildServerList(handler.Cluster.GetRouting()))
+func (handler *handler) serveServerList(writer http.ResponseWriter, request *http.Request) error {
+	text := cmp.Or(request.URL.Query().Get("known_version"), "0")
+	knownVersion, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return newError(api.CodeInvalidArgument, "known_version must be a map_version, got %.40q", text)
+	}
+	return handler.runWithWait(request, func(wait time.Duration) error {
+		ctx, cancel := context.WithTimeout(request.Context(), wait)
+		defer cancel()
+		return writeJSON(writer, discovery.BuildServerList(handler.Cluster.WaitForMapChange(ctx, knownVersion)))
+	})
 }
 
 func (handler *handler) assessCluster(ctx context.Context) (*api.ClusterHealth, error) {

@@ -5,9 +5,20 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 )
+
+// WaitForMapChange returns the routing table once its map version differs from knownVersion, or when ctx ends.
+func (cluster *Cluster) WaitForMapChange(ctx context.Context, knownVersion uint64) *pb.Routing {
+	for {
+		changed := cluster.config.Router.GetTableChange()
+		if table := cluster.GetRouting(); table.GetMapVersion() != knownVersion || !contexts.Receive(ctx, changed) {
+			return table
+		}
+	}
+}
 
 // GetHealth returns this server's view of the cluster. It needs no quorum.
 func (cluster *Cluster) GetHealth(ctx context.Context) (*pb.ClusterHealth, error) {

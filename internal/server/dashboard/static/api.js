@@ -16,6 +16,12 @@ export function moveTokenFromURL() {
   }
 }
 
+/** Returns what moveTokenFromURL reads, or "" without a token. */
+export function formatTokenFragment() {
+  const token = sessionStorage.getItem("token");
+  return token ? `#${new URLSearchParams({ token })}` : "";
+}
+
 /** Returns a response body. A refusal is thrown as an Error that has the API's error code. */
 export async function fetchText(path) {
   const token = sessionStorage.getItem("token");

@@ -5,6 +5,7 @@ import { createNote, getElement, updateChildren } from "./dom.js";
 import { Inspector } from "./inspector.js";
 import { WorldMap } from "./map.js";
 import { renderClocks, renderCluster, renderRun, renderRunList } from "./panels.js";
+import { followServers, renderAlternatives } from "./servers.js";
 import { ThroughputChart } from "./throughput.js";
 import { Timeline } from "./timeline.js";
 
@@ -64,10 +65,17 @@ const refreshStatus = coalesceCalls(async () => {
   const error = await loadStatus().catch((failure) => failure);
   getElement("sign-in").hidden = error?.code !== "unauthenticated";
   getElement("connection-error").textContent = error ? `${error.message}. Retrying.` : "";
+  renderAlternatives(Boolean(error) && (error.code ?? "unavailable") === "unavailable");
 });
 
-function refreshCluster() {
-  return fetchJSON("cluster").then(renderCluster, (error) => updateChildren("replicas", createNote(`Unknown: ${error.message}.`)));
+async function refreshCluster() {
+  try {
+    const health = await fetchJSON("cluster/health");
+    renderCluster(health);
+    followServers(health);
+  } catch (error) {
+    updateChildren("replicas", createNote(`Unknown: ${error.message}.`));
+  }
 }
 
 getElement("runs").onchange = (event) => location.assign(`?${new URLSearchParams({ run: event.target.value })}`);

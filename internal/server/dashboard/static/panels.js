@@ -89,22 +89,29 @@ export function renderClocks({ agentsByLead, lowestClock, isLive }) {
   }));
 }
 
-export function renderCluster({ nodes, shards }) {
+export function renderCluster({ servers, shards, replica_count: replicaCount }) {
   const createHealth = (className, text) => createElement("span", { className }, text);
-  const describeNode = (node) => {
-    if (!node.reachable) {
+  const describeServer = (server) => {
+    if (!server.up) {
       return createHealth("failed", "unreachable");
     }
-    return node.ready ? createHealth("healthy", "ready") : createHealth("degraded", "not ready");
+    if (server.state !== "active") {
+      return createHealth("degraded", server.state);
+    }
+    return server.ready ? createHealth("healthy", "ready") : createHealth("degraded", "not ready");
   };
+  const describeTolerance = (count) => count < 0 ? createHealth("failed", "unavailable") :
+    createHealth(2 * count + 1 < replicaCount ? "degraded" : "healthy", `${count} ${count === 1 ? "failure" : "failures"}`);
   updateChildren("replicas",
-    createTable(["Server", "Address", "State", "Free disk"], nodes.map((node) => [
-      node.id, node.address, describeNode(node), node.reachable ? `${(node.free_disk_bytes / 2 ** 30).toFixed(1)} GiB` : absent,
+    createTable(["Server", "Address", "State", "Free disk"], servers.filter(({ state }) => state !== "removed").map((server) => [
+      server.zone ? `${server.id} (${server.zone})` : server.id, server.address, describeServer(server),
+      server.free_disk_bytes ? `${(server.free_disk_bytes / 2 ** 30).toFixed(1)} GiB` : absent,
     ])),
-    createTable(["Shard", "Leader", "Voters"], shards.map((shard) => [
+    createTable(["Shard", "Leader", "Voters", "Survives"], shards.map((shard) => [
       shard.id,
       shard.leader ? `server ${shard.leader}` : createHealth("failed", "none"),
-      createHealth(shard.voters.length < shard.replicas.length ? "degraded" : "", shard.voters.join(", ") || absent),
+      (shard.voters.join(", ") || absent) + (shard.moving ? ` → ${shard.desired.join(", ")}` : ""),
+      describeTolerance(shard.tolerated_failures),
     ])),
   );
 }

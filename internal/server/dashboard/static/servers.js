@@ -1,0 +1,40 @@
+// Moves the page to another server. The content security policy confines its requests to its own.
+
+import { formatTokenFragment } from "./api.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+
+// The URLs of this page on the other ready servers.
+let alternatives = [];
+
+function isLocal({ hostname }) {
+  return /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(hostname);
+}
+
+function buildURL({ address }) {
+  return URL.parse(`${location.protocol}//${address}/${location.search}`);
+}
+
+/** Takes in the cluster's health, and leaves a server that is being decommissioned. */
+export function followServers({ servers, server_id: ownID }) {
+  const own = servers.find(({ id }) => id === ownID);
+  // Behind a proxy or tunnel the cluster's addresses may name unrelated hosts, which would get the token.
+  const isDirect = own && buildURL(own)?.host === location.host;
+  alternatives = servers
+    .filter((server) => isDirect && server !== own && server.state === "active" && server.ready)
+    .map(buildURL)
+    .filter((url) => url && isLocal(url) === isLocal(location));
+  if (alternatives.length > 0 && own.state !== "active") {
+    openServer(alternatives[0]);
+  }
+}
+
+/** The page cannot tell whether another server is up, so after a failure the user chooses. */
+export function renderAlternatives(isVisible) {
+  getElement("alternatives").hidden = !isVisible || alternatives.length === 0;
+  updateChildren("alternative-servers", ...alternatives.map((url) =>
+    createElement("button", { onclick: () => openServer(url) }, url.host)));
+}
+
+function openServer(url) {
+  location.replace(url + formatTokenFragment());
+}
