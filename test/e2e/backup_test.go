@@ -253,6 +253,9 @@ func TestBackupAndRestoreStartAgainAfterAFailure(t *testing.T) {
 	original.restoreInto(target, path, "completed").runCommand("delete")
 	var wasKilled atomic.Bool
 	killDuringUpload := func(request *httputil.ProxyRequest) {
+		if request.Out.Body == nil {
+			return
+		}
 		request.Out.Body = &interruptedBody{ReadCloser: request.Out.Body, interrupt: func() error {
 			target.Servers[coordinatorID-1].Kill()
 			wasKilled.Store(true)
