@@ -3,7 +3,10 @@
 package faults
 
 import (
+	"slices"
 	"strconv"
+
+	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
 )
@@ -38,18 +41,27 @@ func growAndRetire(h *harness) {
 	replaceDisks(h, h.findLeader())
 }
 
-// returnRetiredServers starts each retired server on a copy from its time as a voter, and then on an empty disk.
+// returnRetiredServers starts two retired servers, each on a disk from its time as a voter. They know
+// no current member that could tell them of their removal, and the workers and readers still have their addresses.
 func returnRetiredServers(h *harness) {
-	for _, server := range h.Servers {
-		backUpServer(h, server)
+	retired := h.Servers[:2]
+	for _, server := range retired {
+		server.Terminate()
+		server.BackUpDisk()
+		// The original is set aside, so that its server will not take it for a copy.
+		server.SwapDisk()
+		server.Start()
+		h.WaitUntilSettled()
 	}
 	replaceAllServers(h)
-	for _, server := range h.Servers[:h.serverCount] {
+	for _, server := range retired {
 		server.RestoreDisk()
-		h.requireRefusedReturn(server)
-		server.EraseDisk()
-		h.requireRefusedReturn(server)
+		server.Start()
 	}
+	sleepThroughTimeouts()
+	h.requireProgress()
+	require.False(h.t, slices.ContainsFunc(retired, (*cluster.Process).IsReady), "a retired server is ready")
+	cluster.Kill(retired...)
 }
 
 // decommissionDeadServer leaves a disk that is no copy and knows nothing of its removal.
@@ -60,6 +72,8 @@ func decommissionDeadServer(h *harness) {
 	h.growCluster(1)
 	h.controlCluster([]*cluster.Process{server}, "decommission")
 	killServers(h, h.findLeader())
+	h.requireRefusedReturn(server)
+	server.EraseDisk()
 	h.requireRefusedReturn(server)
 }
 

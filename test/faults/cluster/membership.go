@@ -52,6 +52,8 @@ func Retire(servers ...*Process) {
 	}
 }
 
+func (cluster *Cluster) isRetired(id int) bool { return cluster.Servers[id-1].isRetired }
+
 // Reactivate undoes Retire.
 func (process *Process) Reactivate() { process.isRetired = false }
 
@@ -74,6 +76,7 @@ func (cluster *Cluster) getVoterCount() int {
 func (cluster *Cluster) WaitUntilSettled() (health Health) {
 	cluster.t.Helper()
 	servers := cluster.GetActiveServers()
+	defer func() { cluster.config.LogEvent("the shards are %+v", health.Shards) }()
 	cluster.WaitUntil("every replica is on an active server, and none has to move", func() bool {
 		cluster.RequireAllRunning()
 		health = servers[0].WaitForHealth()
@@ -92,7 +95,6 @@ func (cluster *Cluster) WaitUntilSettled() (health Health) {
 		}
 		return len(cluster.config.Zones) > 0 || slices.Max(replicaCounts)-slices.Min(replicaCounts) <= 1
 	})
-	cluster.config.LogEvent("the shards have settled: %+v", health.Shards)
 	cluster.WaitUntilReady()
 	return health
 }

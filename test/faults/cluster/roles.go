@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"net/http"
+	"slices"
 
 	"outstep/test/faults/history"
 	"outstep/test/faults/observer"
@@ -34,7 +35,7 @@ func (process *Process) IsReady() bool {
 }
 
 // WaitUntilReady waits until every active server is ready, every worker is connected,
-// and every shard has a leader and all its voters.
+// and every shard has a leader and all its voters among those servers.
 func (cluster *Cluster) WaitUntilReady() Description {
 	cluster.t.Helper()
 	servers := cluster.GetActiveServers()
@@ -49,7 +50,8 @@ func (cluster *Cluster) WaitUntilReady() Description {
 		statusCode, body := servers[0].FetchPath("/v1/cluster")
 		isComplete := statusCode == http.StatusOK && history.DecodeJSON(body, &description) == nil
 		for _, shard := range description.Shards {
-			isComplete = isComplete && shard.Leader != 0 && len(shard.Voters) == cluster.getVoterCount()
+			voters := slices.DeleteFunc(slices.Clone(shard.Voters), cluster.isRetired)
+			isComplete = isComplete && shard.Leader != 0 && len(voters) == cluster.getVoterCount()
 		}
 		return isComplete && description.WorkerCount == len(cluster.Workers)
 	})
