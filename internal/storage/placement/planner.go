@@ -73,11 +73,22 @@ func (p *planner) updateServers() {
 			}
 			server.ReportedAddress, server.Zone = report.Address, report.Zone
 		}
-		needsServer := func(shard *pb.ShardPlacement) bool { return involvesNode(shard, server.Id) }
-		if !isActive(server) && len(report.GetReplicaBytes()) == 0 && !slices.ContainsFunc(p.next.Shards, needsServer) {
+		if !isActive(server) && len(report.GetReplicaBytes()) == 0 && !p.mayNeedServer(server.Id) {
 			server.State = pb.ServerState_SERVER_STATE_REMOVED
 		}
 	}
+}
+
+// mayNeedServer also asks the leaders, since the map omits the target of a canceled move, which may vote already, and
+// the former nodes to which a rollback returns a shard.
+func (p *planner) mayNeedServer(id uint64) bool {
+	for index, shard := range p.next.Shards {
+		route := p.core.getRoute(index)
+		if involvesNode(shard, id) || !route.GetIsFromLeader() || slices.Contains(route.Replicas, id) {
+			return true
+		}
+	}
+	return false
 }
 
 // listShardsByRisk returns the shards that have a leader to move them, those with the fewest running voters first.
