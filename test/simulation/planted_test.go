@@ -144,6 +144,74 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"idle: unchecked delta", "world/delta/delta.go",
 		"world.ComputeDigest(buffer[start:]) != script.digest", "start < 0", "wrong input",
 	},
+	{
+		"membership: promotion of a lagging learner", "storage/consensus/reconfigure.go",
+		"case member.health == memberCurrent:", "default:", "early promotion",
+	},
+	{
+		"membership: removal without a replacement", "storage/consensus/reconfigure.go",
+		"voterCount > desiredCount ||", "voterCount > 2 ||", "small quorum",
+	},
+	{
+		"membership: learner that counts as a voter", "storage/consensus/configuration.go",
+		"raftpb.ConfChangeAddLearnerNode", "raftpb.ConfChangeAddNode", "commit without a quorum",
+	},
+	{
+		"membership: deletion on the word of the map", "storage/consensus/core.go",
+		"case c.roster.isObsolete():", "case c.self.placement.isKnown() && !c.self.placement.includes(c.self.nodeID):", "early deletion",
+	},
+	{
+		"membership: log without entry types", "storage/raftlog/frame.go",
+		"dataSize |= confChangeFlag", "", "",
+	},
+	{
+		"membership: leader that never leaves", "storage/consensus/reconfigure.go",
+		"r.handover.handOverToDesiredNode()", "", "no progress",
+	},
+	{
+		"membership: removed Raft id is kept", "storage/consensus/core.go",
+		"case c.roster.isExpelled():", "case false:", "no progress",
+	},
+	{
+		"membership: commit of a change only from a leader", "storage/consensus/messages.go",
+		"c.learnCommittedChange(status.Configuration)", "", "",
+	},
+	{
+		"membership: founding without silent members", "storage/consensus/founding.go",
+		"|| !isAbandoned", "|| false && !isAbandoned", "",
+	},
+	{
+		"membership: founding in the founder's next term", "storage/consensus/founding.go",
+		"max(term, peer.status.Term)", "max(term, 0*peer.status.Term)", "",
+	},
+	{
+		"membership: founding with different desired nodes", "storage/consensus/founding.go",
+		" || !slices.Equal(peer.status.DesiredNodes, f.self.placement.Nodes)", "", "",
+	},
+	{
+		"membership: founding before the old ids are retired", "storage/consensus/core.go",
+		"c.retireRaftID()\n\t\tc.founding.accepted", "c.founding.accepted", "",
+	},
+	{
+		"membership: second creation of a shard", "storage/placement/assignment.go",
+		"hasAllReports && !hasExisted", "true || hasAllReports && !hasExisted", "",
+	},
+	{
+		"membership: no answer from a former member", "storage/placement/assignment.go",
+		" || c.isAwaited(index)", "", "no progress",
+	},
+	{
+		"membership: server removed before its replicas", "storage/placement/planner.go",
+		" && !p.mayNeedServer(server.Id)", "", "early removal",
+	},
+	{
+		"membership: no healing", "storage/placement/planner.go",
+		" p.healShard,", "", "no progress",
+	},
+	{
+		"membership: adoption of an older map", "storage/placement/join.go",
+		"CompareMaps(candidate, previous) <= 0", "CompareMaps(candidate, previous) == 0", "",
+	},
 }
 
 // Without -plant-bugs, this only checks that each replacement still applies.
@@ -161,6 +229,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				"-skip", "WithinTimeout|Planted")
 			if strings.HasPrefix(bug.name, "idle: ") {
 				command.Args = append(command.Args, "-run", "IdleSteps", "-seed-count", "30")
+			} else if strings.HasPrefix(bug.name, "membership: ") {
+				command.Args = append(command.Args, "-run", "Membership")
 			}
 			if bug.violation != "" {
 				command.Args = append(command.Args, "-keep-going") // Another check may fail first.

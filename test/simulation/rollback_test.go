@@ -8,7 +8,11 @@ import (
 )
 
 // findSeed returns the first seed whose settings match.
-func findSeed(matches func(*Simulation) bool) (seed uint64) {
+func findSeed(matches func(*Simulation) bool) uint64 {
+	return findSeedFrom(0, matches)
+}
+
+func findSeedFrom(seed uint64, matches func(*Simulation) bool) uint64 {
 	for !matches(newSimulation(seed, nil)) {
 		seed++
 	}

@@ -149,7 +149,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount
 		s.privateCaches = map[privateCacheKey]delta.Version{}
 	}
-	if seed >= firstCachingSeed && (seed < firstIdleSeed || seed%10 == 0) {
+	if seed >= firstCachingSeed && seed < firstMembershipSeed && (seed < firstIdleSeed || seed%10 == 0) {
 		s.agentCount += 24
 		s.cachedAgents = make([]world.AgentIndex, s.agentCount/3)
 	}
