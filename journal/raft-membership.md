@@ -55,6 +55,8 @@ A copied `outstep run` directory has no valid id at all, so a founding must be a
   It now waits for a majority's confirmation.
 - The newest configuration that any peer had reported seemed to be a fact. A founder can report its entry and then be given up, and
   the next founding has a lower index. Only live peers count.
+- Campaigns 50 ms apart seemed enough against split votes. With two of five down, all three survivors must agree, and on a loaded
+  machine two splits paused saving for 2.2 s. A replica now yields once a term to a rival's pre-vote.
 - A fixed rate limit for checkpoints seemed harmless. A copy never ends if the shard writes faster, so the limit now yields to such a copy.
 
 ## Evidence

@@ -57,3 +57,24 @@ func TestAppliedEntrySurvivesARestoredFollowerAndALeaderCrash(t *testing.T) {
 	group.cutLinks()
 	group.requireSettled()
 }
+
+func TestSimultaneousCampaignsOfThreeSurvivorsSplitNoVote(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3, 4, 5)
+	term := group.replicas[1].self.term
+	group.stopReplica(1)
+	group.stopReplica(2)
+	var requests []*pb.ReplicaMessage
+	for _, replica := range group.listRunning() {
+		replica.HandleDisconnect(1)
+		group.performOutput(replica)
+		replica.election.campaignNow()
+		requests = append(requests, replica.TakeOutput().Messages...)
+	}
+	for _, request := range requests {
+		if recipient := group.replicas[request.To]; recipient != nil {
+			recipient.HandleMessage(request)
+		}
+	}
+	require.True(t, group.commitEntry())
+	require.Equal(t, term+1, group.findLeader().self.term)
+}

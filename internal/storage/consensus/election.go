@@ -29,6 +29,9 @@ type electionTimer struct {
 	electionTicks int
 	// Before trustTick the disk may yet turn out to be rolled back.
 	trustTick int
+	// yieldedTerm is the latest term that was left to a rival. isYielding holds from then until the next campaign.
+	yieldedTerm uint64
+	isYielding  bool
 }
 
 func newElectionTimer(
@@ -100,6 +103,24 @@ func (e *electionTimer) postponeCampaign() {
 	e.campaignTick = e.self.tick + e.electionTicks + e.self.random.IntN(e.electionTicks)
 }
 
+// observeRival avoids split votes. Pre-candidates grant each other's requests, so all would become candidates. Instead
+// a replica gives up its campaign for a rival that began first, has a greater log, or has an equal log and is
+// preferred. It does so once in a term, because the rival may be unable to win.
+func (e *electionTimer) observeRival(rival *peer, term uint64, last position) {
+	self, own := e.self, e.self.log.getPosition()
+	isPreferred := self.placement.getRank(self.nodeID) < self.placement.getRank(rival.nodeID)
+	if self.leader != raft.None || term <= max(self.term, e.yieldedTerm) || last.isBefore(own) ||
+		last == own && isPreferred && self.raftState == raft.StatePreCandidate {
+		return
+	}
+	e.yieldedTerm, e.isYielding = term, true
+	e.campaignTick = max(e.campaignTick, e.drawRetryTick())
+}
+
+func (e *electionTimer) drawRetryTick() int {
+	return e.self.tick + retryTicks + e.self.random.IntN(retryTicks)
+}
+
 func (e *electionTimer) resetBackoff() {
 	e.electionTicks = 0
 }
@@ -110,7 +131,7 @@ func (e *electionTimer) campaignNow() {
 
 func (e *electionTimer) campaignIfDue() {
 	if e.self.leader == raft.None && e.self.tick >= e.campaignTick && e.mayCampaign() {
-		e.campaignTick = e.self.tick + retryTicks + e.self.random.IntN(retryTicks)
+		e.campaignTick, e.isYielding = e.drawRetryTick(), false
 		_ = e.self.node.Campaign() // It never fails.
 	}
 }

@@ -95,7 +95,15 @@ func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !c.election.mayVoteFor(position{term: message.GetLogTerm(), index: message.GetIndex()}) {
+		last := position{term: message.GetLogTerm(), index: message.GetIndex()}
+		if !c.election.mayVoteFor(last) {
+			return
+		}
+		if message.GetType() == raftpb.MsgPreVote {
+			c.election.observeRival(peer, message.GetTerm(), last)
+		}
+	case raftpb.MsgPreVoteResp:
+		if c.election.isYielding && !message.GetReject() {
 			return
 		}
 	case raftpb.MsgVoteResp:
