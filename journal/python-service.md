@@ -49,6 +49,8 @@ Collection thresholds of 200,000 and 20,000 then gave 133 and 154 µs with `def`
 The last row replaces only `_http.py`. We did not keep it: it lacks timeouts, flow control and error responses, which we would have to
 maintain, and a step of the `daily` town costs 600 to 850 µs in all.
 
+With the final code, the `empty` benchmark gave 10,127 steps/s with `async def` and 7,256 with `def` at load 26, and 7,696 and 6,011 at load 39.
+
 ## JSON
 
 Microseconds for a `private` of 197 KB, at load 2:
@@ -111,7 +113,7 @@ them. And starting thousands of threads could exceed the 2 s limit on the event 
 
 The loop skips the same idle steps, has no JSON, HTTP, storage or garbage collection, and overlaps its neighbor search with its calls.
 outstep's time includes starting and stopping the cluster. The Python town has the stub town's constants with other random numbers, and calls
-in 9.2% of the first day's steps. 2,000 agents, one run each at load 45 to 65, with every byte equal:
+in 9.2% of the first day's steps. 2,000 agents on the aiohttp version, one run each at load 45 to 65, with every byte equal:
 
 | Steps | Time scale | Slots | Processes | Loop, s | outstep, s | Speedup |
 | --- | --- | --- | --- | --- | --- | --- |
