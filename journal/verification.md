@@ -69,6 +69,16 @@ on a crowd inside one cell. A query whose cells hold more than `max_neighbors` a
 pruned too, even with all agents on one point. `BenchmarkNearestNeighbors` takes 0.4 to 1.5 µs an agent for four layouts, the build included. `verify` of
 3 such steps takes 0.18, 0.23 and 0.37 s; before, it had not finished after 30 s.
 
+The candidates were first kept sorted by insertion, which is quadratic in `max_neighbors`. They now form a heap. One query among 20,000 uniform agents,
+on a loaded machine:
+
+| `max_neighbors` | Insertion | Heap |
+| --- | --- | --- |
+| 8, three runs | 1.34, 1.38, 1.41 µs | 1.35, 1.52, 1.74 µs |
+| 32 | 3.2 µs | 6.3 µs |
+| 1,000 | 0.65 ms | 0.29 ms |
+| 15,000 | 51 ms | 3.1 ms |
+
 ## Cache misses
 
 Id order is unrelated to position, so each neighbor costs misses for its bucket, state, id and `public`: about half of the time of a rerun of

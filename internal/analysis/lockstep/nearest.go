@@ -80,7 +80,7 @@ type nearestSearch struct {
 	bound candidate
 }
 
-// appendNearest appends the neighbors of center, nearest first.
+// appendNearest appends the neighbors of center in any order.
 func (tree kdTree) appendNearest(buffer []world.AgentIndex, rules *world.Rules, center gridEntry) []world.AgentIndex {
 	search := nearestSearch{rules, center, candidate{rules.Radius * rules.Radius, math.MaxInt32}}
 	for _, found := range search.visitNode(tree, 0, make([]candidate, 0, 64)) {
@@ -89,7 +89,7 @@ func (tree kdTree) appendNearest(buffer []world.AgentIndex, rules *world.Rules, 
 	return buffer
 }
 
-// visitNode adds the subtree at index to nearest, which is in ascending order.
+// visitNode adds the subtree at index to nearest, which is a max-heap once it has max_neighbors elements.
 func (search *nearestSearch) visitNode(tree kdTree, index int32, nearest []candidate) []candidate {
 	node := &tree[index]
 	if node.entries != nil {
@@ -125,13 +125,30 @@ func (search *nearestSearch) addEntries(entries []gridEntry, nearest []candidate
 		if !added.precedes(search.bound) || entry.agent == search.center.agent {
 			continue
 		}
-		nearest = append(nearest[:min(len(nearest), limit-1)], added)
-		for index := len(nearest) - 1; index > 0 && added.precedes(nearest[index-1]); index-- {
-			nearest[index], nearest[index-1] = nearest[index-1], added
+		if len(nearest) == limit {
+			siftDown(nearest, 0, added)
+		} else if nearest = append(nearest, added); len(nearest) == limit {
+			for index := limit/2 - 1; index >= 0; index-- {
+				siftDown(nearest, index, nearest[index])
+			}
 		}
 		if len(nearest) == limit {
-			search.bound = nearest[limit-1]
+			search.bound = nearest[0]
 		}
 	}
 	return nearest
+}
+
+// siftDown replaces heap[index] with added. Package container/heap would move each query's buffer off the stack.
+func siftDown(heap []candidate, index int, added candidate) {
+	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
+		if child+1 < len(heap) && heap[child].precedes(heap[child+1]) {
+			child++
+		}
+		if heap[child].precedes(added) {
+			break
+		}
+		heap[index] = heap[child]
+	}
+	heap[index] = added
 }

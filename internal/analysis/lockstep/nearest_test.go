@@ -1,7 +1,9 @@
 package lockstep_test
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +37,33 @@ func TestAQueryUnderMaxNeighborsDoesNotCollectTheCrowd(t *testing.T) {
 			require.Len(t, neighbors, 8, name)
 			require.LessOrEqual(t, cap(neighbors), 32, name)
 		}
+	}
+}
+
+func TestNearestNeighborsEqualASortForEveryLimit(t *testing.T) {
+	const agent = 10_000
+	for name, positions := range buildCrowds() {
+		rules := nearestRules
+		var others []world.AgentIndex
+		for other := range world.AgentIndex(len(positions)) {
+			others = append(others, other)
+		}
+		others = slices.Delete(others, agent, agent+1)
+		slices.SortStableFunc(others, func(a, b world.AgentIndex) int {
+			return cmp.Compare(rules.Metric.GetSquaredDistance(positions[agent], positions[a]),
+				rules.Metric.GetSquaredDistance(positions[agent], positions[b]))
+		})
+		for _, rules.MaxNeighbors = range []int{1, 2, 17, 1000, len(others) - 1} {
+			require.Equal(t, slices.Sorted(slices.Values(others[:rules.MaxNeighbors])),
+				lockstep.NewGrid(rules, positions).FindNeighbors(nil, agent), "%s, %d", name, rules.MaxNeighbors)
+		}
+	}
+}
+
+func BenchmarkNearestNeighborsWithAHighLimit(b *testing.B) {
+	grid := lockstep.NewGrid(world.Rules{Radius: world.MaxCoordinate, MaxNeighbors: 15_000}, buildCrowds()["uniform"])
+	for neighbors := grid.FindNeighbors(nil, 0); b.Loop(); {
+		neighbors = grid.FindNeighbors(neighbors, 0)
 	}
 }
 
