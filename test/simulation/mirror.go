@@ -21,7 +21,7 @@ type mirrorFeeder struct {
 	mirror       *coordinator.Mirror
 	closeStreams []func()
 	isStopped    bool
-	// Both are set by takeMirror.
+	// Both are set by loadRun.
 	generation uint64
 	onEnd      func(error)
 }

@@ -80,7 +80,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	{"no roster wait", "schedule/coordinator/run.go", " && core.haveWorkersAnnounced()", "", "repeated call"},
 	{
 		"no catch-up wait", "schedule/coordinator/mirror.go",
-		"view.progress.GetGeneration() != generation", "mirror.board == nil", "",
+		"view.progress.GetGeneration() != generation", "mirror.board == nil", "false refusal",
 	},
 	{
 		"no pause barrier", "schedule/coordinator/barrier.go",
