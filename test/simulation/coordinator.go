@@ -31,7 +31,8 @@ type coordinatorDriver struct {
 	isDecisionDue     bool
 	timerDeadline     time.Duration
 	idleDecisionCount int
-	clockSum          int32
+	// maxClockSum is the greatest result of sumClocks since the last event. It is bounded, so every loop is found.
+	maxClockSum int32
 
 	unappliedCommandCount int
 
@@ -125,7 +126,7 @@ func (c *coordinatorDriver) decide() {
 	}
 	for _, event := range c.events {
 		c.core.Handle(c.now-c.startTime, event)
-		c.idleDecisionCount = 0
+		c.idleDecisionCount, c.maxClockSum = 0, 0
 	}
 	c.events, c.isDecisionDue = c.events[:0], false
 	c.expireLeases()
@@ -145,8 +146,8 @@ func (c *coordinatorDriver) decide() {
 
 func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 	if deadline <= c.now {
-		if sum := c.sumClocks(); sum != c.clockSum {
-			c.clockSum, c.idleDecisionCount = sum, 0
+		if sum := c.sumClocks(); sum > c.maxClockSum {
+			c.maxClockSum, c.idleDecisionCount = sum, 0
 		}
 		if c.idleDecisionCount++; c.idleDecisionCount > maxIdleDecisionCount {
 			fail("busy loop: the deadline of the coordinator on node %d stays in the past", c.node)
