@@ -38,10 +38,20 @@ request, and a 409 is a violation. Violations with the planted bug, one run each
 | --- | --- |
 | The skew check, in 6 of the first 60 seeds | Prediction measured the skew from the lowest derived clock instead of the lowest saved one. |
 | The progress check, in 5 of the first 100 seeds | A load counted derived steps as saved, and their save counted them again. The run then reserved no calls for its last steps, and hung. |
-| The busy-loop check, in 4 of 1,000 seeds | The check was wrong. Under a tiny work limit, over 100 decisions in a row can derive steps without an event. It now counts only decisions that advance no clock, and a planted bug shows that it still fails. |
+| The busy-loop check, in 4 of 1,000 seeds | The check was wrong. Under a tiny work limit, over 100 decisions in a row can derive steps without an event. Now a new maximum of the sum of clocks also restarts the count, and a planted bug shows that it still fails. |
 
 Both product bugs confuse the two kinds of clock.
 
-Of the first 1,500 seeds, 1,499 pass. Seed 2,000,001,210 misses the 2 minutes allowed after the last fault without stalling: its 34 agents make
-over 2,500 calls under a budget that the operator raises in small increments, and are at steps 94 to 99 of 100 when the time ends. That
-timeout was chosen for runs of 40 steps, and is unchanged.
+## The timeout after the last fault
+
+Seed 2,000,001,210 needs 125 s after the last fault, and 2 minutes were allowed. The product was not slow: 34 agents save 2,442 calls in that time, and
+the model occupies 87% of the time of their 6 slots, although the budget is raised 18 times. The timeout was chosen for runs of 40 steps, and these have 100.
+
+| Option | Verdict |
+| --- | --- |
+| 5 minutes for every run of 100 steps | Looser for the runs whose steps are mostly idle |
+| Fail only after a time without a saved step | Accepts a run that is arbitrarily slow |
+| 2 minutes, and proportionally more once the run has saved over 40 calls an agent since the last fault | Chosen. It requires the same rate of calls, and changes nothing for a run of 40 steps. |
+
+Seeds 2,000,002,301 to 2,000,005,000 use at most 61% of their time. So do the 389 seeds with a large town, two workers and at most 6 slots among the
+16,000 from 2,000,010,000. Three of all these need more than 2 minutes, at most 160 s. With three times the latency, seed 2,000,001,210 still fails at 2 minutes.

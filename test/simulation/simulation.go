@@ -20,9 +20,10 @@ import (
 )
 
 const (
+	firstRunName  = "first"
 	stepCount     = 40
 	faultDuration = 20 * time.Second
-	// recoveryTimeout bounds the time from the last fault to the completion of the run.
+	// recoveryTimeout bounds the time from the last fault to the completion of a run with stepCount calls an agent.
 	recoveryTimeout = 2 * time.Minute
 )
 
@@ -88,13 +89,10 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 	for index := range uint64(2 + s.random.IntN(maxWorkerCount-1)) {
 		s.startWorker(serverCount + 1 + index)
 	}
-	s.startOperator("first", s.firstRunStepCount)
+	s.startOperator(firstRunName, s.firstRunStepCount)
 	script(s)
 	s.heal()
-	if !s.runUntil(recoveryTimeout, func() bool { return s.findUnfinishedWork() == "" }) {
-		s.logClocks()
-		fail("no progress: %s, %v after the last fault", s.findUnfinishedWork(), recoveryTimeout)
-	}
+	s.waitForRecovery()
 	for _, t := range s.towns {
 		if s.history[0].catalog[t.uid] != nil {
 			s.checkFinalState(t)
@@ -165,6 +163,33 @@ func (s *Simulation) runUntil(timeout time.Duration, isDone func() bool) bool {
 
 func (s *Simulation) runFor(duration time.Duration) {
 	s.runUntil(duration, func() bool { return false })
+}
+
+// waitForRecovery requires the cluster to finish its work within recoveryTimeout. Only a run that saves more than
+// stepCount calls an agent meanwhile gets more time, in proportion, so every run must reach the same rate of calls.
+// Idle steps and repeated calls add no time.
+func (s *Simulation) waitForRecovery() {
+	startTime, initialCallCount := s.now, s.countSavedCalls(firstRunName)
+	isDone := func() bool { return s.findUnfinishedWork() == "" }
+	for timeout := recoveryTimeout; !s.runUntil(startTime+timeout-s.now, isDone); {
+		callCount := s.countSavedCalls(firstRunName) - initialCallCount
+		scaledTimeout := recoveryTimeout * time.Duration(callCount) / time.Duration(stepCount*s.agentCount)
+		if scaledTimeout <= timeout {
+			s.logClocks()
+			fail("no progress: %s, %v after the last fault", s.findUnfinishedWork(), timeout)
+		}
+		timeout = scaledTimeout
+	}
+}
+
+func (s *Simulation) countSavedCalls(runName string) (count int64) {
+	uid := world.RunUID(s.history.findRun(runName).GetUid())
+	for _, shard := range s.history {
+		if run := shard.runs[uid]; run != nil {
+			count += run.countSavedSteps() - run.countIdleSteps()
+		}
+	}
+	return count
 }
 
 // findUnfinishedWork returns "" once the cluster has nothing left to do.

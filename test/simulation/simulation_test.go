@@ -91,14 +91,28 @@ func TestSeedsWithAPrefixCache(t *testing.T) {
 func TestRun_IsDeterministic(t *testing.T) {
 	t.Parallel()
 	traces := map[uint64]bool{}
-	for seed := range *repeatedSeedCount {
-		seed += *firstSeed
-		first, err := Run(seed, nil)
-		require.NoError(t, err)
-		second, err := Run(seed, nil)
-		require.NoError(t, err)
-		require.Equal(t, first, second, "seed %d", seed)
-		traces[first.Trace] = true
+	for offset := range *repeatedSeedCount {
+		for _, seed := range []uint64{*firstSeed + offset, firstIdleSeed + *firstSeed + offset} {
+			first, err := Run(seed, nil)
+			require.NoError(t, err)
+			second, err := Run(seed, nil)
+			require.NoError(t, err)
+			require.Equal(t, first, second, "seed %d", seed)
+			traces[first.Trace] = true
+		}
 	}
-	require.Len(t, traces, int(*repeatedSeedCount))
+	require.Len(t, traces, 2*int(*repeatedSeedCount))
+}
+
+func TestRecoveryTimeoutGrowsOnlyWithTheSavedCalls(t *testing.T) {
+	t.Parallel()
+	const seed = firstIdleSeed + 1210 // 34 agents need about 80 calls each, on 6 slots.
+	_, err := Run(seed, nil)
+	require.NoError(t, err)
+
+	_, err = runScript(seed, nil, func(s *Simulation) {
+		s.injectFaults(faultDuration)
+		s.maxLatency *= 3
+	})
+	require.ErrorContains(t, err, "no progress: a run is not complete, 2m0s after the last fault")
 }
