@@ -28,7 +28,7 @@ func TestLongTasksRunConcurrently(t *testing.T) {
 	rendezvous := make(chan struct{})
 	Run(4, func(index int) {
 		if index == 0 {
-			time.Sleep(maxSpinDuration)
+			time.Sleep(minWorkPerGoroutine)
 		} else if index < 3 {
 			select {
 			case rendezvous <- struct{}{}:
