@@ -8,7 +8,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [readiness-rule](readiness-rule.md): when a step may start, with proofs of safety and progress.
 - [scoreboard](scoreboard.md): the spatial index that applies the rule, and its cost per step.
 - [coordinator-core](coordinator-core.md): one pure coordinator for the server and the simulation.
-- [sharding](sharding.md): why storage is sharded by id order, and scheduling is not sharded.
+- [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
 - [temporal-blocking](temporal-blocking.md): ordering steps to keep a model server's prefix cache warm.
 - [prefetch](prefetch.md): hiding the round trip between two calls of a slot.
 - [hedging](hedging.md): which slow calls to duplicate within a budget.

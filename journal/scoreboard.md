@@ -2,7 +2,7 @@
 
 ## Problem
 
-One goroutine applies [the readiness rule](readiness-rule.md) for the whole cluster, so its cost per step caps the
+One coordinator applies [the readiness rule](readiness-rule.md) for the whole cluster, so its cost per step caps the
 cluster's rate. The target was 3 µs a step, plus the neighbors listed. The reach of a laggard ranges from R to R + 64v,
 worlds from 1 to 2^30 wide, and all agents may stand on one point, so no fixed grid fits.
 
@@ -10,14 +10,48 @@ worlds from 1 to 2^30 wide, and all agents may stand on one point, so no fixed g
 
 - **One quadtree of current states**, in which each node knows its lowest clock. A search skips every node that has no
   laggard or whose slowest agent cannot reach the center, so its cost does not grow with the skew.
-- **One append-only quadtree per step** for neighbor lists, dropped whole when the lowest clock passes it. Memory follows
-  the states that exist, not 64 times the agents.
+- **The same tree gives neighbor lists.** Once no laggard reaches an agent, no input needs its earlier states (`history.go` has the
+  proof). An entry therefore holds two positions and the steps that they cover, and no pointer. A step overwrites it in place.
+- **An archive has the exceptions**: a period that never wakes, `max_neighbors`, and feeds that are out of order. A path takes one entry
+  for 8 steps, or one for each step where those entries get dense. A stay takes none until it ends.
+- **Each node knows its latest change**, so the wake test of an agent that stays skips quiet areas.
 - **Below one unit, nodes split by agent index.** Leaves stay small for coincident agents, and the tie-break of
   `max_neighbors` prunes like a distance.
 - **A blocked agent waits for one random blocker.** With a fixed choice, a crowd whose calls end in that order is rechecked
   after every call. With a random one, 3,000 agents that all see each other need 7.1 searches a step, and a town 2.
 
-## Measurements
+## Replacing a quadtree for each step
+
+Until 3358db8, neighbor lists came from one append-only quadtree for each step. An idle step then cost an insertion and up to three
+searches. We first planned entries that last while an agent stays near one point, before we saw that the rule itself bounds the history.
+
+`go test -run '^$' -bench Load -benchtime 1x -cpu 8 ./internal/schedule/scoreboard`, one run on an idle 8-core virtual machine.
+The new heap sizes are from a separate run.
+
+| Agents, skew | Replay, s | Cut check and first release, ms | The same on one core | Heap, MiB |
+| --- | --- | --- | --- | --- |
+| 200,000, 64 | 6.7 → 1.1 | 377 → 24 | 95 | 632 → 61 |
+| 1,000,000, 2 | 2.5 → 0.2 | 465 → 113 | 426 | 282 → 199 |
+| 1,000,000, 64 | 94 → 8.2 | 2,027 → 194 | 476 | 3,243 → 314 |
+
+[sharding.md](sharding.md#result) has the gains in running towns. **Crowds and `max_neighbors` pay for them**, because a neighbor's
+public value, and an archived position, are now read from its history. In µs for a batch of one step, two runs on a loaded machine:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Sparse | 2.1, 2.5 | 2.0, 2.2 |
+| Plaza | 2.5, 2.7 | 2.4, 2.5 |
+| Plaza, nearest 8 | 3.1, 3.9 | 6.0, 6.2 |
+| 3,000 all visible | 17, 17 | 35, 40 |
+| All visible, nearest 8 | 5.2, 5.4 | 7.5, 7.8 |
+
+Preloading each tile's leaves, and leaves of 16 entries, gained nothing beyond the noise and were dropped. A branch-free scan for
+neighbors was also within the noise, and stayed. Preloading the coordinator's values cut the time to take in events by 11% to 27% in single runs.
+
+We planted twelve bugs in the new code, and the property tests caught ten. The other two shortened the margin within which
+`max_neighbors` keeps a history, and now have a test each.
+
+## Measurements of the first index
 
 `go test -run '^$' -bench Step -cpu 2 ./internal/schedule/scoreboard`, in µs for one save, its readiness checks and one neighbor
 list, on an AMD EPYC virtual machine. The idle columns are single runs; the last is three runs at a load average above 200.
