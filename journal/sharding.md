@@ -60,7 +60,7 @@ took 7 to 9 µs on a busy virtual machine, and 1,000,000 agents reached 112,000 
 Figures are µs of wall time for each step, in replays of the example towns with a 3,000-agent plaza, 24,576 slots and no I/O:
 `go test -run '^$' -bench Core -benchtime 1x -cpu 8 ./internal/schedule/coordinator`. They exclude the driver, and include one
 `Decide` for at most 256 calls. *Node* is an idle 8-core virtual machine, and *loaded* a 32-core AMD EPYC one with other work. Both
-changed speed by up to 40% between runs, so on the loaded machine the variants of one comparison ran simultaneously.
+changed speed by up to 40% between runs, so most comparisons on the loaded machine ran their variants simultaneously.
 
 ### The roofline
 
@@ -94,7 +94,7 @@ two large tiles busy. We kept shared tiles. Tiles on several servers would need 
 
 ### When to fork
 
-The first executor started 7 goroutines for every phase and then blocked. It was **slower than no executor**. On the loaded machine, in `plaza`:
+The first executor started 7 goroutines for every phase and then blocked. It was **slower than no executor**. These are consecutive single runs of `plaza` on the loaded machine:
 
 | Executor | Loop | Outside forks | Median phase, µs | CPU of the process |
 | --- | --- | --- | --- | --- |

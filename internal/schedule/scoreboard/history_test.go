@@ -18,7 +18,8 @@ func buildPair() *Scoreboard {
 func (board *Scoreboard) countArchivedEntries() int {
 	entries := map[location]bool{}
 	for _, current := range board.layers {
-		for _, held := range current.archive.segments.root.appendLocations(current.archive.points.root.appendLocations(nil)) {
+		points := current.archive.points.root.appendLocations(nil)
+		for _, held := range current.archive.segments.root.appendLocations(points) {
 			entries[held] = true
 		}
 	}
