@@ -53,9 +53,9 @@ func (meter *bottleneckMeter) setBottleneck(now time.Duration, bottleneck Bottle
 }
 
 func (meter *bottleneckMeter) observeReport(slotTime time.Duration, report *pb.CallReport) {
-	if microseconds := report.GetLatencyMicroseconds(); microseconds > 0 {
+	if latency := getModelLatency(report); latency > 0 {
 		meter.slotTime += slotTime
-		meter.modelTime += time.Duration(microseconds) * time.Microsecond
+		meter.modelTime += latency
 	}
 }
 
@@ -74,7 +74,8 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 		return BottleneckSlots
 	case run.getNextStartTime() > now || !run.isWithinLimits():
 		return BottleneckLimit
-	case run.dispatcher.truncated || run.countReservedCalls() == 0:
+	case run.dispatcher.truncated || run.countReservedCalls() == 0 ||
+		now < run.movePacer.nextMoveTime && run.hasOpenRoute(now, false):
 		return BottleneckOutstep
 	default:
 		return BottleneckBackend

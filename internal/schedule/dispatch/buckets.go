@@ -86,13 +86,13 @@ func (queue *bucketQueue) listNextAgents(step world.Step) []world.AgentIndex {
 	return bucket.agents[bucket.regions[0]]
 }
 
-// findLowestStep removes entries until the first is valid, and returns its step, or 0.
-func (queue *bucketQueue) findLowestStep(
+// findFirstStep removes entries until the first is valid, and returns it.
+func (queue *bucketQueue) findFirstStep(
 	lowestClock, maxStep world.Step, isValid func(world.AgentStep) bool,
-) world.Step {
+) (first world.AgentStep, ok bool) {
 	for {
-		if first, ok := queue.peek(lowestClock, maxStep); !ok || isValid(first) {
-			return first.Step
+		if first, ok = queue.peek(lowestClock, maxStep); !ok || isValid(first) {
+			return first, ok
 		}
 		queue.pop(lowestClock, maxStep)
 	}

@@ -201,6 +201,11 @@ func (dispatcher *Dispatcher) findCall(id WorkerID, callID CallID) *call {
 	return dispatcher.heldCalls.findCall(dispatcher.workers[id], callID)
 }
 
+// getModelLatency returns the time that the worker waited for the model service, or 0 if that is unknown.
+func getModelLatency(report *pb.CallReport) time.Duration {
+	return time.Duration(report.GetLatencyMicroseconds()) * time.Microsecond
+}
+
 // FinishCall processes a worker's report. The slot is free at once; a successful
 // call keeps its lease until the step is saved.
 func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report *pb.CallReport) {
@@ -225,6 +230,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
 		run.sampler.observeOutcome(now, call, report)
+		run.movePacer.observeReport(report)
 		call.worker.needsDeepPrefetch = run.needsDeepPrefetch()
 	}
 	switch isAttached := call.state.isAttached(); {

@@ -183,6 +183,8 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
 		startTime := run.getNextStartTime()
 		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
+		moveTime := run.movePacer.nextMoveTime
+		addDeadline(moveTime, moveTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
 		addDeadline(dispatcher.nextHealthCheckTime, run.needsHealthCheck())
 		addDeadline(run.speculation.nextScanTime, hasFreeSlot && run.speculation.needsScan())
 	}
@@ -200,6 +202,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			return
 		}
 		step, target := run.placeStep(now, isPrefetch)
+		run.movePacer.countMove(now, &run.agents[step.Agent], target.worker)
 		run.startCall(now, step, kindOrdinary, target)
 	}
 	dispatcher.truncated = true
@@ -212,6 +215,9 @@ func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run
 	for _, run := range dispatcher.activeRuns {
 		if run.ready.count == 0 || run.getNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
 			!run.hasOpenRoute(now, isPrefetch) && run.findProbe(now, isPrefetch) < 0 || !run.hasCapacity() {
+			continue
+		}
+		if held, allowsMove := run.selectHolder(now, isPrefetch); held == nil && !allowsMove {
 			continue
 		}
 		if best == nil || run.callCounts.running < best.callCounts.running ||

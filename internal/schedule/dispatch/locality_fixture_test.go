@@ -24,6 +24,10 @@ type cachingCluster struct {
 	// caches has each URL's agents, least recently used first.
 	caches    map[int32][]world.AgentIndex
 	cacheSize int
+	// meanLatency is that of a miss. Reports add fetchTime if the agent's previous call was on another worker.
+	meanLatency, fetchTime time.Duration
+	holders                map[world.AgentIndex]WorkerID
+	moveCount              int
 	// Latency falls by the share latencyDecay at each step.
 	latencyDecay float64
 	// Agents below isolatedCount have no neighbor, and so a prompt that takes half the time.
@@ -47,7 +51,8 @@ func newCachingCluster(
 ) *cachingCluster {
 	cluster := &cachingCluster{
 		Dispatcher: New(1), t: t, random: rand.New(rand.NewPCG(1, 1)), caches: map[int32][]world.AgentIndex{},
-		cacheSize: int(agentCount) / 4 / max(1, len(model.GetUrls())),
+		cacheSize:   int(agentCount) / 4 / max(1, len(model.GetUrls())),
+		meanLatency: time.Second, holders: map[world.AgentIndex]WorkerID{},
 	}
 	spec, _ := buildRow(agentCount, 0, model)
 	spec.Steps = stepCount
@@ -94,7 +99,7 @@ func (cluster *cachingCluster) executeDecisions() bool {
 
 func (cluster *cachingCluster) startCall(start Start) {
 	cluster.starts = append(cluster.starts, start)
-	latency := time.Duration((0.5 + cluster.random.Float64()) * float64(time.Second))
+	latency := time.Duration((0.5 + cluster.random.Float64()) * float64(cluster.meanLatency))
 	latency = time.Duration(float64(latency) * math.Pow(1-cluster.latencyDecay, float64(start.Step)))
 	if start.Agent < cluster.isolatedCount {
 		latency /= 2
@@ -107,8 +112,15 @@ func (cluster *cachingCluster) startCall(start Start) {
 	cache = append(cache, start.Agent)
 	cluster.caches[start.URLIndex] = cache[max(0, len(cache)-cluster.cacheSize):]
 
-	cluster.events.schedule(cluster.now+latency, func() {
-		run, report := cluster.run, &pb.CallReport{CallId: uint64(start.Call)}
+	reportTime := cluster.now + latency
+	if holder, exists := cluster.holders[start.Agent]; exists && holder != start.Worker {
+		cluster.moveCount++
+		reportTime += cluster.fetchTime
+	}
+	cluster.holders[start.Agent] = start.Worker
+	cluster.events.schedule(reportTime, func() {
+		run := cluster.run
+		report := &pb.CallReport{CallId: uint64(start.Call), LatencyMicroseconds: latency.Microseconds()}
 		if cluster.random.Float64() < cluster.failureShare {
 			report.Outcome = []pb.Outcome{pb.Outcome_OUTCOME_FAILED, pb.Outcome_OUTCOME_REJECTED}[start.Call%2]
 		}

@@ -17,11 +17,14 @@ const (
 )
 
 // placeStep removes a step from the ready queue, and selects its endpoint and worker. It requires a queued
-// step, and an open route or a due probe. It always returns a step, so affinity idles no slot or endpoint.
+// step, and an open route or a due probe. Of all affinities, only selectHolder can leave a slot idle.
 func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, placement) {
 	if target, isProbe := run.takeProbe(now, isPrefetch); isProbe {
 		step, _ := run.takeStep(now, target.route, isPrefetch)
 		return step, target
+	}
+	if held, _ := run.selectHolder(now, isPrefetch); held != nil {
+		return run.placeHeldStep(now, held, isPrefetch)
 	}
 	next, _ := run.findOpenRoute(now, isPrefetch)
 	run.routeCursor++
@@ -32,8 +35,9 @@ func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, 
 		last, home := run.routes[affinity.lastIndex], run.routes[affinity.homeIndex]
 		if isWarm && last.isUsable(now, isPrefetch) {
 			target.route = last
-		} else if run.prefersHomes() && home.isUsable(now, isPrefetch) &&
-			isLoadBounded(home.callCount, next.callCount) {
+		} else if local, ok := run.findHolderRoute(now, step.Agent, next, isPrefetch); ok {
+			target.route = local
+		} else if run.prefersHomes() && home.canReplace(now, next, isPrefetch) {
 			target.route = home
 		}
 		target.worker = run.agents[step.Agent].selectWorker(target.route, isPrefetch)
@@ -42,6 +46,21 @@ func (run *Run) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, 
 		target.worker = target.pool.take(isPrefetch)
 	}
 	return step, target
+}
+
+// findHolderRoute keeps an agent that fetches its private value on its holder's machine, if the URLs are loopback.
+func (run *Run) findHolderRoute(
+	now time.Duration, agent world.AgentIndex, next route, isPrefetch bool,
+) (local route, ok bool) {
+	state := &run.agents[agent]
+	holder := state.affinity.workers[0]
+	if !state.fetchesPrivate || next.pool.scope != scopeMachine || !holder.isReliable() || !holder.hasRoom(isPrefetch) {
+		return route{}, false
+	}
+	if local, ok = run.routes[state.affinity.lastIndex], true; !local.isReachableFrom(holder) {
+		local, ok = run.findRouteFrom(now, holder, isPrefetch)
+	}
+	return local, ok && local.canReplace(now, next, isPrefetch)
 }
 
 // selectWorker returns a worker that has room and has lately run the agent, or nil.
@@ -135,9 +154,17 @@ func (route route) isUsable(now time.Duration, isPrefetch bool) bool {
 	return route.isHealthy() && route.isOpen(now, isPrefetch)
 }
 
+func (route route) canReplace(now time.Duration, alternative route, isPrefetch bool) bool {
+	return route.isUsable(now, isPrefetch) && isLoadBounded(route.callCount, alternative.callCount)
+}
+
 func (route route) canUseWorker(worker *worker) bool {
-	return worker != nil && worker.acceptsTasks() && worker.consecutiveFailureCount == 0 &&
-		route.isReachableFrom(worker)
+	return worker.isReliable() && route.isReachableFrom(worker)
+}
+
+// isReliable is false for nil.
+func (worker *worker) isReliable() bool {
+	return worker != nil && worker.acceptsTasks() && worker.consecutiveFailureCount == 0
 }
 
 func (worker *worker) hasRoom(isPrefetch bool) bool {

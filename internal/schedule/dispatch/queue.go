@@ -26,7 +26,8 @@ type readyQueue struct {
 }
 
 func newReadyQueue(agentCount int) readyQueue {
-	return readyQueue{buckets: newBucketQueue(agentCount), byWorker: workerQueues{}}
+	byWorker := workerQueues{byHolder: map[*worker]*workerQueue{}}
+	return readyQueue{buckets: newBucketQueue(agentCount), byWorker: byWorker}
 }
 
 // enqueueStep restores the invariant of agentState after a change that may have

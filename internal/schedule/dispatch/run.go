@@ -31,6 +31,7 @@ type Run struct {
 	ready       readyQueue
 	readyBuffer []world.AgentIndex
 	sampler     gainSampler
+	movePacer   movePacer
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
 	// retries holds each agentState.retry that is not nil.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"outstep/internal/pb"
@@ -110,8 +111,9 @@ func (sampler *gainSampler) observeOutcome(now time.Duration, ended *call, repor
 	if pair == nil || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		return
 	}
-	usage := report.GetUsage()
-	result := pairedResult{now - ended.startTime, usage["prompt_tokens"], usage["cached_tokens"]}
+	// The time in the slot includes fetches, so a worker's cache of private values would pass for one of the model.
+	usage, latency := report.GetUsage(), cmp.Or(getModelLatency(report), now-ended.startTime)
+	result := pairedResult{latency, usage["prompt_tokens"], usage["cached_tokens"]}
 	if ended.AgentStep == pair.warm {
 		pair.warmResult = result
 	} else {

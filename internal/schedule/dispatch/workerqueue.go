@@ -2,7 +2,7 @@ package dispatch
 
 import (
 	"container/heap"
-	"maps"
+	"slices"
 
 	"outstep/internal/world"
 )
@@ -16,14 +16,36 @@ const (
 )
 
 // workerQueues has a further entry for each step in the buckets whose private value a worker has cached.
-type workerQueues map[*worker]*workerQueue
+type workerQueues struct {
+	byHolder map[*worker]*workerQueue
+	// list has the same queues in a deterministic order. selectHolder continues at cursor.
+	list   []*workerQueue
+	cursor int
+}
 
-// workerQueue is indexed like affinity.workers.
-type workerQueue [holderCount]stepHeap
+type workerQueue struct {
+	worker *worker
+	// steps is indexed like affinity.workers.
+	steps [holderCount]stepHeap
+}
+
+// addQueue also removes the queues of ended sessions, once they are as many as the workerCount others.
+func (queues *workerQueues) addQueue(holder *worker, workerCount int) {
+	if len(queues.list) >= 2*workerCount {
+		queues.list = slices.DeleteFunc(queues.list, func(other *workerQueue) bool {
+			if other.worker.slotCount == 0 {
+				delete(queues.byHolder, other.worker)
+			}
+			return other.worker.slotCount == 0
+		})
+	}
+	added := &workerQueue{worker: holder}
+	queues.byHolder[holder], queues.list = added, append(queues.list, added)
+}
 
 // pushForHolders lets the workers that hold the agent's private value start step out of turn.
 func (run *Run) pushForHolders(step world.AgentStep) {
-	affinity, queues := &run.agents[step.Agent].affinity, run.ready.byWorker
+	affinity, queues := &run.agents[step.Agent].affinity, &run.ready.byWorker
 	if !run.agents[step.Agent].fetchesPrivate {
 		return
 	}
@@ -31,13 +53,10 @@ func (run *Run) pushForHolders(step world.AgentStep) {
 		if holder == nil || holder.slotCount == 0 {
 			continue
 		}
-		if queues[holder] == nil {
-			if len(queues) >= 2*len(run.dispatcher.workers) {
-				maps.DeleteFunc(queues, func(other *worker, _ *workerQueue) bool { return other.slotCount == 0 })
-			}
-			queues[holder] = new(workerQueue)
+		if queues.byHolder[holder] == nil {
+			queues.addQueue(holder, len(run.dispatcher.workers))
 		}
-		steps := &queues[holder][rank]
+		steps := &queues.byHolder[holder].steps[rank]
 		run.removeStaleSteps(steps)
 		*steps = append(*steps, step)
 		heap.Fix(steps, len(*steps)-1)
@@ -47,20 +66,25 @@ func (run *Run) pushForHolders(step world.AgentStep) {
 // popForWorker removes a queued step whose private value free has cached, unless a much lower one waits.
 func (run *Run) popForWorker(free *worker) (step world.AgentStep, ok bool) {
 	queue := &run.ready
-	heaps := queue.byWorker[free]
-	if heaps == nil || !queue.blocks.IsEmpty() || run.reliesOnCache() || len(queue.samples) > 0 && run.isSampleDue() {
+	held := queue.byWorker.byHolder[free]
+	if held == nil || !run.usesWorkerQueues() {
 		return step, false
 	}
-	lowestStep := queue.buckets.findLowestStep(run.board.GetLowestClock(), run.lastStep, run.isQueued)
-	for rank := range heaps {
-		steps := &heaps[rank]
-		if run.removeStaleSteps(steps); len(*steps) > 0 && run.mayOvertake((*steps)[0].Step, lowestStep) {
+	first, _ := queue.buckets.findFirstStep(run.board.GetLowestClock(), run.lastStep, run.isQueued)
+	for rank := range held.steps {
+		steps := &held.steps[rank]
+		if run.removeStaleSteps(steps); len(*steps) > 0 && run.mayOvertake((*steps)[0].Step, first.Step) {
 			step = (*steps)[0]
 			heap.Pop(steps)
 			return step, true
 		}
 	}
 	return step, false
+}
+
+// usesWorkerQueues is false while the order serves or measures a cache of the model.
+func (run *Run) usesWorkerQueues() bool {
+	return run.ready.blocks.IsEmpty() && !run.reliesOnCache() && (len(run.ready.samples) == 0 || !run.isSampleDue())
 }
 
 func (run *Run) mayOvertake(step, lowestStep world.Step) bool {

@@ -21,14 +21,7 @@ func measureAffinity(
 	}
 	cluster.cacheSize = cacheSize
 	cluster.runToEnd()
-	workers, sameCount := map[world.AgentIndex]WorkerID{}, 0
-	for _, start := range cluster.starts {
-		if start.Step > 1 && workers[start.Agent] == start.Worker {
-			sameCount++
-		}
-		workers[start.Agent] = start.Worker
-	}
-	return float64(sameCount) / float64(len(cluster.starts)-int(agentCount)), cluster.now
+	return 1 - float64(cluster.moveCount)/float64(len(cluster.starts)-int(agentCount)), cluster.now
 }
 
 func TestAffinity_KeepsAnAgentOnItsWorker(t *testing.T) {

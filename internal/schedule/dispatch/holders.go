@@ -1,0 +1,121 @@
+package dispatch
+
+import (
+	"container/heap"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// An agent's holder is the worker of its latest call. A move is a call on another worker, which must fetch the private
+// value. A free slot normally takes any step. But with short calls, the moves then saturate the servers, their
+// fetches occupy the holders' slots, and that causes further moves (journal/private-deltas.md).
+const (
+	// Reading a chain of deltas takes a server up to moveInterval, so moves at this rate cost the cluster one core.
+	moveInterval = 5 * time.Millisecond
+	maxMoveBurst = 32
+	// From this mean latency on, an idle slot costs more than a move, so moves are not paced.
+	maxPacedLatency = 200 * time.Millisecond
+	// A holder with more queued steps for each slot has too many agents, for example because other workers are new.
+	maxHeldStepsPerSlot = 8
+)
+
+// movePacer limits the rate of a run's moves while its calls are short.
+type movePacer struct {
+	// modelLatency excludes fetches, which would make short calls look long.
+	modelLatency runningMean
+	nextMoveTime time.Duration
+}
+
+func (pacer *movePacer) observeReport(report *pb.CallReport) {
+	if latency := getModelLatency(report); latency > 0 && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED {
+		pacer.modelLatency.addSample(float64(latency), latencyWindow)
+	}
+}
+
+// countMove precedes the start of an ordinary call. The loss of a holder is not counted, since no wait avoids it.
+func (pacer *movePacer) countMove(now time.Duration, state *agentState, target *worker) {
+	holder, latency := state.affinity.workers[0], pacer.modelLatency.value
+	if state.fetchesPrivate && holder != target && holder.isReliable() &&
+		0 < latency && latency < float64(maxPacedLatency) {
+		// Moves that the pacer could not prevent leave no debt.
+		pacer.nextMoveTime = min(max(pacer.nextMoveTime, now-maxMoveBurst*moveInterval), now) + moveInterval
+	}
+}
+
+// selectHolder reports whether the next step may start on any worker. If not, selected
+// has a step that can start on its holder, or is nil, and then the run waits for a report or nextMoveTime.
+func (run *Run) selectHolder(now time.Duration, isPrefetch bool) (selected *workerQueue, allowsMove bool) {
+	if now >= run.movePacer.nextMoveTime {
+		return nil, true
+	}
+	first, queues := run.findFirstHolder(), &run.ready.byWorker
+	if first == nil || run.canStartHeldStep(now, first, isPrefetch) {
+		return first, first == nil
+	}
+	for range queues.list {
+		queues.cursor %= len(queues.list)
+		if selected = queues.list[queues.cursor]; run.canStartHeldStep(now, selected, isPrefetch) {
+			return selected, false
+		}
+		queues.cursor++
+	}
+	return nil, !isPrefetch && len(first.steps[0]) > maxHeldStepsPerSlot*first.worker.slotCount
+}
+
+// findFirstHolder returns the queue of the worker that holds the first step in order, or nil.
+// It ignores parked steps, which start at the latest when the next move is allowed.
+func (run *Run) findFirstHolder() *workerQueue {
+	queue := &run.ready
+	if len(queue.repeats) > 0 || !run.usesWorkerQueues() {
+		return nil
+	}
+	first, ok := queue.buckets.findFirstStep(run.board.GetLowestClock(), run.lastStep, run.isQueued)
+	state := &run.agents[first.Agent]
+	held := queue.byWorker.byHolder[state.affinity.workers[0]]
+	if !ok || !state.fetchesPrivate || held == nil || !held.worker.isReliable() {
+		return nil
+	}
+	// The holder may have become known after the step was queued.
+	if run.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 || held.steps[0][0].Step > first.Step {
+		return nil
+	}
+	return held
+}
+
+func (run *Run) canStartHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) bool {
+	if len(held.steps[0]) == 0 || !held.worker.hasRoom(isPrefetch) {
+		return false
+	}
+	if run.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 {
+		return false
+	}
+	_, hasRoute := run.findRouteFrom(now, held.worker, isPrefetch)
+	return hasRoute
+}
+
+// findRouteFrom returns the least loaded usable route that holder can reach.
+func (run *Run) findRouteFrom(now time.Duration, holder *worker, isPrefetch bool) (best route, ok bool) {
+	for _, candidate := range run.routes {
+		if candidate.canUseWorker(holder) && (!ok || candidate.callCount < best.callCount) &&
+			candidate.isUsable(now, isPrefetch) {
+			best, ok = candidate, true
+		}
+	}
+	return best, ok
+}
+
+// placeHeldStep dequeues the lowest step of a result of selectHolder.
+func (run *Run) placeHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) (world.AgentStep, placement) {
+	step, target := held.steps[0][0], placement{worker: held.worker}
+	heap.Pop(&held.steps[0])
+	run.dequeueStep(step.Agent)
+	run.ready.byWorker.cursor++
+	target.route, _ = run.findRouteFrom(now, held.worker, isPrefetch)
+	if home := run.routes[run.getAffinity(step.Agent).homeIndex]; run.prefersHomes() &&
+		home.isReachableFrom(held.worker) && home.canReplace(now, target.route, isPrefetch) {
+		target.route = home
+	}
+	return step, target
+}

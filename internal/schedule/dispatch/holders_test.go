@@ -1,0 +1,67 @@
+package dispatch
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// newFetchingCluster runs agents with large private values against a model without a cache on each worker's loopback.
+func newFetchingCluster(t *testing.T, agentCount, stepCount int32, meanLatency time.Duration) *cachingCluster {
+	cluster := newCachingCluster(t, agentCount, 10, stepCount, &pb.Model{Urls: []string{"http://127.0.0.1:9000"}})
+	cluster.cacheSize, cluster.meanLatency, cluster.fetchTime = 0, meanLatency, 5*time.Millisecond
+	for agent := range world.AgentIndex(agentCount) {
+		cluster.run.SetFetchesPrivate(agent, true)
+	}
+	return cluster
+}
+
+func (cluster *cachingCluster) addMachines(count int, slotCount int32) {
+	for range count {
+		id := len(cluster.workers)
+		cluster.AddWorker(cluster.now,
+			&pb.Announcement{WorkerId: uint64(id), Machine: strconv.Itoa(id), SlotCount: slotCount})
+	}
+}
+
+func TestHolders_KeepAnAgentOnItsMachine(t *testing.T) {
+	cluster := newFetchingCluster(t, 300, 40, time.Second)
+	cluster.addMachines(6, 128)
+	cluster.runToEnd()
+	require.Less(t, cluster.moveCount, len(cluster.starts)/20)
+}
+
+func TestHolders_PaceMovesWhileCallsAreShort(t *testing.T) {
+	cluster := newFetchingCluster(t, 600, 100, 2*time.Millisecond)
+	cluster.addMachines(6, 64)
+	cluster.runToEnd()
+	require.Less(t, cluster.moveCount, len(cluster.starts)/100)
+	require.Zero(t, cluster.run.sampler.estimator.GetGain())
+}
+
+func TestHolders_LeaveNoSlotIdleWhileCallsAreLong(t *testing.T) {
+	cluster := newFetchingCluster(t, 3000, 8, time.Second)
+	cluster.addMachines(300, 4)
+	cluster.runUntil(func() bool {
+		require.False(t, cluster.run.ready.count > 0 && cluster.run.hasOpenRoute(cluster.now, false))
+		return false
+	})
+}
+
+func TestHolders_MoveAgentsToNewWorkers(t *testing.T) {
+	measureWallTime := func(initialCount int) float64 {
+		cluster := newFetchingCluster(t, 2000, 30, 2*time.Millisecond)
+		cluster.addMachines(initialCount, 16)
+		cluster.runUntil(func() bool { return cluster.run.GetLowestClock() >= 2 })
+		startTime := cluster.now
+		cluster.addMachines(8-initialCount, 16)
+		cluster.runToEnd()
+		return (cluster.now - startTime).Seconds()
+	}
+	require.Less(t, measureWallTime(1), 1.25*measureWallTime(8))
+}
