@@ -75,6 +75,32 @@ large and caches unlimited. Cells are wall seconds, then the percentage of calls
 A longer lead hardly helps one-slot workers: a slot never idles, so a worker without a ready agent of its own takes another's. On real processes
 (`daily-2000`, 576 steps, 200 B a step, time scale 0, 4 x 25 slots), 89% of the calls with a large value hit, 7% had another version and 3% had none.
 
+## Short calls must wait for the holder
+
+The whole of `daily` at time scale 0 slowed down as it went: 274, 250, 165 and 132 thousand steps/s in its first tenths, on three 8-core servers and
+12 x 128 slots on six machines. All slots were busy, the workers' machines were mostly idle, and the servers spent 70% of their CPU on reading chains.
+The wrong guess was that a free slot should always take a step. A miss took about 5 ms of a server, so misses held slots, and full holders caused more misses.
+
+| Cause | Change |
+| --- | --- |
+| A free worker took another's step as soon as it had none of its own within 4 steps. | While the model's latency is under 200 ms, such moves are paced to 200 a second, or one core. In between, workers take only their own steps, at any lead. |
+| With a loopback URL the machine was chosen first, by rotation or hash, and the holder only counted if it was there. In a dispatcher test with 1 s calls and spare slots, 37% of calls moved. | The holder's machine goes first. Under 5% move. |
+| The detector of model caches timed the slot, fetch included, and a cache that it finds turns the workers' queues off. Found by reading; no count shows it. | It times the model's part. |
+
+`daily` with 5,000 agents, 1,200 steps and 6 x 64 slots, each worker posing as a machine. One run each at a load average of 30 to 40, so only the shares are reliable.
+
+| Version | Current version cached | Another version | None | Thousand steps/s |
+| --- | --- | --- | --- | --- |
+| Before | 85.0% | 12.1% | 3.0% | 103 |
+| All three changes, but no pacing while any step is parked | 91.2% | 6.1% | 2.7% | 103 |
+| **Pacing also then** | 99.0% | 0.5% | 0.5% | 160 |
+
+The first two ran side by side. The second row was a surprise: a few parked samples of the cache detector suspended the pacing for much of the run.
+
+A rate was chosen over a ban on moves because it still balances unequal workers, and a small cluster never reaches it. A holder with over 8 ready steps a slot
+loses agents without pacing, or new workers would take minutes to fill. Sending the steps to the full holder as waiting tasks was not built: prefetching
+is off under limits, saturation or a second run. Eviction was left alone, since a worker's 1,700 agents take half of its cache at the end of the job.
+
 ## Passes over a value of 200 KB
 
 A call must send and receive the value, hash the request and the new value, compare the new value with the old, and copy it into the request and the cache.
