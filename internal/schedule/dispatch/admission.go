@@ -190,6 +190,7 @@ func (run *Run) inheritLimits(now time.Duration, worker *worker) {
 		}
 		window, throttle := &route.window, &route.throttle
 		window.limit, window.timeout = float64(limits.GetWindow()), run.getTimeout().Seconds()
+		window.batch.isOver = window.limit != initialWindow // Only a response or a timeout has changed it.
 		if window.heldLatency = float64(limits.GetSaturatedLatencySeconds()); window.heldLatency > 0 {
 			window.endDecrease(now, window.limit)
 		}

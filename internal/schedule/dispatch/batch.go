@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"outstep/internal/pb"
@@ -17,7 +18,9 @@ const (
 // Until it answers, it looks like a slow server, on which further calls would time out. So the search begins
 // late, when such a server would fail its first calls anyway, and the first response or timeout ends it.
 type batchSearch struct {
-	isScheduled, isOver bool
+	isOver bool
+	// deadline is the time of the next doubling, or 0. A timer of another time is stale.
+	deadline time.Duration
 	// initialLimit is the window before the first doubling, or 0.
 	initialLimit float64
 	// The first success came at answerTime, with answerConcurrency calls open.
@@ -31,7 +34,7 @@ type batchSearch struct {
 // wait for a batch, since a chat completion server must answer a single client.
 func (run *Run) scheduleBatchSearch(now time.Duration, endpoint *endpoint) {
 	window, search, timeout := &endpoint.window, &endpoint.window.batch, run.getTimeout().Seconds()
-	if search.isOver || search.isScheduled || float64(endpoint.runningCount+1) < window.limit ||
+	if search.isOver || search.deadline != 0 || float64(endpoint.runningCount+1) < window.limit ||
 		run.model.GetKind() != pb.ModelKind_MODEL_KIND_HTTP {
 		return
 	}
@@ -39,12 +42,12 @@ func (run *Run) scheduleBatchSearch(now time.Duration, endpoint *endpoint) {
 	if search.initialLimit > 0 {
 		deadline = now + convertSeconds(batchDoublingShare*timeout)
 	}
-	search.isScheduled = true
+	search.deadline = deadline
 	timers.schedule(deadline, func() {
-		if search.isScheduled = false; search.isOver {
+		if search.isOver || search.deadline != deadline {
 			return
 		}
-		if search.initialLimit == 0 {
+		if search.deadline = 0; search.initialLimit == 0 {
 			search.initialLimit = window.limit
 		}
 		window.limit *= 2
@@ -53,11 +56,15 @@ func (run *Run) scheduleBatchSearch(now time.Duration, endpoint *endpoint) {
 
 // endBatchSearch processes a report whose call callCount still includes.
 func (window *window) endBatchSearch(now time.Duration, callCount int, outcome pb.Outcome) {
+	search := &window.batch
 	if outcome == pb.Outcome_OUTCOME_UNREACHABLE || outcome == pb.Outcome_OUTCOME_CANCELED ||
 		outcome == pb.Outcome_OUTCOME_INPUT_UNAVAILABLE || outcome == pb.Outcome_OUTCOME_REJECTED {
-		return // The service has not held the call to its end. It may be starting.
+		// A service that does not hold its calls may be starting, so the time until now does not count as silence.
+		if callCount <= initialWindow/2 {
+			window.limit, *search = cmp.Or(search.initialLimit, window.limit), batchSearch{}
+		}
+		return
 	}
-	search := &window.batch
 	if search.isOver = true; search.initialLimit == 0 {
 		return
 	}

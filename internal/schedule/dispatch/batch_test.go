@@ -62,3 +62,28 @@ func TestAServerThatStartsSlowlyIsNotHeldAtABatchSize(t *testing.T) {
 		assert.Zero(t, service.runs[0].routes[0].window.batch.size)
 	}
 }
+
+func TestAServiceThatWasDownIsNotTakenForASilentOne(t *testing.T) {
+	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED} {
+		for _, downtime := range []time.Duration{25 * time.Second, 45 * time.Second} {
+			service := newService(t, nil, 500)
+			service.respond = func(Start) (time.Duration, *pb.CallReport) {
+				return time.Millisecond, &pb.CallReport{Outcome: outcome}
+			}
+			service.serveCalls(downtime)
+			service.respond = timeOutCall
+			service.serveCalls(defaultTimeout / 3)
+			assert.LessOrEqual(t, service.maxOpenCount, initialWindow, "%v for %v", outcome, downtime)
+		}
+	}
+}
+
+func TestAFailoverStartsNoBatchSearchOnAKnownEndpoint(t *testing.T) {
+	service := newService(t, nil, 500)
+	service.respond = timeOutCall
+	service.serveCalls(10 * defaultTimeout)
+	setWindows(service.failOver(), initialWindow)
+	service.addWorker(1, 500)
+	service.serveCalls(defaultTimeout)
+	require.Less(t, service.maxOpenCount, initialWindow)
+}

@@ -77,3 +77,13 @@ func TestTheRateRecoversAfterAQuotaIsLifted(t *testing.T) {
 	service.serveCalls(3 * time.Minute)
 	require.Greater(t, service.serveCalls(10*time.Second), 1900)
 }
+
+func TestAResumeDuringALongPauseGivesNoNegativeQuota(t *testing.T) {
+	quota := quotaDetector{acceptedCount: 600}
+	quota.beginOutage(time.Second)
+	quota.extendOutage(time.Hour)
+	quota.acceptedCount = 600
+	quota.beginOutage(time.Minute)
+	require.False(t, quota.extendOutage(time.Minute+time.Second))
+	require.Zero(t, quota.rate)
+}
