@@ -248,7 +248,7 @@ func (queue *fetchQueue) fetchBatch(
 		timer.Reset()
 		for index, bytes := range response.GetValues() {
 			batch[0].bytes, batch[0].deltas = bytes, response.GetChains()[uint32(index)].GetDeltas()
-			if len(bytes) == 0 && len(batch[0].deltas) == 0 {
+			if len(bytes) == 0 && len(batch[0].deltas) == 0 && !batch[0].key.hasKnownStep {
 				batch[0].bytes = []byte("null")
 			}
 			queue.completeValue(batch[0], nil)

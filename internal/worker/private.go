@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -46,7 +45,8 @@ func (task *task) fetchValues(ctx context.Context, references []valueReference) 
 		return err
 	}
 	version, err := task.private.resolveChain(task.input.Private, full, deltas)
-	if errors.Is(err, delta.ErrMismatch) && key.hasKnownStep {
+	if err != nil && key.hasKnownStep {
+		// The base was not saved, or the chain is empty, which means either null or the value of the known step.
 		task.private = privateValue{}
 		return task.fetchValues(ctx, nil)
 	} else if err != nil {

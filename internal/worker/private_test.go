@@ -168,3 +168,19 @@ func TestPrivateCache_StillHitsWhenTheAgentsExceedIt(t *testing.T) {
 	cache.evictRun(0)
 	require.Zero(t, cache.bytes)
 }
+
+func TestPrivate_EmptyChainFromAKnownStepIsNotNull(t *testing.T) {
+	cluster, session, own := startWithOwnResult(t)
+	// A reference means the value as of its step, so the shard can reach the known step without passing a delta.
+	session.sendStep(9, world.Value{Step: 8})
+	require.NotNil(t, cluster.answerFetch(nil))
+	require.Nil(t, cluster.answerFetch(own))
+	cluster.answerCall(own, own)
+}
+
+func TestPrivate_WholeValueWithAnotherDigestStartsNoCall(t *testing.T) {
+	cluster, session := startSession(t, calltable.Limits{})
+	session.sendStep(9, referToValue(8, buildMemory("one", "one")))
+	cluster.answerFetch(buildMemory("bad", "one"))
+	session.requireReport(session.generation<<8|9, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE)
+}

@@ -2,6 +2,7 @@ package delta
 
 import (
 	"bytes"
+	"errors"
 
 	"outstep/internal/world"
 )
@@ -92,6 +93,8 @@ func (version Version) ApplyChain(reference world.Value, full []byte, deltas [][
 	}
 	if len(deltas) > 0 {
 		result.Bytes, err = Apply(nil, result.Bytes, deltas...)
+	} else if reference.Digest != 0 && reference.Digest != world.ComputeDigest(full) {
+		err = errors.New("the value does not match the digest in its record")
 	}
 	return result, err
 }
