@@ -66,13 +66,17 @@ requests of 2 KB and a load average of 85:
 
 | Client | CPU per call, µs | Kept |
 | --- | --- | --- |
-| `http.Transport` | 42, 49, 40 | For TLS and proxies |
-| `Request.Write` and `http.ReadResponse` on the calling goroutine | 23, 28, 27 | For plain HTTP, with a connection pool |
+| `http.Transport` | 42, 49, 40 | Yes |
+| `Request.Write` and `http.ReadResponse` on the calling goroutine | 23, 28, 27 | No. Commit ae6578f has it for plain HTTP, with a connection pool. |
 | fasthttp v1.80.0 | 19, 19, 21 | No. Its client takes no context, and a worker must cancel calls and know whether a request was sent. |
 
 In `outstep bench examples/town.yaml --steps 6 --time-scale 0 --workers 2 --slots 250`, alternating, a worker's CPU per call fell from 76.9, 83.8 and
-81.2 µs to **60.9, 58.2 and 59.8**. A request of up to 32 KiB is now also one write instead of two. Of the rest, 30% is system calls, 12% allocation, and 11% formatting
+81.2 µs to **60.9, 58.2 and 59.8**. A request of up to 32 KiB was also one write instead of two. Of the rest, 30% is system calls, 12% allocation, and 11% formatting
 and parsing HTTP.
+
+It was removed again. Its 230 lines repeated the library's pool, cancellation and handling of interim responses, and TLS and proxies still needed `http.Transport`.
+Tests use plain HTTP, so those of lost connections, cancellation and billing no longer covered the client that calls hosted models. The gain of 21 µs is
+2% of a core at the main job's 1,000 calls/s, and at the highest rates further workers buy the same.
 
 ## Where a dependent call waits
 

@@ -99,9 +99,7 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 	}
 	endpoints := make([]*endpoint, len(resolved))
 	for index, entry := range resolved {
-		endpoints[index] = &endpoint{
-			credentials: entry, name: entry.url.Scheme + "://" + entry.url.Host, transport: selectTransport(entry.url),
-		}
+		endpoints[index] = &endpoint{credentials: entry, name: entry.url.Scheme + "://" + entry.url.Host}
 	}
 	caller := &Caller{
 		rules:          spec.GetRules(),

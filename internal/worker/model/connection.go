@@ -39,9 +39,7 @@ var httpTransport = &http.Transport{
 
 // LimitIdleConnections bounds the connections that no call uses, of which each URL could otherwise
 // keep one for every slot. It must precede the first call.
-func LimitIdleConnections(count int) {
-	httpTransport.MaxIdleConns, plainConnections.maxCount = max(count/2, 1), max(count/2, 1)
-}
+func LimitIdleConnections(count int) { httpTransport.MaxIdleConns = max(count, 1) }
 
 // connection detects a request that the service cannot have received whole, and so cannot have executed.
 //

@@ -1,14 +1,10 @@
 package model
 
-import (
-	"net/http"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // endpoint is one URL of a model service.
 type endpoint struct {
 	credentials
-	transport http.RoundTripper
 	// name is the scheme and host, the only parts of url that messages may contain.
 	name string
 	// servesCompletions is true for kind openai.

@@ -73,7 +73,7 @@ func (caller *Caller) postRequest(
 		Method: http.MethodPost, URL: target.url, Header: caller.buildHeader(target, attempt, digest),
 		Body: io.NopCloser(reader), ContentLength: reader.Size(),
 	}
-	answer, err := target.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	answer, err := httpTransport.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if err != nil {
 		// Only a reused connection can have been closed for idleness. A service that
 		// drops new connections too must use up retry_timeout, or it would be retried forever.
