@@ -82,6 +82,7 @@ func TestAFailoverStartsNoBatchSearchOnAKnownEndpoint(t *testing.T) {
 	service := newService(t, nil, 500)
 	service.respond = timeOutCall
 	service.serveCalls(10 * defaultTimeout)
+	service.saveLedger(service.runs[0])
 	setWindows(service.failOver(), initialWindow)
 	service.addWorker(1, 500)
 	service.serveCalls(defaultTimeout)

@@ -65,3 +65,17 @@ func TestHolders_MoveAgentsToNewWorkers(t *testing.T) {
 	}
 	require.Less(t, measureWallTime(1), 1.25*measureWallTime(8))
 }
+
+func TestHolders_DoNotStallWhenCallsFailAndAHolderLeaves(t *testing.T) {
+	for _, slotCount := range []int32{1, 8, 64} {
+		cluster := newFetchingCluster(t, 600, 30, 2*time.Millisecond)
+		cluster.failureShare = 0.002
+		cluster.addMachines(int(256/slotCount), slotCount)
+		cluster.runUntil(func() bool { return cluster.now < cluster.run.movePacer.nextMoveTime })
+		require.Less(t, cluster.run.GetLowestClock(), cluster.run.lastStep, "moves were never paced")
+		cluster.RemoveWorker(cluster.now, 0)
+		cluster.DrainWorker(1)
+		cluster.runToEnd()
+		require.Equal(t, cluster.run.lastStep, cluster.run.GetLowestClock())
+	}
+}
