@@ -160,14 +160,15 @@ func (run *Run) enforceBudgets() {
 	}
 }
 
-// hasBudgetSurplus reports whether the budgets cover one call besides one for each remaining step.
+// hasBudgetSurplus reports whether the budgets cover one call besides those of the remaining steps.
 // A step in flight is charged twice, since several of the calls in flight may belong to one step.
 func (run *Run) hasBudgetSurplus() bool {
 	// usageMargin covers the error in projecting a usage total to the end of the run.
 	const usageMargin = 1.1
+	callCount := run.estimateCallShare()*float64(run.getRemainingStepCount()) + 1
 	for _, name := range run.budgetNames {
 		spending := run.entry.ComputeSpending(name, run.progress)
-		total := spending.EstimateTotal() + spending.GetMeanCost()*float64(run.getRemainingStepCount()+1)
+		total := spending.EstimateTotal() + spending.GetMeanCost()*callCount
 		if name != pb.CallsUsage {
 			total *= usageMargin
 		}

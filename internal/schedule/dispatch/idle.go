@@ -40,6 +40,20 @@ func (run *Run) AdvanceIdle(saved world.AgentStep) bool {
 	return true
 }
 
+// MayFinishWithoutCalls reports whether every unsaved step is idle unless a neighbor wakes its agent. It requires Load.
+func (run *Run) MayFinishWithoutCalls() bool { return run.board.IsIdleUntilEnd() }
+
+// estimateCallShare returns the expected share of the remaining steps that take a call. It is 1 without idle steps.
+// It divides all saved calls by only the complete world steps, because idle agents run ahead of the others.
+func (run *Run) estimateCallShare() float64 {
+	const margin = 1.1
+	completeStepCount := float64(run.board.GetLowestSavedClock()-run.firstStep) * float64(len(run.agents))
+	if completeStepCount == 0 {
+		return 1
+	}
+	return min(1, margin*float64(run.savedStepCount-run.progress.GetIdleSteps())/completeStepCount)
+}
+
 func (run *Run) hasDeferredIdleSteps() bool {
 	return run.savesIdleSteps() && run.board.HasDeferredSteps()
 }

@@ -123,12 +123,12 @@ func (run *Run) getCriticality(agent world.AgentIndex) float64 {
 }
 
 // getThreshold returns the least benefit that justifies a call of a speculator that earns
-// budget credit for each saved step. It steers the credit toward a reserve: what all agents
+// budget credit for each saved call. It steers the credit toward a reserve: what all agents
 // earn in reserveSteps steps, and less near both ends of the run.
 func (speculation *speculation) getThreshold(budget, credit float64) float64 {
 	run := speculation.run
-	reserve := budget * min(reserveSteps*float64(len(run.agents)),
-		float64(run.getRemainingStepCount())/8, float64(run.statistics.StartedCallCount)/4)
+	stepCount := min(reserveSteps*float64(len(run.agents)), float64(run.getRemainingStepCount())/8)
+	reserve := budget * min(run.estimateCallShare()*stepCount, float64(run.statistics.StartedCallCount)/4)
 	return max(minThreshold, math.Exp(thresholdGain*(1-credit/max(reserve, 1))), speculation.getSlotThreshold())
 }
 

@@ -16,6 +16,16 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 	}
 }
 
+// IsIdleUntilEnd reports whether every agent is at the last step, or in an idle period that reaches it.
+func (board *Scoreboard) IsIdleUntilEnd() bool {
+	for agent := range board.agents {
+		if status := &board.agents[agent]; max(status.clock, status.lastIdleStep) < board.lastStep {
+			return false
+		}
+	}
+	return true
+}
+
 // CountWaiters returns the number of agents whose blocker is the given agent,
 // plus an equal share of the throttled agents if it is at the lowest clock.
 func (board *Scoreboard) CountWaiters(agent world.AgentIndex) (count float64) {
