@@ -113,6 +113,8 @@ func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
 		resumeErr := core.catalog.Get(uid).CheckBudgets(run.load.sumProgress())
 		if found != nil {
 			resumeErr = errors.New(found.formatReason(run.description))
+		} else if resumeErr != nil && run.schedule.MayFinishWithoutCalls() {
+			resumeErr = nil // If an agent wakes, the budget pauses the run again.
 		}
 		if resumeErr != nil {
 			name := run.description.GetName()
