@@ -145,8 +145,8 @@ because it runs off the loop.
   ([history-integrity.md](history-integrity.md)).
 - A result that is acknowledged just before its worker announces appears in no announcement. A new coordinator therefore waits
   for its feeds to catch up ([coordinator-core.md](coordinator-core.md)).
-- The scoreboard is rebuilt after a failover instead of being kept warm on followers. The scan of 65 steps of 20,000 agents takes
-  0.5 to 1.3 s, and real calls last longer than that.
+- A small run's scoreboard is rebuilt after a failover. That took 0.5 to 1.3 s for 65 steps of 20,000 agents, so larger
+  runs now keep a [standby](failover.md).
 - Under a partial partition, the feed first tried the direct link, then each replica as a relay, including the leader and itself.
   That paused saving for up to 5.5 s. With only the third server as a relay, the longest pause in three such partitions was 1.3 s.
 - A deferred wait for the coordinator's goroutines turned a panic into a leader that sent heartbeats and scheduled nothing. A panic

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"testing"
@@ -28,6 +29,9 @@ type fakeShard struct {
 	// While isSilent, the feed delivers nothing.
 	isSilent  bool
 	following Operation
+	// idle is declared by the initial record. Each step that it covers is a span.
+	idle              world.IdlePeriod
+	spanProposalCount int
 }
 
 // fixture drives a Core whose I/O completes at once.
@@ -42,6 +46,9 @@ type fixture struct {
 	holdsCommands bool
 	heldCommands  []*pb.Command
 	loading       Operation
+	// standby, unless nil, answers the next Load.
+	standby          *Mirror
+	standbyStepCount int64
 	// sent accumulates the outputs.
 	sent Output
 }
@@ -57,7 +64,7 @@ func (f *fixture) startCore() {
 	f.now, f.sent = 0, Output{}
 	f.core = New(Config{
 		Seed: f.shards[0].generation, ShardCount: len(f.shards), Runs: []*pb.Run{f.entry}, Roster: f.roster,
-		Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler), StandbyStepCount: f.standbyStepCount,
 	})
 	f.handleEvents()
 }
@@ -106,6 +113,19 @@ func (f *fixture) applyCommand(shard *fakeShard, command *pb.Command) {
 		shard.generation, shard.clock = kind.RewindRun.Generation.Id, world.Step(kind.RewindRun.Generation.MinStep)
 	case *pb.Command_DropRun:
 		shard.clock = -1
+	case *pb.Command_SaveRecords:
+		f.saveSpans(shard, kind.SaveRecords.Batches[0])
+	}
+}
+
+func (f *fixture) saveSpans(shard *fakeShard, batch *pb.RecordBatch) {
+	shard.spanProposalCount++
+	spans, err := DecodeSteps(batch.Records)
+	require.NoError(f, err)
+	for _, span := range spans {
+		if !shard.isSealed && batch.Generation == shard.generation && span.Step == shard.clock+1 {
+			shard.clock = span.getLastStep()
+		}
 	}
 }
 
@@ -137,7 +157,8 @@ func (f *fixture) performOperation(operation Operation) Event {
 
 // loadMirror returns an event without effect while a shard is silent after its initial state.
 func (f *fixture) loadMirror() Event {
-	mirror := NewMirror(f.loading.Mirror)
+	mirror := cmp.Or(f.standby, NewMirror(f.loading.Mirror))
+	f.standby = nil
 	for index := range f.shards {
 		f.shards[index].following.FirstStep = mirror.GetFirstStep()
 		message := f.readFeed(index).(StepsReceived)
@@ -163,6 +184,9 @@ func (f *fixture) readFeed(index int) Event {
 	}
 	for step := shard.following.FirstStep; step <= shard.clock; step++ {
 		saved := SavedStep{AgentStep: world.AgentStep{Agent: world.AgentIndex(index), Step: step}}
+		if step <= shard.idle.LastStep {
+			saved.Idle, saved.IdleStepCount = shard.idle, min(step, 1)
+		}
 		event.Steps = append(event.Steps, saved)
 	}
 	event.Progress = shard.getProgress()

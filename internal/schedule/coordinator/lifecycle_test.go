@@ -84,6 +84,23 @@ func TestResumeWithASpentBudgetIsRefused(t *testing.T) {
 	require.Equal(t, paused, f.entry.State)
 }
 
+func TestResumeWithASpentBudgetIsAcceptedIfOnlyIdleStepsRemain(t *testing.T) {
+	f := newIdleFixture(t)
+	f.entry.State, f.entry.Spec.Model.Budget = paused, map[string]float64{"calls": 2}
+	f.entry.Ledger = &pb.Ledger{Calls: 2}
+	f.shards[1].idle.LastStep = lastStep - 1
+	f.startCore()
+	f.requestState(running)
+	require.ErrorContains(t, f.takeReply().Err, "budget for calls")
+
+	f.shards[1].idle.LastStep = lastStep
+	f.startCore()
+	f.requestState(running)
+	require.NoError(t, f.takeReply().Err)
+	f.handleEvents(f.readFeed(0), f.readFeed(1))
+	require.Equal(t, completed, f.entry.State)
+}
+
 func TestCancelDelaysNoOtherRun(t *testing.T) {
 	f := newFixture(t)
 	f.startCore()

@@ -49,8 +49,8 @@ func NewMirror(config MirrorConfig) *Mirror {
 	firstStep := max(config.MinStep-1, world.Step(config.Spec.GetFirstStep()))
 	agentCount := int(config.Spec.GetAgentCount())
 	return &Mirror{
-		config: config, values: newValueTable(new(config.budgets), agentCount, firstStep),
-		shards: make([]shardView, config.ShardCount), missingCount: agentCount,
+		values: newValueTable(new(config.budgets), agentCount, firstStep, world.Step(config.Spec.GetSteps())),
+		config: config, shards: make([]shardView, config.ShardCount), missingCount: agentCount,
 		initialUpdates: make([]boardUpdate, agentCount),
 	}
 }
@@ -63,6 +63,8 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	view, finding := &mirror.shards[shard], ""
 	if expected := mirror.config.Generation; expected != 0 {
 		finding = checkGeneration(progress, expected)
+	} else {
+		finding = mirror.checkStandbyLag(progress)
 	}
 	if mirror.board != nil {
 		mirror.preloadBoard(steps)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -13,13 +14,16 @@ import (
 // A Mirror takes time in proportion to the steps between the lowest and the highest clock. For a run with many of
 // them, the other replicas of shard 0 therefore keep a standby Mirror, and the next coordinator only finishes it.
 //
-// A standby cannot resume a broken stream, because the shard may since have lost steps and saved others in their
-// place, with the same count and generation. But an unbroken stream equals its replica's state. When it reports the
+// A standby cannot resume a broken stream, because the shard may since have lost steps and saved different
+// ones, with the same count and generation. But an unbroken stream equals its replica's state. When it reports the
 // new coordinator's generation, which is random and new, that replica has applied the coordinator's own OpenRun. So
 // the standby holds exactly what a stream that began after the OpenRun would have delivered.
 
 // defaultStandbyStepCount is the number of steps whose load takes about as long as an election.
 const defaultStandbyStepCount = 200_000
+
+// maxStandbyLagStepCount is a number of agent steps whose states take about 100 MB.
+const maxStandbyLagStepCount = 4_000_000
 
 // NewStandbyConfig returns the configuration of a standby for run, which is one of roster.StandbyRuns.
 func NewStandbyConfig(roster *pb.Roster, run *pb.Run, shardCount int, minStep world.Step) MirrorConfig {
@@ -27,6 +31,21 @@ func NewStandbyConfig(roster *pb.Roster, run *pb.Run, shardCount int, minStep wo
 		Spec: run.GetSpec(), ShardCount: shardCount, MinStep: minStep,
 		budgets: totalValueBudgets.divide(len(roster.GetStandbyRuns())),
 	}
+}
+
+// checkStandbyLag bounds a standby's memory. No skew limit waits for its streams, and a replica that has stopped
+// applying entries still sends heartbeats, so the standby would retain every later state of the other shards.
+// One span can raise the lowest clock by world.MaxSkew, so a range of twice that is no sign of a lag.
+func (mirror *Mirror) checkStandbyLag(progress *pb.Progress) (finding string) {
+	lowestClock := mirror.GetFirstStep()
+	if mirror.board != nil {
+		lowestClock = mirror.board.GetLowestSavedClock()
+	}
+	lag := int64(world.Step(progress.GetMaxStep()) - lowestClock - 2*world.MaxSkew)
+	if lag*int64(mirror.config.Spec.GetAgentCount()) <= maxStandbyLagStepCount {
+		return ""
+	}
+	return fmt.Sprintf("is at step %d, but another shard's stream at step %d", progress.GetMaxStep(), lowestClock)
 }
 
 // updateStandby lists or delists the run. The gap between the two thresholds keeps a standby from being rebuilt often.

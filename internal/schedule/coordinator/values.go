@@ -38,8 +38,9 @@ type valueTable struct {
 	budgets *valueBudgets
 	// heldBytes is what the table has taken from budgets.
 	heldBytes valueBudgets
-	firstStep world.Step
-	agents    []agentValues
+	// lastStep is the run's. A higher one takes effect through a new load.
+	firstStep, lastStep world.Step
+	agents              []agentValues
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.
 	cursors []spanCursor
 	// replacedBytes[s] is the size of the public values that were replaced at step
@@ -60,9 +61,12 @@ type agentValues struct {
 	private     world.Value
 }
 
-func newValueTable(budgets *valueBudgets, agentCount int, firstStep world.Step) *valueTable {
+func newValueTable(budgets *valueBudgets, agentCount int, firstStep, lastStep world.Step) *valueTable {
 	agents := slices.Repeat([]agentValues{{clock: firstStep - 1}}, agentCount)
-	return &valueTable{budgets, valueBudgets{}, firstStep, agents, nil, map[world.Step]byteBudget{}, firstStep}
+	return &valueTable{
+		budgets: budgets, firstStep: firstStep, lastStep: lastStep, agents: agents,
+		replacedBytes: map[world.Step]byteBudget{}, releasedStep: firstStep,
+	}
 }
 
 // moveToBudgets charges shared for what the table holds, and for all further values.
@@ -91,6 +95,7 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 		if table.cursors == nil {
 			table.cursors = make([]spanCursor, len(table.agents))
 		}
+		table.truncatePath(saved)
 		table.cursors[saved.Agent] = spanCursor{saved.Step, saved.Position, saved.Idle}
 	}
 	values.queuedClock = max(values.queuedClock, values.clock)
@@ -110,6 +115,18 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 	table.heldBytes.public += previous.public - table.budgets.public
 	table.heldBytes.private += previous.private - table.budgets.private
 	return world.State{Position: saved.Position, Public: values.public}
+}
+
+// truncatePath frees the moves past lastStep. The cursor and the scoreboard share the others.
+func (table *valueTable) truncatePath(saved *SavedStep) {
+	const minMoveBytes = 2
+	path, moveCount := saved.Idle.Path, table.lastStep-saved.Step
+	if len(path) <= minMoveBytes*int(moveCount) {
+		return
+	}
+	if _, unused := path.Follow(saved.Position, moveCount); len(unused) > 0 {
+		saved.Idle.Path = slices.Clone(path[:len(path)-len(unused)])
+	}
 }
 
 func (table *valueTable) releaseReplaced(lowestClock world.Step) {

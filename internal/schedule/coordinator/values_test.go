@@ -11,7 +11,7 @@ import (
 
 func TestValueTableHoldsValuesPastTheBudgetByReference(t *testing.T) {
 	budgets := valueBudgets{public: 8, private: 4}
-	table := newValueTable(&budgets, 1, 0)
+	table := newValueTable(&budgets, 1, 0, lastStep)
 	addStep := func(step world.Step, private string) world.State {
 		return table.addStep(&SavedStep{
 			AgentStep: world.AgentStep{Step: step},

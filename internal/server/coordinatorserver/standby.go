@@ -39,12 +39,14 @@ func (set *standbySet) followRoster(ctx context.Context) {
 	}
 }
 
-// removeFeeders removes those that have failed or are no longer listed.
+// removeFeeders removes those that have failed, are no longer listed, or belong to a run that was extended.
 func (set *standbySet) removeFeeders(roster *pb.Roster) {
 	for uid, value := range set.feeders.Range {
 		feeder := value.(*mirrorFeeder)
-		hasUID := func(run *pb.Run) bool { return uid == world.RunUID(run.GetUid()) }
-		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), hasUID)
+		isSameRun := func(run *pb.Run) bool {
+			return uid == world.RunUID(run.GetUid()) && run.GetSpec().GetSteps() == feeder.spec.GetSteps()
+		}
+		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), isSameRun)
 		if !isNeeded && set.feeders.CompareAndDelete(uid, feeder) {
 			slog.Info("standby stopped", "run_uid", uid, "cause", context.Cause(feeder.ctx))
 			feeder.stop(nil)
