@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -39,28 +40,41 @@ func (cluster *Cluster) FollowShard(
 func (cluster *Cluster) FollowReplica(
 	ctx context.Context, request *pb.FollowRequest, handle func(*pb.FollowResponse) error,
 ) error {
-	routes := cluster.GetRouting().GetShards()
-	route := routes[request.GetRun().GetShard()]
-	getRank := func(nodeID uint64) int {
-		return slices.Index([]bool{
-			!slices.Contains(route.GetVoters(), nodeID), nodeID == routes[0].GetLeader(),
-			nodeID != cluster.config.NodeID && slices.Contains(routes[0].GetReplicas(), nodeID),
-			nodeID != cluster.config.NodeID, true,
-		}, true)
-	}
-	nodeIDs := slices.SortedFunc(slices.Values(route.GetReplicas()), func(a, b uint64) int {
-		return cmp.Compare(getRank(b), getRank(a))
-	})
+	shard := request.GetRun().GetShard()
 	request.MinInterval = durationpb.New(replicaFollowInterval)
-	for index, hasBegun := 0, false; ; index++ {
-		err := followStream(ctx, cluster.getClient(nodeIDs[index]), request, func(response *pb.FollowResponse) error {
+	hasBegun, err := false, fmt.Errorf("shard %d has no replica", shard)
+	for _, nodeID := range rankReplicas(cluster.GetRouting(), shard, cluster.config.NodeID) {
+		err = followStream(ctx, cluster.getClient(nodeID), request, func(response *pb.FollowResponse) error {
 			hasBegun = true
 			return handle(response)
 		})
-		if hasBegun || index == len(nodeIDs)-1 {
-			return err
+		if hasBegun {
+			break
 		}
 	}
+	return err
+}
+
+// rankReplicas returns the shard's replicas, beginning with the best source for FollowReplica on localNodeID.
+func rankReplicas(routing *pb.Routing, shard int32, localNodeID uint64) []uint64 {
+	route, coordinatorRoute := routing.GetShards()[shard], routing.GetShards()[0]
+	getRank := func(nodeID uint64) int {
+		switch {
+		case !slices.Contains(route.GetVoters(), nodeID):
+			return 4 // It may lack the run.
+		case nodeID == coordinatorRoute.GetLeader():
+			return 3
+		case nodeID == localNodeID:
+			return 0
+		case slices.Contains(coordinatorRoute.GetReplicas(), nodeID):
+			return 2 // It may become the coordinator.
+		default:
+			return 1
+		}
+	}
+	return slices.SortedFunc(slices.Values(route.GetReplicas()), func(a, b uint64) int {
+		return cmp.Compare(getRank(a), getRank(b))
+	})
 }
 
 func followStream(
