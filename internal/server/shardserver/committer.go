@@ -20,7 +20,7 @@ const (
 	targetEntryBytes = 512 << 10
 	// maxPartialEntries is the number of unapplied entries at which commands wait
 	// to fill an entry. Below it, a command is proposed as soon as it is due.
-	maxPartialEntries = 2
+	maxPartialEntries = 8
 	// maxCommandDelay bounds the delay that a client may allow.
 	maxCommandDelay = 100 * time.Millisecond
 )

@@ -133,7 +133,8 @@ func (stream *saveStream) submitRequest(ctx context.Context, request *pb.SaveReq
 	}
 	size, maxDelay := proto.Size(request), time.Duration(request.GetMaxDelayMicroseconds())*time.Microsecond
 	unapplied.Add(1)
-	err = stream.shard.submitCommand(ctx, stream.term, makeSaveCommand(request.GetBatches()), maxDelay, func(err error) {
+	command := makeSaveCommand(request.GetBatches())
+	err = stream.shard.submitCommand(ctx, stream.term, command, maxDelay, func(err error) {
 		stream.finishRequest(runs, size, err)
 		unapplied.Done()
 	})
