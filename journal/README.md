@@ -8,6 +8,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [readiness-rule](readiness-rule.md): when a step may start, with proofs of safety and progress.
 - [scoreboard](scoreboard.md): the spatial index that applies the rule, and its cost per step.
 - [coordinator-core](coordinator-core.md): one pure coordinator for the server and the simulation.
+- [coordinator-cost](coordinator-cost.md): the CPU time of a call with 1,000,000 agents, and work that paused other runs.
 - [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
 - [temporal-blocking](temporal-blocking.md): ordering steps to keep a model server's prefix cache warm.
 - [prefetch](prefetch.md): hiding the round trip between two calls of a slot.
@@ -36,6 +37,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [raft-log](raft-log.md): segment files instead of a database, and recovery from a failed fsync.
 - [log-reads](log-reads.md): reading old entries without delaying heartbeats.
 - [replication-path](replication-path.md): the cost of a commit, and copying checkpoints under load.
+- [step-latency](step-latency.md): the stages between a response and the dependent call, and when a commit may wait.
 - [lost-disks](lost-disks.md): recovering a replica whose disk is empty, copied or rolled back.
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.
 - [backup](backup.md): copying a run consistently while it advances.

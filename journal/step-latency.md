@@ -1,0 +1,66 @@
+# From a response to the dependent call
+
+## Problem
+
+At 14,400 steps/s, a dependent call started 5 to 7 ms after its last blocking response (p99 15 to 27 ms), against a target of 3 and 15 ms.
+With one-slot workers, the servers needed 20% more CPU time than de8214a. The first calls for more commits, and the second for fewer.
+
+Unless stated, figures are from an idle 32-core AMD EPYC virtual machine that runs every process, with three replicas on one disk.
+
+## The stages
+
+`outstep bench examples/town.yaml --dispatch-latency --workers 14 --slots 1500 --time-scale 0.25 --steps 10` at 043a7f1, with a temporary
+trace of every 64th agent. The mean is 13,400 steps/s, but most calls are made at 30,000 to 43,000. Medians in µs, one run each. A column
+names the number of partial log entries in flight. de8214a had a p50 of 7.9, 5.6 and 5.2 ms, and a p99 of 31, 21 and 19 ms.
+
+| Stage | 1 | 2, without zero fill | 4 | 16 | 2, data in memory |
+| --- | --- | --- | --- | --- | --- |
+| Response parsed, to the shard's leader | 323 | 315 | 322 | 300 | 299 |
+| Wait for a log entry | 848 | 872 | 625 | 220 | 381 |
+| Proposal to apply | 1,429 | 1,857 | 1,493 | 1,549 | 733 |
+| Apply and feed, to the scoreboard | 451 | 524 | 462 | 384 | 304 |
+| Start decided, to the worker | 617 | 661 | 634 | 607 | 523 |
+| Request sent | 150 | 162 | 152 | 145 | 125 |
+| **End to end, p50** | 5,080 | 5,930 | 5,160 | 4,520 | 3,300 |
+| End to end, p99 | 23,800 | 42,800 | 30,800 | 42,300 | 18,500 |
+| Server CPU for a step | 273 | 282 | 298 | 321 | 289 |
+
+The host withheld CPU time from the run with 2 entries and zero fill (p50 8.0 ms), and from the first of de8214a.
+
+**The floor** is one fsync and six transfers between processes: the response, the record, the append, its acknowledgment, the task and the
+request. An fsync alone takes 0.13 ms and a gRPC message 0.3 ms at this load, so that is about 1.9 ms. Under load the shared disk adds
+0.7 to 0.8 ms to a commit instead of 0.13.
+
+## Changes
+
+| Change | Gain by itself | Cost |
+| --- | --- | --- |
+| Fill a new log segment with zeros ahead of its frames | An 8 KiB fsync takes 117 to 156 µs instead of 200 to 272, and a commit about 0.35 ms less | Zeros, until segments are reused |
+| 8 partial entries instead of 2 | p50 3.9 instead of 5.0 ms, and 2.3 ms with data in memory (`GOMAXPROCS=8`, one run each) | 11% more server CPU without a backlog |
+| Follow a local shard by a function call | One loopback message less; not timed alone | |
+| The save delay | 1,100 applies instead of de8214a's 9,000 for 23,700 calls (loaded machine) | A record is saved up to 10 ms later |
+
+**The save delay** resolves the conflict. A commit's latency matters only if a slot waits for the step that it releases, and the dispatcher
+knows whether one does. While every running run has more queued steps than running calls, it allows 1/32 of the time that the excess
+lasts, at most 10 ms. Workers send each record at once, with that allowance, and the leader holds it. A fixed timer would have added to
+every critical path. A delay in the worker would lose paid responses in a crash, and merges nothing with one slot.
+
+## Result at f7e1582, which has 2 partial entries
+
+All records equal lockstep.
+
+| Figure | de8214a | Changed |
+| --- | --- | --- |
+| 35 steps, p50, ms | 5.8, 6.7, 5.2 ([earlier runs](first-release-figures.md)) | **5.4, 4.5, 4.5** |
+| 35 steps, p99, ms | 27, 20, 15 | **22.3**, 13.6, 14.8 |
+| Server CPU, µs a step: 1,000 one-slot workers, 2 steps, 4,000 calls/s | 1,039, 919, 929 | 657, 593, 591 |
+| The same at 10,000 calls/s (043a7f1) | 542, 487, 479 | 494, 439, 433 |
+
+Bold figures miss the target. At 10,000 calls/s the followers gain, and the leader alone still uses 12% more than that of de8214a.
+
+## Wrong guesses
+
+- **One write of 256 KiB of zeros.** It created a large folio in the page cache, all of which each small commit then dirtied. A benchmark
+  was charged 2,097 MB of writes instead of 258 MB. Page by page, it is 264 MB.
+- **Admission control or the reservation delays dependent calls.** With 4,000 agents, ready steps waited for them only in the first 0.5 s.
+- **The servers' extra CPU time has one cause.** The profile is flat: system calls, goroutine wakeups and cold caches.
