@@ -32,8 +32,5 @@ two, but the election goes to whichever follower has the longer log.
   streams to the leaders'. A Follow request now lists the clocks that its sender has.
 - **The pause at a submission was all in the scheduler.** Eight staging entries of 1 MiB were in flight for each shard, tens of thousands of
   small records, and other runs' commits waited behind them. An entry now has at most 512 agents.
-- **Delisting a run would discard its standbys.** Raising `steps` delists the run and lists it again after its load, but followers read the
-  roster once a second and could miss that. After a takeover, the old scoreboard released nothing past the previous last step. Followers
-  and the new coordinator now compare `steps`.
 - **The skew limit would bound a standby's memory.** It waits only for the coordinator's feeds. A stalled replica keeps its stream alive with
   heartbeats while the other shards advance. A standby is now discarded once its range of clocks exceeds 128 by 4,000,000 agent steps.

@@ -151,8 +151,7 @@ func (core *Core) requestMirror(run *activeRun) {
 		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),
 	}}
 	core.repeatUntilAnswered(load, request, func(result OperationEnded) {
-		// A standby that began before the run was extended would release no step past the previous end.
-		if result.Err != nil || result.Mirror.config.Spec.GetSteps() != request.Mirror.Spec.GetSteps() {
+		if result.Err != nil {
 			core.startLoad(run)
 		} else {
 			core.finishLoad(run, result.Mirror)

@@ -87,7 +87,7 @@ func TestLaterSpanAndDependentCallWaitUntilTheFeedDeliversASpan(t *testing.T) {
 	f.shards[1].clock = 1
 	f.handleEvents(f.readFeed(1))
 	f.openSession(1)
-	f.advanceTime(time.Second)
+	f.advanceTime(spanResendInterval - 1)
 	require.EqualValues(t, 1, f.shards[0].clock)
 	require.Empty(t, f.sent.Tasks)
 

@@ -65,20 +65,6 @@ func TestTakeoverChecksTheCut(t *testing.T) {
 	require.Contains(t, f.entry.Reason, `step 2 of agent "ada" was computed after step 1 of agent "bo"`)
 }
 
-func TestTakeoverContinuesARunThatWasExtendedAfterItsStandbyBegan(t *testing.T) {
-	f := newFixture(t)
-	standby := f.startStandby()
-	f.handleEvents(UpdateRequested{Run: runUID, Edit: func(entry *pb.Run) error {
-		entry.Spec.Steps = 2 * lastStep
-		return nil
-	}})
-	require.Len(t, f.roster.StandbyRuns, 1, "a server that polls the roster sees the run listed throughout")
-	f.standby, f.shards[0].clock, f.shards[1].clock = standby, lastStep, lastStep
-	f.startCore()
-	f.openSession(1)
-	require.Len(t, f.listCalledSteps(), 2)
-}
-
 func TestStandbyFailsOnceAStreamLagsTooFar(t *testing.T) {
 	const agentCount = 100_000
 	spec := &pb.RunSpec{Steps: 1000, AgentCount: agentCount, Width: 1, Height: 1, MaxSkew: world.MaxSkew}

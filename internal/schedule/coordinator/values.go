@@ -38,7 +38,7 @@ type valueTable struct {
 	budgets *valueBudgets
 	// heldBytes is what the table has taken from budgets.
 	heldBytes valueBudgets
-	// lastStep is the run's. A higher one takes effect through a new load.
+	// lastStep is the run's. No retained path has a move past it.
 	firstStep, lastStep world.Step
 	agents              []agentValues
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.

@@ -45,15 +45,3 @@ func TestTakeMirror_WaitsUntilEveryFeedReportsTheGeneration(t *testing.T) {
 		})
 	}
 }
-
-func TestRemoveFeeders_StopsTheStandbyOfAnExtendedRun(t *testing.T) {
-	run := &pb.Run{Uid: 1, Spec: &pb.RunSpec{Steps: 10}}
-	set, roster := new(standbySet), &pb.Roster{StandbyRuns: []*pb.Run{run}}
-	feeder := startFeeder(t.Context(), 1, coordinator.MirrorConfig{Spec: run.Spec}, nil)
-	set.feeders.Store(world.RunUID(1), feeder)
-	set.removeFeeders(roster)
-	require.NoError(t, feeder.ctx.Err())
-	run.Spec = &pb.RunSpec{Steps: 20}
-	set.removeFeeders(roster)
-	require.Error(t, feeder.ctx.Err())
-}

@@ -24,7 +24,6 @@ type followFunc func(context.Context, *pb.FollowRequest, func(*pb.FollowResponse
 type mirrorFeeder struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
-	spec *pb.RunSpec
 	// takeMirror sends the generation that the Mirror must reach.
 	generation chan uint64
 	caughtUp   chan *coordinator.Mirror
@@ -39,9 +38,7 @@ type feedMessage struct {
 func startFeeder(
 	ctx context.Context, uid world.RunUID, config coordinator.MirrorConfig, follow followFunc,
 ) *mirrorFeeder {
-	feeder := &mirrorFeeder{
-		spec: config.Spec, generation: make(chan uint64, 1), caughtUp: make(chan *coordinator.Mirror),
-	}
+	feeder := &mirrorFeeder{generation: make(chan uint64, 1), caughtUp: make(chan *coordinator.Mirror)}
 	feeder.ctx, feeder.stop = context.WithCancelCause(ctx)
 	go func() { feeder.stop(feeder.feedMirror(uid, config, follow)) }()
 	return feeder

@@ -39,14 +39,12 @@ func (set *standbySet) followRoster(ctx context.Context) {
 	}
 }
 
-// removeFeeders removes those that have failed, are no longer listed, or belong to a run that was extended.
+// removeFeeders removes those that have failed or are no longer listed.
 func (set *standbySet) removeFeeders(roster *pb.Roster) {
 	for uid, value := range set.feeders.Range {
 		feeder := value.(*mirrorFeeder)
-		isSameRun := func(run *pb.Run) bool {
-			return uid == world.RunUID(run.GetUid()) && run.GetSpec().GetSteps() == feeder.spec.GetSteps()
-		}
-		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), isSameRun)
+		hasUID := func(run *pb.Run) bool { return uid == world.RunUID(run.GetUid()) }
+		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), hasUID)
 		if !isNeeded && set.feeders.CompareAndDelete(uid, feeder) {
 			slog.Info("standby stopped", "run_uid", uid, "cause", context.Cause(feeder.ctx))
 			feeder.stop(nil)
@@ -58,11 +56,12 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 	for _, run := range roster.GetStandbyRuns() {
 		uid := world.RunUID(run.GetUid())
 		_, _ = set.cluster.GetAgentIDs(ctx, uid) // This only keeps them cached for the takeover.
-		_, exists := set.feeders.Load(uid)
-		if _, isLeader, _ := set.group.GetLeadership(); isLeader || exists {
+		if _, exists := set.feeders.Load(uid); exists {
 			continue
 		}
-		if progress, err := set.cluster.GetProgress(ctx, run); err == nil {
+		// This read can wait for an election that this server wins, so leadership is tested after it.
+		progress, err := set.cluster.GetProgress(ctx, run)
+		if _, isLeader, _ := set.group.GetLeadership(); err == nil && !isLeader {
 			slog.Info("standby started", "run_uid", uid)
 			shardCount := len(set.cluster.GetRouting().GetShards())
 			config := coordinator.NewStandbyConfig(roster, run, shardCount, world.Step(progress.GetMinStep()))
