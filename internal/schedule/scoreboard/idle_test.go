@@ -209,3 +209,18 @@ func TestSleepingNeighborsReachTheSkewLimitWithoutASave(t *testing.T) {
 		require.ElementsMatch(t, []world.AgentStep{{Step: 11}, {Agent: 1, Step: 11}}, board.DrainIdleSteps(nil))
 	}
 }
+
+func TestAPartialSaveDoesNotShortenTheNextSpans(t *testing.T) {
+	rules := world.Rules{Width: 4, Height: 4, MaxSkew: 10}
+	board := New(Config{Rules: rules, LastStep: 100}, []world.State{{Public: &world.Value{}}})
+	board.SetIdlePeriod(0, world.IdlePeriod{LastStep: 100, NeverWakes: true})
+	drainAfterSave := func(step world.Step) []world.AgentStep {
+		require.True(t, board.AdvanceIdle(world.AgentStep{Step: step}))
+		require.Empty(t, board.DrainReady(nil))
+		return board.DrainIdleSteps(nil)
+	}
+	require.Equal(t, []world.AgentStep{{Step: 10}}, drainAfterSave(0))
+	require.Empty(t, drainAfterSave(3))
+	require.False(t, board.HasDeferredSteps())
+	require.Equal(t, []world.AgentStep{{Step: 20}}, drainAfterSave(10))
+}

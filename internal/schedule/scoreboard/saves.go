@@ -15,8 +15,15 @@ type idleSaves struct {
 	dueCount int
 }
 
-// HasDeferredSteps reports whether RequestDeferredSteps may have an effect.
-func (board *Scoreboard) HasDeferredSteps() bool { return board.deferred.count > board.dueCount }
+// isSavingLowestClock is true while the steps that the lowest clock has requested are in flight. Further deferred
+// steps wait for them, as in Nagle's algorithm. Otherwise each partial save would admit a few more steps under the
+// skew limit and request them at once, and spans would only ever get shorter.
+func (board *Scoreboard) isSavingLowestClock() bool { return board.lowestSavedClock < board.dueClock }
+
+// HasDeferredSteps reports whether RequestDeferredSteps is worthwhile.
+func (board *Scoreboard) HasDeferredSteps() bool {
+	return board.deferred.count > board.dueCount && !board.isSavingLowestClock()
+}
 
 // RequestDeferredSteps makes DrainIdleSteps return every step that has been derived.
 func (board *Scoreboard) RequestDeferredSteps() { board.dueCount = board.deferred.count }
@@ -35,7 +42,7 @@ func (board *Scoreboard) hasDueDeferredSteps() bool {
 // AdvanceIdle. It follows DrainReady.
 func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentStep {
 	// While checks remain, they may lengthen the spans. The skew limit ends that wait.
-	if !board.hasDueChecks() {
+	if !board.hasDueChecks() && !board.isSavingLowestClock() {
 		board.dueClock = board.lowestClock
 	}
 	requestSteps := func(agent world.AgentIndex, neededStep world.Step) {
