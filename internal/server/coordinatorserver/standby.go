@@ -57,11 +57,12 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 	for _, run := range roster.GetStandbyRuns() {
 		uid := world.RunUID(run.GetUid())
 		_, _ = set.cluster.GetAgentIDs(ctx, uid) // This only keeps them cached for the takeover.
-		_, exists := set.feeders.Load(uid)
-		if _, isLeader, _ := set.group.GetLeadership(); isLeader || exists {
+		if _, exists := set.feeders.Load(uid); exists {
 			continue
 		}
-		if progress, err := set.cluster.GetProgress(ctx, run); err == nil {
+		// This read can wait for an election that this server wins, so leadership is tested after it.
+		progress, err := set.cluster.GetProgress(ctx, run)
+		if _, isLeader, _ := set.group.GetLeadership(); err == nil && !isLeader {
 			slog.Info("standby started", "run_uid", uid)
 			shardCount := len(set.cluster.GetRouting().GetShards())
 			config := coordinator.NewStandbyConfig(roster, run, shardCount, world.Step(progress.GetMinStep()))
