@@ -125,7 +125,7 @@ func TestRecoveryTimeoutGrowsOnlyWithTheSavedCalls(t *testing.T) {
 	require.NoError(t, err)
 
 	_, err = runScript(seed, nil, func(s *Simulation) {
-		s.injectFaults(faultDuration)
+		s.injectFaults(faultDuration, faults, s.interruptElection)
 		s.maxLatency *= 3
 	})
 	require.ErrorContains(t, err, "no progress: a run is not complete, 2m0s after the last fault")

@@ -146,7 +146,7 @@ func (committer *committer) dequeueEntry() (proposals []proposal, weight int64) 
 		committer.isDue, committer.dueTime = false, time.Time{}
 		committer.dueTimer.Stop()
 	}
-	return proposals, cost
+	return proposals, weight
 }
 
 func (committer *committer) proposeEntry(proposals []proposal, weight int64) {

@@ -36,10 +36,11 @@ type proposedEntry struct {
 
 // fakeGroup is a real store under a Raft group whose commits the test controls.
 type fakeGroup struct {
-	store           *store.Store
-	proposed        chan proposedEntry
-	leadershipEnded chan struct{}
-	electionCount   atomic.Uint64
+	store             *store.Store
+	proposed          chan proposedEntry
+	leadershipEnded   chan struct{}
+	electionCount     atomic.Uint64
+	otherReplicaCount atomic.Int64
 
 	mutex sync.Mutex
 	// unapplied holds committed entries, which a read barrier applies.
@@ -56,7 +57,7 @@ func newFakeGroup(t *testing.T) *fakeGroup {
 	return &fakeGroup{store: local, proposed: make(chan proposedEntry, 1000), leadershipEnded: make(chan struct{})}
 }
 
-func (*fakeGroup) CountLocalReplicas() int { return 1 }
+func (group *fakeGroup) CountLocalReplicas() int { return 1 + int(group.otherReplicaCount.Load()) }
 
 func (group *fakeGroup) GetStateMachine() (*store.Store, bool) { return group.store, true }
 

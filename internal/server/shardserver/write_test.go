@@ -145,6 +145,26 @@ func TestCommitterBlocksWhileBudgetIsExhausted(t *testing.T) {
 	require.NoError(t, submitCommand(t.Context()))
 }
 
+func TestCommitterBudgetFollowsTheNumberOfLocalReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		group := &fakeGroup{proposed: make(chan proposedEntry, 12)}
+		committer := newCommitter(group, 12*proposalOverheadBytes)
+		for _, replicaCount := range []int64{3, 6, 1} {
+			group.otherReplicaCount.Store(replicaCount - 1)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			var acceptedCount int64
+			for committer.submitCommand(ctx, testTerm, &pb.Command{}, 0, func(error) {}) == nil {
+				acceptedCount++
+			}
+			cancel()
+			require.Equal(t, 12/replicaCount, acceptedCount)
+			for range acceptedCount {
+				(<-group.proposed).done(nil)
+			}
+		}
+	})
+}
+
 func TestCommitterProposesAtTheEarliestDeadlineOfItsCommands(t *testing.T) {
 	const ms = time.Millisecond
 	synctest.Test(t, func(t *testing.T) {

@@ -39,11 +39,12 @@ func (p *planner) planChanges() {
 	p.trackMoves()
 	p.updateServers()
 	shards := p.listShardsByRisk()
-	for _, plan := range []func(index int){p.cancelHealing, p.healShard, p.resizeShard, p.drainShard, p.balanceShard} {
+	for _, plan := range []func(index int){p.cancelHealing, p.healShard, p.resizeShard, p.drainShard} {
 		for _, index := range shards {
 			plan(index)
 		}
 	}
+	p.balanceShards(shards)
 	if !slices.ContainsFunc(p.next.Shards, isMoving) {
 		balanceLeaders(p.next)
 	}
@@ -184,19 +185,37 @@ func (p *planner) drainShard(index int) {
 	}
 }
 
-// balanceShard moves only a healthy shard, and never the coordinator. It waits for drains, which shift the counts.
-func (p *planner) balanceShard(index int) {
-	if isMoving(p.next.Shards[index]) || len(p.selectNodes(index, p.lacksRunningVoter)) > 0 ||
-		countActiveServers(p.next) < len(listMembers(p.next)) {
+// balanceShards always takes the best move of any shard, since a lesser one may have to be undone.
+// For the same reason it waits for drains.
+func (p *planner) balanceShards(shards []int) {
+	if countActiveServers(p.next) < len(listMembers(p.next)) {
 		return
+	}
+	for {
+		var best move
+		for _, index := range shards {
+			if candidate := p.chooseBalancingMove(index); compareMoves(candidate, best) < 0 {
+				best = candidate
+			}
+		}
+		if !best.isImprovement() {
+			return
+		}
+		p.applyMove(best)
+	}
+}
+
+// chooseBalancingMove returns the zero move unless the shard is healthy. It never moves the coordinator.
+func (p *planner) chooseBalancingMove(index int) move {
+	if isMoving(p.next.Shards[index]) || len(p.selectNodes(index, p.lacksRunningVoter)) > 0 {
+		return move{}
 	}
 	sources := p.selectNodes(index, p.isFollower)
 	if index != 0 {
 		sources = append(sources, p.next.Shards[index].NodeIds...) // The followers come first, and so win ties.
 	}
-	if best, _ := p.chooseMove(index, sources, p.listTargets(index)); best.isImprovement() {
-		p.applyMove(best)
-	}
+	best, _ := p.chooseMove(index, sources, p.listTargets(index))
+	return best
 }
 
 // listTargets returns the nodes that can take a replica of the shard now. A node that still votes in it needs no copy.

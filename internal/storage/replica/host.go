@@ -103,7 +103,7 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	h := &Host[M]{config: config, transferLimiter: newTransferLimiter()}
 	h.links = &peerLinks{
 		nodeID: config.NodeID, getConnection: config.GetConnection, getState: h.getState,
-		adoptMap: func(clusterMap *pb.ClusterMap) { h.reporter.adoptMap(clusterMap) }, refusals: map[uint64]time.Time{},
+		adoptMap: func(clusterMap *pb.ClusterMap) { h.reporter.adoptMap(clusterMap) }, refusals: map[uint64]refusal{},
 	}
 	h.groups, h.controller = newGroupManager(h), newController(h)
 	h.failure, h.fail = context.WithCancelCause(context.Background())

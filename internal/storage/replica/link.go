@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"sync"
 	"time"
 
@@ -53,11 +52,20 @@ type peerLinks struct {
 	adoptMap      func(*pb.ClusterMap)
 
 	mutex sync.Mutex
-	// refusals has the time at which each peer last refused this node's configuration.
-	refusals map[uint64]time.Time
+	// refusals has each peer's latest refusal of this node's configuration.
+	refusals map[uint64]refusal
 	// deniedAt is when a cluster last answered that this node is not a member.
 	deniedAt time.Time
 }
+
+type refusal struct {
+	receivedAt  time.Time
+	isConfirmed bool
+}
+
+func (r refusal) isInForce() bool { return r.isConfirmed && isRecent(r.receivedAt) }
+
+func isRecent(refusedAt time.Time) bool { return time.Since(refusedAt) <= refusalLifetime }
 
 type deliverMethod func(
 	rpc.ReplicationServiceClient, context.Context, ...grpc.CallOption,
@@ -141,17 +149,26 @@ func (l *peerLinks) recordDenial(denial *status.Status) {
 }
 
 // recordRefusal returns an error once a majority of the nodes refuses this one.
-// So a misconfigured server stops, and cannot stop the others. Servers that wait to be
-// added may have different --peers, and do not stop each other.
+// So a misconfigured server stops, and cannot stop the others.
+//
+// New servers may have different --peers, and refuse each other until the cluster reaches them. So on a server that has
+// not joined, only a repeated refusal counts, and none while it waits to be added.
 func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.refusals, func(_ uint64, at time.Time) bool { return time.Since(at) > refusalLifetime })
-	if _, isRepeated := l.refusals[peerID]; !isRepeated {
+	state, previous := l.getState(), l.refusals[peerID]
+	isRepeated, awaitsAddition := isRecent(previous.receivedAt), isRecent(l.deniedAt)
+	current := refusal{receivedAt: time.Now(), isConfirmed: state.Report.Map != nil || isRepeated && !awaitsAddition}
+	if l.refusals[peerID] = current; current.isInForce() && !previous.isInForce() {
 		slog.Error("a peer refuses this server", "peer", peerID, "reason", reason)
 	}
-	l.refusals[peerID] = time.Now()
-	if len(l.refusals) > len(l.getState().Addresses)/2 && time.Since(l.deniedAt) > refusalLifetime {
+	refusalCount := 0
+	for id := range state.Addresses {
+		if l.refusals[id].isInForce() {
+			refusalCount++
+		}
+	}
+	if refusalCount > len(state.Addresses)/2 {
 		return fmt.Errorf("%w: %s", errRefusedByMajority, reason)
 	}
 	return nil

@@ -91,6 +91,25 @@ func TestHost_GrowsAndRetiresItsFirstServers(t *testing.T) {
 	c.requireConverged()
 }
 
+func TestHost_NewServersWithDifferentPeersDoNotStopEachOther(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.addNodes(4, 5, 6)
+	c.stopAll()
+	c.wipe(4, 5)
+	c.createNode(6, 4, 5, 6)
+	c.start(4, 5, 6)
+	links := c.nodes[6].host.links
+	c.waitUntil("both peers have refused node 6", func() bool {
+		links.mutex.Lock()
+		defer links.mutex.Unlock()
+		return len(links.refusals) == 2
+	})
+	require.NoError(t, c.nodes[6].host.failure.Err())
+	c.startAll()
+	c.requireConverged()
+}
+
 func TestHost_RestoredReplicasContinueAfterTheirShardHasMoved(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, 4, 1)
