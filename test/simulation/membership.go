@@ -24,7 +24,7 @@ const (
 )
 
 type membershipState struct {
-	hasMembershipChanges, haveFaultsEnded bool
+	hasMembershipChanges, hasOnlyMinorityFaults, haveFaultsEnded bool
 
 	plan         membershipPlan
 	healingDelay time.Duration
@@ -167,7 +167,9 @@ func (s *Simulation) recoverLostMajority() {
 	if len(response.GetShards()) == 0 {
 		return
 	}
-	s.counts["recovery command"]++
+	if s.counts["recovery command"]++; s.hasOnlyMinorityFaults {
+		s.counts["recovery command after minority faults"]++
+	}
 	h.scheduleUpdate()
 	if survivorCount := len(h.core.GetMap().Servers) - len(request.LostIds); 2*survivorCount < s.minReplicaCount {
 		s.minReplicaCount = placement.MinReplicaCount

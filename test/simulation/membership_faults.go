@@ -31,9 +31,7 @@ var foundingFaults = []fault{
 
 // membershipFaults omits the two faults that assume every shard on every server.
 var membershipFaults = slices.Concat(
-	slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
-		return f.name == "two empty disks" || f.name == "mixed branches"
-	}),
+	omitFaults(faults, "two empty disks", "mixed branches"),
 	changeFaults, foundingFaults,
 	[]fault{
 		{"stale map", (*Simulation).delayMap},
@@ -45,10 +43,22 @@ var membershipFaults = slices.Concat(
 	},
 )
 
+// minorityFaults leave every shard a quorum of disks.
+var minorityFaults = omitFaults(membershipFaults,
+	"copy of all disks", "several empty disks", "several lost servers", "restore of all disks", "rollback of one shard")
+
+func omitFaults(faults []fault, names ...string) []fault {
+	return slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return slices.Contains(names, f.name) })
+}
+
 func (s *Simulation) injectMembershipFaults() {
 	changes, foundings := s.drawSubset(changeFaults), s.drawSubset(foundingFaults)
-	foundingRate := drawElement(s, []float64{0, 0, 0.2, 0.6})
-	s.injectFaults(membershipFaultDuration, membershipFaults, func() *server {
+	foundingRate := drawElement(s, []float64{0, 0, 0.05, 0.2, 0.6})
+	faults := membershipFaults
+	if s.hasOnlyMinorityFaults = foundingRate == 0; s.hasOnlyMinorityFaults {
+		faults = minorityFaults
+	}
+	s.injectFaults(membershipFaultDuration, faults, func() *server {
 		switch {
 		case s.drawBool(0.15):
 			return s.interruptElection()

@@ -2,10 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
 )
 
 // maxCommitPause is the longest time without a commit that the loss of one server may cause.
@@ -92,4 +95,65 @@ func TestMembership_RecoveryCoversAShardWhoseRouteStillNamesALeader(t *testing.T
 		}
 	})
 	require.Equal(t, 1, counts["recovery command"])
+}
+
+// The other two voters need the vote of the learner, whose log is greater than theirs.
+func TestMembership_LearnerIsElectedAlthoughNoLeaderToldItOfItsPromotion(t *testing.T) {
+	t.Parallel()
+	runMembershipScenario(t, 4, 1, func(s *Simulation) {
+		const learnerID = 4
+		leader := s.findLeader(0)
+		s.decommissionServer(s.getServer(leader.node%3 + 1))
+		holder := s.runUntilStage(promotionSaved, 5*time.Second)
+		promotionIndex := findConfiguration(s.readLog(holder, 0), math.MaxUint64).Index
+		leader.propose(leader.status.Term, nil, ignoreResult)
+		s.isDropped = func(message *pb.ReplicaMessage) bool {
+			lastIndex := message.Raft.GetIndex() + uint64(len(message.Raft.GetEntryData()))
+			if message.To == learnerID {
+				return message.Raft.GetCommit() >= promotionIndex
+			}
+			return message.From == leader.node && lastIndex > promotionIndex
+		}
+		s.runFor(300 * time.Millisecond)
+		require.Equal(t, promotionIndex, s.history[0].configuration.Index)
+		s.loseServerAndCommit(leader.server)
+	})
+}
+
+func TestMembership_ShardWhoseDisksAreAllEmptyIsNotCreatedAgain(t *testing.T) {
+	t.Parallel()
+	runMembershipScenario(t, 6, 2, func(s *Simulation) {
+		for _, id := range s.findLatestMap().Shards[1].NodeIds {
+			server := s.getServer(id)
+			s.crashServer(server, true)
+			original := server.disk
+			server.disk = s.newDisk()
+			s.startServer(server)
+			s.schedule(5*time.Second, func() {
+				s.crashServer(server, true)
+				server.disk = original
+			})
+		}
+		s.runFor(6 * time.Second)
+	})
+}
+
+// The leader's NODE file stalls, so it continues a move that the map has redirected.
+func TestMembership_TargetOfACanceledMoveIsNotRemovedWhileItVotes(t *testing.T) {
+	t.Parallel()
+	runMembershipScenario(t, 5, 1, func(s *Simulation) {
+		leader, target := s.findLeader(0), s.getServer(4)
+		s.removeServer(s.getServer(leader.node%3+1), true)
+		s.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == target.id && message.Raft != nil }
+		s.runUntilStage(learnerSaved, 5*time.Second)
+		leader.server.host.recordPipe.send(s, 8*time.Second, func() {})
+		s.decommissionServer(target)
+		s.runFor(time.Second)
+		s.isDropped = nil
+		s.runFor(time.Second)
+		require.Contains(t, leader.status.Voters, target.id)
+		require.NotContains(t, s.findLatestMap().Shards[0].NodeIds, target.id)
+		s.crashServer(target, true)
+		s.runFor(2 * time.Second)
+	})
 }

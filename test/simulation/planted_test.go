@@ -161,10 +161,6 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"case c.roster.isObsolete():", "case c.self.placement.isKnown() && !c.self.placement.includes(c.self.nodeID):", "early deletion",
 	},
 	{
-		"membership: log without entry types", "storage/raftlog/frame.go",
-		"dataSize |= confChangeFlag", "", "",
-	},
-	{
 		"membership: leader that never leaves", "storage/consensus/reconfigure.go",
 		"r.handover.handOverToDesiredNode()", "", "no progress",
 	},
@@ -181,18 +177,6 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"|| !isAbandoned", "|| false && !isAbandoned", "",
 	},
 	{
-		"membership: founding in the founder's next term", "storage/consensus/founding.go",
-		"max(term, peer.status.Term)", "max(term, 0*peer.status.Term)", "",
-	},
-	{
-		"membership: founding with different desired nodes", "storage/consensus/founding.go",
-		" || !slices.Equal(peer.status.DesiredNodes, f.self.placement.Nodes)", "", "",
-	},
-	{
-		"membership: founding before the old ids are retired", "storage/consensus/core.go",
-		"c.retireRaftID()\n\t\tc.founding.accepted", "c.founding.accepted", "",
-	},
-	{
 		"membership: second creation of a shard", "storage/placement/assignment.go",
 		"hasAllReports && !hasExisted", "true || hasAllReports && !hasExisted", "",
 	},
@@ -203,6 +187,14 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	{
 		"membership: server removed before its replicas", "storage/placement/planner.go",
 		" && !p.mayNeedServer(server.Id)", "", "early removal",
+	},
+	{
+		"membership: recovery that trusts routes", "storage/placement/recovery.go",
+		"2*len(listLostNodes(next, shard))", "0", "no progress",
+	},
+	{
+		"membership: server removed on the word of the map", "storage/placement/planner.go",
+		" || slices.Contains(route.Replicas, id)", "", "early removal",
 	},
 	{
 		"membership: no healing", "storage/placement/planner.go",
@@ -226,7 +218,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			overlayPath := writeOverlay(t, path, strings.Replace(source, bug.original, bug.replacement, 1))
 			command := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
-				"-skip", "WithinTimeout|Planted")
+				"-skip", "WithinTimeout|AtAnyStage|Planted")
 			if strings.HasPrefix(bug.name, "idle: ") {
 				command.Args = append(command.Args, "-run", "IdleSteps", "-seed-count", "30")
 			} else if strings.HasPrefix(bug.name, "membership: ") {

@@ -131,6 +131,14 @@ func (r *replica) checkSoleLeader(message *pb.ReplicaMessage) {
 	boots[won] = message.FromBoot
 }
 
+// checkFoundingIsNeeded keeps foundings from hiding a stall of Raft. Even minority faults can cost a quorum, if a disk
+// is lost just as the leader removes another voter that is down.
+func (r *replica) checkFoundingIsNeeded() {
+	if r.hasOnlyMinorityFaults && len(r.history[r.shard].ledTerms) > 0 && r.haveIntactVoters(hasQuorum) {
+		fail("needless founding: node %d proposes an epoch of shard %d, which has a quorum", r.node, r.shard)
+	}
+}
+
 // checkCommit applies when the first replica applies an entry. A leader counts by the previous configuration until
 // it has applied the current one, and it proposes no further change before that.
 func (s *Simulation) checkCommit(shard int, entry *raftpb.Entry) {

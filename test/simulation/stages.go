@@ -78,6 +78,7 @@ func (r *replica) observeMessage(message *pb.ReplicaMessage) {
 	case status.GetAcceptedEpochId() != 0:
 		r.reachStage(epochAccepted, r.server)
 	case status.GetProposedEpochId() != 0:
+		r.checkFoundingIsNeeded()
 		r.reachStage(epochProposed, r.server)
 	case status.GetFounder() != 0:
 		r.reachStage(founderNamed, r.server)
