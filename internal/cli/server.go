@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"outstep/internal/cli/localcluster"
-	"outstep/internal/rpc/api"
 	"outstep/internal/server"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
@@ -107,8 +106,8 @@ func parseReplicaCount(text string) (int, error) {
 
 func parseServerID(text string) (uint64, error) {
 	id, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || id == 0 || id > api.MaxServerID {
-		return 0, newInputError("a server id must be an integer from 1 to %d, got %q", api.MaxServerID, text)
+	if err != nil || id == 0 || id > placement.MaxNodeID {
+		return 0, newInputError("a server id must be an integer from 1 to %d, got %q", placement.MaxNodeID, text)
 	}
 	return id, nil
 }

@@ -263,12 +263,16 @@ func TestInvalidMembershipCommandsAreRefused(t *testing.T) {
 
 func TestInvalidMembershipRequestsAreRefused(t *testing.T) {
 	t.Parallel()
-	url := "http://" + getSharedCluster(t, 1).Servers[0].Address + "/v1/cluster/"
+	cluster := getSharedCluster(t, 1)
+	cluster.startCommand(t, "cluster", "set-replicas", "3").requireExit(0) // waits for a leader, and changes nothing
+	url := "http://" + cluster.Servers[0].Address + "/v1/cluster/"
 	for _, test := range []struct{ path, body, expected string }{
 		{"membership", ``, "invalid"},
 		{"membership", `{"remove":[1]}`, "remove"},
 		{"membership", `{"decommission":[-1]}`, "decommission"},
 		{"membership", `{"add":[{"address":"127.0.0.1:1"}]}`, "id must be"},
+		{"membership", `{"replica_count":4}`, "3 or 5"},
+		{"membership", `{"add":[{"id":4}]}`, "HOST:PORT"},
 		{"membership", `{"add":[{"id":4,"address":"127.0.0.1/path:1"}]}`, "HOST:PORT"},
 		{"recover", `{"lost":[1,2]}`, "dry_run"},
 		{"recover", `{"dry_run":false}`, "lost"},

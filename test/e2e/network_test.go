@@ -69,7 +69,7 @@ func startProxiedCluster(t *testing.T, serverCount, shardCount int) *proxiedClus
 		}
 		cluster.servers = append(cluster.servers, startWithFileLimit(t, testFileLimit, "server",
 			"--id", fmt.Sprint(index+1), "--data-dir", t.TempDir(), "--listen", address,
-			"--peers", strings.Join(peers, ","), "--shards", fmt.Sprint(shardCount)))
+			"--peers", strings.Join(peers, ","), "--shards", fmt.Sprint(shardCount), "--replicas", "3"))
 		cluster.servers[index].waitForOutput("server started")
 	}
 	model := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

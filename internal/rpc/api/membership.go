@@ -1,8 +1,5 @@
 package api
 
-// MaxServerID is the highest integer that every JSON parser reads exactly.
-const MaxServerID = 1<<53 - 1
-
 // The values of ClusterHealth.Status.
 const (
 	// HealthHealthy means that every active server is ready, and that every shard has its full redundancy.

@@ -71,7 +71,7 @@ func (handler *handler) serveMembershipChange(writer http.ResponseWriter, reques
 	}
 	change := &pb.MembershipChange{DecommissionedIds: body.DecommissionedIDs, ReplicaCount: body.ReplicaCount}
 	for _, server := range body.Added {
-		if err := handler.checkNewServer(server); err != nil {
+		if err := handler.checkNewAddress(server); err != nil {
 			return err
 		}
 		change.AddedServers = append(change.AddedServers, &pb.Server{Id: server.ID, Address: server.Address})
@@ -83,10 +83,7 @@ func (handler *handler) serveMembershipChange(writer http.ResponseWriter, reques
 	return writeJSON(writer, api.MembershipResult{MapVersion: clusterMap.GetVersion()})
 }
 
-func (handler *handler) checkNewServer(server api.ServerAddress) error {
-	if server.ID == 0 || server.ID > api.MaxServerID {
-		return newError(api.CodeInvalidArgument, "id must be between 1 and %d, got %d", api.MaxServerID, server.ID)
-	}
+func (handler *handler) checkNewAddress(server api.ServerAddress) error {
 	match := addressPattern.FindStringSubmatch(server.Address)
 	if match == nil {
 		return newError(api.CodeInvalidArgument, "address must have the form HOST:PORT, got %.300q", server.Address)
