@@ -151,7 +151,7 @@ func startMove(shard *pb.ShardPlacement, nodeIDs []uint64, version uint64) {
 	shard.NodeIds, shard.Version = nodeIDs, version
 }
 
-// replaceNode returns a copy of nodeIDs with target instead of source. With source 0 it adds, and with target 0 removes.
+// replaceNode returns a copy of nodeIDs with target instead of source. Either may be 0, as in a move.
 func replaceNode(nodeIDs []uint64, source, target uint64) []uint64 {
 	replaced := append(slices.Clone(nodeIDs), 0)
 	replaced[slices.Index(replaced, source)] = target

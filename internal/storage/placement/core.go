@@ -25,7 +25,7 @@ const (
 	UpdateInterval = 250 * time.Millisecond
 	// ReportTimeout is how long a report is valid.
 	ReportTimeout = 1500 * time.Millisecond
-	// DefaultHealingDelay outlasts a restart. A longer outage costs little, since the server's return cancels the moves.
+	// DefaultHealingDelay outlasts a restart. A longer outage costs little, since a return cancels the moves.
 	DefaultHealingDelay = time.Minute
 )
 

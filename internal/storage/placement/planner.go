@@ -263,7 +263,8 @@ func (p *planner) keepsMajority(chosen move) bool {
 	kept := p.selectNodes(chosen.shard, func(_ int, id uint64) bool {
 		return id != chosen.source && slices.Contains(voters, id)
 	})
-	return !slices.Contains(voters, chosen.source) || slices.Contains(voters, chosen.target) || len(kept) > len(voters)/2
+	return !slices.Contains(voters, chosen.source) || slices.Contains(voters, chosen.target) ||
+		len(kept) > len(voters)/2
 }
 
 func (p *planner) applyMove(chosen move) {

@@ -142,7 +142,7 @@ func (l *peerLinks) recordDenial(denial *status.Status) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.deniedAt) > refusalLifetime {
+	if !isRecent(l.deniedAt) && l.getState().Report.Map == nil {
 		slog.Warn("the cluster does not accept this server", "reason", denial.Message())
 	}
 	l.deniedAt = time.Now()

@@ -104,7 +104,9 @@ func (r *reporter[M]) gatherInput() placement.Input {
 		FreeDiskBytes: usage.freeBytes, TotalDiskBytes: usage.totalBytes, MaxReplicaCount: r.maxReplicaCount,
 	}
 	for shard, group := range r.host.groups.getCurrent() {
-		input.Replicas[shard] = placement.Replica{Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard]}
+		input.Replicas[shard] = placement.Replica{
+			Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard],
+		}
 	}
 	return input
 }
