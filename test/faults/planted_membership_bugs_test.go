@@ -28,8 +28,8 @@ const (
 var membershipBugs = []membershipBug{
 	{
 		plantBug("founding_without_all_peers", replaceCode("storage/consensus", "founding.go",
-			"|| !slices.Contains(f.self.placement.AbandonedNodes, peer.nodeID)", "|| f.self.tick < 2*ticksPerSecond")),
-		"two_empty_disks_without_leader", topology{1, 5, 5}, lostStepsPattern + "|exited unexpectedly",
+			"|| !isAbandoned", "|| !isAbandoned && f.self.tick < 2*ticksPerSecond")),
+		"two_empty_disks_without_leader", topology{1, 5, 5}, lostStepsPattern,
 	},
 	{
 		plantBug("healing_without_delay", replaceCode("storage/placement", "liveness.go",
