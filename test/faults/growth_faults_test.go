@@ -34,10 +34,7 @@ func growAndRetire(h *harness) {
 	replaceAllServers(h)
 	killServers(h, h.findLeader())
 	h.WaitUntilReady()
-	h.recordOutageUntilProgress(func() {
-		cluster.Kill(h.GetActiveServers()...)
-		startProcesses(h.GetActiveServers()...)
-	})
+	crashActiveServers(h, cluster.Kill)
 	replaceDisks(h, h.findLeader())
 }
 

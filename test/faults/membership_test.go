@@ -116,6 +116,14 @@ func (h *harness) requireRefusedReturn(server *cluster.Process) {
 	h.requireProgress()
 }
 
+func crashActiveServers(h *harness, crash func(...*cluster.Process), additional ...*cluster.Process) {
+	servers := append(h.GetActiveServers(), additional...)
+	h.recordOutageUntilProgress(func() {
+		crash(servers...)
+		startProcesses(servers...)
+	})
+}
+
 func eraseDisks(servers ...*cluster.Process) {
 	for _, server := range servers {
 		server.EraseDisk()

@@ -3,7 +3,10 @@
 package faults
 
 import (
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,35 +17,6 @@ import (
 // move has the servers of a move of shard 0. The one that stays is the leader, unless the source is.
 type move struct{ source, target, remaining *cluster.Process }
 
-func listMoveCases() []targetedFault {
-	buildCase := func(name string, interrupt func(*harness, move)) targetedFault {
-		return targetedFault{fault{name + "_during_moves", func(h *harness) { interruptMoves(h, interrupt) },
-			options{serverBinary: faultyServerBinary, hasMoves: true}}, listPlazas(varyingModel, topology{2, 6, 3})}
-	}
-	buildCrashOfAll := func(crash func(...*cluster.Process)) func(*harness, move) {
-		return func(h *harness, current move) {
-			servers := append(h.GetActiveServers(), current.source)
-			h.recordOutageUntilProgress(func() {
-				crash(servers...)
-				startProcesses(servers...)
-			})
-		}
-	}
-	cases := []targetedFault{
-		buildCase("kill_all", buildCrashOfAll(cluster.Kill)),
-		buildCase("power_loss_all", buildCrashOfAll(cluster.CutPower)),
-	}
-	for _, outage := range []namedOutage{
-		{"power_loss", cutPowerOfServers}, {"partition", partitionServers}, {"erase", replaceDisks},
-	} {
-		cases = append(cases,
-			buildCase(outage.name+"_source", func(h *harness, current move) { outage.inject(h, current.source) }),
-			buildCase(outage.name+"_target", func(h *harness, current move) { outage.inject(h, current.target) }),
-			buildCase(outage.name+"_voter", func(h *harness, current move) { outage.inject(h, current.remaining) }))
-	}
-	return cases
-}
-
 // movePhase reports whether the move of shard to target has reached a phase.
 type movePhase func(shard cluster.ShardHealth, target *cluster.Process) bool
 
@@ -50,16 +24,58 @@ func hasTargetDirectory(_ cluster.ShardHealth, target *cluster.Process) bool {
 	return target.HasReplica(0)
 }
 
+func isTargetCopying(_ cluster.ShardHealth, target *cluster.Process) bool {
+	return strings.Contains(target.ReadLog(), fmt.Sprintf("fetching a checkpoint node=%d shard=0", target.ID))
+}
+
 func isTargetVoter(shard cluster.ShardHealth, target *cluster.Process) bool {
 	return slices.Contains(shard.Voters, target.ID)
 }
 
-// interruptMoves decommissions three of six servers, one after another, and interrupts each one's move of shard 0.
-func interruptMoves(h *harness, interrupt func(*harness, move)) {
-	for _, round := range []struct {
-		isLeaderSource bool
-		hasReached     movePhase
-	}{{false, hasTargetDirectory}, {false, isTargetVoter}, {true, isTargetVoter}} {
+// moveRound decommissions one server, and interrupts its move of shard 0 once hasReached is true.
+type moveRound struct {
+	isLeaderSource bool
+	hasReached     movePhase
+}
+
+// In shortLogBinary, a Raft log is truncated after 2 MiB, so a new replica needs a checkpoint, which takes seconds.
+var shortLogBinary = &binary{name: "faultyserver-short-log", mainPackage: faultyServerPackage,
+	substitutions: []substitution{
+		replaceCode("storage/replica", "host.go", "bytes/replicaCount", "bytes/replicaCount/96"),
+		replaceCode("storage/replica", "throttle.go", "BytesPerSecond = 64 << 20", "BytesPerSecond = 2 << 20"),
+	}}
+
+func listMoveCases() (cases []targetedFault) {
+	interruptions := map[string]func(*harness, move){
+		"kill_all":       func(h *harness, current move) { crashActiveServers(h, cluster.Kill, current.source) },
+		"power_loss_all": func(h *harness, current move) { crashActiveServers(h, cluster.CutPower, current.source) },
+	}
+	for name, inject := range map[string]serverOutage{
+		"power_loss": cutPowerOfServers, "partition": partitionServers, "erase": replaceDisks,
+	} {
+		interruptions[name+"_source"] = func(h *harness, current move) { inject(h, current.source) }
+		interruptions[name+"_target"] = func(h *harness, current move) { inject(h, current.target) }
+		interruptions[name+"_voter"] = func(h *harness, current move) { inject(h, current.remaining) }
+	}
+	settings := listPlazas(varyingModel, topology{2, 6, 3})
+	for _, name := range slices.Sorted(maps.Keys(interruptions)) {
+		cases = append(cases, targetedFault{fault{name + "_during_moves", func(h *harness) {
+			interruptMoves(h, interruptions[name],
+				[]moveRound{{false, hasTargetDirectory}, {false, isTargetVoter}, {true, isTargetVoter}})
+		}, options{serverBinary: faultyServerBinary, hasMoves: true}}, settings})
+	}
+	withCopies := options{serverBinary: shortLogBinary, hasMoves: true, outputBytes: 2048, slotCount: 10}
+	for _, name := range []string{"power_loss_all", "power_loss_target", "erase_source", "partition_voter"} {
+		cases = append(cases, targetedFault{fault{name + "_during_copies", func(h *harness) {
+			h.WaitUntil("each shard has 3 MB of outputs", func() bool { return h.getStatus().CountSavedCalls() >= 3000 })
+			interruptMoves(h, interruptions[name], []moveRound{{false, isTargetCopying}, {true, isTargetCopying}})
+		}, withCopies}, settings})
+	}
+	return cases
+}
+
+func interruptMoves(h *harness, interrupt func(*harness, move), rounds []moveRound) {
+	for _, round := range rounds {
 		leader, followers := h.FindReplicas(0)
 		current := move{source: followers[0], remaining: leader}
 		if round.isLeaderSource {

@@ -57,6 +57,11 @@ var plantedBugs = []plantedBug{
 		"empty_disk_without_leader", getPlaza(oneOnThree), history.Durability,
 	},
 	{
+		plantBug("founding_without_all_peers", replaceCode("storage/consensus", "founding.go",
+			"|| !isAbandoned", "|| !isAbandoned && f.self.tick < 2*ticksPerSecond")),
+		"two_empty_disks_without_leader", getPlaza(topology{1, 5, 5}), history.Durability,
+	},
+	{
 		plantBug("early_snapshot", insertAfter("server/httpapi", "records.go",
 			"serveSnapshot(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {", `
 			if step, err := parseStep(run, "the step", request.PathValue("t")); err == nil {
@@ -149,7 +154,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // TestBinariesBuild is sequential, so that compilers do not compete with the parallel tests.
 func TestBinariesBuild(t *testing.T) {
 	skipUnlessFullCheck(t)
-	binaries := []*binary{productBinary, faultyServerBinary, clockJumpBinary, standbyBinary, firstReleaseBinary}
+	binaries := []*binary{
+		productBinary, faultyServerBinary, firstReleaseBinary,
+		clockJumpBinary, standbyBinary, shortLogBinary, smallTilesBinary,
+	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)
 	}

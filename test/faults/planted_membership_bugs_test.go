@@ -20,17 +20,9 @@ type membershipBug struct {
 	expectedPattern string
 }
 
-const (
-	stallPattern     = `min_step did not advance|a server reports the run's status`
-	lostStepsPattern = `VIOLATED \d+ times: promise 2`
-)
+const stallPattern = `min_step did not advance|a server reports the run's status`
 
 var membershipBugs = []membershipBug{
-	{
-		plantBug("founding_without_all_peers", replaceCode("storage/consensus", "founding.go",
-			"|| !isAbandoned", "|| !isAbandoned && f.self.tick < 2*ticksPerSecond")),
-		"two_empty_disks_without_leader", topology{1, 5, 5}, lostStepsPattern,
-	},
 	{
 		plantBug("healing_without_delay", replaceCode("storage/placement", "liveness.go",
 			"downtime >= c.config.HealingDelay", "downtime > 0")),

@@ -18,7 +18,6 @@ var smallTilesBinary = &binary{name: "outstep-small-tiles", mainPackage: product
 
 func TestFaultsWithSmallTiles(t *testing.T) {
 	skipUnlessFullCheck(t)
-	smallTilesBinary.getPath(t) // before the parallel tests, with which the compiler would compete
 	t.Parallel()
 	for name, selected := range map[string]setting{
 		"kill_leader":                 getPlaza(threeOnThree),
