@@ -145,7 +145,11 @@ func (run *Run) checkRoutes(now, typicalLatency time.Duration) {
 	}
 	for _, route := range run.routes {
 		previous := route.condition
-		switch route.condition = route.getCondition(now, typicalLatency); {
+		route.condition = route.getCondition(now, typicalLatency)
+		if route.condition == conditionSlow && route.isNeededByHolders(now) {
+			route.condition = conditionHealthy
+		}
+		switch {
 		case route.condition == conditionHealthy:
 			run.hasHealthyRoute = run.hasHealthyRoute || route.runningCount > 0 || route.pool.peek() != nil ||
 				route.pool.scope == scopeCluster
@@ -155,6 +159,13 @@ func (run *Run) checkRoutes(now, typicalLatency time.Duration) {
 			run.dueProbes = append(run.dueProbes, route)
 		}
 	}
+}
+
+// isNeededByHolders is true for a loopback endpoint while moves are paced, or lately were. Avoiding it would stop the
+// agents that its machine holds, and its probes would be moves, whose fetches would keep it looking slow.
+func (route route) isNeededByHolders(now time.Duration) bool {
+	moveTime := route.run.movePacer.nextMoveTime
+	return route.pool.scope == scopeMachine && moveTime != 0 && now < moveTime+maxProbeInterval
 }
 
 func (endpoint *endpoint) getCondition(now, typicalLatency time.Duration) condition {
