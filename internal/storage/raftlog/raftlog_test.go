@@ -78,19 +78,26 @@ func openLog(t *testing.T, fs vfs.FS) *Log {
 
 // Power fails at a random file operation, and keeps a random part of the unsynced pages.
 func TestSave_IsAtomicAndDurableAcrossPowerLoss(t *testing.T) {
+	t.Run("reused segments", func(t *testing.T) { checkPowerLosses(t, testSegmentBytes, 40) })
+	// Only a segment that grows by several pages at a time is filled with zeros.
+	t.Run("zero-filled segments", func(t *testing.T) { checkPowerLosses(t, 8*growthStepCount*pageSize, 8) })
+}
+
+func checkPowerLosses(t *testing.T, segmentBytes int64, seedCount uint64) {
 	errPowerLoss := errors.New("power loss")
-	for seed := range uint64(40) {
+	for seed := range seedCount {
 		random, disk, saved := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), emptyModel
 		attempted := saved
 		for range 30 {
 			operationCount := -1
-			log := openLog(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			log, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 				if operationCount == 0 {
 					return errPowerLoss
 				}
 				operationCount--
 				return nil
-			})))
+			})), "/log", segmentBytes)
+			require.NoError(t, err)
 			if !saved.matches(t, log) {
 				require.True(t, attempted.matches(t, log), "seed %d", seed)
 				saved = attempted
