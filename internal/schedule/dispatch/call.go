@@ -72,6 +72,8 @@ type call struct {
 	kind  callKind
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
+	// isMove is the result of movePacer.countMove.
+	isMove bool
 	// These two belong to callIndex.
 	indexInWorker int32
 	nextInBucket  *call
@@ -230,7 +232,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
 		run.sampler.observeOutcome(now, call, report)
-		run.movePacer.observeReport(report)
+		run.movePacer.observeReport(now, call, report)
 		call.worker.needsDeepPrefetch = run.needsDeepPrefetch()
 	}
 	switch isAttached := call.state.isAttached(); {

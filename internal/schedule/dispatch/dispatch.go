@@ -202,8 +202,9 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			return
 		}
 		step, target := run.placeStep(now, isPrefetch)
-		run.movePacer.countMove(now, &run.agents[step.Agent], target.worker)
-		run.startCall(now, step, kindOrdinary, target)
+		isMove := run.movePacer.countMove(now, &run.agents[step.Agent], target.worker)
+		started, _ := run.startCall(now, step, kindOrdinary, target)
+		started.isMove = isMove
 	}
 	dispatcher.truncated = true
 }

@@ -15,8 +15,14 @@ const (
 	// Reading a chain of deltas takes a server up to moveInterval, so moves at this rate cost the cluster one core.
 	moveInterval = 5 * time.Millisecond
 	maxMoveBurst = 32
-	// From this mean latency on, an idle slot costs more than a move, so moves are not paced.
-	maxPacedLatency = 200 * time.Millisecond
+	// Calls are short if they take less than maxPacedLatency, and less than maxPacedFetchTimes fetches. Otherwise an
+	// idle slot costs more than a move. Saturated servers make fetches slower, and so turn the pacing on.
+	maxPacedLatency    = 200 * time.Millisecond
+	maxPacedFetchTimes = 10
+	// A shorter fetch cannot be told from the noise of the round trips.
+	minFetchTime = time.Millisecond
+	// moveWindow paced moves take about a second.
+	moveWindow = 256
 	// A holder with more queued steps for each slot has too many agents, for example because other workers are new.
 	maxHeldStepsPerSlot = 8
 )
@@ -25,23 +31,42 @@ const (
 type movePacer struct {
 	// modelLatency excludes fetches, which would make short calls look long.
 	modelLatency runningMean
-	nextMoveTime time.Duration
+	// These are the rest of a call's time in its slot, with and without a move. Their difference is a fetch.
+	moveOverhead, otherOverhead runningMean
+	nextMoveTime                time.Duration
 }
 
-func (pacer *movePacer) observeReport(report *pb.CallReport) {
-	if latency := getModelLatency(report); latency > 0 && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED {
-		pacer.modelLatency.addSample(float64(latency), latencyWindow)
+func (pacer *movePacer) observeReport(now time.Duration, ended *call, report *pb.CallReport) {
+	latency := getModelLatency(report)
+	if latency <= 0 || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
+		return
 	}
+	pacer.modelLatency.addSample(float64(latency), latencyWindow)
+	if !ended.admission.isKnown {
+		return // Its startTime is not when it took the slot.
+	}
+	if overhead := float64(now - ended.startTime - latency); ended.isMove {
+		pacer.moveOverhead.addSample(overhead, moveWindow)
+	} else {
+		pacer.otherOverhead.addSample(overhead, latencyWindow)
+	}
+}
+
+func (pacer *movePacer) areCallsShort() bool {
+	latency := pacer.modelLatency.value
+	fetchTime := max(pacer.moveOverhead.value-pacer.otherOverhead.value, float64(minFetchTime))
+	return 0 < latency && latency < min(maxPacedFetchTimes*fetchTime, float64(maxPacedLatency))
 }
 
 // countMove precedes the start of an ordinary call. The loss of a holder is not counted, since no wait avoids it.
-func (pacer *movePacer) countMove(now time.Duration, state *agentState, target *worker) {
-	holder, latency := state.affinity.workers[0], pacer.modelLatency.value
-	if state.fetchesPrivate && holder != target && holder.isReliable() &&
-		0 < latency && latency < float64(maxPacedLatency) {
+func (pacer *movePacer) countMove(now time.Duration, state *agentState, target *worker) (isMove bool) {
+	holder := state.affinity.workers[0]
+	isMove = state.fetchesPrivate && holder != target
+	if isMove && holder.isReliable() && pacer.areCallsShort() {
 		// Moves that the pacer could not prevent leave no debt.
 		pacer.nextMoveTime = min(max(pacer.nextMoveTime, now-maxMoveBurst*moveInterval), now) + moveInterval
 	}
+	return isMove
 }
 
 // selectHolder reports whether the next step may start on any worker. If not, selected

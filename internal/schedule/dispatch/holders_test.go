@@ -53,6 +53,31 @@ func TestHolders_LeaveNoSlotIdleWhileCallsAreLong(t *testing.T) {
 	})
 }
 
+func TestHolders_PaceMovesOnlyIfFetchesAreSlow(t *testing.T) {
+	for fetchTime, expected := range map[time.Duration]bool{time.Millisecond: false, 30 * time.Millisecond: true} {
+		cluster := newFetchingCluster(t, 1000, 8, 100*time.Millisecond)
+		cluster.fetchTime = fetchTime
+		cluster.addMachines(100, 4)
+		hasIdledSlot := false
+		cluster.runUntil(func() bool {
+			hasIdledSlot = cluster.run.ready.count > 0 && cluster.run.hasOpenRoute(cluster.now, false)
+			return hasIdledSlot
+		})
+		require.Equal(t, expected, hasIdledSlot, "fetchTime %v", fetchTime)
+	}
+}
+
+func TestMovePacer_ExcludesTheRoundTripFromTheFetchTime(t *testing.T) {
+	const latency, roundTripTime = 100 * time.Millisecond, 50 * time.Millisecond
+	var pacer movePacer
+	report, known := &pb.CallReport{LatencyMicroseconds: latency.Microseconds()}, admission{isKnown: true}
+	pacer.observeReport(latency+roundTripTime, &call{admission: known}, report)
+	pacer.observeReport(latency+roundTripTime+time.Millisecond, &call{admission: known, isMove: true}, report)
+	require.False(t, pacer.areCallsShort())
+	pacer.observeReport(2*latency+roundTripTime, &call{admission: known, isMove: true}, report)
+	require.True(t, pacer.areCallsShort())
+}
+
 func TestHolders_MoveAgentsToNewWorkers(t *testing.T) {
 	measureWallTime := func(initialCount int) float64 {
 		cluster := newFetchingCluster(t, 2000, 30, 2*time.Millisecond)
