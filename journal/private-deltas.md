@@ -101,6 +101,31 @@ A rate was chosen over a ban on moves because it still balances unequal workers,
 loses agents without pacing, or new workers would take minutes to fill. Sending the steps to the full holder as waiting tasks was not built: prefetching
 is off under limits, saturation or a second run. Eviction was left alone, since a worker's 1,700 agents take half of its cache at the end of the job.
 
+### Pacing by the measured fetch time
+
+The fixed 200 ms assumed that every fetch takes 5 ms, but a small value with a short chain takes less, and then the idle slots gain nothing.
+The pacer now measures a fetch, as the time in a slot outside the model with a move minus that without one. It paces only below a multiple of that.
+
+A temporary patch of the planner gave each move a fetch on one of 16 server cores. The town has 3,000 agents, 30 steps and 1,000 slots, with 2 ms a round trip
+and 8 ms a commit. In "uneven", every fourth worker's calls take 3 times as long. Cells are the virtual wall time relative to no pacing, from one run each.
+
+| Workers | Call, ms | Fetch, ms | Paced under 200 ms | And under 40 fetches | **And under 10 fetches** |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 x 1 slot | 100 | 0.5 | 1.09 | 1.00 | 1.00 |
+| | 100 | 5 | 0.88 | 0.88 | 0.88 |
+| | 20 | 0.5 | 1.14 | 1.16 | 1.11 |
+| | 20 | 5 | 0.26 | 0.26 | 0.26 |
+| 50 x 20 | 100 | 0.5 | 1.02 | 1.00 | 1.00 |
+| | 100 | 5 | 0.93 | 0.91 | 0.91 |
+| | 20 | 0.5 | 1.01 | 1.02 | 1.00 |
+| | 20 | 5 | 0.35 | 0.35 | 0.35 |
+| 50 x 20, uneven | 100 | 0.5 | 1.01 | 1.00 | 1.00 |
+| | 100 | 5 | 0.97 | 1.03 | 1.09 |
+| | 20 | 0.5 | 1.05 | 1.12 | 1.00 |
+| | 20 | 5 | 0.51 | 0.49 | 0.49 |
+
+Two rows still lose. In the first, unpaced fetches would take about 10 of the 16 cores. The second was not explained; uneven rows vary the most.
+
 ## Passes over a value of 200 KB
 
 A call must send and receive the value, hash the request and the new value, compare the new value with the old, and copy it into the request and the cache.
