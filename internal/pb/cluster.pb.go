@@ -562,7 +562,7 @@ type ClusterHealth struct {
 	Map *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// Those that are not removed, by ascending id.
 	Servers []*ServerHealth `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
-	// This server's --heal-after. 0 means never.
+	// This server's --healing-delay. 0 means never.
 	HealDelay     *durationpb.Duration `protobuf:"bytes,3,opt,name=heal_delay,json=healDelay,proto3" json:"heal_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
