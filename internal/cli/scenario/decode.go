@@ -62,12 +62,12 @@ type nodeDecoder struct {
 	overridesByNode map[*yaml.Node]*source
 }
 
-func (decoder nodeDecoder) locateNode(node *yaml.Node) string {
-	return cmp.Or(decoder.overridesByNode[node], decoder.file).formatLocation(node.Line)
+func (decoder nodeDecoder) getSource(node *yaml.Node) *source {
+	return cmp.Or(decoder.overridesByNode[node], decoder.file)
 }
 
 func (decoder nodeDecoder) newError(key string, node *yaml.Node, format string, arguments ...any) error {
-	return newLocatedError(decoder.locateNode(node), key, format, arguments...)
+	return decoder.getSource(node).newError(node.Line, key, format, arguments...)
 }
 
 // decodeValue assigns node to target. A null counts as an absent key.
@@ -77,7 +77,7 @@ func (decoder nodeDecoder) decodeValue(key string, keyNode, node *yaml.Node, tar
 		return nil
 	}
 	if key != "" {
-		decoder.keys[key] = decoder.locateNode(keyNode)
+		decoder.keys[key] = decoder.getSource(keyNode).formatLocation(keyNode.Line)
 	}
 	if target.Kind() == reflect.Pointer {
 		if target.IsNil() {

@@ -26,6 +26,7 @@ type document struct {
 	MaxSkew      int32  `json:"max_skew"`
 	MaxNeighbors int32  `json:"max_neighbors"`
 	Agents       struct {
+		fileLayout
 		File     string `json:"file"`
 		Generate struct {
 			Count int `json:"count"`
@@ -76,6 +77,7 @@ var (
 	requiredKeys = [][2]string{
 		{"", "seed"}, {"", "steps"}, {"", "world.width"}, {"", "world.height"}, {"", "radius"}, {"", "max_speed"},
 		{"", "model.kind"}, {"from", "from.run"}, {"from", "from.step"}, {"agents.generate", "agents.generate.count"},
+		{"agents.columns", "agents.file"}, {"agents.positions", "agents.file"}, {"agents.delimiter", "agents.file"},
 		{"model.hedging", "model.hedging.budget"}, {"model.prediction", "model.prediction.budget"},
 	}
 	exclusiveKeys = [][2]string{{"agents.file", "agents.generate"}, {"agents", "from"}, {"model.url", "model.urls"}}

@@ -42,14 +42,11 @@ func (source *source) formatLocation(line int) string {
 }
 
 func (source *source) newError(line int, key, format string, arguments ...any) error {
-	return newLocatedError(source.formatLocation(line), key, format, arguments...)
-}
-
-func newLocatedError(location, key, format string, arguments ...any) error {
 	if key != "" {
 		key += ": "
 	}
-	return fmt.Errorf("%s: %s%s", location, key, fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("%s: %s%s%s",
+		source.formatLocation(line), key, fmt.Sprintf(format, arguments...), source.explainWhitespace(line))
 }
 
 func parseFile(path string, content []byte) (*source, error) {
@@ -75,6 +72,7 @@ func (source *source) parseText(text []byte) error {
 	if match := tagDirectivePattern.FindIndex(text); match != nil {
 		return source.newError(1+bytes.Count(text[:match[1]], []byte("\n")), "", "%%TAG directives are not supported")
 	}
+	source.lines = strings.Split(string(text), "\n")
 	var document yaml.Node
 	depthLimit := yaml.WithPlugin(loaderlimits.New(loaderlimits.DepthValue(maxDepth)))
 	if err := yaml.Load(text, &document, depthLimit); err != nil {
@@ -83,7 +81,7 @@ func (source *source) parseText(text []byte) error {
 		}
 		return fmt.Errorf("%s: %w", source.name, err)
 	}
-	source.root, source.lines = document.Content[0], strings.Split(string(text), "\n")
+	source.root = document.Content[0]
 	return (&aliasMeter{source: source}).visitNode(source.root, nil, 0)
 }
 

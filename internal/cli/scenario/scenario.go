@@ -113,5 +113,5 @@ func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]worl
 		return nil, &settings.KeyError{Key: "agents.file", Cause: err}
 	}
 	defer file.Close()
-	return readAgents(path, file, spec)
+	return readAgents(path, file, document.Agents.fileLayout, spec)
 }

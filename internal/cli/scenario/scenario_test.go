@@ -188,17 +188,17 @@ func TestReadAgentsLocatesErrors(t *testing.T) {
 		`{"id":"c","x":1}`:                                     `required key "y"`,
 		`{"id":"c","X":1,"y":0}`:                               `unknown key "X"`,
 		`{"id":"c","x":1,"x":1,"y":0}`:                         `duplicate key "x"`,
-		`{"id":7,"x":1,"y":0}`:                                 "id must be a JSON string",
+		`{"id":7.5,"x":1,"y":0}`:                               "an integer of only digits, got 7.5",
 		`{"id":"\ud800","x":1,"y":0}`:                          "valid Unicode",
 		`{"id":"","x":1,"y":0}`:                                "1 to 128 bytes",
 		`{"id":"` + strings.Repeat("é", 65) + `","x":1,"y":0}`: "got 130 bytes",
 		"{\"id\":\"\xe9\",\"x\":1,\"y\":0}":                    "not valid UTF-8",
-		`{"id":"c","x":1,"y":0},`:                              "one JSON object per line",
-		`{"id":"c","x":1,"y":0`:                                "one JSON object per line",
-		`[{"id":"c","x":1,"y":0}]`:                             "one JSON object per line",
-		strings.Repeat(" ", maxLineBytes):                      "line exceeds",
+		`{"id":"c","x":1,"y":0},`:                              "remove the comma",
+		`{"id":"c","x":1,"y":0`:                                "ends before a closing quote or bracket",
+		`[{"id":"c","x":1,"y":0}]`:                             "an agent must be a JSON object",
+		"{" + strings.Repeat(" ", maxAgentBytes):               "one agent exceeds",
 	} {
-		_, err := readAgents("agents.jsonl", strings.NewReader(minimalAgents+"\n"+line+"\n"), minimalSpec)
+		_, err := readAgents("agents.jsonl", strings.NewReader(minimalAgents+"\n"+line+"\n"), fileLayout{}, minimalSpec)
 		require.ErrorContains(t, err, "agents.jsonl:4: ", expected)
 		require.ErrorContains(t, err, expected)
 	}
@@ -208,7 +208,7 @@ func TestValueLimitsAreInclusiveAndIgnoreWhitespace(t *testing.T) {
 	for name, limit := range map[string]int{"public": world.MaxPublicBytes, "private": world.MaxPrivateBytes} {
 		readValue := func(size int) error {
 			line := fmt.Sprintf(`{"id":"a","x":0,"y":0,%q:[ %q ]}`, name, strings.Repeat("a", size-len(`[""]`)))
-			_, err := readAgents("agents.jsonl", strings.NewReader(line), minimalSpec)
+			_, err := readAgents("agents.jsonl", strings.NewReader(line), fileLayout{}, minimalSpec)
 			return err
 		}
 		require.NoError(t, readValue(limit))
@@ -236,8 +236,10 @@ func requireValidAgents(t *testing.T, rules world.Rules, agents []world.Agent) {
 
 func FuzzReadAgents(f *testing.F) {
 	f.Add(minimalAgents)
+	f.Add(`[{"id":1,"x":2,"y":3}]`)
+	f.Add(`{"a":{"x":2,"y":3}}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		agents, err := readAgents("agents.jsonl", strings.NewReader(text), minimalSpec)
+		agents, err := readAgents("agents.jsonl", strings.NewReader(text), fileLayout{}, minimalSpec)
 		if err != nil {
 			require.Regexp(t, `^agents\.jsonl:[1-9]`, err.Error())
 		}

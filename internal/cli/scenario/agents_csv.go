@@ -1,0 +1,140 @@
+package scenario
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"outstep/internal/world"
+)
+
+// cellEncoder appends the JSON value of a cell, which is valid UTF-8.
+type cellEncoder func(buffer []byte, cell string) ([]byte, error)
+
+type csvScanner struct {
+	layout fileLayout
+	// names and encoders have an element for each column, once the header is read.
+	names    []string
+	encoders []cellEncoder
+	// members are those of the current row, and buffer holds their values.
+	members []member
+	buffer  []byte
+}
+
+// scanCSVAgents reads a header and then one agent from each row. It skips rows whose cells are all blank.
+func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter rune, visit agentVisitor) error {
+	lines, scanner := newLineReader(reader), csvScanner{layout: layout}
+	rows := csv.NewReader(lines)
+	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = delimiter, -1, true
+	for {
+		lines.discardBefore(rows.InputOffset())
+		cells, err := rows.Read()
+		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
+			return locateError(path, syntax.StartLine, fmt.Errorf("invalid CSV: %w; put the whole cell in quotes and "+
+				"double each quote inside it, or set agents.delimiter if it is not %q", syntax.Err, delimiter))
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return locateError(path, lines.line, err)
+		}
+		line, _ := rows.FieldPos(0)
+		if err := scanner.readRow(line, cells, visit); err != nil {
+			return locateError(path, line, err)
+		}
+	}
+}
+
+func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor) (err error) {
+	switch {
+	case !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
+		return nil
+	case slices.ContainsFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }):
+		return errInvalidUTF8
+	case scanner.names == nil:
+		return scanner.readHeader(cells)
+	case len(cells) != len(scanner.names):
+		return fmt.Errorf("the row has %d cells and the header has %d; give each column one cell, "+
+			"and put a cell that contains the delimiter in quotes", len(cells), len(scanner.names))
+	}
+	scanner.members, scanner.buffer = scanner.members[:0], scanner.buffer[:0]
+	for index, cell := range cells {
+		name, start := scanner.names[index], len(scanner.buffer)
+		if name == "" && cell == "" { // Spreadsheets export unused columns.
+			continue
+		}
+		if scanner.buffer, err = scanner.encoders[index](scanner.buffer, cell); err != nil {
+			return fmt.Errorf("column %.64q: %w", name, err)
+		}
+		scanner.members = append(scanner.members, member{name: name, value: scanner.buffer[start:]})
+	}
+	return visit(line, scanner.members)
+}
+
+func (scanner *csvScanner) readHeader(cells []string) error {
+	for _, cell := range cells {
+		name := strings.TrimSpace(cell)
+		scanner.names = append(scanner.names, name)
+		scanner.encoders = append(scanner.encoders, scanner.layout.selectEncoder(name))
+	}
+	idColumn := scanner.layout.Columns.getIDColumn()
+	if slices.Contains(scanner.names, idColumn) {
+		return nil
+	}
+	if index := strings.IndexAny(cells[0], ",;\t|"); index >= 0 && len(cells) == 1 {
+		return fmt.Errorf("the first row must name the columns, but is the single cell %.64q; remove it if it is "+
+			"not the header, or else set agents.delimiter: %q", cells[0], cells[0][index:index+1])
+	}
+	return fmt.Errorf("the first row must name the columns, but %s lacks %.64q; "+
+		"set agents.columns.id if that column has another name", formatNames(scanner.names), idColumn)
+}
+
+// selectEncoder never infers a type from a cell, which would turn the name "null" or the code "1e5" into another value.
+func (layout fileLayout) selectEncoder(name string) cellEncoder {
+	switch columns := layout.Columns; {
+	case slices.Contains(layout.listPositionColumns(), name):
+		return appendNumberCell
+	case slices.Contains(columns.JSON, name), columns.isWholeValue(name):
+		return appendJSONCell
+	default:
+		return jsontext.AppendQuote[string]
+	}
+}
+
+var thousandsPattern = regexp.MustCompile(`^[1-9]\d{0,2}\.000$`)
+
+// appendNumberCell appends a string if cell is no number, so that parseCoordinate describes the error.
+func appendNumberCell(buffer []byte, cell string) ([]byte, error) {
+	cell = strings.TrimSpace(cell)
+	if integer, err := strconv.ParseInt(cell, 10, 64); err == nil {
+		return strconv.AppendInt(buffer, integer, 10), nil
+	}
+	if thousandsPattern.MatchString(cell) {
+		return nil, fmt.Errorf("the '.' in %s may be a decimal point or a thousands separator; write only digits", cell)
+	}
+	if value := jsontext.Value(cell); value.Kind() == '0' && value.IsValid() {
+		return append(buffer, cell...), nil
+	}
+	return jsontext.AppendQuote(buffer, cell)
+}
+
+func appendJSONCell(buffer []byte, cell string) ([]byte, error) {
+	if strings.TrimSpace(cell) == "" {
+		return append(buffer, "null"...), nil
+	}
+	value, err := world.CompactValue([]byte(cell))
+	if err != nil {
+		return nil, fmt.Errorf("%.64q is not valid JSON; to read the column as text, list it in "+
+			"agents.columns.public or agents.columns.private and not in agents.columns.json", cell)
+	}
+	return append(buffer, value...), nil
+}
