@@ -157,3 +157,23 @@ func TestMembership_TargetOfACanceledMoveIsNotRemovedWhileItVotes(t *testing.T) 
 		s.runFor(2 * time.Second)
 	})
 }
+
+// Only the leader's log lists the target of the canceled move, which therefore has no replica.
+func TestMembership_FoundingGetsAnAnswerFromTheLearnerOfAnUncommittedEntry(t *testing.T) {
+	t.Parallel()
+	counts := runMembershipScenario(t, 7, 2, func(s *Simulation) {
+		const targetID = 7
+		leader := s.findLeader(1)
+		s.isDropped = func(message *pb.ReplicaMessage) bool { return len(message.Raft.GetChangeIndexes()) > 0 }
+		s.decommissionServer(s.getServer(leader.node + 1))
+		s.runUntilStage(learnerSaved, 5*time.Second)
+		require.Contains(t, s.findLatestMap().Shards[1].NodeIds, uint64(targetID))
+		s.crashServer(s.getServer(targetID), true)
+		s.runFor(2 * s.healingDelay)
+		s.startServer(s.getServer(targetID))
+		s.runFor(time.Second)
+		require.Nil(t, s.getServer(targetID).getReplica(1))
+		s.copyAll(nil)
+	})
+	require.Positive(t, counts["new epoch"])
+}

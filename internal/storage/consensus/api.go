@@ -152,7 +152,8 @@ type Role struct {
 // node ids.
 type Membership struct {
 	ConfigurationIndex uint64
-	// Members also has the nodes whose disk is known to be replaced, which Voters and Learners omit.
+	// Unlike the other two, Members has the nodes whose disk is known to be replaced, and one whose addition is in the
+	// log but not committed. A founding waits for a replica on each.
 	Members, Voters, Learners []uint64
 }
 

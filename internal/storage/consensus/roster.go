@@ -31,20 +31,19 @@ func (r *roster) refresh() {
 			r.newest = reported
 		}
 	}
+	members := r.newest.GetMembers()
 	r.membership = Membership{
 		ConfigurationIndex: r.newest.GetIndex(),
-		Members:            listNodes(r.newest, isAnyMember),
-		Voters:             listNodes(r.newest, func(m *pb.ShardMember) bool { return m.IsVoter && !r.isRetired(m) }),
-		Learners:           listNodes(r.newest, func(m *pb.ShardMember) bool { return !m.IsVoter && !r.isRetired(m) }),
+		Members:            r.listMemberNodes(),
+		Voters:             listNodes(members, func(m *pb.ShardMember) bool { return m.IsVoter && !r.isRetired(m) }),
+		Learners:           listNodes(members, func(m *pb.ShardMember) bool { return !m.IsVoter && !r.isRetired(m) }),
 	}
 	r.sessions.requireNodes(r.listRequiredNodes())
 	r.sessions.watermarks.dropOldest(r.newest)
 }
 
-func isAnyMember(*pb.ShardMember) bool { return true }
-
-func listNodes(configuration *pb.ShardConfiguration, matches func(*pb.ShardMember) bool) (nodeIDs []uint64) {
-	for _, member := range configuration.GetMembers() {
+func listNodes(members []*pb.ShardMember, matches func(*pb.ShardMember) bool) (nodeIDs []uint64) {
+	for _, member := range members {
 		if matches(member) {
 			nodeIDs = append(nodeIDs, member.NodeId)
 		}
@@ -53,13 +52,18 @@ func listNodes(configuration *pb.ShardConfiguration, matches func(*pb.ShardMembe
 	return slices.Compact(nodeIDs)
 }
 
-// listRequiredNodes returns, with repetitions, the nodes that are desired, are members or may have become members.
-func (r *roster) listRequiredNodes() []uint64 {
-	nodeIDs := slices.Concat(r.self.placement.Nodes, r.membership.Members)
+// listMemberNodes returns the nodes that are members or may have become members.
+func (r *roster) listMemberNodes() []uint64 {
+	members := r.newest.GetMembers()
 	if last := r.self.log.getLastConfiguration(); last.GetIndex() > r.newest.GetIndex() {
-		nodeIDs = append(nodeIDs, listNodes(last, isAnyMember)...)
+		members = slices.Concat(members, last.Members)
 	}
-	return nodeIDs
+	return listNodes(members, func(*pb.ShardMember) bool { return true })
+}
+
+// listRequiredNodes may repeat a node.
+func (r *roster) listRequiredNodes() []uint64 {
+	return slices.Concat(r.self.placement.Nodes, r.membership.Members)
 }
 
 // isRetired reports whether the member's node was last seen with another disk, or with this one rolled back.

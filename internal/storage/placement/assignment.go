@@ -49,10 +49,10 @@ func (c *Core) isAwaited(index int) bool {
 	if c.getRoute(index).GetLeader() != 0 {
 		return false
 	}
-	shard := c.clusterMap.Shards[index]
-	return slices.ContainsFunc(slices.Concat(shard.NodeIds, shard.PreviousNodeIds), func(id uint64) bool {
-		report := c.reports[id]
-		return report.GetHopCounts()[int32(index)] == 0 &&
-			slices.Contains(report.GetRoutes()[int32(index)].GetReplicas(), c.config.NodeID)
-	})
+	for _, report := range c.reports {
+		if slices.Contains(report.GetRoutes()[int32(index)].GetReplicas(), c.config.NodeID) {
+			return true
+		}
+	}
+	return false
 }

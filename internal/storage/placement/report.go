@@ -66,10 +66,14 @@ func hasExactNodes(route *pb.ShardRoute, nodeIDs []uint64) bool {
 }
 
 // mergeRoutes gives own each route of a peer's report that is better: one with a leader, then the
-// higher term, then the leader's own, then the fewer hops.
+// higher term, then the leader's own, then the fewer hops. Only a route with a leader
+// replaces that of a local replica, whose members isAwaited must see.
 func mergeRoutes(own, peer *pb.NodeReport) {
 	for shard, route := range peer.Routes {
 		known, hopCount := own.Routes[shard], peer.HopCounts[shard]+1
+		if isLocal := known != nil && own.HopCounts[shard] == 0; isLocal && route.GetLeader() == 0 {
+			continue
+		}
 		order := cmp.Or(
 			compareBools(route.GetLeader() != 0, known.GetLeader() != 0),
 			cmp.Compare(route.GetTerm(), known.GetTerm()),
