@@ -55,6 +55,10 @@ SIGTERM hands over leadership and stops.`,
 	peers := flags.String("peers", "", "the cluster's servers, this one included, as `ID=HOST:PORT,...`")
 	requireFlags(command, "id", "data-dir", "peers")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.NodeID == 0 {
+			return newInputError("--id must be at least 1, because 0 stands for an unknown leader; " +
+				"add 1 to a zero-based index, or give a StatefulSet spec.ordinals.start: 1")
+		}
 		if config.Peers, err = parsePeers(*peers); err != nil {
 			return err
 		}

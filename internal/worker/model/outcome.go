@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -84,8 +85,18 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 	if received.status == http.StatusUnauthorized && !target.hasSecret() {
 		failure.Message = explainMissingCredentials(target) + failure.Message
 	}
+	if failure.Outcome == pb.Outcome_OUTCOME_INVALID &&
+		(received.status == http.StatusRequestEntityTooLarge || contextOverflowPattern.MatchString(serviceMessage)) {
+		failure.Message = largeRequestAdvice + failure.Message
+	}
 	return failure
 }
+
+// The size of a request grows with the crowd around the agent, so a run can first exceed a limit after many steps.
+const largeRequestAdvice = "the request is too large for the service; raise its limit and resume, or keep the " +
+	"saved steps in a fork with a lower max_neighbors and `from: {run: ID, step: MIN_STEP}`: "
+
+var contextOverflowPattern = regexp.MustCompile(`(?i)context[ _](length|size|window)|prompt is too long`)
 
 func classifyStatus(status int) pb.Outcome {
 	switch status {

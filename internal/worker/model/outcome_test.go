@@ -136,3 +136,22 @@ func TestParseRetryAfter(t *testing.T) {
 		require.Equal(t, expected, parseRetryAfter(http.Header{"Retry-After": {"2"}, "Retry-After-Ms": {value}}, now))
 	}
 }
+
+func TestCall_AnOversizedRequestNamesTheForkThatKeepsTheSavedSteps(t *testing.T) {
+	for _, testCase := range []struct {
+		status      int
+		body        string
+		isOversized bool
+	}{
+		{413, "<html>413 Request Entity Too Large</html>", true},
+		{400, `{"error":{"message":"This model's maximum context length is 4096 tokens."}}`, true},
+		{400, `{"error":{"message":"the request exceeds the available context size"}}`, true},
+		{400, `{"error":{"message":"no such model"}}`, false},
+	} {
+		address := startFixedService(t, testCase.status, testCase.body)
+		for _, spec := range []*pb.RunSpec{newTestSpec(address), newCompletionSpec(address)} {
+			message := requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_INVALID).Message
+			require.Equal(t, testCase.isOversized, strings.Contains(message, "max_neighbors and `from:"), message)
+		}
+	}
+}
