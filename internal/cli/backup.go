@@ -37,7 +37,7 @@ The run and the servers continue meanwhile. outstep restore reads the file into 
 	return bindRun(command, func(ctx context.Context, run openRun) error {
 		var header *pb.BackupHeader
 		var meter *transferMeter
-		err := atomicfile.Write(target, func(file *os.File) error {
+		err := atomicfile.Write(target, 0o600, func(file *os.File) error {
 			return run.GetBackup(ctx, run.RunReference, func(body io.Reader) (err error) {
 				if meter != nil {
 					command.PrintErrln("The backup was interrupted; starting again.")

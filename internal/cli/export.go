@@ -113,7 +113,8 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 
 // writeOutputFile replaces a regular file atomically, through any symbolic link. A device or pipe is written directly.
 func writeOutputFile(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() || path == "/dev/stdout" {
+	info, statErr := os.Stat(path)
+	if statErr == nil && !info.Mode().IsRegular() || path == "/dev/stdout" {
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
 			return newInputError("--output: %w", err)
@@ -124,7 +125,13 @@ func writeOutputFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(target, func(file *os.File) error { return write(file) })
+	// As with a shell's redirection, a new file follows the umask and an existing one keeps its mode.
+	if statErr != nil {
+		return atomicfile.Write(target, 0o666, func(file *os.File) error { return write(file) })
+	}
+	return atomicfile.Write(target, 0o600, func(file *os.File) error {
+		return cmp.Or(write(file), file.Chmod(info.Mode().Perm()))
+	})
 }
 
 // resolveOutputPath follows symbolic links, and requires an existing directory.

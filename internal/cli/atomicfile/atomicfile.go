@@ -3,14 +3,16 @@ package atomicfile
 
 import (
 	"cmp"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 )
 
-// Write creates or replaces the file at path, with mode 0600. The content that
+// Write creates or replaces the file at path, with mode less the umask. The content that
 // write produces appears under that name only once it is complete and synced.
-func Write(path string, write func(*os.File) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".outstep-*.partial")
+func Write(path string, mode os.FileMode, write func(*os.File) error) error {
+	partialPath := filepath.Join(filepath.Dir(path), ".outstep-"+rand.Text()+".partial")
+	file, err := os.OpenFile(partialPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}

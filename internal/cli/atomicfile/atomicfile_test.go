@@ -18,7 +18,7 @@ func TestWriteReplacesTheFileOnlyOnSuccess(t *testing.T) {
 			require.Equal(t, expected, string(content))
 		}
 		require.NoError(t, os.WriteFile(path, []byte("old"), 0o600))
-		require.Equal(t, failure, Write(path, func(file *os.File) error {
+		require.Equal(t, failure, Write(path, 0o600, func(file *os.File) error {
 			_, err := file.WriteString("new")
 			require.NoError(t, err)
 			requireContent("old")

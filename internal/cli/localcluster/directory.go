@@ -105,7 +105,9 @@ func (directory *directory) resolveLayout(serverCount, shardCount int) (layout, 
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		created := layout{layoutFormat, cmp.Or(serverCount, defaultServerCount), cmp.Or(shardCount, 1)}
-		return created, atomicfile.Write(path, func(file *os.File) error { return json.MarshalWrite(file, created) })
+		return created, atomicfile.Write(path, 0o600, func(file *os.File) error {
+			return json.MarshalWrite(file, created)
+		})
 	}
 	var saved layout
 	if err == nil {
