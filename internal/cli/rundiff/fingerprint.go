@@ -1,0 +1,64 @@
+package rundiff
+
+import (
+	"context"
+	"slices"
+
+	"outstep/internal/world"
+)
+
+// fingerprint stands for one step of one agent. Each value is represented by its world.ComputeDigest.
+type fingerprint struct {
+	position                world.Position
+	public, private, output uint64
+}
+
+var nullDigest = world.ComputeDigest([]byte("null"))
+
+// applyRecord takes the agent's next step in stored form. It resolves no delta, since the record has its digest.
+func (current *fingerprint) applyRecord(record *world.Record) {
+	current.position, current.output = record.Position, nullDigest
+	if record.Public.Bytes != nil {
+		current.public = world.ComputeDigest(record.Public.Bytes)
+	}
+	if record.HasDelta() {
+		current.private = record.Private.Digest
+	} else if record.Private.Bytes != nil {
+		current.private = world.ComputeDigest(record.Private.Bytes)
+	}
+	if record.Output != nil {
+		current.output = world.ComputeDigest(record.Output)
+	}
+}
+
+// listDifferingFields returns keys of the exported record, in its order.
+func listDifferingFields(a, b fingerprint) (names []string) {
+	for _, field := range []struct {
+		name    string
+		differs bool
+	}{
+		{"x", a.position.X != b.position.X}, {"y", a.position.Y != b.position.Y}, {"public", a.public != b.public},
+		{"private", a.private != b.private}, {"output", a.output != b.output},
+	} {
+		if field.differs {
+			names = append(names, field.name)
+		}
+	}
+	return names
+}
+
+// sendSnapshots sends the fingerprints of each step, indexed by agent.
+func (run *Run) sendSnapshots(ctx context.Context, first, last world.Step, snapshots chan<- []fingerprint) error {
+	latest := make([]fingerprint, len(run.IDs))
+	return run.ScanSteps(ctx, first, last, func(record *world.Record) error {
+		if latest[record.Agent].applyRecord(record); int(record.Agent) < len(latest)-1 {
+			return nil
+		}
+		select {
+		case snapshots <- slices.Clone(latest):
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	})
+}
