@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -17,9 +18,10 @@ func init() { registerCommand(newPlanCommand) }
 func newPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan SCENARIO",
-		Short: "Predict a run's wall time, calls and size, without calling the model",
+		Short: "Predict a run's wall time, calls, cost and size, without calling the model",
 		Example: `  outstep plan examples/festival.yaml --slots 1000,4000,20000
-  outstep plan town.yaml --run-id pilot --slots 50,200`,
+  outstep plan town.yaml --run-id pilot --slots 50,200
+  outstep plan town.yaml --run-id pilot --price prompt_tokens=0.15/1M --price completion_tokens=0.60/1M`,
 		GroupID: groupSimulate,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -34,6 +36,8 @@ func newPlanCommand() *cobra.Command {
 			"(default: 5%, 20% and 100% of the agents)")
 	flags.IntVar(&options.WorkerSlotCount, "worker-slots", 20, "divide the slots into workers of `N`")
 	runID := flags.String("run-id", "", "take positions, latencies and record sizes from the saved run `ID`")
+	prices := flags.StringArray("price", nil,
+		"price a usage total or calls with `NAME=PRICE[/UNITS]`, such as tokens=0.15/1M (repeatable)")
 	redrawShare := flags.String("redraw-share", "",
 		"share `F` of the log-latency variance that an extra call draws again")
 	flags.BoolVar(&options.IncludeTrials, "trials", true, "also try hedging and prediction at the highest slot count")
@@ -58,6 +62,9 @@ func newPlanCommand() *cobra.Command {
 		}
 		options.Model, options.TimeScale, options.RedrawShare = loaded.Spec.Model, loaded.TimeScale, loaded.RedrawShare
 		options.Backend, options.StepCount = loaded.Backend, int(loaded.Spec.Steps-loaded.Spec.FirstStep)
+		if options.Prices, err = parsePrices(*prices); err != nil {
+			return err
+		}
 		var trace *workload.Trace
 		if *runID == "" {
 			trace, err = generateTrace(command, loaded)
@@ -65,14 +72,14 @@ func newPlanCommand() *cobra.Command {
 			options.IsRecorded, options.TimeScale = true, 1
 			pilot := api.RunReference{ID: *runID}
 			err = connection.useRun(command.Context(), pilot, func(ctx context.Context, run openRun) (err error) {
-				trace, err = readTrace(ctx, run, loaded)
+				trace, err = readTrace(ctx, run, loaded, &options)
 				return err
 			})
 		}
 		if err != nil {
 			return err
 		}
-		if err := planner.CheckTimeout(trace, options.Config); err != nil {
+		if err := cmp.Or(checkPricedNames(options), planner.CheckTimeout(trace, options.Config)); err != nil {
 			return inputError{err}
 		}
 		if len(options.SlotCounts) == 0 {

@@ -62,7 +62,7 @@ func printPlan(writer io.Writer, plan *planner.Plan, hasBackend bool) error {
 			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation,
 			formatSeconds(trial.WallSeconds), computeExtraCallPercent(trial.CallCount, largest.CallCount), assumption)
 	}
-	return nil
+	return printUsageAndCost(writer, plan)
 }
 
 // computeExtraCallPercent allows for a run whose steps are all idle.
@@ -74,11 +74,10 @@ func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
 	rows := [][]string{{
 		"SLOTS", "OF ATTAINABLE", "REPEATED", "429s PER CALL", "CACHE HITS", "SNAPSHOT LAG", "REVERSING LOCKSTEP",
 	}}
-	neededCallCount := int64(plan.AgentCount*plan.StepCount) - plan.IdleStepCount
 	for _, forecast := range plan.Forecasts {
 		rows = append(rows, []string{
 			formatCount(forecast.SlotCount), fmt.Sprintf("%.1f%%", 100*forecast.AttainedShare),
-			fmt.Sprintf("%.2f%%", computeExtraCallPercent(forecast.CallCount, neededCallCount)),
+			fmt.Sprintf("%.2f%%", computeExtraCallPercent(forecast.CallCount, plan.CountNeededCalls())),
 			fmt.Sprintf("%.3f", float64(forecast.RejectionCount)/float64(max(1, forecast.CallCount))),
 			fmt.Sprintf("%.1f%%", 100*forecast.GetHitShare()), fmt.Sprintf("%.1f steps", forecast.MeanSnapshotLag),
 			formatBaseline(forecast.ReversingLockstepSeconds, forecast),

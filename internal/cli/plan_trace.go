@@ -76,8 +76,10 @@ func generateTrace(command *cobra.Command, loaded *scenario.Scenario) (*workload
 }
 
 // readTrace returns as many of the pilot's complete steps as the scenario needs and a plan
-// can hold, under the scenario's rules.
-func readTrace(ctx context.Context, pilot openRun, loaded *scenario.Scenario) (*workload.Trace, error) {
+// can hold, under the scenario's rules. It sets options.Usage.
+func readTrace(
+	ctx context.Context, pilot openRun, loaded *scenario.Scenario, options *planner.Options,
+) (*workload.Trace, error) {
 	newMismatchError := func(cause error) error {
 		return newInputError("cannot plan from run %q: %w; run a pilot with the scenario's settings", pilot.ID, cause)
 	}
@@ -102,9 +104,15 @@ func readTrace(ctx context.Context, pilot openRun, loaded *scenario.Scenario) (*
 	recorder := workload.NewRecorder(planned.GetRules(), firstStep, int(spec.AgentCount))
 	lastStep := min(pilot.MinStep, firstStep+stepCount)
 	selection := api.Selection{FirstStep: firstStep, LastStep: lastStep}
-	if err := pilot.ScanSteps(ctx, pilot.RunReference, selection, recorder.AddRecord); err != nil {
+	usage := planner.NewUsageRecorder(firstStep)
+	err = pilot.ScanSteps(ctx, pilot.RunReference, selection, func(record *world.Record) error {
+		usage.AddRecord(record)
+		return recorder.AddRecord(record)
+	})
+	if err != nil {
 		return nil, err
 	}
+	options.Usage = usage.ExtrapolateUsage(options.StepCount)
 	if err := planner.CheckPilotTrace(recorder.GetTrace(), spec.GetRules(), initialAgents); err != nil {
 		return nil, newMismatchError(err)
 	}

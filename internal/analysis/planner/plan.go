@@ -40,6 +40,9 @@ type Options struct {
 	IsRecorded bool
 	// IncludeTrials adds a trial of each speculation technique that is off.
 	IncludeTrials bool
+	// Usage is from UsageRecorder.ExtrapolateUsage, and Prices has the price of one unit by usage name.
+	Usage  []Usage
+	Prices map[string]float64
 }
 
 // Plan is the forecast for one scenario.
@@ -59,6 +62,8 @@ type Plan struct {
 	// SufficientSlotCount is the lowest count tried whose wall time is within 5% of UnlimitedSeconds.
 	SufficientSlotCount int     `json:"sufficient_slots"`
 	Trials              []Trial `json:"trials"`
+	// Usage begins with the calls.
+	Usage []Usage `json:"usage"`
 }
 
 // Forecast holds the simulated run and the computed baselines at one slot count.
@@ -71,6 +76,8 @@ type Forecast struct {
 	SharedLockstepSeconds    float64 `json:"shared_lockstep_seconds"`
 	ReversingLockstepSeconds float64 `json:"reversing_lockstep_seconds"`
 	ClusterRuleSeconds       float64 `json:"cluster_rule_seconds"`
+	// Cost includes the extra calls. It is nil without prices.
+	Cost *Cost `json:"cost"`
 }
 
 // Trial is the run at the highest slot count with one more speculation technique on.
@@ -127,6 +134,7 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*largest.WallSeconds
 	}
 	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
+	plan.addCosts(options)
 	return plan, nil
 }
 
