@@ -44,7 +44,13 @@ paths:
   /v1/runs/{run}/pause:
     post:
       summary: Start no more calls
-      parameters: [*run, *uid]
+      parameters:
+        - *run
+        - *uid
+        - name: at_step
+          in: query
+          description: Pause once every agent is at this step, and let none pass it. "none" withdraws that.
+          schema: {type: string}
       responses: &empty
         "200":
           description: An empty object
@@ -360,6 +366,7 @@ components:
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}
         first_step: {type: integer}
+        pause_step: {type: integer, description: "The step at which every agent stops, or 0"}
         width: {type: integer}
         height: {type: integer}
         max_skew: {type: integer}
@@ -396,7 +403,7 @@ components:
       properties:
         agent_id: {type: string}
         step: {type: integer}
-        phase: {type: string, enum: [blocked, throttled, ready, running, saving, backoff, completed]}
+        phase: {type: string, enum: [blocked, throttled, ready, running, saving, backoff, paused, completed]}
         worker: {type: string}
         age_seconds: {type: number}
         failure_count: {type: integer}

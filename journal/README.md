@@ -8,6 +8,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [readiness-rule](readiness-rule.md): when a step may start, with proofs of safety and progress.
 - [scoreboard](scoreboard.md): the spatial index that applies the rule, and its cost per step.
 - [coordinator-core](coordinator-core.md): one pure coordinator for the server and the simulation.
+- [last-step](last-step.md): extending a run in place, and pausing every agent at one step.
 - [coordinator-cost](coordinator-cost.md): the CPU time of a call with 1,000,000 agents, and work that paused other runs.
 - [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
 - [temporal-blocking](temporal-blocking.md): ordering steps to keep a model server's prefix cache warm.
@@ -19,6 +20,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 - [admission-control](admission-control.md): finding each endpoint's capacity, rate limits and health.
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
+- [cost-forecast](cost-forecast.md): extrapolating a pilot's usage when prompts grow.
 - [model-attempts](model-attempts.md): idempotency keys that follow the body, and which failures count as billed.
 - [openai-adapter](openai-adapter.md): refusing ambiguous replies and detecting truncated prompts.
 
@@ -55,6 +57,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [reads](reads.md): the latency of linearizable reads, and choosing a replica.
 - [server-memory](server-memory.md): bounding the bytes of reads, saves and uploads in flight.
 - [export](export.md): one record stream for JSON Lines and Parquet.
+- [run-diff](run-diff.md): comparing two runs without resolving their values.
 - [bulk-reads](bulk-reads.md): filters on the servers, parallel streams, and moving records as they are stored.
 - [verification](verification.md): the memory and speed of `verify`, idle steps, and charging a rerun to the budget.
 

@@ -17,9 +17,6 @@ import (
 const statusPollInterval = 200 * time.Millisecond
 
 func init() {
-	registerCommand(func() *cobra.Command {
-		return newControlCommand("pause", "Start no more calls; calls in flight are still saved", nil)
-	})
 	registerCommand(func() *cobra.Command { return newControlCommand("resume", "Continue a paused run", nil) })
 	registerCommand(func() *cobra.Command {
 		return newControlCommand("cancel", "End a run permanently and keep its saved steps", formatCancelQuestion)

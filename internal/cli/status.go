@@ -74,6 +74,9 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		{"Idle steps", formatIdleSteps(status)},
 		{"Usage", formatUsage(status.Usage)},
 	}
+	if status.PauseStep > 0 {
+		rows = append(rows, []string{"Pause step", fmt.Sprint(status.PauseStep)})
+	}
 	if len(status.RerunUsage) > 0 {
 		rows = append(rows, []string{"Rerun usage", formatUsage(status.RerunUsage)})
 	}

@@ -543,8 +543,10 @@ type OpenRun struct {
 	Generation         *Generation            `protobuf:"bytes,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	PreviousGeneration uint64                 `protobuf:"fixed64,3,opt,name=previous_generation,json=previousGeneration,proto3" json:"previous_generation,omitempty"`
 	MinSavedSteps      int64                  `protobuf:"varint,4,opt,name=min_saved_steps,json=minSavedSteps,proto3" json:"min_saved_steps,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Replaces CreateRun.last_step if it is higher.
+	LastStep      int32 `protobuf:"varint,5,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenRun) Reset() {
@@ -601,6 +603,13 @@ func (x *OpenRun) GetPreviousGeneration() uint64 {
 func (x *OpenRun) GetMinSavedSteps() int64 {
 	if x != nil {
 		return x.MinSavedSteps
+	}
+	return 0
+}
+
+func (x *OpenRun) GetLastStep() int32 {
+	if x != nil {
+		return x.LastStep
 	}
 	return 0
 }
@@ -885,14 +894,15 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\v2\x17.outstep.v1.RecordBatchR\x05batch\x12\x1f\n" +
 	"\vfirst_agent\x18\x02 \x01(\x05R\n" +
 	"firstAgent\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\tR\x03ids\"\xb3\x01\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03ids\"\xd0\x01\n" +
 	"\aOpenRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\v2\x16.outstep.v1.GenerationR\n" +
 	"generation\x12/\n" +
 	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\x12&\n" +
-	"\x0fmin_saved_steps\x18\x04 \x01(\x03R\rminSavedSteps\"\x8d\x01\n" +
+	"\x0fmin_saved_steps\x18\x04 \x01(\x03R\rminSavedSteps\x12\x1b\n" +
+	"\tlast_step\x18\x05 \x01(\x05R\blastStep\"\x8d\x01\n" +
 	"\tRewindRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
 	"\n" +

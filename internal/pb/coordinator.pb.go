@@ -25,11 +25,12 @@ const (
 type RunAction int32
 
 const (
-	RunAction_RUN_ACTION_UNSPECIFIED RunAction = 0
-	RunAction_RUN_ACTION_PAUSE       RunAction = 1
-	RunAction_RUN_ACTION_RESUME      RunAction = 2
-	RunAction_RUN_ACTION_CANCEL      RunAction = 3
-	RunAction_RUN_ACTION_DELETE      RunAction = 4
+	RunAction_RUN_ACTION_UNSPECIFIED    RunAction = 0
+	RunAction_RUN_ACTION_PAUSE          RunAction = 1
+	RunAction_RUN_ACTION_RESUME         RunAction = 2
+	RunAction_RUN_ACTION_CANCEL         RunAction = 3
+	RunAction_RUN_ACTION_DELETE         RunAction = 4
+	RunAction_RUN_ACTION_SET_PAUSE_STEP RunAction = 5
 )
 
 // Enum value maps for RunAction.
@@ -40,13 +41,15 @@ var (
 		2: "RUN_ACTION_RESUME",
 		3: "RUN_ACTION_CANCEL",
 		4: "RUN_ACTION_DELETE",
+		5: "RUN_ACTION_SET_PAUSE_STEP",
 	}
 	RunAction_value = map[string]int32{
-		"RUN_ACTION_UNSPECIFIED": 0,
-		"RUN_ACTION_PAUSE":       1,
-		"RUN_ACTION_RESUME":      2,
-		"RUN_ACTION_CANCEL":      3,
-		"RUN_ACTION_DELETE":      4,
+		"RUN_ACTION_UNSPECIFIED":    0,
+		"RUN_ACTION_PAUSE":          1,
+		"RUN_ACTION_RESUME":         2,
+		"RUN_ACTION_CANCEL":         3,
+		"RUN_ACTION_DELETE":         4,
+		"RUN_ACTION_SET_PAUSE_STEP": 5,
 	}
 )
 
@@ -454,8 +457,10 @@ func (x *SettleRerunRequest) GetUsage() map[string]float64 {
 type ControlRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UID, so that a repeated request cannot affect a later run of the same name.
-	RunUid        uint64    `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
-	Action        RunAction `protobuf:"varint,2,opt,name=action,proto3,enum=outstep.v1.RunAction" json:"action,omitempty"`
+	RunUid uint64    `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Action RunAction `protobuf:"varint,2,opt,name=action,proto3,enum=outstep.v1.RunAction" json:"action,omitempty"`
+	// The new Run.pause_step, for RUN_ACTION_SET_PAUSE_STEP.
+	PauseStep     int32 `protobuf:"varint,3,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +507,13 @@ func (x *ControlRunRequest) GetAction() RunAction {
 		return x.Action
 	}
 	return RunAction_RUN_ACTION_UNSPECIFIED
+}
+
+func (x *ControlRunRequest) GetPauseStep() int32 {
+	if x != nil {
+		return x.PauseStep
+	}
+	return 0
 }
 
 type RewindRequest struct {
@@ -850,7 +862,7 @@ type StepStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	AgentId string                 `protobuf:"bytes,1,opt,name=agent_id,json=agentId,proto3" json:"agent_id,omitempty"`
 	Step    int32                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	// One of blocked, throttled, ready, running, saving, backoff, completed.
+	// One of blocked, throttled, ready, running, saving, backoff, paused, completed.
 	Phase string `protobuf:"bytes,3,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The worker and age of the step's oldest call, if it has one.
 	Worker        string               `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -1174,10 +1186,12 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"[\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"z\n" +
 	"\x11ControlRunRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12-\n" +
-	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\"A\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x15.outstep.v1.RunActionR\x06action\x12\x1d\n" +
+	"\n" +
+	"pause_step\x18\x03 \x01(\x05R\tpauseStep\"A\n" +
 	"\rRewindRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"s\n" +
@@ -1230,13 +1244,14 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\aLiveMap\x12\f\n" +
 	"\x01x\x18\x01 \x03(\x05R\x01x\x12\f\n" +
 	"\x01y\x18\x02 \x03(\x05R\x01y\x12\x16\n" +
-	"\x06clocks\x18\x03 \x03(\x05R\x06clocks*\x82\x01\n" +
+	"\x06clocks\x18\x03 \x03(\x05R\x06clocks*\xa1\x01\n" +
 	"\tRunAction\x12\x1a\n" +
 	"\x16RUN_ACTION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10RUN_ACTION_PAUSE\x10\x01\x12\x15\n" +
 	"\x11RUN_ACTION_RESUME\x10\x02\x12\x15\n" +
 	"\x11RUN_ACTION_CANCEL\x10\x03\x12\x15\n" +
-	"\x11RUN_ACTION_DELETE\x10\x04B\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x11RUN_ACTION_DELETE\x10\x04\x12\x1d\n" +
+	"\x19RUN_ACTION_SET_PAUSE_STEP\x10\x05B\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_coordinator_proto_rawDescOnce sync.Once

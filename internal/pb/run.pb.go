@@ -244,8 +244,10 @@ type Run struct {
 	RewindGeneration uint64  `protobuf:"fixed64,10,opt,name=rewind_generation,json=rewindGeneration,proto3" json:"rewind_generation,omitempty"`
 	Ledger           *Ledger `protobuf:"bytes,11,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// RestoreRequest.restore_id, if the run was restored from a backup.
-	RestoreId     uint64  `protobuf:"fixed64,14,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	Reruns        *Reruns `protobuf:"bytes,15,opt,name=reruns,proto3" json:"reruns,omitempty"`
+	RestoreId uint64  `protobuf:"fixed64,14,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	Reruns    *Reruns `protobuf:"bytes,15,opt,name=reruns,proto3" json:"reruns,omitempty"`
+	// Unless 0, no agent passes this step, and the run pauses once all have saved it.
+	PauseStep     int32 `protobuf:"varint,24,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,13 @@ func (x *Run) GetReruns() *Reruns {
 		return x.Reruns
 	}
 	return nil
+}
+
+func (x *Run) GetPauseStep() int32 {
+	if x != nil {
+		return x.PauseStep
+	}
+	return 0
 }
 
 // Reruns is what the model calls of verification count against the run's budgets.
@@ -1149,7 +1158,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xd5\x04\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xf4\x04\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -1165,7 +1174,9 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x06ledger\x18\v \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x0e \x01(\x06R\trestoreId\x12*\n" +
-	"\x06reruns\x18\x0f \x01(\v2\x12.outstep.v1.RerunsR\x06reruns\x1a?\n" +
+	"\x06reruns\x18\x0f \x01(\v2\x12.outstep.v1.RerunsR\x06reruns\x12\x1d\n" +
+	"\n" +
+	"pause_step\x18\x18 \x01(\x05R\tpauseStep\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9b\x02\n" +

@@ -68,6 +68,9 @@ func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 		fail("late call: worker %d started step %d of agent %d in state %v",
 			t.worker.id, t.Step, t.Agent, entry.GetState())
 	}
+	if !t.hasLostLease() {
+		s.checkPauseStep(t.Run, t.Step, "called")
+	}
 	if outcome != pb.Outcome_OUTCOME_REJECTED && entry != nil {
 		s.history[0].billedCounts[t.Run]++
 		s.checkCallCount(entry, entry.CountCalls(nil))

@@ -133,7 +133,7 @@ func (c *coordinatorDriver) loadRun(
 	}
 	feeder.generation, feeder.onEnd = operation.Mirror.Generation, func(err error) {
 		if err == nil {
-			result.Mirror, err = feeder.mirror, feeder.mirror.Finish(operation.IDs)
+			result.Mirror, err = feeder.mirror, feeder.mirror.Finish(operation)
 		}
 		if err == nil && index >= 0 {
 			c.counts["standby takeover"]++

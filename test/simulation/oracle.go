@@ -96,6 +96,7 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 	if s.mayMissRollback(shard, batch.Generation) || !s.history[0].catalog[t.uid].IsVisible() {
 		return
 	}
+	s.checkPauseStep(t.uid, saved.Step, "saved")
 	derived := s.deriveHistory(t, saved.Step-1)
 	if derived.checkState(saved, ""); saved.IsSpan() {
 		s.checkSkew(t, saved.Step)
@@ -117,6 +118,7 @@ func (t *town) getLockstepConfig() lockstep.Config {
 
 func (s *Simulation) checkCatalogEntry(entry *pb.Run) {
 	s.checkCallCount(entry, entry.CountCalls(nil))
+	s.checkClocksAtPauseStep(entry)
 	isEnded := entry.State == pb.RunState_RUN_STATE_CANCELED || entry.State == pb.RunState_RUN_STATE_DELETING
 	if isEnded && !s.getTown(world.RunUID(entry.Uid)).requestedStates[entry.State] {
 		fail("false deletion: nobody requested state %v for run %d", entry.State, entry.Uid)
@@ -139,7 +141,7 @@ func (s *Simulation) checkDeletion(shard int, uid world.RunUID) {
 // checkFinalState requires every replica to store exactly the first write of each step
 // of a completed run, and that history to be one that lockstep could have produced.
 func (s *Simulation) checkFinalState(t *town) {
-	lastStep := world.Step(t.spec.Steps)
+	lastStep := world.Step(s.history[0].catalog[t.uid].Spec.Steps)
 	if lowest := s.history.getLowestClock(t); lowest < lastStep {
 		fail("false completion: the lowest clock of run %d is %d of %d", t.uid, lowest, lastStep)
 	}

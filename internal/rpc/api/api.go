@@ -78,6 +78,8 @@ type RunStatus struct {
 	MaxSkew          world.Step    `json:"max_skew"`
 	RejectedResponse string        `json:"rejected_response"`
 	ModelChanges     []ModelChange `json:"model_changes"`
+	// PauseStep, unless 0, is the step at which every agent stops.
+	PauseStep world.Step `json:"pause_step"`
 	// RerunUsage is what verify --rerun has spent or reserved of each budget. Usage excludes it.
 	RerunUsage map[string]float64 `json:"rerun_usage"`
 	// Activity is nil if the coordinator did not answer. LastError and StalledSeconds are then unknown.
@@ -89,7 +91,7 @@ func (status *RunStatus) CountTotalSteps() int64 {
 	return int64(status.Steps-status.FirstStep) * int64(status.AgentCount)
 }
 
-// HasEnded reports whether the run can never make another call.
+// HasEnded reports whether the run makes no further call unless it is extended.
 func (status *RunStatus) HasEnded() bool {
 	return status.State == StateCompleted || status.State == StateCanceled
 }

@@ -3,7 +3,7 @@
 //
 //	staging ──▶ running ◀──▶ paused
 //	   │           └──┬────────┘
-//	   │     completed or canceled
+//	   │     completed or canceled   (ExtendRun makes a completed run running)
 //	   ▼              ▼
 //	removed ◀──── deleting   (from any visible state)
 package catalog
@@ -106,4 +106,12 @@ func CheckTransition(entry *pb.Run, target pb.RunState) (isChange bool, err erro
 		return false, NewRefusal(WrongState, "run %q is already completed", entry.GetName())
 	}
 	return entry.IsActive(), nil
+}
+
+// ExtendRun raises the last step of a copy of an entry that is not canceled.
+func ExtendRun(entry *pb.Run, lastStep int32) {
+	entry.Spec.Steps = lastStep
+	if entry.GetState() == pb.RunState_RUN_STATE_COMPLETED {
+		entry.State, entry.PauseStep = pb.RunState_RUN_STATE_RUNNING, 0
+	}
 }

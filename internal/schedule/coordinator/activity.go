@@ -94,6 +94,9 @@ func (core *Core) getLoadedRun(uid world.RunUID) (*activeRun, error) {
 }
 
 func (run *activeRun) convertStepStatus(step dispatch.StepStatus) *pb.StepStatus {
+	if step.Phase == dispatch.PhaseCompleted && step.Step < run.getFinalStep() {
+		step.Step, step.Phase = step.Step+1, dispatch.PhasePaused
+	}
 	return &pb.StepStatus{
 		AgentId: run.load.ids[step.Agent], Step: int32(step.Step), Phase: string(step.Phase),
 		Worker: step.WorkerName, Age: durationpb.New(step.Age), FailureCount: int32(step.FailureCount),

@@ -48,6 +48,8 @@ type Core struct {
 	random     *rand.Rand
 	now        time.Duration
 	output     Output
+	// restartCause, unless nil, becomes the Err of the output after the next, so that the next one's replies are sent.
+	restartCause error
 
 	execution         scoreboard.Execution
 	getNeighborBuffer func() []world.Neighbor
@@ -89,8 +91,8 @@ func New(config Config) *Core {
 			completedUIDs = append(completedUIDs, uid)
 		}
 	}
-	for uid := range core.standbyRuns {
-		if core.runs[uid] == nil {
+	for uid, standby := range core.standbyRuns {
+		if core.runs[uid] == nil || standby.GetSpec().GetSteps() != core.catalog.Get(uid).GetSpec().GetSteps() {
 			core.removeStandby(uid)
 		}
 	}
@@ -126,13 +128,16 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.sendBarrier()
 	core.saveRoster()
 	output := core.output
-	core.output = Output{Tasks: output.Tasks[:0]}
+	core.output = Output{Tasks: output.Tasks[:0], Err: core.restartCause}
 	return output
 }
 
 // GetDeadline returns the time at which Decide must be called even if no event arrives.
 // It is meaningful directly after Decide, and may lie in the past.
 func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
+	if core.output.Err != nil {
+		return 0, true
+	}
 	deadline, ok = core.dispatcher.GetDeadline()
 	if len(core.absentWorkers) > 0 && (!ok || core.nextExpiry < deadline) {
 		return core.nextExpiry, true

@@ -71,6 +71,7 @@ type (
 	// SubmissionEnded removes the run if it is still staging.
 	SubmissionEnded struct{ Run world.RunUID }
 	// UpdateRequested saves the settings that Edit leaves in a copy of the entry, unless it fails.
+	// Edit may call catalog.ExtendRun.
 	UpdateRequested struct {
 		Request RequestID
 		Run     world.RunUID
@@ -81,6 +82,12 @@ type (
 		Request RequestID
 		Run     world.RunUID
 		State   pb.RunState
+	}
+	// PauseStepRequested sets the step at which every agent stops. A Step of 0 withdraws it.
+	PauseStepRequested struct {
+		Request RequestID
+		Run     world.RunUID
+		Step    world.Step
 	}
 	// RewindRequested repairs a run whose shards disagree.
 	RewindRequested struct {

@@ -219,7 +219,7 @@ func (core *Core) observeProgress(run *activeRun) {
 	progress := run.load.sumProgress()
 	run.schedule.SetProgress(progress)
 	core.updateStandby(run, progress)
-	if lowestClock == world.Step(run.description.GetSpec().GetSteps()) {
-		core.endRun(run.uid, pb.RunState_RUN_STATE_COMPLETED, ignoreResult)
+	if lowestClock == run.schedule.GetLastStep() {
+		core.stopAtLastStep(run)
 	}
 }

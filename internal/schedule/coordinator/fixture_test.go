@@ -172,7 +172,7 @@ func (f *fixture) loadMirror() Event {
 	if !mirror.IsCaughtUp(f.loading.Mirror.Generation) {
 		return OperationEnded{}
 	}
-	return OperationEnded{Operation: f.loading.ID, Mirror: mirror, Err: mirror.Finish(f.loading.IDs)}
+	return OperationEnded{Operation: f.loading.ID, Mirror: mirror, Err: mirror.Finish(f.loading)}
 }
 
 // readFeed repeats the known steps, as a new stream does.

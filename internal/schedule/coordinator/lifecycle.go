@@ -113,13 +113,16 @@ func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
 		resumeErr := core.catalog.Get(uid).CheckBudgets(run.load.sumProgress())
 		if found != nil {
 			resumeErr = errors.New(found.formatReason(run.description))
-		} else if resumeErr != nil && run.schedule.MayFinishWithoutCalls() {
+		} else if resumeErr != nil && run.schedule.IsIdleUntil(run.getFinalStep()) {
 			resumeErr = nil // If an agent wakes, the budget pauses the run again.
 		}
 		if resumeErr != nil {
 			name := run.description.GetName()
 			onDone(catalog.NewRefusal(catalog.WrongState, "run %q cannot resume: %s", name, resumeErr))
 			return
+		}
+		if core.isAtPauseStep(run) {
+			core.savePauseStep(run, 0)
 		}
 		// Calls wait for the commit, since readers see the run paused until then.
 		core.addHold(run, 1)
@@ -129,15 +132,18 @@ func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
 	})
 }
 
-// endRun moves a run to the completed, canceled or deleting state, and aborts its calls.
+func (core *Core) saveEnd(uid world.RunUID, state pb.RunState) {
+	core.logger.Info("run ended", "run", core.catalog.Get(uid).GetName(), "state", state)
+	core.saveState(uid, state, "", nil)
+	if run := core.runs[uid]; run != nil {
+		core.deactivateRun(run)
+	}
+}
+
+// endRun moves a run to the canceled or deleting state, and aborts its calls.
 func (core *Core) endRun(uid world.RunUID, state pb.RunState, onDone func(error)) {
 	core.afterCallsStop(uid, state, onDone, func() {
-		core.logger.Info("run ended", "run", core.catalog.Get(uid).GetName(), "state", state)
-		core.saveState(uid, state, "", nil)
-		if run := core.runs[uid]; run != nil {
-			core.deactivateRun(run)
-		}
-		if state == pb.RunState_RUN_STATE_DELETING {
+		if core.saveEnd(uid, state); state == pb.RunState_RUN_STATE_DELETING {
 			core.dropRun(uid, func() { onDone(nil) })
 		} else {
 			onDone(nil)

@@ -123,7 +123,7 @@ func (core *Core) openShards(run *activeRun) {
 
 func (run *activeRun) buildOpenCommand(previousGeneration uint64, minSavedSteps int64) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_OpenRun{OpenRun: &pb.OpenRun{
-		RunUid: uint64(run.uid), Generation: run.load.generation,
+		RunUid: uint64(run.uid), Generation: run.load.generation, LastStep: run.description.GetSpec().GetSteps(),
 		PreviousGeneration: previousGeneration, MinSavedSteps: minSavedSteps,
 	}}}
 }
@@ -150,6 +150,7 @@ func (core *Core) requestMirror(run *activeRun) {
 		Spec: run.description.GetSpec(), ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
 		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),
 	}}
+	request.PauseStep = world.Step(core.catalog.Get(run.uid).GetPauseStep())
 	core.repeatUntilAnswered(load, request, func(result OperationEnded) {
 		if result.Err != nil {
 			core.startLoad(run)

@@ -132,12 +132,19 @@ func (mirror *Mirror) IsCaughtUp(generation uint64) bool {
 	})
 }
 
-// Finish checks the cut of a Mirror that is caught up. Without an error, the Mirror may end a Load operation.
-func (mirror *Mirror) Finish(ids []string) error {
-	board, firstStep := mirror.board, mirror.GetFirstStep()
+// Finish checks the cut of a Mirror that is caught up. Without an error, the Mirror may end the Load operation.
+func (mirror *Mirror) Finish(load Operation) error {
+	board, firstStep, ids := mirror.board, mirror.GetFirstStep(), load.IDs
+	if actual, expected := mirror.config.Spec.GetSteps(), load.Mirror.Spec.GetSteps(); actual != expected {
+		return fmt.Errorf("the standby ends at step %d, but the run at step %d", actual, expected)
+	}
 	if board == nil ||
 		board.GetLowestSavedClock() == firstStep && firstStep > world.Step(mirror.config.Spec.GetFirstStep()) {
 		return fmt.Errorf("%w: step %d was lost", ErrAbsent, mirror.config.MinStep)
+	}
+	if load.PauseStep > 0 {
+		// checkCut derives idle steps, so this precedes it. A clock is higher only after a rollback of the catalog.
+		board.SetLastStep(min(max(load.PauseStep, board.GetHighestClock()), board.GetLastStep()))
 	}
 	if mirror.inconsistency == nil {
 		mirror.inconsistency = checkCut(board, ids, len(mirror.shards))

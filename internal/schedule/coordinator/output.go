@@ -72,7 +72,7 @@ const (
 	Follow
 	// Propose applies Command through the shard's leader.
 	Propose
-	// Load returns a Mirror that has caught up with Operation.Mirror.Generation, and is finished with IDs.
+	// Load returns a Mirror that has caught up with Operation.Mirror.Generation, and is finished.
 	Load
 )
 
@@ -87,6 +87,7 @@ type Operation struct {
 	Command     *pb.Command
 	Mirror      MirrorConfig
 	IDs         []string
+	PauseStep   world.Step // of pb.Run
 	// FailureCount is the number of consecutive failed attempts, for which the driver backs off first.
 	FailureCount int
 }

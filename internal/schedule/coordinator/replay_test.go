@@ -213,7 +213,7 @@ func (r *replay) loadMirror(operation Operation) *Mirror {
 		startTime := time.Now()
 		require.NoError(r, mirror.ApplySteps(shard, steps, &pb.Progress{Generation: r.generation}))
 		if mirror.IsCaughtUp(r.generation) {
-			require.NoError(r, mirror.Finish(operation.IDs))
+			require.NoError(r, mirror.Finish(operation))
 		}
 		r.loadDuration += time.Since(startTime)
 	}

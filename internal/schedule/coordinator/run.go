@@ -25,6 +25,8 @@ type activeRun struct {
 	holdCount    int
 	isPaused     bool
 	lastSaveTime time.Duration
+	// unsavedPauseStepCount is the number of changes of the pause step that are proposed and not applied.
+	unsavedPauseStepCount int
 }
 
 func describeRun(entry *pb.Run) *pb.Run {

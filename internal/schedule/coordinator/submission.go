@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +27,13 @@ func (event SubmissionEnded) applyTo(core *Core) {
 	}
 }
 
+// The catalog entry commits an extension. Every load opens the shards with the entry's last step, so the next one
+// finishes an extension that a crash has interrupted, and a generation has one last step on all shards.
+//
+// An extension therefore needs a new load, which also restores the moves that truncatePath has freed. Workers give
+// up a generation only with their sessions, so the extension of an active run ends the Core. As in any failover,
+// the next one adopts the calls in flight.
+
 func (event UpdateRequested) applyTo(core *Core) {
 	entry, err := proto.CloneOf(core.catalog.Get(event.Run)), catalog.ErrNotFound
 	if entry.IsVisible() {
@@ -35,10 +43,17 @@ func (event UpdateRequested) applyTo(core *Core) {
 		core.sendReply(Reply{Request: event.Request, Err: err})
 		return
 	}
-	core.putEntry(entry)
+	if core.putEntry(entry); entry.IsActive() && core.runs[event.Run] == nil {
+		core.activateRun(entry) // Its OpenRun follows the entry in the log of shard 0.
+	}
+	run := core.runs[event.Run]
 	// No call uses a setting before it is saved.
 	core.afterCommands(func() {
-		if run := core.runs[event.Run]; run != nil {
+		switch {
+		case run == nil || core.runs[event.Run] != run:
+		case entry.GetSpec().GetSteps() > run.description.GetSpec().GetSteps():
+			core.restartCause = fmt.Errorf("run %q was extended to step %d", entry.GetName(), entry.Spec.GetSteps())
+		default:
 			run.description = describeRun(entry)
 			run.schedule.SetModel(entry.GetSpec().GetModel())
 			run.schedule.SetReruns(entry.GetReruns())

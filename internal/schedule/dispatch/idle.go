@@ -40,8 +40,8 @@ func (run *Run) AdvanceIdle(saved world.AgentStep) bool {
 	return true
 }
 
-// MayFinishWithoutCalls reports whether every unsaved step is idle unless a neighbor wakes its agent. It requires Load.
-func (run *Run) MayFinishWithoutCalls() bool { return run.board.IsIdleUntilEnd() }
+// IsIdleUntil reports whether every unsaved step up to step is idle unless its agent wakes. It requires Load.
+func (run *Run) IsIdleUntil(step world.Step) bool { return run.board.IsIdleUntil(step) }
 
 // estimateCallShare returns the expected share of the remaining steps that take a call. It is 1 without idle steps.
 // It divides all saved calls by only the complete world steps, because idle agents run ahead of the others.

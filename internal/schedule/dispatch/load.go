@@ -35,6 +35,7 @@ func (run *Run) Load(board *scoreboard.Scoreboard) {
 func (run *Run) FinishLoad(prepared PreparedLoad) {
 	run.activate()
 	run.board, run.rules, run.savedStepCount = prepared.board, prepared.board.GetRules(), prepared.savedStepCount
+	run.lastStep = run.board.GetLastStep()
 	if run.agents == nil {
 		run.agents = prepared.agents
 	}

@@ -32,6 +32,7 @@ const (
 	PhaseRunning   Phase = "running"
 	PhaseSaving    Phase = "saving"
 	PhaseBackoff   Phase = "backoff"
+	PhasePaused    Phase = "paused"
 	PhaseCompleted Phase = "completed"
 )
 

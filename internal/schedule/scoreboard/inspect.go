@@ -16,10 +16,10 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 	}
 }
 
-// IsIdleUntilEnd reports whether every agent is at the last step, or in an idle period that reaches it.
-func (board *Scoreboard) IsIdleUntilEnd() bool {
+// IsIdleUntil reports whether every agent is at step, or in an idle period that reaches it.
+func (board *Scoreboard) IsIdleUntil(step world.Step) bool {
 	for agent := range board.agents {
-		if status := &board.agents[agent]; max(status.clock, status.lastIdleStep) < board.lastStep {
+		if status := &board.agents[agent]; max(status.clock, status.lastIdleStep) < step {
 			return false
 		}
 	}

@@ -66,11 +66,19 @@ func (queue *stepQueue[Item]) takeLowest(limit int) (world.Step, []Item) {
 	return step, taken
 }
 
+// clearStep discards the items of a step.
+func (queue *stepQueue[Item]) clearStep(step world.Step) {
+	if index := int(step - queue.firstStep); index < len(queue.buckets) {
+		queue.count -= len(queue.buckets[index].items) - queue.buckets[index].takenCount
+		queue.buckets[index] = bucket[Item]{}
+	}
+}
+
 // dropFirstStep discards the items of firstStep, and increments it.
 func (queue *stepQueue[Item]) dropFirstStep() {
+	queue.clearStep(queue.firstStep)
 	if queue.firstStep++; len(queue.buckets) > 0 {
-		queue.count -= len(queue.buckets[0].items) - queue.buckets[0].takenCount
-		queue.buckets[0], queue.buckets = bucket[Item]{}, queue.buckets[1:]
+		queue.buckets = queue.buckets[1:]
 		queue.lowestIndex = max(queue.lowestIndex-1, 0)
 	}
 }

@@ -22,7 +22,7 @@ import (
 const idsPerBlock = backupfile.TargetBlockBytes / world.MaxIDBytes
 
 var errHistoryChanged = status.Error(codes.Unavailable,
-	"the run was rewound or continued under another coordinator during the backup")
+	"the run was rewound, extended or continued under another coordinator during the backup")
 
 // Source is the part of query.Cluster that a backup reads.
 type Source interface {
@@ -153,7 +153,8 @@ func buildTrailer(
 	if err != nil {
 		return nil, err
 	}
-	if run.GetRewindGeneration() != earlierRun.GetRewindGeneration() || mayHaveForked(earlierShards, shards) {
+	if run.GetRewindGeneration() != earlierRun.GetRewindGeneration() || mayHaveForked(earlierShards, shards) ||
+		run.GetSpec().GetSteps() != earlierRun.GetSpec().GetSteps() {
 		return nil, errHistoryChanged
 	}
 	return &pb.BackupTrailer{Run: redactRun(run), Progress: pb.SumProgress(shards)}, nil

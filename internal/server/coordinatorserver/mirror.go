@@ -24,6 +24,8 @@ type followFunc func(context.Context, *pb.FollowRequest, func(*pb.FollowResponse
 type mirrorFeeder struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
+	// lastStep is that of the Mirror's spec.
+	lastStep int32
 	// takeMirror sends the generation that the Mirror must reach.
 	generation chan uint64
 	caughtUp   chan *coordinator.Mirror
@@ -39,6 +41,7 @@ func startFeeder(
 	ctx context.Context, uid world.RunUID, config coordinator.MirrorConfig, follow followFunc,
 ) *mirrorFeeder {
 	feeder := &mirrorFeeder{generation: make(chan uint64, 1), caughtUp: make(chan *coordinator.Mirror)}
+	feeder.lastStep = config.Spec.GetSteps()
 	feeder.ctx, feeder.stop = context.WithCancelCause(ctx)
 	go func() { feeder.stop(feeder.feedMirror(uid, config, follow)) }()
 	return feeder

@@ -60,10 +60,11 @@ var requestedStates = map[pb.RunAction]pb.RunState{
 	pb.RunAction_RUN_ACTION_DELETE: pb.RunState_RUN_STATE_DELETING,
 }
 
-// ControlRun pauses, resumes, cancels or deletes a run.
+// ControlRun pauses, resumes, cancels or deletes a run, or sets its pause step.
 func (service *Service) ControlRun(ctx context.Context, request *pb.ControlRunRequest) (*emptypb.Empty, error) {
 	state, ok := requestedStates[request.GetAction()]
-	if !ok {
+	setsPauseStep := request.GetAction() == pb.RunAction_RUN_ACTION_SET_PAUSE_STEP
+	if !ok && !setsPauseStep {
 		return nil, status.Errorf(codes.InvalidArgument, "unknown action %d", request.GetAction())
 	}
 	driver, err := service.getDriver(ctx)
@@ -71,7 +72,11 @@ func (service *Service) ControlRun(ctx context.Context, request *pb.ControlRunRe
 		return nil, err
 	}
 	_, err = driver.sendRequest(ctx, func(id coordinator.RequestID) coordinator.Event {
-		return coordinator.StateRequested{Request: id, Run: world.RunUID(request.GetRunUid()), State: state}
+		uid := world.RunUID(request.GetRunUid())
+		if setsPauseStep {
+			return coordinator.PauseStepRequested{Request: id, Run: uid, Step: world.Step(request.GetPauseStep())}
+		}
+		return coordinator.StateRequested{Request: id, Run: uid, State: state}
 	})
 	return &emptypb.Empty{}, err
 }

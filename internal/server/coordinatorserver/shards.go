@@ -115,7 +115,7 @@ func (driver *driver) loadRun(ctx context.Context, request coordinator.Operation
 			return nil, err
 		}
 	}
-	return mirror, mirror.Finish(request.IDs)
+	return mirror, mirror.Finish(request)
 }
 
 func newFollowRequest(shard int, uid world.RunUID, firstStep world.Step) *pb.FollowRequest {

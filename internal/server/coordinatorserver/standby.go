@@ -44,8 +44,10 @@ func (set *standbySet) followRoster(ctx context.Context) {
 func (set *standbySet) removeFeeders(roster *pb.Roster) {
 	for uid, value := range set.feeders.Range {
 		feeder := value.(*mirrorFeeder)
-		hasUID := func(run *pb.Run) bool { return uid == world.RunUID(run.GetUid()) }
-		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), hasUID)
+		isListed := func(run *pb.Run) bool {
+			return uid == world.RunUID(run.GetUid()) && feeder.lastStep == run.GetSpec().GetSteps()
+		}
+		isNeeded := feeder.ctx.Err() == nil && slices.ContainsFunc(roster.GetStandbyRuns(), isListed)
 		if !isNeeded && set.feeders.CompareAndDelete(uid, feeder) {
 			slog.Info("standby stopped", "run_uid", uid, "cause", context.Cause(feeder.ctx))
 			feeder.stop(nil)

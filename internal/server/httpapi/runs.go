@@ -58,8 +58,16 @@ func serveSpec(writer http.ResponseWriter, _ *http.Request, run *pb.Run) error {
 
 func (handler *handler) newActionServer(action pb.RunAction) serveRunFunc {
 	return func(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+		control := &pb.ControlRunRequest{RunUid: run.GetUid(), Action: action}
+		if query := request.URL.Query(); query.Has("at_step") && action == pb.RunAction_RUN_ACTION_PAUSE {
+			step, err := api.ParsePauseStep(query.Get("at_step"))
+			if err != nil {
+				return newError(api.CodeInvalidArgument, "at_step %v", err)
+			}
+			control.Action, control.PauseStep = pb.RunAction_RUN_ACTION_SET_PAUSE_STEP, int32(step)
+		}
 		_, err := callCoordinator(request.Context(), handler, rpc.CoordinatorServiceClient.ControlRun,
-			&pb.ControlRunRequest{RunUid: run.GetUid(), Action: action}, controlTimeout)
+			control, controlTimeout)
 		if err != nil {
 			return err
 		}

@@ -87,6 +87,9 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
 	}
+	if run.IsActive() {
+		result.PauseStep = world.Step(run.GetPauseStep())
+	}
 	if run.HasLostCompletion(progress) {
 		result.State, result.Reason = api.StatePaused, pb.LostCompletionReason
 	}

@@ -148,7 +148,7 @@ func getCode(err error) codes.Code {
 		return codes.NotFound
 	case errors.Is(err, store.ErrNotSaved), errors.Is(err, store.ErrWrongGeneration):
 		return codes.FailedPrecondition
-	case errors.Is(err, store.ErrRewound), errors.Is(err, store.ErrSealed):
+	case errors.Is(err, store.ErrRewound), errors.Is(err, store.ErrExtended), errors.Is(err, store.ErrSealed):
 		return codes.Aborted
 	case errors.Is(err, store.ErrUnresolvable):
 		return codes.DataLoss

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
 	"outstep/internal/world"
 )
 
@@ -52,13 +53,19 @@ func (submission *submission) updateRun(
 func applyResubmission(
 	entry *pb.Run, progress *pb.Progress, request *pb.SubmitRequest, agentsDigest []byte,
 ) (relaxedLimits []string, err error) {
+	if steps := request.GetSpec().GetSteps(); steps > entry.GetSpec().GetSteps() {
+		if entry.GetState() == pb.RunState_RUN_STATE_CANCELED {
+			return nil, fmt.Errorf("run %q is canceled, so steps cannot be raised; %s",
+				entry.GetName(), formatForkAdvice(entry, progress))
+		}
+		catalog.ExtendRun(entry, steps) // The rules for an active run then apply to a completed one too.
+	}
 	fixedChanges, answerChanges := classifyDifferences(entry.GetSpec(), request.GetSpec())
 	if !bytes.Equal(entry.GetAgentsDigest(), agentsDigest) {
 		fixedChanges = append(fixedChanges, "the agents differ in their ids or initial states")
 	}
 	name, description := entry.GetName(), strings.Join(answerChanges, "; ")
-	advice := fmt.Sprintf("use another run id, and to continue from the saved steps, "+
-		"replace agents with `from: {run: %s, step: %d}`", name, progress.GetMinStep())
+	advice := formatForkAdvice(entry, progress)
 	switch {
 	case len(fixedChanges) > 0:
 		return nil, fmt.Errorf("run %q exists with a different scenario: %s; %s",
@@ -71,15 +78,24 @@ func applyResubmission(
 		return nil, fmt.Errorf("run %q exists with different model settings: %s; "+
 			"pass --allow-model-change to continue with the new ones", name, description)
 	default:
-		entry.ModelChanges = append(entry.ModelChanges, &pb.ModelChange{
+		change := &pb.ModelChange{
 			MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(), Description: description,
-			PreviousDigest: entry.GetSpec().GetModel().ComputeAnswerDigest(),
-		})
+		}
+		// At the pause step, no call of the previous model may be saved, even if a lost worker returns with one.
+		if step := entry.GetPauseStep(); step == 0 || progress.GetMinStep() < step {
+			change.PreviousDigest = entry.GetSpec().GetModel().ComputeAnswerDigest()
+		}
+		entry.ModelChanges = append(entry.ModelChanges, change)
 	}
 	spec := proto.CloneOf(request.GetSpec())
 	relaxedLimits, err = reconcileLimits(entry, spec.GetModel(), request.GetExplicitKeys())
 	entry.Spec = spec
 	return relaxedLimits, err
+}
+
+func formatForkAdvice(entry *pb.Run, progress *pb.Progress) string {
+	return fmt.Sprintf("use another run id, and to continue from the saved steps, "+
+		"replace agents with `from: {run: %s, step: %d}`", entry.GetName(), progress.GetMinStep())
 }
 
 // classifyDifferences describes the changes of fixed settings, and of those that can change answers.

@@ -86,6 +86,9 @@ func (update *update) openRun(command *pb.OpenRun) error {
 			run.pending.lineage = appendGeneration(run.pending.lineage, command.GetGeneration())
 		}
 		run.pending.openTerm = update.term
+		if lastStep := world.Step(command.GetLastStep()); lastStep > run.lastStep {
+			update.extendRun(run, lastStep)
+		}
 		return nil
 	})
 }

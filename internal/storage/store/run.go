@@ -19,7 +19,7 @@ const MaxUsageNames = 256
 const AllAgents world.AgentIndex = -1
 
 // run is the in-memory state of one history of a run on this shard. Its records
-// only accumulate: a rewind replaces it with a new run.
+// only accumulate: a rewind or an extension replaces it with a new run.
 type run struct {
 	layout
 	uid        world.RunUID
@@ -27,7 +27,7 @@ type run struct {
 	// rewindGeneration identifies the rewind that began this history, or is 0.
 	rewindGeneration uint64
 	rewoundSteps     int64
-	// lifetime ends, with ErrRunNotFound or ErrRewound as its cause, before any record
+	// lifetime ends, with ErrRunNotFound, ErrRewound or ErrExtended as its cause, before any record
 	// is deleted. A read is valid only if lifetime has not ended after it.
 	lifetime   context.Context
 	invalidate context.CancelCauseFunc
@@ -157,8 +157,8 @@ func (run *run) hasAllSteps() bool {
 func (run *run) checkSaved(step world.AgentStep) error {
 	clock := world.Step(run.published.progress.GetMinStep())
 	switch {
-	case !run.hasStep(step.Step):
-		return newArgumentError("step %d is outside %d to %d", step.Step, run.firstStep, run.lastStep)
+	case step.Step < run.firstStep: // The catalog may already have a higher last step than the shard.
+		return newArgumentError("step %d is below first_step %d", step.Step, run.firstStep)
 	case step.Agent == AllAgents:
 	case !run.hasAgent(step.Agent):
 		return newArgumentError("shard %d does not store agent %d", run.shard, step.Agent)

@@ -81,9 +81,9 @@ func (store *Store) newScan(run *run, request ScanRequest) *scan {
 }
 
 func (layout layout) validateSteps(first, last world.Step) error {
-	if first < layout.firstStep || first > last || last > layout.lastStep {
+	if first < layout.firstStep || first > last || last > world.MaxStep {
 		return newArgumentError("steps %d to %d are not a range within %d to %d",
-			first, last, layout.firstStep, layout.lastStep)
+			first, last, layout.firstStep, world.MaxStep)
 	}
 	return nil
 }

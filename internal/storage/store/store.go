@@ -28,6 +28,7 @@ var (
 	ErrRunNotFound     = errors.New("run does not exist")
 	ErrNotSaved        = errors.New("step is not saved yet")
 	ErrRewound         = errors.New("run was rewound during the request")
+	ErrExtended        = errors.New("run was extended during the request")
 	ErrWrongGeneration = errors.New("generation is not the run's current one")
 	ErrSealed          = errors.New("run is sealed until the coordinator reopens it")
 	ErrInvalidArgument = errors.New("invalid argument")

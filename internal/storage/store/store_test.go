@@ -94,7 +94,7 @@ func TestValidateCommand(t *testing.T) {
 		"generation.id is 0": makeOpen(testUID, 1, nil, 0),
 		"min_step -1":        makeRewind(testUID, 1, &pb.Generation{Id: 2, MinStep: -1}),
 		"equals previous":    makeRewind(testUID, 1, &pb.Generation{Id: 1}),
-		"nor the roster":     {Kind: &pb.Command_PutRoster{}},
+		"stores no catalog":  {Kind: &pb.Command_PutRoster{}},
 	} {
 		err := store.ValidateCommand(command)
 		require.ErrorIs(t, err, ErrInvalidArgument)
@@ -115,11 +115,13 @@ func TestApplyFailsOnEntryThatItCannotApply(t *testing.T) {
 
 func TestInvalidReadsAreRefusedWithoutFailure(t *testing.T) {
 	store := openRun(t, makeConfig(vfs.NewMem()))
-	for _, key := range []world.AgentStep{{Agent: -1}, {Agent: testAgentCount}, {Step: -1}, {Step: 1001}} {
+	for _, key := range []world.AgentStep{{Agent: -1}, {Agent: testAgentCount}, {Step: -1}} {
 		_, err := store.GetRecord(testUID, key)
 		require.ErrorIs(t, err, ErrInvalidArgument)
 	}
-	_, err := scanRecords(store, testUID, 3, 2)
+	_, err := store.GetRecord(testUID, world.AgentStep{Step: 1001})
+	require.ErrorIs(t, err, ErrNotSaved, "the run may be extended")
+	_, err = scanRecords(store, testUID, 3, 2)
 	require.ErrorIs(t, err, ErrInvalidArgument)
 	require.NoError(t, store.Close())
 }

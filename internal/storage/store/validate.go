@@ -39,7 +39,8 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 	case *pb.Command_CreateRun:
 		return validateDefinition(kind.CreateRun)
 	case *pb.Command_OpenRun:
-		return validateGeneration(kind.OpenRun.GetGeneration())
+		return errors.Join(validateGeneration(kind.OpenRun.GetGeneration()),
+			layout{}.validateSteps(0, world.Step(kind.OpenRun.GetLastStep())))
 	case *pb.Command_RewindRun:
 		if id := kind.RewindRun.GetGeneration().GetId(); id == kind.RewindRun.GetPreviousGeneration() {
 			return newArgumentError("generation %016x of a rewind equals previous_generation", id)
@@ -61,7 +62,7 @@ func validateDefinition(definition *pb.CreateRun) error {
 		return newArgumentError("agent_count %d is outside 1 to %d", count, world.MaxAgentCount)
 	}
 	first, last := world.Step(definition.GetFirstStep()), world.Step(definition.GetLastStep())
-	return layout{lastStep: world.MaxStep}.validateSteps(first, last)
+	return layout{}.validateSteps(first, last)
 }
 
 func validateGeneration(generation *pb.Generation) error {

@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
+	"outstep/internal/world"
+)
+
+// A pause step is the last step of the scoreboard and the dispatcher, so they release, derive and predict nothing
+// above it. Invariant: that last step is at most the pause step of the saved entry and of each proposed one, any of
+// which the next coordinator may find. So it is lowered before an entry is proposed, and raised once all are saved.
+
+// getFinalStep returns the step at which the run completes.
+func (run *activeRun) getFinalStep() world.Step {
+	return world.Step(run.description.GetSpec().GetSteps())
+}
+
+func (event PauseStepRequested) applyTo(core *Core) {
+	core.afterLoad(event.Run, func() {
+		err := core.setPauseStep(event.Run, event.Step)
+		core.sendReply(Reply{Request: event.Request, Err: err})
+	})
+}
+
+func (core *Core) setPauseStep(uid world.RunUID, step world.Step) error {
+	entry := core.catalog.Get(uid)
+	if _, err := catalog.CheckTransition(entry, pb.RunState_RUN_STATE_PAUSED); err != nil {
+		return err
+	}
+	newRefusal := func(format string, arguments ...any) error {
+		return catalog.NewRefusal(catalog.WrongState, "run %q cannot pause at step %d: %s",
+			entry.GetName(), step, fmt.Sprintf(format, arguments...))
+	}
+	switch finalStep := world.Step(entry.GetSpec().GetSteps()); {
+	case step < 0 || step > finalStep:
+		return newRefusal("its last step is %d", finalStep)
+	case entry.IsActive():
+	case step == 0 || step == finalStep:
+		return nil
+	default:
+		return newRefusal("it has completed at step %d", finalStep)
+	}
+	run, err := core.getLoadedRun(uid)
+	if err != nil || step == world.Step(entry.GetPauseStep()) {
+		return err
+	}
+	if !core.haveWorkersAnnounced() {
+		return catalog.NewRefusal(catalog.Unavailable, "the coordinator is waiting for workers to announce their calls")
+	}
+	if highest := run.schedule.FindHighestStartedStep(); step != 0 && step < highest {
+		return newRefusal("an agent has saved or begun step %d, so that is the lowest possible step", highest)
+	}
+	core.savePauseStep(run, step)
+	return nil
+}
+
+func (core *Core) savePauseStep(run *activeRun, step world.Step) {
+	lastStep := min(cmp.Or(step, world.MaxStep), run.getFinalStep())
+	run.schedule.SetLastStep(min(lastStep, run.schedule.GetLastStep()))
+	core.editEntry(run.uid, func(entry *pb.Run) { entry.PauseStep = int32(step) })
+	run.unsavedPauseStepCount++
+	core.afterCommands(func() {
+		if run.unsavedPauseStepCount--; run.unsavedPauseStepCount == 0 && run.load.phase == phaseLoaded {
+			run.schedule.SetLastStep(lastStep)
+			core.stopAtLastStep(run)
+		}
+	})
+}
+
+func (core *Core) isAtPauseStep(run *activeRun) bool {
+	step, lowestClock := world.Step(core.catalog.Get(run.uid).GetPauseStep()), run.schedule.GetLowestSavedClock()
+	return 0 < step && step <= lowestClock && lowestClock == run.schedule.GetLastStep()
+}
+
+// findStopState returns the state that the lowest clock of a loaded run calls for.
+func (core *Core) findStopState(run *activeRun) (state pb.RunState, isChange bool) {
+	entry := core.catalog.Get(run.uid)
+	if run.schedule.GetLowestSavedClock() == world.Step(entry.GetSpec().GetSteps()) {
+		return pb.RunState_RUN_STATE_COMPLETED, true
+	}
+	return pb.RunState_RUN_STATE_PAUSED, entry.GetState() == pb.RunState_RUN_STATE_RUNNING && core.isAtPauseStep(run)
+}
+
+// stopAtLastStep completes or pauses the run. It decides again after the barrier, because either step may be raised.
+func (core *Core) stopAtLastStep(run *activeRun) {
+	state, isChange := core.findStopState(run)
+	if !isChange {
+		return
+	}
+	core.afterCallsStop(run.uid, state, ignoreResult, func() {
+		switch current, isChange := core.findStopState(run); {
+		case !isChange || current != state || core.runs[run.uid] != run:
+		case state == pb.RunState_RUN_STATE_COMPLETED:
+			core.saveEnd(run.uid, state)
+		default:
+			core.savePause(run.uid, fmt.Sprintf("paused at step %d on request", run.schedule.GetLastStep()), nil)
+		}
+	})
+}

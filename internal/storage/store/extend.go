@@ -1,0 +1,22 @@
+package store
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/world"
+)
+
+// extendRun replaces the run, because readers use its layout without a lock. They repeat their requests.
+func (update *update) extendRun(replaced *run, lastStep world.Step) {
+	replaced.invalidate(ErrExtended)
+	table := &replaced.pending.table
+	if len(table.clocks) == 0 {
+		table.lowest = lastStep // as in newClockTable
+	}
+	stored := replaced.buildStoredRun()
+	stored.Definition = proto.CloneOf(stored.GetDefinition())
+	stored.Definition.LastStep = int32(lastStep)
+	run := newRun(update.store.config, stored, replaced.pending.lineage)
+	run.clocksOnce.Do(func() { run.setClocks(*table) })
+	update.runs[run.uid].run = run
+}
