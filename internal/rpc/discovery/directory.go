@@ -22,6 +22,9 @@ type Directory struct {
 	// given maps each given address to the server that last answered there, with the address that this server listed
 	// for itself. The entry is nil until the first answer or failure.
 	given map[string]*api.ServerAddress
+	// isRetired has the given addresses whose servers were removed. Restarted on empty disks, those servers create a
+	// new cluster, which must not take the workers of the one that they left.
+	isRetired map[string]bool
 
 	// The other fields describe the cluster that a given address has named last.
 	clusterID uint64
@@ -36,7 +39,7 @@ type Directory struct {
 
 // NewDirectory returns a directory that has learned nothing.
 func NewDirectory(givenAddresses []string, security transport.Security) *Directory {
-	directory := &Directory{security: security, given: map[string]*api.ServerAddress{}}
+	directory := &Directory{security: security, given: map[string]*api.ServerAddress{}, isRetired: map[string]bool{}}
 	for _, address := range givenAddresses {
 		directory.given[address] = nil
 	}
@@ -64,6 +67,9 @@ func (directory *Directory) RecordFailure(address string) {
 // AddList takes in the list that arrived from address. It returns false if that server must not be used: a learned
 // address may lead to another cluster, for example from a network that has the same private addresses.
 func (directory *Directory) AddList(address string, list *api.ServerList) (isUsable bool) {
+	if directory.isRetired[address] && list.ClusterID != directory.clusterID {
+		return false
+	}
 	_, isGiven := directory.given[address]
 	if isGiven {
 		directory.identifyGiven(address, list)
@@ -76,6 +82,7 @@ func (directory *Directory) AddList(address string, list *api.ServerList) (isUsa
 	isNewest := list.MapVersion >= directory.version
 	if isNewest {
 		directory.version = list.MapVersion
+		directory.updateRetired(list)
 		clear(directory.addresses)
 	}
 	for _, server := range list.Servers {
@@ -91,6 +98,19 @@ func (directory *Directory) AddList(address string, list *api.ServerList) (isUsa
 		}
 	}
 	return true
+}
+
+// updateRetired compares the newest list with the addresses of the previous one.
+func (directory *Directory) updateRetired(list *api.ServerList) {
+	for address, server := range directory.given {
+		switch {
+		case server == nil:
+		case slices.ContainsFunc(list.Servers, func(listed api.ServerAddress) bool { return listed.ID == server.ID }):
+			delete(directory.isRetired, address)
+		case directory.addresses[server.ID] != "":
+			directory.isRetired[address] = true
+		}
+	}
 }
 
 func (directory *Directory) identifyGiven(address string, list *api.ServerList) {
