@@ -124,15 +124,15 @@ func interruptRebuild(h *harness) {
 	server.Start()
 }
 
-// copyCluster replaces every data directory with a copy that lacks nothing.
-func copyCluster(h *harness) {
-	crashAllServers(h, func(servers ...*cluster.Process) {
-		cluster.Kill(servers...)
-		for _, server := range servers {
-			server.BackUpDisk()
-			server.RestoreDisk()
-		}
-	})
+func copyCluster(h *harness) { crashAllServers(h, killAndCopyDisks) }
+
+// killAndCopyDisks replaces each data directory with a copy that lacks nothing.
+func killAndCopyDisks(servers ...*cluster.Process) {
+	cluster.Kill(servers...)
+	for _, server := range servers {
+		server.BackUpDisk()
+		server.RestoreDisk()
+	}
 }
 
 func buildDiskFailure(injected faultyfs.Fault, expectedMessage string) func(*harness, *cluster.Process) {

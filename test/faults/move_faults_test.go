@@ -48,6 +48,7 @@ var shortLogBinary = &binary{name: "faultyserver-short-log", mainPackage: faulty
 func listMoveCases() (cases []targetedFault) {
 	interruptions := map[string]func(*harness, move){
 		"kill_all":       func(h *harness, current move) { crashActiveServers(h, cluster.Kill, current.source) },
+		"copy_all":       func(h *harness, current move) { crashActiveServers(h, killAndCopyDisks, current.source) },
 		"power_loss_all": func(h *harness, current move) { crashActiveServers(h, cluster.CutPower, current.source) },
 	}
 	for name, inject := range map[string]serverOutage{
