@@ -634,10 +634,11 @@ func (x *RewindResponse) GetDiscardedSteps() int64 {
 type GetActivityRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 requests only the cluster's figures.
-	RunUid           uint64 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
-	MaxBlockingSteps int32  `protobuf:"varint,2,opt,name=max_blocking_steps,json=maxBlockingSteps,proto3" json:"max_blocking_steps,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	RunUid             uint64 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	MaxBlockingSteps   int32  `protobuf:"varint,2,opt,name=max_blocking_steps,json=maxBlockingSteps,proto3" json:"max_blocking_steps,omitempty"`
+	IncludeCallMetrics bool   `protobuf:"varint,3,opt,name=include_call_metrics,json=includeCallMetrics,proto3" json:"include_call_metrics,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetActivityRequest) Reset() {
@@ -684,6 +685,13 @@ func (x *GetActivityRequest) GetMaxBlockingSteps() int32 {
 	return 0
 }
 
+func (x *GetActivityRequest) GetIncludeCallMetrics() bool {
+	if x != nil {
+		return x.IncludeCallMetrics
+	}
+	return false
+}
+
 // Activity is soft state. Its counters restart when the coordinator changes.
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +718,9 @@ type Activity struct {
 	LedgerVersion uint64 `protobuf:"varint,21,opt,name=ledger_version,json=ledgerVersion,proto3" json:"ledger_version,omitempty"`
 	// What held the run back for most of the last seconds: slots, backend, limit,
 	// dependencies or outstep. Empty unless the run is running.
-	Bottleneck    string `protobuf:"bytes,26,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
+	Bottleneck string `protobuf:"bytes,26,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
+	// Only if it is requested, and the run is running or paused.
+	CallMetrics   *CallMetrics `protobuf:"bytes,40,opt,name=call_metrics,json=callMetrics,proto3" json:"call_metrics,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +867,126 @@ func (x *Activity) GetBottleneck() string {
 	return ""
 }
 
+func (x *Activity) GetCallMetrics() *CallMetrics {
+	if x != nil {
+		return x.CallMetrics
+	}
+	return nil
+}
+
+// CallMetrics describes the calls and endpoints of one run.
+type CallMetrics struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Reported calls, indexed by Outcome.
+	OutcomeCounts []int64 `protobuf:"varint,1,rep,packed,name=outcome_counts,json=outcomeCounts,proto3" json:"outcome_counts,omitempty"`
+	// Successful calls, each under the first index i for which it took at most 2^i ms, or else under the last.
+	LatencyCounts       []int64 `protobuf:"varint,2,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	LatencyMicroseconds int64   `protobuf:"varint,3,opt,name=latency_microseconds,json=latencyMicroseconds,proto3" json:"latency_microseconds,omitempty"`
+	// Steps that were queued again after a failure, and after their call was lost.
+	RetryCount           int64 `protobuf:"varint,4,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
+	LostCount            int64 `protobuf:"varint,5,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	EndpointCount        int32 `protobuf:"varint,6,opt,name=endpoint_count,json=endpointCount,proto3" json:"endpoint_count,omitempty"`
+	FailingEndpointCount int32 `protobuf:"varint,7,opt,name=failing_endpoint_count,json=failingEndpointCount,proto3" json:"failing_endpoint_count,omitempty"`
+	// Sums over the endpoints. The rate, in calls per second, is infinite if one of them is not paced.
+	ConcurrencyLimit float64 `protobuf:"fixed64,8,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
+	RateLimit        float64 `protobuf:"fixed64,9,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CallMetrics) Reset() {
+	*x = CallMetrics{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallMetrics) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallMetrics) ProtoMessage() {}
+
+func (x *CallMetrics) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallMetrics.ProtoReflect.Descriptor instead.
+func (*CallMetrics) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CallMetrics) GetOutcomeCounts() []int64 {
+	if x != nil {
+		return x.OutcomeCounts
+	}
+	return nil
+}
+
+func (x *CallMetrics) GetLatencyCounts() []int64 {
+	if x != nil {
+		return x.LatencyCounts
+	}
+	return nil
+}
+
+func (x *CallMetrics) GetLatencyMicroseconds() int64 {
+	if x != nil {
+		return x.LatencyMicroseconds
+	}
+	return 0
+}
+
+func (x *CallMetrics) GetRetryCount() int64 {
+	if x != nil {
+		return x.RetryCount
+	}
+	return 0
+}
+
+func (x *CallMetrics) GetLostCount() int64 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
+}
+
+func (x *CallMetrics) GetEndpointCount() int32 {
+	if x != nil {
+		return x.EndpointCount
+	}
+	return 0
+}
+
+func (x *CallMetrics) GetFailingEndpointCount() int32 {
+	if x != nil {
+		return x.FailingEndpointCount
+	}
+	return 0
+}
+
+func (x *CallMetrics) GetConcurrencyLimit() float64 {
+	if x != nil {
+		return x.ConcurrencyLimit
+	}
+	return 0
+}
+
+func (x *CallMetrics) GetRateLimit() float64 {
+	if x != nil {
+		return x.RateLimit
+	}
+	return 0
+}
+
 // StepStatus describes an agent's next step.
 type StepStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -874,7 +1004,7 @@ type StepStatus struct {
 
 func (x *StepStatus) Reset() {
 	*x = StepStatus{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1016,7 @@ func (x *StepStatus) String() string {
 func (*StepStatus) ProtoMessage() {}
 
 func (x *StepStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[10]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1029,7 @@ func (x *StepStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStatus.ProtoReflect.Descriptor instead.
 func (*StepStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepStatus) GetAgentId() string {
@@ -954,7 +1084,7 @@ type ExplainAgentRequest struct {
 
 func (x *ExplainAgentRequest) Reset() {
 	*x = ExplainAgentRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1096,7 @@ func (x *ExplainAgentRequest) String() string {
 func (*ExplainAgentRequest) ProtoMessage() {}
 
 func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1109,7 @@ func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainAgentRequest.ProtoReflect.Descriptor instead.
 func (*ExplainAgentRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExplainAgentRequest) GetRunUid() uint64 {
@@ -1006,7 +1136,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1148,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1161,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Explanation) GetChain() []*StepStatus {
@@ -1050,7 +1180,7 @@ type GetLiveMapRequest struct {
 
 func (x *GetLiveMapRequest) Reset() {
 	*x = GetLiveMapRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1192,7 @@ func (x *GetLiveMapRequest) String() string {
 func (*GetLiveMapRequest) ProtoMessage() {}
 
 func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1205,7 @@ func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLiveMapRequest.ProtoReflect.Descriptor instead.
 func (*GetLiveMapRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetLiveMapRequest) GetRunUid() uint64 {
@@ -1098,7 +1228,7 @@ type LiveMap struct {
 
 func (x *LiveMap) Reset() {
 	*x = LiveMap{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1240,7 @@ func (x *LiveMap) String() string {
 func (*LiveMap) ProtoMessage() {}
 
 func (x *LiveMap) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1253,7 @@ func (x *LiveMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveMap.ProtoReflect.Descriptor instead.
 func (*LiveMap) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LiveMap) GetX() []int32 {
@@ -1198,10 +1328,11 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x0eRewindResponse\x12$\n" +
 	"\rinconsistency\x18\x01 \x01(\tR\rinconsistency\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x05R\x04step\x12'\n" +
-	"\x0fdiscarded_steps\x18\x03 \x01(\x03R\x0ediscardedSteps\"[\n" +
+	"\x0fdiscarded_steps\x18\x03 \x01(\x03R\x0ediscardedSteps\"\x8d\x01\n" +
 	"\x12GetActivityRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12,\n" +
-	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\"\x99\x05\n" +
+	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\x120\n" +
+	"\x14include_call_metrics\x18\x03 \x01(\bR\x12includeCallMetrics\"\xd5\x05\n" +
 	"\bActivity\x12!\n" +
 	"\fworker_count\x18\x01 \x01(\x05R\vworkerCount\x12\x1d\n" +
 	"\n" +
@@ -1225,7 +1356,21 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x0eledger_version\x18\x15 \x01(\x04R\rledgerVersion\x12\x1e\n" +
 	"\n" +
 	"bottleneck\x18\x1a \x01(\tR\n" +
-	"bottleneck\"\xbb\x01\n" +
+	"bottleneck\x12:\n" +
+	"\fcall_metrics\x18( \x01(\v2\x17.outstep.v1.CallMetricsR\vcallMetrics\"\xf7\x02\n" +
+	"\vCallMetrics\x12%\n" +
+	"\x0eoutcome_counts\x18\x01 \x03(\x03R\routcomeCounts\x12%\n" +
+	"\x0elatency_counts\x18\x02 \x03(\x03R\rlatencyCounts\x121\n" +
+	"\x14latency_microseconds\x18\x03 \x01(\x03R\x13latencyMicroseconds\x12\x1f\n" +
+	"\vretry_count\x18\x04 \x01(\x03R\n" +
+	"retryCount\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\x05 \x01(\x03R\tlostCount\x12%\n" +
+	"\x0eendpoint_count\x18\x06 \x01(\x05R\rendpointCount\x124\n" +
+	"\x16failing_endpoint_count\x18\a \x01(\x05R\x14failingEndpointCount\x12+\n" +
+	"\x11concurrency_limit\x18\b \x01(\x01R\x10concurrencyLimit\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\t \x01(\x01R\trateLimit\"\xbb\x01\n" +
 	"\n" +
 	"StepStatus\x12\x19\n" +
 	"\bagent_id\x18\x01 \x01(\tR\aagentId\x12\x12\n" +
@@ -1266,7 +1411,7 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(RunAction)(0),              // 0: outstep.v1.RunAction
 	(*SubmitRequest)(nil),       // 1: outstep.v1.SubmitRequest
@@ -1279,31 +1424,33 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*RewindResponse)(nil),      // 8: outstep.v1.RewindResponse
 	(*GetActivityRequest)(nil),  // 9: outstep.v1.GetActivityRequest
 	(*Activity)(nil),            // 10: outstep.v1.Activity
-	(*StepStatus)(nil),          // 11: outstep.v1.StepStatus
-	(*ExplainAgentRequest)(nil), // 12: outstep.v1.ExplainAgentRequest
-	(*Explanation)(nil),         // 13: outstep.v1.Explanation
-	(*GetLiveMapRequest)(nil),   // 14: outstep.v1.GetLiveMapRequest
-	(*LiveMap)(nil),             // 15: outstep.v1.LiveMap
-	nil,                         // 16: outstep.v1.SettleRerunRequest.UsageEntry
-	(*RunSpec)(nil),             // 17: outstep.v1.RunSpec
-	(*Run)(nil),                 // 18: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
+	(*CallMetrics)(nil),         // 11: outstep.v1.CallMetrics
+	(*StepStatus)(nil),          // 12: outstep.v1.StepStatus
+	(*ExplainAgentRequest)(nil), // 13: outstep.v1.ExplainAgentRequest
+	(*Explanation)(nil),         // 14: outstep.v1.Explanation
+	(*GetLiveMapRequest)(nil),   // 15: outstep.v1.GetLiveMapRequest
+	(*LiveMap)(nil),             // 16: outstep.v1.LiveMap
+	nil,                         // 17: outstep.v1.SettleRerunRequest.UsageEntry
+	(*RunSpec)(nil),             // 18: outstep.v1.RunSpec
+	(*Run)(nil),                 // 19: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	17, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	18, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	18, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	16, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	19, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	17, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
 	0,  // 4: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	19, // 5: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	11, // 6: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	19, // 7: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	11, // 8: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 5: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	12, // 6: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	11, // 7: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
+	20, // 8: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	12, // 9: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1318,7 +1465,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,7 +31,7 @@ func NewLocalProbe(getPID func() int) Probe {
 // NewMetricsProbe reads a process from its Prometheus metrics, which hold only its current memory.
 func NewMetricsProbe(getBody func(ctx context.Context, path string) ([]byte, error)) Probe {
 	return func(ctx context.Context) (cpuSeconds float64, residentBytes uint64, err error) {
-		body, err := getBody(ctx, "/metrics")
+		body, err := getBody(ctx, "/metrics?runs=false")
 		if err != nil {
 			return 0, 0, err
 		}

@@ -38,6 +38,9 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 		activity.Bottleneck = run.schedule.GetBottleneck(now).String()
 		activity.Stalled = durationpb.New(now - run.lastSaveTime)
 	}
+	if request.GetIncludeCallMetrics() {
+		activity.CallMetrics = run.schedule.BuildCallMetrics()
+	}
 	stepLimit := min(maxBlockingSteps, int(request.GetMaxBlockingSteps()))
 	for _, step := range run.schedule.ListBlockingSteps(now, stepLimit) {
 		activity.BlockingSteps = append(activity.BlockingSteps, run.convertStepStatus(step))

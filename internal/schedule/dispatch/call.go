@@ -229,6 +229,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	if run != nil {
 		run.recordCost(now, call, report)
 		run.settleUsage(report)
+		run.callCounters.observeReport(report)
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
 		run.sampler.observeOutcome(now, call, report)

@@ -36,6 +36,7 @@ func (run *Run) reportLostCall(call *call) {
 // RequeueCall gives up a lost call, unless it has since been saved or announced. It remains counted.
 func (dispatcher *Dispatcher) RequeueCall(lost LostCall) {
 	if call := lost.call; call.state == callDisconnected {
+		call.run.callCounters.lostCount++
 		call.run.cancelCall(call)
 		call.run.enqueueStep(call.Agent)
 	}

@@ -89,6 +89,7 @@ func (dispatcher *Dispatcher) DiscardCall(_ time.Duration, id WorkerID, callID C
 	case call.state == callSucceeded:
 		call.run.reportLostCall(call)
 	case call.state == callRunning:
+		call.run.callCounters.lostCount++
 		call.run.cancelCall(call)
 		call.run.enqueueStep(call.Agent)
 	}

@@ -71,6 +71,7 @@ type Run struct {
 	speculation     speculation
 	bottleneckMeter bottleneckMeter
 	statistics      RunStatistics
+	callCounters    callCounters
 }
 
 type callCounts struct {

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
@@ -53,15 +51,6 @@ func (handler *handler) serveClusterHealth(writer http.ResponseWriter, request *
 		return err
 	}
 	return writeJSON(writer, assessment)
-}
-
-func (handler *handler) serveMetrics(writer http.ResponseWriter, request *http.Request) error {
-	gatherers := prometheus.Gatherers{prometheus.DefaultGatherer}
-	if assessment, err := handler.assessCluster(request.Context()); err == nil {
-		gatherers = append(gatherers, health.BuildMetrics(assessment))
-	}
-	promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
-	return nil
 }
 
 func (handler *handler) serveMembershipChange(writer http.ResponseWriter, request *http.Request) error {
