@@ -44,4 +44,5 @@ faults:
 	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
 
 simulate:
-	go test ./test/simulation -run TestSeeds -timeout 0 -seed-count $(SEED_COUNT) -keep-going
+	go test ./test/simulation -run TestSeeds -timeout 0 -keep-going \
+		-seed-count $(SEED_COUNT) -membership-seed-count $(SEED_COUNT)

@@ -114,7 +114,8 @@ func (s *Simulation) addMissingServers() {
 // listChanges returns the requests that make clusterMap follow the plan.
 func (s *Simulation) listChanges(clusterMap *pb.ClusterMap) (changes []*pb.MembershipChange) {
 	for _, server := range s.everyServer {
-		index := slices.IndexFunc(clusterMap.GetServers(), func(listed *pb.Server) bool { return listed.Id == server.id })
+		hasID := func(listed *pb.Server) bool { return listed.Id == server.id }
+		index := slices.IndexFunc(clusterMap.GetServers(), hasID)
 		hasState := func(state pb.ServerState) bool { return index >= 0 && clusterMap.Servers[index].State == state }
 		switch isDecommissioned := s.plan.isDecommissioned[server.id]; {
 		case isDecommissioned && hasState(pb.ServerState_SERVER_STATE_ACTIVE):

@@ -89,10 +89,13 @@ func TestMembership_RecoveryCoversAShardWhoseRouteStillNamesALeader(t *testing.T
 	t.Parallel()
 	counts := runMembershipScenario(t, 6, 2, func(s *Simulation) {
 		s.runFor(3 * time.Second)
-		s.findLeader(1).pauseFor(5 * time.Second)
-		for _, lost := range s.listOtherServers(s.findLeader(0).server, s.findLeader(1).server) {
+		leader := s.findLeader(1)
+		leader.pauseFor(3 * time.Second)
+		for _, lost := range s.listOtherServers(s.findLeader(0).server, leader.server) {
 			s.removeServer(lost, true)
 		}
+		s.isDropped = func(*pb.ReplicaMessage) bool { return true } // Shard 0 would heal a shard that has a leader.
+		s.runFor(5 * time.Second)
 	})
 	require.Equal(t, 1, counts["recovery command"])
 }
@@ -176,4 +179,18 @@ func TestMembership_FoundingGetsAnAnswerFromTheLearnerOfAnUncommittedEntry(t *te
 		s.copyAll(nil)
 	})
 	require.Positive(t, counts["new epoch"])
+}
+
+func TestMembership_ReplicaThatMissedItsRemovalRejoins(t *testing.T) {
+	t.Parallel()
+	runMembershipScenario(t, 4, 1, func(s *Simulation) {
+		follower := s.getServer(s.findLeader(0).node%3 + 1)
+		s.crashServer(follower, true)
+		s.runFor(3 * s.healingDelay)
+		require.NotContains(t, s.findLeader(0).status.Members, follower.id)
+		s.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == follower.id }
+		s.startServer(follower)
+		s.decommissionServer(s.getServer(4))
+		s.runFor(2 * time.Second)
+	})
 }

@@ -45,7 +45,10 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"lost acknowledgment of a checkpoint", "storage/consensus/checkpoint.go",
 		"notice.GetIndex())\n\t\tc.self.step(notice)", "notice.GetIndex())", "",
 	},
-	{"no rollback detection", "storage/consensus/watermarks.go", "peer.status.BaseSequence < known.sequence", "false", ""},
+	{
+		"no rollback detection", "storage/consensus/watermarks.go",
+		"peer.status.BaseSequence < known.sequence", "false", "",
+	},
 	{
 		"off-by-one reach", "schedule/scoreboard/blocker.go",
 		"int64(search.clock-step) *", "int64(search.clock-step-1) *", "",
@@ -158,7 +161,8 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"membership: deletion on the word of the map", "storage/consensus/core.go",
-		"case c.roster.isObsolete():", "case c.self.placement.isKnown() && !c.self.placement.includes(c.self.nodeID):", "early deletion",
+		"case c.roster.isObsolete():", "case c.self.placement.isKnown() && !c.self.placement.includes(c.self.nodeID):",
+		"early deletion",
 	},
 	{
 		"membership: leader that never leaves", "storage/consensus/reconfigure.go",
@@ -201,8 +205,8 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		" p.healShard,", "", "no progress",
 	},
 	{
-		"membership: adoption of an older map", "storage/placement/join.go",
-		"CompareMaps(candidate, previous) <= 0", "CompareMaps(candidate, previous) == 0", "",
+		"membership: no answer from an uncommitted learner", "storage/placement/report.go",
+		"Replicas: replica.Members", "Replicas: sortUnion(replica.Voters, replica.Learners)", "no progress",
 	},
 }
 

@@ -75,7 +75,8 @@ func findMember(configuration *pb.ShardConfiguration, raftID uint64) *pb.ShardMe
 }
 
 func listVoters(configuration *pb.ShardConfiguration) []*pb.ShardMember {
-	return slices.DeleteFunc(slices.Clone(configuration.GetMembers()), func(m *pb.ShardMember) bool { return !m.IsVoter })
+	isLearner := func(member *pb.ShardMember) bool { return !member.IsVoter }
+	return slices.DeleteFunc(slices.Clone(configuration.GetMembers()), isLearner)
 }
 
 func hasQuorum(configuration *pb.ShardConfiguration, matches func(*pb.ShardMember) bool) bool {
@@ -186,15 +187,14 @@ func (s *Simulation) checkConfiguration(shard int, next *pb.ShardConfiguration) 
 
 // needsNode reports whether the node has a voter that no entry on a quorum removes.
 func (h groupHistory) needsNode(nodeID uint64) bool {
-	hasVoter := func(configuration *pb.ShardConfiguration) bool {
-		return slices.ContainsFunc(listVoters(configuration), func(m *pb.ShardMember) bool { return m.NodeId == nodeID })
-	}
+	isOnNode := func(member *pb.ShardMember) bool { return member.NodeId == nodeID }
 	for _, saved := range h.unapplied {
-		if hasQuorum(saved.configuration, saved.isSavedBy) && !hasVoter(saved.configuration) {
+		if hasQuorum(saved.configuration, saved.isSavedBy) &&
+			!slices.ContainsFunc(listVoters(saved.configuration), isOnNode) {
 			return false
 		}
 	}
-	return hasVoter(h.configuration)
+	return slices.ContainsFunc(listVoters(h.configuration), isOnNode)
 }
 
 // checkClusterMap applies when shard 0 commits next. A removed server may be switched off at once.

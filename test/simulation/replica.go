@@ -177,7 +177,9 @@ func (r *replica) applyEntries(committed []*raftpb.Entry) {
 			r.reachStage(configurationApplied, r.server)
 		}
 		deletesRecords = deletesRecords || applied.deletesRecords
-		entries[i] = statemachine.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: consensus.GetCommand(entry)}
+		entries[i] = statemachine.Entry{
+			Index: entry.GetIndex(), Term: entry.GetTerm(), Data: consensus.GetCommand(entry),
+		}
 	}
 	if check(r.machine.Apply(entries)); deletesRecords {
 		check(r.machine.ReclaimDisk())

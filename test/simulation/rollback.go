@@ -118,7 +118,8 @@ func (s *Simulation) rollBackCluster(source *snapshot, isCopy bool) {
 	s.servers, s.plan = source.servers, source.plan
 	s.crashAll(nil)
 	for _, server := range s.servers {
-		server.disk.record, server.disk.forgottenMap = source.disks[server.id].record, source.disks[server.id].forgottenMap
+		image := source.disks[server.id]
+		server.disk.record, server.disk.forgottenMap = image.record, image.forgottenMap
 	}
 	for shard := range s.shardCount {
 		s.restoreShard(source, shard, isCopy)
