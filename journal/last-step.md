@@ -39,3 +39,8 @@ because it allows the previous model up to `max_step + 1`. A change at the pause
 
 `TestSeedsWithExtensionsAndPauseSteps` sends both requests every 0.1 to 1 s among all faults of the fixed cluster. It is a separate script, so the
 other seeds keep their executions.
+Its first 600 seeds failed three times, which showed two more bugs. With both fixed, 900 pass.
+
+- A shard that has all its steps acknowledged any record, as a duplicate. Rolled back to before an extension, it made workers forget paid
+  results. This was foreseen, and wrongly dismissed as part of the rollback's loss. The shard now does so only for generations in its lineage.
+- The audit of a completed run reads the shards one by one. An extension that began and completed between two reads looked like a rollback.

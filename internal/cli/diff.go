@@ -49,7 +49,8 @@ The exit status is 0 if the runs have the same agents and those steps are equal,
 		Args:    cobra.ExactArgs(2),
 	}
 	flags, asJSON := command.Flags(), addJSONFlag(command)
-	stepsText := flags.String("steps", ":", "compare the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
+	stepsText := flags.String("steps", ":",
+		"compare the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
 	rowLimit := flags.Int("limit", 50, "list at most `N` agents as text; 0 lists all")
 	var steps stepRange
 	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {

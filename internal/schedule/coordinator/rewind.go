@@ -68,7 +68,10 @@ func (core *Core) auditCompletedRun(uid world.RunUID, onDone func()) {
 	}
 	core.readLineages(nil, uid, func(shards []*pb.Progress) {
 		isIntact := CheckLineages(entry.GetSpec(), shards) == nil && !entry.HasLostCompletion(pb.SumProgress(shards))
-		if !isIntact && core.catalog.Get(uid).GetState() == pb.RunState_RUN_STATE_COMPLETED {
+		// The shards are read at different times, between which an extension may have begun and completed.
+		current := core.catalog.Get(uid)
+		if !isIntact && current.GetState() == pb.RunState_RUN_STATE_COMPLETED &&
+			current.GetSpec().GetSteps() == entry.GetSpec().GetSteps() {
 			core.savePause(uid, pb.LostCompletionReason, nil)
 			core.activateRun(core.catalog.Get(uid))
 		}

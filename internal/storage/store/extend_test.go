@@ -41,3 +41,11 @@ func TestShardWithoutAgentsDoesNotHoldBackAnExtendedRun(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, world.MaxStep, progress.GetMinStep())
 }
+
+func TestCompleteShardDoesNotAcknowledgeRecordsOfAnExtensionThatItLost(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	applyCommands(t, store, makeCreate(testUID, 1, 0, 1), makeExtension(1, 1),
+		makeFencedSave(testUID, 1, makeSteps(1, 0, 1, 1)...), newTerm)
+	require.NoError(t, store.CheckSave(testUID, 1))
+	require.ErrorIs(t, store.CheckSave(testUID, 2), ErrWrongGeneration)
+}

@@ -101,7 +101,7 @@ func (run *run) signalFenceChange() {
 
 // CheckSave returns ErrWrongGeneration or ErrSealed if the shard would now discard a
 // record of this generation that the run may still need. It returns nil if the run is
-// open for the generation, has all its steps or does not exist.
+// open for the generation, has all steps of that generation or does not exist.
 //
 // A batch may be acknowledged if the leader passes this check both before it proposes
 // the batch and after it has applied it. The proposal is applied in the leader's term or
@@ -131,10 +131,16 @@ func (store *Store) WaitUntilUnsealed(ctx context.Context, uid world.RunUID, gen
 }
 
 func (run *run) checkSave(generation, appliedTerm uint64) error {
-	if err := run.published.checkOpen(generation, appliedTerm); err != nil && !run.hasAllSteps() {
+	if err := run.published.checkOpen(generation, appliedTerm); err != nil && !run.hasAllStepsOf(generation) {
 		return fmt.Errorf("shard %d refuses records of run %s: %w", run.shard, run.uid, err)
 	}
 	return nil
+}
+
+// hasAllStepsOf is false for a generation that the shard has lost in a rollback, which may have a higher last step.
+func (run *run) hasAllStepsOf(generation uint64) bool {
+	hasID := func(listed *pb.Generation) bool { return listed.GetId() == generation }
+	return run.hasAllSteps() && (generation == 0 || slices.ContainsFunc(run.published.lineage.GetGenerations(), hasID))
 }
 
 func ignoreMissingRun(err error) error {
