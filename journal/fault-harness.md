@@ -82,6 +82,32 @@ calls at a time. That was looser: the check allows one further call for each of 
 sets only the initial window. The short case remains as `token_budget_first_timeouts`. With a planted bug that charges a timeout
 half its cost, the short case passes, and the restored one fails with 800 calls.
 
+## Changing servers
+
+| Question | Choice | Wrong guess or rejected option |
+| --- | --- | --- |
+| How does a fault hit the middle of a move, which takes milliseconds? | Every fsync takes 300 ms until the move has reached the chosen phase. The case fails if the shard is no longer moving. | Delays of increasing length, which cannot show that they hit anything. Not built. |
+| How does a move need a checkpoint? | A build that truncates its log after 2 MiB and copies 2 MiB/s | The product's limits need 192 MiB of entries for each server. |
+| Where does a first release's cluster come from? | Its commit, built from the Git history, runs the first part of the observed run. | Archived directories count as copies, so they never test an upgrade in place. |
+| How do the earlier cases keep their meaning? | `--replicas 3`, and a final check that no replica has moved | |
+
+Findings, on a machine with a load average of 60 to 130 on 32 cores:
+
+| Symptom | Cause |
+| --- | --- |
+| With two of five servers killed, saving paused for 2.2 s and 2.0 s, in 2 of 85 cases. | All three survivors must agree, and they granted each other's pre-votes. Two and three elections in a row failed. A replica now yields to a rival. |
+| Three retired servers, restarted on empty disks, stopped the run. | They created a new cluster at the only addresses that the workers were given, and the workers followed it. A removed server's address now leads to no other cluster. Readers get 404 from the new cluster, so this is a unit test and no case. |
+| `observe` saw saving stop for good after 80 s, on a version with a leak in the leaders' proposal budget. | Of the cases, only one with 2,000 agents stalled. The others save too little. |
+
+Three expectations were wrong:
+
+- A removed server cannot learn of its removal if every peer that it knows has left too. It must then only stay out of the way.
+- After a recovery to two servers, a shard keeps a vacant third member, so it does not settle until a server is added.
+- The 2 s limit was at first applied to the random overlapping faults too. One of 12 runs with other seeds needed 2.9 s after the end of an
+  outage of a majority, in which a worker had been killed. These two cases now have the 20 s limit of the same faults without healing.
+
+In two complete runs after the first fix, one in memory and one on a disk, the longest pause was 1.50 s.
+
 ## Mistakes in the harness
 
 - The straggler was released when step s + 63 was called, which let the saved skew stay at 63. It now waits until that step is saved.

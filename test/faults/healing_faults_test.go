@@ -14,13 +14,17 @@ const shortHealingDelay = 2 * time.Second
 
 var (
 	withHealing = options{healingDelay: shortHealingDelay, hasMoves: true}
+	// Random faults stop majorities and kill workers, and their declared outages end before the recovery from that.
+	withConstantHealing = options{
+		serverBinary: faultyServerBinary, healingDelay: 500 * time.Millisecond, hasMoves: true,
+		maxSavingPause: maxStall,
+	}
 	// Without regard to these zones, every shard of sixOnSix would have two replicas in one of them.
 	withZones = options{healingDelay: shortHealingDelay, hasMoves: true, zones: []string{"a", "a", "b", "b", "c", "c"}}
 )
 
 var healingCases = []targetedFault{
-	{fault{"random_overlapping_with_healing", injectRandomFaults,
-		options{serverBinary: faultyServerBinary, healingDelay: 500 * time.Millisecond, hasMoves: true}},
+	{fault{"random_overlapping_with_healing", injectRandomFaults, withConstantHealing},
 		listPlazas(varyingModel, fiveOnFive, topology{3, 6, 5})},
 	{fault{"three_servers_crash_for_good", func(h *harness) { loseThreeServers(h, syscall.SIGKILL) }, withHealing},
 		listPlazas(varyingModel, sixOnSix)},

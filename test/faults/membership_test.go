@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ import (
 	"outstep/test/faults/cluster"
 )
 
-// maxSavingPause applies to every membership case, outside its declared outages.
+// maxSavingPause applies outside the declared outages of a case.
 const maxSavingPause = 2 * time.Second
 
 // removalPattern matches the log of a server that has stopped because it is no longer a member.
@@ -27,7 +28,7 @@ var membershipFaults = slices.Concat(
 // listMembershipCases gives every fourth case idle periods.
 func listMembershipCases() (cases []targetedFault) {
 	for _, row := range membershipFaults {
-		row.options.maxSavingPause = maxSavingPause
+		row.options.maxSavingPause = cmp.Or(row.options.maxSavingPause, maxSavingPause)
 		for _, selected := range row.settings {
 			injected := row.fault
 			if len(cases)%4 == 3 && !injected.options.startsOnFirstRelease {
@@ -130,7 +131,7 @@ func eraseDisks(servers ...*cluster.Process) {
 	}
 }
 
-// The functions of type serverOutage require progress while servers are down, and then bring them back.
+// serverOutage requires progress while servers are down, and then brings them back.
 type serverOutage func(h *harness, servers ...*cluster.Process)
 
 func killServers(h *harness, servers ...*cluster.Process) {

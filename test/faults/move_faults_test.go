@@ -68,7 +68,7 @@ func listMoveCases() (cases []targetedFault) {
 	withCopies := options{serverBinary: shortLogBinary, hasMoves: true, outputBytes: 2048, slotCount: 10}
 	for _, name := range []string{"power_loss_all", "power_loss_target", "erase_source", "partition_voter"} {
 		cases = append(cases, targetedFault{fault{name + "_during_copies", func(h *harness) {
-			h.WaitUntil("each shard has 3 MB of outputs", func() bool { return h.getStatus().CountSavedCalls() >= 3000 })
+			h.WaitUntil("each shard has 3 MB", func() bool { return h.getStatus().CountSavedCalls() >= 3000 })
 			interruptMoves(h, interruptions[name], []moveRound{{false, isTargetCopying}, {true, isTargetCopying}})
 		}, withCopies}, settings})
 	}

@@ -38,7 +38,7 @@ type Config struct {
 	// Directory receives the data directories and logs.
 	Directory                          string
 	ServerCount, ShardCount, SlotCount int
-	// ReplicaCount is the expected number of voters of each shard. ServerFlags must select it, unless it is the default.
+	// ReplicaCount is the expected number of voters of each shard. It adds no flag.
 	ReplicaCount int
 	ServerFlags  []string
 	// Zones, unless empty, has the --zone of each server.

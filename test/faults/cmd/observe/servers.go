@@ -62,7 +62,8 @@ func (list *serverList) pollNodes(address string) {
 // findReadyAddresses logs each server that it omits, since only the operator knows whether that is expected.
 func (list *serverList) findReadyAddresses() (ready []string) {
 	for _, address := range list.getAddresses() {
-		if statusCode, _, _ := observer.FetchPath(context.Background(), address, "/readyz"); statusCode == http.StatusOK {
+		statusCode, _, _ := observer.FetchPath(context.Background(), address, "/readyz")
+		if statusCode == http.StatusOK {
 			ready = append(ready, address)
 		} else {
 			log.Printf("%s is not ready, so its export is not checked", address)
