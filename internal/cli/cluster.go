@@ -72,7 +72,9 @@ func newAddServerCommand() *cobra.Command {
 		Long: `Add servers to a running cluster. Replicas move to them once they are up.
 
 Start each one before or after this command, on an empty directory, with the cluster's --shards, and with
-itself and at least two other servers in --peers. Adding a server that is being decommissioned cancels that.`,
+itself and the current servers in --peers. New servers that list only each other create a separate cluster.
+
+Adding a server that is being decommissioned cancels that.`,
 		Example: "  outstep cluster add 4=server4:7400 5=server5:7400 --servers server1:7400",
 		Args: cobra.MatchAll(cobra.MinimumNArgs(1), func(_ *cobra.Command, arguments []string) (err error) {
 			addresses, err = parseServerList(strings.Join(arguments, ","))

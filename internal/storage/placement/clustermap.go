@@ -118,6 +118,12 @@ func IsMember(clusterMap *pb.ClusterMap, id uint64) bool {
 	return server != nil && !isRemoved(server)
 }
 
+// IsPending reports whether the server has been added, but has never shown settings that match the cluster's.
+func IsPending(clusterMap *pb.ClusterMap, id uint64) bool {
+	server := findServer(clusterMap, id)
+	return server != nil && server.ReportedAddress == ""
+}
+
 func listMembers(clusterMap *pb.ClusterMap) []*pb.Server {
 	return slices.DeleteFunc(slices.Clone(clusterMap.GetServers()), isRemoved)
 }

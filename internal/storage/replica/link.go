@@ -100,7 +100,7 @@ func (l *peerLinks) maintainStream(
 		}()
 		header := &pb.StreamHeader{
 			ProtocolVersion: streamHeaderVersion, From: l.nodeID, To: peerID, Shard: int32(shard),
-			ClusterId: l.getState().Routing.ClusterId,
+			ClusterId: l.getState().Report.Map.GetClusterId(),
 		}
 		if stream.Send(&pb.DeliverRequest{Header: header}) == nil {
 			_ = source(ctx, stream.Send) // A failed send ends the stream, whose status has the cause.
@@ -148,8 +148,15 @@ func (l *peerLinks) recordDenial(denial *status.Status) {
 	l.deniedAt = time.Now()
 }
 
-// recordRefusal returns an error once a majority of the nodes refuses this one.
-// So a misconfigured server stops, and cannot stop the others.
+// awaitsAddition reports whether a cluster has recently answered that this node is not a member.
+func (l *peerLinks) awaitsAddition() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return isRecent(l.deniedAt)
+}
+
+// recordRefusal returns an error once a majority of the nodes refuses this one. So a misconfigured server stops, and
+// cannot stop the others. Pending nodes do not count, since one command can add a misconfigured majority.
 //
 // New servers may have different --peers, and refuse each other until the cluster reaches them. So on a server that has
 // not joined, only a repeated refusal counts, and none while it waits to be added.
@@ -162,13 +169,16 @@ func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 	if l.refusals[peerID] = current; current.isInForce() && !previous.isInForce() {
 		slog.Error("a peer refuses this server", "peer", peerID, "reason", reason)
 	}
-	refusalCount := 0
+	nodeCount, refusalCount := 0, 0
 	for id := range state.Addresses {
-		if l.refusals[id].isInForce() {
+		if placement.IsPending(state.Report.Map, id) {
+			continue
+		}
+		if nodeCount++; l.refusals[id].isInForce() {
 			refusalCount++
 		}
 	}
-	if refusalCount > len(state.Addresses)/2 {
+	if refusalCount > nodeCount/2 {
 		return fmt.Errorf("%w: %s", errRefusedByMajority, reason)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +31,15 @@ func (c *testCluster) changeMembership(change *pb.MembershipChange) {
 		}
 		_, err := c.nodes[leader].host.controller.ChangeMembership(c.t.Context(), change)
 		return err == nil
+	})
+}
+
+func (c *testCluster) waitForRefusals(id uint64, peerCount int) {
+	links := c.nodes[id].host.links
+	c.waitUntil("the peers have refused the node", func() bool {
+		links.mutex.Lock()
+		defer links.mutex.Unlock()
+		return len(links.refusals) == peerCount
 	})
 }
 
@@ -99,12 +109,7 @@ func TestHost_NewServersWithDifferentPeersDoNotStopEachOther(t *testing.T) {
 	c.wipe(4, 5)
 	c.createNode(6, 4, 5, 6)
 	c.start(4, 5, 6)
-	links := c.nodes[6].host.links
-	c.waitUntil("both peers have refused node 6", func() bool {
-		links.mutex.Lock()
-		defer links.mutex.Unlock()
-		return len(links.refusals) == 2
-	})
+	c.waitForRefusals(6, 2)
 	require.NoError(t, c.nodes[6].host.failure.Err())
 	c.startAll()
 	c.requireConverged()
@@ -169,5 +174,41 @@ func TestHost_RecoversFromASingleSurvivor(t *testing.T) {
 	})
 	c.addNodes(4)
 	c.writeUntilPlacedOn(2, 1, 4)
+	c.requireConverged()
+}
+
+func TestHost_MisconfiguredNewServersCannotStopTheCluster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	change := &pb.MembershipChange{}
+	for id := uint64(4); id <= 7; id++ {
+		c.createNode(id, 1, 2, 3, 4, 5, 6, 7)
+		c.nodes[id].config.ShardCount = 1
+		c.start(id)
+		change.AddedServers = append(change.AddedServers, &pb.Server{Id: id, Address: listAddresses(id)[id]})
+	}
+	c.changeMembership(change)
+	for id := uint64(1); id <= 3; id++ {
+		c.waitForRefusals(id, 4)
+	}
+	c.stop(4, 5, 6, 7)
+	for id := uint64(1); id <= 3; id++ {
+		require.NoError(t, context.Cause(c.nodes[id].host.failure))
+	}
+	c.write(0, 10)
+}
+
+func TestHost_ANewServerThatKnowsOnlyOtherNewServersWaitsToBeAdded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	change := &pb.MembershipChange{}
+	for id, peerIDs := range map[uint64][]uint64{4: {1, 2, 4}, 5: {1, 2, 5}, 6: {4, 5, 6}} {
+		c.createNode(id, peerIDs...)
+		change.AddedServers = append(change.AddedServers, &pb.Server{Id: id, Address: listAddresses(id)[id]})
+	}
+	c.start(4, 5, 6)
+	time.Sleep(refusalDelay + time.Second)
+	require.NoError(t, context.Cause(c.nodes[6].host.failure))
+	c.changeMembership(change)
 	c.requireConverged()
 }

@@ -202,6 +202,9 @@ func (r *reporter[M]) handleReport(peerID uint64, report *pb.NodeReport) error {
 			return err
 		}
 		return refusal.Err()
+	case r.core.GetMap() == nil && r.host.links.awaitsAddition():
+		// This server will not create a cluster, so the peer's command line need not match its own.
+		return status.Error(codes.Unavailable, err.Error())
 	default:
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
