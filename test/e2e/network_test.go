@@ -55,7 +55,7 @@ const (
 	endlessRunPath = "/v1/runs/endless"
 )
 
-func startProxiedCluster(t *testing.T, serverCount, shardCount int) *proxiedCluster {
+func startProxiedCluster(t *testing.T, serverCount, shardCount int, serverFlags ...string) *proxiedCluster {
 	cluster := &proxiedCluster{t: t, proxies: make([][]*tcpproxy.Proxy, serverCount)}
 	for range serverCount {
 		cluster.addresses = append(cluster.addresses, reserveAddress(t))
@@ -67,9 +67,11 @@ func startProxiedCluster(t *testing.T, serverCount, shardCount int) *proxiedClus
 			cluster.proxies[index] = append(cluster.proxies[index], proxy)
 			peers = append(peers, fmt.Sprintf("%d=%s", peerIndex+1, proxy.Address))
 		}
-		cluster.servers = append(cluster.servers, startWithFileLimit(t, testFileLimit, "server",
-			"--id", fmt.Sprint(index+1), "--data-dir", t.TempDir(), "--listen", address,
-			"--peers", strings.Join(peers, ","), "--shards", fmt.Sprint(shardCount), "--replicas", "3"))
+		arguments := append([]string{
+			"server", "--id", fmt.Sprint(index + 1), "--data-dir", t.TempDir(), "--listen", address,
+			"--peers", strings.Join(peers, ","), "--shards", fmt.Sprint(shardCount),
+		}, serverFlags...)
+		cluster.servers = append(cluster.servers, startWithFileLimit(t, testFileLimit, arguments...))
 		cluster.servers[index].waitForOutput("server started")
 	}
 	model := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -115,10 +117,16 @@ func (cluster *proxiedCluster) requireProgress(index int) {
 	})
 }
 
-// Shard 0 is on servers 1 to 3, and servers 4 and 5 each lead another shard.
+// Servers 4 and 5 each lead a shard. The coordinator has a replica of those only if there are five.
 func TestRunAdvancesWhileTheCoordinatorIsCutOffFromShardLeaders(t *testing.T) {
 	t.Parallel()
-	cluster := startProxiedCluster(t, 5, 5)
+	t.Run("three replicas", func(t *testing.T) { checkCutOffCoordinator(t, "3", 1) })
+	t.Run("five replicas", func(t *testing.T) { checkCutOffCoordinator(t, "5", 3) })
+}
+
+// checkCutOffCoordinator requires a shard whose preferred leader is server 4.
+func checkCutOffCoordinator(t *testing.T, replicaCount string, shard int) {
+	cluster := startProxiedCluster(t, 5, 5, "--replicas", replicaCount)
 	cluster.startWorker()
 	cluster.requireProgress(0)
 	type description struct {
@@ -129,7 +137,7 @@ func TestRunAdvancesWhileTheCoordinatorIsCutOffFromShardLeaders(t *testing.T) {
 		_, body := cluster.fetchPath(index, "/v1/cluster")
 		return parseJSON[description](t, body)
 	}
-	waitUntil(t, "server 4 leads shard 1", func() bool { return describeCluster(0).Shards[1].Leader == 4 })
+	waitUntil(t, "server 4 leads its shard", func() bool { return describeCluster(0).Shards[shard].Leader == 4 })
 	coordinator := describeCluster(0).Shards[0].Leader - 1
 	for _, other := range []int{3, 4} {
 		cluster.proxies[coordinator][other].IsBlocked.Store(true)
