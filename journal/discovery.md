@@ -22,8 +22,11 @@ One pure `discovery.Directory` decides this for workers and commands. Each furth
 - **Nothing is learned until each given address has answered or failed.** `outstep run` picks new ports at each start, and for a moment the
   map still has the old ones, on which any local process may now listen.
 - **Loopback addresses need evidence.** The first guess was to accept them from any server that was itself reached on loopback. An SSH
-  tunnel passes that test, and the token would go to whatever has the other ports on the user's laptop. The port must now match the one that
-  the server lists for itself. A tunnel that keeps the port number, to a cluster on loopback, is still indistinguishable.
+  tunnel passes that test, and the token would go to whatever has the other ports on the user's laptop. The second guess, that the port match the one that
+  the server lists for itself, fails for the usual `ssh -L 7001:localhost:7001`. The server now also states a hash of its kernel's boot id and its
+  network namespace, which must equal the client's.
+- **A server that has moved lists no servers until the map has its new address.** A copied cluster has the id, the token and at first the addresses
+  of its original, so a worker that was given one of the copies would have joined both.
 - **A learned server must state the cluster's id.** Otherwise another cluster on the same private address could win with a higher term.
 - **An older list only adds unseen addresses.** Keeping just the highest version ignores servers added after a restore. Keeping just the latest
   list lets a cut-off old server erase the new ones.

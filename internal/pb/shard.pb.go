@@ -1159,12 +1159,15 @@ type Routing struct {
 	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Indexed by shard. The leader of shard 0 is the coordinator.
 	Shards []*ShardRoute `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Those of the sender's cluster map that are not removed. Empty until it has joined a cluster.
+	// Those of the sender's cluster map that are not removed. Empty until it has joined a cluster, and while the map has
+	// the address from which it has moved.
 	Servers []*Server `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
 	// ClusterMap.version.
 	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// ClusterMap.cluster_id.
-	ClusterId     uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// ClusterMap.cluster_id, or 0 without servers.
+	ClusterId uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Identifies the sender's loopback interface. 0 if unknown.
+	LoopbackId    uint64 `protobuf:"fixed64,7,opt,name=loopback_id,json=loopbackId,proto3" json:"loopback_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,6 +1233,13 @@ func (x *Routing) GetMapVersion() uint64 {
 func (x *Routing) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Routing) GetLoopbackId() uint64 {
+	if x != nil {
+		return x.LoopbackId
 	}
 	return 0
 }
@@ -1497,7 +1507,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\fmin_interval\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vminInterval\"\\\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\xcd\x01\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\xee\x01\n" +
 	"\aRouting\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shards\x12,\n" +
@@ -1505,7 +1515,9 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x03\x10\x04R\x05epoch\"\xbb\x01\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\x1f\n" +
+	"\vloopback_id\x18\a \x01(\x06R\n" +
+	"loopbackIdJ\x04\b\x03\x10\x04R\x05epoch\"\xbb\x01\n" +
 	"\n" +
 	"ShardRoute\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x12\n" +

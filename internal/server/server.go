@@ -134,6 +134,7 @@ func openHost(
 			NodeID: config.NodeID, Addresses: config.Peers, Zone: config.Zone,
 			ShardCount: config.ShardCount, ReplicaCount: config.ReplicaCount,
 			HealingDelay: config.HealingDelay, FoundingDelay: config.FoundingDelay,
+			LoopbackID: transport.GetLoopbackID(),
 		},
 		SetAddresses: peers.SetAddresses, Resize: budget.resize, LoadClusterMap: (*store.Store).GetClusterMap,
 		Directory: config.DataDirectory, FS: config.FS,

@@ -22,7 +22,9 @@ func TestARequestOutlivesEveryGivenServerAndAvoidsAnotherCluster(t *testing.T) {
 		id := uint64(index + 1)
 		serve := func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/v1/cluster/servers" {
-				_ = json.MarshalWrite(writer, api.ServerList{ServerID: id, ClusterID: clusterID, Servers: listed})
+				_ = json.MarshalWrite(writer, api.ServerList{
+					ServerID: id, ClusterID: clusterID, LoopbackID: transport.GetLoopbackID(), Servers: listed,
+				})
 				if clusterID == 8 {
 					foreignPollCount.Add(1)
 				}

@@ -29,6 +29,8 @@ type ServerList struct {
 	// ClusterID is 0 until that server has joined a cluster.
 	ClusterID  uint64 `json:"cluster_id,string"`
 	MapVersion uint64 `json:"map_version"`
+	// LoopbackID is as in pb.Routing.
+	LoopbackID uint64 `json:"loopback_id,string"`
 	// Servers omits the removed ones.
 	Servers []ServerAddress `json:"servers"`
 }

@@ -50,6 +50,7 @@ func NewDirectory(givenAddresses []string, security transport.Security) *Directo
 func BuildServerList(table *pb.Routing) *api.ServerList {
 	list := &api.ServerList{
 		ServerID: table.GetNodeId(), ClusterID: table.GetClusterId(), MapVersion: table.GetMapVersion(),
+		LoopbackID: table.GetLoopbackId(),
 	}
 	for _, server := range table.GetServers() {
 		list.Servers = append(list.Servers, api.ServerAddress{ID: server.GetId(), Address: server.GetAddress()})
@@ -126,7 +127,9 @@ func (directory *Directory) identifyGiven(address string, list *api.ServerList) 
 	}
 	directory.given[address] = &sender
 	// Through a tunnel, the cluster's loopback addresses would name unrelated processes, which would get the token.
-	if port := getLocalPort(address); port != "" && port == getLocalPort(sender.Address) {
+	// A user who goes through a local proxy, at another port, does not expect direct connections either.
+	isSameInterface := list.LoopbackID != 0 && list.LoopbackID == transport.GetLoopbackID()
+	if port := getLocalPort(address); isSameInterface && port != "" && port == getLocalPort(sender.Address) {
 		directory.sharesLoopback = true
 	}
 }

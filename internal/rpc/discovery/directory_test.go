@@ -13,7 +13,9 @@ const testClusterID = 7
 
 // buildList gives addresses[i] the id i + 1, and omits the empty ones.
 func buildList(senderID, version uint64, addresses ...string) *api.ServerList {
-	list := &api.ServerList{ServerID: senderID, ClusterID: testClusterID, MapVersion: version}
+	list := &api.ServerList{
+		ServerID: senderID, ClusterID: testClusterID, MapVersion: version, LoopbackID: transport.GetLoopbackID(),
+	}
 	for index, address := range addresses {
 		if address != "" {
 			list.Servers = append(list.Servers, api.ServerAddress{ID: uint64(index + 1), Address: address})
@@ -98,5 +100,15 @@ func TestTheTokenGoesToNoUnsafeAddress(t *testing.T) {
 		directory := NewDirectory([]string{test.given}, test.security)
 		directory.AddList(test.given, buildList(1, 1, test.listed, test.other))
 		require.Equal(t, test.isLearned, len(directory.ListLearned()) > 0, name)
+	}
+}
+
+func TestATunnelThatKeepsThePortLeadsToNoLoopbackAddress(t *testing.T) {
+	for _, loopbackID := range []uint64{0, transport.GetLoopbackID() + 1} {
+		directory := NewDirectory([]string{"127.0.0.1:1"}, transport.Security{Token: "secret"})
+		list := buildList(1, 1, "127.0.0.1:1", "127.0.0.1:2")
+		list.LoopbackID = loopbackID
+		require.True(t, directory.AddList("127.0.0.1:1", list))
+		require.Empty(t, directory.ListLearned())
 	}
 }

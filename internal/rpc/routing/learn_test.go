@@ -18,7 +18,7 @@ import (
 func (cluster *testCluster) listServers(nodeIDs []uint64, clusterID, version, leader uint64, serverIDs ...uint64) {
 	for _, nodeID := range nodeIDs {
 		table := &pb.Routing{
-			NodeId: nodeID, ClusterId: clusterID, MapVersion: version,
+			NodeId: nodeID, ClusterId: clusterID, MapVersion: version, LoopbackId: transport.GetLoopbackID(),
 			Shards: []*pb.ShardRoute{{Leader: leader, Term: 10 + version}},
 		}
 		for _, id := range serverIDs {

@@ -46,6 +46,8 @@ type Config struct {
 	// FoundingDelay is how long an empty server waits before it creates a cluster. Meanwhile the members of an
 	// existing one that are not in Addresses can reach it.
 	FoundingDelay time.Duration
+	// LoopbackID is as in pb.Routing.
+	LoopbackID uint64
 }
 
 // Input is what a server observes about itself.

@@ -94,3 +94,14 @@ func TestCore_HandleReport_RefusesOtherSettingsAndClusters(t *testing.T) {
 		require.Same(t, c.stored, c.nodes[1].core.GetMap())
 	}
 }
+
+func TestCore_ACopiedClusterDoesNotPublishTheAddressesOfItsOriginal(t *testing.T) {
+	c := startCluster(t, 3, 1, 0)
+	for id, node := range c.nodes {
+		node.config.Addresses = map[uint64]string{1: "copy:1", 2: "copy:2", 3: "copy:3"}
+		c.startNodes(id)
+	}
+	require.Empty(t, c.nodes[1].state.Routing.Servers)
+	c.advanceTime(time.Second)
+	require.Equal(t, "copy:2", c.nodes[1].state.Routing.Servers[1].Address)
+}

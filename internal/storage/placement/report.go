@@ -96,8 +96,12 @@ func (c *Core) getServerReport(id uint64) *pb.ServerReport { return c.reports[id
 
 func (c *Core) buildRouting() *pb.Routing {
 	routing := &pb.Routing{
-		NodeId: c.config.NodeID, Servers: listMembers(c.clusterMap),
-		MapVersion: c.clusterMap.GetVersion(), ClusterId: c.clusterMap.GetClusterId(),
+		NodeId: c.config.NodeID, MapVersion: c.clusterMap.GetVersion(), LoopbackId: c.config.LoopbackID,
+	}
+	// After a copy or a move of all servers, the map's addresses lead to the original cluster or to unrelated processes.
+	reported := findServer(c.clusterMap, c.config.NodeID).GetReportedAddress()
+	if reported == "" || reported == c.config.Addresses[c.config.NodeID] {
+		routing.Servers, routing.ClusterId = listMembers(c.clusterMap), c.clusterMap.GetClusterId()
 	}
 	for shard := range c.config.ShardCount {
 		route := c.getRoute(shard)
