@@ -175,6 +175,23 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Explanation"}
         default: *error
+  /v1/runs/{run}/agents/{id}/outputs:
+    get:
+      summary: List one agent's saved outputs and idle steps in an inclusive range of at most 1,000 steps
+      parameters:
+        - *run
+        - *id
+        - {name: first_step, in: query, required: true, schema: {type: integer}}
+        - {name: last_step, in: query, required: true, schema: {type: integer}}
+        - *by
+        - *uid
+      responses:
+        "200":
+          description: Consecutive steps from first_step on, as far as the agent has saved them
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OutputList"}
+        default: *error
   /v1/runs/{run}/snapshots/{t}:
     get:
       summary: Get every agent's record at one step
@@ -220,6 +237,10 @@ paths:
           in: query
           description: Without it, an active run returns each agent's latest position, which mixes steps, and an ended run those at min_step.
           schema: {type: integer}
+        - name: allow_unsaved
+          in: query
+          description: Accepts a step above min_step. An agent that has not saved it has the clock -1.
+          schema: {type: boolean}
         - *uid
       responses:
         "200":
@@ -363,6 +384,7 @@ components:
         max_step: {type: integer}
         saved_steps: {type: integer}
         idle_steps: {type: integer, description: The part of saved_steps that took no call}
+        time_fraction: {type: number, description: The estimated share of the run's time that the saved steps have taken}
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}
         first_step: {type: integer}
@@ -398,6 +420,16 @@ components:
         hedge_win_count: {type: integer}
         prediction_count: {type: integer}
         prediction_hit_count: {type: integer}
+        draining_worker_count: {type: integer}
+        current_failure: {oneOf: [{$ref: "#/components/schemas/Failure"}, {type: "null"}]}
+    Failure:
+      description: The latest failure whose step is not saved yet. A problem of the whole run has only a message.
+      type: object
+      properties:
+        message: {type: string}
+        agent_id: {type: string}
+        step: {type: integer}
+        age_seconds: {type: number, description: The time since the failure}
     StepStatus:
       type: object
       properties:
@@ -405,7 +437,7 @@ components:
         step: {type: integer}
         phase: {type: string, enum: [blocked, throttled, ready, running, saving, backoff, paused, completed]}
         worker: {type: string}
-        age_seconds: {type: number}
+        age_seconds: {type: number, description: "The time since the step's first attempt began, or 0"}
         failure_count: {type: integer}
     Submission:
       type: object
@@ -449,6 +481,19 @@ components:
       type: object
       properties:
         chain: *steps
+    OutputList:
+      type: object
+      properties:
+        outputs: {type: array, items: {$ref: "#/components/schemas/OutputEntry"}}
+    OutputEntry:
+      description: A call, the initial state, or up to 32 idle steps
+      type: object
+      properties:
+        first_step: {type: integer}
+        last_step: {type: integer, description: Inclusive}
+        idle: {type: boolean}
+        preview: {type: string, description: Up to 1 KiB of the output's JSON text}
+        truncated: {type: boolean}
     Map:
       type: object
       properties:
@@ -458,6 +503,7 @@ components:
     Cluster:
       type: object
       properties:
+        dashboard_open: {type: boolean, description: A dashboard has polled this server within 5 s}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         worker_count: {type: integer}

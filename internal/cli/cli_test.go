@@ -79,7 +79,7 @@ func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 	require.Equal(t, "No step was saved for 1m0s.", meter.describeStall())
 	meter.addSample(start.Add(2*time.Minute), buildStatus(620_000))
 	require.Empty(t, meter.describeStall())
-	require.Equal(t, " 62%  ETA 3m10s  2,000 steps/s  clocks 600-620  slots 150/200", meter.formatLine())
+	require.Equal(t, " 62%  ETA 4m3s  2,000 steps/s  clocks 600-620  slots 150/200", meter.formatLine())
 	require.Equal(t, [][]string{
 		{"Wall time", "2m0s, at 1,000 steps/s"}, {"Slot use", "75%"},
 		{"Bottleneck", "limit (a limit or budget of the scenario delays calls), 100% of the time"},
@@ -99,9 +99,26 @@ func TestDefaultSlotCountFollowsTheScenario(t *testing.T) {
 	}
 }
 
+func TestTheEstimateAllowsForTheSlowestAgent(t *testing.T) {
+	// A status of the quickstart after 5.1 s. The run took 4.5 s more.
+	start := time.Unix(0, 0)
+	meter := newProgressMeter(start, &api.RunStatus{AgentCount: 500, Steps: 100})
+	meter.addSample(start.Add(5100*time.Millisecond),
+		&api.RunStatus{AgentCount: 500, Steps: 100, SavedSteps: 32721, MinStep: 48, MaxStep: 93})
+	require.InEpsilon(t, 4.5, meter.estimateRemainingSeconds(), 0.2)
+}
+
+func TestSmallAmountsAreNotRoundedToZero(t *testing.T) {
+	require.Equal(t, "0.036 steps/s", formatStepRate(0.036))
+	require.Equal(t, "a 0, b 0.00042, c 4.2e-08, d 1,234.5",
+		formatUsage(map[string]float64{"a": 0, "b": 0.00042, "c": 4.2e-8, "d": 1234.5}))
+}
+
 func TestTheEstimateFollowsCallsWhileMostStepsAreIdle(t *testing.T) {
 	buildStatus := func(callCount, idleSteps int64) *api.RunStatus {
-		return &api.RunStatus{AgentCount: 1000, Steps: 1000, SavedSteps: callCount + idleSteps, IdleSteps: idleSteps}
+		return &api.RunStatus{
+			AgentCount: 1000, Steps: 1000, MinStep: 500, SavedSteps: callCount + idleSteps, IdleSteps: idleSteps,
+		}
 	}
 	// Half of the run took 60,000 calls, and the last minute 6,000 of them.
 	start, latest := time.Unix(0, 0), buildStatus(60_000, 440_000)

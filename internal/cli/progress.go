@@ -71,18 +71,17 @@ func (meter *progressMeter) measureSince(start progressSample) (stepsPerSecond f
 	return float64(last.savedSteps-start.savedSteps) / elapsed.Seconds(), elapsed
 }
 
-// estimateRemainingSeconds assumes that the remaining steps have the same share of calls as the saved ones, and divides
-// by the recent rate of calls. The recent rate of steps would mislead: it rises a hundredfold while a town sleeps.
+// estimateRemainingSeconds scales the time that the saved steps would take at the recent rate of calls.
+// The recent rate of steps would mislead: it rises a hundredfold while a town sleeps.
 func (meter *progressMeter) estimateRemainingSeconds() float64 {
 	status, start := meter.latest, meter.window[0]
 	stepsPerSecond, elapsed := meter.measureSince(start)
-	remainingSteps, callCount := float64(status.CountTotalSteps()-status.SavedSteps), status.SavedSteps-status.IdleSteps
+	remainingRatio, callCount := 1/status.EstimateTimeFraction()-1, status.SavedSteps-status.IdleSteps
 	recentCallCount := callCount - (start.savedSteps - start.idleSteps)
 	if recentCallCount <= 0 {
-		return remainingSteps / stepsPerSecond
+		return remainingRatio * float64(status.SavedSteps) / stepsPerSecond
 	}
-	remainingCalls := remainingSteps * float64(callCount) / float64(status.SavedSteps)
-	return remainingCalls * elapsed.Seconds() / float64(recentCallCount)
+	return remainingRatio * float64(callCount) * elapsed.Seconds() / float64(recentCallCount)
 }
 
 func (meter *progressMeter) formatLine() string {
@@ -100,6 +99,9 @@ func (meter *progressMeter) formatLine() string {
 }
 
 func formatStepRate(stepsPerSecond float64) string {
+	if 0 < stepsPerSecond && stepsPerSecond < 1 {
+		return fmt.Sprintf("%.2g steps/s", stepsPerSecond)
+	}
 	if stepsPerSecond < 100 {
 		return fmt.Sprintf("%.1f steps/s", stepsPerSecond)
 	}

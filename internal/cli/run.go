@@ -111,6 +111,7 @@ func (run *localRun) execute(ctx context.Context) error {
 	if run.client, err = client.New(run.cluster.GetServerAddresses(), security); err != nil {
 		return inputError{err}
 	}
+	defer waitForDashboard(run.cluster.WatchFailure(getAbortContext(ctx)), run.cluster.Servers[0].Address, security)
 
 	status, err := run.prepareRun(ctx)
 	if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -85,10 +86,18 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 			"Model change", fmt.Sprintf("at clocks %d-%d: %s", change.MinStep, change.MaxStep, change.Description),
 		})
 	}
-	if status.State == api.StateRunning {
-		rows = append(rows, []string{"Last error", status.LastError})
+	if status.State == api.StateRunning && status.Activity != nil && status.Activity.CurrentFailure != nil {
+		rows = append(rows, []string{"Last error", formatFailure(status.Activity.CurrentFailure)})
 	}
 	return slices.DeleteFunc(rows, func(row []string) bool { return row[1] == "" })
+}
+
+func formatFailure(failure *api.Failure) string {
+	if failure.AgentID == "" {
+		return failure.Message
+	}
+	return fmt.Sprintf("%s ago, at step %d of agent %q: %s",
+		formatSeconds(failure.AgeSeconds), failure.Step, failure.AgentID, failure.Message)
 }
 
 func formatClocks(status *api.RunStatus) string {
@@ -117,9 +126,17 @@ func formatCompletion(status *api.RunStatus) string {
 func formatUsage(usage map[string]float64) string {
 	var totals []string
 	for _, name := range slices.Sorted(maps.Keys(usage)) {
-		totals = append(totals, name+" "+humanize.Commaf(math.Round(usage[name]*1e6)/1e6))
+		totals = append(totals, name+" "+formatUsageTotal(usage[name]))
 	}
 	return strings.Join(totals, ", ")
+}
+
+// formatUsageTotal hides the rounding errors of a sum, and keeps at least three significant digits.
+func formatUsageTotal(amount float64) string {
+	if math.Abs(amount) < 1e-3 {
+		return formatAmount(amount)
+	}
+	return humanize.Commaf(math.Round(amount*1e6) / 1e6)
 }
 
 func formatSeconds(seconds float64) string {
@@ -129,9 +146,9 @@ func formatSeconds(seconds float64) string {
 func printSteps(output io.Writer, steps []api.StepStatus) error {
 	rows := [][]string{{"AGENT", "STEP", "PHASE", "WORKER", "AGE", "FAILURES"}}
 	for _, step := range steps {
-		worker, age := "-", "-"
-		if step.Worker != "" {
-			worker, age = step.Worker, formatSeconds(step.AgeSeconds)
+		worker, age := cmp.Or(step.Worker, "-"), "-"
+		if step.AgeSeconds > 0 {
+			age = formatSeconds(step.AgeSeconds)
 		}
 		rows = append(rows,
 			[]string{step.AgentID, fmt.Sprint(step.Step), step.Phase, worker, age, fmt.Sprint(step.FailureCount)})

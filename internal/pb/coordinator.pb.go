@@ -696,13 +696,17 @@ func (x *GetActivityRequest) GetIncludeCallMetrics() bool {
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster.
-	WorkerCount   int32 `protobuf:"varint,1,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
-	SlotCount     int32 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
-	BusySlotCount int32 `protobuf:"varint,3,opt,name=busy_slot_count,json=busySlotCount,proto3" json:"busy_slot_count,omitempty"`
+	WorkerCount int32 `protobuf:"varint,1,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// Of a draining worker, only the busy slots count.
+	SlotCount           int32 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	BusySlotCount       int32 `protobuf:"varint,3,opt,name=busy_slot_count,json=busySlotCount,proto3" json:"busy_slot_count,omitempty"`
+	DrainingWorkerCount int32 `protobuf:"varint,30,opt,name=draining_worker_count,json=drainingWorkerCount,proto3" json:"draining_worker_count,omitempty"`
 	// The run.
 	RunningCallCount int32  `protobuf:"varint,4,opt,name=running_call_count,json=runningCallCount,proto3" json:"running_call_count,omitempty"`
 	ReadyStepCount   int32  `protobuf:"varint,5,opt,name=ready_step_count,json=readyStepCount,proto3" json:"ready_step_count,omitempty"`
 	LastError        string `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// The latest failure whose step is not saved yet, if any.
+	CurrentFailure *Failure `protobuf:"bytes,31,opt,name=current_failure,json=currentFailure,proto3" json:"current_failure,omitempty"`
 	// Time since a step was last saved; zero unless the run is running.
 	Stalled *durationpb.Duration `protobuf:"bytes,7,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Released steps that hold the run back: lowest step first, then oldest call.
@@ -776,6 +780,13 @@ func (x *Activity) GetBusySlotCount() int32 {
 	return 0
 }
 
+func (x *Activity) GetDrainingWorkerCount() int32 {
+	if x != nil {
+		return x.DrainingWorkerCount
+	}
+	return 0
+}
+
 func (x *Activity) GetRunningCallCount() int32 {
 	if x != nil {
 		return x.RunningCallCount
@@ -795,6 +806,13 @@ func (x *Activity) GetLastError() string {
 		return x.LastError
 	}
 	return ""
+}
+
+func (x *Activity) GetCurrentFailure() *Failure {
+	if x != nil {
+		return x.CurrentFailure
+	}
+	return nil
 }
 
 func (x *Activity) GetStalled() *durationpb.Duration {
@@ -987,6 +1005,75 @@ func (x *CallMetrics) GetRateLimit() float64 {
 	return 0
 }
 
+type Failure struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Message string                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
+	// These are unset for a problem of the whole run.
+	AgentId       string               `protobuf:"bytes,2,opt,name=agent_id,json=agentId,proto3" json:"agent_id,omitempty"`
+	Step          int32                `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	Age           *durationpb.Duration `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failure) Reset() {
+	*x = Failure{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failure) ProtoMessage() {}
+
+func (x *Failure) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failure.ProtoReflect.Descriptor instead.
+func (*Failure) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Failure) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Failure) GetAgentId() string {
+	if x != nil {
+		return x.AgentId
+	}
+	return ""
+}
+
+func (x *Failure) GetStep() int32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Failure) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
+}
+
 // StepStatus describes an agent's next step.
 type StepStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -994,8 +1081,9 @@ type StepStatus struct {
 	Step    int32                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	// One of blocked, throttled, ready, running, saving, backoff, paused, completed.
 	Phase string `protobuf:"bytes,3,opt,name=phase,proto3" json:"phase,omitempty"`
-	// The worker and age of the step's oldest call, if it has one.
-	Worker        string               `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The worker of the step's oldest call, if it has one.
+	Worker string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The time since the step's first attempt began; zero before that.
 	Age           *durationpb.Duration `protobuf:"bytes,5,opt,name=age,proto3" json:"age,omitempty"`
 	FailureCount  int32                `protobuf:"varint,6,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1004,7 +1092,7 @@ type StepStatus struct {
 
 func (x *StepStatus) Reset() {
 	*x = StepStatus{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1104,7 @@ func (x *StepStatus) String() string {
 func (*StepStatus) ProtoMessage() {}
 
 func (x *StepStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[11]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1117,7 @@ func (x *StepStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStatus.ProtoReflect.Descriptor instead.
 func (*StepStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepStatus) GetAgentId() string {
@@ -1084,7 +1172,7 @@ type ExplainAgentRequest struct {
 
 func (x *ExplainAgentRequest) Reset() {
 	*x = ExplainAgentRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1184,7 @@ func (x *ExplainAgentRequest) String() string {
 func (*ExplainAgentRequest) ProtoMessage() {}
 
 func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[12]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1197,7 @@ func (x *ExplainAgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainAgentRequest.ProtoReflect.Descriptor instead.
 func (*ExplainAgentRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainAgentRequest) GetRunUid() uint64 {
@@ -1136,7 +1224,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1236,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[13]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1249,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Explanation) GetChain() []*StepStatus {
@@ -1180,7 +1268,7 @@ type GetLiveMapRequest struct {
 
 func (x *GetLiveMapRequest) Reset() {
 	*x = GetLiveMapRequest{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1280,7 @@ func (x *GetLiveMapRequest) String() string {
 func (*GetLiveMapRequest) ProtoMessage() {}
 
 func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[14]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1293,7 @@ func (x *GetLiveMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLiveMapRequest.ProtoReflect.Descriptor instead.
 func (*GetLiveMapRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetLiveMapRequest) GetRunUid() uint64 {
@@ -1228,7 +1316,7 @@ type LiveMap struct {
 
 func (x *LiveMap) Reset() {
 	*x = LiveMap{}
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1328,7 @@ func (x *LiveMap) String() string {
 func (*LiveMap) ProtoMessage() {}
 
 func (x *LiveMap) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_coordinator_proto_msgTypes[15]
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1341,7 @@ func (x *LiveMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveMap.ProtoReflect.Descriptor instead.
 func (*LiveMap) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LiveMap) GetX() []int32 {
@@ -1332,16 +1420,18 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x12GetActivityRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12,\n" +
 	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\x120\n" +
-	"\x14include_call_metrics\x18\x03 \x01(\bR\x12includeCallMetrics\"\xd5\x05\n" +
+	"\x14include_call_metrics\x18\x03 \x01(\bR\x12includeCallMetrics\"\xc7\x06\n" +
 	"\bActivity\x12!\n" +
 	"\fworker_count\x18\x01 \x01(\x05R\vworkerCount\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x02 \x01(\x05R\tslotCount\x12&\n" +
-	"\x0fbusy_slot_count\x18\x03 \x01(\x05R\rbusySlotCount\x12,\n" +
+	"\x0fbusy_slot_count\x18\x03 \x01(\x05R\rbusySlotCount\x122\n" +
+	"\x15draining_worker_count\x18\x1e \x01(\x05R\x13drainingWorkerCount\x12,\n" +
 	"\x12running_call_count\x18\x04 \x01(\x05R\x10runningCallCount\x12(\n" +
 	"\x10ready_step_count\x18\x05 \x01(\x05R\x0ereadyStepCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x06 \x01(\tR\tlastError\x123\n" +
+	"last_error\x18\x06 \x01(\tR\tlastError\x12<\n" +
+	"\x0fcurrent_failure\x18\x1f \x01(\v2\x13.outstep.v1.FailureR\x0ecurrentFailure\x123\n" +
 	"\astalled\x18\a \x01(\v2\x19.google.protobuf.DurationR\astalled\x12=\n" +
 	"\x0eblocking_steps\x18\b \x03(\v2\x16.outstep.v1.StepStatusR\rblockingSteps\x12,\n" +
 	"\x12started_call_count\x18\t \x01(\x03R\x10startedCallCount\x12\x1f\n" +
@@ -1370,7 +1460,12 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x16failing_endpoint_count\x18\a \x01(\x05R\x14failingEndpointCount\x12+\n" +
 	"\x11concurrency_limit\x18\b \x01(\x01R\x10concurrencyLimit\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\t \x01(\x01R\trateLimit\"\xbb\x01\n" +
+	"rate_limit\x18\t \x01(\x01R\trateLimit\"\x7f\n" +
+	"\aFailure\x12\x18\n" +
+	"\amessage\x18\x01 \x01(\tR\amessage\x12\x19\n" +
+	"\bagent_id\x18\x02 \x01(\tR\aagentId\x12\x12\n" +
+	"\x04step\x18\x03 \x01(\x05R\x04step\x12+\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xbb\x01\n" +
 	"\n" +
 	"StepStatus\x12\x19\n" +
 	"\bagent_id\x18\x01 \x01(\tR\aagentId\x12\x12\n" +
@@ -1411,7 +1506,7 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(RunAction)(0),              // 0: outstep.v1.RunAction
 	(*SubmitRequest)(nil),       // 1: outstep.v1.SubmitRequest
@@ -1425,32 +1520,35 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*GetActivityRequest)(nil),  // 9: outstep.v1.GetActivityRequest
 	(*Activity)(nil),            // 10: outstep.v1.Activity
 	(*CallMetrics)(nil),         // 11: outstep.v1.CallMetrics
-	(*StepStatus)(nil),          // 12: outstep.v1.StepStatus
-	(*ExplainAgentRequest)(nil), // 13: outstep.v1.ExplainAgentRequest
-	(*Explanation)(nil),         // 14: outstep.v1.Explanation
-	(*GetLiveMapRequest)(nil),   // 15: outstep.v1.GetLiveMapRequest
-	(*LiveMap)(nil),             // 16: outstep.v1.LiveMap
-	nil,                         // 17: outstep.v1.SettleRerunRequest.UsageEntry
-	(*RunSpec)(nil),             // 18: outstep.v1.RunSpec
-	(*Run)(nil),                 // 19: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
+	(*Failure)(nil),             // 12: outstep.v1.Failure
+	(*StepStatus)(nil),          // 13: outstep.v1.StepStatus
+	(*ExplainAgentRequest)(nil), // 14: outstep.v1.ExplainAgentRequest
+	(*Explanation)(nil),         // 15: outstep.v1.Explanation
+	(*GetLiveMapRequest)(nil),   // 16: outstep.v1.GetLiveMapRequest
+	(*LiveMap)(nil),             // 17: outstep.v1.LiveMap
+	nil,                         // 18: outstep.v1.SettleRerunRequest.UsageEntry
+	(*RunSpec)(nil),             // 19: outstep.v1.RunSpec
+	(*Run)(nil),                 // 20: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	18, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	19, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	19, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	17, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	20, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	18, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
 	0,  // 4: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	20, // 5: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	12, // 6: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	11, // 7: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	20, // 8: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	12, // 9: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 5: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
+	21, // 6: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	13, // 7: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	11, // 8: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
+	21, // 9: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	21, // 10: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	13, // 11: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1465,7 +1563,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,11 +122,12 @@ func (cluster *Cluster) startServers() error {
 	}
 	endpoints, peers := make([]endpoint, layout.ServerCount), make([]string, layout.ServerCount)
 	for index := range endpoints {
-		address := freeLoopbackAddress
 		if index == 0 {
-			address = cmp.Or(cluster.config.Listen, address)
+			endpoints[index], err = cluster.reserveFirstServer()
+		} else {
+			endpoints[index], err = cluster.ports.reserve(freeLoopbackAddress)
 		}
-		if endpoints[index], err = cluster.ports.reserve(address); err != nil {
+		if err != nil {
 			return err
 		}
 		peers[index] = fmt.Sprintf("%d=%s", index+1, endpoints[index].dialAddress)

@@ -78,6 +78,8 @@ type RunStatus struct {
 	MaxSkew          world.Step    `json:"max_skew"`
 	RejectedResponse string        `json:"rejected_response"`
 	ModelChanges     []ModelChange `json:"model_changes"`
+	// TimeFraction is the result of EstimateTimeFraction.
+	TimeFraction float64 `json:"time_fraction"`
 	// PauseStep, unless 0, is the step at which every agent stops.
 	PauseStep world.Step `json:"pause_step"`
 	// RerunUsage is what verify --rerun has spent or reserved of each budget. Usage excludes it.
@@ -89,6 +91,17 @@ type RunStatus struct {
 // CountTotalSteps returns the SavedSteps of the completed run.
 func (status *RunStatus) CountTotalSteps() int64 {
 	return int64(status.Steps-status.FirstStep) * int64(status.AgentCount)
+}
+
+// EstimateTimeFraction returns the share of the run's time that the saved steps have taken. The mean clock overstates
+// it, because the run ends only with its slowest agent. That agent's step understates it, because others take their
+// turn at being slowest. journal/dashboard.md compares both with their midpoint.
+func (status *RunStatus) EstimateTimeFraction() float64 {
+	if status.SavedSteps >= status.CountTotalSteps() {
+		return 1
+	}
+	slowestSteps := min(status.SavedSteps, int64(status.MinStep+1-status.FirstStep)*int64(status.AgentCount))
+	return float64(status.SavedSteps+slowestSteps) / float64(2*status.CountTotalSteps())
 }
 
 // HasEnded reports whether the run makes no further call unless it is extended.
@@ -122,9 +135,21 @@ type Activity struct {
 	HedgeWinCount      int64        `json:"hedge_win_count"`
 	PredictionCount    int64        `json:"prediction_count"`
 	PredictionHitCount int64        `json:"prediction_hit_count"`
+	// DrainingWorkerCount is the part of WorkerCount that takes no more calls.
+	DrainingWorkerCount int `json:"draining_worker_count"`
+	// CurrentFailure is the latest failure whose step is not saved yet, or nil.
+	CurrentFailure *Failure `json:"current_failure"`
 }
 
-// StepStatus describes an agent's next step. Worker and AgeSeconds belong to its oldest call.
+// Failure describes an unsuccessful attempt at a step. A problem of the whole run has only a Message.
+type Failure struct {
+	Message    string     `json:"message"`
+	AgentID    string     `json:"agent_id"`
+	Step       world.Step `json:"step"`
+	AgeSeconds float64    `json:"age_seconds"`
+}
+
+// StepStatus describes an agent's next step. Worker has its oldest call. AgeSeconds counts from its first attempt.
 type StepStatus struct {
 	AgentID      string     `json:"agent_id"`
 	Step         world.Step `json:"step"`
@@ -172,6 +197,8 @@ type Cluster struct {
 	Nodes  []Node  `json:"nodes"`
 	Shards []Shard `json:"shards"`
 	Capacity
+	// IsDashboardOpen is set if a dashboard has polled the answering server within the last seconds.
+	IsDashboardOpen bool `json:"dashboard_open"`
 }
 
 // Node describes a server. The fields after Reachable are zero if it did not answer.

@@ -19,9 +19,10 @@ func (core *Core) GetStatistics() dispatch.Statistics { return core.dispatcher.G
 // GetActivity reports the soft state of the cluster and of one run.
 func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest) *pb.Activity {
 	cluster := core.dispatcher.GetStatistics()
+	drainingWorkerCount, drainingSlotCount := core.dispatcher.CountDrainingWorkers()
 	activity := &pb.Activity{
-		WorkerCount: int32(cluster.WorkerCount), SlotCount: int32(cluster.SlotCount),
-		BusySlotCount: int32(cluster.BusySlotCount),
+		WorkerCount: int32(cluster.WorkerCount), SlotCount: int32(cluster.SlotCount + drainingSlotCount),
+		BusySlotCount: int32(cluster.BusySlotCount), DrainingWorkerCount: int32(drainingWorkerCount),
 	}
 	run := core.runs[world.RunUID(request.GetRunUid())]
 	if run == nil {
@@ -40,6 +41,14 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	}
 	if request.GetIncludeCallMetrics() {
 		activity.CallMetrics = run.schedule.BuildCallMetrics()
+	}
+	if failure, ok := run.schedule.FindCurrentFailure(); ok {
+		activity.CurrentFailure = &pb.Failure{
+			Message: failure.Message, AgentId: run.load.ids[failure.Agent], Step: int32(failure.Step),
+			Age: durationpb.New(now - failure.Time),
+		}
+	} else if message := run.schedule.DescribeUnusableLimit(); message != "" {
+		activity.CurrentFailure = &pb.Failure{Message: message}
 	}
 	stepLimit := min(maxBlockingSteps, int(request.GetMaxBlockingSteps()))
 	for _, step := range run.schedule.ListBlockingSteps(now, stepLimit) {

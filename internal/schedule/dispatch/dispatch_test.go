@@ -119,7 +119,7 @@ func TestBlockingStepsIncludeBackoffsAndQueuedSteps(t *testing.T) {
 	for _, step := range run.ListBlockingSteps(fixture.now, 10) {
 		phases = append(phases, step.Phase)
 	}
-	require.Equal(t, []Phase{PhaseRunning, PhaseBackoff, PhaseReady, PhaseReady}, phases)
+	require.Equal(t, []Phase{PhaseBackoff, PhaseRunning, PhaseReady, PhaseReady}, phases)
 }
 
 func TestLargeRunStartsEveryStepRegionByRegion(t *testing.T) {

@@ -37,6 +37,7 @@ func (run *Run) reportLostCall(call *call) {
 func (dispatcher *Dispatcher) RequeueCall(lost LostCall) {
 	if call := lost.call; call.state == callDisconnected {
 		call.run.callCounters.lostCount++
+		call.run.recordFailure(dispatcher.decisionTime, call, "worker "+call.worker.name+" lost the call")
 		call.run.cancelCall(call)
 		call.run.enqueueStep(call.Agent)
 	}

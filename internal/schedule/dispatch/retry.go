@@ -45,6 +45,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 		return
 	}
 	run.statistics.LastError = report.GetError()
+	run.recordFailure(now, failed, report.GetError())
 	run.callCounters.retryCount++
 	state := &run.agents[failed.Agent]
 	if state.retry == nil {

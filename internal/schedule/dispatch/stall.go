@@ -71,12 +71,12 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 			(endpoint.silence.isStalled || 2*endpointCount <= len(run.routes)) && run.hasHealthyRoute {
 			endpoint.silence.isStalled = true
 			endpoint.silence.abandonedCount++
-			run.repeatCall(call)
+			run.repeatCall(now, call)
 		} else if worker.silence.exceeds(now, worker.busySlotCount, threshold) &&
 			(worker.silence.isStalled || 2*workerCount <= len(run.dispatcher.workers) && !mayBeQueued) {
 			worker.silence.isStalled = true
 			run.dispatcher.suspendWorker(now, worker, getSuspensionAfter(threshold))
-			run.repeatCall(call)
+			run.repeatCall(now, call)
 		}
 	}
 }
@@ -104,8 +104,9 @@ func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []
 	return calls, len(endpoints), len(workers)
 }
 
-func (run *Run) repeatCall(stalled *call) {
+func (run *Run) repeatCall(now time.Duration, stalled *call) {
 	run.cancelCall(stalled)
 	run.statistics.LastError = "a model URL or a worker has stopped answering; its calls are being repeated elsewhere"
+	run.recordFailure(now, stalled, run.statistics.LastError)
 	run.enqueueStep(stalled.Agent)
 }

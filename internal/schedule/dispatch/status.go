@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -42,8 +43,9 @@ type StepStatus struct {
 	Phase Phase
 	// Blocker is the agent that a blocked or throttled step waits for.
 	Blocker world.AgentIndex
-	// WorkerName and Age describe the step's oldest call.
-	WorkerName   string
+	// WorkerName is that of the step's oldest call.
+	WorkerName string
+	// Age is the time since the step's first attempt began, or 0 before that.
 	Age          time.Duration
 	FailureCount int
 }
@@ -58,6 +60,17 @@ func (run *Run) GetStatistics() RunStatistics {
 	return statistics
 }
 
+// CountDrainingWorkers also returns their busy slots, which Statistics.SlotCount excludes.
+func (dispatcher *Dispatcher) CountDrainingWorkers() (workerCount, busySlotCount int) {
+	for _, worker := range dispatcher.workers {
+		if worker.state == sessionDraining {
+			workerCount++
+			busySlotCount += min(worker.busySlotCount, worker.announcedSlotCount)
+		}
+	}
+	return workerCount, busySlotCount
+}
+
 // GetStepStatus describes the agent's next step. The run must be started.
 func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepStatus {
 	state := &run.agents[agent]
@@ -65,11 +78,13 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 	if state.retry != nil {
 		status.FailureCount = state.retry.failureCount
 	}
+	status.Age = now - run.getFirstStartTime(status.AgentStep, now)
 	switch call := run.findLeaseHolder(agent); {
 	case status.Step > run.lastStep:
 		status.Step, status.Phase = run.lastStep, PhaseCompleted
 	case call != nil:
-		status.Phase, status.Age, status.WorkerName = PhaseRunning, now-call.startTime, call.worker.name
+		status.Phase, status.WorkerName = PhaseRunning, call.worker.name
+		status.Age = max(status.Age, now-call.startTime)
 		if call.state == callSucceeded {
 			status.Phase = PhaseSaving
 		}
@@ -87,7 +102,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 	return status
 }
 
-// ListBlockingSteps returns up to limit released steps: lowest step first, then oldest call.
+// ListBlockingSteps returns up to limit released steps: lowest step first, then oldest.
 // Its cost depends on the number of calls and backoffs, not on the number of agents.
 func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 	if limit <= 0 || run.board == nil {
@@ -102,15 +117,19 @@ func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 	}
 	for _, worker := range run.dispatcher.workers {
 		for _, call := range worker.calls {
-			rank := stepRank{call.AgentStep, call.startTime}
-			if call.run == run && isWithinLimit(rank) && run.findLeaseHolder(call.Agent) == call {
+			if call.run != run || !isWithinLimit(stepRank{call.AgentStep, math.MinInt64}) {
+				continue
+			}
+			rank := stepRank{call.AgentStep, run.getFirstStartTime(call.AgentStep, call.startTime)}
+			if isWithinLimit(rank) && run.findLeaseHolder(call.Agent) == call {
 				addRank(rank)
 			}
 		}
 	}
 	for agent := range run.delayedAgents {
 		if run.findLeaseHolder(agent) == nil {
-			addRank(stepRank{world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}, now})
+			step := world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}
+			addRank(stepRank{step, run.getFirstStartTime(step, now)})
 		}
 	}
 	queuedCount := 0

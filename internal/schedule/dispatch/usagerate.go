@@ -93,8 +93,18 @@ func (run *Run) settleUsage(report *pb.CallReport) {
 	for _, pacer := range run.usagePacers {
 		pacer.settleCall(report)
 		if pacer.expectedCost.sampleCount == 0 && pacer.responseCount == maxTrialCalls {
-			run.statistics.LastError = fmt.Sprintf("model.max_usage_per_second cannot limit %q: "+
+			run.statistics.LastError = run.DescribeUnusableLimit()
+		}
+	}
+}
+
+// DescribeUnusableLimit returns "" unless Model.MaxUsagePerSecond has a name that no response reports.
+func (run *Run) DescribeUnusableLimit() string {
+	for _, pacer := range run.usagePacers {
+		if pacer.expectedCost.sampleCount == 0 && pacer.responseCount >= maxTrialCalls {
+			return fmt.Sprintf("model.max_usage_per_second cannot limit %q: "+
 				"none of %d responses reported it in its usage", pacer.name, maxTrialCalls)
 		}
 	}
+	return ""
 }

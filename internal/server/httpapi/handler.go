@@ -35,6 +35,7 @@ type handler struct {
 	routes             []route
 	waits, submissions *limiter
 	streams, lookups   *memoryBudget
+	viewers            viewerTracker
 }
 
 // NewHandler returns the handler of one server.
@@ -48,6 +49,7 @@ func NewHandler(config Config) http.Handler {
 	handler.routes = []route{
 		{"GET", "/v1/runs/{run}/agents/{id}/steps/{t}", handler.bindRun(handler.serveRecord)},
 		{"GET", "/v1/runs/{run}/agents/{id}/blockers", handler.bindRun(handler.serveBlockers)},
+		{"GET", "/v1/runs/{run}/agents/{id}/outputs", handler.bindRun(handler.serveOutputs)},
 		{"GET", "/v1/runs/{run}/agents", handler.bindRun(handler.serveAgentIDs)},
 		{"GET", "/v1/runs/{run}/snapshots/{t}", handler.bindRun(handler.serveSnapshot)},
 		{"GET", "/v1/runs/{run}/records", handler.bindRun(handler.serveRecords)},
@@ -106,7 +108,9 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 		}
 		if route.method == request.Method || route.method == http.MethodGet && request.Method == http.MethodHead {
 			isProbe := route.pattern == "/healthz" || route.pattern == "/readyz"
-			if err := handler.checkAccess(request); err != nil && !isProbe {
+			if err := handler.checkAccess(request); err == nil {
+				handler.viewers.observeRequest(request)
+			} else if !isProbe {
 				return err
 			}
 			return route.serve(writer, request)

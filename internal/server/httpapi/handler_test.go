@@ -141,7 +141,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.Submission{}, api.AgentList{}, api.Explanation{}, api.Map{}, api.Cluster{}, api.Node{}, api.Shard{},
 		api.Rewind{}, api.ScanRequest{}, api.ServerAddress{}, api.ServerList{}, api.MembershipChange{},
 		api.MembershipResult{}, api.RecoveryRequest{}, api.Recovery{}, api.ClusterHealth{}, api.ServerHealth{},
-		api.ShardHealth{},
+		api.ShardHealth{}, api.OutputList{}, api.OutputEntry{}, api.Failure{},
 	} {
 		examples[reflect.TypeOf(value).Name()], err = json.Marshal(value)
 		require.NoError(t, err)

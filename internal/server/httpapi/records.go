@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -195,6 +196,11 @@ const mapBytesPerAgent = 24
 // serveMap writes the positions at ?step. Without it, it writes the latest
 // positions of an active run, and those at the lowest clock of an ended one.
 func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
+	unsavedText := cmp.Or(request.URL.Query().Get("allow_unsaved"), "false")
+	allowsUnsaved, err := strconv.ParseBool(unsavedText)
+	if err != nil {
+		return newError(api.CodeInvalidArgument, "allow_unsaved must be true or false, got %.50q", unsavedText)
+	}
 	stepText, bufferBytes := request.URL.Query().Get("step"), mapBytesPerAgent*int(run.GetSpec().GetAgentCount())
 	if stepText == "" && run.IsActive() {
 		err := writeWithinBudget(writer, request, handler.lookups, bufferBytes, 0, jsonContentType,
@@ -204,7 +210,7 @@ func (handler *handler) serveMap(writer http.ResponseWriter, request *http.Reque
 		}
 	}
 	writeMap := func(ctx context.Context, output io.Writer) error {
-		positions, err := handler.readSavedMap(ctx, run, stepText)
+		positions, err := handler.readSavedMap(ctx, run, stepText, allowsUnsaved)
 		if err != nil {
 			return err
 		}
@@ -223,7 +229,9 @@ func (handler *handler) writeLiveMap(ctx context.Context, run *pb.Run, output io
 }
 
 // readSavedMap takes an empty stepText for the lowest clock.
-func (handler *handler) readSavedMap(ctx context.Context, run *pb.Run, stepText string) (*api.Map, error) {
+func (handler *handler) readSavedMap(
+	ctx context.Context, run *pb.Run, stepText string, allowsUnsaved bool,
+) (*api.Map, error) {
 	progress, err := handler.Cluster.GetProgress(ctx, run)
 	if err != nil {
 		return nil, err
@@ -233,6 +241,9 @@ func (handler *handler) readSavedMap(ctx context.Context, run *pb.Run, stepText 
 		return nil, err
 	}
 	if step > world.Step(progress.GetMinStep()) {
+		if allowsUnsaved {
+			return handler.readPartialMap(ctx, run, step)
+		}
 		return nil, newUnreachedStepError(step)
 	}
 	positions := &api.Map{}
@@ -242,4 +253,19 @@ func (handler *handler) readSavedMap(ctx context.Context, run *pb.Run, stepText 
 		return nil
 	}
 	return positions, handler.Cluster.ScanRecords(ctx, run, step, step, api.AllButPositions, addPosition)
+}
+
+// readPartialMap gives the clock -1 to each agent that has not saved step.
+func (handler *handler) readPartialMap(ctx context.Context, run *pb.Run, step world.Step) (*api.Map, error) {
+	agentCount := int(run.GetSpec().GetAgentCount())
+	positions := &api.Map{
+		X: make([]int32, agentCount), Y: make([]int32, agentCount), Clocks: slices.Repeat([]int32{-1}, agentCount),
+	}
+	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.AllButPositions, AllowUnsaved: true}
+	setPosition := func(record *world.Record, _ []byte) error {
+		positions.X[record.Agent], positions.Y[record.Agent] = record.Position.X, record.Position.Y
+		positions.Clocks[record.Agent] = int32(step)
+		return nil
+	}
+	return positions, handler.Cluster.ScanSelection(ctx, run, &api.ScanRequest{Selection: selection}, setPosition)
 }

@@ -87,6 +87,7 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
 	}
+	result.TimeFraction = result.EstimateTimeFraction()
 	if run.IsActive() {
 		result.PauseStep = world.Step(run.GetPauseStep())
 	}
@@ -115,6 +116,13 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 			StartedCallCount: activity.GetStartedCallCount(), Bottleneck: activity.GetBottleneck(),
 			HedgeCount: activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
 			PredictionCount: activity.GetPredictionCount(), PredictionHitCount: activity.GetPredictionHitCount(),
+			DrainingWorkerCount: int(activity.GetDrainingWorkerCount()),
+		}
+	}
+	if failure := activity.GetCurrentFailure(); failure != nil {
+		result.Activity.CurrentFailure = &api.Failure{
+			Message: failure.GetMessage(), AgentID: failure.GetAgentId(), Step: world.Step(failure.GetStep()),
+			AgeSeconds: failure.GetAge().AsDuration().Seconds(),
 		}
 	}
 	return result
@@ -192,7 +200,7 @@ func (handler *handler) serveCluster(writer http.ResponseWriter, request *http.R
 	ctx, cancel := context.WithTimeout(request.Context(), softStateTimeout)
 	defer cancel()
 	addresses := handler.Cluster.GetAddresses()
-	cluster := api.Cluster{Nodes: make([]api.Node, len(addresses))}
+	cluster := api.Cluster{Nodes: make([]api.Node, len(addresses)), IsDashboardOpen: handler.viewers.hasViewer()}
 	var group sync.WaitGroup
 	for index, id := range slices.Sorted(maps.Keys(addresses)) {
 		group.Go(func() {
