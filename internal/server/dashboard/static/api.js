@@ -22,27 +22,59 @@ export function formatTokenFragment() {
   return token ? `#${new URLSearchParams({ token })}` : "";
 }
 
-/** Returns a response body. A refusal is thrown as an Error that has the API's error code. */
+export function createUnreachableError(cause) {
+  return Object.assign(new Error(`${location.host} does not answer`, { cause }), { code: "unreachable" });
+}
+
+/** Returns a response body. A failure is thrown as an Error that has the API's error code, or "unreachable". */
 export async function fetchText(path) {
   const token = sessionStorage.getItem("token");
-  const response = await fetch(`v1/${path}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(requestTimeoutMilliseconds),
-  }).catch((cause) => {
-    throw new Error(`${location.host} does not answer`, { cause });
-  });
-  if (!response.ok) {
-    throw Object.assign(new Error(), (await response.json()).error);
+  let response, body;
+  try {
+    response = await fetch(`v1/${path}`, {
+      // Outstep-Dashboard makes outstep run keep its servers up until this page has read the final status.
+      headers: { "Outstep-Dashboard": "1", ...(token && { Authorization: `Bearer ${token}` }) },
+      signal: AbortSignal.timeout(requestTimeoutMilliseconds),
+    });
+    body = await (response.ok ? response.text() : response.json());
+  } catch (cause) {
+    throw createUnreachableError(cause);
   }
-  return response.text();
+  if (response.ok) {
+    return body;
+  }
+  const { code = "unavailable", message } = body?.error ?? {};
+  // The server's message for these two addresses programs.
+  const messages = {
+    unavailable: `${location.host} cannot reach the rest of the cluster, or is overloaded`,
+    unauthenticated: token ? "The server refused this token" : "",
+  };
+  throw Object.assign(new Error(messages[code] ?? message, { cause: message }), { code });
 }
 
 export async function fetchJSON(path) {
   return JSON.parse(await fetchText(path));
 }
 
-export function formatRunPath(runID, ...segments) {
-  return ["runs", runID, ...segments].map(encodeURIComponent).join("/");
+/** The uid keeps the data of a later submission with the same id off the page. */
+export function formatRunPath(run, suffix, parameters = {}) {
+  return `runs/${encodeURIComponent(run.id)}/${suffix}?${new URLSearchParams({ ...parameters, uid: run.uid })}`;
+}
+
+/** Names the agent by its index, because browsers remove the ids "." and ".." from a path. */
+export function formatAgentPath(run, agentIndex, suffix, parameters = {}) {
+  return formatRunPath(run, `agents/${agentIndex}/${suffix}`, { ...parameters, by: "index" });
+}
+
+/** Returns a function of (key, load) that calls load only if its latest result was for another key. */
+export function createLatestCache() {
+  let latest = null;
+  return async (key, load) => {
+    if (!latest || latest.key !== key) {
+      latest = { key, value: await load() };
+    }
+    return latest.value;
+  };
 }
 
 export function sleep(milliseconds) {

@@ -6,6 +6,15 @@ export function formatCount(count) {
   return Math.round(count).toLocaleString("en-US");
 }
 
+/** Keeps at least three significant digits, so only 0 reads "0". */
+export function formatAmount(amount) {
+  return Math.abs(amount) >= 100 ? formatCount(amount) : amount.toLocaleString("en-US", { maximumSignificantDigits: 3 });
+}
+
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 export function formatPercent(fraction) {
   return `${Math.floor(100 * fraction)}%`;
 }
@@ -22,6 +31,18 @@ export function formatDuration(seconds) {
 export function getLeadColor(lead, maxLead) {
   const fraction = maxLead === 0 ? 0.65 : lead / maxLead;
   return `oklch(${0.68 + 0.16 * Math.sin(Math.PI * fraction)} 0.16 ${25 + 245 * fraction})`;
+}
+
+/**
+ * Replaces the escapes of JSON text, which may be incomplete, by their characters.
+ * Control characters, bidirectional overrides and unpaired surrogates are escaped instead.
+ */
+export function decodeEscapes(text) {
+  return text
+    .replace(/\\(?:u[\da-fA-F]{4}|["\\/bfnrt])/g, (escape) => JSON.parse(`"${escape}"`))
+    .replaceAll("\r\n", "\n")
+    .replace(/(?![\n\t])[\p{Cc}\p{Cs}\u202a-\u202e\u2066-\u2069]/gu,
+      (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }
 
 /**

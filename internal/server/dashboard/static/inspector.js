@@ -1,62 +1,146 @@
 // The panel of the selected agent, at the step at which the map shows it.
 
-import { coalesceCalls, fetchJSON, fetchText, formatRunPath } from "./api.js";
-import { createElement, createNote, updateChildren } from "./dom.js";
-import { splitRecord } from "./format.js";
-import { createStepTable } from "./panels.js";
+import { coalesceCalls, createLatestCache, fetchJSON, fetchText, formatAgentPath } from "./api.js";
+import { createElement, createText, getElement, hasTextSelection, updateChildren } from "./dom.js";
+import { decodeEscapes, formatCount, splitRecord } from "./format.js";
+import { OutputList } from "./outputs.js";
+import { createAgentButton, createStepRow, isActive } from "./panels.js";
+import { view } from "./view.js";
+import { findNeighbors, loadAgentIDs, loadFrame, loadRules } from "./world.js";
+
+const maxListedNeighborCount = 200;
+// Laying out a value of 1 MiB at every step would freeze the page.
+const maxValueLength = 20_000;
 
 export class Inspector {
-  #onSelect;
-  #runID = null;
+  #onHighlight;
+  #run = null;
+  #isCurrent = false;
   #frame = null;
-  // Loaded on the first selection.
-  #agentIDs = null;
-  // {id} or {index}, or null.
-  #selection = null;
-  #refreshPanel = coalesceCalls(async () => {
-    if (this.#selection && this.#frame) {
-      updateChildren("agent", ...(await this.#loadPanel().catch((error) => [createNote(error.message)])));
+  // The result of the latest successful #loadDetails, or null.
+  #details = null;
+  #outputs = new OutputList();
+  #recordCache = createLatestCache();
+  #neighborCache = createLatestCache();
+  #showsWholeValues = false;
+
+  refreshPanel = coalesceCalls(async () => {
+    let message = "";
+    try {
+      this.#details = view.agentID !== null && this.#frame ? await this.#loadDetails(view.agentID) : null;
+    } catch (error) {
+      // A saved step stays true, so it remains on the page.
+      this.#details = this.#details?.id === view.agentID ? { ...this.#details, chain: null } : null;
+      message = `${error.message}.`;
     }
+    updateChildren("agent-error", message);
+    this.#renderDetails();
   });
 
-  /** onSelect receives the selected agent's index, or -1. */
-  constructor(onSelect) {
-    this.#onSelect = onSelect;
+  /** onHighlight receives the argument of WorldMap.highlightAgent. */
+  constructor(onHighlight) {
+    this.#onHighlight = onHighlight;
+    getElement("escapes").onchange = () => this.#renderDetails();
   }
 
-  showFrame(run, frame) {
-    this.#runID = run.id;
+  /** Unless isCurrent, run is an old status. */
+  updateRun(run, isCurrent) {
+    [this.#run, this.#isCurrent] = [run, isCurrent];
+    if (!isCurrent) {
+      this.#renderDetails();
+    } else if (!document.hidden) {
+      this.refreshPanel(); // The chain changes even while no step is saved.
+    }
+  }
+
+  showFrame(frame) {
     this.#frame = frame;
-    return this.#refreshPanel();
+    return this.refreshPanel();
   }
 
-  selectAgent(selection) {
-    this.#selection = selection;
-    return this.#refreshPanel();
+  extendOutputs(direction) {
+    this.#outputs.extendRange(direction);
+    this.refreshPanel();
   }
 
-  async #loadPanel() {
-    this.#agentIDs ??= (await fetchJSON(formatRunPath(this.#runID, "agents"))).ids;
-    const index = this.#selection.index ?? this.#agentIDs.indexOf(this.#selection.id);
-    const id = this.#agentIDs[index];
-    this.#onSelect(index);
+  showWholeValues() {
+    this.#showsWholeValues = true;
+    this.#renderDetails();
+  }
+
+  async #loadDetails(id) {
+    const [run, frame] = [this.#run, this.#frame];
+    const [ids, rules] = await Promise.all([loadAgentIDs(run), loadRules(run)]);
+    const index = ids.indexOf(id);
     if (index < 0) {
-      return [createNote(`No agent has the id ${JSON.stringify(this.#selection.id)}.`)];
+      throw new Error(`No agent has the id ${JSON.stringify(id)}`);
     }
-    if (id === "." || id === "..") {
-      return [createNote(`Browsers cannot put the id "${id}" in a URL path. Read this agent with outstep export.`)];
-    }
-    const [recordText, explanation] = await Promise.all([
-      fetchText(formatRunPath(this.#runID, "agents", id, "steps", this.#frame.clocks[index])),
-      // The record is still worth showing while no coordinator answers.
-      this.#frame.isLive && fetchJSON(formatRunPath(this.#runID, "agents", id, "blockers")).catch(() => null),
-    ]);
-    const record = splitRecord(recordText);
-    return [
-      createElement("h3", {}, id),
-      createNote(`step ${record.step} at (${record.x}, ${record.y})`),
-      ...["output", "public", "private"].flatMap((key) => [createElement("h4", {}, key), createElement("pre", {}, record[key])]),
-      ...(explanation ? [createElement("h4", {}, "next step; each row waits for the one below"), createStepTable(explanation.chain)] : []),
+    const isLatest = frame.step === null;
+    const [step, isSaved] = [frame.step ?? frame.clocks[index], frame.clocks[index] >= 0];
+    const recordPath = formatAgentPath(run, index, `steps/${step}`);
+    const requests = [
+      isSaved && this.#recordCache(recordPath, async () => splitRecord(await fetchText(recordPath))),
+      isSaved && this.#loadNeighborhood(run, frame, index, rules),
+      // The rest is still worth showing while no coordinator answers.
+      isLatest && isActive(run) && run.activity && fetchJSON(formatAgentPath(run, index, "blockers")).catch(() => null),
+      this.#outputs.loadEntries(run, index, isSaved ? step : run.min_step, isLatest && isActive(run) ? step : run.max_step),
     ];
+    await Promise.allSettled(requests); // None may overlap those of the next call.
+    const [record, neighborhood, explanation] = await Promise.all(requests);
+    return { id, ids, index, rules, step, isLatest, record, neighbors: [], ...neighborhood, chain: explanation?.chain };
   }
+
+  /** A frame that mixes steps cannot tell who met whom, so this reads the positions at the agent's own step. */
+  #loadNeighborhood(run, frame, index, rules) {
+    const step = frame.clocks[index];
+    const arrivedCount = frame.clocks.reduce((count, clock) => count + (clock >= step), 0);
+    return this.#neighborCache([index, step, arrivedCount].join(), async () => {
+      const positions = frame.agentsByLead.length === 1 ? frame : await loadFrame(run, step);
+      const isComplete = positions.agentsByLead[0].length === run.agent_count;
+      return { neighbors: findNeighbors(positions, index, rules), isComplete };
+    });
+  }
+
+  #renderDetails() {
+    getElement("agent").hidden = !this.#details;
+    getElement("agent-hint").hidden = view.agentID !== null;
+    if (!this.#details) {
+      this.#onHighlight(null);
+      return;
+    }
+    const { id, ids, index, rules, step, isLatest, record, neighbors } = this.#details;
+    const chain = this.#isCurrent ? this.#details.chain : null;
+    this.#onHighlight({ index, step, rules, neighbors, blockerIndex: chain?.[1] ? ids.indexOf(chain[1].agent_id) : -1 });
+    updateChildren("agent-id", id);
+    updateChildren("agent-step",
+      record ? `step ${formatCount(step)} at (${record.x}, ${record.y})` : `has not reached step ${formatCount(step)}`,
+      this.#outputs.findEntry(step)?.idle && " · idle");
+    this.#outputs.renderEntries(this.#run, step, isLatest);
+    renderNeighbors(this.#details);
+    getElement("next-step").hidden = !isLatest || !isActive(this.#run);
+    updateChildren("chain", ...(chain?.map(createStepRow) ?? [createText("muted", "Unknown.")]));
+    // Selected text stays until it is copied. Its heading names its step.
+    if (!hasTextSelection(getElement("values"))) {
+      updateChildren("values-heading", `State at step ${formatCount(step)}`);
+      updateChildren("values", ...(record ? ["output", "public", "private"] : []).map((key) => this.#createValue(key, record[key])));
+    }
+  }
+
+  #createValue(name, json) {
+    const isCut = json.length > maxValueLength && !this.#showsWholeValues;
+    const text = isCut ? json.slice(0, maxValueLength) : json;
+    return createElement("div", {},
+      createText("muted", name),
+      createElement("pre", {}, getElement("escapes").checked ? text : decodeEscapes(text)),
+      isCut && createElement("button", { className: "link", name: "values" }, `Show all ${formatCount(json.length)} characters`));
+  }
+}
+
+function renderNeighbors({ ids, rules, neighbors, isComplete }) {
+  const omittedCount = neighbors.length - maxListedNeighborCount;
+  updateChildren("neighbor-count", `${formatCount(neighbors.length)}${isComplete ? "" : " so far"}, within ${formatCount(rules.radius)}`);
+  updateChildren("neighbors",
+    ...neighbors.slice(0, maxListedNeighborCount).map(({ index }) => createAgentButton(ids[index], index)),
+    omittedCount > 0 && createText("muted", `and ${formatCount(omittedCount)} more`),
+    neighbors.length === 0 && createText("muted", "None."));
 }

@@ -1,101 +1,154 @@
-// Connects the panels and polls the server. One page load shows one submission of one run.
+// Connects the panels and polls the server. One page load shows one history of one run.
 
-import { coalesceCalls, fetchJSON, formatRunPath, moveTokenFromURL, sleep, storeToken } from "./api.js";
-import { createNote, getElement, updateChildren } from "./dom.js";
+import { fetchJSON, moveTokenFromURL, storeToken } from "./api.js";
+import { renderCluster, renderUnknownCluster } from "./cluster.js";
+import { getElement, updateChildren } from "./dom.js";
 import { Inspector } from "./inspector.js";
 import { WorldMap } from "./map.js";
-import { renderClocks, renderCluster, renderRun, renderRunList } from "./panels.js";
-import { followServers, renderAlternatives } from "./servers.js";
+import { getCondition, renderRun, renderRunList } from "./panels.js";
+import { Poller } from "./poller.js";
+import { clearSearch, connectSearch } from "./search.js";
+import { followServers, isLocal, openServer, renderAlternatives } from "./servers.js";
 import { ThroughputChart } from "./throughput.js";
 import { Timeline } from "./timeline.js";
-
-const statusIntervalMilliseconds = 1000;
-const clusterIntervalMilliseconds = 2000;
-const runListIntervalMilliseconds = 10_000;
-// Bounds the servers' cost of the live map at any agent count.
-const maxPositionsPerSecond = 20_000;
-
-let runID = new URLSearchParams(location.search).get("run");
-let run = null;
+import { addViewListener, saveViewInURL, updateView, view } from "./view.js";
+import { loadAgentIDs } from "./world.js";
 
 const throughput = new ThroughputChart();
-const map = new WorldMap((index) => inspector.selectAgent({ index }));
-const inspector = new Inspector((index) => map.highlightAgent(index));
-const timeline = new Timeline((frameRun, frame) => {
-  map.showFrame(frameRun, frame);
-  renderClocks(frame);
-  return inspector.showFrame(frameRun, frame);
+const map = new WorldMap((index) => loadAgentIDs(status.value).then(
+  (ids) => updateView({ agentID: ids[index] }),
+  (error) => updateChildren("agent-error", `${error.message}.`)));
+const inspector = new Inspector((highlight) => map.highlightAgent(highlight));
+const timeline = new Timeline((run, frame) => {
+  map.showFrame(run, frame);
+  return inspector.showFrame(frame);
 });
 
-/** Repeats refresh for as long as the page is open, except while its tab is hidden. */
-async function startPolling(intervalMilliseconds, refresh) {
-  for (;;) {
-    if (!document.hidden) {
-      await refresh().catch(console.warn);
-    }
-    await sleep(intervalMilliseconds);
-  }
-}
+const status = new Poller(1000, loadStatus, renderStatus);
+const health = new Poller(2000, loadHealth, renderHealth);
+const runList = new Poller(10_000, () => fetchJSON("runs"), renderRuns);
 
-async function refreshRunList() {
+async function chooseRun() {
   const { runs } = await fetchJSON("runs");
-  runID ||= (runs.find(({ state }) => state === "running") ?? runs[0])?.id;
-  renderRunList(runs, runID);
+  if (runs.length === 0) {
+    throw Object.assign(new Error("This cluster has no runs yet; start one with outstep submit"), { code: "empty" });
+  }
+  updateView({ runID: (runs.find(({ state }) => state === "running") ?? runs[0]).id });
+  saveViewInURL();
 }
 
-async function loadStatus() {
+async function loadStatus(previous) {
+  if (view.runID === null) {
+    await chooseRun();
+  }
+  const run = await fetchJSON(`runs/${encodeURIComponent(view.runID)}`);
+  if (previous && (previous.uid !== run.uid || previous.saved_steps > run.saved_steps)) {
+    location.reload(); // A resubmission or a rewind has replaced the steps that the page has read.
+  }
+  if (runList.error) {
+    runList.refreshValue();
+  }
+  throughput.addSample(run, ["running", "stalled"].includes(getCondition(run, true)));
+  timeline.updateRun(run);
+  return run;
+}
+
+function describeConnection(run) {
+  const { code, message } = status.getFailure();
+  if (code === "not_found") {
+    return `Run ${JSON.stringify(view.runID)} ${status.value ? "was deleted" : "does not exist"}.`;
+  }
   if (!run) {
-    await refreshRunList();
+    return code === "unauthenticated" ? "" : `${message}.`;
   }
-  if (!runID) {
-    throw new Error("This cluster has no runs yet; start one with outstep submit");
-  }
-  const previous = run;
-  run = await fetchJSON(formatRunPath(runID));
-  if (!previous) {
-    startPolling(1000 * Math.max(1, run.agent_count / maxPositionsPerSecond), () => timeline.updateRun(run));
-  } else if (previous.uid !== run.uid) {
-    location.reload();
-  }
-  throughput.addSample(run.saved_steps, run.saved_steps - run.idle_steps);
-  renderRun(run, throughput.getRate("savedSteps"), throughput.getRate("savedCalls"));
+  const time = new Date(status.updateTime).toLocaleTimeString();
+  const hasExited = code === "unreachable" && run.activity?.worker_count === 0;
+  return `${message}. This is the run as of ${time}. ` +
+    (hasExited ? "If outstep run has exited, this page continues once it or outstep dashboard is started." : "Retrying.");
 }
 
-const refreshStatus = coalesceCalls(async () => {
-  const error = await loadStatus().catch((failure) => failure);
-  getElement("sign-in").hidden = error?.code !== "unauthenticated";
-  getElement("connection-error").textContent = error ? `${error.message}. Retrying.` : "";
-  renderAlternatives(Boolean(error) && (error.code ?? "unavailable") === "unavailable");
+function renderStatus() {
+  const [code, isCurrent] = [status.getFailure()?.code, !status.getFailure()];
+  const isOutage = code === "unreachable" || code === "unavailable";
+  const run = isCurrent || isOutage ? status.value : null;
+  const needsToken = code === "unauthenticated";
+  if (getElement("sign-in").hidden === needsToken) {
+    getElement("sign-in").hidden = !needsToken;
+    getElement("token").focus();
+  }
+  updateChildren("token-error", needsToken && status.error.message);
+  updateChildren("connection-error", !isCurrent && describeConnection(run));
+  // The servers of outstep run stop together, after its workers.
+  renderAlternatives(isOutage && !(isLocal(location) && run?.activity?.worker_count === 0));
+  renderRuns();
+  renderHealth();
+  document.body.classList.toggle("stale", !isCurrent);
+  document.body.classList.toggle("without-run", !run);
+  if (run) {
+    renderRun(run, isCurrent, throughput);
+    timeline.setLive(getCondition(run, isCurrent) === "running");
+    inspector.updateRun(run, isCurrent);
+  } else {
+    document.title = "outstep";
+  }
+}
+
+async function loadHealth() {
+  const cluster = await fetchJSON("cluster/health");
+  followServers(cluster);
+  return cluster;
+}
+
+function renderHealth() {
+  if (health.value && !health.getFailure() && status.getFailure()?.code !== "unreachable") {
+    renderCluster(health.value);
+  } else {
+    renderUnknownCluster();
+  }
+}
+
+function renderRuns() {
+  renderRunList(runList.value?.runs ?? [], view.runID);
+}
+
+function selectAgent(agentID) {
+  getSelection().removeAllRanges();
+  getElement("details").focus();
+  clearSearch();
+  updateView({ agentID });
+}
+
+const actionsByButtonName = {
+  agent: selectAgent,
+  step: (step) => timeline.stopAtStep(Number(step)),
+  outputs: (direction) => inspector.extendOutputs(direction),
+  values: () => inspector.showWholeValues(),
+  deselect: () => selectAgent(null),
+  server: openServer,
+};
+addEventListener("click", ({ target }) => {
+  const button = target.closest("button");
+  actionsByButtonName[button?.name]?.(button.value);
 });
-
-async function refreshCluster() {
-  try {
-    const health = await fetchJSON("cluster/health");
-    renderCluster(health);
-    followServers(health);
-  } catch (error) {
-    updateChildren("replicas", createNote(`Unknown: ${error.message}.`));
-  }
-}
-
-getElement("runs").onchange = (event) => location.assign(`?${new URLSearchParams({ run: event.target.value })}`);
+getElement("runs").onchange = ({ target }) => {
+  const run = target.value;
+  renderRuns(); // Back may restore this page as it is left.
+  saveViewInURL();
+  location.assign(`?${new URLSearchParams({ run })}`);
+};
 getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
   storeToken(getElement("token").value);
-  refreshStatus();
+  event.target.reset();
+  updateChildren("token-error");
+  [status, health].forEach((poller) => poller.refreshValue());
 };
-getElement("search").onsubmit = (event) => {
-  event.preventDefault();
-  inspector.selectAgent({ id: getElement("search-id").value });
-};
-document.addEventListener("click", ({ target }) => {
-  if (target.name === "agent") {
-    inspector.selectAgent({ id: target.value });
-  }
-});
+connectSearch(() => loadAgentIDs(status.value), selectAgent);
+addViewListener((previous) => previous.agentID !== view.agentID && inspector.refreshPanel());
 addEventListener("hashchange", moveTokenFromURL);
 
 moveTokenFromURL();
-startPolling(statusIntervalMilliseconds, refreshStatus);
-startPolling(clusterIntervalMilliseconds, refreshCluster);
-startPolling(runListIntervalMilliseconds, refreshRunList);
+// A hidden tab still shows the run in its title, and must not miss the end of an outstep run.
+status.startPolling(() => true);
+health.startPolling(() => !document.hidden);
+runList.startPolling(() => !document.hidden);

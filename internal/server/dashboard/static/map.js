@@ -2,18 +2,25 @@
 
 import { getElement } from "./dom.js";
 import { getLeadColor } from "./format.js";
+import { drawHighlight } from "./highlight.js";
+import { addViewListener, updateView, view } from "./view.js";
 
 const maxZoom = 2 ** 20;
 const marginPixels = 6;
 const pickRadiusPixels = 12;
 // A pointer that travels farther than this between press and release drags instead of clicking.
 const dragThresholdPixels = 4;
+const keyPanPixels = 40;
+// Following an agent begins with this many of its radii across the canvas.
+const followedRadiusCount = 5;
+
+const clampZoom = (zoom) => Math.min(maxZoom, Math.max(1, zoom));
 
 export class WorldMap {
   #canvas = getElement("map");
   #world = { width: 1, height: 1 };
-  #frame = { x: [], y: [], agentsByLead: [] };
-  #selectedIndex = -1;
+  #frame = { x: [], y: [], clocks: [], agentsByLead: [] };
+  #highlight = null;
   #zoom = 1;
   // The point at the center of the canvas, as fractions of the world's size.
   #center = { x: 0.5, y: 0.5 };
@@ -29,11 +36,13 @@ export class WorldMap {
     canvas.onpointermove = (event) => {
       if (canvas.hasPointerCapture(event.pointerId)) {
         draggedPixels += Math.hypot(event.movementX, event.movementY);
-        this.#moveView(-event.movementX, -event.movementY);
+        if (draggedPixels > dragThresholdPixels) {
+          this.#panView(-event.movementX, -event.movementY);
+        }
       }
     };
     canvas.onclick = (event) => {
-      const index = this.#findNearestAgent(event.offsetX, event.offsetY);
+      const index = this.#findNearestAgent(event.offsetX, event.offsetY, pickRadiusPixels);
       if (index >= 0 && draggedPixels <= dragThresholdPixels) {
         onPick(index);
       }
@@ -42,22 +51,95 @@ export class WorldMap {
       event.preventDefault();
       this.#zoomView(2 ** (-event.deltaY / 400), event.offsetX - canvas.clientWidth / 2, event.offsetY - canvas.clientHeight / 2);
     }, { passive: false });
-    getElement("zoom-in").onclick = () => this.#zoomView(2, 0, 0);
-    getElement("zoom-out").onclick = () => this.#zoomView(0.5, 0, 0);
-    getElement("zoom-reset").onclick = () => this.#zoomView(0, 0, 0);
+    this.#connectControls(onPick);
     new ResizeObserver(() => this.#drawFrame()).observe(canvas);
   }
 
-  /** frame.agentsByLead[n] lists the agents that are n steps ahead of the slowest. */
+  #connectControls(onPick) {
+    const canvas = this.#canvas;
+    const actionsByKey = {
+      "ArrowLeft": () => this.#panView(-keyPanPixels, 0),
+      "ArrowRight": () => this.#panView(keyPanPixels, 0),
+      "ArrowUp": () => this.#panView(0, -keyPanPixels),
+      "ArrowDown": () => this.#panView(0, keyPanPixels),
+      "+": () => this.#zoomView(2, 0, 0),
+      "-": () => this.#zoomView(0.5, 0, 0),
+      "0": () => {
+        this.#zoom = 1;
+        this.#panView(0, 0);
+      },
+      "Enter": () => {
+        const index = this.#findNearestAgent(canvas.clientWidth / 2, canvas.clientHeight / 2, Infinity);
+        if (index >= 0) {
+          onPick(index);
+        }
+      },
+    };
+    canvas.onkeydown = (event) => {
+      if (actionsByKey[event.key] && !event.ctrlKey && !event.metaKey && !event.altKey) {
+        event.preventDefault();
+        actionsByKey[event.key]();
+      }
+    };
+    getElement("zoom-in").onclick = actionsByKey["+"];
+    getElement("zoom-out").onclick = actionsByKey["-"];
+    getElement("zoom-reset").onclick = actionsByKey["0"];
+    getElement("follow").onclick = () => updateView({ isFollowing: !view.isFollowing });
+    getElement("follow").ariaPressed = view.isFollowing;
+    addViewListener((previous) => {
+      getElement("follow").ariaPressed = view.isFollowing;
+      if (view.isFollowing && !previous.isFollowing && this.#highlight) {
+        this.#zoomToRadius();
+        this.#drawFrame();
+      }
+    });
+  }
+
+  /** frame is a result of loadFrame. */
   showFrame(world, frame) {
     this.#world = world;
     this.#frame = frame;
     this.#drawFrame();
   }
 
-  highlightAgent(index) {
-    this.#selectedIndex = index;
-    this.#drawFrame();
+  /** highlight is {index, step, rules, neighbors, blockerIndex}, or null. */
+  highlightAgent(highlight) {
+    const previous = this.#highlight;
+    this.#highlight = highlight;
+    if (highlight && !previous && view.isFollowing) {
+      this.#zoomToRadius();
+    }
+    if (highlight && highlight.index !== previous?.index && !this.#isVisible(highlight.index)) {
+      this.#centerAgent(highlight.index);
+    }
+    if (highlight || previous) {
+      this.#drawFrame();
+    }
+  }
+
+  #isVisible(index) {
+    const [x, y] = this.#getTransform().locateAgent(index);
+    return x >= 0 && y >= 0 && x <= this.#canvas.clientWidth && y <= this.#canvas.clientHeight;
+  }
+
+  #centerAgent(index) {
+    const { x, y, clocks } = this.#frame;
+    if (clocks[index] >= 0) {
+      this.#center = { x: (x[index] + 0.5) / this.#world.width, y: (y[index] + 0.5) / this.#world.height };
+    }
+  }
+
+  #zoomToRadius() {
+    const canvasSize = Math.min(this.#canvas.clientWidth, this.#canvas.clientHeight);
+    const scale = canvasSize / (followedRadiusCount * Math.max(1, this.#highlight.rules.radius));
+    this.#zoom = clampZoom(this.#zoom * scale / this.#getTransform().scale);
+  }
+
+  #panView(pixelsX, pixelsY) {
+    if (view.isFollowing) {
+      updateView({ isFollowing: false });
+    }
+    this.#moveView(pixelsX, pixelsY);
   }
 
   /** The world's corner is at the CSS pixel (left, top), and an agent at the center of its unit square. */
@@ -67,8 +149,9 @@ export class WorldMap {
     const scale = this.#zoom * Math.min((clientWidth - 2 * marginPixels) / width, (clientHeight - 2 * marginPixels) / height);
     const left = clientWidth / 2 - this.#center.x * width * scale;
     const top = clientHeight / 2 - this.#center.y * height * scale;
-    const locateAgent = (index) => [left + (this.#frame.x[index] + 0.5) * scale, top + (this.#frame.y[index] + 0.5) * scale];
-    return { scale, left, top, locateAgent };
+    const locatePosition = (x, y) => [left + (x + 0.5) * scale, top + (y + 0.5) * scale];
+    const locateAgent = (index) => locatePosition(this.#frame.x[index], this.#frame.y[index]);
+    return { scale, left, top, locatePosition, locateAgent };
   }
 
   #moveView(pixelsX, pixelsY) {
@@ -84,15 +167,15 @@ export class WorldMap {
   /** Zooms about the point that is (offsetX, offsetY) pixels from the center of the canvas. */
   #zoomView(factor, offsetX, offsetY) {
     const previousZoom = this.#zoom;
-    this.#zoom = Math.min(maxZoom, Math.max(1, previousZoom * factor));
+    this.#zoom = clampZoom(previousZoom * factor);
     const growth = this.#zoom / previousZoom - 1;
     this.#moveView(offsetX * growth, offsetY * growth);
   }
 
-  #findNearestAgent(pixelX, pixelY) {
+  #findNearestAgent(pixelX, pixelY, maxPixels) {
     const { locateAgent } = this.#getTransform();
-    let nearest = { index: -1, distance: pickRadiusPixels };
-    for (const index of this.#frame.x.keys()) {
+    let nearest = { index: -1, distance: maxPixels };
+    for (const index of this.#frame.agentsByLead.flat()) {
       const [x, y] = locateAgent(index);
       const distance = Math.hypot(x - pixelX, y - pixelY);
       if (distance < nearest.distance) {
@@ -108,12 +191,16 @@ export class WorldMap {
     canvas.height = canvas.clientHeight * devicePixelRatio;
     const context = canvas.getContext("2d");
     context.scale(devicePixelRatio, devicePixelRatio);
-    const { scale, left, top, locateAgent } = this.#getTransform();
+    if (view.isFollowing && this.#highlight) {
+      this.#centerAgent(this.#highlight.index);
+    }
+    const transform = this.#getTransform();
+    const { scale, left, top, locateAgent } = transform;
     context.fillStyle = getComputedStyle(canvas).getPropertyValue("--page");
     context.fillRect(left, top, this.#world.width * scale, this.#world.height * scale);
 
     const { agentsByLead } = this.#frame;
-    const size = Math.min(8, Math.max(1, 260 * Math.sqrt(this.#zoom / this.#frame.x.length)));
+    const size = Math.min(6, Math.max(1, 0.4 * canvas.clientHeight * Math.sqrt(this.#zoom / this.#frame.x.length)));
     // The slowest agents are drawn last, so that nothing hides them.
     for (let lead = agentsByLead.length - 1; lead >= 0; lead--) {
       context.fillStyle = getLeadColor(lead, agentsByLead.length - 1);
@@ -122,11 +209,10 @@ export class WorldMap {
         context.fillRect(x - size / 2, y - size / 2, size, size);
       }
     }
-    if (this.#selectedIndex >= 0) {
-      context.strokeStyle = "white";
-      context.lineWidth = 1.5;
-      context.arc(...locateAgent(this.#selectedIndex), size + 5, 0, 2 * Math.PI);
-      context.stroke();
+    const isHighlighted = this.#frame.clocks[this.#highlight?.index] >= 0;
+    getElement("legend").hidden = !isHighlighted;
+    if (isHighlighted) {
+      drawHighlight(context, transform, size, this.#highlight, this.#frame);
     }
   }
 }

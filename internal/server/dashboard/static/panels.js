@@ -1,10 +1,10 @@
-// The panels that show the state of a run and of the cluster.
+// The header, notices and figures of a run.
 
-import { createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatPercent, getLeadColor } from "./format.js";
+import { createElement, createText, getElement, updateChildren } from "./dom.js";
+import { formatAmount, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
 
 const stallNoticeSeconds = 15;
-const classesByState = { running: "healthy", completed: "healthy", paused: "degraded", canceled: "failed" };
+const classesByCondition = { running: "healthy", completed: "finished", canceled: "failed", unknown: "failed" };
 const bottleneckDetails = {
   slots: "steps wait for a worker",
   backend: "the model service is full",
@@ -14,48 +14,93 @@ const bottleneckDetails = {
 };
 const absent = "–";
 
-export function renderRunList(runs, selectedID) {
-  updateChildren("runs", ...runs.map(({ id }) => createElement("option", { defaultSelected: id === selectedID }, id)));
+export function isActive(run) {
+  return run.state === "running" || run.state === "paused";
 }
 
-/** The rates are null until two samples exist. */
-export function renderRun(run, stepsPerSecond, callsPerSecond) {
+/** Refines the state "running", which the catalog keeps whether or not anything runs. */
+export function getCondition(run, isCurrent) {
+  if (run.state !== "running") {
+    return run.state;
+  }
+  if (run.activity?.worker_count === 0) {
+    return "no workers";
+  }
+  if (!isCurrent) {
+    return "unknown";
+  }
+  if (!run.activity) {
+    return "no coordinator";
+  }
+  if (run.activity.worker_count === run.activity.draining_worker_count) {
+    return "draining";
+  }
+  return run.stalled_seconds > stallNoticeSeconds ? "stalled" : "running";
+}
+
+/** The list includes selectedID even if no such run exists, so the header never names another run. */
+export function renderRunList(runs, selectedID) {
+  const ids = new Set([...runs.map(({ id }) => id), selectedID].filter(Boolean));
+  updateChildren("runs", ...[...ids].map((id) => createElement("option", { key: id }, id)));
+  if (getElement("runs").value !== selectedID) {
+    getElement("runs").value = selectedID;
+  }
+}
+
+/** Unless isCurrent, run is an old status, of which only the saved facts are shown. */
+export function renderRun(run, isCurrent, throughput) {
+  const condition = getCondition(run, isCurrent);
+  const activity = isCurrent && isActive(run) ? run.activity : null;
   const totalSteps = run.agent_count * (run.steps - run.first_step);
   const fraction = totalSteps === 0 ? 1 : run.saved_steps / totalSteps;
-  document.title = `${formatPercent(fraction)} ${run.id} · outstep`;
-  Object.assign(getElement("state"), { textContent: run.state, className: `badge ${classesByState[run.state]}` });
+  document.title = `${condition === "running" ? formatPercent(fraction) : condition} · ${run.id} · outstep`;
+  updateChildren("state", createText(`badge ${classesByCondition[condition] ?? "degraded"}`, condition));
   getElement("progress").value = fraction;
-  getElement("progress-text").textContent =
+  updateChildren("progress-text",
     `${formatCount(run.saved_steps)} of ${formatCount(totalSteps)} steps saved (${formatPercent(fraction)})` +
-    (run.idle_steps > 0 ? `, ${formatCount(run.idle_steps)} of them idle` : "");
-  getElement("run-error").textContent = [
-    run.reason,
-    run.rejected_response && `Rejected response: ${run.rejected_response}`,
-    run.last_error && `Last error: ${run.last_error}`,
-    run.stalled_seconds > stallNoticeSeconds && `No step has been saved for ${formatDuration(run.stalled_seconds)}.`,
-  ].filter(Boolean).join("\n");
-  // Calls take the time, so the estimate assumes their share so far and their recent rate.
-  const expectedRate = callsPerSecond > 0 ? callsPerSecond * run.saved_steps / (run.saved_steps - run.idle_steps) : stepsPerSecond;
-  renderFigures(run, stepsPerSecond, (totalSteps - run.saved_steps) / expectedRate);
-  const blockers = run.activity?.blocking_steps ?? [];
-  const isUnknown = !run.activity && run.state === "running";
-  updateChildren("blockers", blockers.length > 0 ? createStepTable(blockers) : createNote(isUnknown ? "No coordinator answers." : "Nothing."));
+    (run.idle_steps > 0 ? `, ${formatPercent(run.idle_steps / run.saved_steps)} of them idle` : "") +
+    (run.reused_steps > 0 ? `, ${formatCount(run.reused_steps)} reused` : ""));
+  updateChildren("run-error", ...listNotices(run, condition).map((notice) => createElement("p", {}, notice)));
+  renderFigures(run, activity, condition === "running" || condition === "stalled" ? throughput : null);
+  const steps = activity?.blocking_steps ?? [];
+  updateChildren("blockers", ...steps.map(createStepRow),
+    steps.length === 0 && createText("muted", activity || !isActive(run) ? "Nothing." : "Unknown."));
+  updateChildren("failure", ...(activity?.current_failure ? describeFailure(activity.current_failure) : []));
 }
 
-function renderFigures(run, stepsPerSecond, remainingSeconds) {
-  const { slot_count: slotCount = 0, busy_slot_count: busyCount = 0, worker_count: workerCount = 0 } = run.activity ?? {};
+function listNotices(run, condition) {
+  const noticesByCondition = {
+    "no coordinator": "No coordinator answers, so no call starts. The servers are choosing another.",
+    "no workers": "No worker is connected, so nothing runs. If outstep run was interrupted, the same command resumes it.",
+    "draining": "Every worker is stopping. The calls in flight are being saved, and no other starts.",
+    "stalled": `No step has been saved for ${formatDuration(run.stalled_seconds)}.`,
+  };
+  const rejection = run.rejected_response && `Rejected response: ${run.rejected_response}`;
+  return [run.reason, rejection, noticesByCondition[condition]].filter(Boolean);
+}
+
+function describeFailure({ agent_id: id, step, age_seconds: ageSeconds, message }) {
+  const origin = id ? [createAgentButton(id), `, step ${formatCount(step)}, ${formatDuration(ageSeconds)} ago:`] : [];
+  return [createElement("p", {}, ...origin), createElement("p", { className: "degraded" }, message)];
+}
+
+/** activity and throughput are null unless they describe the present. */
+function renderFigures(run, activity, throughput) {
+  const { slot_count: slotCount, busy_slot_count: busyCount, worker_count: workerCount } = activity ?? {};
   const { calls = 0, ...otherUsage } = run.usage;
-  const hasRate = run.state === "running" && stepsPerSecond !== null;
+  const formatIfFinite = (format, value) => Number.isFinite(value) ? format(value) : absent;
+  const bottleneck = throughput && activity.bottleneck;
+  const remainingSeconds = run.stalled_seconds <= stallNoticeSeconds && throughput?.estimateRemainingSeconds(run);
   const figures = [
-    ["Saved steps/s", hasRate ? formatCount(stepsPerSecond) : absent, `${formatCount(run.agent_count)} agents`],
+    ["Saved steps/s", formatIfFinite(formatAmount, throughput?.getStepsPerSecond()), formatQuantity(run.agent_count, "agent")],
     ["Slot use", slotCount ? formatPercent(busyCount / slotCount) : absent,
-      `${formatCount(busyCount)} of ${formatCount(slotCount)}; workers: ${formatCount(workerCount)}`],
-    ["Bottleneck", run.activity?.bottleneck || absent, bottleneckDetails[run.activity?.bottleneck] ?? ""],
-    ["World step", formatCount(run.min_step), `of ${formatCount(run.steps)}`],
-    ["Clock skew", formatCount(run.max_step - run.min_step), `of at most ${run.max_skew}`],
-    ["Time left", hasRate && stepsPerSecond > 0 ? formatDuration(remainingSeconds) : absent, "at the current rate"],
+      slotCount ? `${formatCount(busyCount)} of ${formatCount(slotCount)}, ${formatQuantity(workerCount, "worker")}` : ""],
+    ["Bottleneck", bottleneck || absent, bottleneckDetails[bottleneck] ?? ""],
+    ["World step", `${formatCount(run.min_step)} of ${formatCount(run.steps)}`,
+      run.pause_step > run.min_step ? `pauses at ${formatCount(run.pause_step)}` : `skew ${run.max_step - run.min_step} of at most ${run.max_skew}`],
+    ["Time left", formatIfFinite(formatDuration, remainingSeconds), throughput ? "at the last minute's rate" : ""],
     ["Model calls", formatCount(calls),
-      Object.entries(otherUsage).map(([name, amount]) => `${amount.toLocaleString("en-US")} ${name}`).join(", ")],
+      Object.entries(otherUsage).map(([name, amount]) => `${formatAmount(amount)} ${name}`).join(", ")],
   ];
   updateChildren("figures", ...figures.map(([name, value, detail]) => createElement("div", { className: "panel" },
     createElement("dt", { className: "muted" }, name),
@@ -64,54 +109,17 @@ function renderFigures(run, stepsPerSecond, remainingSeconds) {
   )));
 }
 
-/** Each agent id is a button named "agent", which selects it. */
-export function createStepTable(steps) {
-  return createTable(["Agent", "Step", "Phase", "Worker", "Age"], steps.map((step) => [
-    createElement("button", { className: "link", name: "agent", value: step.agent_id }, step.agent_id),
-    formatCount(step.step),
-    step.failure_count > 0 ? createElement("span", { className: "degraded" }, `${step.phase}, ${step.failure_count} failed`) : step.phase,
-    step.worker || absent,
-    step.worker ? formatDuration(step.age_seconds) : absent,
-  ]));
+/** Returns a button that selects the agent. */
+export function createAgentButton(id, key) {
+  return createElement("button", { className: "link", name: "agent", value: id, key }, id);
 }
 
-/** The histogram is also the legend of the map's colors. */
-export function renderClocks({ agentsByLead, lowestClock, isLive }) {
-  const maxLead = agentsByLead.length - 1;
-  const maxCount = Math.max(...agentsByLead.map((agents) => agents.length));
-  getElement("clocks").hidden = !isLive;
-  getElement("lowest-clock").textContent = `slowest: step ${formatCount(lowestClock)}`;
-  getElement("highest-clock").textContent = `${maxLead} ahead`;
-  updateChildren("histogram", ...agentsByLead.map((agents, lead) => {
-    const bar = createElement("div", { title: `${formatCount(agents.length)} at step ${formatCount(lowestClock + lead)}` });
-    Object.assign(bar.style, { height: `${100 * Math.sqrt(agents.length / maxCount)}%`, background: getLeadColor(lead, maxLead) });
-    return bar;
-  }));
-}
-
-export function renderCluster({ servers, shards, replica_count: replicaCount }) {
-  const createHealth = (className, text) => createElement("span", { className }, text);
-  const describeServer = (server) => {
-    if (!server.up) {
-      return createHealth("failed", "unreachable");
-    }
-    if (server.state !== "active") {
-      return createHealth("degraded", server.state);
-    }
-    return server.ready ? createHealth("healthy", "ready") : createHealth("degraded", "not ready");
-  };
-  const describeTolerance = (count) => count < 0 ? createHealth("failed", "unavailable") :
-    createHealth(2 * count + 1 < replicaCount ? "degraded" : "healthy", `${count} ${count === 1 ? "failure" : "failures"}`);
-  updateChildren("replicas",
-    createTable(["Server", "Address", "State", "Free disk"], servers.filter(({ state }) => state !== "removed").map((server) => [
-      server.zone ? `${server.id} (${server.zone})` : server.id, server.address, describeServer(server),
-      server.free_disk_bytes ? `${(server.free_disk_bytes / 2 ** 30).toFixed(1)} GiB` : absent,
-    ])),
-    createTable(["Shard", "Leader", "Voters", "Survives"], shards.map((shard) => [
-      shard.id,
-      shard.leader ? `server ${shard.leader}` : createHealth("failed", "none"),
-      (shard.voters.join(", ") || absent) + (shard.moving ? ` → ${shard.desired.join(", ")}` : ""),
-      describeTolerance(shard.tolerated_failures),
-    ])),
-  );
+/** The id has a line of its own and wraps, because ids may differ in any part. */
+export function createStepRow(step) {
+  const phase = `step ${formatCount(step.step)} · ${step.phase}${step.worker && ` on ${step.worker}`}`;
+  return createElement("div", { className: "step", key: step.agent_id },
+    createAgentButton(step.agent_id),
+    createText("age", step.age_seconds > 0 && formatDuration(step.age_seconds)),
+    createElement("small", { className: "muted" }, phase,
+      step.failure_count > 0 && createText("degraded", ` · ${step.failure_count} failed`)));
 }

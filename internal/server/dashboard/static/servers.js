@@ -6,12 +6,12 @@ import { createElement, getElement, updateChildren } from "./dom.js";
 // The URLs of this page on the other ready servers.
 let alternatives = [];
 
-function isLocal({ hostname }) {
+export function isLocal({ hostname }) {
   return /^(localhost|127(\.\d+){3}|0\.0\.0\.0|\[::1?\])$/.test(hostname);
 }
 
 function buildURL({ address }) {
-  return URL.parse(`${location.protocol}//${address}/${location.search}`);
+  return URL.parse(`${location.protocol}//${address}`);
 }
 
 /** Takes in the cluster's health, and leaves a server that is being decommissioned. */
@@ -24,7 +24,7 @@ export function followServers({ servers, server_id: ownID }) {
     .map(buildURL)
     .filter((url) => url && isLocal(url) === isLocal(location));
   if (alternatives.length > 0 && own.state !== "active") {
-    openServer(alternatives[0]);
+    openServer(alternatives[0].origin);
   }
 }
 
@@ -32,9 +32,9 @@ export function followServers({ servers, server_id: ownID }) {
 export function renderAlternatives(isVisible) {
   getElement("alternatives").hidden = !isVisible || alternatives.length === 0;
   updateChildren("alternative-servers", ...alternatives.map((url) =>
-    createElement("button", { onclick: () => openServer(url) }, url.host)));
+    createElement("button", { name: "server", value: url.origin }, url.host)));
 }
 
-function openServer(url) {
-  location.replace(url + formatTokenFragment());
+export function openServer(origin) {
+  location.replace(`${origin}/${location.search}${formatTokenFragment()}`);
 }

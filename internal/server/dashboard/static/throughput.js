@@ -1,38 +1,58 @@
-// The rate of saved steps, from the samples that this page has taken.
+// Rates and the time left, from the samples that this page has taken.
 
-import { getElement } from "./dom.js";
-import { formatCount, formatDuration } from "./format.js";
+import { getElement, updateChildren } from "./dom.js";
+import { formatAmount, formatDuration } from "./format.js";
 
 const chartSeconds = 180;
-const averagedSampleCount = 15;
+const rateSeconds = 15;
+const estimateSeconds = 60;
 
-const computeRate = (earlier, later, counter = "savedSteps") =>
-  Math.max(0, later[counter] - earlier[counter]) / (later.seconds - earlier.seconds);
+const computeRate = (earlier, later, counter) =>
+  (later[counter] - earlier[counter]) / (later.seconds - earlier.seconds);
 
 export class ThroughputChart {
   #samples = [];
+  // The time of the latest sample of a run that was not advancing. No rate covers earlier ones.
+  #startSeconds = 0;
 
-  addSample(savedSteps, savedCalls) {
+  addSample(run, isAdvancing) {
     const seconds = performance.now() / 1000;
-    this.#samples = [...this.#samples.filter((sample) => sample.seconds >= seconds - chartSeconds), { seconds, savedSteps, savedCalls }];
+    this.#samples = this.#samples.filter((sample) => sample.seconds >= seconds - chartSeconds);
+    this.#samples.push({ seconds, savedSteps: run.saved_steps, savedCalls: run.saved_steps - run.idle_steps - (run.reused_steps ?? 0) });
+    if (!isAdvancing) {
+      this.#startSeconds = seconds;
+    }
     if (this.#samples.length > 2) {
       this.#drawChart();
     }
   }
 
-  /** Returns the recent growth per second of "savedSteps" or "savedCalls", or null before the second sample. */
-  getRate(counter) {
-    const recent = this.#samples.slice(-averagedSampleCount);
-    return recent.length < 2 ? null : computeRate(recent[0], recent.at(-1), counter);
+  /** Returns NaN until two samples exist. */
+  getStepsPerSecond() {
+    return this.#getRate("savedSteps", rateSeconds);
+  }
+
+  /** Scales the work so far by the run's time_fraction. The result is not finite without recent progress. */
+  estimateRemainingSeconds(run) {
+    const counter = this.#getRate("savedCalls", estimateSeconds) > 0 ? "savedCalls" : "savedSteps";
+    return this.#samples.at(-1)[counter] * (1 / run.time_fraction - 1) / this.#getRate(counter, estimateSeconds);
+  }
+
+  #getRate(counter, windowSeconds) {
+    const latest = this.#samples.at(-1);
+    const startSeconds = Math.max(this.#startSeconds, latest.seconds - windowSeconds);
+    return computeRate(this.#samples.find(({ seconds }) => seconds >= startSeconds), latest, counter);
   }
 
   #drawChart() {
-    const rates = this.#samples.slice(1).map((sample, index) => ({ ...sample, rate: computeRate(this.#samples[index], sample) }));
+    const rates = this.#samples.slice(1).map((sample, index) =>
+      ({ ...sample, rate: computeRate(this.#samples[index], sample, "savedSteps") }));
     const duration = rates.at(-1).seconds - rates[0].seconds;
     const peakRate = Math.max(...rates.map(({ rate }) => rate));
-    const points = rates.map(({ seconds, rate }) => [100 * (seconds - rates[0].seconds) / duration, 100 - 100 * rate / (peakRate || 1)]).join(" ");
+    const points = rates.map(({ seconds, rate }) =>
+      [100 * (seconds - rates[0].seconds) / duration, 100 - 100 * rate / (peakRate || 1)]).join(" ");
     getElement("throughput-line").setAttribute("points", points);
     getElement("throughput-area").setAttribute("points", `0,100 ${points} 100,100`);
-    getElement("throughput-note").textContent = `last ${formatDuration(duration)}, peak ${formatCount(peakRate)} steps/s`;
+    updateChildren("throughput-note", `${formatDuration(duration)}, peak ${formatAmount(peakRate)} steps/s`);
   }
 }

@@ -1,17 +1,28 @@
-// Chooses between the live map and a snapshot, and loads the chosen positions.
+// Chooses between the live map and one step, and loads the chosen positions.
 
-import { coalesceCalls, fetchJSON, formatRunPath, sleep } from "./api.js";
-import { getElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { coalesceCalls, sleep } from "./api.js";
+import { createElement, createText, getElement, updateChildren } from "./dom.js";
+import { formatCount, getLeadColor } from "./format.js";
+import { addViewListener, updateView, view } from "./view.js";
+import { loadFrame } from "./world.js";
 
-const frameIntervalMilliseconds = 80;
+// Bounds the servers' cost of the live map at any agent count.
+const maxPositionsPerSecond = 20_000;
+// Faster playback omits steps.
+const maxFramesPerSecond = 10;
+const retryDelayMilliseconds = 1000;
 
 export class Timeline {
   #slider = getElement("slider");
+  #stepField = getElement("step");
   #onFrame;
   #run = null;
-  // The step to show, or null for the latest positions.
-  #step = null;
+  #isLive = false;
+  #frame = null;
+  // The status at the request of #frame, and the time of that request.
+  #frameRun = null;
+  #frameTime = 0;
+  #hasFailed = false;
   // Identifies the current playback loop; null while stopped.
   #playback = null;
   #refreshFrame = coalesceCalls(() => this.#loadFrame());
@@ -19,18 +30,42 @@ export class Timeline {
   /** onFrame receives the run and each loaded frame, and may be async. */
   constructor(onFrame) {
     this.#onFrame = onFrame;
-    this.#slider.oninput = () => this.#stopAtStep(this.#slider.valueAsNumber);
-    getElement("live").onclick = () => this.#stopAtStep(null);
-    getElement("play").onclick = () => (this.#playback ? this.#setPlayback(null) : this.#playSnapshots());
+    this.#slider.oninput = () => this.stopAtStep(this.#slider.valueAsNumber);
+    this.#stepField.onchange = () => {
+      const step = this.#stepField.value === "" ? null : this.#clampStep(Math.round(this.#stepField.valueAsNumber));
+      this.#stepField.value = step ?? "";
+      this.stopAtStep(step);
+    };
+    getElement("live").onclick = () => this.stopAtStep(null);
+    getElement("play").onclick = () => (this.#playback ? this.#setPlayback(null) : this.#playSteps());
+    addViewListener((previous) => {
+      if (previous.step !== view.step) {
+        this.#renderControls();
+        this.#refreshFrame();
+      }
+    });
   }
 
-  async updateRun(run) {
-    const hasChanged = run.saved_steps !== this.#run?.saved_steps || run.state !== this.#run?.state;
+  updateRun(run) {
     this.#run = run;
-    Object.assign(this.#slider, { min: run.first_step, max: run.min_step, value: this.#step ?? run.min_step });
-    if ((hasChanged && this.#step === null) || getElement("map-label").classList.contains("failed")) {
-      await this.#refreshFrame();
-    }
+    this.#renderControls();
+    this.#refreshFrame();
+  }
+
+  /** The latest positions are called live only while the run is known to advance. */
+  setLive(isLive) {
+    this.#isLive = isLive;
+    this.#renderLabel();
+  }
+
+  /** A step of null selects the latest positions. */
+  stopAtStep(step) {
+    this.#setPlayback(null);
+    updateView({ step });
+  }
+
+  #clampStep(step) {
+    return Math.min(this.#run.steps, Math.max(this.#run.first_step, step));
   }
 
   #setPlayback(playback) {
@@ -38,55 +73,84 @@ export class Timeline {
     getElement("play").textContent = playback ? "Stop" : "Play";
   }
 
-  #stopAtStep(step) {
-    this.#setPlayback(null);
-    this.#showStep(step);
-  }
-
-  #showStep(step) {
-    this.#step = step;
-    this.#slider.value = step ?? this.#slider.max;
-    getElement("live").ariaPressed = step === null;
-    return this.#refreshFrame();
-  }
-
-  async #playSnapshots() {
+  async #playSteps() {
     const playback = Symbol();
     this.#setPlayback(playback);
-    const isAtEnd = this.#slider.value === this.#slider.max;
-    for (let step = Number(isAtEnd ? this.#slider.min : this.#slider.value); this.#playback === playback; step++) {
-      if (step >= Number(this.#slider.max)) {
+    let step = view.step === null || view.step >= this.#run.min_step ? this.#run.first_step : view.step;
+    while (this.#playback === playback) {
+      const speed = Number(getElement("speed").value);
+      const stride = Math.ceil(speed / maxFramesPerSecond);
+      updateView({ step });
+      await Promise.all([this.#refreshFrame(), sleep(1000 * stride / speed)]);
+      if (this.#hasFailed) {
+        await sleep(retryDelayMilliseconds); // An outage delays playback, and skips no step.
+      } else if (step < this.#run.min_step) {
+        step = Math.min(step + stride, this.#run.min_step);
+      } else if (this.#playback === playback) {
         this.#setPlayback(null);
       }
-      await Promise.all([this.#showStep(step), sleep(frameIntervalMilliseconds)]);
     }
+  }
+
+  #needsFrame(step) {
+    const [run, frameRun] = [this.#run, this.#frameRun];
+    if (this.#hasFailed || step !== this.#frame?.step) {
+      return true;
+    }
+    const isFinal = step !== null && step <= frameRun.min_step;
+    const isDue = Date.now() - this.#frameTime >= 1000 * run.agent_count / maxPositionsPerSecond && !document.hidden;
+    return !isFinal && (run.state !== frameRun.state || run.saved_steps !== frameRun.saved_steps && isDue);
   }
 
   async #loadFrame() {
-    const [run, step, label] = [this.#run, this.#step, getElement("map-label")];
-    if (!run) {
+    const [run, requestTime] = [this.#run, Date.now()];
+    const step = run && view.step !== null ? this.#clampStep(view.step) : null;
+    if (!run || !this.#needsFrame(step)) {
       return;
     }
-    try {
-      const frame = groupByLead(await fetchJSON(formatRunPath(run.id, "map") + (step === null ? "" : `?step=${step}`)));
-      frame.isLive = step === null && (run.state === "running" || run.state === "paused");
-      const highestClock = frame.lowestClock + frame.agentsByLead.length - 1;
-      label.className = "";
-      label.textContent = frame.isLive
-        ? `Live, mixing steps ${formatCount(frame.lowestClock)} to ${formatCount(highestClock)}: each agent is at its own latest step`
-        : `Snapshot: every agent is at step ${formatCount(frame.lowestClock)}`;
-      await this.#onFrame(run, frame);
-    } catch (error) {
-      label.className = "failed";
-      label.textContent = `Out of date: ${error.message}`;
+    const frame = await loadFrame(run, step).catch(() => null);
+    this.#hasFailed = !frame;
+    if (frame) {
+      [this.#frame, this.#frameRun, this.#frameTime] = [frame, run, requestTime];
+      renderClocks(frame);
     }
+    this.#renderLabel();
+    await (frame && this.#onFrame(run, frame));
+  }
+
+  #renderControls() {
+    const { first_step: firstStep = 0, min_step: minStep = 0 } = this.#run ?? {};
+    Object.assign(this.#slider, { min: firstStep, max: minStep, value: view.step ?? minStep });
+    getElement("live").ariaPressed = view.step === null;
+    if (document.activeElement !== this.#stepField) {
+      this.#stepField.value = view.step ?? "";
+    }
+  }
+
+  #renderLabel() {
+    updateChildren("map-label",
+      createText("failed", this.#hasFailed && "Out of date. "), this.#frame && this.#describeFrame(this.#frame));
+  }
+
+  #describeFrame({ lowestClock, highestClock, agentsByLead, clocks }) {
+    const [lowest, highest] = [formatCount(lowestClock), formatCount(highestClock)];
+    if (lowestClock < highestClock) {
+      return `${this.#isLive && !this.#hasFailed ? "Live" : "Last known"}, mixing steps ${lowest} to ${highest}`;
+    }
+    return agentsByLead[0].length === clocks.length ? `Snapshot: every agent is at step ${lowest}` :
+      `Only the ${formatCount(agentsByLead[0].length)} of ${formatCount(clocks.length)} agents that have reached step ${lowest}`;
   }
 }
 
-function groupByLead(positions) {
-  const lowestClock = positions.clocks.reduce((a, b) => Math.min(a, b));
-  const highestClock = positions.clocks.reduce((a, b) => Math.max(a, b));
-  const agentsByLead = Array.from({ length: highestClock - lowestClock + 1 }, () => []);
-  positions.clocks.forEach((clock, index) => agentsByLead[clock - lowestClock].push(index));
-  return { ...positions, lowestClock, agentsByLead };
+/** The histogram has a square-root scale. It is also the legend of the map's colors. */
+function renderClocks({ agentsByLead, lowestClock }) {
+  const maxLead = agentsByLead.length - 1;
+  const maxCount = Math.max(...agentsByLead.map((agents) => agents.length));
+  getElement("histogram").hidden = maxLead === 0;
+  updateChildren("histogram", ...agentsByLead.map((agents, lead) => {
+    const bar = createElement("div", { title: `${formatCount(agents.length)} at step ${formatCount(lowestClock + lead)}` });
+    bar.style.height = `${100 * Math.sqrt(agents.length / maxCount)}%`;
+    bar.style.background = getLeadColor(lead, maxLead);
+    return bar;
+  }));
 }

@@ -1,0 +1,56 @@
+// What the user has chosen to see. The URL holds it, so a link, a reload and Back all restore it.
+
+// Browsers limit the rate of history updates, and playback would exceed it.
+const urlDelayMilliseconds = 350;
+
+/** runID and agentID may be null. step is null for the latest state. Only updateView changes it. */
+export const view = parseURL();
+
+const listeners = [];
+let urlTimer = null;
+
+function parseURL() {
+  const parameters = new URLSearchParams(location.search);
+  return {
+    runID: parameters.get("run") || null,
+    agentID: parameters.get("agent") || null,
+    step: /^\d+$/.test(parameters.get("step")) ? Number(parameters.get("step")) : null,
+    isFollowing: parameters.has("follow"),
+  };
+}
+
+function formatURL() {
+  const parameters = { run: view.runID, agent: view.agentID, step: view.step, follow: view.isFollowing ? 1 : null };
+  return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== null))}`;
+}
+
+export function saveViewInURL() {
+  clearTimeout(urlTimer);
+  urlTimer = null;
+  history.replaceState(null, "", formatURL());
+}
+
+/** listener receives the previous view. */
+export function addViewListener(listener) {
+  listeners.push(listener);
+}
+
+function applyChanges(changes) {
+  const previous = { ...view };
+  Object.assign(view, changes);
+  listeners.forEach((listener) => listener(previous));
+}
+
+/** Another agent is a new history entry. Other changes replace the current one. */
+export function updateView(changes) {
+  if ("agentID" in changes && changes.agentID !== view.agentID) {
+    saveViewInURL();
+    applyChanges(changes);
+    history.pushState(null, "", formatURL());
+  } else {
+    applyChanges(changes);
+    urlTimer ??= setTimeout(saveViewInURL, urlDelayMilliseconds);
+  }
+}
+
+addEventListener("popstate", () => applyChanges(parseURL()));

@@ -1,0 +1,48 @@
+// Reads the ids, rules and positions of a run, and applies its neighbor rule.
+
+import { createLatestCache, fetchJSON, formatRunPath } from "./api.js";
+
+const idCache = createLatestCache();
+const rulesCache = createLatestCache();
+
+export function loadAgentIDs(run) {
+  return idCache(run.uid, async () => (await fetchJSON(formatRunPath(run, "agents"))).ids);
+}
+
+export function loadRules(run) {
+  return rulesCache(run.uid, async () => {
+    const spec = await fetchJSON(formatRunPath(run, "spec"));
+    return { radius: Number(spec.radius), isChebyshev: spec.metric === "METRIC_CHEBYSHEV", maxNeighbors: spec.max_neighbors };
+  });
+}
+
+/**
+ * Returns the positions at step, or the latest ones if that is null. An agent that has not saved step has the clock -1.
+ * agentsByLead[n] lists the other agents that are n steps ahead of the slowest.
+ */
+export async function loadFrame(run, step) {
+  const positions = await fetchJSON(formatRunPath(run, "map", step === null ? {} : { step, allow_unsaved: true }));
+  const lowestClock = step ?? positions.clocks.reduce((a, b) => Math.min(a, b));
+  const highestClock = step ?? positions.clocks.reduce((a, b) => Math.max(a, b));
+  const agentsByLead = Array.from({ length: highestClock - lowestClock + 1 }, () => []);
+  positions.clocks.forEach((clock, index) => agentsByLead[clock - lowestClock]?.push(index));
+  return { ...positions, step, lowestClock, highestClock, agentsByLead };
+}
+
+/** Returns the agent's neighbors in a frame of one step, nearest first, as {index, x, y}. */
+export function findNeighbors(frame, agentIndex, { radius, isChebyshev, maxNeighbors }) {
+  const neighbors = [];
+  for (const index of frame.agentsByLead[0]) {
+    const [x, y] = [frame.x[index], frame.y[index]];
+    const [dx, dy] = [Math.abs(x - frame.x[agentIndex]), Math.abs(y - frame.y[agentIndex])];
+    if (index !== agentIndex && Math.max(dx, dy) <= radius) {
+      // A square can exceed 2^53.
+      const squaredDistance = isChebyshev ? BigInt(Math.max(dx, dy)) ** 2n : BigInt(dx) ** 2n + BigInt(dy) ** 2n;
+      neighbors.push({ index, x, y, squaredDistance });
+    }
+  }
+  return neighbors
+    .filter(({ squaredDistance }) => squaredDistance <= BigInt(radius) ** 2n)
+    .sort((a, b) => Number(a.squaredDistance - b.squaredDistance) || a.index - b.index)
+    .slice(0, maxNeighbors || undefined);
+}
