@@ -114,6 +114,18 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"if !isChange {", "if err != nil {", "no progress: a request has no reply",
 	},
 	{
+		"last step: shards are not extended", "storage/store/fence.go",
+		"lastStep > run.lastStep", "lastStep < 0", "",
+	},
+	{
+		"last step: a failover forgets the pause step", "schedule/coordinator/mirror.go",
+		"load.PauseStep > 0", "false", "passed pause step",
+	},
+	{
+		"last step: pause step below a call in flight", "schedule/coordinator/pausestep.go",
+		"FindHighestStartedStep()", "GetHighestClock()", "passed pause step",
+	},
+	{
 		"idle: no wake by a public value", "schedule/scoreboard/idle.go",
 		"other.findState(current.step).Public.Step == current.step", "false", "missed wake",
 	},
@@ -225,6 +237,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				"-skip", "WithinTimeout|AtAnyStage|Planted")
 			if strings.HasPrefix(bug.name, "idle: ") {
 				command.Args = append(command.Args, "-run", "IdleSteps", "-seed-count", "30")
+			} else if strings.HasPrefix(bug.name, "last step: ") {
+				command.Args = append(command.Args, "-run", "ExtensionsAndPauseSteps")
 			} else if strings.HasPrefix(bug.name, "membership: ") {
 				command.Args = append(command.Args, "-run", "Membership")
 			}
