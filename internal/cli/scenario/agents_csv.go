@@ -29,6 +29,8 @@ type csvScanner struct {
 	buffer  []byte
 }
 
+var bareReturnPattern = regexp.MustCompile(`^[^\r\n]*\r[^\r\n]`)
+
 // scanCSVAgents reads a header and then one agent from each row. It skips rows whose cells are all blank.
 func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter rune, visit agentVisitor) error {
 	lines, scanner := newLineReader(reader), csvScanner{layout: layout}
@@ -37,6 +39,9 @@ func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter r
 	for {
 		lines.discardBefore(rows.InputOffset())
 		cells, err := rows.Read()
+		if scanner.names == nil && bareReturnPattern.Match(lines.pending.Bytes()) {
+			return locateError(path, lines.line, errors.New("lines end in CR alone; save the file with LF or CRLF"))
+		}
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			return locateError(path, syntax.StartLine, fmt.Errorf("invalid CSV: %w; put the whole cell in quotes and "+
 				"double each quote inside it, or set agents.delimiter if it is not %q", syntax.Err, delimiter))
@@ -94,8 +99,8 @@ func (scanner *csvScanner) readHeader(cells []string) error {
 		return fmt.Errorf("the first row must name the columns, but is the single cell %.64q; remove it if it is "+
 			"not the header, or else set agents.delimiter: %q", cells[0], cells[0][index:index+1])
 	}
-	return fmt.Errorf("the first row must name the columns, but %s lacks %.64q; "+
-		"set agents.columns.id if that column has another name", formatNames(scanner.names), idColumn)
+	return fmt.Errorf("the first row must name the columns, but %s lacks %.64q; remove any row above the header, "+
+		"or set agents.columns.id if that column has another name", formatNames(scanner.names), idColumn)
 }
 
 // selectEncoder never infers a type from a cell, which would turn the name "null" or the code "1e5" into another value.

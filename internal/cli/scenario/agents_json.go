@@ -167,6 +167,7 @@ func explainSyntaxError(lines *lineReader, syntax *jsontext.SyntacticError) erro
 	}
 	previousLine := lines.line
 	lines.discardBefore(syntax.ByteOffset)
+	_, _ = io.CopyN(io.Discard, lines, int64(len("-Infinity"))) // The decoder may have read only a part of the word.
 	for _, candidate := range syntaxHints {
 		if candidate.pattern.Match(lines.pending.Bytes()) {
 			return fmt.Errorf("invalid JSON: %w; %s", syntax.Err, candidate.hint)

@@ -101,6 +101,7 @@ func TestAgentsFileErrorsNameTheLineAndTheFix(t *testing.T) {
 		{rows + "\xe9,1,1", "", "a.csv:4", "save the file as UTF-8"},
 		{rows + `"` + strings.Repeat("a", maxAgentBytes), "", "a.csv:4", "unclosed quote"},
 		{"id;x;y\na;1;1", "", "a.csv:1", `agents.delimiter: ";"`},
+		{"id,x,y\ra,1,1", "", "a.csv:1", "save the file with LF or CRLF"},
 		{"who,x,y\na,1,1", "", "a.csv:1", "set agents.columns.id"},
 		{"id,x,y,x\na,1,1,2", "", "a.csv:2", `duplicate key "x"`},
 		{"id,x,y,public\na,1,1,baker", "", "a.csv:2", "to read the column as text"},
@@ -109,6 +110,15 @@ func TestAgentsFileErrorsNameTheLineAndTheFix(t *testing.T) {
 		_, err := Load(writeAgentsFile(t, name, testCase.content, testCase.layout))
 		assert.ErrorContains(t, err, testCase.location+": ", testCase.fix)
 		assert.ErrorContains(t, err, testCase.fix)
+	}
+}
+
+func TestSyntaxErrorsDoNotDependOnTheDecodersBuffer(t *testing.T) {
+	for lineCount := range 300 {
+		text := `{"id":1,` + strings.Repeat("\n", lineCount) + `"x":Infinity}`
+		_, err := readAgents("a.json", strings.NewReader(text), fileLayout{}, minimalSpec)
+		require.ErrorContains(t, err, fmt.Sprintf("a.json:%d: ", lineCount+1))
+		require.ErrorContains(t, err, "write null or a finite number")
 	}
 }
 
