@@ -1,5 +1,5 @@
 # CONTRIBUTING.md describes these tasks.
-.PHONY: build test test-python race lint lint-python generate check-generated llama faults simulate
+.PHONY: build test test-python race lint lint-python generate check-generated alerts llama faults simulate
 
 SEED_COUNT ?= 100000
 
@@ -34,6 +34,11 @@ check-generated:
 	before=$$(find internal -name '*.pb.go' | sort | xargs sha256sum) && go generate ./... && \
 	test "$$before" = "$$(find internal -name '*.pb.go' | sort | xargs sha256sum)" || \
 	{ echo "the generated code differs from proto/; run make generate and commit the result" >&2; exit 1; }
+
+alerts:
+	promtool check config --syntax-only deploy/prometheus/prometheus.yaml
+	promtool check rules deploy/prometheus/alerts.yaml
+	promtool test rules deploy/prometheus/alerts_test.yaml
 
 llama:
 	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v

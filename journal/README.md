@@ -66,6 +66,9 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [python-service](python-service.md): the server and JSON library, joining retries across processes, and the lockstep loop.
 - [local-processes](local-processes.md): supervising the children of `outstep run`.
 - [scenario-syntax](scenario-syntax.md): refusing YAML that truncates a value or expands without bound.
+- [agents-files](agents-files.md): reading public agent files without guessing a type or a column.
+- [run-metrics](run-metrics.md): which server reports a run, and alerts that survive a failover.
+- [cluster-managers](cluster-managers.md): ids and readiness in a StatefulSet, and carrying a run across Slurm jobs.
 - [dashboard](dashboard.md): the cost of polling, and showing untrusted text.
 - [http-routing](http-routing.md): arbitrary ids in paths, and refusing cross-origin requests.
 - [local-token](local-token.md): protecting a loopback cluster from other users of the machine.

@@ -71,7 +71,7 @@ func TestEveryRouteButTheProbesRequiresTheToken(t *testing.T) {
 				map[string]string{"Authorization": authorization}), route.pattern)
 		}
 	}
-	require.Equal(t, http.StatusOK, sendRequest(handler, "GET", "/metrics",
+	require.Equal(t, http.StatusOK, sendRequest(handler, "GET", "/metrics?runs=false",
 		map[string]string{"Authorization": "Bearer secret", "Host": "node.example.com"}))
 }
 
@@ -97,7 +97,7 @@ func TestWebPagesCannotReachAServerWithoutAToken(t *testing.T) {
 		nil, {"Host": "localhost:8080"}, {"Host": "[::1]:7400"}, {"Sec-Fetch-Site": "none"},
 		{"Origin": "http://127.0.0.1:7400", "Sec-Fetch-Site": "same-origin"},
 	} {
-		require.Equal(t, http.StatusOK, sendRequest(handler, "GET", "/metrics", header), header)
+		require.Equal(t, http.StatusOK, sendRequest(handler, "GET", "/metrics?runs=false", header), header)
 	}
 }
 
