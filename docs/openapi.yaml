@@ -383,7 +383,8 @@ components:
         min_step: {type: integer}
         max_step: {type: integer}
         saved_steps: {type: integer}
-        idle_steps: {type: integer, description: The part of saved_steps that took no call}
+        idle_steps: {type: integer, description: The part of saved_steps that is idle}
+        reused_steps: {type: integer, description: The part of saved_steps that a fork took from its origin}
         time_fraction: {type: number, description: The estimated share of the run's time that the saved steps have taken}
         stalled_seconds: {type: number}
         usage: {type: object, additionalProperties: {type: number}}

@@ -30,7 +30,7 @@ func readInput(ctx context.Context, run openRun, agentID string, step world.Step
 	}
 	reader := &inputReader{
 		run: run, rules: spec.GetRules(), stateStep: step - 1,
-		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step},
+		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step, Params: spec.GetParams()},
 	}
 	if reader.ids, err = run.GetAgentIDs(ctx, run.RunReference); err != nil {
 		return nil, err

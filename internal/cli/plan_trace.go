@@ -31,7 +31,7 @@ func isUsedByPlan(key string, loaded *scenario.Scenario, hasPilot bool) bool {
 		return !loaded.Backend.IsZero() // no call fails otherwise
 	case isWithin("model.stub"):
 		return isWithin("model.stub.redraw_share", "model.stub.backend") || loaded.Spec.Model.GetStub() != ""
-	case isWithin("model.version", "model.openai"):
+	case isWithin("params", "model.version", "model.openai"):
 		return hasPilot
 	default:
 		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
@@ -86,6 +86,10 @@ func readTrace(
 	spec, err := pilot.GetSpec(ctx, pilot.RunReference)
 	if err != nil {
 		return nil, err
+	}
+	if pilot.ReusedSteps > 0 {
+		return nil, newInputError("cannot plan from run %q: its reused steps have no latency or usage; "+
+			"plan from its origin", pilot.ID)
 	}
 	planned := loaded.Spec
 	if err := planner.CheckPilotSpec(spec, planned); err != nil {

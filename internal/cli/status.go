@@ -72,7 +72,8 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		{"Clocks", formatClocks(status)},
 		{"Saved steps", fmt.Sprintf("%s of %s (%s)",
 			formatCount(status.SavedSteps), formatCount(status.CountTotalSteps()), formatCompletion(status))},
-		{"Idle steps", formatIdleSteps(status)},
+		{"Idle steps", formatStepsWithoutCalls(status.IdleSteps, status)},
+		{"Reused steps", formatStepsWithoutCalls(status.ReusedSteps, status)},
 		{"Usage", formatUsage(status.Usage)},
 	}
 	if status.PauseStep > 0 {
@@ -107,12 +108,12 @@ func formatClocks(status *api.RunStatus) string {
 	return fmt.Sprintf("%d-%d of %d", status.MinStep, status.MaxStep, status.Steps)
 }
 
-func formatIdleSteps(status *api.RunStatus) string {
-	if status.IdleSteps == 0 {
+func formatStepsWithoutCalls(stepCount int64, status *api.RunStatus) string {
+	if stepCount == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%s (%d%% of the saved steps took no call)",
-		formatCount(status.IdleSteps), 100*status.IdleSteps/status.SavedSteps)
+		formatCount(stepCount), 100*stepCount/status.SavedSteps)
 }
 
 // formatCompletion rounds down, so only a complete run shows 100%.

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"outstep/internal/cli/client"
-	"outstep/internal/cli/fork"
 	"outstep/internal/cli/scenario"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
@@ -65,39 +64,6 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 	}
 	submission.Agents = nil // may be large, and `outstep run` lasts for hours
 	return submitted, err
-}
-
-func (submission *submission) copyOriginAgents(ctx context.Context, cluster *client.Client) error {
-	from := submission.From
-	origin, err := cluster.GetRun(ctx, api.RunReference{ID: from.Run})
-	if client.HasCode(err, api.CodeNotFound) {
-		// An existing run holds its own copy of the snapshot, so it can resume after its origin is deleted.
-		origin, err = cluster.GetRun(ctx, api.RunReference{ID: submission.runID})
-	}
-	if client.HasCode(err, api.CodeNotFound) {
-		return newInputError("from.run: this cluster or data directory has no run %q", from.Run)
-	}
-	if err != nil {
-		return err
-	}
-	if from.Step < origin.FirstStep || from.Step > origin.MinStep {
-		return newInputError("from.step is %d, but run %q has snapshots only for steps %d to %d",
-			from.Step, origin.ID, origin.FirstStep, origin.MinStep)
-	}
-	snapshot, err := fork.ReadSnapshot(ctx, cluster, origin, from.Step)
-	if err != nil {
-		return err
-	}
-	agents, shortenedCount := snapshot.BuildAgents(submission.Spec.GetRules())
-	if shortenedCount > 0 {
-		submission.command.PrintErrf("Idle periods that end early, before a move that the new world, max_speed "+
-			"or metric forbids: %d.\n", shortenedCount)
-	}
-	submission.Agents, submission.Spec.AgentCount = agents, int32(len(agents))
-	if _, err := scenario.FindUnusableAgent(submission.Spec, submission.Agents); err != nil {
-		return newInputError("from: step %d of run %q: %w", from.Step, origin.ID, err)
-	}
-	return nil
 }
 
 func newSubmitCommand() *cobra.Command {

@@ -179,6 +179,7 @@ func (check *verification) verifyRecords(ctx context.Context) error {
 
 func buildLockstepConfig(runID string, spec *pb.RunSpec) lockstep.Config {
 	return lockstep.Config{
-		Run: runID, Seed: spec.GetSeed(), Rules: spec.GetRules(), FirstStep: world.Step(spec.GetFirstStep()),
+		Run: runID, Seed: spec.GetSeed(), Params: spec.GetParams(), Rules: spec.GetRules(),
+		FirstStep: world.Step(spec.GetFirstStep()),
 	}
 }

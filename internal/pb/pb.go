@@ -3,6 +3,8 @@
 package pb
 
 import (
+	"cmp"
+
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -31,6 +33,14 @@ func (model *Model) ComputeAnswerDigest() uint64 {
 	return xxhash.Sum64(encoded)
 }
 
+// HasEqualRequestFields reports whether two runs agree in the fields that are constant in their requests, but run.
+func (spec *RunSpec) HasEqualRequestFields(other *RunSpec) bool {
+	return spec.GetSeed() == other.GetSeed() && spec.GetParams() == other.GetParams()
+}
+
+// GetSubmissionUID returns the UID that the run shares with its restored copies.
+func (run *Run) GetSubmissionUID() uint64 { return cmp.Or(run.GetOriginalUid(), run.GetUid()) }
+
 // IsVisible reports whether the run exists for users.
 func (run *Run) IsVisible() bool {
 	return run.GetState() != RunState_RUN_STATE_STAGING && run.GetState() != RunState_RUN_STATE_DELETING
@@ -56,6 +66,7 @@ func SumProgress(shards []*Progress) *Progress {
 		total.MinStep, total.MaxStep = min(total.MinStep, shard.GetMinStep()), max(total.MaxStep, shard.GetMaxStep())
 		total.SavedSteps += shard.GetSavedSteps()
 		total.IdleSteps += shard.GetIdleSteps()
+		total.ReusedSteps += shard.GetReusedSteps()
 		total.RewoundSteps += shard.GetRewoundSteps()
 		for name, amount := range shard.GetUsage() {
 			total.Usage[name] += amount

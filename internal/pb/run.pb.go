@@ -246,6 +246,10 @@ type Run struct {
 	// RestoreRequest.restore_id, if the run was restored from a backup.
 	RestoreId uint64  `protobuf:"fixed64,14,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	Reruns    *Reruns `protobuf:"bytes,15,opt,name=reruns,proto3" json:"reruns,omitempty"`
+	// In a restored run, the uid under which it was first submitted.
+	OriginalUid uint64 `protobuf:"fixed64,30,opt,name=original_uid,json=originalUid,proto3" json:"original_uid,omitempty"`
+	// Run.GetSubmissionUID of the run that spec.reused_run named at submission.
+	ReusedUid uint64 `protobuf:"fixed64,31,opt,name=reused_uid,json=reusedUid,proto3" json:"reused_uid,omitempty"`
 	// Unless 0, no agent passes this step, and the run pauses once all have saved it.
 	PauseStep     int32 `protobuf:"varint,24,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -371,6 +375,20 @@ func (x *Run) GetReruns() *Reruns {
 		return x.Reruns
 	}
 	return nil
+}
+
+func (x *Run) GetOriginalUid() uint64 {
+	if x != nil {
+		return x.OriginalUid
+	}
+	return 0
+}
+
+func (x *Run) GetReusedUid() uint64 {
+	if x != nil {
+		return x.ReusedUid
+	}
+	return 0
 }
 
 func (x *Run) GetPauseStep() int32 {
@@ -873,16 +891,20 @@ type RunSpec struct {
 	// The step of the initial records: 0, unless the run continues another.
 	FirstStep int32 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	// The last step to compute.
-	Steps         int32  `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
-	AgentCount    int32  `protobuf:"varint,4,opt,name=agent_count,json=agentCount,proto3" json:"agent_count,omitempty"`
-	Width         int64  `protobuf:"varint,5,opt,name=width,proto3" json:"width,omitempty"`
-	Height        int64  `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
-	Radius        int64  `protobuf:"varint,7,opt,name=radius,proto3" json:"radius,omitempty"`
-	MaxSpeed      int64  `protobuf:"varint,8,opt,name=max_speed,json=maxSpeed,proto3" json:"max_speed,omitempty"`
-	Metric        Metric `protobuf:"varint,9,opt,name=metric,proto3,enum=outstep.v1.Metric" json:"metric,omitempty"`
-	MaxSkew       int32  `protobuf:"varint,10,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
-	MaxNeighbors  int32  `protobuf:"varint,11,opt,name=max_neighbors,json=maxNeighbors,proto3" json:"max_neighbors,omitempty"`
-	Model         *Model `protobuf:"bytes,12,opt,name=model,proto3" json:"model,omitempty"`
+	Steps        int32  `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
+	AgentCount   int32  `protobuf:"varint,4,opt,name=agent_count,json=agentCount,proto3" json:"agent_count,omitempty"`
+	Width        int64  `protobuf:"varint,5,opt,name=width,proto3" json:"width,omitempty"`
+	Height       int64  `protobuf:"varint,6,opt,name=height,proto3" json:"height,omitempty"`
+	Radius       int64  `protobuf:"varint,7,opt,name=radius,proto3" json:"radius,omitempty"`
+	MaxSpeed     int64  `protobuf:"varint,8,opt,name=max_speed,json=maxSpeed,proto3" json:"max_speed,omitempty"`
+	Metric       Metric `protobuf:"varint,9,opt,name=metric,proto3,enum=outstep.v1.Metric" json:"metric,omitempty"`
+	MaxSkew      int32  `protobuf:"varint,10,opt,name=max_skew,json=maxSkew,proto3" json:"max_skew,omitempty"`
+	MaxNeighbors int32  `protobuf:"varint,11,opt,name=max_neighbors,json=maxNeighbors,proto3" json:"max_neighbors,omitempty"`
+	Model        *Model `protobuf:"bytes,12,opt,name=model,proto3" json:"model,omitempty"`
+	// Compact JSON that every request carries, unless empty.
+	Params string `protobuf:"bytes,30,opt,name=params,proto3" json:"params,omitempty"`
+	// Unless empty, the name of the run whose responses answer equal requests.
+	ReusedRun     string `protobuf:"bytes,31,opt,name=reused_run,json=reusedRun,proto3" json:"reused_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1021,20 @@ func (x *RunSpec) GetModel() *Model {
 		return x.Model
 	}
 	return nil
+}
+
+func (x *RunSpec) GetParams() string {
+	if x != nil {
+		return x.Params
+	}
+	return ""
+}
+
+func (x *RunSpec) GetReusedRun() string {
+	if x != nil {
+		return x.ReusedRun
+	}
+	return ""
 }
 
 type Model struct {
@@ -1158,7 +1194,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xf4\x04\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xb6\x05\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -1174,7 +1210,10 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x06ledger\x18\v \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x0e \x01(\x06R\trestoreId\x12*\n" +
-	"\x06reruns\x18\x0f \x01(\v2\x12.outstep.v1.RerunsR\x06reruns\x12\x1d\n" +
+	"\x06reruns\x18\x0f \x01(\v2\x12.outstep.v1.RerunsR\x06reruns\x12!\n" +
+	"\foriginal_uid\x18\x1e \x01(\x06R\voriginalUid\x12\x1d\n" +
+	"\n" +
+	"reused_uid\x18\x1f \x01(\x06R\treusedUid\x12\x1d\n" +
 	"\n" +
 	"pause_step\x18\x18 \x01(\x05R\tpauseStep\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
@@ -1243,7 +1282,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12'\n" +
-	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xeb\x02\n" +
+	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xa2\x03\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -1259,7 +1298,10 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\bmax_skew\x18\n" +
 	" \x01(\x05R\amaxSkew\x12#\n" +
 	"\rmax_neighbors\x18\v \x01(\x05R\fmaxNeighbors\x12'\n" +
-	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\"\x9d\x06\n" +
+	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\x12\x16\n" +
+	"\x06params\x18\x1e \x01(\tR\x06params\x12\x1d\n" +
+	"\n" +
+	"reused_run\x18\x1f \x01(\tR\treusedRun\"\x9d\x06\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +

@@ -475,12 +475,14 @@ type Progress struct {
 	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The shard accepts no record until the next OpenRun.
 	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	// Steps that RewindRun has deleted, except idle ones. Their calls were paid for.
+	// Steps that RewindRun has deleted, except idle and reused ones. Their calls were paid for.
 	RewoundSteps int64 `protobuf:"varint,7,opt,name=rewound_steps,json=rewoundSteps,proto3" json:"rewound_steps,omitempty"`
 	// Only if GetProgressRequest.include_lineage is set.
 	Lineage *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The part of saved_steps that is idle.
-	IdleSteps     int64 `protobuf:"varint,9,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
+	IdleSteps int64 `protobuf:"varint,9,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
+	// The part of saved_steps whose response was taken from another run.
+	ReusedSteps   int64 `protobuf:"varint,15,opt,name=reused_steps,json=reusedSteps,proto3" json:"reused_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +576,13 @@ func (x *Progress) GetLineage() *Lineage {
 func (x *Progress) GetIdleSteps() int64 {
 	if x != nil {
 		return x.IdleSteps
+	}
+	return 0
+}
+
+func (x *Progress) GetReusedSteps() int64 {
+	if x != nil {
+		return x.ReusedSteps
 	}
 	return 0
 }
@@ -1433,7 +1442,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\"\n" +
 	"\rwait_for_step\x18\x03 \x01(\x05R\vwaitForStep\x12'\n" +
-	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\"\xfd\x02\n" +
+	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\"\xa0\x03\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -1447,7 +1456,8 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\rrewound_steps\x18\a \x01(\x03R\frewoundSteps\x12-\n" +
 	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x12\x1d\n" +
 	"\n" +
-	"idle_steps\x18\t \x01(\x03R\tidleSteps\x1a8\n" +
+	"idle_steps\x18\t \x01(\x03R\tidleSteps\x12!\n" +
+	"\freused_steps\x18\x0f \x01(\x03R\vreusedSteps\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -43,7 +43,7 @@ func (run *Run) listUsageParts(progress *Progress) [3]map[string]float64 {
 
 // CountRecordedCalls returns the calls whose record is saved, or was until a rewind.
 func (progress *Progress) CountRecordedCalls() int64 {
-	return progress.GetSavedSteps() - progress.GetIdleSteps() + progress.GetRewoundSteps()
+	return progress.GetSavedSteps() - progress.GetIdleSteps() - progress.GetReusedSteps() + progress.GetRewoundSteps()
 }
 
 // CountCalls returns the CallsUsage of ComputeUsage.

@@ -48,7 +48,7 @@ func (task *task) computeMaxRequestBytes() int {
 	if task.hasPrivate {
 		size = len(task.private.Bytes)
 	}
-	size += computeStateBytes(task.input.State)
+	size += computeStateBytes(task.input.State) + len(task.settings.GetSpec().GetParams())
 	for _, neighbor := range task.input.Neighbors {
 		size += computeStateBytes(neighbor)
 	}
@@ -60,7 +60,7 @@ func (request *request) computeBytes() int {
 	for index := range request.Neighbors {
 		size += agentOverheadBytes + len(request.Neighbors[index].ID) + len(request.Neighbors[index].Public)
 	}
-	return size
+	return size + len(request.Params)
 }
 
 // loadRequest builds the request and fetches the values that the task lacks.
@@ -84,7 +84,7 @@ func (task *task) buildRequest() (*request, []valueReference) {
 	buffers.agents = slices.Grow(buffers.agents[:0], len(input.Neighbors))[:len(input.Neighbors)]
 	loaded := &request{buffers: buffers, Request: world.Request{
 		Run: task.settings.GetName(), Seed: task.settings.GetSpec().GetSeed(),
-		Step: task.Step, Neighbors: buffers.agents,
+		Step: task.Step, Params: task.settings.GetSpec().GetParams(), Neighbors: buffers.agents,
 	}}
 
 	var references []valueReference

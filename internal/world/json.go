@@ -25,6 +25,7 @@ type Request struct {
 	Run       string
 	Seed      uint64
 	Step      Step
+	Params    string // compact JSON, or empty for none
 	Agent     Agent
 	Neighbors []Agent // in id order
 }
@@ -45,6 +46,9 @@ func appendRequestPrefix(buffer []byte, request *Request) []byte {
 	buffer = appendString(append(buffer, `{"run":`...), request.Run)
 	buffer = strconv.AppendUint(append(buffer, `,"seed":`...), request.Seed, 10)
 	buffer = strconv.AppendInt(append(buffer, `,"step":`...), int64(request.Step), 10)
+	if request.Params != "" {
+		buffer = append(append(buffer, `,"params":`...), request.Params...)
+	}
 	buffer = appendString(append(buffer, `,"agent":{"id":`...), request.Agent.ID)
 	buffer = appendVisibleState(buffer, request.Agent.Position, request.Agent.Public)
 	buffer = appendValue(append(buffer, `,"private":`...), request.Agent.Private)

@@ -30,6 +30,8 @@ type Record struct {
 	// Idle is the period that the record declares, or that the span belongs to. The Path of a stored span
 	// ends with the span.
 	Idle IdlePeriod
+	// ReusedFrom, unless nil, is the name of another run, which made the call. InputDigest covers that name.
+	ReusedFrom []byte
 }
 
 // MaxDeltaDepth is the limit on Delta.Depth.
@@ -66,6 +68,7 @@ const (
 	sectionIdle = 1 << (agentIndexBits + iota)
 	sectionDigest
 	sectionDelta
+	sectionReuse
 	sectionLimit
 
 	agentIndexBits = 24
@@ -110,6 +113,10 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 //
 //	uvarint   step - base step, depth, chain bytes
 //	field     delta
+//
+// With sectionReuse:
+//
+//	field     name of the run that made the call
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := int64(record.Agent)
 	if record.Idle.IsDeclared() {
@@ -120,6 +127,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if record.HasDelta() {
 		header |= sectionDelta
+	}
+	if record.ReusedFrom != nil {
+		header |= sectionReuse
 	}
 	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
 		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
@@ -147,6 +157,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	if delta := &record.PrivateDelta; header&sectionDelta != 0 {
 		buffer = appendNumbers(buffer, int64(record.Step-delta.BaseStep), int64(delta.Depth), int64(delta.ChainBytes))
 		buffer = appendField(buffer, delta.Bytes)
+	}
+	if header&sectionReuse != 0 {
+		buffer = appendField(buffer, record.ReusedFrom)
 	}
 	return buffer
 }
@@ -194,6 +207,9 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	}
 	if header&sectionDelta != 0 {
 		decoder.readDeltaSection(record)
+	}
+	if record.ReusedFrom = nil; header&sectionReuse != 0 {
+		record.ReusedFrom = decoder.readField()
 	}
 	if decoder.failed || record.Agent >= MaxAgentCount {
 		return nil, ErrMalformedRecord

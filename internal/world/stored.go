@@ -25,6 +25,8 @@ func (record *Record) findStoredFormError(firstStep Step) error {
 	switch {
 	case source < firstStep:
 		return fmt.Errorf("refers to a value of step %d, below first_step %d", source, firstStep)
+	case record.ReusedFrom != nil && (record.IsSpan() || record.Step == firstStep || len(record.Usage) > 0):
+		return errors.New("is reused, but is idle, is initial or has usage")
 	case record.IsSpan():
 		return record.findSpanError()
 	case record.Public.Bytes == nil,

@@ -13,6 +13,7 @@ const (
 	MaxPublicBytes  = 16 << 10
 	MaxPrivateBytes = 1 << 20
 	MaxOutputBytes  = 1 << 20
+	MaxParamsBytes  = 64 << 10
 	MaxCoordinate   = 1 << 30
 	MaxSkew         = 64
 	MaxAgentCount   = 10_000_000

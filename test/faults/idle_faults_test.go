@@ -36,6 +36,8 @@ func listIdleCases() (cases []targetedFault) {
 		cases = append(cases, targetedFault{addIdlePeriods(injected), []setting{selected}})
 	}
 	fork := addIdlePeriods(fault{"forks_during_crashes", forkDuringCrashes, withFaultyDisks})
+	reuse := addIdlePeriods(fault{"reuse_during_crashes", reuseDuringCrashes, withFaultyDisks})
+	cases = append(cases, targetedFault{reuse, listPlazas(varyingModel, oneOnThree, threeOnThree)})
 	return append(cases, targetedFault{fork, listPlazas(deterministicModel, oneOnThree, fiveOnFive)})
 }
 

@@ -41,6 +41,7 @@ func (batch *batch) appendRecord(record *world.Record, callsModel bool) {
 	added.Public.Bytes = batch.copyBytes(record.Public.Bytes)
 	added.Private.Bytes = batch.copyBytes(record.Private.Bytes)
 	added.PrivateDelta.Bytes = batch.copyBytes(record.PrivateDelta.Bytes)
+	added.ReusedFrom = batch.copyBytes(record.ReusedFrom)
 	added.Output, added.Idle.Path, added.Usage = batch.copyBytes(record.Output), batch.copyBytes(record.Idle.Path), nil
 }
 
@@ -94,6 +95,9 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	request := &batch.input.Request
 	previous.BuildInput(&batch.input, record.Agent)
 	request.Agent.Private = private.value.Bytes
+	if record.ReusedFrom != nil {
+		request.Run = string(record.ReusedFrom)
+	}
 	if cause := cmp.Or(checkDigest(&batch.input, record), moveCause); cause != "" || !checked.callsModel {
 		return cause, nil
 	}

@@ -13,9 +13,10 @@ import (
 
 // Config identifies a run and sets how it is computed.
 type Config struct {
-	Run   string
-	Seed  uint64
-	Rules world.Rules
+	Run    string
+	Seed   uint64
+	Params string
+	Rules  world.Rules
 	// FirstStep is the step of the initial states.
 	FirstStep world.Step
 	// LastTrustedStep, if above FirstStep, is the last step that a Verifier accepts without a check. Whether a step
@@ -105,7 +106,7 @@ func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
 	}
 	preloadAgents(neighbors)
 	input.Request = world.Request{
-		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1,
+		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1, Params: snapshot.config.Params,
 		Agent: snapshot.Agents[agent], Neighbors: neighbors,
 	}
 }

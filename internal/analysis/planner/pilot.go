@@ -32,6 +32,8 @@ func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
 		return fmt.Errorf("it has %d agents, but the scenario has %d", pilot.AgentCount, planned.AgentCount)
 	case planned.Seed != pilot.Seed:
 		key = "seed"
+	case planned.Params != pilot.Params:
+		key = "params"
 	case plannedModel.GetKind() != pilotModel.GetKind():
 		key = "model.kind"
 	case plannedModel.GetVersion() != pilotModel.GetVersion():

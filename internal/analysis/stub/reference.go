@@ -17,7 +17,7 @@ func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
 	simulatedTown, err := town.ParseHeader(spec.GetModel().GetStub())
 	bodies := sync.Pool{New: func() any { return new([]byte) }}
 	return lockstep.Config{
-		Run: run, Seed: spec.Seed, Rules: spec.GetRules(), FirstStep: world.Step(spec.FirstStep),
+		Run: run, Seed: spec.Seed, Params: spec.Params, Rules: spec.GetRules(), FirstStep: world.Step(spec.FirstStep),
 		Model: func(_ context.Context, _ world.AgentIndex, request *world.Request) (lockstep.Result, error) {
 			body := bodies.Get().(*[]byte)
 			defer bodies.Put(body)

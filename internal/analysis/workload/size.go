@@ -54,7 +54,7 @@ func (generator *Generator) estimateRecordBytes(trace *Trace) float64 {
 // from each request, which changes the text of a response but hardly its size.
 func (generator *Generator) measureSteps(meter *sizeMeter, record world.Record, frames []*Frame) (totalBytes int) {
 	agent := record.Agent
-	request := world.Request{Seed: generator.spec.Seed, Agent: generator.agents[agent]}
+	request := world.Request{Seed: generator.spec.Seed, Params: generator.spec.Params, Agent: generator.agents[agent]}
 	private := delta.NewFullVersion(record.Private)
 	var body []byte
 	for _, frame := range frames {

@@ -15,11 +15,11 @@ import (
 type Snapshot struct {
 	step        world.Step
 	originRules world.Rules
-	// agents has the rest of each idle period that covers the next step.
-	agents []world.Agent
-	// previousPositions are those in the input of step, and hasNewPublic compares with that input.
+	// Agents has the rest of each idle period that covers the next step.
+	Agents []world.Agent
+	// The input of step had these states. They are nil if no agent can wake.
 	previousPositions []world.Position
-	hasNewPublic      []bool
+	previousPublics   [][]byte
 }
 
 // ReadSnapshot requires that every agent of origin has step.
@@ -37,19 +37,23 @@ func ReadSnapshot(
 	snapshot := &Snapshot{step: step, originRules: spec.GetRules()}
 	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.Omission{Output: true, Costs: true}}
 	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
-		snapshot.agents = append(snapshot.agents, copyAgent(ids[record.Agent], record))
-		snapshot.hasNewPublic = append(snapshot.hasNewPublic, step > origin.FirstStep && record.Public.Step == step)
+		snapshot.Agents = append(snapshot.Agents, copyAgent(ids[record.Agent], record))
 		return nil
 	})
-	if err != nil || !slices.ContainsFunc(snapshot.agents, canWake) {
+	if err != nil || !slices.ContainsFunc(snapshot.Agents, canWake) {
 		return snapshot, err
 	}
 	// The origin has no input for its first step. But a period in its initial records has passed the wake test
 	// against that input, so the neighbors that the origin's rules give at this very step are known not to be new.
 	previousStep := max(step-1, origin.FirstStep)
-	selection = api.Selection{FirstStep: previousStep, LastStep: previousStep, Omitted: api.AllButPositions}
+	selection.FirstStep, selection.LastStep, selection.Omitted.Private = previousStep, previousStep, true
 	return snapshot, cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
 		snapshot.previousPositions = append(snapshot.previousPositions, record.Position)
+		public := snapshot.Agents[record.Agent].Public
+		if !bytes.Equal(public, record.Public.Bytes) {
+			public = bytes.Clone(record.Public.Bytes)
+		}
+		snapshot.previousPublics = append(snapshot.previousPublics, public)
 		return nil
 	})
 }

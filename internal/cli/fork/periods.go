@@ -1,7 +1,9 @@
 package fork
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/world"
@@ -9,39 +11,60 @@ import (
 
 func canWake(agent world.Agent) bool { return agent.Idle != nil && !agent.Idle.NeverWakes }
 
-// BuildAgents returns the initial agents of a fork with these rules, and the number whose period it has ended
-// before a move that they forbid.
+// TrimIdlePeriods ends the periods that do not continue in a fork with these rules and initial agents.
+// It returns the number that it has ended before a move that the rules forbid.
 //
 // The fork has no input before that of its first step, so its scheduler cannot make that step's wake test. It is made
-// here: the previous input is the one that the origin's rules gave, and the next is the one that the fork's give.
-func (snapshot *Snapshot) BuildAgents(rules world.Rules) (agents []world.Agent, shortenedCount int) {
-	agents = slices.Clone(snapshot.agents)
-	test := lockstep.WakeTest{HasNewPublic: snapshot.hasNewPublic}
+// here: the previous input is the one that the origin gave, and the next is the one that the fork gives.
+func (snapshot *Snapshot) TrimIdlePeriods(rules world.Rules, agents []world.Agent) (shortenedCount int) {
 	if snapshot.previousPositions != nil {
-		positions := make([]world.Position, len(agents))
-		for index := range agents {
-			positions[index] = agents[index].Position
-		}
-		test.Previous = lockstep.NewGrid(snapshot.originRules, snapshot.previousPositions)
-		test.Current = lockstep.NewGrid(rules, positions)
+		snapshot.wakeAgents(rules, agents)
 	}
-	var buffers lockstep.NeighborBuffers
 	for index := range agents {
-		agent, next := &agents[index], world.AgentStep{Agent: world.AgentIndex(index), Step: snapshot.step + 1}
+		agent := &agents[index]
 		if agent.Idle == nil {
 			continue
 		}
 		period := *agent.Idle
-		if agent.Idle = nil; !test.IsIdle(&buffers, next, &period) {
-			continue
-		}
 		if path, moveCount := rules.TrimPath(agent.Position, period.Path); len(path) < len(period.Path) {
 			period.Path, period.LastStep = path, snapshot.step+moveCount
 			shortenedCount++
 		}
-		if period.Covers(next.Step) {
+		if agent.Idle = nil; period.Covers(snapshot.step + 1) {
 			agent.Idle = &period
 		}
 	}
-	return agents, shortenedCount
+	return shortenedCount
+}
+
+// wakeAgents matches neighbors by id, since additions and removals shift the indexes.
+func (snapshot *Snapshot) wakeAgents(rules world.Rules, agents []world.Agent) {
+	positions := make([]world.Position, len(agents))
+	// unchangedAgents has the origin's index of each agent with its previous public value, and else -1.
+	unchangedAgents := slices.Repeat([]world.AgentIndex{-1}, len(agents))
+	compareID := func(agent world.Agent, id string) int { return strings.Compare(agent.ID, id) }
+	for index, agent := range agents {
+		positions[index] = agent.Position
+		originIndex, exists := slices.BinarySearchFunc(snapshot.Agents, agent.ID, compareID)
+		if exists && bytes.Equal(agent.Public, snapshot.previousPublics[originIndex]) {
+			unchangedAgents[index] = world.AgentIndex(originIndex)
+		}
+	}
+	previousGrid := lockstep.NewGrid(snapshot.originRules, snapshot.previousPositions)
+	currentGrid := lockstep.NewGrid(rules, positions)
+	var previous, current []world.AgentIndex
+	isNew := func(neighbor world.AgentIndex) bool {
+		_, wasNeighbor := slices.BinarySearch(previous, unchangedAgents[neighbor])
+		return !wasNeighbor
+	}
+	for index, agent := range agents {
+		if !canWake(agent) {
+			continue
+		}
+		originIndex, _ := slices.BinarySearchFunc(snapshot.Agents, agent.ID, compareID) // A new agent is not idle.
+		previous = previousGrid.FindNeighbors(previous, world.AgentIndex(originIndex))
+		if current = currentGrid.FindNeighbors(current, world.AgentIndex(index)); slices.ContainsFunc(current, isNew) {
+			agents[index].Idle = nil
+		}
+	}
 }

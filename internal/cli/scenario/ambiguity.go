@@ -12,7 +12,7 @@ var (
 	// The tags of the JSON types, except for !!null, which discards the text after it.
 	allowedTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!map", "!!seq"}
 	// labelKeys take arbitrary text, as do promptKeys and jsonValueKeys. No other value can contain " #".
-	labelKeys  = []string{"agents.file", "model.version"}
+	labelKeys  = []string{"agents.file", "from.edits", "model.version"}
 	promptKeys = []string{"model.openai.prompt", "model.openai.system_prompt"}
 )
 

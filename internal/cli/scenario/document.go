@@ -25,6 +25,7 @@ type document struct {
 	Metric       string `json:"metric"`
 	MaxSkew      int32  `json:"max_skew"`
 	MaxNeighbors int32  `json:"max_neighbors"`
+	Params       string `json:"params"`
 	Agents       struct {
 		fileLayout
 		File     string `json:"file"`
@@ -109,10 +110,13 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 	spec := &pb.RunSpec{
 		Seed: document.Seed, Steps: document.Steps, Width: document.World.Width, Height: document.World.Height,
 		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
-		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model,
+		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
 	}
 	if document.From != nil {
 		spec.FirstStep = int32(document.From.Step)
+		if document.From.Reuse {
+			spec.ReusedRun = document.From.Run
+		}
 	}
 	if err := document.validateAgentSource(keys); err != nil {
 		return nil, err

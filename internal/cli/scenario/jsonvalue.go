@@ -10,7 +10,7 @@ import (
 const maxJSONValueBytes = 64 << 10
 
 // jsonValueKeys are the keys that take any value, which the spec holds as compact JSON text.
-var jsonValueKeys = map[string]bool{"model.openai.extra_body": true}
+var jsonValueKeys = map[string]bool{"params": true, "model.openai.extra_body": true}
 
 // encodeJSONValue converts node to JSON with its key order and number spelling.
 func (decoder nodeDecoder) encodeJSONValue(key string, node *yaml.Node) (string, error) {
@@ -35,8 +35,10 @@ func (decoder nodeDecoder) writeJSONValue(encoder *jsontext.Encoder, key string,
 		return decoder.writeJSONChildren(encoder, key, node, jsontext.BeginArray, jsontext.EndArray)
 	case node.ShortTag() == "!!null":
 		err = encoder.WriteToken(jsontext.Null)
-	case node.ShortTag() == "!!bool" || node.ShortTag() == "!!int" || node.ShortTag() == "!!float":
+	case node.ShortTag() == "!!bool":
 		err = encoder.WriteValue(jsontext.Value(strings.ToLower(node.Value)))
+	case node.ShortTag() == "!!int" || node.ShortTag() == "!!float":
+		err = encoder.WriteValue(jsontext.Value(node.Value))
 	default:
 		err = encoder.WriteToken(jsontext.String(node.Value))
 	}

@@ -69,6 +69,12 @@ func splitKey(key string) (names []string, isString bool) {
 		if index == nil {
 			return names, true
 		}
+		if jsonValueKeys[strings.Join(names, ".")] {
+			if hasRemainder {
+				names = append(names, strings.SplitN(key, ".", maxDepth)...)
+			}
+			return names, false
+		}
 		if valueType = valueType.FieldByIndex(index).Type; valueType.Kind() == reflect.Pointer {
 			valueType = valueType.Elem()
 		}

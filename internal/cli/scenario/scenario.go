@@ -24,6 +24,7 @@ type Scenario struct {
 	// Agents is in id order, with Public and Private never nil. It is empty with From.
 	Agents []world.Agent
 	From   *Origin
+	Edits  *Edits
 	// TimeScale, RedrawShare and Backend configure a stub process that is started for the run.
 	TimeScale, RedrawShare float64
 	Backend                backend.Settings
@@ -35,8 +36,10 @@ type Scenario struct {
 
 // Origin names the snapshot of another run that provides the initial states.
 type Origin struct {
-	Run  string     `json:"run"`
-	Step world.Step `json:"step"`
+	Run       string     `json:"run"`
+	Step      world.Step `json:"step"`
+	EditsFile string     `json:"edits"`
+	Reuse     bool       `json:"reuse"`
 }
 
 // Load reads the scenario at path and the agents that it names. Each override
@@ -73,6 +76,9 @@ func Parse(path string, content []byte, overrides ...string) (*Scenario, error) 
 	if err == nil && scenario.From == nil {
 		scenario.Agents, err = document.loadAgents(filepath.Dir(path), scenario.Spec)
 		scenario.Spec.AgentCount = int32(len(scenario.Agents))
+	} else if err == nil && scenario.From.EditsFile != "" {
+		editsPath := resolvePath(filepath.Dir(path), scenario.From.EditsFile)
+		scenario.Edits, err = loadEdits(editsPath, scenario.Spec.GetRules())
 	}
 	if invalid, ok := errors.AsType[*settings.KeyError](err); ok {
 		return nil, fmt.Errorf("%s: %w", keys.locateKey(invalid.Key), err)
@@ -105,13 +111,18 @@ func (document *document) loadAgents(directory string, spec *pb.RunSpec) ([]worl
 		}
 		return agents, nil
 	}
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(directory, path)
-	}
+	path = resolvePath(directory, path)
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, &settings.KeyError{Key: "agents.file", Cause: err}
 	}
 	defer file.Close()
 	return readAgents(path, file, document.Agents.fileLayout, spec)
+}
+
+func resolvePath(directory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(directory, path)
 }

@@ -116,7 +116,7 @@ metric: chebyshev
 max_neighbors: 8
 `, "", "max_skew=3", "model.budget.tokens=9", "model.budget.images=null", "steps=60")
 	require.NoError(t, err)
-	require.Empty(t, cmp.Diff(&Scenario{From: &Origin{"first", 20}, TimeScale: 1, Spec: &pb.RunSpec{
+	require.Empty(t, cmp.Diff(&Scenario{From: &Origin{Run: "first", Step: 20}, TimeScale: 1, Spec: &pb.RunSpec{
 		Seed: 42, FirstStep: 20, Steps: 60, Width: 200, Height: 100, Radius: 10, MaxSpeed: 2,
 		MaxSkew: 3, MaxNeighbors: 8, Metric: pb.Metric_METRIC_CHEBYSHEV,
 		Model: &pb.Model{

@@ -59,6 +59,7 @@ type Core struct {
 	// runs has every running or paused run.
 	runs             map[world.RunUID]*activeRun
 	advancedRuns     []*activeRun
+	reusingRuns      []*activeRun
 	valueBudgets     valueBudgets
 	standbyStepCount int64
 
@@ -123,7 +124,9 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.now = now
 	core.observeNewProgress()
 	core.expireAbsentWorkers()
+	core.updateReusableSteps()
 	core.executeDecisions(core.dispatcher.Decide(now))
+	core.startLookups()
 	core.endDrainedSessions()
 	core.sendBarrier()
 	core.saveRoster()

@@ -53,6 +53,7 @@ type (
 		Progress  *pb.Progress // of ReadLineage
 		IDs       []string     // of ReadIDs
 		Mirror    *Mirror      // of Load
+		Lookups   LookupResult // of LookUp
 		Err       error
 	}
 )

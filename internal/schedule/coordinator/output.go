@@ -74,6 +74,8 @@ const (
 	Propose
 	// Load returns a Mirror that has caught up with Operation.Mirror.Generation, and is finished.
 	Load
+	// LookUp answers Batch.
+	LookUp
 )
 
 // Operation is one attempt at a request to a shard.
@@ -87,6 +89,7 @@ type Operation struct {
 	Command     *pb.Command
 	Mirror      MirrorConfig
 	IDs         []string
+	Batch       *LookupBatch
 	PauseStep   world.Step // of pb.Run
 	// FailureCount is the number of consecutive failed attempts, for which the driver backs off first.
 	FailureCount int

@@ -20,6 +20,8 @@ type activeRun struct {
 	load        *load
 	// loadCallbacks wait until the load has a result or the run ends.
 	loadCallbacks []func()
+	// reuse is nil unless the run is in Core.reusingRuns.
+	reuse *reuseState
 
 	// holdCount is the number of unfinished state changes. No call starts during one.
 	holdCount    int
@@ -42,12 +44,16 @@ func (core *Core) activateRun(entry *pb.Run) {
 		uid: world.RunUID(entry.GetUid()), description: describeRun(entry), schedule: core.dispatcher.AddRun(entry),
 	}
 	core.runs[run.uid] = run
+	if entry.GetSpec().GetReusedRun() != "" {
+		run.reuse, core.reusingRuns = &reuseState{}, append(core.reusingRuns, run)
+	}
 	core.addHold(run, 0)
 	core.startLoad(run)
 }
 
 func (core *Core) deactivateRun(run *activeRun) {
 	delete(core.runs, run.uid)
+	core.reusingRuns = slices.DeleteFunc(core.reusingRuns, func(other *activeRun) bool { return other == run })
 	core.endLoad(run.load)
 	core.removeStandby(run.uid)
 	core.dispatcher.RemoveRun(run.schedule)

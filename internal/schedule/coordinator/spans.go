@@ -15,7 +15,7 @@ const (
 
 // spanQueue holds one shard's spans until its feed shows them saved. An applied proposal proves nothing: a sealed
 // shard ignores it, and a rollback can lose it. Only the first batch is in flight, because a shard also ignores a
-// span that overtakes its predecessor.
+// span that overtakes its predecessor. The reused records of a fork take the same way.
 type spanQueue struct {
 	// unencoded is scratch space of saveIdleSteps.
 	unencoded []world.AgentStep
@@ -64,12 +64,17 @@ func (table *valueTable) appendSpans(buffer []byte, last world.AgentStep) []byte
 	return buffer
 }
 
-func (queue *spanQueue) addSpans(values *valueTable, last world.AgentStep) {
+// getOpenBatch returns the batch that takes the next record.
+func (queue *spanQueue) getOpenBatch() *spanBatch {
 	if count := len(queue.batches); count == 0 || count == 1 && queue.proposal != 0 ||
 		len(queue.batches[count-1].records) >= maxSpanBatchBytes {
 		queue.batches = append(queue.batches, spanBatch{})
 	}
-	batch := &queue.batches[len(queue.batches)-1]
+	return &queue.batches[len(queue.batches)-1]
+}
+
+func (queue *spanQueue) addSpans(values *valueTable, last world.AgentStep) {
+	batch := queue.getOpenBatch()
 	batch.records, batch.lastStep = values.appendSpans(batch.records, last), last
 }
 
@@ -88,6 +93,10 @@ func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
 		}
 		queue.unencoded = queue.unencoded[:0]
 	})
+	core.proposeNewBatches(run)
+}
+
+func (core *Core) proposeNewBatches(run *activeRun) {
 	for shard := range run.load.feeds {
 		if queue := &run.load.feeds[shard].spans; len(queue.batches) > 0 && queue.proposal == 0 {
 			core.proposeSpans(run, shard)

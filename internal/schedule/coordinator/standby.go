@@ -57,7 +57,7 @@ func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
 		core.removeStandby(run.uid)
 	} else if loadedStepCount >= core.standbyStepCount && core.standbyRuns[run.uid] == nil {
 		spec = proto.CloneOf(spec)
-		spec.Model = nil
+		spec.Model, spec.Params = nil, ""
 		core.standbyRuns[run.uid], core.isRosterChanged = &pb.Run{Uid: uint64(run.uid), Spec: spec}, true
 	}
 }

@@ -14,6 +14,7 @@ func (event PutRequested) applyTo(core *Core) {
 	entry := proto.CloneOf(event.Entry)
 	existing := core.catalog.FindVisible(entry.GetName())
 	if existing == nil {
+		core.bindOrigin(entry)
 		if core.putEntry(entry); entry.IsActive() {
 			core.activateRun(entry)
 		}

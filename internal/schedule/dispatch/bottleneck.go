@@ -64,7 +64,8 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 	switch counts := &run.callCounts; {
 	case run.paused:
 		return BottleneckNone
-	case !run.started || run.ready.count == 0 && counts.saving > counts.running:
+	case !run.started || run.ready.count == 0 && counts.saving > counts.running,
+		run.ready.count+counts.running+len(run.delayedAgents) == 0 && run.reuse.covers(run.board.GetLowestClock()+1):
 		return BottleneckOutstep
 	case run.ready.count == 0 && len(run.delayedAgents) > counts.running:
 		return BottleneckBackend

@@ -10,7 +10,7 @@ func (run *Run) GetLastStep() world.Step { return run.lastStep }
 // FindHighestStartedStep returns the highest step that can be saved without a further decision of the dispatcher.
 // A call that was given up counts too, because its worker may only be cut off from the coordinator.
 func (run *Run) FindHighestStartedStep() world.Step {
-	highest := run.board.GetHighestClock()
+	highest := max(run.board.GetHighestClock(), run.reuse.highestTakenStep)
 	for agent := range world.AgentIndex(len(run.agents)) {
 		if run.agents[agent].attempted {
 			highest = max(highest, run.getNextStep(agent))
@@ -26,6 +26,7 @@ func (run *Run) FindHighestStartedStep() world.Step {
 func (run *Run) SetLastStep(step world.Step) {
 	run.activate()
 	run.board.SetLastStep(step)
+	run.reuse.forgetStepsAbove(step)
 	for agent := range world.AgentIndex(len(run.agents)) {
 		if run.agents[agent].released && run.getNextStep(agent) > step {
 			run.dequeueStep(agent)

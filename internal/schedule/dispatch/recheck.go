@@ -73,7 +73,7 @@ func (dispatcher *Dispatcher) cancelBlockedRechecks() {
 		if !call.state.isAttached() || !call.state.isHeld() {
 			return true
 		}
-		isCurrent := call.run.started && call.run.isSettled()
+		isCurrent := call.run.started && call.run.isSettled() && !call.run.isWithheld(call.Agent)
 		if isCurrent && !call.run.isReleased(call.AgentStep) {
 			call.run.cancelCall(call)
 		}

@@ -71,6 +71,7 @@ type Run struct {
 	speculation     speculation
 	bottleneckMeter bottleneckMeter
 	statistics      RunStatistics
+	reuse           reuseQueue
 	callCounters    callCounters
 }
 
@@ -208,7 +209,9 @@ func (run *Run) requestPause(pause Pause) {
 func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 	run.activate()
 	run.dequeueStep(agent)
-	run.speculation.observeStep(agent, state)
+	if !run.isWithheld(agent) { // Only a call earns credit for extra calls.
+		run.speculation.observeStep(agent, state)
+	}
 	run.board.Advance(agent, state)
 	run.savedStepCount++
 	previous := &run.agents[agent]

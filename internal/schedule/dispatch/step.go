@@ -14,7 +14,7 @@ type agentState struct {
 	calls *call
 	// retry is nil until an attempt at the step fails.
 	retry     *retryState
-	released  bool // by the scoreboard
+	released  bool // by the scoreboard, and by the reuseQueue
 	queued    bool
 	attempted bool
 
@@ -40,13 +40,19 @@ func (run *Run) collectReadySteps() {
 		run.PreloadAgent(agent)
 	}
 	for _, agent := range run.readyBuffer {
-		run.agents[agent].released = true
-		for call := range run.listCalls(agent) {
-			run.speculation.resolveCall(call)
-			run.enqueueRecheck(call)
+		if run.reuse.lastStep == 0 || !run.withholdStep(agent) {
+			run.releaseStep(agent)
 		}
-		run.enqueueStep(agent)
 	}
+}
+
+func (run *Run) releaseStep(agent world.AgentIndex) {
+	run.agents[agent].released = true
+	for call := range run.listCalls(agent) {
+		run.speculation.resolveCall(call)
+		run.enqueueRecheck(call)
+	}
+	run.enqueueStep(agent)
 }
 
 // listCalls yields the agent's attached calls. The loop body may detach the current one.

@@ -15,6 +15,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server/reuse"
 	"outstep/internal/world"
 )
 
@@ -100,6 +101,8 @@ func (driver *driver) performOperation(ctx context.Context, request coordinator.
 		result.Err = driver.cluster.Propose(ctx, request.Shard, request.Command)
 	case coordinator.Follow:
 		result.Err = driver.followShard(ctx, request)
+	case coordinator.LookUp:
+		result.Lookups, result.Err = reuse.LookUp(ctx, driver.cluster, request.Batch)
 	case coordinator.Load:
 		result.Mirror, result.Err = driver.loadRun(ctx, request)
 	}

@@ -84,7 +84,8 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: world.Step(spec.GetMaxSkew()),
 		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
-		LastError: activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
+		ReusedSteps: progress.GetReusedSteps(),
+		LastError:   activity.GetLastError(), StalledSeconds: activity.GetStalled().AsDuration().Seconds(),
 		Usage: run.ComputeUsage(progress), RerunUsage: map[string]float64{},
 	}
 	result.TimeFraction = result.EstimateTimeFraction()
@@ -101,7 +102,8 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 	}
 	// A later coordinator saves a ledger before its first call, so this one has seen every call.
 	if version := run.GetLedger().GetVersion(); version > 0 && activity.GetLedgerVersion() >= version {
-		result.Usage[pb.CallsUsage] = float64(max(activity.GetCallCount(), result.SavedSteps-result.IdleSteps))
+		savedCallCount := result.SavedSteps - result.IdleSteps - result.ReusedSteps
+		result.Usage[pb.CallsUsage] = float64(max(activity.GetCallCount(), savedCallCount))
 	}
 	for _, change := range run.GetModelChanges() {
 		result.ModelChanges = append(result.ModelChanges, api.ModelChange{

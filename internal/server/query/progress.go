@@ -25,7 +25,8 @@ func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progr
 	progress.MaxStep = max(earlier.MaxStep, progress.MinStep)
 	spec := run.GetSpec()
 	excessSteps := max(0, progress.SavedSteps-int64(progress.MaxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
-	// Idle steps are removed first, so that the count of calls stays as high as it can.
+	// Idle and then reused steps are removed first, so that the count of calls stays as high as it can.
+	progress.ReusedSteps = max(0, progress.ReusedSteps-max(0, excessSteps-progress.IdleSteps))
 	progress.SavedSteps, progress.IdleSteps = progress.SavedSteps-excessSteps, max(0, progress.IdleSteps-excessSteps)
 	return progress, nil
 }

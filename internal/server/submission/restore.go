@@ -74,7 +74,7 @@ func restoreRun(
 		return nil, err
 	}
 	entry := buildRestoredEntry(trailer, progress)
-	entry.Uid, entry.RestoreId = uid, request.GetRestoreId()
+	entry.OriginalUid, entry.Uid, entry.RestoreId = entry.GetSubmissionUID(), uid, request.GetRestoreId()
 	return catalog.PutRun(ctx, entry)
 }
 

@@ -24,13 +24,18 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		if err != nil {
 			return err
 		}
+		deletedReusedCount, err := update.countReusedSteps(abandoned, keptStep)
+		if err != nil {
+			return err
+		}
 		deletedCount := table.rewindClocks(keptStep)
 
 		stored := abandoned.buildStoredRun()
 		stored.OpenTerm, stored.RewindGeneration = 0, generation.GetId()
 		stored.Progress.SavedSteps -= deletedCount
 		stored.Progress.IdleSteps -= deletedIdleCount
-		stored.Progress.RewoundSteps += deletedCount - deletedIdleCount
+		stored.Progress.ReusedSteps -= deletedReusedCount
+		stored.Progress.RewoundSteps += deletedCount - deletedIdleCount - deletedReusedCount
 		run := newRun(update.store.config, stored, appendGeneration(abandoned.pending.lineage, generation))
 		run.clocksOnce.Do(func() { run.setClocks(*table) })
 		update.runs[run.uid].run = run
@@ -38,6 +43,31 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		return update.deleteRanges(run.uid,
 			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))
 	})
+}
+
+// countReusedSteps counts those above keptStep. It reads the database, as cutSpans does.
+func (update *update) countReusedSteps(run *run, keptStep world.Step) (count int64, err error) {
+	if run.pending.reusedSteps == 0 {
+		return 0, nil
+	}
+	var record world.Record
+	keys := makeRangeAbove(prefixRecord, run.uid, keptStep)
+	err = iterateRange(update.store.database, keys, func(iterator *pebble.Iterator) error {
+		err := decodeCurrentRecord(iterator, &record)
+		if record.ReusedFrom != nil {
+			count++
+		}
+		return err
+	})
+	return count, err
+}
+
+func decodeCurrentRecord(iterator *pebble.Iterator, record *world.Record) error {
+	encoded, err := iterator.ValueAndErr()
+	if err == nil {
+		_, err = world.DecodeRecord(encoded, record)
+	}
+	return err
 }
 
 // cutSpans ends the spans that continue past keptStep there, and returns the number of idle steps above it.
@@ -53,11 +83,7 @@ func (update *update) cutSpans(run *run, keptStep world.Step) (idleCount int64, 
 		if idleCount += int64(deletedCount); deletedCount == 0 || deletedCount == length {
 			return nil
 		}
-		encoded, err := iterator.ValueAndErr()
-		if err == nil {
-			_, err = world.DecodeRecord(encoded, &span)
-		}
-		if err != nil {
+		if err := decodeCurrentRecord(iterator, &span); err != nil {
 			return err
 		}
 		span.ClipSpan(first, keptStep)

@@ -37,10 +37,11 @@ type run struct {
 	// pending includes the uncommitted batch. Store.applyMutex guards it.
 	pending struct {
 		fence
-		table      clockTable
-		savedSteps int64
-		idleSteps  int64
-		usage      map[string]float64
+		table       clockTable
+		savedSteps  int64
+		idleSteps   int64
+		reusedSteps int64
+		usage       map[string]float64
 		// steps has the last step of each of the batch's records. summaries is empty without a subscription.
 		steps     []world.AgentStep
 		summaries []byte
@@ -75,7 +76,7 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 	run.lifetime, run.invalidate = context.WithCancelCause(context.Background())
 	run.pending.fence = fence{lineage: lineage, openTerm: stored.GetOpenTerm()}
 	run.pending.savedSteps, run.pending.usage = progress.GetSavedSteps(), map[string]float64{}
-	run.pending.idleSteps = progress.GetIdleSteps()
+	run.pending.idleSteps, run.pending.reusedSteps = progress.GetIdleSteps(), progress.GetReusedSteps()
 	maps.Copy(run.pending.usage, progress.GetUsage())
 	run.published.fence, run.published.progress = run.pending.fence, progress
 	return run
@@ -91,6 +92,9 @@ func (run *run) acceptRecord(record *world.Record) bool {
 	if record.Step > run.firstStep {
 		pending.savedSteps += int64(last - record.Step + 1)
 		pending.idleSteps += int64(record.IdleStepCount)
+	}
+	if record.ReusedFrom != nil {
+		pending.reusedSteps++
 	}
 	for _, usage := range record.Usage {
 		// Totals must remain encodable as protobuf and as JSON.
@@ -111,6 +115,7 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 		Progress: &pb.Progress{
 			MinStep: int32(pending.table.lowest), MaxStep: int32(pending.table.highest), IdleSteps: pending.idleSteps,
 			SavedSteps: pending.savedSteps, RewoundSteps: run.rewoundSteps, Usage: maps.Clone(pending.usage),
+			ReusedSteps: pending.reusedSteps,
 		},
 	}
 }
@@ -146,6 +151,7 @@ func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 		MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(), IdleSteps: progress.GetIdleSteps(),
 		SavedSteps: progress.GetSavedSteps(), RewoundSteps: run.rewoundSteps, Usage: progress.GetUsage(),
 		Generation: run.published.getGeneration(), Sealed: run.published.isSealed(appliedTerm),
+		ReusedSteps: progress.GetReusedSteps(),
 	}
 }
 

@@ -63,11 +63,22 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		CheckRange("model.prediction.budget", model.GetPredictionBudget(), 0, maxExtraCallBudget),
 		CheckRange("model.dispatch_order", model.GetDispatchOrder(),
 			pb.DispatchOrder_DISPATCH_ORDER_AUTO, pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP),
+		validateParams(spec.GetParams()),
 		validateTimeouts(model),
 		validateUsageLimits("model.budget", model.GetBudget()),
 		validateUsageLimits("model.max_usage_per_second", model.GetMaxUsagePerSecond()),
 		validateURLs(model),
 	)
+}
+
+func validateParams(params string) error {
+	if len(params) > world.MaxParamsBytes {
+		return NewKeyError("params", "has %d bytes; the limit is %d", len(params), world.MaxParamsBytes)
+	}
+	if compact, err := world.CompactValue([]byte(params)); params != "" && (err != nil || string(compact) != params) {
+		return NewKeyError("params", "must be one JSON value without whitespace between its tokens")
+	}
+	return nil
 }
 
 func validateTimeouts(model *pb.Model) error {

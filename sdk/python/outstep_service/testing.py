@@ -36,15 +36,19 @@ def create_request(
     public: Any = None,
     private: Any = None,
     neighbors: Iterable[Neighbor] = (),
+    params: Any = None,
 ) -> Request:
     """Return a request as a worker sends it, with `neighbors` in id order."""
-    return {
+    request: Request = {
         "run": "test",
         "seed": seed,
         "step": step,
         "agent": {"id": agent_id, "x": x, "y": y, "public": public, "private": private},
         "neighbors": sorted(neighbors, key=lambda neighbor: neighbor["id"]),
     }
+    if params is not None:
+        request["params"] = params
+    return request
 
 
 @dataclass(frozen=True)

@@ -43,6 +43,8 @@ type Adapter struct {
 	prompt, systemPrompt *template.Template
 	// fixedFields is the JSON object of the request fields that are equal in every step.
 	fixedFields jsontext.Value
+	// params is the decoded value of every request. Templates only read it.
+	params any
 }
 
 // NewAdapter validates the model settings of spec, whose defaults must have been
@@ -57,7 +59,7 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError, budgetError); err != nil {
 		return nil, err
 	}
-	return &Adapter{format, options, prompt, systemPrompt, fixedFields}, nil
+	return &Adapter{format, options, prompt, systemPrompt, fixedFields, decodeValue([]byte(spec.GetParams()))}, nil
 }
 
 func newSettingError(key, format string, arguments ...any) error {

@@ -35,11 +35,15 @@ var errNullValue = errors.New("the value is null; put {{with}} around it, or pri
 
 // decodeObject decodes a saved object, or returns nil. Numbers keep their spelling.
 func decodeObject(encoded []byte) (object map[string]any) {
+	object, _ = decodeValue(encoded).(map[string]any)
+	return object
+}
+
+func decodeValue(encoded []byte) (value any) {
 	decoder := jsonv1.NewDecoder(bytes.NewReader(encoded))
 	decoder.UseNumber()
-	_ = decoder.Decode(&object) // a saved value is valid JSON, or empty for null
-	replaceZeros(object)
-	return object
+	_ = decoder.Decode(&value) // a saved value is valid JSON, or empty for null
+	return replaceZeros(value)
 }
 
 // replaceZeros makes the number 0 false for {{if}}, which takes a jsonv1.Number for a string that is not empty.

@@ -27,6 +27,7 @@ const replyInstructions = `Reply with one JSON object that has exactly these key
 // promptData is the dot of both templates. docs/openai.md lists its fields.
 type promptData struct {
 	Step        world.Step
+	Params      any
 	World       promptWorld
 	Agent       promptAgent
 	Neighbors   []promptNeighbor
@@ -107,6 +108,7 @@ func (adapter *Adapter) renderMessages(
 	rules := adapter.rules
 	data := &promptData{
 		Step:     request.Step,
+		Params:   adapter.params,
 		World:    promptWorld{rules.Width, rules.Height, rules.Radius, rules.MaxSpeed},
 		Agent:    promptAgent{newPromptNeighbor(&request.Agent), decodeObject(request.Agent.Private)},
 		Memories: append([]memory{}, state.private.Memories...), Destination: state.private.Destination,

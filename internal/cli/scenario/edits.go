@@ -1,0 +1,168 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+var editKeys = []string{"id", "x", "y", "public", "private", "remove"}
+
+// Edits holds the changes that a fork makes to its origin's snapshot. A nil pointer has none.
+type Edits struct {
+	path string
+	// entries is in file order, and has each id once.
+	entries   []edit
+	linesByID map[string]int
+}
+
+type edit struct {
+	// Public and Private are nil unless they are replaced.
+	world.Agent
+	hasX, hasY, isRemoval bool
+}
+
+// loadEdits checks all that does not depend on the origin.
+func loadEdits(path string, rules world.Rules) (*Edits, error) {
+	edits := &Edits{path: path, linesByID: map[string]int{}}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, &settings.KeyError{Key: "from.edits", Cause: err}
+	}
+	defer file.Close()
+	err = scanJSONAgents(path, file, func(line int, members []member) error {
+		entry, err := parseEdit(members, rules)
+		switch {
+		case err != nil:
+			return err
+		case edits.linesByID[entry.ID] != 0:
+			return fmt.Errorf("duplicate id %q, first edited on line %d", entry.ID, edits.linesByID[entry.ID])
+		case len(edits.entries) == world.MaxAgentCount:
+			return fmt.Errorf("more than %d edits", world.MaxAgentCount)
+		}
+		edits.linesByID[entry.ID], edits.entries = line, append(edits.entries, entry)
+		return nil
+	})
+	return edits, err
+}
+
+func parseEdit(members []member, rules world.Rules) (entry edit, err error) {
+	values := map[string]jsontext.Value{}
+	for _, member := range members {
+		if !slices.Contains(editKeys, member.name) {
+			return entry, fmt.Errorf("unknown key %.64q; expected keys among %s",
+				member.name, strings.Join(editKeys, ", "))
+		} else if values[member.name] != nil {
+			return entry, fmt.Errorf("duplicate key %q", member.name)
+		}
+		values[member.name] = member.value.Clone()
+	}
+	if values["id"] == nil {
+		return entry, errors.New(`required key "id" is missing`)
+	}
+	if entry.ID, err = parseID(values["id"]); err != nil {
+		return entry, err
+	}
+	switch remove := values["remove"]; {
+	case remove == nil || remove.Kind() == 'f':
+	case remove.Kind() != 't':
+		return entry, fmt.Errorf("remove must be true or false, got %s", describeValue(remove))
+	case len(values) > 2:
+		return entry, fmt.Errorf(`agent %.140q is removed, so its edit takes only "id" and "remove"`, entry.ID)
+	default:
+		entry.isRemoval = true
+	}
+	err = entry.setState(values, rules)
+	return entry, err
+}
+
+func (entry *edit) setState(values map[string]jsontext.Value, rules world.Rules) (err error) {
+	var coordinates [2]int64
+	for axis, name := range [...]string{"x", "y"} {
+		if values[name] == nil {
+			continue
+		}
+		if coordinates[axis], err = parseCoordinate(name, values[name]); err != nil {
+			return err
+		}
+		if size := [...]int64{rules.Width, rules.Height}[axis]; coordinates[axis] < 0 || coordinates[axis] >= size {
+			return fmt.Errorf("agent %.140q: %s is %d, which is outside the world: 0 <= %[2]s < %[4]d",
+				entry.ID, name, coordinates[axis], size)
+		}
+	}
+	entry.hasX, entry.hasY = values["x"] != nil, values["y"] != nil
+	entry.Position = world.Position{X: int32(coordinates[0]), Y: int32(coordinates[1])}
+	entry.Public, entry.Private = values["public"], values["private"]
+	err = settings.ValidateAgent(rules, &entry.Agent)
+	if values["public"] == nil {
+		entry.Public = nil
+	}
+	if values["private"] == nil {
+		entry.Private = nil
+	}
+	return err
+}
+
+func (entry *edit) applyTo(agent *world.Agent) {
+	if agent.Idle = nil; entry.hasX {
+		agent.Position.X = entry.Position.X
+	}
+	if entry.hasY {
+		agent.Position.Y = entry.Position.Y
+	}
+	if entry.Public != nil {
+		agent.Public = entry.Public
+	}
+	if entry.Private != nil {
+		agent.Private = entry.Private
+	}
+}
+
+// Apply returns the edited copy of snapshot. Both are in id order, and an edited agent has no idle period.
+// With isRepeated, snapshot is the result of an earlier Apply, so it may lack an agent that is to be removed.
+func (edits *Edits) Apply(snapshot []world.Agent, isRepeated bool) ([]world.Agent, error) {
+	agents := slices.Clone(snapshot)
+	if edits == nil {
+		return agents, nil
+	}
+	compareIDs := func(a, b world.Agent) int { return strings.Compare(a.ID, b.ID) }
+	for _, entry := range edits.entries {
+		switch index, exists := slices.BinarySearchFunc(snapshot, entry.Agent, compareIDs); {
+		case exists && entry.isRemoval:
+			agents[index].ID = ""
+		case exists:
+			entry.applyTo(&agents[index])
+		case entry.isRemoval && isRepeated:
+		case entry.isRemoval:
+			return nil, edits.LocateError(entry.ID, fmt.Errorf("the origin has no agent %q to remove", entry.ID))
+		case !entry.hasX || !entry.hasY:
+			return nil, edits.LocateError(entry.ID,
+				fmt.Errorf(`the origin has no agent %q, and a new agent needs "x" and "y"`, entry.ID))
+		default:
+			agents = append(agents, world.Agent{ID: entry.ID, Public: []byte("null"), Private: []byte("null")})
+			entry.applyTo(&agents[len(agents)-1])
+		}
+	}
+	agents = slices.DeleteFunc(agents, func(agent world.Agent) bool { return agent.ID == "" })
+	if len(agents) == 0 || len(agents) > world.MaxAgentCount {
+		return nil, edits.LocateError(edits.entries[len(edits.entries)-1].ID,
+			fmt.Errorf("the edits leave %d agents, but a run needs 1 to %d", len(agents), world.MaxAgentCount))
+	}
+	slices.SortFunc(agents, compareIDs)
+	return agents, nil
+}
+
+// LocateError prefixes err with the file and line of the agent's edit, if it has one.
+func (edits *Edits) LocateError(id string, err error) error {
+	if edits != nil && edits.linesByID[id] != 0 {
+		return locateError(edits.path, edits.linesByID[id], err)
+	}
+	return err
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"outstep/internal/cli/client"
+	"outstep/internal/cli/fork"
+	"outstep/internal/cli/scenario"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+// copyOriginAgents sets the initial agents of a fork.
+func (submission *submission) copyOriginAgents(ctx context.Context, cluster *client.Client) error {
+	origin, isNew, err := submission.findSnapshotSource(ctx, cluster)
+	if err == nil && isNew && submission.From.Reuse {
+		err = submission.checkReuse(ctx, cluster, origin)
+	}
+	if err != nil {
+		return err
+	}
+	snapshot, err := fork.ReadSnapshot(ctx, cluster, origin, submission.From.Step)
+	if err != nil {
+		return err
+	}
+	agents, err := submission.Edits.Apply(snapshot.Agents, origin.ID == submission.runID)
+	if err != nil {
+		return inputError{err}
+	}
+	if shortenedCount := snapshot.TrimIdlePeriods(submission.Spec.GetRules(), agents); shortenedCount > 0 {
+		submission.command.PrintErrf("Idle periods that end early, before a move that the new world, max_speed "+
+			"or metric forbids: %d.\n", shortenedCount)
+	}
+	submission.Agents, submission.Spec.AgentCount = agents, int32(len(agents))
+	if index, err := scenario.FindUnusableAgent(submission.Spec, agents); err != nil {
+		err = fmt.Errorf("from: step %d of run %q: %w", submission.From.Step, origin.ID, err)
+		return inputError{submission.Edits.LocateError(agents[index].ID, err)}
+	}
+	return nil
+}
+
+// findSnapshotSource returns the origin, or else the fork: an existing one holds its own copy of the snapshot,
+// so it can resume after its origin is deleted or rewound.
+func (submission *submission) findSnapshotSource(
+	ctx context.Context, cluster *client.Client,
+) (source *api.RunStatus, isNew bool, err error) {
+	from := submission.From
+	existing, err := cluster.GetRun(ctx, api.RunReference{ID: submission.runID})
+	if isNew = client.HasCode(err, api.CodeNotFound); err != nil && !isNew {
+		return nil, false, err
+	}
+	switch origin, err := cluster.GetRun(ctx, api.RunReference{ID: from.Run}); {
+	case err != nil && !client.HasCode(err, api.CodeNotFound):
+		return nil, isNew, err
+	case err == nil && origin.FirstStep <= from.Step && from.Step <= origin.MinStep:
+		return origin, isNew, nil
+	case !isNew && existing.FirstStep == from.Step:
+		return existing, isNew, nil
+	case err != nil:
+		return nil, isNew, newInputError("from.run: this cluster or data directory has no run %q", from.Run)
+	default:
+		return nil, isNew, newInputError("from.step is %d, but run %q has snapshots only for steps %d to %d",
+			from.Step, origin.ID, origin.FirstStep, origin.MinStep)
+	}
+}
+
+// checkReuse refuses another model, and reports the steps that will be calls whatever their input.
+func (submission *submission) checkReuse(ctx context.Context, cluster *client.Client, origin *api.RunStatus) error {
+	spec, command := submission.Spec, submission.command
+	originSpec, err := cluster.GetSpec(ctx, origin.RunReference)
+	if err != nil {
+		return err
+	}
+	if err := settings.CheckSameModel(spec, originSpec); err != nil {
+		return inputError{err}
+	}
+	if !spec.HasEqualRequestFields(originSpec) {
+		command.PrintErrf("No step can be reused: seed or params differs from run %q, and so does every request.\n",
+			origin.ID)
+		return nil
+	}
+	if changes := origin.ModelChanges; len(changes) > 0 && changes[len(changes)-1].MaxStep >= submission.From.Step {
+		command.PrintErrf("No step up to %d is reused, because run %q may have computed it with an earlier model.\n",
+			changes[len(changes)-1].MaxStep+1, origin.ID)
+	}
+	if origin.MinStep < world.Step(spec.GetSteps()) {
+		command.PrintErrf("Run %q is complete only up to step %d. A step that it lacks when the fork gets there "+
+			"is a call.\n", origin.ID, origin.MinStep)
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+// A fork with reuse looks up each ready step in its origin before it may become a call. A hit is saved as a
+// self-contained record, like a span; a miss is released to the dispatcher. Nothing else refers to the origin, and a
+// lookup is soft state, so a failover only repeats it, and the loss of the origin only turns hits into misses.
+
+const (
+	maxLookupsPerBatch   = 8192
+	maxNeighborsPerBatch = 1 << 20
+	// No lookup starts while a shard has more than maxUnsavedBatches to save.
+	maxUnsavedBatches = 16
+)
+
+// Lookup is a ready step of a fork, with its input. Every state in it is saved.
+type Lookup struct {
+	world.AgentStep
+	State   world.State
+	Private world.Value
+	// Neighbors is in any order.
+	Neighbors []world.Neighbor
+}
+
+// LookupBatch is the immutable argument of a LookUp operation. A load has at most one at a time.
+type LookupBatch struct {
+	Fork, Origin *pb.Run
+	// IsOriginPaused is set if the origin is paused, and a load has found its saved steps to be a consistent cut.
+	IsOriginPaused bool
+	// IDs is indexed by the fork's agents.
+	IDs []string
+	// LowestClock is below the step of every lookup, also in later batches.
+	LowestClock world.Step
+	// Lookups is ordered by step.
+	Lookups []Lookup
+	// Cache is that of the load's previous LookupResult, or nil.
+	Cache any
+}
+
+// LookupResult answers a LookupBatch.
+type LookupResult struct {
+	// Answers has one element for each lookup, or none after an error.
+	Answers []Answer
+	// StepLimit, unless 0, is the highest step that can be answered until the lowest clock rises.
+	StepLimit world.Step
+	// Cache is opaque to the Core, which saves every record of Answers unless the load ends.
+	Cache any
+}
+
+// Answer is the outcome of one lookup. The zero value asks for another.
+type Answer struct {
+	IsFinal bool
+	// Record is the fork's encoded record, or nil if the step needs a call.
+	Record []byte
+}
+
+// reuseState belongs to a run's final load, since only a loaded run has ready steps.
+type reuseState struct {
+	// The reusable steps were derived from these two entries. origin is nil if it does not exist.
+	description, origin *pb.Run
+	isLookingUp         bool
+	failureCount        int
+	// latest is the result, without answers, of the batch whose LowestClock was latestClock.
+	latest      LookupResult
+	latestClock world.Step
+}
+
+// bindOrigin ties a new fork to the run that now has its origin's name, so that no later one takes its place.
+func (core *Core) bindOrigin(entry *pb.Run) {
+	if name := entry.GetSpec().GetReusedRun(); name != "" && entry.GetReusedUid() == 0 {
+		entry.ReusedUid = core.catalog.FindVisible(name).GetSubmissionUID()
+	}
+}
+
+// updateReusableSteps precedes each decision of the dispatcher.
+func (core *Core) updateReusableSteps() {
+	for _, run := range core.reusingRuns {
+		state, spec := run.reuse, run.description.GetSpec()
+		origin := core.catalog.FindVisible(spec.GetReusedRun())
+		if origin.GetSubmissionUID() != core.catalog.Get(run.uid).GetReusedUid() {
+			origin = nil
+		}
+		if origin == state.origin && run.description == state.description {
+			continue
+		}
+		state.description, state.origin = run.description, origin
+		if origin == nil || !spec.HasEqualRequestFields(origin.GetSpec()) ||
+			settings.CheckSameModel(spec, origin.GetSpec()) != nil {
+			run.schedule.SetReusableSteps(0, 0)
+			continue
+		}
+		lastUnusableStep := origin.GetSpec().GetFirstStep()
+		for _, change := range origin.GetModelChanges() {
+			lastUnusableStep = max(lastUnusableStep, change.GetMaxStep()+1)
+		}
+		run.schedule.SetReusableSteps(world.Step(lastUnusableStep+1), world.Step(origin.GetSpec().GetSteps()))
+	}
+}
+
+// startLookups follows each decision of the dispatcher.
+func (core *Core) startLookups() {
+	hasBacklog := func(feed feed) bool { return len(feed.spans.batches) > maxUnsavedBatches }
+	for _, run := range core.reusingRuns {
+		if run.load.phase != phaseLoaded || run.reuse.isLookingUp || slices.ContainsFunc(run.load.feeds, hasBacklog) {
+			continue
+		}
+		// Until the origin is loaded, its generation may change, and its steps above min_step are unchecked.
+		origin := core.runs[world.RunUID(run.reuse.origin.GetUid())]
+		if origin != nil && origin.load.phase < phaseLoaded {
+			continue
+		}
+		if lookups := run.takeLookups(); len(lookups) > 0 {
+			core.startLookupBatch(run, lookups, origin != nil && origin.isPaused && origin.load.phase == phaseLoaded)
+		}
+	}
+}
+
+func (run *activeRun) takeLookups() (lookups []Lookup) {
+	lastStep, neighborCount := world.Step(world.MaxStep), 0
+	if run.reuse.latestClock == run.schedule.GetLowestClock() {
+		lastStep = cmp.Or(run.reuse.latest.StepLimit, lastStep)
+	}
+	run.schedule.TakeLookups(lastStep, func(step world.AgentStep) bool {
+		neighbors := run.schedule.AppendNeighbors(nil, step.Agent)
+		lookups = append(lookups,
+			Lookup{step, run.schedule.GetState(step.Agent), run.load.values.agents[step.Agent].private, neighbors})
+		neighborCount += len(neighbors)
+		return len(lookups) < maxLookupsPerBatch && neighborCount < maxNeighborsPerBatch
+	})
+	return lookups
+}
+
+func (core *Core) startLookupBatch(run *activeRun, lookups []Lookup, isOriginPaused bool) {
+	state := run.reuse
+	batch := &LookupBatch{
+		Fork: core.catalog.Get(run.uid), Origin: state.origin, IDs: run.load.ids, IsOriginPaused: isOriginPaused,
+		LowestClock: run.schedule.GetLowestClock(), Lookups: lookups, Cache: state.latest.Cache,
+	}
+	state.isLookingUp = true
+	core.startOperation(&operation{
+		load:      run.load,
+		Operation: Operation{Kind: LookUp, Run: run.uid, Batch: batch, FailureCount: state.failureCount},
+		onEnd: func(ended OperationEnded) {
+			if state.failureCount++; ended.Err == nil {
+				state.failureCount = 0
+			}
+			state.isLookingUp, state.latest, state.latestClock = false, ended.Lookups, batch.LowestClock
+			state.latest.Answers = nil
+			core.applyAnswers(run, lookups, ended.Lookups.Answers)
+		},
+	})
+}
+
+func (core *Core) applyAnswers(run *activeRun, lookups []Lookup, answers []Answer) {
+	for index := range lookups {
+		switch step := lookups[index].AgentStep; {
+		case answers == nil || !answers[index].IsFinal:
+			run.schedule.RequeueLookup(step.Agent)
+		case answers[index].Record == nil:
+			run.schedule.ReleaseWithheldStep(step.Agent)
+		default:
+			batch := run.load.feeds[step.Agent.GetShard(core.shardCount)].spans.getOpenBatch()
+			batch.records, batch.lastStep = append(batch.records, answers[index].Record...), step
+		}
+	}
+	core.proposeNewBatches(run)
+}

@@ -1,0 +1,231 @@
+// Package reuse finds the steps of a fork whose request equals its origin's, and builds their records.
+//
+// It scans the origin in stored form, a few steps ahead of the fork, and compares each input with the origin's states
+// one by one. A digest only ever proves that two values differ. journal/reuse.md compares the alternatives.
+package reuse
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/world"
+)
+
+const (
+	// concurrency lookups run at once, most of which only compare, while some wait for a point read.
+	concurrency = 16
+	// A batch answers no further lookup once its records have maxResultBytes.
+	maxResultBytes = 16 << 20
+	// readAheadSteps spreads the cost of opening a scan.
+	readAheadSteps = 32
+	// defaultWindowBytes holds all steps that a town of 20,000 agents can need at once.
+	defaultWindowBytes = 256 << 20
+	// An origin whose shards answer, but whose records stay unreadable for readTimeout, is skipped for skipDuration.
+	readTimeout, skipDuration = 30 * time.Second, 10 * time.Minute
+)
+
+var errHistoryChanged = errors.New("the origin's history changed during a read")
+
+// Reader is the part of *query.Cluster that lookups use.
+type Reader interface {
+	GetShardCount() int
+	GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error)
+	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
+	GetRecord(ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration) (*world.Record, error)
+	ScanSelection(ctx context.Context, run *pb.Run, request *api.ScanRequest, visit world.RecordVisitor) error
+}
+
+// matcher serves the batches of one load of a fork, one at a time.
+type matcher struct {
+	reader      Reader
+	windowBytes int
+	// window is nil until the first read and after an error.
+	window *window
+	// failureTime is that of the first of the consecutive failed reads, or zero.
+	failureTime, skipDeadline time.Time
+
+	// These belong to the current batch.
+	batch   *coordinator.LookupBatch
+	hasRead atomic.Bool
+}
+
+// history identifies the origin's saved steps. A step can be saved again with another result only in a new generation.
+type history struct {
+	uid         uint64
+	lastStep    int32
+	generations []uint64
+	progress    *pb.Progress
+}
+
+// LookUp answers a batch. The result carries the cache for the next batch even after an error.
+func LookUp(ctx context.Context, reader Reader, batch *coordinator.LookupBatch) (coordinator.LookupResult, error) {
+	current, ok := batch.Cache.(*matcher)
+	if !ok {
+		current = &matcher{reader: reader, windowBytes: defaultWindowBytes}
+	}
+	current.batch = batch
+	current.hasRead.Store(false)
+	result, err := current.answerBatch(ctx)
+	if err != nil {
+		// The window takes the records that it has built for saved.
+		current.window, result = nil, coordinator.LookupResult{}
+	}
+	current.batch, result.Cache = nil, current
+	return result, err
+}
+
+// answerBatch brackets its reads with two equal histories, so that a window never mixes two.
+// What a window already holds needs no check: those responses were given to those requests.
+func (matcher *matcher) answerBatch(ctx context.Context) (result coordinator.LookupResult, err error) {
+	lookups := matcher.batch.Lookups
+	highestStep := lookups[len(lookups)-1].Step
+	if matcher.window != nil {
+		matcher.window.dropFrames(matcher.batch.LowestClock)
+	}
+	if matcher.window == nil || matcher.window.lastStep < highestStep {
+		current, historyErr := matcher.readHistory(ctx)
+		if historyErr != nil {
+			return result, historyErr
+		}
+		result.StepLimit, err = matcher.extendWindow(ctx, current, highestStep)
+	}
+	if err == nil {
+		result.Answers, err = matcher.answerLookups(ctx, result.StepLimit)
+	}
+	if !matcher.hasRead.Load() {
+		return result, err
+	}
+	switch current, historyErr := matcher.readHistory(ctx); {
+	case historyErr != nil:
+		return result, historyErr
+	case matcher.window != nil && !matcher.window.belongsTo(current):
+		return result, errHistoryChanged
+	}
+	matcher.observeRead(err)
+	return result, err
+}
+
+// observeRead keeps a damaged origin from stalling the fork.
+func (matcher *matcher) observeRead(err error) {
+	switch {
+	case err == nil:
+		matcher.failureTime = time.Time{}
+	case matcher.failureTime.IsZero():
+		matcher.failureTime = time.Now()
+	case time.Since(matcher.failureTime) > readTimeout:
+		slog.Warn("the origin is unreadable, so the fork calls the model", "run", matcher.batch.Fork.GetName(),
+			"duration", skipDuration, "error", err)
+		matcher.failureTime, matcher.skipDeadline = time.Time{}, time.Now().Add(skipDuration)
+	}
+}
+
+// readHistory returns nil if the origin is unusable. An error means that a shard, which the fork needs too, is down.
+func (matcher *matcher) readHistory(ctx context.Context) (*history, error) {
+	origin, shards := matcher.batch.Origin, make([]*pb.Progress, matcher.reader.GetShardCount())
+	if time.Now().Before(matcher.skipDeadline) {
+		return nil, nil
+	}
+	current := &history{origin.GetUid(), origin.GetSpec().GetSteps(), make([]uint64, len(shards)), nil}
+	var reads errgroup.Group
+	for shard := range shards {
+		reads.Go(func() (err error) {
+			shards[shard], err = matcher.reader.GetShardLineage(ctx, shard, world.RunUID(origin.GetUid()))
+			current.generations[shard] = shards[shard].GetGeneration()
+			return err
+		})
+	}
+	switch err := reads.Wait(); {
+	case err != nil && status.Code(err) != codes.NotFound:
+		matcher.failureTime = time.Time{}
+		return nil, err
+	case status.Code(err) == codes.NotFound || coordinator.CheckLineages(origin.GetSpec(), shards) != nil:
+		return nil, nil
+	}
+	current.progress = pb.SumProgress(shards)
+	return current, nil
+}
+
+// belongsTo reports whether current has every step of the window, and no other up to its last step.
+func (window *window) belongsTo(current *history) bool {
+	previous := window.history
+	if current == nil || current.uid != previous.uid || current.lastStep != previous.lastStep ||
+		!slices.Equal(current.generations, previous.generations) {
+		return false
+	}
+	addedCount := current.progress.GetSavedSteps() - previous.progress.GetSavedSteps()
+	return addedCount == 0 || addedCount > 0 && window.lastStep <= world.Step(previous.progress.GetMinStep())
+}
+
+// extendWindow reads up to highestStep. It returns the window's last step if that is limited by memory, and else 0.
+func (matcher *matcher) extendWindow(
+	ctx context.Context, current *history, highestStep world.Step,
+) (stepLimit world.Step, err error) {
+	batch := matcher.batch
+	if matcher.window != nil && !matcher.window.belongsTo(current) {
+		matcher.window = nil
+	}
+	if current == nil {
+		return 0, nil
+	}
+	// Above min_step, a scan of an advancing run can return a call without one of its neighbors.
+	availableStep := world.Step(current.progress.GetMinStep())
+	if batch.IsOriginPaused {
+		availableStep = world.Step(current.progress.GetMaxStep())
+	}
+	if availableStep < batch.Lookups[0].Step {
+		return 0, nil
+	}
+	if matcher.window == nil {
+		matcher.hasRead.Store(true)
+		ids, err := matcher.reader.GetAgentIDs(ctx, world.RunUID(current.uid))
+		if err != nil {
+			return 0, err
+		}
+		matcher.window = newWindow(batch, ids, matcher.windowBytes)
+	}
+	window, requiredStep := matcher.window, min(highestStep, availableStep)
+	if window.history = current; window.lastStep < requiredStep && !window.isFull() {
+		matcher.hasRead.Store(true)
+		err = window.readSteps(ctx, matcher.reader, batch.Origin, min(highestStep+readAheadSteps, availableStep))
+	}
+	if window.lastStep < requiredStep {
+		return window.lastStep, err
+	}
+	return 0, err
+}
+
+func (matcher *matcher) answerLookups(ctx context.Context, stepLimit world.Step) ([]coordinator.Answer, error) {
+	lookups := matcher.batch.Lookups
+	answers := make([]coordinator.Answer, len(lookups))
+	var nextIndex, resultBytes atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(concurrency, len(lookups)) {
+		group.Go(func() error {
+			for resultBytes.Load() < maxResultBytes {
+				index := int(nextIndex.Add(1) - 1)
+				if index >= len(lookups) || stepLimit != 0 && lookups[index].Step > stepLimit {
+					break
+				}
+				record, err := matcher.findRecord(ctx, &lookups[index])
+				if err != nil {
+					return err
+				}
+				answers[index] = coordinator.Answer{IsFinal: true, Record: record}
+				resultBytes.Add(int64(len(record)))
+			}
+			return nil
+		})
+	}
+	return answers, group.Wait()
+}

@@ -1,0 +1,155 @@
+package reuse
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/world"
+)
+
+const (
+	// noAgent is the origin's index of an agent that the fork has added.
+	noAgent world.AgentIndex = -1
+	// The memory that a frame takes for each agent, and for each call apart from its values.
+	frameAgentBytes, frameCallBytes = 32, 192
+)
+
+var errScanStopped = errors.New("the window needs no further record")
+
+// window holds the origin's calls, with their inputs, for the steps above lowestClock and up to lastStep.
+type window struct {
+	history *history
+	rules   world.Rules
+	// originAgents is indexed by the fork's agents. Both runs rank ids alike, so it preserves their order.
+	originAgents []world.AgentIndex
+
+	// All scans continue one stream that begins at firstStep, and whose records up to lastStep have been read.
+	firstStep, lastStep, lowestClock world.Step
+	cursors                          []cursor
+	// frames is keyed by the step of their calls. A step at which no record begins has none.
+	frames          map[world.Step]*frame
+	bytes, maxBytes int
+}
+
+// cursor is an agent's state at one step of its latest record.
+type cursor struct {
+	step, clock     world.Step
+	position        world.Position
+	path            world.Path
+	public, private *version
+}
+
+// call is a step of the origin that is not idle.
+type call struct {
+	inputPrivate *version
+	// public and private are the results.
+	public, private *version
+	// encoded is the stored record, or nil if the window had no room for it.
+	encoded []byte
+}
+
+func newWindow(batch *coordinator.LookupBatch, originIDs []string, maxBytes int) *window {
+	spec := batch.Origin.GetSpec()
+	firstStep := max(batch.LowestClock, world.Step(spec.GetFirstStep()))
+	window := &window{
+		rules: spec.GetRules(), originAgents: slices.Repeat([]world.AgentIndex{noAgent}, len(batch.IDs)),
+		firstStep: firstStep, lastStep: firstStep - 1, lowestClock: firstStep,
+		cursors: make([]cursor, len(originIDs)), frames: map[world.Step]*frame{}, maxBytes: maxBytes,
+	}
+	for agent, id := range batch.IDs {
+		if index, exists := slices.BinarySearch(originIDs, id); exists {
+			window.originAgents[agent] = world.AgentIndex(index)
+		}
+	}
+	return window
+}
+
+// isFull is false until the window covers the slowest agent's next step, so the fork always advances.
+func (window *window) isFull() bool {
+	return window.bytes >= window.maxBytes && window.lastStep > window.lowestClock
+}
+
+func (window *window) dropFrames(lowestClock world.Step) {
+	window.lowestClock = max(window.lowestClock, lowestClock)
+	for step, dropped := range window.frames {
+		if step <= lowestClock {
+			window.bytes -= dropped.bytes
+			delete(window.frames, step)
+		}
+	}
+}
+
+// readSteps raises lastStep to targetStep, or until the window is full.
+func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.Run, targetStep world.Step) error {
+	// The selection is the same each time, so that no span is cut or repeated between two scans.
+	request := &api.ScanRequest{ResumeStep: window.lastStep + 1, Selection: api.Selection{
+		FirstStep: window.firstStep, LastStep: world.Step(window.history.lastStep), AllowUnsaved: true,
+	}}
+	var currentFrame *frame
+	currentStep := window.lastStep
+	err := reader.ScanSelection(ctx, origin, request, func(record *world.Record, encoded []byte) error {
+		if record.Step > currentStep {
+			if window.lastStep = min(record.Step-1, targetStep); record.Step > targetStep || window.isFull() {
+				return errScanStopped
+			}
+			currentStep, currentFrame = record.Step, window.addFrame(record.Step)
+		}
+		window.addRecord(currentFrame, record, encoded)
+		return nil
+	})
+	if errors.Is(err, errScanStopped) {
+		return nil
+	}
+	window.lastStep = targetStep
+	return err
+}
+
+// addFrame precedes the first record of step. It returns nil if the fork has passed that step.
+func (window *window) addFrame(step world.Step) *frame {
+	if step <= window.lowestClock {
+		return nil
+	}
+	added := newFrame(window.rules, len(window.cursors))
+	for agent := range window.cursors {
+		if cursor := &window.cursors[agent]; cursor.clock >= step-1 {
+			cursor.position, cursor.path = cursor.path.Follow(cursor.position, step-1-cursor.step)
+			cursor.step, added.states[agent] = step-1, visibleState{cursor.position, cursor.public}
+		}
+	}
+	window.frames[step] = added
+	window.chargeFrame(added, frameAgentBytes*len(window.cursors))
+	return added
+}
+
+func (window *window) chargeFrame(charged *frame, size int) {
+	charged.bytes += size
+	window.bytes += size
+}
+
+func (window *window) addRecord(current *frame, record *world.Record, encoded []byte) {
+	cursor, isFirst := &window.cursors[record.Agent], record.Step == window.firstStep
+	inputPrivate := cursor.private
+	cursor.step, cursor.clock, cursor.position, cursor.path = record.Step, record.GetLastStep(), record.Position, nil
+	if isFirst || record.Public.Step == record.Step {
+		cursor.public = newVersion(record.Public)
+	}
+	if isFirst || record.Private.Step == record.Step {
+		cursor.private = newVersion(record.Private)
+	}
+	if record.IsSpan() {
+		cursor.path = bytes.Clone(record.Idle.Path)
+	} else if current != nil {
+		added := &call{inputPrivate: inputPrivate, public: cursor.public, private: cursor.private}
+		// A single step can exceed any limit.
+		if window.bytes+len(encoded) <= 2*window.maxBytes {
+			added.encoded = bytes.Clone(encoded)
+		}
+		current.calls[record.Agent] = added
+		window.chargeFrame(current, frameCallBytes+len(added.encoded)+len(added.public.Bytes)+len(added.private.Bytes))
+	}
+}

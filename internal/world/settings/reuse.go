@@ -1,0 +1,33 @@
+package settings
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+)
+
+// CheckSameModel returns an error that names a setting with which fork could answer a request differently from origin.
+func CheckSameModel(fork, origin *pb.RunSpec) error {
+	model, originModel := fork.GetModel(), origin.GetModel()
+	rules, originRules := fork.GetRules(), origin.GetRules()
+	rules.MaxSkew, rules.MaxNeighbors = originRules.MaxSkew, originRules.MaxNeighbors
+	var key string
+	switch {
+	case model.GetKind() != originModel.GetKind():
+		key = "model.kind"
+	case model.GetVersion() != originModel.GetVersion():
+		key = fmt.Sprintf("model.version (%.64q, not %.64q)", originModel.GetVersion(), model.GetVersion())
+	case !proto.Equal(model.GetOpenai(), originModel.GetOpenai()):
+		key = "prompt and other model.openai settings"
+	case model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI && rules != originRules:
+		key = "world, radius, max_speed and metric, on which kind openai bases its prompts and moves"
+	// With kind http, an origin has the header merely because its agents were generated.
+	case model.GetStub() != "" && model.GetStub() != originModel.GetStub():
+		key = "model.stub settings, and the world and rules that the stub receives with them"
+	default:
+		return nil
+	}
+	return NewKeyError("from.reuse", "needs the origin's %s", key)
+}
