@@ -82,8 +82,8 @@ var plantedBugs = []plantedBug{
 		"rolled_back_neighbors", getPlaza(oneOnThree), history.Lockstep,
 	},
 	{
-		plantBug("no_cut_check", replaceCode("schedule/coordinator", "mirror.go",
-			"checkCut(board, ids, len(mirror.shards))", "(*Inconsistency)(nil)")),
+		plantBug("no_cut_check", insertAfter("schedule/coordinator", "mirror.go",
+			"ids []string, shardCount int) *Inconsistency {", "if true { return nil }")),
 		"rolled_back_shards", getPlaza(sixOnSix), history.Lockstep,
 	},
 	{
