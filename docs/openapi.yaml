@@ -310,7 +310,9 @@ paths:
     get: {summary: "Check that every local replica is caught up, voting and in a quorum", security: [], responses: *empty}
   /metrics:
     get:
-      summary: Get this server's metrics
+      summary: Get the metrics of this server and of the runs
+      parameters:
+        - {name: runs, in: query, schema: {type: boolean, default: true}}
       responses:
         "200": {description: Prometheus text, content: {text/plain: {}}}
         default: *error
@@ -572,6 +574,7 @@ components:
         server_id: *answering
         cluster_id: {type: string, description: '"0" until the server has joined a cluster'}
         map_version: {type: integer}
+        loopback_id: {type: string, description: Equal for processes that share a loopback interface}
         servers: &addresses {type: array, items: {$ref: "#/components/schemas/ServerAddress"}}
     MembershipChange:
       type: object
