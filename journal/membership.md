@@ -91,6 +91,8 @@ In the last run a new server's `/readyz` failed five times, for 4 to 67 ms.
 - That short tests cover a budget. The first version charged the multiplied size and released the plain one. The tests of the package
   passed, and the first real run stopped saving after 25 s, just as its third server was killed, which made it look like a fault of routing.
 - That servers without a map may stop each other for different `--peers`. Three that are added together legitimately differ, and one of
-  them exited in one run of three. Their refusals now count only when repeated.
+  them exited in one run of three. Their refusals now count only when repeated, and a server that waits to be added refuses none.
+- That a majority of the map's servers is correctly configured. Four with the default `--shards`, added to three, stopped all three within a second.
+  A server's refusal now counts only once its settings have matched.
 - That a route with a leader proves a quorum, and that the map names every node that may vote. The simulation found a recovery that
   skipped a shard, and the removal of a server that voted as the target of a canceled move.

@@ -98,7 +98,7 @@ func (c *Core) buildRouting() *pb.Routing {
 	routing := &pb.Routing{
 		NodeId: c.config.NodeID, MapVersion: c.clusterMap.GetVersion(), LoopbackId: c.config.LoopbackID,
 	}
-	// After a copy or a move of all servers, the map's addresses lead to the original cluster or to unrelated processes.
+	// After a copy or a move of all servers, the map's addresses lead to the original cluster or to other processes.
 	reported := findServer(c.clusterMap, c.config.NodeID).GetReportedAddress()
 	if reported == "" || reported == c.config.Addresses[c.config.NodeID] {
 		routing.Servers, routing.ClusterId = listMembers(c.clusterMap), c.clusterMap.GetClusterId()
