@@ -123,8 +123,10 @@ func (b reuseBenchmark) selectAgent(step world.Step) (id string) {
 
 func (b reuseBenchmark) compareForks(origin measuredRun, firstStep world.Step) {
 	editsPath, lastStep := filepath.Join(b.TempDir(), "edits.jsonl"), firstStep+world.Step(*reuseStepCount)
-	edit := fmt.Appendf(nil, `{"id":%q,"private":{"memory":[{"step":%d,"kind":"heard","text":"a rumor"}]}}`,
-		b.selectAgent(firstStep), firstStep)
+	// The agent has just spoken, in the format that the stub's listeners recognize, and remembers that.
+	edit := fmt.Appendf(nil, `{"id":%q,"public":{"says":"%-32s","step":%d},`+
+		`"private":{"memory":[{"step":%[3]d,"kind":"said","text":%[2]q}]}}`,
+		b.selectAgent(firstStep), "The mayor has resigned.", firstStep)
 	require.NoError(b, os.WriteFile(editsPath, edit, 0o600))
 	from := fmt.Sprintf("from={run: origin, step: %d, edits: %q}", firstStep, editsPath)
 	for b.Loop() {
