@@ -65,6 +65,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 - [python-service](python-service.md): the server and JSON library, joining retries across processes, and the lockstep loop.
 - [local-processes](local-processes.md): supervising the children of `outstep run`.
+- [reuse](reuse.md): proving that a fork's request equals its origin's, without a worker or a hash.
 - [scenario-syntax](scenario-syntax.md): refusing YAML that truncates a value or expands without bound.
 - [agents-files](agents-files.md): reading public agent files without guessing a type or a column.
 - [run-metrics](run-metrics.md): which server reports a run, and alerts that survive a failover.
