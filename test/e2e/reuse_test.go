@@ -192,7 +192,7 @@ func TestReuseSurvivesAPauseStepABackupAndTheReplacementOfTheOrigin(t *testing.T
 	fork := cluster.submitRun(t, forkPath,
 		"--set", "from.reuse=true", "--set", "max_skew=8", "--set", "model.url="+heldModel.url)
 	pause := fork.startCommand("pause", "--at-step", "20")
-	waitUntil(t, "the pause step is set", func() bool { return strings.Contains(fork.fetchBody(""), `"pause_step":20`) })
+	waitUntil(t, "pause_step is set", func() bool { return strings.Contains(fork.fetchBody(""), `"pause_step":20`) })
 	close(release)
 	pause.requireExit(0)
 	fork.startCommand("wait").requireExit(1, "step 20")

@@ -118,6 +118,8 @@ func (core *Core) startLookups() {
 		}
 		if lookups := run.takeLookups(); len(lookups) > 0 {
 			core.startLookupBatch(run, lookups, origin != nil && origin.isPaused && origin.load.phase == phaseLoaded)
+		} else if run.isPaused {
+			run.reuse.latest = LookupResult{} // Frees the cache.
 		}
 	}
 }

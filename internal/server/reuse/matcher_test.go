@@ -28,6 +28,8 @@ type fakeReader struct {
 	forkPrivate    []byte
 	onScan         func() error
 	pointReadCount atomic.Int64
+	// A scan omits its first skippedCount records.
+	skippedCount world.Step
 }
 
 func buildRecord(key world.AgentStep) *world.Record {
@@ -64,7 +66,7 @@ func (reader *fakeReader) ScanSelection(
 	if reader.onScan != nil {
 		err = reader.onScan()
 	}
-	for ordinal := 2 * request.ResumeStep; ordinal/2 <= request.LastStep && err == nil; ordinal++ {
+	for ordinal := 2*request.ResumeStep + reader.skippedCount; ordinal/2 <= stepCount && err == nil; ordinal++ {
 		record := buildRecord(world.AgentStep{Agent: world.AgentIndex(ordinal % 2), Step: ordinal / 2})
 		err = visit(record, world.AppendRecord(nil, record))
 	}
@@ -147,4 +149,9 @@ func TestOriginThatStaysUnreadableGivesMisses(t *testing.T) {
 		cache.failureTime = cache.failureTime.Add(-2 * readTimeout)
 	}
 	requireAnswers(t, cache, []world.Step{1}, miss)
+}
+
+func TestScanWithAGapIsRepeated(t *testing.T) {
+	_, err := lookUpSteps(t, &matcher{reader: &fakeReader{skippedCount: 1}, windowBytes: defaultWindowBytes}, 1)
+	require.ErrorIs(t, err, errHistoryChanged)
 }

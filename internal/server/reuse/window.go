@@ -99,6 +99,10 @@ func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.R
 			}
 			currentStep, currentFrame = record.Step, window.addFrame(record.Step)
 		}
+		cursor := &window.cursors[record.Agent]
+		if record.Step > window.firstStep && (cursor.public == nil || cursor.clock+1 != record.Step) {
+			return errHistoryChanged // The scan has skipped a step that was saved meanwhile.
+		}
 		window.addRecord(currentFrame, record, encoded)
 		return nil
 	})
