@@ -39,14 +39,18 @@ var plantedBugs = []plantedBug{
 		"power_loss_everything", getPlaza(oneOnThree), history.Durability,
 	},
 	{
+		// Past states are kept, because an input that needs a discarded one crashes the coordinator.
 		plantBug("off_by_one_reach",
+			replaceCode("schedule/scoreboard", "check.go", "if isClear {", "if isClear && false {"),
 			replaceCode("schedule/scoreboard", "blocker.go", "lag*search.maxSpeed", "lag*search.maxSpeed-1")),
 		"none", getPlaza(oneOnThree), history.Lockstep,
 	},
 	{
-		// A call and its hedge can both finish, and then both records reach the store.
+		// A call and its hedge can both finish, and then both records reach the store. Every value
+		// is inline, because fetching an overwritten one stops the run before its history is checked.
 		plantBug("overwritten_record", insertAfter("storage/store", "apply.go", "if !run.acceptRecord(record) {",
-			"_ = update.writeRecord(run.uid, record, encoded)")),
+			"_ = update.writeRecord(run.uid, record, encoded)"),
+			replaceCode("world", "world.go", "MaxInlineBytes = ", "MaxInlineBytes = 2 * ")),
 		"none", getSpeculativePlaza(oneOnThree), history.Durability,
 	},
 	{
