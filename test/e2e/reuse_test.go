@@ -215,3 +215,20 @@ func TestReuseSurvivesAPauseStepABackupAndTheReplacementOfTheOrigin(t *testing.T
 	require.Equal(t, reusedCount, fork.countReusedSteps())
 	fork.runCommand("verify", "--rerun")
 }
+
+func TestReuseContinuesWhenBothRunsAreExtended(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, respondWithChecksum)
+	cluster, path := getSharedCluster(t, 3), model.writeScenario(t, 5, buildAgentLines(3)...)
+	origin := cluster.submitRun(t, path)
+	origin.runCommand("wait")
+	forkPath := origin.writeForkScenario(path, 0)
+	fork := cluster.submitRun(t, forkPath, "--set", "from.reuse=true")
+	fork.runCommand("wait")
+	origin.startSubmit(path, "--set", "steps=10").requireExit(0)
+	expected := origin.waitAndExport()
+	fork.startSubmit(forkPath, "--set", "from.reuse=true", "--set", "steps=10").requireExit(0)
+	require.Equal(t, expected, fork.waitAndExport())
+	require.Len(t, model.getCalls(), 30)
+	cluster.startCommand(t, "plan", path, "--run-id", fork.id).requireExit(2, "reused steps have no latency")
+}
