@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"outstep/internal/cli/client"
 	"outstep/internal/rpc/api"
 )
 
@@ -35,12 +34,16 @@ For a data directory whose servers are not running, also run them until Ctrl-C. 
 		}
 		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
 			runID := command.Flags().Arg(0)
+			baseURL := opened.GetURL() // the first server, to which --listen applies
 			_, err := opened.ListRuns(ctx)
+			if flags.serversClient != nil {
+				baseURL = opened.GetURL() // one that is up
+			}
 			if err == nil && runID != "" {
 				_, err = opened.GetRun(ctx, api.RunReference{ID: runID})
 			}
 			if err == nil {
-				address := formatDashboardURL(opened.Client, runID, opened.generatedToken)
+				address := formatDashboardURL(baseURL, runID, opened.generatedToken)
 				_, err = fmt.Fprintln(command.OutOrStdout(), address)
 			}
 			if err != nil || !opened.isTemporary {
@@ -62,8 +65,8 @@ func addListenFlag(command *cobra.Command, address *string) {
 }
 
 // formatDashboardURL puts the token in the fragment, which a browser sends in no request and no Referer header.
-func formatDashboardURL(cluster *client.Client, runID, generatedToken string) string {
-	address := cluster.GetURL() + "/"
+func formatDashboardURL(baseURL, runID, generatedToken string) string {
+	address := baseURL + "/"
 	if runID != "" {
 		address += "?run=" + url.QueryEscape(runID)
 	}

@@ -195,7 +195,7 @@ func (run *localRun) printIntroduction(status *api.RunStatus, isNew bool) {
 func (run *localRun) followRun(ctx context.Context, status *api.RunStatus) error {
 	fmt.Fprintf(run.stderr, "Workers:   %s, with %s slots each\nLogs:      %s\nDashboard: %s\n",
 		formatCount(run.workerCount), formatCount(run.slotCount), escapeText(run.cluster.GetLogDirectory()),
-		formatDashboardURL(run.client, run.runID, run.cluster.GeneratedToken))
+		formatDashboardURL(run.client.FormatURL(run.cluster.Servers[0].Address), run.runID, run.cluster.GeneratedToken))
 	reference, display := status.RunReference, newProgressDisplay(run.stderr, status)
 	// The workers start last, so that no call is made with an earlier command's settings.
 	if err := run.cluster.StartWorkers(ctx, run.workerCount, run.slotCount); err != nil {

@@ -20,9 +20,9 @@ func TestDashboardFollowsRunFromSignInToPlaybackOverTLS(t *testing.T) {
 	certFile, keyFile := certificates.WriteCertificate(t)
 	town := startCluster(t, transport.Security{CAFile: certFile},
 		"--tls-ca="+certFile, "--tls-cert="+certFile, "--tls-key="+keyFile)
-	page.runActions(chromedp.Navigate(town.client.GetURL()), chromedp.SendKeys("#token", "wrong"+kb.Enter))
+	page.runActions(chromedp.Navigate(town.getFirstURL()), chromedp.SendKeys("#token", "wrong"+kb.Enter))
 	page.waitForText("#sign-in", "The server refused this token")
-	page.runActions(chromedp.SendKeys("#token", town.cluster.GeneratedToken+kb.Enter))
+	town.signInAt(page, town.cluster.Servers[0].Address)
 	page.waitForText("#connection-error", "no runs yet")
 
 	town.submitRun("demo", agents)
@@ -55,9 +55,9 @@ func TestDashboardFollowsRunFromSignInToPlaybackOverTLS(t *testing.T) {
 	page.waitForValue(formatQuery("#alternatives button")+".value", town.cluster.Servers[1].Address)
 	town.cluster.Servers[0].Kill()
 	page.runActions(chromedp.Click("#alternatives button"))
-	page.waitForValue("location.href", "https://"+town.cluster.Servers[1].Address)
+	town.signInAt(page, town.cluster.Servers[1].Address)
 	page.waitForText("#values", "thought, 10")
-	require.Empty(t, page.evaluateScript(t, "location.hash"))
+	require.Equal(t, "https:", page.evaluateScript(t, "location.protocol"))
 }
 
 func TestDashboardContinuesOnAnotherServer(t *testing.T) {
@@ -75,12 +75,12 @@ func TestDashboardContinuesOnAnotherServer(t *testing.T) {
 		Added: []api.ServerAddress{{ID: 4, Address: absent.Listener.Addr().String()}}, DecommissionedIDs: []uint64{1},
 	})
 	require.NoError(t, err)
-	page.waitForValue("location.host", addresses[1])
+	town.signInAt(page, addresses[1])
 	page.waitForValue(formatQuery("#alternatives")+".textContent", addresses[2])
 
 	town.cluster.Servers[1].Kill()
 	page.runActions(chromedp.Click("#alternatives button"))
-	page.waitForValue("location.host", addresses[2])
+	town.signInAt(page, addresses[2])
 	page.waitForText("#replicas", "decommissioning")
 }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -138,7 +139,16 @@ func (town *town) submitRun(runID string, agents []world.Agent, overrides ...str
 }
 
 func (town *town) openPage(page browser, query string) {
-	page.runActions(chromedp.Navigate(town.client.GetURL() + "/" + query + "#token=" + town.cluster.GeneratedToken))
+	page.runActions(chromedp.Navigate(town.getFirstURL() + "/" + query + "#token=" + town.cluster.GeneratedToken))
+}
+
+func (town *town) getFirstURL() string { return town.client.FormatURL(town.cluster.Servers[0].Address) }
+
+// signInAt waits until the page at address asks for the token, and enters it.
+func (town *town) signInAt(page browser, address string) {
+	page.waitForValue("location.host", address)
+	page.waitForText("#sign-in", "needs its token")
+	page.runActions(chromedp.SendKeys("#token", town.cluster.GeneratedToken+kb.Enter))
 }
 
 // openHeldRun shows the run "demo" once only the held step can run.
@@ -147,6 +157,7 @@ func openHeldRun(t *testing.T) (browser, *town) {
 	town.submitRun("demo", agents)
 	town.openPage(page, "")
 	page.waitForText("#progress-text", heldProgress)
+	page.waitForValue(`location.href.endsWith("/?run=demo")`, "true")
 	page.waitForText("#map-label", "Live, mixing steps 2 to 10")
 	return page, town
 }

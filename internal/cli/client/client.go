@@ -71,7 +71,10 @@ func New(servers []string, security transport.Security) (*Client, error) {
 }
 
 // GetURL returns the base URL of the server that answered last, or else of the first.
-func (client *Client) GetURL() string { return client.scheme + "://" + *client.lastServer.Load() }
+func (client *Client) GetURL() string { return client.FormatURL(*client.lastServer.Load()) }
+
+// FormatURL returns the base URL of the server at address.
+func (client *Client) FormatURL(address string) string { return client.scheme + "://" + address }
 
 func (client *Client) getServers() []string { return *client.servers.Load() }
 

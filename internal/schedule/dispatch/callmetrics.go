@@ -13,7 +13,6 @@ const latencyBucketCount = 21
 
 // callCounters are only reported, and affect no decision. Counting a call takes no lock, allocation or map lookup.
 type callCounters struct {
-	failures            failureLog
 	latencyCounts       [latencyBucketCount]int64
 	latencyMicroseconds int64
 	outcomeCounts       [pb.Outcome_OUTCOME_INPUT_UNAVAILABLE + 1]int64

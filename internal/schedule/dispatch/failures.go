@@ -28,26 +28,26 @@ func (run *Run) recordFailure(now time.Duration, failed *call, message string) {
 	if run.board == nil || failed.Step != run.getNextStep(failed.Agent) {
 		return
 	}
-	if run.callCounters.failures.byAgent == nil {
-		run.callCounters.failures.byAgent = map[world.AgentIndex]Failure{}
+	if run.failures.byAgent == nil {
+		run.failures.byAgent = map[world.AgentIndex]Failure{}
 	}
-	run.callCounters.failures.byAgent[failed.Agent] = Failure{
+	run.failures.byAgent[failed.Agent] = Failure{
 		failed.AgentStep, message, now, run.getFirstStartTime(failed.AgentStep, failed.startTime),
 	}
-	if len(run.callCounters.failures.byAgent) > 2*run.callCounters.failures.prunedCount {
+	if len(run.failures.byAgent) > 2*run.failures.prunedCount {
 		run.pruneFailures()
 	}
 }
 
 func (run *Run) pruneFailures() {
 	isSaved := func(agent world.AgentIndex, failure Failure) bool { return failure.Step != run.getNextStep(agent) }
-	maps.DeleteFunc(run.callCounters.failures.byAgent, isSaved)
-	run.callCounters.failures.prunedCount = len(run.callCounters.failures.byAgent)
+	maps.DeleteFunc(run.failures.byAgent, isSaved)
+	run.failures.prunedCount = len(run.failures.byAgent)
 }
 
 // getFirstStartTime returns the start of the step's first failed attempt, or latestTime if that is earlier.
 func (run *Run) getFirstStartTime(step world.AgentStep, latestTime time.Duration) time.Duration {
-	if failure, ok := run.callCounters.failures.byAgent[step.Agent]; ok && failure.Step == step.Step {
+	if failure, ok := run.failures.byAgent[step.Agent]; ok && failure.Step == step.Step {
 		return min(failure.firstStartTime, latestTime)
 	}
 	return latestTime
@@ -56,7 +56,7 @@ func (run *Run) getFirstStartTime(step world.AgentStep, latestTime time.Duration
 // FindCurrentFailure returns the latest failure of a step that is still unsaved.
 func (run *Run) FindCurrentFailure() (latest Failure, ok bool) {
 	run.pruneFailures()
-	for _, failure := range run.callCounters.failures.byAgent {
+	for _, failure := range run.failures.byAgent {
 		if !ok || cmp.Or(cmp.Compare(failure.Time, latest.Time), cmp.Compare(latest.Agent, failure.Agent)) > 0 {
 			latest, ok = failure, true
 		}

@@ -73,6 +73,7 @@ type Run struct {
 	statistics      RunStatistics
 	reuse           reuseQueue
 	callCounters    callCounters
+	failures        failureLog
 }
 
 type callCounts struct {

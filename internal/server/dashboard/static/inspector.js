@@ -6,7 +6,7 @@ import { decodeEscapes, formatCount, splitRecord } from "./format.js";
 import { OutputList } from "./outputs.js";
 import { createAgentButton, createStepRow, isActive } from "./panels.js";
 import { view } from "./view.js";
-import { findNeighbors, loadAgentIDs, loadFrame, loadRules } from "./world.js";
+import { countPendingNeighbors, findNeighbors, loadAgentIDs, loadFrame, loadRules } from "./world.js";
 
 const maxListedNeighborCount = 200;
 // Laying out a value of 1 MiB at every step would freeze the page.
@@ -93,11 +93,10 @@ export class Inspector {
   /** A frame that mixes steps cannot tell who met whom, so this reads the positions at the agent's own step. */
   #loadNeighborhood(run, frame, index, rules) {
     const step = frame.clocks[index];
-    const arrivedCount = frame.clocks.reduce((count, clock) => count + (clock >= step), 0);
-    return this.#neighborCache([index, step, arrivedCount].join(), async () => {
+    const pendingCount = countPendingNeighbors(frame, index, rules);
+    return this.#neighborCache([index, step, frame.step, pendingCount].join(), async () => {
       const positions = frame.agentsByLead.length === 1 ? frame : await loadFrame(run, step);
-      const isComplete = positions.agentsByLead[0].length === run.agent_count;
-      return { neighbors: findNeighbors(positions, index, rules), isComplete };
+      return { neighbors: findNeighbors(positions, index, rules), isComplete: pendingCount === 0 };
     });
   }
 

@@ -5,7 +5,7 @@ import { renderCluster, renderUnknownCluster } from "./cluster.js";
 import { getElement, updateChildren } from "./dom.js";
 import { Inspector } from "./inspector.js";
 import { WorldMap } from "./map.js";
-import { getCondition, renderRun, renderRunList } from "./panels.js";
+import { getCondition, isActive, renderRun, renderRunList } from "./panels.js";
 import { Poller } from "./poller.js";
 import { clearSearch, connectSearch } from "./search.js";
 import { followServers, isLocal, openServer, renderAlternatives } from "./servers.js";
@@ -63,6 +63,9 @@ function describeConnection(run) {
   }
   const time = new Date(status.updateTime).toLocaleTimeString();
   const hasExited = code === "unreachable" && run.activity?.worker_count === 0;
+  if (hasExited && !isActive(run)) {
+    return `The run has ended, and ${message} any more. After an outstep run, start outstep dashboard to continue on this page.`;
+  }
   return `${message}. This is the run as of ${time}. ` +
     (hasExited ? "If outstep run has exited, this page continues once it or outstep dashboard is started." : "Retrying.");
 }

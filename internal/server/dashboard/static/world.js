@@ -12,7 +12,10 @@ export function loadAgentIDs(run) {
 export function loadRules(run) {
   return rulesCache(run.uid, async () => {
     const spec = await fetchJSON(formatRunPath(run, "spec"));
-    return { radius: Number(spec.radius), isChebyshev: spec.metric === "METRIC_CHEBYSHEV", maxNeighbors: spec.max_neighbors };
+    return {
+      radius: Number(spec.radius), maxSpeed: Number(spec.max_speed),
+      isChebyshev: spec.metric === "METRIC_CHEBYSHEV", maxNeighbors: spec.max_neighbors,
+    };
   });
 }
 
@@ -27,6 +30,15 @@ export async function loadFrame(run, step) {
   const agentsByLead = Array.from({ length: highestClock - lowestClock + 1 }, () => []);
   positions.clocks.forEach((clock, index) => agentsByLead[clock - lowestClock]?.push(index));
   return { ...positions, step, lowestClock, highestClock, agentsByLead };
+}
+
+/** Returns an upper bound on the slower agents that can still become neighbors of the agent at its step. */
+export function countPendingNeighbors({ x, y, clocks }, agentIndex, { radius, maxSpeed }) {
+  const canArrive = (clock, index) => {
+    const distance = Math.max(Math.abs(x[index] - x[agentIndex]), Math.abs(y[index] - y[agentIndex]));
+    return clock < clocks[agentIndex] && (clock < 0 || distance <= radius + (clocks[agentIndex] - clock) * maxSpeed);
+  };
+  return clocks.filter(canArrive).length;
 }
 
 /** Returns the agent's neighbors in a frame of one step, nearest first, as {index, x, y}. */
