@@ -70,7 +70,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [agents-files](agents-files.md): reading public agent files without guessing a type or a column.
 - [run-metrics](run-metrics.md): which server reports a run, and alerts that survive a failover.
 - [cluster-managers](cluster-managers.md): ids and readiness in a StatefulSet, and carrying a run across Slurm jobs.
-- [dashboard](dashboard.md): the cost of polling, and showing untrusted text.
+- [dashboard](dashboard.md): the cost of polling, untrusted text, stale data and the time left.
 - [http-routing](http-routing.md): arbitrary ids in paths, and refusing cross-origin requests.
 - [local-token](local-token.md): protecting a loopback cluster from other users of the machine.
 - [model-credentials](model-credentials.md): keeping secrets out of the servers.

@@ -37,3 +37,57 @@ allowed, so a later use of `innerHTML` throws. The browser test puts markup in a
 
 `JSON.parse` would round `12345678901234567890` and drop duplicate keys, although saved values keep both. The Agent panel indents the
 record's tokens instead.
+
+## Never stale
+
+The first page kept showing whatever had last arrived, and a frozen server returns no error: the warning came with the 15 s request timeout.
+Now each polled value expires 2 s after its successor is due, and one function derives the badge from the status and its age.
+
+`outstep run` stopped its servers within milliseconds of the run's end, so a page that polls every second rarely saw that end.
+
+| Option | Verdict |
+| --- | --- |
+| Always exit later | Every script would pay for a page that nobody opened. |
+| A long poll that ends with the run | Not built. Browsers open 6 HTTP/1.1 connections to a host, so 6 tabs would block each other. |
+| Exit 3 s later if a page polled within 5 s | Chosen. A hidden tab must then keep polling the status, since a long run mostly ends unwatched. |
+
+The data directory also remembers its port. A browser test that failed only under load then exposed a second cause of changing URLs:
+the command printed the server that had answered last, which during an election need not be the first.
+
+## Ages and errors
+
+A step's age was that of its latest attempt. The start of the first now lives in a map that only failures write and only the status reads.
+The retry state looked like its natural home, but its presence turns hedging off, and lost calls have none. Saving a step does not touch
+the map: an entry counts only while its step is the agent's next, and the others are pruned when the map has doubled.
+The same map gives the latest error that still matters. `last_error` keeps its released meaning for programs.
+
+## The time left
+
+Dividing the remaining steps by the rate assumes that the leading agents keep contributing, but they finish early and the slowest runs on alone.
+The table gives the error of the estimate, as minimum / median / maximum in percent, between 10% and 90% of one run each, on a loaded machine.
+The columns differ in how they measure progress.
+
+| Run | Mean clock (before) | Midpoint (chosen) | 3/4 toward the slowest | Slowest agent's step |
+| --- | --- | --- | --- | --- |
+| Quickstart | -47 / -37 / -24 | -22 / -15 / 0 | -15 / -1 / 22 | -9 / 16 / 45 |
+| Quickstart, 100 slots | -4 / 9 / 16 | 1 / 10 / 17 | 1 / 11 / 20 | 1 / 11 / 22 |
+| Quickstart, 300 steps, seed 7 | -43 / 2 / 18 | -22 / 12 / 28 | -13 / 17 / 35 | -4 / 22 / 44 |
+| `daily-2000.yaml`, 2 days | -46 / 19 / 81 | -33 / 35 / 111 | -24 / 45 / 132 | -13 / 55 / 158 |
+| Quickstart, seed 1234, run after the choice | -42 / -32 / -23 | -22 / -9 / -1 | -14 / 4 / 17 | -5 / 20 / 38 |
+
+The first guess, the slowest agent alone, overshoots as far as the mean falls short. The midpoint halves the quickstart's error and makes the
+daily town's worse. No column handles a day and a night, whose shares of idle steps differ; that needs a history longer than a day.
+
+## The agent panel
+
+Neighbors on the live map would be wrong, because it mixes steps. The page reads the positions at the agent's own step and applies the rule
+itself, so playback needs no further scan. During a run of 20,000 agents such a read took roughly 50 to 110 ms of server CPU, and a page of
+outputs 3 ms; both are differences from a noisy background. The first version repeated the read whenever any agent reached that step.
+Now only the agent's own step, or a change among the slower agents that can still reach it, does.
+
+Replacing a changed table dropped focus, clicks and selections. Freezing a table while it is hovered or focused would show stale calls as live.
+Instead updates edit nodes in place by key, and wait only while the pointer is down. That alone still traps Tab in a list that turns over faster
+than one can press it, so each list is one tab stop.
+
+`daily.yaml` for 32 steps on 2,000 slots, at time scale 0.1 with the gathering at step 20, took 18.9, 19.0, 19.0 s without a page. Alternating with
+those runs, it took 18.9, 19.1, 19.6 s with a page that followed an agent in the plaza for 13 s. The machine was loaded, and the run was bound by dependencies.

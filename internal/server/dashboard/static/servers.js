@@ -35,6 +35,7 @@ export function renderAlternatives(isVisible) {
     createElement("button", { name: "server", value: url.origin }, url.host)));
 }
 
+/** A tunnel can have the same loopback address as the server, so there the next page asks for the token. */
 export function openServer(origin) {
-  location.replace(`${origin}/${location.search}${formatTokenFragment()}`);
+  location.replace(`${origin}/${location.search}${isLocal(location) ? "" : formatTokenFragment()}`);
 }
