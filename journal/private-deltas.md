@@ -126,6 +126,27 @@ and 8 ms a commit. In "uneven", every fourth worker's calls take 3 times as long
 
 Two rows still lose. In the first, unpaced fetches would take about 10 of the 16 cores. The second was not explained; uneven rows vary the most.
 
+### A holder whose model is slow or down
+
+Fetches made a loopback endpoint look slow, and avoiding it stopped its machine's agents. The first fix never counted such an endpoint as slow while
+moves were paced. But then a model that really was slow kept its agents, and set the rate of the whole run. The exemption now ends once the latency that
+the worker reports, which has no fetch, has been high for 2 s. Without that delay, a slowdown of one second also took the machine out of use.
+
+Virtual seconds on the dispatcher's test cluster, one run each: 600 agents, 6 machines of 64 slots, calls of 2 ms, and latency added on one machine.
+
+| Steps | Added latency | Always exempt | **Exempt while the model is fast** |
+| --- | --- | --- | --- |
+| 60 | 100 ms | 5.6 | 2.3 |
+| 60 | 1 s | 39.2 | 3.2 |
+| 150 | 100 ms | 2.2 | 2.2 |
+| 150 | 1 s | 17.1 | 7.1 |
+| 400 | 100 ms | 8.5 | 3.8 |
+| 400 | 1 s | 67.3 | 14.5 |
+
+A hung model reports no failure, so its worker still counted as a holder. It now counts as lost once its endpoints are down. With 1,800 agents on
+3 machines, the ready steps then start at once, where they took 1.3 s. Both columns above differ in this too. By itself it changed runs with a slow
+model by 0 to +9% of their time, and those with a hung one by 0 to -12%, since the calls in flight still wait 8 s to be repeated.
+
 ## Passes over a value of 200 KB
 
 A call must send and receive the value, hash the request and the new value, compare the new value with the old, and copy it into the request and the cache.

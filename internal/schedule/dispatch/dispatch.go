@@ -202,7 +202,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			return
 		}
 		step, target := run.placeStep(now, isPrefetch)
-		isMove := run.movePacer.countMove(now, &run.agents[step.Agent], target.worker)
+		isMove := run.countMove(now, &run.agents[step.Agent], target.worker)
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		started.isMove = isMove
 	}

@@ -20,6 +20,8 @@ const (
 	// A lower ratio would catch an endpoint with a cold cache, which only calls can warm.
 	slowLatencyRatio, recoveredLatencyRatio = 3, 2
 	minSlowLatency                          = 25 * time.Millisecond
+	// A machine keeps its agents until its model has been slow for this long. A pause of the worker is shorter.
+	minSlowModelDuration = 2 * time.Second
 	// An endpoint's mean latency covers between these numbers of calls.
 	minLatencySamples, maxLatencySamples = 8, 32
 
@@ -45,6 +47,9 @@ type health struct {
 	meanLatency    runningMean
 	longestLatency time.Duration
 	nextProbeTime  time.Duration
+	// meanModelLatency is meanLatency without fetches and round trips. It was last typical at fastModelTime.
+	meanModelLatency runningMean
+	fastModelTime    time.Duration
 	// lastAnsweredID is that of the newest call that succeeded.
 	lastAnsweredID CallID
 }
@@ -63,14 +68,14 @@ func (health *health) observeOutcome(now time.Duration, call *call, report *pb.C
 	case pb.Outcome_OUTCOME_SUCCEEDED:
 		if call.admission.isKnown {
 			health.lastAnsweredID = max(health.lastAnsweredID, call.id)
-			health.addLatency(now - call.startTime)
+			health.addLatency(now-call.startTime, getModelLatency(report))
 		}
 	}
 	health.silence, health.consecutiveFailureCount = silence{startTime: now}, 0
 	return health.condition == conditionDown
 }
 
-func (health *health) addLatency(latency time.Duration) {
+func (health *health) addLatency(latency, modelLatency time.Duration) {
 	const idleLatencyShare, longestLatencySamples = 1.0 / 32, 1 << 14
 	if float64(latency) < idleLatencyShare*health.meanLatency.value && health.condition != conditionSlow {
 		return
@@ -78,8 +83,10 @@ func (health *health) addLatency(latency time.Duration) {
 	health.longestLatency = max(latency, health.longestLatency-health.longestLatency/longestLatencySamples)
 	if health.condition == conditionSlow {
 		health.meanLatency.addSample(float64(latency), minLatencySamples) // probes are rare
+		health.meanModelLatency.addSample(float64(modelLatency), minLatencySamples)
 	} else {
 		health.meanLatency.addSample(float64(latency), maxLatencySamples)
+		health.meanModelLatency.addSample(float64(modelLatency), maxLatencySamples)
 	}
 }
 
@@ -146,6 +153,9 @@ func (run *Run) checkRoutes(now, typicalLatency time.Duration) {
 	for _, route := range run.routes {
 		previous := route.condition
 		route.condition = route.getCondition(now, typicalLatency)
+		if time.Duration(route.meanModelLatency.value) <= max(slowLatencyRatio*typicalLatency, minSlowLatency) {
+			route.fastModelTime = now
+		}
 		if route.condition == conditionSlow && route.isNeededByHolders(now) {
 			route.condition = conditionHealthy
 		}
@@ -163,9 +173,11 @@ func (run *Run) checkRoutes(now, typicalLatency time.Duration) {
 
 // isNeededByHolders is true for a loopback endpoint while moves are paced, or lately were. Avoiding it would stop the
 // agents that its machine holds, and its probes would be moves, whose fetches would keep it looking slow.
+// It is false once the model itself stays slow, since those agents would then set the rate of the whole run.
 func (route route) isNeededByHolders(now time.Duration) bool {
 	moveTime := route.run.movePacer.nextMoveTime
-	return route.pool.scope == scopeMachine && moveTime != 0 && now < moveTime+maxProbeInterval
+	return route.pool.scope == scopeMachine && moveTime != 0 && now < moveTime+maxProbeInterval &&
+		now < route.fastModelTime+minSlowModelDuration
 }
 
 func (endpoint *endpoint) getCondition(now, typicalLatency time.Duration) condition {

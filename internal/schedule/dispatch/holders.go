@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"outstep/internal/pb"
@@ -59,14 +60,21 @@ func (pacer *movePacer) areCallsShort() bool {
 }
 
 // countMove precedes the start of an ordinary call. The loss of a holder is not counted, since no wait avoids it.
-func (pacer *movePacer) countMove(now time.Duration, state *agentState, target *worker) (isMove bool) {
-	holder := state.affinity.workers[0]
+func (run *Run) countMove(now time.Duration, state *agentState, target *worker) (isMove bool) {
+	pacer, holder := &run.movePacer, state.affinity.workers[0]
 	isMove = state.fetchesPrivate && holder != target
-	if isMove && holder.isReliable() && pacer.areCallsShort() {
+	if isMove && pacer.areCallsShort() && run.canKeepAgents(holder) {
 		// Moves that the pacer could not prevent leave no debt.
 		pacer.nextMoveTime = min(max(pacer.nextMoveTime, now-maxMoveBurst*moveInterval), now) + moveInterval
 	}
 	return isMove
+}
+
+// canKeepAgents is false for a lost holder: one that has left or is failing, or whose endpoints are all down.
+func (run *Run) canKeepAgents(holder *worker) bool {
+	return holder.isReliable() && slices.ContainsFunc(run.routes, func(route route) bool {
+		return route.isReachableFrom(holder) && (route.condition != conditionDown || !run.hasHealthyRoute)
+	})
 }
 
 // selectHolder reports whether the next step may start on any worker. If not, selected
@@ -99,7 +107,7 @@ func (run *Run) findFirstHolder() *workerQueue {
 	first, ok := queue.buckets.findFirstStep(run.board.GetLowestClock(), run.lastStep, run.isQueued)
 	state := &run.agents[first.Agent]
 	held := queue.byWorker.byHolder[state.affinity.workers[0]]
-	if !ok || !state.fetchesPrivate || held == nil || !held.worker.isReliable() {
+	if !ok || !state.fetchesPrivate || held == nil || !run.canKeepAgents(held.worker) {
 		return nil
 	}
 	// The holder may have become known after the step was queued.

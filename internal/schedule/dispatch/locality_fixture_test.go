@@ -32,6 +32,8 @@ type cachingCluster struct {
 	latencyDecay float64
 	// Agents below isolatedCount have no neighbor, and so a prompt that takes half the time.
 	isolatedCount world.AgentIndex
+	// addedLatencies slow down the model on some workers.
+	addedLatencies map[WorkerID]time.Duration
 	// failureShare of the calls fail.
 	failureShare float64
 	starts       []Start
@@ -112,6 +114,7 @@ func (cluster *cachingCluster) startCall(start Start) {
 	cache = append(cache, start.Agent)
 	cluster.caches[start.URLIndex] = cache[max(0, len(cache)-cluster.cacheSize):]
 
+	latency += cluster.addedLatencies[start.Worker]
 	reportTime := cluster.now + latency
 	if holder, exists := cluster.holders[start.Agent]; exists && holder != start.Worker {
 		cluster.moveCount++
