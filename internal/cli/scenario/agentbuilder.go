@@ -94,6 +94,11 @@ func (builder *agentBuilder) buildAgent(members []member) (agent world.Agent, er
 		key, members = members[0].value, members[1:]
 	}
 	if err := builder.assignColumns(members); err != nil {
+		// A wrapper around the agents, and pandas's default layout by column, also look like an object keyed by id.
+		if key != nil && !slices.ContainsFunc(builder.columns, func(column *column) bool { return column.isFound }) {
+			err = fmt.Errorf("%w; %.64q was read as an agent's id, so if it is none, make the agents the whole file, "+
+				`as pandas does with to_json(orient="records")`, err, []byte(key[1:len(key)-1]))
+		}
 		return agent, err
 	}
 	if agent.ID, err = builder.buildID(key); err != nil {

@@ -158,6 +158,8 @@ var syntaxHints = []struct {
 	{regexp.MustCompile(`^(#|//|/\*)`), "remove the comment"},
 	{regexp.MustCompile(`^,`), "remove the comma, which may only separate the members of an array or object"},
 	{regexp.MustCompile(`^` + nonASCIISpace), "replace it with an ordinary space"},
+	// The signatures of gzip, Parquet, and ZIP, which includes Excel's files.
+	{regexp.MustCompile(`^(\x1f|PAR1|PK\x03\x04)`), "convert the file to uncompressed CSV or JSON"},
 }
 
 // explainSyntaxError moves lines from the current agent to the error, unless that is the end of the file.
