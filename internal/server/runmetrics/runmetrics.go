@@ -108,6 +108,7 @@ func (writer seriesWriter) writeRun(run *Run) {
 		writer.writeGauge("max_step", "The highest clock.", float64(status.MaxStep))
 		writer.writeGauge("saved_steps", "Saved agent steps.", float64(status.SavedSteps))
 		writer.writeGauge("idle_steps", "Saved agent steps that are idle.", float64(status.IdleSteps))
+		writer.writeGauge("reused_steps", "Saved agent steps that a fork reused.", float64(status.ReusedSteps))
 		writer.writeUsage(status, spec.GetModel().GetBudget())
 	}
 	if calls := run.Activity.GetCallMetrics(); calls != nil {

@@ -56,3 +56,11 @@ outstep_run_call_seconds_bucket{run="a",le="+Inf"} 7
 outstep_run_call_seconds_sum{run="a"} 1.5
 `)
 }
+
+func TestStepsWithoutACallHaveTheirOwnGauges(t *testing.T) {
+	status := &api.RunStatus{SavedSteps: 9, IdleSteps: 2, ReusedSteps: 4}
+	text := formatMetrics(t, &Run{Entry: &pb.Run{Name: "a"}, Status: status})
+	for name, expected := range map[string]int{"saved": 9, "idle": 2, "reused": 4} {
+		require.Contains(t, text, fmt.Sprintf("outstep_run_%s_steps{run=\"a\"} %d\n", name, expected))
+	}
+}
