@@ -563,9 +563,11 @@ type ClusterHealth struct {
 	// Those that are not removed, by ascending id.
 	Servers []*ServerHealth `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
 	// This server's --healing-delay. 0 means never.
-	HealDelay     *durationpb.Duration `protobuf:"bytes,3,opt,name=heal_delay,json=healDelay,proto3" json:"heal_delay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HealDelay *durationpb.Duration `protobuf:"bytes,3,opt,name=heal_delay,json=healDelay,proto3" json:"heal_delay,omitempty"`
+	// For each server whose lack of room blocks a shard's healing, growth or drain, a sentence with what it lacks.
+	CapacityProblems []string `protobuf:"bytes,4,rep,name=capacity_problems,json=capacityProblems,proto3" json:"capacity_problems,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterHealth) Reset() {
@@ -615,6 +617,13 @@ func (x *ClusterHealth) GetServers() []*ServerHealth {
 func (x *ClusterHealth) GetHealDelay() *durationpb.Duration {
 	if x != nil {
 		return x.HealDelay
+	}
+	return nil
+}
+
+func (x *ClusterHealth) GetCapacityProblems() []string {
+	if x != nil {
+		return x.CapacityProblems
 	}
 	return nil
 }
@@ -827,12 +836,13 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\blost_ids\x18\x01 \x03(\x04R\alostIds\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"*\n" +
 	"\x10RecoveryResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\x05R\x06shards\"\xa7\x01\n" +
+	"\x06shards\x18\x01 \x03(\x05R\x06shards\"\xd4\x01\n" +
 	"\rClusterHealth\x12(\n" +
 	"\x03map\x18\x01 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x122\n" +
 	"\aservers\x18\x02 \x03(\v2\x18.outstep.v1.ServerHealthR\aservers\x128\n" +
 	"\n" +
-	"heal_delay\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\thealDelay\"\x9c\x01\n" +
+	"heal_delay\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\thealDelay\x12+\n" +
+	"\x11capacity_problems\x18\x04 \x03(\tR\x10capacityProblems\"\x9c\x01\n" +
 	"\fServerHealth\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05is_up\x18\x02 \x01(\bR\x04isUp\x125\n" +

@@ -223,6 +223,7 @@ func TestALostMajorityIsRecoveredOnlyOnRequest(t *testing.T) {
 
 	startRecovery("1 2 3 --yes").requireExit(0)
 	require.Contains(t, startRecovery("1 2 3 --yes").requireExit(0), "already removed")
+	cluster.waitForStatus(4, "degraded", `(?s)( removed +0 .*){3}`, `\n0 +[45] +4,5 `)
 	cluster.startServer(6, 4, 5, 6)
 	cluster.startCommand(4, "cluster", "add", cluster.formatPeers(6)).requireExit(0)
 	cluster.startCommand(4, "cluster", "set-replicas", "3").requireExit(0)

@@ -42,6 +42,9 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing) *api.ClusterHealth
 			addProblem(health, "server %d is not ready", server.ID)
 		}
 	}
+	for _, problem := range view.GetCapacityProblems() {
+		addProblem(health, "%s", problem)
+	}
 	for index, placement := range clusterMap.GetShards() {
 		shard := assessShard(index, placement, table.GetShards()[index], observations)
 		health.Shards = append(health.Shards, shard)
@@ -84,6 +87,9 @@ func assessServer(listed *pb.Server, observed *pb.ServerHealth, table *pb.Routin
 		IsUp: observed.GetIsUp(), DownSeconds: observed.GetDowntime().AsDuration().Seconds(),
 		IsReady: report.GetIsReady(), FreeDiskBytes: report.GetFreeDiskBytes(),
 	}
+	if server.State == api.ServerRemoved {
+		return server
+	}
 	for _, byteCount := range report.GetReplicaBytes() {
 		server.StoredBytes += byteCount
 	}
@@ -124,5 +130,9 @@ func assessShard(
 	if majority := max(groupSize, len(shard.Voters))/2 + 1; shard.Leader != 0 && upCount >= majority {
 		shard.ToleratedFailures = max(readyCount-majority, 0)
 	}
+	// After a recovery, a removed server counts toward a majority until another replaces it, but it holds no replica.
+	isRemoved := func(id uint64) bool { return observations[id] == nil }
+	shard.Voters = slices.DeleteFunc(slices.Clone(shard.Voters), isRemoved)
+	shard.DesiredIDs = slices.DeleteFunc(shard.DesiredIDs, isRemoved)
 	return shard
 }

@@ -54,3 +54,21 @@ func TestToleratedFailuresCountOnlyReadyVoters(t *testing.T) {
 		require.Equal(t, api.HealthUnavailable, AssessCluster(view, table).Status, name)
 	}
 }
+
+func TestARemovedServerHasNoReplicaButStillLowersTheTolerance(t *testing.T) {
+	ids, ready := []uint64{1, 2, 3}, &pb.ServerReport{IsReady: true}
+	view := &pb.ClusterHealth{
+		Map: &pb.ClusterMap{
+			ReplicaCount: 3, Shards: []*pb.ShardPlacement{{NodeIds: ids}},
+			Servers: []*pb.Server{{Id: 1, State: pb.ServerState_SERVER_STATE_REMOVED}, {Id: 2}, {Id: 3}},
+		},
+		Servers:          []*pb.ServerHealth{{Id: 2, IsUp: true, Report: ready}, {Id: 3, IsUp: true, Report: ready}},
+		CapacityProblems: []string{"no room"},
+	}
+	health := AssessCluster(view, &pb.Routing{Shards: []*pb.ShardRoute{{Leader: 2, Voters: ids, Replicas: ids}}})
+	require.Zero(t, health.Servers[0].ReplicaCount)
+	require.Equal(t, 1, health.Servers[1].ReplicaCount)
+	require.Equal(t, api.ShardHealth{Leader: 2, Voters: []uint64{2, 3}, DesiredIDs: []uint64{2, 3}}, health.Shards[0])
+	require.Equal(t, []string{"no room", "shards that survive no further failure: 1 of 1"}, health.Problems)
+	require.Equal(t, []uint64{1, 2, 3}, ids, "the routing table is shared")
+}

@@ -55,7 +55,9 @@ func (c *Core) hasFailed(id uint64) bool {
 
 // GetHealth returns this server's view of the cluster.
 func (c *Core) GetHealth() *pb.ClusterHealth {
-	health := &pb.ClusterHealth{Map: c.clusterMap, HealDelay: durationpb.New(c.config.HealingDelay)}
+	health := &pb.ClusterHealth{
+		Map: c.clusterMap, HealDelay: durationpb.New(c.config.HealingDelay), CapacityProblems: c.listCapacityProblems(),
+	}
 	for _, server := range listMembers(c.clusterMap) {
 		entry := &pb.ServerHealth{Id: server.Id, IsUp: c.isUp(server.Id), Report: c.getServerReport(server.Id)}
 		if !entry.IsUp {

@@ -7,13 +7,6 @@ import (
 	"outstep/internal/pb"
 )
 
-const (
-	// maxIncomingCount bounds the replicas that move to one server at a time.
-	maxIncomingCount = 2
-	// maxDiskReserve stays free on a move's target. It is twice the amount at which the coordinator pauses runs.
-	maxDiskReserve = 2 << 30
-)
-
 // planner makes the automatic changes of one version of the map.
 type planner struct {
 	balancer
@@ -216,35 +209,6 @@ func (p *planner) chooseBalancingMove(index int) move {
 	}
 	best, _ := p.chooseMove(index, sources, p.listTargets(index))
 	return best
-}
-
-// listTargets returns the nodes that can take a replica of the shard now. A node that still votes in it needs no copy.
-func (p *planner) listTargets(index int) (targets []uint64) {
-	for _, server := range p.next.Servers {
-		switch {
-		case !isActive(server) || slices.Contains(p.next.Shards[index].NodeIds, server.Id):
-		case p.isRunningVoter(index, server.Id):
-			return []uint64{server.Id}
-		case p.canReceive(index, server.Id):
-			targets = append(targets, server.Id)
-		}
-	}
-	return targets
-}
-
-func (p *planner) canReceive(index int, id uint64) bool {
-	report := p.core.reports[id]
-	if report.GetMap() == nil || !slices.Contains(report.HeardNodeIds, p.core.getRoute(index).Leader) {
-		return false
-	}
-	size := p.shardBytes[index]
-	for _, other := range p.incoming[id] {
-		size += p.shardBytes[other]
-	}
-	// A quarter more covers the shards' growth during the copy, and their compactions.
-	neededBytes := size + size/4 + min(maxDiskReserve, report.Server.GetTotalDiskBytes()/2)
-	return len(p.incoming[id]) < maxIncomingCount && report.Server.GetFreeDiskBytes() > neededBytes &&
-		p.replicaCounts[id] < int(report.Server.GetMaxReplicaCount())
 }
 
 // tryMove starts the cheapest move from one of sources to one of targets, and reports whether there is one.

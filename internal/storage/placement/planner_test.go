@@ -120,6 +120,39 @@ func TestPlanner_WaitsForATargetWithRoom(t *testing.T) {
 	require.Equal(t, map[uint64]int{1: 1, 2: 1, 4: 1}, c.countVoters())
 }
 
+func TestHealth_NamesWhatEachTargetOfABlockedMoveLacks(t *testing.T) {
+	for name, change := range map[string]*pb.MembershipChange{
+		"decommission": {DecommissionedIds: []uint64{3}}, "growth": {ReplicaCount: 5}, "healing": nil,
+	} {
+		c := startCluster(t, 5, 1, 3)
+		listProblems := func() []string {
+			c.advanceTime(2 * testHealingDelay)
+			return c.nodes[2].core.GetHealth().CapacityProblems
+		}
+		c.nodes[4].input.FreeDiskBytes, c.nodes[5].input.MaxReplicaCount = 3<<30, 0
+		require.Empty(t, listProblems(), "no move is needed")
+		if require.NoError(t, c.commitMap(change)); change == nil {
+			c.stopNodes(3)
+		}
+		require.Equal(t, []string{
+			"server 4 has no room for a replica: it needs 14.5 GiB of free disk space and has 3.00 GiB",
+			"server 5 has no room for a replica: its limit on open files (ulimit -Hn) is too low",
+		}, listProblems(), name)
+		c.nodes[4].input.FreeDiskBytes = 15 << 30
+		require.Equal(t, name == "growth", len(listProblems()) > 0, "only growth needs both servers")
+	}
+}
+
+func TestHealth_ReportsNoProblemForMovesThatAreQueuedBehindOthers(t *testing.T) {
+	c := startCluster(t, 3, 6, 3)
+	c.copyDuration = time.Hour
+	c.addNodes(4, 5)
+	c.nodes[5].input.FreeDiskBytes = 0
+	require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{3}}))
+	c.advanceTime(testHealingDelay)
+	require.Empty(t, c.nodes[2].core.GetHealth().CapacityProblems)
+}
+
 func TestPlanner_GrowsAndRetiresWithTheFewestCopies(t *testing.T) {
 	c := startCluster(t, 3, 12, 0)
 	c.copyDuration = 2 * time.Second
