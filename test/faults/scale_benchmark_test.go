@@ -51,7 +51,7 @@ func startScaleCluster(b *testing.B, observeCall func(*http.Request)) *scaleClus
 	c.Cluster = cluster.Start(b, cluster.Config{
 		Binary: productBinary.getPath(b), Directory: createDirectory(b), ServerCount: 3, ShardCount: *scaleShardCount,
 		SlotCount: scaleSlotCount, NewModelHandler: func(string) http.Handler { return handler },
-		LogEvent: func(string, ...any) {},
+		ReplicaCount: 3, LogEvent: func(string, ...any) {},
 	})
 	c.StartWorkers(scaleWorkerCount)
 	return c
