@@ -46,6 +46,8 @@ type fixture struct {
 	holdsCommands bool
 	heldCommands  []*pb.Command
 	loading       Operation
+	// lookingUp is the latest LookUp, which only the test ends.
+	lookingUp Operation
 	// standby, unless nil, answers the next Load.
 	standby          *Mirror
 	standbyStepCount int64
@@ -140,6 +142,9 @@ func (f *fixture) performOperation(operation Operation) Event {
 	if operation.Kind == Load {
 		f.loading = operation
 		return f.loadMirror()
+	} else if operation.Kind == LookUp {
+		f.lookingUp = operation
+		return OperationEnded{}
 	}
 	shard := &f.shards[operation.Shard]
 	if f.applyCommand(shard, operation.Command); operation.Kind != Follow {

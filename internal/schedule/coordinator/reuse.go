@@ -153,6 +153,11 @@ func (core *Core) startLookupBatch(run *activeRun, lookups []Lookup, isOriginPau
 			if state.failureCount++; ended.Err == nil {
 				state.failureCount = 0
 			}
+			// The batch may have read responses of a model that the origin has changed to meanwhile.
+			origin := core.catalog.Get(world.RunUID(batch.Origin.GetUid()))
+			if origin == nil || len(origin.GetModelChanges()) != len(batch.Origin.GetModelChanges()) {
+				ended.Lookups = LookupResult{}
+			}
 			state.isLookingUp, state.latest, state.latestClock = false, ended.Lookups, batch.LowestClock
 			state.latest.Answers = nil
 			core.applyAnswers(run, lookups, ended.Lookups.Answers)

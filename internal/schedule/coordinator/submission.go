@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
+	"outstep/internal/world"
 )
 
 func (event PutRequested) applyTo(core *Core) {
@@ -44,6 +45,7 @@ func (event UpdateRequested) applyTo(core *Core) {
 		core.sendReply(Reply{Request: event.Request, Err: err})
 		return
 	}
+	isHeld := core.holdForModelChange(entry)
 	if core.putEntry(entry); entry.IsActive() && core.runs[event.Run] == nil {
 		core.activateRun(entry) // Its OpenRun follows the entry in the log of shard 0.
 	}
@@ -57,8 +59,29 @@ func (event UpdateRequested) applyTo(core *Core) {
 		default:
 			run.description = describeRun(entry)
 			run.schedule.SetModel(entry.GetSpec().GetModel())
-			run.schedule.SetReruns(entry.GetReruns())
+			if run.schedule.SetReruns(entry.GetReruns()); isHeld {
+				core.addHold(run, -1)
+			}
 		}
 	})
 	core.sendReply(Reply{Request: event.Request, Run: entry})
+}
+
+// holdForModelChange reports whether entry adds a ModelChange to an active run, and if so adds a hold.
+//
+// Rechecks and forks rely on the previous model computing no step above MaxStep + 1. The submission read its progress
+// earlier, so MaxStep is raised to the clocks that calls have started from, and none starts until entry is saved.
+func (core *Core) holdForModelChange(entry *pb.Run) bool {
+	uid, changes := world.RunUID(entry.GetUid()), entry.GetModelChanges()
+	run := core.runs[uid]
+	if run == nil || len(changes) == len(core.catalog.Get(uid).GetModelChanges()) {
+		return false
+	}
+	if change := changes[len(changes)-1]; run.load.phase == phaseLoaded {
+		for agent := range run.load.values.agents {
+			change.MaxStep = max(change.MaxStep, int32(run.load.values.agents[agent].clock))
+		}
+	}
+	core.addHold(run, 1)
+	return true
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -23,4 +24,25 @@ func TestALoadedRunLeavesItsBudgetToALaterRerun(t *testing.T) {
 	require.NoError(t, f.takeReply().Err)
 	f.requestState(running)
 	require.Len(t, f.listCalledSteps(), 1, "two steps are ready, and one call is left")
+}
+
+func TestModelChangeCoversEveryCallOfThePreviousModel(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	// The submission read the progress at step 0. Steps are saved before its update, and during the commit.
+	f.saveStep(2)
+	f.openSession(1)
+	f.holdsCommands = true
+	f.handleEvents(UpdateRequested{Run: runUID, Edit: func(entry *pb.Run) error {
+		entry.Spec.Model.Version, entry.ModelChanges = "2", []*pb.ModelChange{{MaxStep: 0}}
+		return nil
+	}})
+	require.Equal(t, listBothSteps(3), f.listCalledSteps())
+	f.saveStep(3)
+	assert.Empty(t, f.listCalledSteps(), "step 4 must wait for the new model")
+
+	f.holdsCommands = false
+	f.handleEvents()
+	require.EqualValues(t, 2, f.entry.GetModelChanges()[0].GetMaxStep())
+	require.Equal(t, listBothSteps(4), f.listCalledSteps())
 }
