@@ -36,4 +36,7 @@ comparisons a step.
 - **A changing origin.** Every batch that reads is bracketed by two reads of the shards' generations, so a window never mixes two
   histories. Steps above `min_step` are used only if the origin is paused and its cut was checked, because a scan of an advancing run can
   show a call without one of its neighbors, which would match a fork that removed that neighbor.
+- **A model change.** Steps up to the change's `max_step + 1` are not reused. At first that bound was wrong for a running origin: `max_step` was
+  read before the update, and calls of the previous model started until it was saved. The coordinator now raises `max_step` to its own clocks
+  and starts no call during that commit. A lookup that overlaps the change is discarded.
 - **A running origin.** The fork does not wait for it. Waiting would save calls, but a stuck origin would stall the fork. `submit` says so.

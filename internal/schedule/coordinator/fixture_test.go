@@ -142,7 +142,8 @@ func (f *fixture) performOperation(operation Operation) Event {
 	if operation.Kind == Load {
 		f.loading = operation
 		return f.loadMirror()
-	} else if operation.Kind == LookUp {
+	}
+	if operation.Kind == LookUp {
 		f.lookingUp = operation
 		return OperationEnded{}
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -18,6 +19,8 @@ const (
 	maxNeighborsPerBatch = 1 << 20
 	// No lookup starts while a shard has more than maxUnsavedBatches to save.
 	maxUnsavedBatches = 16
+	// originLoadTimeout bounds the wait for an origin's load, which never ends if its records are damaged.
+	originLoadTimeout = 30 * time.Second
 )
 
 // Lookup is a ready step of a fork, with its input. Every state in it is saved.
@@ -67,6 +70,8 @@ type reuseState struct {
 	description, origin *pb.Run
 	isLookingUp         bool
 	failureCount        int
+	// originLoadDeadline is 0 unless the origin is loading. It needs no timer, since an idle feed repeats its progress.
+	originLoadDeadline time.Duration
 	// latest is the result, without answers, of the batch whose LowestClock was latestClock.
 	latest      LookupResult
 	latestClock world.Step
@@ -113,7 +118,12 @@ func (core *Core) startLookups() {
 		}
 		// Until the origin is loaded, its generation may change, and its steps above min_step are unchecked.
 		origin := core.runs[world.RunUID(run.reuse.origin.GetUid())]
-		if origin != nil && origin.load.phase < phaseLoaded {
+		if origin == nil || origin.load.phase >= phaseLoaded {
+			run.reuse.originLoadDeadline = 0
+		} else if run.reuse.originLoadDeadline == 0 {
+			run.reuse.originLoadDeadline = core.now + originLoadTimeout
+		}
+		if core.now < run.reuse.originLoadDeadline {
 			continue
 		}
 		if lookups := run.takeLookups(); len(lookups) > 0 {

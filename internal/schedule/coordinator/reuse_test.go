@@ -10,12 +10,18 @@ import (
 	"outstep/internal/world"
 )
 
-func TestLookupThatOverlapsAModelChangeOfTheOriginIsDiscarded(t *testing.T) {
+// startFork returns a fork that looks up its steps from step 2 on, and its origin, which is only a catalog entry.
+func startFork(t *testing.T) (*fixture, *pb.Run) {
 	f := newFixture(t)
 	origin := &pb.Run{Uid: runUID + 1, Name: "origin", State: running, Spec: proto.CloneOf(f.entry.Spec)}
 	f.entry.Spec.ReusedRun, f.entry.ReusedUid = origin.Name, origin.Uid
 	f.startCore()
 	f.core.catalog.Put(origin)
+	return f, origin
+}
+
+func TestLookupThatOverlapsAModelChangeOfTheOriginIsDiscarded(t *testing.T) {
+	f, origin := startFork(t)
 	f.saveStep(1)
 	f.openSession(1)
 	answerWithHits := func() {
@@ -37,4 +43,14 @@ func TestLookupThatOverlapsAModelChangeOfTheOriginIsDiscarded(t *testing.T) {
 	answerWithHits()
 	require.EqualValues(t, 2, f.shards[0].clock)
 	require.Equal(t, listBothSteps(3), f.listCalledSteps())
+}
+
+func TestForkStopsWaitingForAnOriginThatDoesNotLoad(t *testing.T) {
+	f, origin := startFork(t)
+	f.core.runs[world.RunUID(origin.Uid)] = &activeRun{load: &load{phase: phaseCatchingUp}}
+	f.saveStep(1)
+	f.advanceTime(originLoadTimeout - 1)
+	require.Nil(t, f.lookingUp.Batch)
+	f.advanceTime(1)
+	require.NotNil(t, f.lookingUp.Batch)
 }

@@ -117,6 +117,9 @@ func listDifferences(prefix string, saved, submitted protoreflect.Message) (diff
 	for index := range fields.Len() {
 		field := fields.Get(index)
 		path, before, after := prefix+string(field.Name()), saved.Get(field), submitted.Get(field)
+		if path == "reused_run" {
+			path = "the origin for from.reuse"
+		}
 		switch {
 		case before.Equal(after) || slices.Contains(operationalSettings, path):
 		case field.IsList() || field.IsMap():

@@ -51,6 +51,11 @@ func TestAResubmissionChangesOnlyPermittedSettings(t *testing.T) {
 	require.NotContains(t, err.Error(), "delete")
 }
 
+func TestARefusedChangeOfReuseNamesTheScenarioKey(t *testing.T) {
+	_, _, err := resubmit(paused, &pb.SubmitRequest{}, func(spec *pb.RunSpec) { spec.ReusedRun = "base" })
+	require.ErrorContains(t, err, `the origin for from.reuse changed from "" to "base"`)
+}
+
 func TestALimitIsRemovedOnlyByName(t *testing.T) {
 	for key, testCase := range map[string]struct {
 		limit, noLimit string
