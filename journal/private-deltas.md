@@ -177,3 +177,11 @@ voters. With one probe of 20 ms to rule out a distant follower, the leader of a 
 | 8 B edit to 100 KiB | 11.7 GB written | 274 to 280 MB by three servers; point read p50 3.0 ms, p99 7.7 to 9.1 ms |
 | 10 agents, 5,000 appends | 249 MiB a replica | 26 MiB; point read p50 4.5 ms, p99 10.7 ms |
 | 3,000 agents of 3 KiB, 200 one-slot workers, bound 9 s | 10 GB from the leader; 24 s | 737 to 784 MB from the busiest server; 11.6 s. At a508113: 2,189 MB; 14.2 s |
+
+Three runs at ba7f702 on an idle 32-core AMD EPYC virtual machine, with every process on one disk. The p99 of the appended values stays above 10 ms.
+
+| Case | Wall time, s | Bytes | Point read p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 8 B edit to 100 KiB | 2.2, 2.2, 2.2 | 284 to 287 MB written; 71 MiB a replica | 1.9, 1.7, 1.9 | 3.9, 3.2, 3.3 |
+| 10 agents, 5,000 appends | 15.9, 16.2, 17.0 | 415 to 417 MB written; 27 MiB a replica | 4.4, 4.3, 4.1 | 10.1, 10.6, 11.0 |
+| 3,000 agents of 3 KiB | 12.7, 11.0, 10.9 | 2,103 MB sent; 878, 851 and 796 MB by the busiest server | | |
