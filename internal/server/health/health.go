@@ -130,9 +130,7 @@ func assessShard(
 	if majority := max(groupSize, len(shard.Voters))/2 + 1; shard.Leader != 0 && upCount >= majority {
 		shard.ToleratedFailures = max(readyCount-majority, 0)
 	}
-	// After a recovery, a removed server counts toward a majority until another replaces it, but it holds no replica.
-	isRemoved := func(id uint64) bool { return observations[id] == nil }
-	shard.Voters = slices.DeleteFunc(slices.Clone(shard.Voters), isRemoved)
-	shard.DesiredIDs = slices.DeleteFunc(shard.DesiredIDs, isRemoved)
+	// After a recovery, a removed server counts toward a majority until it is replaced, but no replica moves to it.
+	shard.DesiredIDs = slices.DeleteFunc(shard.DesiredIDs, func(id uint64) bool { return observations[id] == nil })
 	return shard
 }
