@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -120,13 +121,22 @@ func TestRun_IsDeterministic(t *testing.T) {
 
 func TestRecoveryTimeoutGrowsOnlyWithTheSavedCalls(t *testing.T) {
 	t.Parallel()
-	const seed = firstIdleSeed + 1210 // 34 agents need about 80 calls each, on 6 slots.
-	_, err := Run(seed, nil)
+	runWithLatency := func(percent int) (recoveryDuration time.Duration, err error) {
+		var simulation *Simulation
+		var faultEndTime time.Duration
+		_, err = runScript(firstIdleSeed+1210, nil, func(s *Simulation) {
+			simulation = s
+			s.idleRate = 0 // 34 agents then need 100 calls each, on 6 slots, in whichever town the seed draws.
+			s.injectFaults(faultDuration, faults, s.interruptElection)
+			s.maxLatency = s.maxLatency * time.Duration(percent) / 100
+			faultEndTime = s.now
+		})
+		return simulation.now - faultEndTime, err
+	}
+	recoveryDuration, err := runWithLatency(140)
 	require.NoError(t, err)
+	require.Greater(t, recoveryDuration, recoveryTimeout)
 
-	_, err = runScript(seed, nil, func(s *Simulation) {
-		s.injectFaults(faultDuration, faults, s.interruptElection)
-		s.maxLatency *= 3
-	})
+	_, err = runWithLatency(300)
 	require.ErrorContains(t, err, "no progress: a run is not complete, 2m0s after the last fault")
 }
