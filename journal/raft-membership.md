@@ -55,6 +55,12 @@ A copied `outstep run` directory has no valid id at all, so a founding must be a
   It now waits for a majority's confirmation.
 - The newest configuration that any peer had reported seemed to be a fact. A founder can report its entry and then be given up, and
   the next founding has a lower index. Only live peers count.
+- Desired nodes that include a majority of the voters seemed to be enough for a founding. In simulation seed 3,000,030,479 that majority
+  was a restored disk and a voter that had missed two changes. Neither knew the third voter, which was down and moving away, so they founded
+  without it and lost saved entries. Waiting for the move's previous nodes would miss the target of a canceled move. During a move, a founding
+  now waits for every silent server.
+- A leader that inherited its own removal stepped down 3 ms after its election, saw the statuses from before it, and proposed a founding
+  (3 of 80,000 seeds). A replica now names no founder for 0.5 s after it knew a leader.
 - Campaigns 50 ms apart seemed enough against split votes. With two of five down, all three survivors must agree, and on a loaded
   machine two splits paused saving for 2.2 s. A replica now yields once a term to a rival's pre-vote.
 - A fixed rate limit for checkpoints seemed harmless. A copy never ends if the shard writes faster, so the limit now yields to such a copy.

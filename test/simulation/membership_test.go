@@ -194,3 +194,24 @@ func TestMembership_ReplicaThatMissedItsRemovalRejoins(t *testing.T) {
 		s.runFor(2 * time.Second)
 	})
 }
+
+// Only node 4 has the last entries. It is down, the map no longer desires it, and no running replica knows of it.
+func TestMembership_FoundingWaitsForAVoterThatOnlyTheLostDiskKnew(t *testing.T) {
+	t.Parallel()
+	counts := runMembershipScenario(t, 5, 1, func(s *Simulation) {
+		leader, holder := s.findLeader(0).server, s.getServer(4)
+		laggingID := leader.id%3 + 1
+		s.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == laggingID || message.To == 5 }
+		s.decommissionServer(s.getServer(laggingID%3 + 1))
+		s.runFor(3 * time.Second)
+		s.decommissionServer(holder)
+		s.runFor(time.Second)
+		s.crashServer(holder, true)
+		s.crashServer(leader, true)
+		leader.disk, s.isDropped = s.newDisk(), nil
+		s.startServer(leader)
+		s.runFor(5 * time.Second)
+		require.Nil(t, s.findLeader(0))
+	})
+	require.Equal(t, 2, counts["deleted replica"])
+}

@@ -213,6 +213,10 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		" || slices.Contains(route.Replicas, id)", "", "early removal",
 	},
 	{
+		"membership: founding without a silent holder", "storage/placement/assignment.go",
+		"report == nil && isMoving", "false && isMoving", "lost entry",
+	},
+	{
 		"membership: no healing", "storage/placement/planner.go",
 		" p.healShard,", "", "no progress",
 	},

@@ -67,6 +67,8 @@ type Placement struct {
 	MayBootstrap bool
 	// AbandonedNodes never run again, so founding an epoch does not wait for them.
 	AbandonedNodes []uint64
+	// PossibleHolders may have a replica, so founding an epoch waits for them. With Nodes they include every voter.
+	PossibleHolders []uint64
 }
 
 func (p Placement) isKnown() bool {

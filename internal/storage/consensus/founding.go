@@ -15,7 +15,7 @@ const logIntervalTicks = 5 * ticksPerSecond
 
 // founding starts a new Raft group, an epoch, from the greatest surviving log. That is the only way forward once a
 // majority of the voters' Raft ids is retired, as after a copy of all directories. A new shard is the case in which
-// all logs are empty. The participants are all desired nodes and the nodes of all members, except abandoned ones:
+// all logs are empty. The participants are all desired nodes, members and possible holders, except abandoned ones:
 //
 //  1. A replica that hears every participant, knows no leader and cannot be elected names a founder: the holder of
 //     the greatest log.
@@ -40,6 +40,8 @@ const logIntervalTicks = 5 * ticksPerSecond
 //
 // What remains is a group that has moved on, unknown to a stale replica whose former peers answer with empty disks.
 // Therefore all participants must agree on the desired nodes, which include a majority of the actual voters.
+// That majority can be one lost disk and voters that lag, none of which knows the voter with the last entries. Hence
+// the possible holders, which come from outside the shard.
 type founding struct {
 	self     *localReplica
 	sessions *sessionTable
@@ -47,6 +49,8 @@ type founding struct {
 
 	// These are 0 or as in pb.ReplicaStatus.
 	founder, proposedEpochID, acceptedEpochID uint64
+	// Before earliestTick, a live peer's status may date from before the last leader's election.
+	earliestTick int
 }
 
 type foundingStep int
@@ -61,6 +65,10 @@ func (f *founding) reset() {
 	f.proposedEpochID, f.acceptedEpochID = 0, 0
 }
 
+func (f *founding) observeLossOfLeader() {
+	f.earliestTick = f.self.tick + silenceTicks/2
+}
+
 func (f *founding) describeState(status *pb.ReplicaStatus) {
 	status.Founder, status.ProposedEpochId = f.founder, f.proposedEpochID
 	if f.self.node != nil { // Raft has restarted, so the new id is durable.
@@ -72,6 +80,8 @@ func (f *founding) describeState(status *pb.ReplicaStatus) {
 func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	if f.self.leader != raft.None {
 		f.reset()
+	} else {
+		f.sessions.requireNodes(slices.Concat(f.roster.listRequiredNodes(), f.self.placement.PossibleHolders))
 	}
 	if founder := f.chooseFounder(); founder != f.founder {
 		f.founder = founder
@@ -132,7 +142,8 @@ func (f *founding) isElectable() bool {
 // chooseFounder returns 0 unless the conditions of step 1 hold.
 func (f *founding) chooseFounder() uint64 {
 	self, placement := f.self, f.self.placement
-	if self.leader != raft.None || !placement.isKnown() || len(f.listMissingNodes()) > 0 || f.isElectable() {
+	if self.leader != raft.None || self.tick < f.earliestTick || !placement.isKnown() ||
+		len(f.listMissingNodes()) > 0 || f.isElectable() {
 		return 0
 	}
 	founder, greatest := self.nodeID, self.log.getPosition()
