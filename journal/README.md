@@ -13,6 +13,8 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
 - [temporal-blocking](temporal-blocking.md): ordering steps to keep a model server's prefix cache warm.
 - [prefetch](prefetch.md): hiding the round trip between two calls of a slot.
+- [idle-steps](idle-steps.md): deriving steps without calls, and when to save them.
+- [failover](failover.md): loading a run beside the others, and a standby for large ones.
 - [hedging](hedging.md): which slow calls to duplicate within a budget.
 - [prediction](prediction.md): starting a blocked step on a predicted input.
 
