@@ -225,3 +225,9 @@ No first window meets both targets. Seconds lost on the unlimited stub, and shar
 At time scale 0.1 the loss is 0.17 to 0.31 s. Counting fast responses by their latency instead of its square halves that, but repeats 2.0% of
 calls on a shared server with 90% idle steps, so it was dropped. If a run begins with whole steps of instant responses, the window is wide
 open when the model calls begin, and 13% of a short run's calls were repeated. That remains.
+
+## A lost path on separate machines
+
+Three of four workers lost all their packets to the model in turn, for 25, 25 and 65 s, in a run of 100 agents at time scale 1. The run took
+198.0 s instead of 170.6 s, or 9.1 s more for each fault, and repeated 39 of 6,000 calls. `min_step` stood still for at most 14.1 s, which
+includes the repeated call; without faults the longest wait was 8.1 s. Each figure is from one run.

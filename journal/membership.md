@@ -96,3 +96,22 @@ In the last run a new server's `/readyz` failed five times, for 4 to 67 ms.
   A server's refusal now counts only once its settings have matched.
 - That a route with a leader proves a quorum, and that the map names every node that may vote. The simulation found a recovery that
   skipped a shard, and the removal of a server that voted as the target of a canceled move.
+
+## On separate machines
+
+Servers had 8 cores and 6 shards. Three of them saved 80,000 steps/s at most, and the load was about half of that: a checked run of 2,000
+agents with a nondeterministic model, beside an unchecked run on stubs. No promise was violated and no checked call repeated in any row.
+Rates are those of the larger run in intervals of 10 s, relative to the time before the first change.
+
+| Change | Longest pause, s | Worst interval | Afterwards |
+| --- | --- | --- | --- |
+| Six servers lose three machines, 35 s apart | 1.18 | 90% | 102% |
+| Three grow to six, and the first three retire | 1.06 | 94% | 102% |
+| The same on other machines | 1.67 | 71% | 87% |
+| Those machines, with 80 ms calls instead of 300 ms | 0.99 | 85% | 88% |
+
+The lasting loss in the last two rows looked like traffic relayed through retired servers. Those had exited. But the hosts of two of the new
+servers withheld 13% and 20% of their CPU time, and the coordinator's loop was about 80% busy on one of them.
+
+A destroyed machine is silent, so its loss costs the 1 s election timeout. That alone is a tenth of an interval: the checked run fell to 89%
+in those three. Moving a replica also ends the standby streams that read it, so a standby was rebuilt up to three times in one change.

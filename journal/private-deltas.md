@@ -185,3 +185,17 @@ Three runs at ba7f702 on an idle 32-core AMD EPYC virtual machine, with every pr
 | 8 B edit to 100 KiB | 2.2, 2.2, 2.2 | 284 to 287 MB written; 71 MiB a replica | 1.9, 1.7, 1.9 | 3.9, 3.2, 3.3 |
 | 10 agents, 5,000 appends | 15.9, 16.2, 17.0 | 415 to 417 MB written; 27 MiB a replica | 4.4, 4.3, 4.1 | 10.1, 10.6, 11.0 |
 | 3,000 agents of 3 KiB | 12.7, 11.0, 10.9 | 2,103 MB sent; 878, 851 and 796 MB by the busiest server | | |
+
+## The whole daily town on separate machines
+
+Three servers with 3 shards and six worker machines, all of 8 cores, with 1,536 slots at time scale 0. Thousands of steps/s in each tenth:
+
+| Commit | Workers | Tenths | Limit |
+| --- | --- | --- | --- |
+| 69f3b5a | 12 | 274, 250, 165, 132, 107, 130, 72, 57, 55, 44 | Servers spent 70% of their time reading chains for moved agents. |
+| e3b0e1d, with paced moves | 12 | 346, 463, 264, 145, 85, 159, 84; stopped | 9 calls ran while 1,200 steps were ready. |
+| fb1ef44, which keeps using a slow machine | 24 | 294, 377, 291, 234, 226, 245, 230, 221, 245, 229 | |
+
+We first blamed the second row on a collapsed admission window. A trace showed windows in the thousands, and one to three of the six
+endpoints marked slow. Their latency included fetches, their machines then got only probes, and a probe was usually a move with another fetch.
+The last row also has twice the worker processes, so its gain is not from the fix alone.

@@ -131,6 +131,34 @@ Nearly all of the gain is from the [index](scoreboard.md) and from overlapping c
 cores gain 0% to 10%. They do pay in a load, whose cut check is 2.5 to 4 times as fast. The core alone stays just short of both targets for
 a million agents. Its limits are memory latency, and phases that are too short for the wakeup of a virtual CPU.
 
+### On a cluster
+
+`examples/scale/million.yaml` on 8-core servers with three replicas and about 20,000 slots, one checked run each, at 90b5cf6:
+112,000, 134,000 and 149,000 calls/s on 3, 6 and 12 servers. That is half of the target.
+
+With six servers, the loop was never idle, and its server used 3.9 cores. A profile gives the loop 6.1 µs a call:
+
+| Part | µs | Can fork |
+| --- | --- | --- |
+| Index updates and checks | 1.7 | Mostly |
+| Neighbor lists | 1.4 | Yes |
+| Starting calls | 0.8 | No |
+| Feed | 0.75 | No |
+| Reports | 0.6 | No |
+| Outboxes and the rest | 0.85 | No |
+
+Unchecked trials of 15 s on the same machines, one each, gained nothing:
+
+| Variant | Calls/s |
+| --- | --- |
+| Unchanged | 144,000 |
+| 2,048 calls a decision, so that phases fork | 87,000 |
+| 1,024 calls, and two spinning goroutines | 126,000 |
+| 2,048 calls and transparent huge pages; another server coordinated | 120,000 |
+
+The serial part alone is 3 µs, and the whole server spends 26 to 28 µs a call. Each bounds one 8-core server at about 300,000 calls/s,
+with perfect forks and no idle core. So that rate needs the dispatcher and the sessions divided among servers, which is not built.
+
 ### Bounded decisions
 
 A `DrainReady` stops at a limit that counts checks and scanned entries, so it is deterministic. Checks proceed lowest step first.

@@ -142,3 +142,19 @@ yields only a few pairs. Reported `cached_tokens` now count as a second signal. 
 | Or the lowest step whenever no cached agent is ready | 1.41 | 1.49 | 1.49 |
 
 The last two were given the cache's size, and still gained nothing. A town of 16 with a cache of 4, which is one household, reaches only 1.24x.
+
+## The festival on separate machines
+
+At time scale 0.25 the speedups were 2.15x and 1.56x, against the planner's 2.35x and 1.65x, with the planner's hit rates. A hit then takes
+under 100 ms, so the time between a response and the next call matters. One run each:
+
+| Cached agents | Time scale | Commit | Hits | Wall time / time scale, s |
+| --- | --- | --- | --- | --- |
+| 5,000, `lowest_step` | 0.25 | | 0% | 12,132 |
+| 5,000 | 0.25 | | 89% | 5,644 |
+| 5,000 | 0.5 | 4b0ae8a | 89% | 5,217 |
+| 5,000 | 1 | a3605d3 | 89% | 5,189 |
+| 2,500 | 0.25 | | 62% | 7,756 |
+| 2,500 | 0.5 | 4b0ae8a | 61% | 7,400 |
+
+The runs had different machines, so the time scale is not the only difference.
