@@ -161,3 +161,23 @@ func TestReplicaThatMissedItsRemovalRejoinsUnderANewRaftID(t *testing.T) {
 	group.requireSettled()
 	require.NotEqual(t, raftID, disk.GetContents().State.RaftId)
 }
+
+// No leader overwrites the last configuration of node 1, which lists it and has a higher index than its removal.
+func TestRemovedLeaderIsDeletedDespiteItsUncommittedChange(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	former := group.replicas[1]
+	group.cutLinks([2]uint64{1, 2}, [2]uint64{1, 3})
+	for range 10 {
+		former.proposeRecord()
+		group.performOutput(former)
+	}
+	group.setPlacement(Placement{Nodes: []uint64{2, 3, 4}})
+	group.startEmpty(4)
+	group.runTicks(3 * ticksPerSecond)
+	status := group.findLeader().GetStatus()
+	require.Equal(t, []uint64{2, 3, 4}, status.Members)
+	require.Greater(t, former.self.log.getLastConfiguration().Index, status.ConfigurationIndex)
+
+	group.cutLinks()
+	group.requireSettled()
+}

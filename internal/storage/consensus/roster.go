@@ -55,10 +55,19 @@ func listNodes(members []*pb.ShardMember, matches func(*pb.ShardMember) bool) (n
 // listMemberNodes returns the nodes that are members or may have become members.
 func (r *roster) listMemberNodes() []uint64 {
 	members := r.newest.GetMembers()
-	if last := r.self.log.getLastConfiguration(); last.GetIndex() > r.newest.GetIndex() {
+	if last := r.self.log.getLastConfiguration(); last.GetIndex() > r.newest.GetIndex() && r.mayCommit(last) {
 		members = slices.Concat(members, last.Members)
 	}
 	return listNodes(members, func(*pb.ShardMember) bool { return true })
+}
+
+// mayCommit requires a configuration above newest, which no live peer's committed log contains. Every later leader
+// extends such a log, so the entry can never commit once that log has reached its index or a later term.
+func (r *roster) mayCommit(configuration *pb.ShardConfiguration) bool {
+	return !slices.ContainsFunc(r.sessions.peers, func(peer *peer) bool {
+		return r.sessions.isLive(peer) &&
+			(peer.status.CommitIndex >= configuration.Index || peer.status.CommitTerm > configuration.Term)
+	})
 }
 
 // listRequiredNodes may repeat a node.
