@@ -144,10 +144,17 @@ func (s *Simulation) checkRepetition(t *task) {
 	}
 }
 
+// mayBlockDrain reports whether the task's worker is draining and an input of its step may be unsaved. After a rollback
+// the guarantees permit repeating such a call, whether or not the worker has received its cancel by then.
+func (t *task) mayBlockDrain() bool {
+	return t.worker.isDraining && t.worker.history.getLowestClock(t.worker.getTown(t.Run)) < t.Step-1
+}
+
 func (w *worker) observeSentCancels(callIDs []uint64) {
 	for _, id := range callIDs {
 		if t := w.tasks[id]; t != nil && t.precedesRollback() {
 			t.isCanceledAfterRollback = true
+			t.isRepeatable = t.isRepeatable || t.mayBlockDrain()
 		}
 	}
 }
