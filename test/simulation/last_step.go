@@ -25,17 +25,33 @@ func (s *Simulation) requestLastStepChange() {
 }
 
 func (c *coordinatorDriver) requestExtension(t *town, addedStepCount int32) {
+	var stepCount int32
 	c.sendRequest(func(id coordinator.RequestID) coordinator.Event {
 		return coordinator.UpdateRequested{Request: id, Run: t.uid, Edit: func(entry *pb.Run) error {
 			if entry.State != pb.RunState_RUN_STATE_CANCELED {
 				c.counts["extension in "+entry.State.String()]++
 				catalog.ExtendRun(entry, entry.Spec.Steps+addedStepCount)
 				c.logger.Info("extension", "uid", t.uid, "steps", entry.Spec.Steps)
-				t.spec.Steps = max(t.spec.Steps, entry.Spec.Steps)
+				stepCount, t.spec.Steps = entry.Spec.Steps, max(t.spec.Steps, entry.Spec.Steps)
 			}
 			return nil
 		}}
-	}, func(coordinator.Reply) {})
+	}, func(reply coordinator.Reply) {
+		if reply.Err == nil {
+			t.acknowledgedStepCount = max(t.acknowledgedStepCount, stepCount)
+		}
+	})
+}
+
+// checkLastStep lets only a rollback of the catalog undo an acknowledged extension.
+func (s *Simulation) checkLastStep(t *town, lastStep int32) {
+	minimum := t.submittedStepCount
+	if s.rollbackTimes[0] == 0 {
+		minimum = max(minimum, t.acknowledgedStepCount)
+	}
+	if lastStep < minimum || lastStep > t.spec.Steps {
+		fail("wrong last step: run %d has %d steps, expected %d to %d", t.uid, lastStep, minimum, t.spec.Steps)
+	}
 }
 
 func (c *coordinatorDriver) requestPauseStep(t *town, step world.Step) {

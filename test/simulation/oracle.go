@@ -142,6 +142,7 @@ func (s *Simulation) checkDeletion(shard int, uid world.RunUID) {
 // of a completed run, and that history to be one that lockstep could have produced.
 func (s *Simulation) checkFinalState(t *town) {
 	lastStep := world.Step(s.history[0].catalog[t.uid].Spec.Steps)
+	s.checkLastStep(t, int32(lastStep))
 	if lowest := s.history.getLowestClock(t); lowest < lastStep {
 		fail("false completion: the lowest clock of run %d is %d of %d", t.uid, lowest, lastStep)
 	}

@@ -21,6 +21,8 @@ type town struct {
 	checkTime time.Duration
 	// requestedStates has every state that a user has asked for.
 	requestedStates map[pb.RunState]bool
+	// spec.Steps includes every requested extension, and acknowledgedStepCount only those that got a reply.
+	submittedStepCount, acknowledgedStepCount int32
 }
 
 func (s *Simulation) getTown(uid world.RunUID) *town {
@@ -44,7 +46,7 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 		Radius: s.random.Int64N(8), MaxSpeed: s.random.Int64N(4), Metric: pb.Metric(s.random.IntN(2)),
 		MaxSkew: drawElement(s, maxSkews), MaxNeighbors: s.random.Int32N(3),
 	}}
-	t.requestedStates = map[pb.RunState]bool{}
+	t.requestedStates, t.submittedStepCount = map[pb.RunState]bool{}, stepCount
 	for agent := range s.agentCount {
 		t.ids = append(t.ids, fmt.Sprintf("agent-%02d", agent))
 		t.positions = append(t.positions, world.Position{X: s.random.Int32N(size), Y: s.random.Int32N(size)})
