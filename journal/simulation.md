@@ -115,6 +115,9 @@ Seeds 401 to 1,150 of the range made 41,593 configuration changes and used the r
 | A founding waited forever for a learner that only an uncommitted entry listed. Nothing told its server to answer. | 1 of 16,800 | Report it as a member. |
 | A founding waited forever for a member that only replicas outside the placement knew. | 1 of 16,800 | Every replica's list counts, and a route without a leader never hides it. |
 | Not a bug: a map that removed a server committed after a recovery had made that server a voter again. The recovery's map outranks it. | 2 of 16,800 | The oracle ignores a superseded map. |
+| A move with two outgoing voters on decommissioned servers stalled once the desired nodes lost their quorum. The leader needed the outgoing voters, and healing was refused because the desired nodes would have had 2 of 5 voters. | 9 of 100,000 | An outgoing voter replaces the lost node, and is drained afterwards. Relaxing the majority rule would have broken the safety argument of foundings. |
+| A removed leader never deleted its replica. Its own uncommitted change listed it, at a higher index than its removal. | 1 of 100,000 | Ignore an entry that a peer's commit index or commit term rules out. |
+| Not a bug: after a rollback, a draining worker's blocked call was repeated before its cancel had arrived. The guarantees permit the repetition. | 4 of 100,000 | The oracle permits it from the sending of the cancel, if an input of the step may be unsaved. |
 
 Forty seeds caught too few of the planted bugs.
 

@@ -32,7 +32,7 @@ func (p *planner) planChanges() {
 	p.trackMoves()
 	p.updateServers()
 	shards := p.listShardsByRisk()
-	for _, plan := range []func(index int){p.cancelHealing, p.healShard, p.resizeShard, p.drainShard} {
+	for _, plan := range []func(index int){p.cancelHealing, p.healShard, p.retainVoters, p.resizeShard, p.drainShard} {
 		for _, index := range shards {
 			plan(index)
 		}
@@ -147,6 +147,19 @@ func (p *planner) healShard(index int) {
 		if p.core.hasFailed(id) && p.tryMove(index, []uint64{id}, p.listTargets(index)) &&
 			slices.Contains(shard.PreviousNodeIds, id) {
 			shard.FailedNodeIds = sortUnion(shard.FailedNodeIds, []uint64{id})
+		}
+	}
+}
+
+// retainVoters ends a deadlock: keepsMajority forbids replacing a lost node with a new one, and the leader needs the
+// outgoing voters for its quorum. One of those replaces the lost node, even if it must then be drained. One exists,
+// since the running voters are a majority and the other desired voters are not.
+func (p *planner) retainVoters(index int) {
+	for _, id := range p.next.Shards[index].NodeIds {
+		isLost := p.core.hasFailed(id) || p.isLeaving(index, id) && !p.core.isUp(id)
+		if isLost && !p.keepsMajority(move{shard: index, source: id}) {
+			isDown := func(voter uint64) bool { return !p.core.isUp(voter) }
+			p.tryMove(index, []uint64{id}, slices.DeleteFunc(slices.Clone(p.core.getRoute(index).Voters), isDown))
 		}
 	}
 }
