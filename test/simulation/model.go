@@ -18,6 +18,7 @@ type modelSettings struct {
 	// changeRate is the probability that a response changes each of position, public and private.
 	changeRate      float64
 	failureRate     float64
+	minLatency      time.Duration
 	maxLatency      time.Duration
 	maxConnectDelay time.Duration
 	// cachedAgents is nil if the model has no prefix cache. Otherwise it has the agents of the latest calls.
@@ -25,7 +26,9 @@ type modelSettings struct {
 
 	// idleRate is the probability that a response declares a period, and neverWakeRate that this never wakes.
 	idleRate, neverWakeRate float64
-	hasLargePrivate         bool
+	// longestPeriodRate is the probability that a period has world.MaxIdleSteps steps.
+	longestPeriodRate float64
+	hasLargePrivate   bool
 	// responses is nil before firstIdleSeed. Its key is the output, which is unique.
 	responses map[string]response
 }
@@ -41,7 +44,7 @@ func (s *Simulation) callModel(t *task) (latency time.Duration, outcome pb.Outco
 		record = world.AppendRecord(nil, s.drawRecord(t))
 	}
 	s.observeCall(t, outcome)
-	latency = s.drawLogDuration(time.Millisecond, s.maxLatency)
+	latency = s.drawLogDuration(s.minLatency, s.maxLatency)
 	if s.cachedAgents != nil {
 		// A coordinator makes few calls before the next fault, so only an extreme gain starts a temporal block.
 		if slices.Contains(s.cachedAgents, t.Agent) {

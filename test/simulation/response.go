@@ -42,7 +42,7 @@ func (s *Simulation) extendResponse(t *task, record *world.Record) {
 
 func (s *Simulation) drawIdlePeriod(record *world.Record, rules world.Rules) *idlePeriod {
 	length := 1 + s.random.IntN(drawElement(s, []int{2, 8, 8, 8, 8, 8, 40}))
-	if s.drawBool(0.01) {
+	if s.drawBool(s.longestPeriodRate) {
 		length = world.MaxIdleSteps
 	}
 	period := &idlePeriod{record.Step, record.Step + world.Step(length), s.drawBool(s.neverWakeRate), nil}

@@ -135,7 +135,8 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 	s.referenceRate = drawElement(s, []float64{0, 0, 0.1})
 	s.modelSettings = modelSettings{
 		changeRate: drawElement(s, []float64{1, 1, 0.5, 0.1}), failureRate: drawElement(s, []float64{0, 0, 0.05}),
-		maxLatency: time.Second, maxConnectDelay: s.drawLogDuration(time.Millisecond, 200*time.Millisecond),
+		minLatency: time.Millisecond, maxLatency: time.Second,
+		maxConnectDelay: s.drawLogDuration(time.Millisecond, 200*time.Millisecond),
 	}
 	if s.slotCount == 1 {
 		// A long queue makes the dispatcher prefetch.
@@ -143,7 +144,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 	}
 	if s.firstRunStepCount = stepCount; seed >= firstIdleSeed && (seed < firstMembershipSeed || seed%4 == 0) {
 		s.idleRate = drawElement(s, []float64{0.3, 0.6, 1})
-		s.neverWakeRate = drawElement(s, []float64{0, 0.3, 0.3, 0.9})
+		s.neverWakeRate, s.longestPeriodRate = drawElement(s, []float64{0, 0.3, 0.3, 0.9}), 0.01
 		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount
 		s.privateCaches = map[privateCacheKey]delta.Version{}
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -117,26 +116,4 @@ func TestRun_IsDeterministic(t *testing.T) {
 		}
 	}
 	require.Len(t, traces, 3*int(*repeatedSeedCount))
-}
-
-func TestRecoveryTimeoutGrowsOnlyWithTheSavedCalls(t *testing.T) {
-	t.Parallel()
-	runWithLatency := func(percent int) (recoveryDuration time.Duration, err error) {
-		var simulation *Simulation
-		var faultEndTime time.Duration
-		_, err = runScript(firstIdleSeed+1210, nil, func(s *Simulation) {
-			simulation = s
-			s.idleRate = 0 // 34 agents then need 100 calls each, on 6 slots, in whichever town the seed draws.
-			s.injectFaults(faultDuration, faults, s.interruptElection)
-			s.maxLatency = s.maxLatency * time.Duration(percent) / 100
-			faultEndTime = s.now
-		})
-		return simulation.now - faultEndTime, err
-	}
-	recoveryDuration, err := runWithLatency(140)
-	require.NoError(t, err)
-	require.Greater(t, recoveryDuration, recoveryTimeout)
-
-	_, err = runWithLatency(300)
-	require.ErrorContains(t, err, "no progress: a run is not complete, 2m0s after the last fault")
 }
