@@ -133,9 +133,7 @@ func measureApply(b *testing.B, store *Store, commands <-chan *pb.Command) {
 	b.ReportMetric(500*float64(tenth)/finishSeconds[tenth-1], "first-tenth/s")
 	b.ReportMetric(500*float64(tenth)/(finishSeconds[10*tenth-1]-finishSeconds[9*tenth-1]), "last-tenth/s")
 	b.ReportMetric(1e3*longestSeconds, "longest-apply-ms")
-	for store.database.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(100 * time.Millisecond)
-	}
+	waitForCompactions(store)
 	metrics := store.database.Metrics()
 	cpuTime, writtenBytes := getProcessUsage(b)
 	b.ReportMetric(1e6*(cpuTime-startCPU).Seconds()/recordCount, "cpu-µs/record")

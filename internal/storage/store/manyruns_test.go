@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -121,15 +122,27 @@ func TestOnlyRunsInUseStayInMemory(t *testing.T) {
 	require.Equal(t, encodeRecords(ahead), encoded)
 }
 
+func waitForCompactions(store *Store) {
+	for store.database.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
 func TestGetRunCostsTheSameInAnyCatalog(t *testing.T) {
 	countAllocations := func(runCount int) float64 {
 		store := openFullSizeStore(t, vfs.NewMem(), "/records")
 		finishSmallRuns(t, store, runCount)
 		require.NoError(t, store.Flush()) // A lookup allocates for each memtable.
-		return testing.AllocsPerRun(1000, func() {
-			_, err := store.GetRun("run0")
-			require.NoError(t, err)
-		})
+		// AllocsPerRun includes Pebble's background goroutines, which can only add to a sample.
+		waitForCompactions(store)
+		minCount := math.Inf(1)
+		for range 20 {
+			minCount = min(minCount, testing.AllocsPerRun(200, func() {
+				_, err := store.GetRun("run0")
+				require.NoError(t, err)
+			}))
+		}
+		return minCount
 	}
 	require.Less(t, countAllocations(300), 2*countAllocations(1))
 }
