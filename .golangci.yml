@@ -28,6 +28,9 @@ linters:
             - {pkg: net/http, desc: *pure}
             - {pkg: os, desc: *pure}
             - {pkg: sync, desc: *pure}
+            - {pkg: outstep/internal/contexts, desc: *pure}
+            - {pkg: outstep/internal/filelimit, desc: *pure}
+            - {pkg: outstep/internal/forkjoin, desc: *pure}
             - {pkg: outstep/internal/rpc, desc: *pure}
         world:
           list-mode: lax
@@ -39,16 +42,14 @@ linters:
           files: ["**/internal/schedule/**", "!$test"]
           allow: [outstep/internal/world, outstep/internal/pb, outstep/internal/schedule]
           deny: *other-layers
+        utilities:
+          files: ["**/internal/contexts/**", "**/internal/filelimit/**", "**/internal/forkjoin/**", "!$test"]
+          deny: *other-layers
         rpc:
-          files: ["**/internal/rpc/**", "**/internal/contexts/**", "**/internal/filelimit/**", "!$test"]
+          files: ["**/internal/rpc/**", "!$test"]
           deny: [{pkg: outstep/internal/storage, desc: &layer "not in a lower layer; see docs/architecture.md"}]
         below-server:
-          files:
-            - "**/internal/rpc/**"
-            - "**/internal/storage/**"
-            - "**/internal/contexts/**"
-            - "**/internal/filelimit/**"
-            - "!$test"
+          files: ["**/internal/rpc/**", "**/internal/storage/**", "!$test"]
           deny:
             - {pkg: outstep/internal/schedule, desc: *layer}
             - {pkg: outstep/internal/server, desc: *layer}
