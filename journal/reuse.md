@@ -40,3 +40,32 @@ comparisons a step.
   read before the update, and calls of the previous model started until it was saved. The coordinator now raises `max_step` to its own clocks
   and starts no call during that commit. A lookup that overlaps the change is discarded.
 - **A running origin.** The fork does not wait for it. Waiting would save calls, but a stuck origin would stall the fork. `submit` says so.
+
+## Measurements
+
+`BenchmarkForkWithReuse`: 20,000 agents of the daily town, 500 steps, 1,000 slots, time scale 0.03, 3 shards, an otherwise idle machine
+with 32 cores. One run each, so the times have no range.
+
+| Edited agent | Agents reached | Calls without reuse | With reuse | Calls saved | Wall time without | With | Time saved |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| At home at step 220, with 1 neighbor | 324 | 911,403 | 3,511 | 99.6% | 50.1 s | 23.3 s | 53% |
+| In the plaza at step 140, with 221 neighbors | 4,429 | 1,020,533 | 342,171 | 66.5% | 56.2 s | 56.0 s | 0% |
+
+Shorter runs on a loaded machine, with `GOMAXPROCS=6`:
+
+| Steps, time scale | Edit | At home: calls, seconds | In the plaza: calls, seconds |
+| --- | --- | --- | --- |
+| 60, 0.01 | Memory only | 3,935 to 1; 5.0 to 8.5 | 321,806 to 36; 11.3 to 7.7 |
+| 130, 0.02 | Speech and memory | 66,716 to 8; 4.6 to 4.2 | 346,158 to 95,263; 12.8 to 14.0 |
+
+- A wrong guess: that any edit in the plaza spreads. An edited memory reached nobody in 60 steps, so the benchmark now edits speech too.
+- The home fork is all overhead: 39,000 reused steps a second, or 430,000 with the idle ones. That beats 1,000 slots at the real latency
+  about 40 times over, but loses to a handful of very fast calls.
+- The plaza fork saves no time. The likely cause is that the crowd's chain of dependent calls is the critical path with or without reuse,
+  and that each link now also waits for a lookup, behind the hits of its batch and behind scans. That has not been profiled.
+- Untried: scanning ahead concurrently with lookups, answering misses before hits, and comparing the first large values in one merged scan
+  instead of two point reads an agent.
+
+## Checks of the tests
+
+Accepting any subset of the origin's neighbors fails the end-to-end test through `verify`. Not rebasing a copied delta makes it time out.
