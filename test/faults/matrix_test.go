@@ -108,7 +108,11 @@ func TestSelectedFaults(t *testing.T) {
 		"restored_all_but_first_server": getPlaza(fiveOnFive),
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			// The model holds the straggler's first call for 10,000 CPU-bound calls of the other agents. That time
+			// counts toward maxStall, so on two cores such a case cannot share them with another.
+			if selected.workload != modelservice.Straggler {
+				t.Parallel()
+			}
 			runFault(t, findFault(name), selected)
 		})
 	}

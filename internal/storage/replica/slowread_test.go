@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// This test is sequential: under the race detector, other clusters in the process would delay its heartbeats.
 func TestHost_StalledReadForALaggingFollowerDelaysNeitherHeartbeatsNorCommits(t *testing.T) {
-	t.Parallel()
 	var stalledCount atomic.Int64
 	resumed := make(chan struct{})
 	resumeReads := sync.OnceFunc(func() { close(resumed) })
