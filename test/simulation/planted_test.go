@@ -240,7 +240,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			command := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
 				"-skip", "WithinTimeout|AtAnyStage|Planted")
 			if strings.HasPrefix(bug.name, "idle: ") {
-				command.Args = append(command.Args, "-run", "IdleSteps", "-seed-count", "30")
+				command.Args = append(command.Args, "-run", "IdleSteps", "-idle-seed-count", "30")
 			} else if strings.HasPrefix(bug.name, "last step: ") {
 				command.Args = append(command.Args, "-run", "ExtensionsAndPauseSteps")
 			} else if strings.HasPrefix(bug.name, "membership: ") {

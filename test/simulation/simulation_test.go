@@ -20,6 +20,7 @@ var (
 	keepGoing = flag.Bool("keep-going", false, "run the remaining seeds after a failure")
 	logEvents = flag.Bool("log-events", false, "write the faults, the calls and the servers' logs to stderr")
 
+	idleSeedCount       = flag.Uint64("idle-seed-count", 40, "the number of seeds with idle steps")
 	membershipSeedCount = flag.Uint64("membership-seed-count", 40, "the number of seeds with membership changes")
 	repeatedSeedCount   = flag.Uint64("repeated-seed-count", 8, "the number of seeds of TestRun_IsDeterministic")
 )
@@ -28,7 +29,7 @@ func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The live heap is tiny, so collections would dominate.
 	if flag.Parse(); testing.Short() {
 		*seedCount, *repeatedSeedCount, *scenarioSeedCount = min(*seedCount, 5), 1, 1
-		*membershipSeedCount = min(*membershipSeedCount, 2)
+		*idleSeedCount, *membershipSeedCount = min(*idleSeedCount, 5), min(*membershipSeedCount, 2)
 	}
 	os.Exit(m.Run())
 }
@@ -49,7 +50,7 @@ var commonEvents = []string{
 func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed, *seedCount, faults, commonEvents) }
 
 func TestSeedsWithIdleSteps(t *testing.T) {
-	runSeeds(t, firstIdleSeed+*firstSeed, *seedCount, faults, slices.Concat(commonEvents,
+	runSeeds(t, firstIdleSeed+*firstSeed, *idleSeedCount, faults, slices.Concat(commonEvents,
 		[]string{string(idleStep), string(arrivalWake), string(publicWake), string(selectionWake)}))
 }
 
