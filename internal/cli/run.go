@@ -245,11 +245,7 @@ func (run *localRun) finishRun(ctx context.Context, meter *progressMeter, interr
 }
 
 func (run *localRun) printSummary(status *api.RunStatus, extraRows [][]string) error {
-	displayed := *status
-	if status.State == api.StateRunning {
-		displayed.State = "interrupted"
-	}
-	err := printTable(run.stdout, append(buildStatusRows(&displayed), extraRows...))
+	err := printTable(run.stdout, append(buildStatusRows(markInterrupted(status)), extraRows...))
 	if status.State == api.StateCompleted {
 		fmt.Fprintf(run.stderr, "\nNext:\n  %s\n  %s\n  %s --output %s.parquet\n",
 			run.formatCommand("dashboard"), run.formatCommand("verify"), run.formatCommand("export"), run.runID)

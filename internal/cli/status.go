@@ -43,7 +43,8 @@ func printStatus(output io.Writer, run openRun) error {
 	case run.State != api.StateRunning:
 		return printTable(output, rows)
 	case run.isTemporary:
-		return printTable(output, append(rows, []string{"Workers", "none; repeat the outstep run command to continue"}))
+		return printTable(output, append(buildStatusRows(markInterrupted(run.RunStatus)),
+			[]string{"Workers", "none; repeat the outstep run command to continue"}))
 	case activity == nil:
 		return printTable(output, append(rows, []string{"Workers", "unknown, because the coordinator did not answer"}))
 	}
@@ -59,6 +60,15 @@ func printStatus(output io.Writer, run openRun) error {
 	}
 	fmt.Fprintln(output, "\nSteps that hold the run back:")
 	return printSteps(output, activity.BlockingSteps)
+}
+
+// markInterrupted returns the status to display for a run that no process executes. The catalog keeps it "running".
+func markInterrupted(status *api.RunStatus) *api.RunStatus {
+	displayed := *status
+	if status.State == api.StateRunning {
+		displayed.State = "interrupted"
+	}
+	return &displayed
 }
 
 // buildStatusRows describes the saved state of a run.
@@ -173,6 +183,9 @@ func newRunsCommand() *cobra.Command {
 			}
 			rows := [][]string{{"ID", "STATE", "AGENTS", "CLOCKS", "SAVED"}}
 			for _, run := range list.Runs {
+				if opened.isTemporary {
+					run = markInterrupted(run)
+				}
 				rows = append(rows,
 					[]string{run.ID, run.State, formatCount(run.AgentCount), formatClocks(run), formatCompletion(run)})
 			}

@@ -128,6 +128,16 @@ func TestKilledRunLeavesNoProcessAndItsCopyResumes(t *testing.T) {
 	runOutstep(t, "verify", "town", "--rerun", "--data-dir", copiedDirectory)
 }
 
+func TestAnInterruptedDirectoryIsNotReportedAsRunning(t *testing.T) {
+	local := startLocalRun(t)
+	require.Regexp(t, `State +running`, runOutstep(t, "status", "town", "--data-dir", local.directory))
+	children := local.listChildren()
+	require.NoError(t, local.command.Process.Kill())
+	waitUntil(t, "every child has exited", func() bool { return countLiveProcesses(children) == 0 })
+	require.Regexp(t, `State +interrupted`, runOutstep(t, "status", "town", "--data-dir", local.directory))
+	require.Regexp(t, `town +interrupted`, runOutstep(t, "runs", "--data-dir", local.directory))
+}
+
 func TestRunRestartsCrashedChildrenAndLocksItsDirectory(t *testing.T) {
 	local := startLocalRun(t)
 	waiter := startOutstep(t, "wait", "town", "--data-dir", local.directory)
