@@ -79,7 +79,7 @@ func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 	require.Equal(t, "No step was saved for 1m0s.", meter.describeStall())
 	meter.addSample(start.Add(2*time.Minute), buildStatus(620_000))
 	require.Empty(t, meter.describeStall())
-	require.Equal(t, " 62%  ETA 4m3s  2,000 steps/s  clocks 600-620  slots 150/200", meter.formatLine())
+	require.Equal(t, " 62%  ETA 3m10s  2,000 steps/s  clocks 600-620  slots 150/200", meter.formatLine())
 	require.Equal(t, [][]string{
 		{"Wall time", "2m0s, at 1,000 steps/s"}, {"Slot use", "75%"},
 		{"Bottleneck", "limit (a limit or budget of the scenario delays calls), 100% of the time"},
@@ -104,8 +104,26 @@ func TestTheEstimateAllowsForTheSlowestAgent(t *testing.T) {
 	start := time.Unix(0, 0)
 	meter := newProgressMeter(start, &api.RunStatus{AgentCount: 500, Steps: 100})
 	meter.addSample(start.Add(5100*time.Millisecond),
-		&api.RunStatus{AgentCount: 500, Steps: 100, SavedSteps: 32721, MinStep: 48, MaxStep: 93})
+		&api.RunStatus{AgentCount: 500, Steps: 100, SavedSteps: 32721, MinStep: 48, MaxStep: 93, MaxSkew: 64})
 	require.InEpsilon(t, 4.5, meter.estimateRemainingSeconds(), 0.2)
+}
+
+func TestTheEstimateDoesNotExtrapolateAnEarlyLag(t *testing.T) {
+	// The mean clock advances by one step in 20 s, and the slowest agent is 30 steps behind it.
+	start := time.Unix(0, 0)
+	meter := newProgressMeter(start, &api.RunStatus{AgentCount: 20_000, Steps: 5000})
+	meter.addSample(start.Add(60*20*time.Second),
+		&api.RunStatus{AgentCount: 20_000, Steps: 5000, SavedSteps: 60 * 20_000, MinStep: 30, MaxSkew: 64})
+	require.InEpsilon(t, (5000-60)*20, meter.estimateRemainingSeconds(), 0.001)
+}
+
+func TestTheEstimateDoesNotCountReusedStepsAsCalls(t *testing.T) {
+	// Half of the run took 60,000 calls, and the last minute 6,000 of them.
+	start := time.Unix(0, 0)
+	meter := newProgressMeter(start, &api.RunStatus{SavedSteps: 200_000, ReusedSteps: 146_000})
+	meter.addSample(start.Add(time.Minute),
+		&api.RunStatus{AgentCount: 1000, Steps: 1000, MinStep: 500, SavedSteps: 500_000, ReusedSteps: 440_000})
+	require.InEpsilon(t, 600, meter.estimateRemainingSeconds(), 0.001)
 }
 
 func TestSmallAmountsAreNotRoundedToZero(t *testing.T) {

@@ -27,7 +27,11 @@ const (
 
 type progressSample struct {
 	time                  time.Time
-	savedSteps, idleSteps int64
+	savedSteps, callCount int64
+}
+
+func newProgressSample(now time.Time, status *api.RunStatus) progressSample {
+	return progressSample{now, status.SavedSteps, status.SavedSteps - status.IdleSteps - status.ReusedSteps}
 }
 
 // progressMeter derives rates from successive statuses. It reads no clock.
@@ -42,7 +46,7 @@ type progressMeter struct {
 }
 
 func newProgressMeter(now time.Time, status *api.RunStatus) progressMeter {
-	first := progressSample{now, status.SavedSteps, status.IdleSteps}
+	first := newProgressSample(now, status)
 	return progressMeter{
 		first: first, lastChange: first, window: []progressSample{first}, latest: status,
 		bottlenecks: bottleneckCounts{},
@@ -50,7 +54,7 @@ func newProgressMeter(now time.Time, status *api.RunStatus) progressMeter {
 }
 
 func (meter *progressMeter) addSample(now time.Time, status *api.RunStatus) {
-	sample := progressSample{now, status.SavedSteps, status.IdleSteps}
+	sample := newProgressSample(now, status)
 	meter.latest, meter.window = status, append(meter.window, sample)
 	if status.SavedSteps != meter.lastChange.savedSteps {
 		meter.lastChange = sample
@@ -76,8 +80,8 @@ func (meter *progressMeter) measureSince(start progressSample) (stepsPerSecond f
 func (meter *progressMeter) estimateRemainingSeconds() float64 {
 	status, start := meter.latest, meter.window[0]
 	stepsPerSecond, elapsed := meter.measureSince(start)
-	remainingRatio, callCount := 1/status.EstimateTimeFraction()-1, status.SavedSteps-status.IdleSteps
-	recentCallCount := callCount - (start.savedSteps - start.idleSteps)
+	remainingRatio, callCount := 1/status.EstimateTimeFraction()-1, meter.window[len(meter.window)-1].callCount
+	recentCallCount := callCount - start.callCount
 	if recentCallCount <= 0 {
 		return remainingRatio * float64(status.SavedSteps) / stepsPerSecond
 	}

@@ -94,15 +94,18 @@ func (status *RunStatus) CountTotalSteps() int64 {
 	return int64(status.Steps-status.FirstStep) * int64(status.AgentCount)
 }
 
-// EstimateTimeFraction returns the share of the run's time that the saved steps have taken. The mean clock overstates
-// it, because the run ends only with its slowest agent. That agent's step understates it, because others take their
-// turn at being slowest. journal/dashboard.md compares both with their midpoint.
+// EstimateTimeFraction returns the share of the run's time that the saved steps have taken. No agent is beyond
+// MinStep + MaxSkew, so all keep contributing to the rate until that sum reaches Steps. From then on the leading agents
+// finish early, and the slowest agent's lag is added to the run's length. journal/dashboard.md compares alternatives.
 func (status *RunStatus) EstimateTimeFraction() float64 {
 	if status.SavedSteps >= status.CountTotalSteps() {
 		return 1
 	}
-	slowestSteps := min(status.SavedSteps, int64(status.MinStep+1-status.FirstStep)*int64(status.AgentCount))
-	return float64(status.SavedSteps+slowestSteps) / float64(2*status.CountTotalSteps())
+	var lagSteps int64
+	if status.Steps-status.MinStep <= status.MaxSkew {
+		lagSteps = max(0, status.SavedSteps-int64(status.MinStep+1-status.FirstStep)*int64(status.AgentCount))
+	}
+	return float64(status.SavedSteps) / float64(status.CountTotalSteps()+lagSteps)
 }
 
 // HasEnded reports whether the run makes no further call unless it is extended.
