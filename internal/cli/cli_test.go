@@ -126,6 +126,16 @@ func TestTheEstimateDoesNotCountReusedStepsAsCalls(t *testing.T) {
 	require.InEpsilon(t, 600, meter.estimateRemainingSeconds(), 0.001)
 }
 
+func TestTheStateOfARunWithoutWorkersSaysSo(t *testing.T) {
+	for workerCount, expected := range []string{"running, but no worker is connected\n", "running\n"} {
+		var output bytes.Buffer
+		activity := &api.Activity{Capacity: api.Capacity{WorkerCount: workerCount}}
+		status := &api.RunStatus{State: api.StateRunning, Activity: activity}
+		require.NoError(t, printStatus(&output, openRun{RunStatus: status}))
+		require.Regexp(t, "State +"+expected, output.String())
+	}
+}
+
 func TestSmallAmountsAreNotRoundedToZero(t *testing.T) {
 	require.Equal(t, "0.036 steps/s", formatStepRate(0.036))
 	require.Equal(t, "a 0, b 0.00042, c 4.2e-08, d 1,234.5",

@@ -47,6 +47,10 @@ func printStatus(output io.Writer, run openRun) error {
 			[]string{"Workers", "none; repeat the outstep run command to continue"}))
 	case activity == nil:
 		return printTable(output, append(rows, []string{"Workers", "unknown, because the coordinator did not answer"}))
+	case activity.WorkerCount == 0:
+		displayed := *run.RunStatus
+		displayed.State += ", but no worker is connected"
+		rows = buildStatusRows(&displayed)
 	}
 	err := printTable(output, append(rows,
 		[]string{"Workers", fmt.Sprintf("%s, with %s of %s slots busy",
