@@ -67,7 +67,7 @@ Dividing the remaining steps by the rate assumes that the leading agents keep co
 The table gives the error of the estimate, as minimum / median / maximum in percent, between 10% and 90% of one run each, on a loaded machine.
 The columns differ in how they measure progress.
 
-| Run | Mean clock (before) | Midpoint (chosen) | 3/4 toward the slowest | Slowest agent's step |
+| Run | Mean clock (before) | Midpoint (first choice) | 3/4 toward the slowest | Slowest agent's step |
 | --- | --- | --- | --- | --- |
 | Quickstart | -47 / -37 / -24 | -22 / -15 / 0 | -15 / -1 / 22 | -9 / 16 / 45 |
 | Quickstart, 100 slots | -4 / 9 / 16 | 1 / 10 / 17 | 1 / 11 / 20 | 1 / 11 / 22 |
@@ -77,6 +77,24 @@ The columns differ in how they measure progress.
 
 The first guess, the slowest agent alone, overshoots as far as the mean falls short. The midpoint halves the quickstart's error and makes the
 daily town's worse. No column handles a day and a night, whose shares of idle steps differ; that needs a history longer than a day.
+
+The midpoint (9b4b544) was wrong for long runs, because it extrapolates the lag although `max_skew` bounds it. With a mean clock of 60
+and a lowest of 30, it adds 32% to a run of 5,000 steps, whose lag can cost 1.3% at most. It also follows `min_step`, which temporal blocking moves in bursts.
+New traces, with the same measure and one run each, compare it with adding the lag to the run's length once:
+
+| Run | Mean clock | Midpoint | Half the lag | The lag | The lag, in the last `max_skew` steps (chosen) |
+| --- | --- | --- | --- | --- | --- |
+| Quickstart | -48 / -42 / -16 | -26 / -21 / -5 | -34 / -29 / -11 | -27 / -20 / 21 | -36 / -21 / 21 |
+| Quickstart, 100 slots | -11 / 4 / 10 | -11 / 4 / 11 | -11 / 4 / 10 | -11 / 4 / 10 | -11 / 4 / 10 |
+| Quickstart, 300 steps, seed 7 | -5 / 58 / 95 | 16 / 66 / 115 | 14 / 61 / 98 | 31 / 63 / 101 | 11 / 58 / 95 |
+| Quickstart, 700 steps, seed 9 | -2 / 26 / 47 | 6 / 30 / 49 | -1 / 30 / 48 | -1 / 30 / 50 | -2 / 26 / 47 |
+| `daily-2000.yaml`, 2 days | -49 / -20 / 69 | -39 / -14 / 95 | -47 / -17 / 90 | -46 / -14 / 111 | -49 / -20 / 69 |
+| `daily-2000.yaml`, 4 days, seed 5, ended after the choice | -44 / -13 / 24 | -38 / -8 / 42 | -39 / -11 / 27 | -33 / -7 / 31 | -44 / -13 / 24 |
+
+The daily town ran at time scale 0.01. The machine's load varied, so only the columns of one row are comparable, and not the two tables:
+the daily town's median even changes its sign. Where the mean clock falls short, any addition looks like a gain.
+The chosen rule has a derivation instead of a weight: no agent can finish before `min_step + max_skew` reaches the last step.
+It keeps the quickstart's median, and equals the mean clock until then. Its cost is one upward jump of the estimate, by the lag.
 
 ## The agent panel
 
