@@ -107,3 +107,16 @@ func TestValuesShowCharactersOrTheirSavedEscapes(t *testing.T) {
 	page.waitForText("#values", strings.Join(
 		[]string{`{`, `  "n": 12345678901234567890,`, `  "n": [`, `    {},`, `    "\\"`, `  ]`, `}`}, "\n"))
 }
+
+func TestAnOverrideInANameDoesNotReverseTheTextAfterIt(t *testing.T) {
+	t.Parallel()
+	page, town := startBrowser(t), startCluster(t, transport.Security{})
+	town.submitRun("demo", []world.Agent{{ID: "agent\u202e12"}})
+	town.openPage(page, "")
+	page.waitForText("#state", "completed")
+	require.Contains(t, page.getText("#figures"), `10 a\u202e, 0.00042 dollars`)
+	page.runActions(chromedp.SendKeys("#search-id", "agent"))
+	page.waitForText("#matches", `agent\u202e12`)
+	page.runActions(chromedp.Click("#matches button"))
+	page.waitForText("#agent-id", `agent\u202e12`)
+}

@@ -99,7 +99,8 @@ func startModel(t *testing.T) *model {
 			case <-t.Context().Done():
 			}
 		}
-		fmt.Fprintf(writer, `{"public":"Caf\u00e9 \ud83d\ude00\n\u4f60\u597d \\n\u202e","usage":{"dollars":0.000042},
+		fmt.Fprintf(writer, `{"public":"Caf\u00e9 \ud83d\ude00\n\u4f60\u597d \\n\u202e",
+			"usage":{"a\u202e":1,"dollars":0.000042},
 			"private":{"n":12345678901234567890,"n":[{},"\\"]},"output":"<img src=x> thought, %d"%s}`, input.Step, idle)
 	}))
 	t.Cleanup(server.Close)

@@ -35,12 +35,17 @@ export function getLeadColor(lead, maxLead) {
 
 /**
  * Replaces the escapes of JSON text, which may be incomplete, by their characters.
- * Control characters, bidirectional overrides and unpaired surrogates are escaped instead.
+ * Those of escapeControlCharacters stay escaped.
  */
 export function decodeEscapes(text) {
-  return text
+  return escapeControlCharacters(text
     .replace(/\\(?:u[\da-fA-F]{4}|["\\/bfnrt])/g, (escape) => JSON.parse(`"${escape}"`))
-    .replaceAll("\r\n", "\n")
+    .replaceAll("\r\n", "\n"));
+}
+
+/** Also escapes unpaired surrogates, and bidirectional overrides, which would reverse the digits after them. */
+export function escapeControlCharacters(text) {
+  return text
     .replace(/(?![\n\t])[\p{Cc}\p{Cs}\u202a-\u202e\u2066-\u2069]/gu,
       (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }

@@ -2,7 +2,7 @@
 
 import { coalesceCalls, createLatestCache, fetchJSON, fetchText, formatAgentPath } from "./api.js";
 import { createElement, createText, getElement, hasTextSelection, updateChildren } from "./dom.js";
-import { decodeEscapes, formatCount, splitRecord } from "./format.js";
+import { decodeEscapes, escapeControlCharacters, formatCount, splitRecord } from "./format.js";
 import { OutputList } from "./outputs.js";
 import { createAgentButton, createStepRow, isActive } from "./panels.js";
 import { view } from "./view.js";
@@ -110,7 +110,7 @@ export class Inspector {
     const { id, ids, index, rules, step, isLatest, record, neighbors } = this.#details;
     const chain = this.#isCurrent ? this.#details.chain : null;
     this.#onHighlight({ index, step, rules, neighbors, blockerIndex: chain?.[1] ? ids.indexOf(chain[1].agent_id) : -1 });
-    updateChildren("agent-id", id);
+    updateChildren("agent-id", escapeControlCharacters(id));
     updateChildren("agent-step",
       record ? `step ${formatCount(step)} at (${record.x}, ${record.y})` : `has not reached step ${formatCount(step)}`,
       this.#outputs.findEntry(step)?.idle && " · idle");

@@ -1,7 +1,7 @@
 // The header, notices and figures of a run.
 
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
-import { formatAmount, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
+import { escapeControlCharacters, formatAmount, formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
 
 const stallNoticeSeconds = 15;
 const classesByCondition = { running: "healthy", completed: "finished", canceled: "failed", unknown: "failed" };
@@ -100,7 +100,7 @@ function renderFigures(run, activity, throughput) {
       run.pause_step > run.min_step ? `pauses at ${formatCount(run.pause_step)}` : `skew ${run.max_step - run.min_step} of at most ${run.max_skew}`],
     ["Time left", formatIfFinite(formatDuration, remainingSeconds), throughput ? "at the last minute's rate" : ""],
     ["Model calls", formatCount(calls),
-      Object.entries(otherUsage).map(([name, amount]) => `${formatAmount(amount)} ${name}`).join(", ")],
+      Object.entries(otherUsage).map(([name, amount]) => `${formatAmount(amount)} ${escapeControlCharacters(name)}`).join(", ")],
   ];
   updateChildren("figures", ...figures.map(([name, value, detail]) => createElement("div", { className: "panel" },
     createElement("dt", { className: "muted" }, name),
@@ -111,7 +111,7 @@ function renderFigures(run, activity, throughput) {
 
 /** Returns a button that selects the agent. */
 export function createAgentButton(id, key) {
-  return createElement("button", { className: "link", name: "agent", value: id, key }, id);
+  return createElement("button", { className: "link", name: "agent", value: id, key }, escapeControlCharacters(id));
 }
 
 /** The id has a line of its own and wraps, because ids may differ in any part. */
@@ -120,6 +120,6 @@ export function createStepRow(step) {
   return createElement("div", { className: "step", key: step.agent_id },
     createAgentButton(step.agent_id),
     createText("age", step.age_seconds > 0 && formatDuration(step.age_seconds)),
-    createElement("small", { className: "muted" }, phase,
+    createElement("small", { className: "muted" }, escapeControlCharacters(phase),
       step.failure_count > 0 && createText("degraded", ` · ${step.failure_count} failed`)));
 }
