@@ -12,7 +12,7 @@ from ._execution import Cancellation, Reply, StepExecutor, create_error_reply
 from ._http import Connection
 from ._settings import Settings
 
-# How long a response that no worker received stays available to a retry.
+# How long a response that a worker may have missed stays available to a retry.
 _RETENTION_SECONDS = 60
 
 # Status 500 counts as billed, which a partly executed call may be.
@@ -123,7 +123,9 @@ class CallTable:
         call.reply = reply
         if call.completion is not None:
             call.completion.set()
-        if call.connected_attempt_count > 0 or reply.status != HTTPStatus.OK:
+        # A joined call has outlasted a timeout, and the next may expire while the reply is sent.
+        is_delivered = call.connected_attempt_count > 0 and call.completion is None
+        if is_delivered or reply.status != HTTPStatus.OK:
             self._remove_call(call)
         elif call.key is not None:
             call.timer = self._loop.call_later(_RETENTION_SECONDS, self._remove_call, call)

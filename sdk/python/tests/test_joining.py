@@ -134,3 +134,17 @@ def test_retry_replaces_a_call_that_hangs(start_service: StartService, kind: str
     service.wait_for_events("start", 2)
     service.release_steps()
     assert read_reply(retry)[0] == 200
+
+
+def test_response_to_a_joined_attempt_is_kept_for_one_retry(start_service: StartService) -> None:
+    service = start_service(BLOCKED_STEPS["async"], "--cancel-delay=60")
+    first = service.send_request(key="key")
+    service.wait_for_events("start")
+    first.close()
+    second = service.send_request(key="key")
+    time.sleep(SETTLE_SECONDS)
+    service.release_steps()
+    assert read_reply(second)[0] == 200  # A worker whose timeout expires now discards it.
+    for expected_call_count in (1, 2):
+        assert service.call_step(key="key")[0] == 200
+        assert len(service.list_event_pids("start")) == expected_call_count
