@@ -1,5 +1,8 @@
 # Reading records
 
+This entry predates [spans](idle-spans.md), with which an agent no longer has a key at every step, and [standbys](failover.md), which
+spare a large run's failover its scan.
+
 A new coordinator reads every record from the lowest clock up, so that scan is part of a failover. Snapshots and exports read whole steps,
 and must fill in each unchanged `private` from an older record. In the first version (99f8438), one goroutine did all of it,
 with one lookup per unchanged value.

@@ -1,8 +1,11 @@
 # The deterministic simulation
 
+The sections before [Membership changes](#membership-changes) tested [a recovery protocol](lost-disks.md) for three fixed replicas, which
+[Raft configuration changes](raft-membership.md) have since replaced.
+
 ## Problem
 
-The recovery protocol is our own, and its bugs need a crash, a lost message and a lost disk in one order. Tests on real
+The recovery protocol was our own, and its bugs needed a crash, a lost message and a lost disk in one order. Tests on real
 processes run a few dozen faults a minute and cannot replay one.
 
 ## Choices
