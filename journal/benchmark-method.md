@@ -22,8 +22,9 @@ the lower one in every run, so it does not inflate a speedup. A unit test also r
 ## Checking every record in bounded memory
 
 Each saved record is compared with the town's response to the lockstep input that is built from the saved step before it, and step 0 with the
-scenario. By induction this equals a comparison with a separate lockstep run, and it is the code of `outstep verify --rerun`. Three steps are
-in memory: one is being read while two are compared on all cores. Without a cluster and without the model, the verifier handles 1.07
+scenario. By induction this equals a comparison with a separate lockstep run, and it is the code of `outstep verify --rerun`. Three steps were
+in memory, one being read while two were compared on all cores; [verification.md](verification.md) has the design that replaced this.
+Without a cluster and without the model, the verifier handles 1.07
 million records/s for `town` and 0.88 million for `plaza` on 8 cores (`BenchmarkVerifier`, load average 5).
 
 The verifier still shares the request encoder and the distance function with the product. `test/replay` shares nothing: its model service

@@ -125,7 +125,7 @@ In two complete runs after the first fix, one in memory and one on a disk, the l
 ## Cost and coverage
 
 A case costs about 25 CPU-seconds, 40% of them in the kernel. Six settings per fault took 10 min 11 s on a busy 32-core machine, and four
-(308 cases) under 6 minutes. The `full` check now has five, and 441 cases in all. With the usage checks, 161 of them took 3,975 CPU-seconds on a
+(308 cases) under 6 minutes. The `full` check then got five, which made 441 cases. With the usage checks, 161 of them took 3,975 CPU-seconds on a
 loaded machine. Before de8214a, with servers and workers built with `-race`, 61 cases on 3 shards reported no race.
 
 Before de8214a, `observe` ran both workloads at once on six virtual machines: three servers with 3 shards, two worker machines and the observer. The

@@ -72,9 +72,9 @@ The first version branched on each child and entry, with outcomes close to rando
 sign bits won in towns, and lost in the last two rows, where the first child tried usually ends the search. We kept it.
 Leaves of 16, 32 and 64 entries differed by 4% in the sparse case, and 16 was 12% slower at a million agents.
 
-## A million agents
+## A million agents in the first index
 
-This case misses the target. Its profile is spread over the first access to each node and leaf, so we take it to be bound
+This case missed the target. Its profile is spread over the first access to each node and leaf, so we take it to be bound
 by memory latency.
 
 | Attempt | Result | Kept |

@@ -76,7 +76,7 @@ showed 620 MiB live.
 
 | Load | Result |
 | --- | --- |
-| 3,000 paused runs | Creating them did not finish in 400 s: each paused run searched all runs in every decision. Now 50 s. A failover then stops another run for 2 to 3 s, and the coordinator has 0.9 GiB. Each decision still visits every paused run. |
+| 3,000 paused runs | Creating them did not finish in 400 s: each paused run searched all runs in every decision. Now 50 s. A failover then stops another run for 2 to 3 s, and the coordinator has 0.9 GiB. Each decision still visited every paused run, until [a later change](coordinator-cost.md). |
 | 3,000 small runs, one after another | All completed, with 0.35 GiB and no repeated call. |
 | Seven crowds of 3,000 with 200 B of `public`, 20,000 slots | 1.0 GiB on the coordinator, 0.4 GiB on a worker, no repeated call. |
 | A crowd of 3,000 with 16 KiB of `public`; the leader is killed with 900 calls started | 0.5 GiB on each of 4 workers, rechecks included, and no repeated call. |
