@@ -52,5 +52,8 @@ before a new run's reservation has grown.
 | After | 150 | 15 | 65 | 9 | 6 | 7 | 22 | 12 |
 | After | 35 to 65 | 35 | 29 | 3 | 3 | 2 | 6 | 3 |
 
+Two runs at 4211a44, on a nearly idle 32-core virtual machine with three servers on one disk, submitted in 6.3 to 6.4 s. The longest interval during the
+submission was **741 ms in one and 7 ms in the other**. The cause of the first is unknown. The map gave 14 and 26 ms, and every other column at most 4 ms.
+
 Three visits of every agent remain: planning a temporal block, the scans of hedging and prediction, and one shard's clocks when its feed
 reconnects. `Decide` also skips paused runs that have nothing to save, and sums the shards' progress once instead of at each feed message.

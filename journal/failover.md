@@ -21,6 +21,21 @@ A standby costs two more servers the memory of a scoreboard and the CPU time of 
 for one only while a load would read 200,000 steps or more, and its streams are batched for 20 ms. One standby would be cheaper than
 two, but the election goes to whichever follower has the longer log.
 
+## Result
+
+`go test ./test/faults -run '^$' -bench LargeFailover -benchtime 1x -timeout 0` at 4211a44 kills the coordinator of 3 shards while 4,000 slots
+are busy. One 32-core AMD EPYC virtual machine with one disk ran every process. Each number is one run. Every run verified and repeated no call.
+Ten other clusters of at most about 200 calls/s ran beside the two larger cases, and at most three beside the others.
+
+| Agents, skew | Standby | First call, ms | 90% of the slots busy, ms | Resident MiB, coordinator / follower |
+| --- | --- | --- | --- | --- |
+| 20,000, 64 | No | 475 | 491 | 660 / 523 |
+| 20,000, 64 | Yes | 223, 134 | 228, 134 | 908 / 640, 657 / 642 |
+| 200,000, 64 | Yes | 242 | 252 | 1,127 / 1,160 |
+| 1,000,000, 3 | Yes | 594 | 705 | 1,968 / 1,839 |
+
+The first row is a cold load, from a build with `defaultStandbyStepCount` raised to 2,000,000,000. Larger cold loads were not measured.
+
 ## Wrong guesses
 
 - **A standby could resume a broken stream if generation and step count agree**, as the coordinator does. It cannot. A shard is reopened

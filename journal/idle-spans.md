@@ -102,6 +102,9 @@ Smaller blocks gain about as much as the prefetch, but every write pays for them
 read-ahead budget, so a busy server reads serially. In the 200-agent town, whose blocks are soon cached, it raises p50 from 0.24 to 0.33 ms
 to 0.43 to 0.47 ms, and lowers p99 from 4.5 to 5.3 ms to 2.6 to 4.5 ms.
 
+At 4211a44, one run of the first workload on 8 cores of a lightly loaded machine, with the store on a disk, read a point in 2.8 ms (p99 7.3 ms),
+one agent in 78 ms and a snapshot in 2.1 s. It applied 814,000 steps/s, and stored 80 B a step.
+
 ## Backups
 
 A span arrives with its first step, but whether its later steps are in the cut depends on calls that arrive afterwards. Expanding the spans

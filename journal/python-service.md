@@ -109,6 +109,8 @@ On the virtual machine, one run then stopped at 19,901 open calls, which we coul
 holds its concurrency, and two kinds were needless. A full process accepted and refused connections while others had room; now it defers to
 them. And starting thousands of threads could exceed the 2 s limit on the event loop's lag, which is now 10 s.
 
+At 4211a44, on 14 cores of a lightly loaded machine, `concurrent` had exactly 20,000 invocations: in 4.3 s with `async def` and 6.6 s with `def`, one run each.
+
 ## The town against a lockstep loop
 
 The loop skips the same idle steps, has no JSON, HTTP, storage or garbage collection, and overlaps its neighbor search with its calls.

@@ -45,6 +45,14 @@ public value, and an archived position, are now read from its history. In µs fo
 | 3,000 all visible | 17, 17 | 35, 40 |
 | All visible, nearest 8 | 5.2, 5.4 | 7.5, 7.8 |
 
+In a whole cluster, a crowd keeps its rate and its servers use 15% more CPU time. Three alternating runs of `outstep bench examples/crowd.yaml --steps 10
+--time-scale 0 --workers 150 --slots 20` on a nearly idle 32-core virtual machine:
+
+| Commit | Steps/s | Server CPU, µs a step | Worker CPU, µs a step |
+| --- | --- | --- | --- |
+| de8214a | 9,412, 9,897, 9,745 | 453, 432, 453 | 1,929, 1,888, 1,890 |
+| 4211a44 | 9,885, 9,732, 9,752 | 524, 502, 512 | 1,720, 1,771, 1,768 |
+
 Preloading each tile's leaves, and leaves of 16 entries, gained nothing beyond the noise and were dropped. A branch-free scan for
 neighbors was also within the noise, and stayed. Preloading the coordinator's values cut the time to take in events by 11% to 27% in single runs.
 

@@ -58,6 +58,9 @@ All records equal lockstep.
 
 Bold figures miss the target. At 10,000 calls/s the followers gain, and the leader alone still uses 12% more than that of de8214a.
 
+At 4211a44, one pair of 35-step runs gave a p50 of **4.9 ms** and a p99 of **18.0 ms**, against 5.3 and 15.4 ms for de8214a. The servers used
+340 µs of CPU time a step, against 270.
+
 ## Wrong guesses
 
 - **One write of 256 KiB of zeros.** It created a large folio in the page cache, all of which each small commit then dirtied. A benchmark
