@@ -25,7 +25,7 @@ two, but the election goes to whichever follower has the longer log.
 
 `go test ./test/faults -run '^$' -bench LargeFailover -benchtime 1x -timeout 0` at 4211a44 kills the coordinator of 3 shards while 4,000 slots
 are busy. One 32-core AMD EPYC virtual machine with one disk ran every process. Each number is one run. Every run verified and repeated no call.
-Ten other clusters of at most about 200 calls/s ran beside the two larger cases, and at most three beside the others.
+Ten other clusters of at most about 200 calls/s ran beside the two larger cases, and at most five beside the others.
 
 | Agents, skew | Standby | First call, ms | 90% of the slots busy, ms | Resident MiB, coordinator / follower |
 | --- | --- | --- | --- | --- |
