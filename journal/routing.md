@@ -49,6 +49,11 @@ failure. A shorter keepalive was not tried: it would wake every idle worker seve
 For Raft the same gap would
 let a leader that cannot deliver entries lead forever, so heartbeats fall back behind the entries after 5 s without an answer.
 
+A follower at first took the end of either stream for its leader's death. But a live leader replaces the socket of its entries when a
+check of it times out, and on slow links it does so for all followers at once. Closing only those streams caused an election in 12 of 12
+trials. With the control stream alone as the signal, it caused none. While Raft then probes a follower, it still resends a large entry: up to 8
+copies of 1 MB arrived over a link that took 2 s for each.
+
 ## File descriptors
 
 One port serves peers, workers and readers, so a limit at `accept` would lock out peers and could name nothing. Sockets are instead

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/rpc"
+	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -14,6 +15,16 @@ type service[M statemachine.StateMachine] struct {
 }
 
 func (s *service[M]) Deliver(stream rpc.ReplicationService_DeliverServer) error {
+	return s.receiveStream(stream, true)
+}
+
+func (s *service[M]) DeliverEntries(stream rpc.ReplicationService_DeliverEntriesServer) error {
+	return s.receiveStream(stream, false)
+}
+
+// receiveStream reports only the end of a control stream as a disconnect. A live leader replaces the sockets of its
+// entries when they stall, and followers that all forgot it then could elect another.
+func (s *service[M]) receiveStream(stream rpc.ReplicationService_DeliverServer, isControl bool) error {
 	request, err := stream.Recv()
 	if err != nil {
 		return err
@@ -29,11 +40,10 @@ func (s *service[M]) Deliver(stream rpc.ReplicationService_DeliverServer) error 
 	if err != nil {
 		return err
 	}
+	if isControl {
+		defer group.events.push(func(core *consensus.Core) { core.HandleDisconnect(header.From) })
+	}
 	return group.receiveMessages(header.From, stream)
-}
-
-func (s *service[M]) DeliverEntries(stream rpc.ReplicationService_DeliverEntriesServer) error {
-	return s.Deliver(stream)
 }
 
 func (s *service[M]) FetchCheckpoint(stream rpc.ReplicationService_FetchCheckpointServer) error {

@@ -60,7 +60,6 @@ func (g *Group[M]) closeIdleStreams() {
 
 // receiveMessages ends when the group has stopped, so that the sender reaches any group that replaces it.
 func (g *Group[M]) receiveMessages(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
-	defer g.events.push(func(core *consensus.Core) { core.HandleDisconnect(peerID) })
 	for {
 		request, err := stream.Recv()
 		if err != nil {

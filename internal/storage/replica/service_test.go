@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/storage/consensus"
+)
+
+func TestService_ClosedEntryStreamsCauseNoElection(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.write(0, 1)
+	leader, term := c.waitForLeader(0)
+	host := c.nodes[leader].host
+	for range 100 {
+		for id := range c.nodes {
+			if id == leader {
+				continue
+			}
+			stream, err := rpc.NewReplicationServiceClient(host.config.GetConnection(id)).DeliverEntries(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, stream.Send(&pb.DeliverRequest{Header: &pb.StreamHeader{
+				ProtocolVersion: streamHeaderVersion, From: leader, To: id,
+				ClusterId: host.links.getState().Report.Map.GetClusterId(),
+			}}))
+			require.NoError(t, stream.CloseSend())
+			require.ErrorContains(t, stream.RecvMsg(&emptypb.Empty{}), "EOF", "the follower must accept the header")
+		}
+		time.Sleep(consensus.TickInterval / 2)
+	}
+	_, finalTerm := c.waitForLeader(0)
+	require.Equal(t, term, finalTerm)
+}
