@@ -51,8 +51,11 @@ let a leader that cannot deliver entries lead forever, so heartbeats fall back b
 
 A follower at first took the end of either stream for its leader's death. But a live leader replaces the socket of its entries when a
 check of it times out, and on slow links it does so for all followers at once. Closing only those streams caused an election in 12 of 12
-trials. With the control stream alone as the signal, it caused none. While Raft then probes a follower, it still resends a large entry: up to 8
-copies of 1 MB arrived over a link that took 2 s for each.
+trials. Now it counts only without an open control stream, and causes none. Ignoring it altogether was wrong too: a dead leader's last
+append can arrive after its control stream has ended, and would make it known again for a second.
+
+With six race-instrumented clusters on two cores, a 1 MB submission sent its entry up to 9 times over links that took 2 s for each, and
+two of the six timed out after 30 s. The client retries after 5 s of silence; Raft's share of the copies was not isolated.
 
 ## File descriptors
 

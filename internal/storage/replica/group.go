@@ -34,7 +34,8 @@ type Group[M statemachine.StateMachine] struct {
 	core      *consensus.Core
 	callbacks []callback
 	// streams has an entry for each node that the core has recently addressed.
-	streams map[uint64]*peerStreams
+	streams        map[uint64]*peerStreams
+	controlStreams controlStreamCounts
 
 	// fetchBackoff belongs to fetchCheckpoint, of which the core requests one at a time.
 	fetchBackoff *routing.Backoff
@@ -58,11 +59,12 @@ type readBarrier struct {
 func newGroup[M statemachine.StateMachine](host *Host[M], shard int) *Group[M] {
 	g := &Group[M]{
 		host: host, shard: shard,
-		logger:  slog.With("node", host.config.NodeID, "shard", shard),
-		events:  newQueue[func(*consensus.Core)](),
-		writes:  newQueue[raftlog.Write](),
-		tasks:   newQueue[consensus.Task](),
-		streams: map[uint64]*peerStreams{},
+		logger:         slog.With("node", host.config.NodeID, "shard", shard),
+		events:         newQueue[func(*consensus.Core)](),
+		writes:         newQueue[raftlog.Write](),
+		tasks:          newQueue[consensus.Task](),
+		streams:        map[uint64]*peerStreams{},
+		controlStreams: controlStreamCounts{},
 
 		fetchBackoff: routing.NewBackoff(minFetchDelay, maxFetchDelay),
 	}

@@ -44,7 +44,7 @@ type Connection interface {
 }
 
 // peerLinks opens the streams on which one node sends to the others. They are never relayed: a replica takes the
-// end of a stream for the loss of its sender.
+// end of a control stream for the loss of its sender.
 type peerLinks struct {
 	nodeID        uint64
 	getConnection func(nodeID uint64) Connection

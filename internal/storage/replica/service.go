@@ -5,7 +5,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/rpc"
-	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -22,8 +21,6 @@ func (s *service[M]) DeliverEntries(stream rpc.ReplicationService_DeliverEntries
 	return s.receiveStream(stream, false)
 }
 
-// receiveStream reports only the end of a control stream as a disconnect. A live leader replaces the sockets of its
-// entries when they stall, and followers that all forgot it then could elect another.
 func (s *service[M]) receiveStream(stream rpc.ReplicationService_DeliverServer, isControl bool) error {
 	request, err := stream.Recv()
 	if err != nil {
@@ -40,10 +37,7 @@ func (s *service[M]) receiveStream(stream rpc.ReplicationService_DeliverServer, 
 	if err != nil {
 		return err
 	}
-	if isControl {
-		defer group.events.push(func(core *consensus.Core) { core.HandleDisconnect(header.From) })
-	}
-	return group.receiveMessages(header.From, stream)
+	return group.receiveMessages(header.From, stream, isControl)
 }
 
 func (s *service[M]) FetchCheckpoint(stream rpc.ReplicationService_FetchCheckpointServer) error {

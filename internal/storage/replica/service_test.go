@@ -36,3 +36,12 @@ func TestService_ClosedEntryStreamsCauseNoElection(t *testing.T) {
 	_, finalTerm := c.waitForLeader(0)
 	require.Equal(t, term, finalTerm)
 }
+
+func TestControlStreamCounts_EntryStreamDisconnectsOnlyWithoutAControlStream(t *testing.T) {
+	counts := controlStreamCounts{1: 1, 2: 2}
+	require.False(t, counts.closeStream(1, false))
+	require.True(t, counts.closeStream(1, true))
+	require.True(t, counts.closeStream(1, false), "an append may have followed the end of the control stream")
+	require.True(t, counts.closeStream(2, true))
+	require.False(t, counts.closeStream(2, false), "peer 2 has reconnected")
+}

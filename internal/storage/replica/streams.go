@@ -58,8 +58,31 @@ func (g *Group[M]) closeIdleStreams() {
 	}
 }
 
+// controlStreamCounts has the number of open incoming control streams of each peer.
+type controlStreamCounts map[uint64]int
+
+// closeStream reports whether the end of a stream is a disconnect.
+//
+// Beside an open control stream, the end of an entry stream is none: a live leader replaces stalled sockets, and
+// followers that all forgot it would elect another. Otherwise it is one, because the last appends of a dead leader can
+// arrive after the end of its control stream, and make it known again.
+func (counts controlStreamCounts) closeStream(peerID uint64, isControl bool) bool {
+	if isControl {
+		counts[peerID]--
+	}
+	return isControl || counts[peerID] == 0
+}
+
 // receiveMessages ends when the group has stopped, so that the sender reaches any group that replaces it.
-func (g *Group[M]) receiveMessages(peerID uint64, stream rpc.ReplicationService_DeliverServer) error {
+func (g *Group[M]) receiveMessages(peerID uint64, stream rpc.ReplicationService_DeliverServer, isControl bool) error {
+	if isControl {
+		g.events.push(func(*consensus.Core) { g.controlStreams[peerID]++ })
+	}
+	defer g.events.push(func(core *consensus.Core) {
+		if g.controlStreams.closeStream(peerID, isControl) {
+			core.HandleDisconnect(peerID)
+		}
+	})
 	for {
 		request, err := stream.Recv()
 		if err != nil {
