@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -287,7 +288,13 @@ func (c *testCluster) tryStart(id uint64) error {
 
 func (c *testCluster) start(ids ...uint64) {
 	for _, id := range ids {
-		require.NoError(c.t, c.tryStart(id))
+		// After a fatal error, Run may return before the lock is released. A real server's exit releases it.
+		var err error
+		c.waitUntil("the previous host has released its lock", func() bool {
+			err = c.tryStart(id)
+			return err == nil || !strings.Contains(err.Error(), "lock held by current process")
+		})
+		require.NoError(c.t, err)
 	}
 }
 

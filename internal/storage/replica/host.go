@@ -179,6 +179,7 @@ func (h *Host[M]) Register(server *grpc.Server) {
 
 // Run runs the replicas until ctx ends, the server is decommissioned, or a fatal error
 // occurs, which it returns. It closes the state machines and releases the data directory.
+// After a fatal error it waits at most failureStopTimeout for that, so the process must then exit.
 func (h *Host[M]) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
