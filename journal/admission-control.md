@@ -231,3 +231,19 @@ open when the model calls begin, and 13% of a short run's calls were repeated. T
 Three of four workers lost all their packets to the model in turn, for 25, 25 and 65 s, in a run of 100 agents at time scale 1. The run took
 198.0 s instead of 170.6 s, or 9.1 s more for each fault, and repeated 39 of 6,000 calls. `min_step` stood still for at most 14.1 s, which
 includes the repeated call; without faults the longest wait was 8.1 s. Each figure is from one run.
+
+## The cost on a short run
+
+`town.yaml` for 12 steps on 4,000 slots at time scale 1, with the plain stub, each run on its own 8-core machine. Wall times in s:
+
+| Seed | de8214a | Default | `lowest_step` |
+| --- | --- | --- | --- |
+| 42 | 71.5 | 75.1 | 73.8 |
+| 43 | 75.4 | 75.7 | 75.8 |
+| 44 | 75.0 | 75.7 | 75.6 |
+| 45 | 75.5 | 78.8 | 77.7 |
+| 46 | 76.1 | 76.6 | 76.6 |
+
+The guess that the start costs at most about a second was wrong for two of the five. The planner predicts each time within 0.3%, so the
+cause is the order of calls and not overhead. Two thirds of the loss remain without the cache measurement. The likely cause is that the ramp moves
+a step of the critical path into a later wave of calls; that was not traced.

@@ -159,6 +159,9 @@ Unchecked trials of 15 s on the same machines, one each, gained nothing:
 The serial part alone is 3 µs, and the whole server spends 26 to 28 µs a call. Each bounds one 8-core server at about 300,000 calls/s,
 with perfect forks and no idle core. So that rate needs the dispatcher and the sessions divided among servers, which is not built.
 
+`million-daily.yaml` on 12 servers saved 1,063,000, 871,000, 889,000, 364,000, 234,000 and 209,000 steps/s in its first six tenths.
+It was stopped there, so its records are unchecked.
+
 ### Bounded decisions
 
 A `DrainReady` stops at a limit that counts checks and scanned entries, so it is deterministic. Checks proceed lowest step first.
