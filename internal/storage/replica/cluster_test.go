@@ -145,6 +145,8 @@ type testNode struct {
 	host   *Host[*digestMachine]
 	cancel context.CancelFunc
 	result chan error
+	// hasFailed reports whether the last host ended with an error.
+	hasFailed bool
 }
 
 // smallLimits makes a few hundred entries enough to truncate the log.
@@ -289,11 +291,12 @@ func (c *testCluster) tryStart(id uint64) error {
 func (c *testCluster) start(ids ...uint64) {
 	for _, id := range ids {
 		// After a fatal error, Run may return before the lock is released. A real server's exit releases it.
-		var err error
-		c.waitUntil("the previous host has released its lock", func() bool {
+		err, deadline := c.tryStart(id), time.Now().Add(testTimeout)
+		for c.nodes[id].hasFailed && err != nil && strings.Contains(err.Error(), "lock held by current process") &&
+			time.Now().Before(deadline) {
+			time.Sleep(2 * time.Millisecond)
 			err = c.tryStart(id)
-			return err == nil || !strings.Contains(err.Error(), "lock held by current process")
-		})
+		}
 		require.NoError(c.t, err)
 	}
 }
@@ -312,6 +315,7 @@ func (c *testCluster) waitForExit(id uint64) error {
 	select {
 	case err := <-node.result:
 		node.host, node.cancel, node.result = nil, nil, nil
+		node.hasFailed = err != nil
 		return err
 	case <-time.After(testTimeout):
 		require.FailNow(c.t, "the node did not exit", "node %d", id)

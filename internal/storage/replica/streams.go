@@ -63,8 +63,8 @@ type controlStreamCounts map[uint64]int
 
 // closeStream reports whether the end of a stream is a disconnect.
 //
-// Beside an open control stream, the end of an entry stream is none: a live leader replaces stalled sockets, and
-// followers that all forgot it would elect another. Otherwise it is one, because the last appends of a dead leader can
+// Beside an open control stream, an entry stream's end is not a disconnect: a live leader replaces stalled sockets,
+// and followers that all forgot it would elect another. Otherwise it is, because the last appends of a dead leader can
 // arrive after the end of its control stream, and make it known again.
 func (counts controlStreamCounts) closeStream(peerID uint64, isControl bool) bool {
 	if isControl {
