@@ -44,7 +44,7 @@ llama:
 	directory=$$(tools/llama/install) && OUTSTEP_LLAMA=$$directory go test ./test/e2e -run LlamaServer -count 1 -v
 
 # A case is up to six servers with their workers and proxies, and gets two cores.
-# The matrix takes about 4.5 core-hours. The timeout leaves room for builds and slow disks.
+# The matrix takes about 15 minutes on 32 cores. The timeout leaves room for builds and slow disks.
 faults:
 	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
 

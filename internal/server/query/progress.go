@@ -11,6 +11,9 @@ import (
 	"outstep/internal/world"
 )
 
+// maxProgressReads bounds GetProgress for a run whose mean clock passes its highest during every read.
+const maxProgressReads = 6
+
 // GetProgress combines the progress of all shards. The highest clock is read
 // before the lowest, so their difference never exceeds one that really existed.
 func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error) {
@@ -18,17 +21,31 @@ func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progr
 	if err != nil || cluster.GetShardCount() == 1 {
 		return earlier, err
 	}
-	progress, err := cluster.sumProgress(ctx, run, 0, 0)
-	if err != nil {
-		return nil, err
-	}
-	progress.MaxStep = max(earlier.MaxStep, progress.MinStep)
 	spec := run.GetSpec()
-	excessSteps := max(0, progress.SavedSteps-int64(progress.MaxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
-	// Idle and then reused steps are removed first, so that the count of calls stays as high as it can.
-	progress.ReusedSteps = max(0, progress.ReusedSteps-max(0, excessSteps-progress.IdleSteps))
-	progress.SavedSteps, progress.IdleSteps = progress.SavedSteps-excessSteps, max(0, progress.IdleSteps-excessSteps)
-	return progress, nil
+	for readCount := 2; ; readCount++ {
+		progress, err := cluster.sumProgress(ctx, run, 0, 0)
+		if err != nil {
+			return nil, err
+		}
+		maxStep := max(earlier.MaxStep, progress.MinStep)
+		excessSteps := max(0, progress.SavedSteps-int64(maxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
+		// The kinds of the steps above maxStep are unknown, so another read is better than removing them.
+		if excessSteps == 0 || readCount == maxProgressReads {
+			progress.MaxStep = maxStep
+			removeNewSteps(progress, earlier, excessSteps)
+			return progress, nil
+		}
+		earlier = progress
+	}
+}
+
+// removeNewSteps removes stepCount of the steps that progress has gained since earlier.
+// Idle and then reused steps go first, so that the count of calls stays as high as it can.
+func removeNewSteps(progress, earlier *pb.Progress, stepCount int64) {
+	idleCount := min(stepCount, max(0, progress.IdleSteps-earlier.IdleSteps))
+	progress.SavedSteps -= stepCount
+	progress.IdleSteps -= idleCount
+	progress.ReusedSteps -= min(stepCount-idleCount, max(0, progress.ReusedSteps-earlier.ReusedSteps))
 }
 
 // WaitForStep reports whether every clock reaches step within wait.
