@@ -80,3 +80,10 @@ The tests of package `query` run in virtual time, so these durations are exact.
 
 The first attempt for scans only shortened the silence timeout to 750 ms. Tests showed that it still cost that much for each
 shard, and that it failed a scan whose replicas were all slow. Hedging the first batch has neither problem.
+
+## Status counts with idle steps
+
+A status reads all shards twice, and drops the steps that lie above the first read's highest clock. Their kinds are unknown. Taking them
+from `idle_steps` first was wrong: after a rewind to equal clocks, a fault case saw 138 where steps 1 to 3 had 140. The status now reads
+again instead, up to six reads in all. After that it removes only steps gained since the previous read, which can still leave
+`idle_steps` low for the reported `min_step`. Returning untrimmed counts would break `saved_steps` ≤ `max_step` x agents, and was not built.
