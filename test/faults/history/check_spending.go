@@ -52,7 +52,15 @@ func (history *History) computeMaxOvercount() (callCount int) {
 // ValidateUsage compares the usage in a quiescent status with the calls that the model had received. Unless isExact,
 // the lost workers' calls may be counted too. Nothing bounds the count after a rollback, or once calls
 // have been canceled on their way to the model, as happens to hedges and predictions.
+//
+// A request that was sent before a pause can reach the model at any later time. The expected usage depends on
+// its outcome, so a status is valid only once every call before it has one.
 func (history *History) ValidateUsage(status Status, isExact bool) error {
+	for index := range history.Calls {
+		if call := &history.Calls[index]; call.Outcome == Running && call.Start < status.Start {
+			return fmt.Errorf("call %v from %s at %v has not ended", call.AgentStep, call.Worker, call.Start)
+		}
+	}
 	isBounded := status.State != "canceled" && history.Rollback == Rollback{} && !history.Upgrade.HasLostCalls
 	isExact = isExact && isBounded
 	billedCount, validCount := history.countCalls(status.Start)
