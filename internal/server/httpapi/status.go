@@ -66,6 +66,16 @@ func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunSta
 	if err != nil {
 		return nil, err
 	}
+	if lastStep := run.GetSpec().GetSteps(); progress.GetMaxStep() > lastStep {
+		// Either the run has been extended since it was read, or the catalog was rolled back.
+		current, err := handler.Cluster.GetRun(ctx, run.GetName())
+		if err != nil {
+			return nil, err
+		}
+		if current.GetUid() == run.GetUid() && current.GetSpec().GetSteps() > lastStep {
+			return handler.getStatus(ctx, current)
+		}
+	}
 	if run.HasLostCompletion(progress) {
 		// No feed follows a completed run, so the coordinator may not know. A dry run makes it check the shards and
 		// save the pause. If it fails, the next status request repeats it.
