@@ -400,8 +400,10 @@ type GetProgressRequest struct {
 	Wait           *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	WaitForStep    int32                `protobuf:"varint,3,opt,name=wait_for_step,json=waitForStep,proto3" json:"wait_for_step,omitempty"`
 	IncludeLineage bool                 `protobuf:"varint,4,opt,name=include_lineage,json=includeLineage,proto3" json:"include_lineage,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If positive, the response is what a rewind to this step would leave.
+	HighestStep   int32 `protobuf:"varint,5,opt,name=highest_step,json=highestStep,proto3" json:"highest_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetProgressRequest) Reset() {
@@ -460,6 +462,13 @@ func (x *GetProgressRequest) GetIncludeLineage() bool {
 		return x.IncludeLineage
 	}
 	return false
+}
+
+func (x *GetProgressRequest) GetHighestStep() int32 {
+	if x != nil {
+		return x.HighestStep
+	}
+	return 0
 }
 
 // Progress covers one shard's agents. A shard without agents reports the run's
@@ -1437,12 +1446,13 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12+\n" +
 	"\x11rewind_generation\x18\x03 \x01(\x06R\x10rewindGeneration\"\x1c\n" +
 	"\bAgentIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xb8\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xdb\x01\n" +
 	"\x12GetProgressRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\"\n" +
 	"\rwait_for_step\x18\x03 \x01(\x05R\vwaitForStep\x12'\n" +
-	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\"\xa0\x03\n" +
+	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
+	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\"\xa0\x03\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +

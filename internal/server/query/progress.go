@@ -11,54 +11,37 @@ import (
 	"outstep/internal/world"
 )
 
-// maxProgressReads bounds GetProgress for a run whose mean clock passes its highest during every read.
-const maxProgressReads = 6
-
-// GetProgress combines the progress of all shards. The highest clock is read
-// before the lowest, so their difference never exceeds one that really existed.
+// GetProgress counts a set of saved steps exactly. The set has every step that was saved before the
+// call, and its clocks differ by more than max_skew only if the real ones did, as after a rollback.
+//
+// Shards answer at different times, so a late one can seem too far ahead of an early one. A second read
+// then counts only the steps up to the highest clock H of the first. No step above H was saved before
+// the call. And H was saved before the second read, which therefore finds no clock below H - max_skew.
 func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error) {
-	earlier, err := cluster.sumProgress(ctx, run, 0, 0)
-	if err != nil || cluster.GetShardCount() == 1 {
-		return earlier, err
+	progress, err := cluster.sumProgress(ctx, run, progressOptions{})
+	if err != nil || progress.GetMaxStep()-progress.GetMinStep() <= run.GetSpec().GetMaxSkew() {
+		return progress, err
 	}
-	spec := run.GetSpec()
-	for readCount := 2; ; readCount++ {
-		progress, err := cluster.sumProgress(ctx, run, 0, 0)
-		if err != nil {
-			return nil, err
-		}
-		maxStep := max(earlier.MaxStep, progress.MinStep)
-		excessSteps := max(0, progress.SavedSteps-int64(maxStep-spec.GetFirstStep())*int64(spec.GetAgentCount()))
-		// The kinds of the steps above maxStep are unknown, so another read is better than removing them.
-		if excessSteps == 0 || readCount == maxProgressReads {
-			progress.MaxStep = maxStep
-			removeNewSteps(progress, earlier, excessSteps)
-			return progress, nil
-		}
-		earlier = progress
-	}
+	return cluster.sumProgress(ctx, run, progressOptions{highestStep: world.Step(progress.GetMaxStep())})
 }
 
-// removeNewSteps removes stepCount of the steps that progress has gained since earlier.
-// Idle and then reused steps go first, so that the count of calls stays as high as it can.
-func removeNewSteps(progress, earlier *pb.Progress, stepCount int64) {
-	idleCount := min(stepCount, max(0, progress.IdleSteps-earlier.IdleSteps))
-	progress.SavedSteps -= stepCount
-	progress.IdleSteps -= idleCount
-	progress.ReusedSteps -= min(stepCount-idleCount, max(0, progress.ReusedSteps-earlier.ReusedSteps))
+// progressOptions has the optional fields of a pb.GetProgressRequest.
+type progressOptions struct {
+	highestStep, waitForStep world.Step
+	wait                     time.Duration
 }
 
 // WaitForStep reports whether every clock reaches step within wait.
 func (cluster *Cluster) WaitForStep(
 	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
 ) (bool, error) {
-	progress, err := cluster.sumProgress(ctx, run, step, wait)
+	progress, err := cluster.sumProgress(ctx, run, progressOptions{waitForStep: step, wait: wait})
 	return err == nil && world.Step(progress.GetMinStep()) >= step, err
 }
 
 // GetShardProgress is a linearizable read of one shard.
 func (cluster *Cluster) GetShardProgress(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error) {
-	return cluster.readProgress(ctx, shard, uid, 0, 0)
+	return cluster.readProgress(ctx, shard, uid, progressOptions{})
 }
 
 // GetShardLineage is a linearizable read of one shard's progress, with its lineage.
@@ -69,26 +52,25 @@ func (cluster *Cluster) GetShardLineage(ctx context.Context, shard int, uid worl
 }
 
 func (cluster *Cluster) readProgress(
-	ctx context.Context, shard int, uid world.RunUID, step world.Step, wait time.Duration,
+	ctx context.Context, shard int, uid world.RunUID, options progressOptions,
 ) (*pb.Progress, error) {
 	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*pb.Progress, error) {
 		return reader.GetProgress(ctx, &pb.GetProgressRequest{
-			Run: newShardRun(shard, uid), WaitForStep: int32(step), Wait: wait,
+			Run: newShardRun(shard, uid), WaitForStep: int32(options.waitForStep), Wait: wait,
+			HighestStep: int32(options.highestStep),
 		})
 	}
-	return pollShard(ctx, cluster, shard, wait, read, func(progress *pb.Progress, err error) bool {
-		return err == nil && world.Step(progress.GetMinStep()) < step
+	return pollShard(ctx, cluster, shard, options.wait, read, func(progress *pb.Progress, err error) bool {
+		return err == nil && world.Step(progress.GetMinStep()) < options.waitForStep
 	})
 }
 
-func (cluster *Cluster) sumProgress(
-	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
-) (*pb.Progress, error) {
+func (cluster *Cluster) sumProgress(ctx context.Context, run *pb.Run, options progressOptions) (*pb.Progress, error) {
 	shards := make([]*pb.Progress, cluster.GetShardCount())
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range shards {
 		group.Go(func() (err error) {
-			shards[shard], err = cluster.readProgress(ctx, shard, world.RunUID(run.GetUid()), step, wait)
+			shards[shard], err = cluster.readProgress(ctx, shard, world.RunUID(run.GetUid()), options)
 			return err
 		})
 	}

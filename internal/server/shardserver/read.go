@@ -121,7 +121,12 @@ func (server *server) GetProgress(ctx context.Context, request *pb.GetProgressRe
 	}
 	var progress *pb.Progress
 	err := server.readLinearizable(ctx, run.GetShard(), func(local *store.Store) (err error) {
-		if progress, err = local.GetProgress(getUID(run)); err == nil && !request.GetIncludeLineage() {
+		if highestStep := world.Step(request.GetHighestStep()); highestStep > 0 {
+			progress, err = local.GetProgressUpTo(getUID(run), highestStep)
+		} else {
+			progress, err = local.GetProgress(getUID(run))
+		}
+		if err == nil && !request.GetIncludeLineage() {
 			progress.Lineage = nil
 		}
 		return err

@@ -142,3 +142,14 @@ func TestReplicaInMidStagingServesTheWholeIDTable(t *testing.T) {
 		require.Equal(t, expected, ids)
 	}
 }
+
+func TestProgressOmitsTheStepsAboveTheRequestedOne(t *testing.T) {
+	client, group := startService(t)
+	group.commitElsewhere(t, makeSaveCommand(makeBatches(1)))
+	group.commitElsewhere(t, makeSaveCommand(makeBatches(2)))
+	for highestStep, expected := range map[int32]int32{0: 2, 1: 1, 3: 2} {
+		progress, err := client.GetProgress(t.Context(), &pb.GetProgressRequest{Run: testRun, HighestStep: highestStep})
+		require.NoError(t, err)
+		require.Equal(t, expected, progress.GetMaxStep())
+	}
+}

@@ -68,17 +68,15 @@ func (table *clockTable) advanceClock(localIndex int, first, last world.Step) bo
 	return true
 }
 
-// rewindClocks lowers every clock above step to it, and returns the number of steps removed.
-func (table *clockTable) rewindClocks(step world.Step) (removedCount int64) {
+// rewindClocks lowers every clock above step to it.
+func (table *clockTable) rewindClocks(step world.Step) {
 	if len(table.clocks) == 0 || step >= table.highest {
-		return 0
+		return
 	}
 	table.lowest, table.highest = min(table.lowest, step), step
 	table.agentCounts = make([]int, table.highest-table.lowest+1)
 	for index, clock := range table.clocks {
 		table.clocks[index] = min(clock, step)
 		table.agentCounts[table.clocks[index]-table.lowest]++
-		removedCount += int64(clock - table.clocks[index])
 	}
-	return removedCount
 }

@@ -15,18 +15,6 @@ import (
 // called outside Pebble, so a stalled one holds a few chunks, and no memtable or file.
 const chunkBytes = 256 << 10
 
-// GetProgress returns the run's progress on this shard, with its lineage.
-// The caller must not modify the usage totals or the lineage.
-func (store *Store) GetProgress(uid world.RunUID) (progress *pb.Progress, err error) {
-	err = store.inspectRun(uid, func(run *run) error {
-		if progress = run.buildProgress(store.appliedTerm); progress.GetGeneration() != 0 {
-			progress.Lineage = run.published.lineage
-		}
-		return nil
-	})
-	return progress, err
-}
-
 // GetRewindGeneration returns the generation of the last rewind that this replica has applied, or 0.
 func (store *Store) GetRewindGeneration(uid world.RunUID) (generation uint64, err error) {
 	err = store.useRun(uid, func(run *run) error {

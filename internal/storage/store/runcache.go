@@ -139,7 +139,7 @@ func (store *Store) loadClocks(run *run) error {
 			return fmt.Errorf("corrupt run %s: step %d of agent %d has no predecessor", run.uid, step.Step, step.Agent)
 		}
 		_ = store.readRun(run, func(database *pebble.DB) error {
-			return iterateRange(database, run.makeCoveringRange(lowest+1), advanceClock)
+			return iterateRange(database, run.makeCoveringRange(lowest+1, run.published.progress), advanceClock)
 		})
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
@@ -149,8 +149,8 @@ func (store *Store) loadClocks(run *run) error {
 }
 
 // makeCoveringRange returns a range with the keys of all records that cover step or a later one.
-func (run *run) makeCoveringRange(step world.Step) pebble.KeyRange {
-	if run.pending.idleSteps > 0 {
+func (run *run) makeCoveringRange(step world.Step, progress *pb.Progress) pebble.KeyRange {
+	if progress.GetIdleSteps() > 0 {
 		step = step.GetBlockStart()
 	}
 	return makeRangeAbove(prefixRecord, run.uid, step-1)

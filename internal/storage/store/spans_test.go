@@ -58,7 +58,7 @@ func (test *historyTest) advanceAgents(t *rapid.T) {
 }
 
 func (test *historyTest) rewindAgents(*rapid.T) {
-	highest := world.Step(test.buildProgress().GetMaxStep())
+	highest := world.Step(test.buildProgress(test.last).GetMaxStep())
 	keptStep := test.drawStep(max(test.first, highest-40), highest)
 	for index, history := range test.histories {
 		keptCount := min(len(history), int(keptStep-test.first+1))
@@ -73,12 +73,16 @@ func (test *historyTest) rewindAgents(*rapid.T) {
 	test.generation++
 }
 
-func (test *historyTest) buildProgress() *pb.Progress {
+func (test *historyTest) buildProgress(keptStep world.Step) *pb.Progress {
 	progress := &pb.Progress{MinStep: world.MaxStep, RewoundSteps: test.rewoundCalls}
 	for _, history := range test.histories {
-		clock := int32(history.getClock())
+		clock := int32(min(history.getClock(), keptStep))
 		progress.MinStep, progress.MaxStep = min(progress.MinStep, clock), max(progress.MaxStep, clock)
 		for _, step := range history[1:] {
+			if step.resolved.Step > keptStep {
+				progress.RewoundSteps += int64(1 - step.resolved.IdleStepCount)
+				continue
+			}
 			progress.SavedSteps++
 			progress.IdleSteps += int64(step.resolved.IdleStepCount)
 		}
@@ -206,7 +210,12 @@ func (test *historyTest) compareReads(t *rapid.T) {
 	progress, err := test.store.GetProgress(testUID)
 	require.NoError(t, err)
 	progress.Usage, progress.Lineage, progress.Generation = nil, nil, 0
-	requireEqualMessages(t, test.buildProgress(), progress)
+	requireEqualMessages(t, test.buildProgress(test.last), progress)
+	keptStep := test.drawStep(test.first, world.Step(progress.GetMaxStep())+1)
+	kept, err := test.store.GetProgressUpTo(testUID, keptStep)
+	require.NoError(t, err)
+	kept.Usage, kept.Generation = nil, 0
+	requireEqualMessages(t, test.buildProgress(keptStep), kept)
 	lowest := world.Step(progress.GetMinStep())
 	for range 4 {
 		test.compareScan(t, test.drawRequest(lowest))
