@@ -58,6 +58,7 @@ purpose, never read `usage`, and had no layout in which shards overlap only part
 | What does the caching service keep? | Three responses in four | A complete cache replays the abandoned history exactly, so no key would meet a second body. |
 | Which stale call gives a wrong record? | One for its agent's next step, whose neighbor lost a step | The first case held calls of agents that lost steps themselves. They stalled the old version before it saved anything wrong. Both cases remain. |
 | When must the call count be exact? | In a pause before the final `cancel` | After `cancel`, an aborted request may be counted that the model never read in full. |
+| When is a paused run quiescent? | Once every call that arrived before the status request has ended | Waiting once for no running call failed rarely, with 116,599 of 116,606 tokens. It looked like lost usage, but the pause had lasted 1 s and not the 10 s of a refused sample. A request sent before the pause had arrived after that wait, and was answered after the sample. |
 | What does a call cost? | Always 7 tokens, so every bound is a product of two counts | The price is that no case tests an estimate of the mean against uneven costs. |
 | How does a second answer reach the store? | From a hedge | A paused worker's late answer is now dropped before it is sent, so the planted overwrite went unnoticed with that fault. |
 

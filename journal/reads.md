@@ -83,7 +83,17 @@ shard, and that it failed a scan whose replicas were all slow. Hedging the first
 
 ## Status counts with idle steps
 
-A status reads all shards twice, and drops the steps that lie above the first read's highest clock. Their kinds are unknown. Taking them
-from `idle_steps` first was wrong: after a rewind to equal clocks, a fault case saw 138 where steps 1 to 3 had 140. The status now reads
-again instead, up to six reads in all. After that it removes only steps gained since the previous read, which can still leave
-`idle_steps` low for the reported `min_step`. Returning untrimmed counts would break `saved_steps` ≤ `max_step` x agents, and was not built.
+Shards answer at different times, so their sum can show a skew that never existed. A status must keep the skew limit, never lower a
+counter, and count each kind of step between its totals at `min_step` and at `max_step`.
+
+| Option | Reads of each shard | Result |
+| --- | --- | --- |
+| Take `max_step` from a first read, and remove the excess steps of a second, idle ones first | 2 | A fault case saw 138 idle steps where steps 1 to 3 had 140. |
+| Read again while there is an excess, and trim after the last read (83959f1) | 2 to 6 | The first case of the property test has 274 idle steps of 276. Any bound on the reads has such a case. |
+| Clamp `max_step` to `min_step + max_skew`, and keep the counts | 1 | Breaks `saved_steps` ≤ `max_step` x agents, and hides a real excess of skew. Not built. |
+| Store the counts of every step | 1 or 2 | Exact, but changes the storage format and the write path. Not built. |
+| **Accept a first read within `max_skew`. Otherwise let each shard subtract its steps above that read's highest clock** | 1, rarely 2 | Exact |
+
+The wrong guess was that totals suffice. They do not tell the kinds of the steps to remove, and only the shard has the records. A rewind
+already subtracted steps by kind, so both share that code. It reads keys only if the run has idle or reused steps, the lowest clock rose
+during the first read, and the highest rose before the second. The price of a single read is that its skew can exceed the real one, within the limit.
