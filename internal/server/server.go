@@ -22,6 +22,7 @@ import (
 	"outstep/internal/server/dashboard"
 	"outstep/internal/server/httpapi"
 	"outstep/internal/server/query"
+	"outstep/internal/server/regionserver"
 	"outstep/internal/server/shardserver"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
@@ -95,6 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	host.Register(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
 	rpc.RegisterCoordinatorServiceServer(grpcServer, coordinatorService)
+	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 
 	httpServer := &http.Server{

@@ -39,6 +39,7 @@ var trafficClasses = map[string]trafficClass{
 	rpc.ShardService_WatchRouting_FullMethodName:         controlClass,
 	rpc.ShardService_GetNodeStatus_FullMethodName:        controlClass,
 	rpc.CoordinatorService_Schedule_FullMethodName:       schedulingClass,
+	rpc.RegionService_UpdateRegion_FullMethodName:        schedulingClass,
 	rpc.ShardService_Follow_FullMethodName:               schedulingClass,
 	rpc.ReplicationService_DeliverEntries_FullMethodName: logClass,
 }

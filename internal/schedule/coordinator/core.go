@@ -34,6 +34,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// A run has a standby once its Mirror would hold StandbyStepCount steps. 0 selects defaultStandbyStepCount.
 	StandbyStepCount int64
+	// The zero value selects defaultRegionPolicy.
+	RegionPolicy RegionPolicy
 	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
 	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
@@ -63,6 +65,11 @@ type Core struct {
 	valueBudgets     valueBudgets
 	standbyStepCount int64
 
+	// largeRuns may have regions, on regionNodes.
+	largeRuns    []*activeRun
+	regionNodes  []uint64
+	regionPolicy RegionPolicy
+
 	requestState
 	rosterState
 	sessionState
@@ -79,7 +86,7 @@ func New(config Config) *Core {
 		valueBudgets: totalValueBudgets, standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
 		requestState: requestState{operations: map[OperationID]*operation{}},
 		rosterState:  newRosterState(config.Roster),
-		sessionState: newSessionState(),
+		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
 	var completedUIDs []world.RunUID
 	for _, uid := range core.catalog.ListUIDs() {
@@ -125,6 +132,7 @@ func (core *Core) Decide(now time.Duration) Output {
 	core.observeNewProgress()
 	core.expireAbsentWorkers()
 	core.updateReusableSteps()
+	core.updateRegions()
 	core.executeDecisions(core.dispatcher.Decide(now))
 	core.startLookups()
 	core.endDrainedSessions()

@@ -14,6 +14,7 @@ import (
 const maxDiskReserve = 1 << 30
 
 func (event DisksMeasured) applyTo(core *Core) {
+	core.regionNodes = listRegionNodes(event)
 	if reason := findDiskShortage(event.Routing, event.Statuses); reason != "" {
 		for _, uid := range core.listActiveUIDs() {
 			core.pauseRun(uid, reason, nil, ignoreResult)

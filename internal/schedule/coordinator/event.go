@@ -50,10 +50,11 @@ type (
 	// OperationEnded reports the end of an Operation. A Follow always ends with an error.
 	OperationEnded struct {
 		Operation OperationID
-		Progress  *pb.Progress // of ReadLineage
-		IDs       []string     // of ReadIDs
-		Mirror    *Mirror      // of Load
-		Lookups   LookupResult // of LookUp
+		Progress  *pb.Progress     // of ReadLineage
+		IDs       []string         // of ReadIDs
+		Mirror    *Mirror          // of Load
+		Lookups   LookupResult     // of LookUp
+		Report    *pb.RegionReport // of UpdateRegion
 		Err       error
 	}
 )

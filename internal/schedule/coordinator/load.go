@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
 
@@ -47,6 +48,8 @@ type load struct {
 	ids    []string
 	feeds  []feed
 	values *valueTable
+	// board is the dispatcher's scoreboard, from phaseLoaded on. Only regions.go uses it.
+	board *scoreboard.Scoreboard
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
 
@@ -171,7 +174,8 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 	}
 	core.logger.Info("run loaded", "run", run.description.GetName(), "min_step", board.GetLowestSavedClock(),
 		"max_step", board.GetHighestClock(), "from_standby", mirror.config.Generation == 0)
-	load.phase, load.values = phaseLoaded, mirror.values
+	load.phase, load.values, load.board = phaseLoaded, mirror.values, board
+	core.startRegionInterval(run)
 	load.values.moveToBudgets(&core.valueBudgets)
 	run.schedule.FinishLoad(mirror.prepared)
 	for shard := range load.feeds {

@@ -76,9 +76,11 @@ const (
 	Load
 	// LookUp answers Batch.
 	LookUp
+	// UpdateRegion passes Update to Node, once and within RegionTimeout.
+	UpdateRegion
 )
 
-// Operation is one attempt at a request to a shard.
+// Operation is one attempt at a request to a shard or a region.
 type Operation struct {
 	ID          OperationID
 	Kind        OperationKind
@@ -90,6 +92,8 @@ type Operation struct {
 	Mirror      MirrorConfig
 	IDs         []string
 	Batch       *LookupBatch
+	Node        uint64
+	Update      *pb.RegionUpdate
 	PauseStep   world.Step // of pb.Run
 	// FailureCount is the number of consecutive failed attempts, for which the driver backs off first.
 	FailureCount int

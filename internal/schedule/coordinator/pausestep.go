@@ -59,15 +59,20 @@ func (core *Core) setPauseStep(uid world.RunUID, step world.Step) error {
 
 func (core *Core) savePauseStep(run *activeRun, step world.Step) {
 	lastStep := min(cmp.Or(step, world.MaxStep), run.getFinalStep())
-	run.schedule.SetLastStep(min(lastStep, run.schedule.GetLastStep()))
+	core.setLastStep(run, min(lastStep, run.schedule.GetLastStep()))
 	core.editEntry(run.uid, func(entry *pb.Run) { entry.PauseStep = int32(step) })
 	run.unsavedPauseStepCount++
 	core.afterCommands(func() {
 		if run.unsavedPauseStepCount--; run.unsavedPauseStepCount == 0 && run.load.phase == phaseLoaded {
-			run.schedule.SetLastStep(lastStep)
+			core.setLastStep(run, lastStep)
 			core.stopAtLastStep(run)
 		}
 	})
+}
+
+func (core *Core) setLastStep(run *activeRun, step world.Step) {
+	core.recallRegions(run, "the pause step has changed")
+	run.schedule.SetLastStep(step)
 }
 
 func (core *Core) isAtPauseStep(run *activeRun) bool {

@@ -22,6 +22,7 @@ type activeRun struct {
 	loadCallbacks []func()
 	// reuse is nil unless the run is in Core.reusingRuns.
 	reuse *reuseState
+	regionState
 
 	// holdCount is the number of unfinished state changes. No call starts during one.
 	holdCount    int
@@ -47,13 +48,18 @@ func (core *Core) activateRun(entry *pb.Run) {
 	if entry.GetSpec().GetReusedRun() != "" {
 		run.reuse, core.reusingRuns = &reuseState{}, append(core.reusingRuns, run)
 	}
+	if int(entry.GetSpec().GetAgentCount()) >= 2*core.regionPolicy.MinAgentCount {
+		core.largeRuns = append(core.largeRuns, run)
+	}
 	core.addHold(run, 0)
 	core.startLoad(run)
 }
 
 func (core *Core) deactivateRun(run *activeRun) {
 	delete(core.runs, run.uid)
-	core.reusingRuns = slices.DeleteFunc(core.reusingRuns, func(other *activeRun) bool { return other == run })
+	isEnded := func(other *activeRun) bool { return other == run }
+	core.reusingRuns = slices.DeleteFunc(core.reusingRuns, isEnded)
+	core.largeRuns = slices.DeleteFunc(core.largeRuns, isEnded)
 	core.endLoad(run.load)
 	core.removeStandby(run.uid)
 	core.dispatcher.RemoveRun(run.schedule)

@@ -74,6 +74,9 @@ func (queue *spanQueue) getOpenBatch() *spanBatch {
 }
 
 func (queue *spanQueue) addSpans(values *valueTable, last world.AgentStep) {
+	if last.Step <= values.agents[last.Agent].queuedClock {
+		return // Two regions derived the steps, or a region and then the scoreboard.
+	}
 	batch := queue.getOpenBatch()
 	batch.records, batch.lastStep = values.appendSpans(batch.records, last), last
 }

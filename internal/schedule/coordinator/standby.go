@@ -56,10 +56,15 @@ func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
 	if loadedStepCount < core.standbyStepCount/2 {
 		core.removeStandby(run.uid)
 	} else if loadedStepCount >= core.standbyStepCount && core.standbyRuns[run.uid] == nil {
-		spec = proto.CloneOf(spec)
-		spec.Model, spec.Params = nil, ""
-		core.standbyRuns[run.uid], core.isRosterChanged = &pb.Run{Uid: uint64(run.uid), Spec: spec}, true
+		core.standbyRuns[run.uid], core.isRosterChanged = &pb.Run{Uid: uint64(run.uid), Spec: removeModel(spec)}, true
 	}
+}
+
+// removeModel returns a copy of spec without the settings that may be large.
+func removeModel(spec *pb.RunSpec) *pb.RunSpec {
+	spec = proto.CloneOf(spec)
+	spec.Model, spec.Params = nil, ""
+	return spec
 }
 
 func (state *rosterState) removeStandby(uid world.RunUID) {

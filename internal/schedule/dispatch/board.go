@@ -7,6 +7,9 @@ import "outstep/internal/world"
 // isSettled reports whether every step that the saved steps allow has been released or derived.
 func (run *Run) isSettled() bool { return run.board.IsSettled() }
 
+// ObserveScoreboardWork follows a report or a recall of regions, which the caller passes to the scoreboard itself.
+func (run *Run) ObserveScoreboardWork() { run.activate() }
+
 // GetClock returns the agent's highest step that is saved or derived.
 func (run *Run) GetClock(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) }
 

@@ -60,7 +60,7 @@ func (run *Run) hasDeferredIdleSteps() bool {
 
 // hasScoreboardWork reports whether the latest Decide stopped at the scoreboard's work limit.
 func (run *Run) hasScoreboardWork() bool {
-	return run.board != nil && (!run.isSettled() || run.savesIdleSteps() && run.board.HasRequestedSteps())
+	return run.board != nil && (run.board.HasWork() || run.savesIdleSteps() && run.board.HasRequestedSteps())
 }
 
 func (run *Run) savesIdleSteps() bool { return run.board != nil && !run.paused }

@@ -40,7 +40,8 @@ func (run *Run) collectReadySteps() {
 		run.PreloadAgent(agent)
 	}
 	for _, agent := range run.readyBuffer {
-		if run.reuse.lastStep == 0 || !run.withholdStep(agent) {
+		isRepeated := run.agents[agent].released || run.isWithheld(agent)
+		if !isRepeated && (run.reuse.lastStep == 0 || !run.withholdStep(agent)) {
 			run.releaseStep(agent)
 		}
 	}

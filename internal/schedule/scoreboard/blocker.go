@@ -64,13 +64,16 @@ func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex
 // depends on agents that are now up to 2*MaxSpeed farther from it. That of a saved step within
 // a laggard's reach, which FindMissingDependency needs, depends on agents up to Radius farther.
 func (searcher *searcher) isClear(center location) bool {
-	rules := &searcher.board.rules
-	search := blockerSearch{ceiling: rules.Radius}
-	if rules.MaxNeighbors > 0 {
-		search.ceiling += max(2*rules.MaxSpeed, rules.Radius)
-	}
+	search := blockerSearch{ceiling: searcher.board.getClearCeiling()}
 	searcher.searchLaggards(center, &search)
 	return search.blocker == noAgent
+}
+
+func (board *Scoreboard) getClearCeiling() int64 {
+	if rules := &board.rules; rules.MaxNeighbors > 0 {
+		return rules.Radius + max(2*rules.MaxSpeed, rules.Radius)
+	}
+	return board.rules.Radius
 }
 
 // searchLaggards runs a search of which the caller has set ceiling, and optionally findsLeast or visitLaggard.

@@ -10,9 +10,11 @@ import (
 const maxChecksPerRound = 4096
 
 // DrainReady derives the idle steps that it can, and appends the agents whose next step has become
-// ready for a call since the previous DrainReady, lowest step first. Each step is returned at most once.
+// ready for a call since the previous DrainReady, lowest step first. Only Delegate and Recall make it repeat a step.
 func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentIndex {
-	board.prepareSearches()
+	if board.prepareSearches(); board.delegation == nil {
+		board.rebuildIndex()
+	}
 	remainingCount := board.getResultLimit()
 	board.checkAgents(board.execution.WorkLimit)
 	for remainingCount > 0 && board.ready.count > 0 {
@@ -27,14 +29,18 @@ func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentInde
 	return buffer
 }
 
-// IsSettled reports whether DrainReady has nothing to do. Without a WorkLimit, that holds after each call of it.
-func (board *Scoreboard) IsSettled() bool {
-	return board.isLoaded && len(board.outdated) == 0 && board.ready.count == 0 && !board.hasDueChecks()
+// HasWork reports whether DrainReady has anything to do. Without a WorkLimit, that is false after each call of it.
+func (board *Scoreboard) HasWork() bool {
+	return !board.isLoaded || len(board.outdated) > 0 || board.ready.count > 0 || board.hasDueChecks() ||
+		board.delegation == nil && board.lists != nil
 }
+
+// IsSettled reports whether every step that the saved steps allow is known to be released or derived.
+func (board *Scoreboard) IsSettled() bool { return board.delegation == nil && !board.HasWork() }
 
 func (board *Scoreboard) hasDueChecks() bool {
 	clock, _ := board.unchecked.peekLowest()
-	return clock < board.getThrottledClock()
+	return clock < board.getThrottledClock() && board.HasIndex()
 }
 
 // checkAgents proceeds in rounds, because a derived step makes further agents unchecked. The checks of a round
@@ -132,8 +138,5 @@ func (board *Scoreboard) mergeChecks(tile *tile) {
 	}
 	for _, added := range takeAll(&tile.foreignWaits) {
 		board.linkWaiter(added)
-	}
-	for _, agent := range takeAll(&tile.neededSaves) {
-		board.enqueueSave(agent)
 	}
 }

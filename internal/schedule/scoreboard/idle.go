@@ -13,6 +13,7 @@ func (board *Scoreboard) SetIdlePeriod(agent world.AgentIndex, period world.Idle
 		if status.lastIdleStep, status.neverWakes = period.LastStep, period.NeverWakes; len(period.Path) > 0 {
 			status.idlePath = new(period.Path)
 		}
+		board.forwardChange(changePeriod, agent, status.states[0].Position)
 	}
 }
 
@@ -27,6 +28,7 @@ func (status *agentStatus) endIdlePeriod() { status.lastIdleStep, status.idlePat
 // It reports false if the agent's period does not cover them.
 func (board *Scoreboard) AdvanceIdle(saved world.AgentStep) bool {
 	status := &board.agents[saved.Agent]
+	previous := status.states[0].Position
 	switch {
 	case saved.Step > max(status.clock, status.lastIdleStep):
 		return false
@@ -38,7 +40,11 @@ func (board *Scoreboard) AdvanceIdle(saved world.AgentStep) bool {
 	case status.firstWaiter != noAgent:
 		board.markOutdated(saved.Agent)
 	}
+	if status.requestedClock < saved.Step && saved.Step < status.clock {
+		board.deferred.push(saved.Step, saved.Agent) // Another scoreboard requested these steps.
+	}
 	board.setSavedClock(status, saved.Step)
+	board.forwardChange(changeSpan, saved.Agent, previous)
 	return true
 }
 
@@ -69,7 +75,9 @@ func (tile *tile) deriveIdleSteps() {
 		tile.derivations = append(tile.derivations,
 			derivation{current.agent, current.step, lastStep, status.requestedClock == current.step})
 		status.followIdlePeriod(lastStep, board.getClearStep(status))
-		tile.updateAgent(current)
+		if tile.updateAgent(current); board.mayBlockOtherRegion(status) {
+			tile.neededSaves = append(tile.neededSaves, current.agent)
+		}
 	}
 	tile.root.refresh()
 }

@@ -11,7 +11,7 @@ type derivation struct {
 }
 
 func (board *Scoreboard) markOutdated(agent world.AgentIndex) {
-	if status := &board.agents[agent]; !status.isOutdated {
+	if status := &board.agents[agent]; !status.isOutdated && int(agent) < board.indexedCount {
 		status.isOutdated = true
 		board.outdated = append(board.outdated, board.getLocation(agent))
 	}
@@ -99,13 +99,17 @@ func (board *Scoreboard) mergeUpdates() {
 		for _, agent := range takeAll(&tile.unarchived) {
 			board.archiveStates(agent)
 		}
+		for _, agent := range takeAll(&tile.neededSaves) {
+			board.enqueueSave(agent)
+		}
 	}
 	board.frontier.root.refresh()
 }
 
 func (board *Scoreboard) enqueueChecks(agents []location) {
 	for _, current := range agents {
-		if current.step < board.lastStep {
+		if current.step < board.lastStep && int(current.agent) < board.indexedCount &&
+			board.strip.getDepth(current.Position) >= 0 {
 			board.unchecked.push(current.step, current)
 		}
 	}

@@ -7,6 +7,8 @@ import "outstep/internal/world"
 func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.AgentIndex, throttled, ok bool) {
 	board.prepareSearches()
 	switch status := &board.agents[agent]; {
+	case !board.HasIndex():
+		return board.scanForBlocker(board.getLocation(agent))
 	case status.waitReason == waitForAdvance:
 		return status.blocker, false, true
 	case board.getThrottledClock() <= status.clock && status.clock < board.lastStep:
@@ -14,6 +16,21 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 	default:
 		return noAgent, false, false
 	}
+}
+
+// scanForBlocker visits every agent, and returns the slowest laggard within reach, which keeps chains short.
+// It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived.
+func (board *Scoreboard) scanForBlocker(center location) (blocker world.AgentIndex, throttled, ok bool) {
+	search := blockerSearch{ceiling: board.rules.Radius, maxSpeed: board.rules.MaxSpeed, clock: center.step}
+	slowest, throttled := location{agent: noAgent, step: center.step}, center.step >= board.getThrottledClock()
+	for agent := 0; agent < len(board.agents) && slowest.step > board.lowestClock; agent++ {
+		other := board.getLocation(world.AgentIndex(agent))
+		squaredDistance := board.rules.Metric.GetSquaredDistance(center.Position, other.Position)
+		if other.step < slowest.step && (throttled || search.testReach(squaredDistance, other.step) == 1) {
+			slowest = other
+		}
+	}
+	return slowest.agent, throttled, slowest.agent != noAgent && center.step < board.lastStep
 }
 
 // IsIdleUntil reports whether every agent is at step, or in an idle period that reaches it.

@@ -6,7 +6,7 @@ import "outstep/internal/world"
 func (board *Scoreboard) GetLastStep() world.Step { return board.lastStep }
 
 // SetLastStep replaces Config.LastStep with a step of at least the highest clock. The caller forgets any release
-// above it, which DrainReady repeats once the last step is raised.
+// above it, which DrainReady repeats once the last step is raised. Regions must have been recalled.
 //
 // An agent at the last step is in no queue and waits for no blocker, and nothing else depends on that step. So only
 // the agents at the lower of the old and the new one change.

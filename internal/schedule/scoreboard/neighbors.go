@@ -11,6 +11,9 @@ import (
 // that step. For a ready agent, these are its lockstep neighbors. From a DrainReady until the next change of the
 // scoreboard, it may be called concurrently with itself, GetClock and GetState.
 func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
+	if board.indexedCount < len(board.agents) {
+		return board.appendListedNeighbors(buffer, agent)
+	}
 	board.prepareSearches()
 	search := neighborSearch{board: board, center: board.getLocation(agent), found: buffer, offset: len(buffer)}
 	search.run()

@@ -156,6 +156,12 @@ func (current *node) replaceInLeaf(indexed world.Position, added *entry, level i
 	return false
 }
 
+func (tree *quadtree) remove(removed location) {
+	outside := entry{location: location{Position: world.Position{X: -1}, agent: removed.agent}} // in no leaf
+	tree.root.replaceInLeaf(removed.Position, &outside, tree.level)
+	tree.root.refresh()
+}
+
 // refresh recomputes the bounds of the dirty nodes, once for a batch of changes.
 func (current *node) refresh() {
 	if !current.isDirty {

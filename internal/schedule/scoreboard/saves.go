@@ -30,7 +30,8 @@ func (board *Scoreboard) RequestDeferredSteps() { board.dueCount = board.deferre
 
 // HasRequestedSteps reports whether the latest DrainIdleSteps stopped at the WorkLimit.
 func (board *Scoreboard) HasRequestedSteps() bool {
-	return len(board.saveQueue) > 0 || board.hasDueDeferredSteps()
+	return len(board.saveQueue) > 0 || board.hasDueDeferredSteps() ||
+		board.delegation != nil && len(board.delegation.requestedSaves) > 0
 }
 
 func (board *Scoreboard) hasDueDeferredSteps() bool {
@@ -39,11 +40,14 @@ func (board *Scoreboard) hasDueDeferredSteps() bool {
 }
 
 // DrainIdleSteps appends the steps up to which the caller must save an agent's idle steps, and then call
-// AdvanceIdle. It follows DrainReady.
+// AdvanceIdle. It follows DrainReady. With regions, it may repeat steps, also saved ones.
 func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentStep {
 	// While checks remain, they may lengthen the spans. The skew limit ends that wait.
 	if !board.hasDueChecks() && !board.isSavingLowestClock() {
-		board.dueClock = board.lowestClock
+		// A region cannot know the lowest clock, so it saves what the lowest saved clock needs in order to rise.
+		if board.dueClock = board.lowestClock; board.isRegion {
+			board.dueClock++
+		}
 	}
 	requestSteps := func(agent world.AgentIndex, neededStep world.Step) {
 		if status := &board.agents[agent]; status.requestedClock < neededStep {
@@ -66,6 +70,11 @@ func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentS
 		board.dueCount = max(0, board.dueCount-len(agents))
 	}
 	board.dueCount = min(board.dueCount, board.deferred.count)
+	if board.delegation != nil {
+		requested := &board.delegation.requestedSaves
+		count := min(remainingCount, len(*requested))
+		buffer, *requested = append(buffer, (*requested)[:count]...), (*requested)[count:]
+	}
 	return buffer
 }
 

@@ -12,6 +12,7 @@
 //
 // Advance only records a step. DrainReady then updates the index (index.go) and checks
 // the affected agents (check.go), both in tiles that can run in parallel (tile.go).
+// That work can also be delegated to regions on other servers (delegation.go).
 package scoreboard
 
 import "outstep/internal/world"
@@ -49,13 +50,6 @@ type agentStatus struct {
 	neverWakes, isOutdated, isInSaveQueue            bool
 }
 
-// layer holds what belongs to one step.
-type layer struct {
-	// The numbers of agents whose clock and whose saved clock equal the step.
-	clockCount, savedClockCount int
-	archive                     archive
-}
-
 // Scoreboard tracks every agent of one run. It is not safe for concurrent use, except as AppendNeighbors describes.
 type Scoreboard struct {
 	rules               world.Rules
@@ -67,6 +61,8 @@ type Scoreboard struct {
 	// frontier has one entry for each agent. outdated has those that precede a call of Advance or AdvanceIdle.
 	frontier quadtree
 	outdated []location
+	// The agents from indexedCount on are in no index or queue of checks (rebuild.go).
+	indexedCount int
 
 	// Until isLoaded, neither the queues nor the archives are maintained.
 	isLoaded           bool
@@ -76,22 +72,34 @@ type Scoreboard struct {
 	unchecked stepQueue[location]
 	ready     stepQueue[world.AgentIndex]
 
+	// Only the agents in strip are checked. It is wholeWorld unless isRegion.
+	strip    strip
+	isRegion bool
+	// delegation is nil unless regions make the checks.
+	delegation *delegation
+	neighborLists
+
 	idleSaves
 	tiling
 }
 
 // New returns a scoreboard in which agent i has states[i] at config.FirstStep.
 func New(config Config, states []world.State) *Scoreboard {
-	step := config.FirstStep
+	board := newEmptyScoreboard(config, len(states), config.FirstStep)
+	board.countAgents(config.FirstStep, len(states))
+	board.insertAgents(states)
+	return board
+}
+
+func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *Scoreboard {
 	board := &Scoreboard{
-		rules: config.Rules, firstStep: step, lastStep: config.LastStep, lowestClock: step, lowestSavedClock: step,
-		agents: make([]agentStatus, len(states)), frontier: newQuadtree(config.Rules),
+		rules: config.Rules, firstStep: config.FirstStep, lastStep: config.LastStep, strip: wholeWorld,
+		lowestClock: lowestClock, lowestSavedClock: lowestClock,
+		agents: make([]agentStatus, agentCount), indexedCount: agentCount, frontier: newQuadtree(config.Rules),
 		layers: []layer{{archive: newArchive(config.Rules)}}, tiling: newTiling(config.Execution),
 	}
-	board.unchecked.firstStep, board.ready.firstStep, board.deferred.firstStep = step, step, step
-	board.addLayer()
-	board.getLayer(step).clockCount, board.getLayer(step).savedClockCount = len(states), len(states)
-	board.insertAgents(states)
+	board.unchecked.firstStep, board.ready.firstStep, board.deferred.firstStep = lowestClock, lowestClock, lowestClock
+	board.addLayers(lowestClock)
 	return board
 }
 
@@ -100,6 +108,7 @@ func New(config Config, states []world.State) *Scoreboard {
 // The agent must have no unsaved step.
 func (board *Scoreboard) Advance(agent world.AgentIndex, state world.State) {
 	status := &board.agents[agent]
+	previous := status.states[0].Position
 	board.markOutdated(agent)
 	board.unlinkWaiter(agent)
 	status.addStep(state, board.getClearStep(status))
@@ -108,39 +117,8 @@ func (board *Scoreboard) Advance(agent world.AgentIndex, state world.State) {
 	status.endIdlePeriod()
 	board.moveClock(status.clock-1, status.clock)
 	board.setSavedClock(status, status.clock)
-}
-
-func (board *Scoreboard) addLayer() {
-	step := board.GetHighestClock() + 1
-	board.layers = append(board.layers, layer{archive: board.getLayer(step - 1).archive.createNext(step)})
-}
-
-// moveClock accounts for one agent's advance.
-func (board *Scoreboard) moveClock(from, to world.Step) {
-	for to > board.GetHighestClock() {
-		board.addLayer()
-	}
-	board.getLayer(from).clockCount--
-	board.getLayer(to).clockCount++
-	board.unsavedStepCount += int(to - from)
-	for board.getLayer(board.lowestClock).clockCount == 0 {
-		board.lowestClock++
-	}
-}
-
-func (board *Scoreboard) setSavedClock(status *agentStatus, step world.Step) {
-	board.getLayer(status.savedClock).savedClockCount--
-	board.getLayer(step).savedClockCount++
-	board.unsavedStepCount -= int(step - status.savedClock)
-	board.untrimmedStepCount++
-	status.savedClock, status.requestedClock = step, max(status.requestedClock, step)
-	for board.getLayer(board.lowestSavedClock).savedClockCount == 0 {
-		board.layers[0], board.layers = layer{}, board.layers[1:]
-		board.lowestSavedClock++
-		board.unchecked.dropFirstStep()
-		board.ready.dropFirstStep()
-		board.deferred.dropFirstStep()
-	}
+	board.setNeighborList(agent, nil)
+	board.forwardChange(changeCall, agent, previous)
 }
 
 // GetRules returns the rules of the run.
@@ -190,8 +168,4 @@ func (board *Scoreboard) getLocation(agent world.AgentIndex) location {
 // getPastLocation requires a step from getClearStep-1 to the agent's clock.
 func (board *Scoreboard) getPastLocation(agent world.AgentIndex, step world.Step) location {
 	return location{board.agents[agent].findState(step).Position, agent, step}
-}
-
-func (board *Scoreboard) getLayer(step world.Step) *layer {
-	return &board.layers[step-board.lowestSavedClock+1]
 }

@@ -103,6 +103,10 @@ func (driver *driver) performOperation(ctx context.Context, request coordinator.
 		result.Err = driver.followShard(ctx, request)
 	case coordinator.LookUp:
 		result.Lookups, result.Err = reuse.LookUp(ctx, driver.cluster, request.Batch)
+	case coordinator.UpdateRegion:
+		ctx, cancel := context.WithTimeout(ctx, coordinator.RegionTimeout)
+		defer cancel()
+		result.Report, result.Err = driver.cluster.UpdateRegion(ctx, request.Node, request.Update)
 	case coordinator.Load:
 		result.Mirror, result.Err = driver.loadRun(ctx, request)
 	}

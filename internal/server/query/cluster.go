@@ -95,6 +95,13 @@ func (cluster *Cluster) GetNodeStatus(ctx context.Context, nodeID uint64) (*pb.N
 	return cluster.getClient(nodeID).GetNodeStatus(ctx, &emptypb.Empty{})
 }
 
+// UpdateRegion makes one attempt.
+func (cluster *Cluster) UpdateRegion(
+	ctx context.Context, nodeID uint64, update *pb.RegionUpdate,
+) (*pb.RegionReport, error) {
+	return rpc.NewRegionServiceClient(cluster.config.Router.GetNodeConnection(nodeID)).UpdateRegion(ctx, update)
+}
+
 func (cluster *Cluster) getLeaderClient(shard int) rpc.ShardServiceClient {
 	return rpc.NewShardServiceClient(cluster.config.Router.GetLeaderConnection(shard))
 }

@@ -1,0 +1,207 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"outstep/internal/schedule/scoreboard"
+)
+
+// Regions are soft state that only saves the coordinator CPU time. They release steps, but the dispatcher starts
+// the calls and the coordinator saves the spans, so budgets, pauses and the skew limit stay exact. They learn only what
+// this load has seen, so load.go holds for them. Whatever goes wrong, the remedy is the same: all regions of the
+// run are recalled, and its own scoreboard continues. journal/regions.md has the measurements.
+
+// RegionTimeout is the time after which the driver fails an UpdateRegion operation.
+const RegionTimeout = time.Second
+
+// RegionExpiry is the time without an update after which a server frees a region.
+const RegionExpiry = 5 * time.Second
+
+const (
+	// regionHeartbeatInterval needs no timer, since an idle feed repeats its progress.
+	regionHeartbeatInterval = 500 * time.Millisecond
+	// A few servers share minRegionCount regions, each of which uses about one core.
+	minRegionCount, maxRegionCount = 4, 16
+	// Regions are recalled after maxSlowIntervalCount consecutive intervals below 1/slowRateDivisor of MinStepRate.
+	maxSlowIntervalCount, slowRateDivisor = 5, 5
+	// Every balanceIntervalCount intervals, regions are drawn again if the busiest has maxImbalance times its due load.
+	balanceIntervalCount, maxImbalance = 10, 1.5
+	// The wait after a failure doubles up to 2^maxBackoffExponent intervals.
+	maxBackoffExponent = 8
+)
+
+// RegionPolicy says when a run's scoreboard is divided into regions.
+type RegionPolicy struct {
+	// MinAgentCount is the least population of a region. A run with less than twice as many has none.
+	MinAgentCount int
+	// A run gets regions once it has saved MinStepRate steps a second for one Interval.
+	MinStepRate float64
+	Interval    time.Duration
+	// MaxCopyCount limits the mean number of regions that follow an agent.
+	MaxCopyCount float64
+}
+
+// Below 50,000 steps/s, the scoreboard leaves the loop mostly idle, and a region would only add a round trip.
+var defaultRegionPolicy = RegionPolicy{
+	MinAgentCount: 50_000, MinStepRate: 50_000, Interval: time.Second, MaxCopyCount: 1.5,
+}
+
+// regionState belongs to a run that is large enough for regions.
+type regionState struct {
+	// regions is nil unless the scoreboard is delegated.
+	regions []*region
+	// The current interval began at intervalStartTime, when the run had intervalStepCount saved steps.
+	intervalStartTime time.Duration
+	intervalStepCount int64
+	// intervalCount counts from the latest delegation or recall.
+	intervalCount, slowIntervalCount int
+	failureCount                     int
+	// failedNode is left out of the next delegation.
+	failedNode uint64
+}
+
+type region struct {
+	id, node uint64
+	// update is 0 unless one is in flight.
+	update     OperationID
+	updateTime time.Duration
+}
+
+// listRegionNodes returns the servers that answer. The followers of shard 0, which
+// keep standbys, are last. The coordinator's own server is listed only if there is no other.
+func listRegionNodes(event DisksMeasured) []uint64 {
+	var nodes, followers []uint64
+	for _, node := range slices.Sorted(maps.Keys(event.Statuses)) {
+		switch shards := event.Routing.GetShards(); {
+		case node == event.Routing.GetNodeId() && len(event.Statuses) > 1:
+		case len(shards) > 0 && slices.Contains(shards[0].GetReplicas(), node):
+			followers = append(followers, node)
+		default:
+			nodes = append(nodes, node)
+		}
+	}
+	return append(nodes, followers...)
+}
+
+// updateRegions precedes each decision of the dispatcher.
+func (core *Core) updateRegions() {
+	for _, run := range core.largeRuns {
+		if run.load.phase != phaseLoaded {
+			continue
+		}
+		// Hedging and prediction search the index, and serve runs that wait for the model.
+		if model := run.description.GetSpec().GetModel(); model.GetHedgeBudget()+model.GetPredictionBudget() > 0 {
+			core.recallRegions(run, "the run speculates")
+		} else if core.now >= run.intervalStartTime+core.regionPolicy.Interval {
+			core.endRegionInterval(run)
+		}
+		if run.regions != nil {
+			core.sendRegionUpdates(run)
+		}
+	}
+}
+
+// startRegionInterval returns the saved steps a second of the interval that it ends.
+func (core *Core) startRegionInterval(run *activeRun) (stepRate float64) {
+	stepCount := run.load.sumProgress().GetSavedSteps()
+	stepRate = float64(stepCount-run.intervalStepCount) / (core.now - run.intervalStartTime).Seconds()
+	run.intervalStartTime, run.intervalStepCount = core.now, stepCount
+	return stepRate
+}
+
+func (core *Core) endRegionInterval(run *activeRun) {
+	stepRate := core.startRegionInterval(run)
+	run.intervalCount++
+	if run.slowIntervalCount++; stepRate*slowRateDivisor >= core.regionPolicy.MinStepRate {
+		run.slowIntervalCount = 0
+	}
+	switch {
+	case run.regions == nil:
+		isDue := run.intervalCount >= 1<<min(run.failureCount, maxBackoffExponent)
+		if isDue && stepRate >= core.regionPolicy.MinStepRate && !run.isPaused && run.load.board.HasIndex() {
+			core.createRegions(run)
+		}
+	case run.slowIntervalCount >= maxSlowIntervalCount:
+		// Some decisions wait for a settled scoreboard, so this also keeps a stopped run from waiting forever.
+		core.recallRegions(run, "the run is slow")
+	case run.intervalCount%balanceIntervalCount == 0:
+		run.failureCount = max(0, run.failureCount-1)
+		alternative, _ := core.planRegions(run)
+		if run.load.board.MeasureImbalance(alternative) > maxImbalance {
+			core.recallRegions(run, "their loads are uneven")
+		}
+	}
+}
+
+func (core *Core) planRegions(run *activeRun) (partition scoreboard.Partition, nodes []uint64) {
+	if nodes = core.regionNodes; len(nodes) > 1 {
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return node == run.failedNode })
+	}
+	policy := &core.regionPolicy
+	regionCount := min(max(len(nodes), minRegionCount), maxRegionCount, len(run.load.ids)/policy.MinAgentCount)
+	return run.load.board.PlanPartition(regionCount, policy.MaxCopyCount), nodes
+}
+
+func (core *Core) createRegions(run *activeRun) {
+	partition, nodes := core.planRegions(run)
+	if len(nodes) == 0 {
+		return
+	}
+	run.load.board.Delegate(partition)
+	for index := range partition.CountRegions() {
+		run.regions = append(run.regions, &region{id: core.random.Uint64(), node: nodes[index%len(nodes)]})
+	}
+	run.intervalCount, run.failedNode = 0, 0
+	core.logger.Info("regions created", "run", run.description.GetName(), "count", len(run.regions))
+}
+
+func (core *Core) recallRegions(run *activeRun, cause string) {
+	if run.regions == nil {
+		return
+	}
+	core.logger.Info("regions recalled", "run", run.description.GetName(), "cause", cause)
+	for _, recalled := range run.regions {
+		core.cancelOperation(recalled.update)
+	}
+	run.regions, run.intervalCount = nil, 0
+	run.load.board.Recall()
+	run.schedule.ObserveScoreboardWork()
+}
+
+// sendRegionUpdates keeps at most one update in flight for each region, so the batches grow with the load.
+func (core *Core) sendRegionUpdates(run *activeRun) {
+	board := run.load.board
+	board.CopyAgents()
+	// No slot waits for an update that this delays, so it needs no timer either.
+	minInterval := core.dispatcher.GetSaveDelay()
+	for index, target := range run.regions {
+		elapsed := core.now - target.updateTime
+		if target.update == 0 && (elapsed >= regionHeartbeatInterval || elapsed >= minInterval && board.HasUpdate(index)) {
+			core.sendRegionUpdate(run, index)
+		}
+	}
+}
+
+func (core *Core) sendRegionUpdate(run *activeRun, index int) {
+	target, update := run.regions[index], run.load.board.TakeUpdate(index)
+	if update.RegionId = target.id; update.Config != nil {
+		update.Config.Spec = removeModel(run.description.GetSpec())
+	}
+	core.startOperation(&operation{
+		load: run.load, Operation: Operation{Kind: UpdateRegion, Run: run.uid, Node: target.node, Update: update},
+		onEnd: func(result OperationEnded) {
+			if target.update = 0; result.Err == nil {
+				result.Err = run.load.board.ApplyReport(index, result.Report)
+				run.schedule.ObserveScoreboardWork()
+			}
+			if result.Err != nil {
+				run.failureCount, run.failedNode = run.failureCount+1, target.node
+				core.recallRegions(run, fmt.Sprintf("node %d: %v", target.node, result.Err))
+			}
+		},
+	})
+	target.update, target.updateTime = core.lastOperationID, core.now
+}

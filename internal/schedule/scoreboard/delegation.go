@@ -1,0 +1,209 @@
+package scoreboard
+
+import (
+	"fmt"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// A scoreboard can delegate its index, its checks and its neighbor searches to Regions. It keeps every history, so it
+// still builds the inputs, and can take the work back at any time without the regions' help.
+//
+//  1. Delegate stops the checks, and all derived steps are saved. From then on every clock is a saved one.
+//  2. Each agent is copied to the regions that follow it, and then each of its saved steps.
+//  3. Once every region has been without work, each released step has a neighbor list, because a
+//     released step stays released. The index is then dropped.
+//  4. After Recall, DrainReady rebuilds the index and resumes the checks.
+//
+// Both the regions and the rebuilt index release the ready steps again.
+
+const (
+	// Copying an agent is sequential, so one call copies copiesPerResult times as many as DrainReady returns.
+	copiesPerResult = 8
+	// Copying waits while a region has more than maxCopyBacklog numbers to receive.
+	maxCopyBacklog = 1 << 18
+	// The neighbor lists of all released steps take at most 256 MiB.
+	maxListedNeighborCount = 1 << 26
+)
+
+type delegation struct {
+	partition Partition
+	regions   []regionLink
+	// The agents below copiedCount are known to the regions that follow them.
+	copiedCount int
+	// requestedSaves waits for DrainIdleSteps.
+	requestedSaves []world.AgentStep
+}
+
+// regionLink is the scoreboard's side of the exchange with one Region.
+type regionLink struct {
+	changeWriter
+	// config is nil once it has been sent.
+	config      *pb.RegionConfig
+	updateCount uint64
+	// These are from the latest update and the latest report.
+	lowestSavedClock      world.Step
+	hasAllAgents, hasWork bool
+	// hasSettled is set once the region has had all agents and no work.
+	hasSettled bool
+}
+
+// neighborLists holds the inputs that regions have found, until the index is whole again.
+type neighborLists struct {
+	// lists is indexed by agent. An element is nil, or the neighbor count of the next step and then the neighbors.
+	lists        [][]int32
+	listedLength int
+}
+
+// HasIndex reports whether the scoreboard makes its own checks. Delegate,
+// CountWaiters, VisitLaggards, and AppendNeighbors for a step that is not released require that.
+func (board *Scoreboard) HasIndex() bool {
+	return board.delegation == nil && board.indexedCount == len(board.agents)
+}
+
+// Delegate begins an exchange with one new Region for each strip. It must follow a DrainReady.
+func (board *Scoreboard) Delegate(partition Partition) {
+	board.delegation = &delegation{partition: partition, regions: make([]regionLink, partition.CountRegions())}
+	board.neighborLists = neighborLists{lists: make([][]int32, len(board.agents))}
+	for index := range board.delegation.regions {
+		area := partition.getStrip(index)
+		board.delegation.regions[index].config = &pb.RegionConfig{
+			FirstStep: int32(board.firstStep), LastStep: int32(board.lastStep),
+			LowestSavedClock: int32(board.lowestSavedClock), Axis: area.axis, Low: area.low, High: area.high,
+		}
+	}
+}
+
+// Recall abandons the regions, if there are any. The steps that they released keep their inputs.
+func (board *Scoreboard) Recall() { board.delegation = nil }
+
+// CopyAgents adds a bounded number of the agents that the regions still lack to their updates.
+func (board *Scoreboard) CopyAgents() {
+	if board.unsavedStepCount > 0 {
+		board.RequestDeferredSteps()
+		return
+	}
+	delegation := board.delegation
+	hasBacklog := func(link regionLink) bool { return len(link.numbers) > maxCopyBacklog }
+	remainingCount := len(board.agents) - delegation.copiedCount
+	if remainingCount == 0 || slices.ContainsFunc(delegation.regions, hasBacklog) {
+		return
+	}
+	for range min(remainingCount, copiesPerResult*board.getResultLimit()) {
+		agent := world.AgentIndex(delegation.copiedCount)
+		for index, last := delegation.partition.findFollowers(board.GetState(agent).Position); index <= last; index++ {
+			delegation.regions[index].writeChange(changeAgent, agent, board)
+		}
+		delegation.copiedCount++
+	}
+}
+
+// forwardChange follows a change of an agent that was at previous.
+func (board *Scoreboard) forwardChange(kind int32, agent world.AgentIndex, previous world.Position) {
+	delegation := board.delegation
+	if delegation == nil || int(agent) >= delegation.copiedCount {
+		return
+	}
+	first, last := delegation.partition.findFollowers(previous)
+	for index := first; index <= last; index++ {
+		delegation.regions[index].writeChange(kind, agent, board)
+	}
+	if position := board.GetState(agent).Position; position != previous {
+		for index, newLast := delegation.partition.findFollowers(position); index <= newLast; index++ {
+			if index < first || index > last {
+				delegation.regions[index].writeChange(changeAgent, agent, board)
+			}
+		}
+	}
+}
+
+// HasUpdate reports whether the region needs the result of TakeUpdate in order to proceed.
+func (board *Scoreboard) HasUpdate(region int) bool {
+	link := &board.delegation.regions[region]
+	return len(link.numbers) > 0 || link.hasWork || link.lowestSavedClock != board.lowestSavedClock ||
+		!link.hasAllAgents && board.delegation.copiedCount == len(board.agents)
+}
+
+// TakeUpdate returns the region's next update. ApplyReport must take its report before another one is taken.
+func (board *Scoreboard) TakeUpdate(region int) *pb.RegionUpdate {
+	link := &board.delegation.regions[region]
+	link.lowestSavedClock, link.hasAllAgents = board.lowestSavedClock, board.delegation.copiedCount == len(board.agents)
+	update := &pb.RegionUpdate{
+		SequenceNumber: link.updateCount, Config: link.config, Changes: link.numbers, Paths: link.paths,
+		LowestSavedClock: int32(link.lowestSavedClock), HasAllAgents: link.hasAllAgents,
+	}
+	link.changeWriter, link.config = changeWriter{numbers: make([]int32, 0, len(link.numbers))}, nil
+	link.updateCount++
+	return update
+}
+
+// ApplyReport queues a region's results for DrainReady and DrainIdleSteps. An error requires Recall.
+func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error {
+	if err := board.applyReleases(&numberReader{numbers: report.GetReleases()}); err != nil {
+		return err
+	}
+	delegation := board.delegation
+	for reader := (numberReader{numbers: report.GetIdleSaves()}); len(reader.numbers) > 0; {
+		last := world.AgentStep{Agent: reader.readAgent(board), Step: reader.readStep(board.lastStep)}
+		if reader.err != nil {
+			return reader.err
+		}
+		board.addLayers(last.Step) // GetHighestClock covers every step that may be saved.
+		delegation.requestedSaves = append(delegation.requestedSaves, last)
+	}
+	link := &delegation.regions[region]
+	link.hasWork = report.GetHasWork()
+	link.hasSettled = link.hasSettled || link.hasAllAgents && !link.hasWork
+	isUnsettled := func(other regionLink) bool { return !other.hasSettled }
+	if board.indexedCount > 0 && !slices.ContainsFunc(delegation.regions, isUnsettled) {
+		board.dropIndex()
+	}
+	return nil
+}
+
+func (board *Scoreboard) applyReleases(reader *numberReader) error {
+	for len(reader.numbers) > 0 {
+		agent, clock := reader.readAgent(board), reader.readStep(board.lastStep-1)
+		clearStep := reader.readStep(clock)
+		list := reader.numbers
+		for range reader.readNumber(len(reader.numbers)) {
+			reader.readAgent(board)
+		}
+		// The step may have been saved since the update, after an earlier release.
+		if status := &board.agents[agent]; reader.err == nil && status.clock == clock {
+			board.setNeighborList(agent, list[:len(list)-len(reader.numbers)])
+			status.clearStep = max(status.clearStep, clearStep)
+			status.endIdlePeriod()
+			board.ready.push(clock, agent)
+		}
+	}
+	if board.listedLength > maxListedNeighborCount {
+		return fmt.Errorf("the ready steps have over %d neighbors", maxListedNeighborCount)
+	}
+	return reader.err
+}
+
+func (board *Scoreboard) setNeighborList(agent world.AgentIndex, list []int32) {
+	if board.lists != nil {
+		board.listedLength += len(list) - len(board.lists[agent])
+		board.lists[agent] = list
+	}
+}
+
+// appendListedNeighbors panics if the step has no list.
+func (board *Scoreboard) appendListedNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
+	step, others := board.agents[agent].clock, board.lists[agent][1:]
+	buffer = slices.Grow(buffer, len(others))
+	neighbors := buffer[len(buffer):][:len(others)]
+	for index, number := range others {
+		other := &board.agents[number]
+		state := other.getRecentState(step)
+		if step < other.firstSteps[1] {
+			state = other.findState(step)
+		}
+		neighbors[index].Agent, neighbors[index].State = world.AgentIndex(number), *state
+	}
+	return buffer[:len(buffer)+len(others)]
+}

@@ -1,0 +1,38 @@
+package scoreboard
+
+import "outstep/internal/world"
+
+// dropIndex leaves the lists of waiters, which are stale but stay consistent until rebuildIndex empties them.
+func (board *Scoreboard) dropIndex() {
+	for _, indexed := range board.outdated {
+		board.agents[indexed.agent].isOutdated = false
+	}
+	board.indexedCount, board.outdated, board.frontier = 0, nil, newQuadtree(board.rules)
+	board.unchecked, board.tiles = stepQueue[location]{firstStep: board.lowestSavedClock}, nil
+	board.layers[0].archive = newArchive(board.rules)
+	for step := board.lowestSavedClock; step <= board.GetHighestClock(); step++ {
+		board.getLayer(step).archive = board.getLayer(step - 1).archive.createNext(step)
+	}
+}
+
+// rebuildIndex adds a bounded number of the agents that the index lacks.
+func (board *Scoreboard) rebuildIndex() {
+	for range min(len(board.agents)-board.indexedCount, 4*board.getResultLimit()) {
+		agent := world.AgentIndex(board.indexedCount)
+		board.indexedCount++
+		board.unlinkWaiter(agent)
+		board.agents[agent].archivedStep = board.firstStep - 1
+		board.indexAgent(agent)
+	}
+	if board.indexedCount == len(board.agents) {
+		board.neighborLists = neighborLists{}
+	}
+}
+
+// indexAgent adds an agent that is in neither the frontier nor a queue.
+func (board *Scoreboard) indexAgent(agent world.AgentIndex) {
+	added := board.buildEntry(agent)
+	board.frontier.insert(&added)
+	board.archiveStates(agent)
+	board.enqueueChecks([]location{added.location})
+}

@@ -1,0 +1,171 @@
+package scoreboard
+
+import (
+	"fmt"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+const (
+	// One update is followed by up to maxDrainsPerUpdate times Execution.WorkLimit, which hides its round trip.
+	maxDrainsPerUpdate = 8
+	// A report is complete at reportTargetLength numbers. A crowd that exceeds maxReportLength needs a local index.
+	reportTargetLength, maxReportLength = 1 << 20, 1 << 24
+)
+
+// Region is the scoreboard of one strip of a Partition. It has the agents of the strip and its halo, and checks those
+// whose state at their clock is in the strip. It is not safe for concurrent use.
+//
+// Its only input is the coordinator's saved steps, in order. After each update it therefore has every agent within
+// the halo, at a clock that the coordinator had, and releases only what a whole scoreboard would have released then.
+//
+// Nothing is handed over at a border. A call's record reaches both regions. Idle steps that lead out of the
+// strip are saved at once, and the next region continues from that record. Both may derive the same idle step.
+type Region struct {
+	board          *Scoreboard
+	haloWidth      int64
+	sequenceNumber uint64
+	// These are scratch space.
+	readyAgents []world.AgentIndex
+	idleSaves   []world.AgentStep
+	searcher    searcher
+}
+
+// NewRegion returns a region without agents.
+func NewRegion(config *pb.RegionConfig, rules world.Rules, agentCount int, execution Execution) *Region {
+	lowestClock := world.Step(config.GetLowestSavedClock())
+	board := newEmptyScoreboard(Config{
+		Rules: rules, FirstStep: world.Step(config.GetFirstStep()), LastStep: world.Step(config.GetLastStep()),
+		Execution: execution,
+	}, agentCount, lowestClock)
+	board.isLoaded, board.strip = true, strip{config.GetAxis(), config.GetLow(), config.GetHigh()}
+	// One placeholder, at the run's lowest saved clock, is counted for all the agents that the region lacks.
+	board.isRegion = true
+	board.countAgents(lowestClock, 1)
+	return &Region{board: board, haloWidth: board.getHaloWidth(), searcher: searcher{board: board}}
+}
+
+// ApplyUpdate returns what the update and the work left from earlier ones yield. After an error the Region is unusable.
+func (region *Region) ApplyUpdate(update *pb.RegionUpdate) (*pb.RegionReport, error) {
+	if actual := update.GetSequenceNumber(); actual != region.sequenceNumber {
+		return nil, fmt.Errorf("the update has sequence_number %d, expected %d", actual, region.sequenceNumber)
+	}
+	region.sequenceNumber++
+	for reader := (numberReader{numbers: update.GetChanges(), paths: update.GetPaths()}); len(reader.numbers) > 0; {
+		if err := region.applyChange(&reader); err != nil {
+			return nil, err
+		}
+	}
+	board := region.board
+	if from, to := board.lowestSavedClock, world.Step(update.GetLowestSavedClock()); to > from {
+		board.countAgents(to, 1)
+		board.countAgents(from, -1)
+	}
+	report := &pb.RegionReport{HasWork: update.GetHasAllAgents()}
+	for count := 0; report.HasWork && count < maxDrainsPerUpdate && len(report.Releases) < reportTargetLength; count++ {
+		if err := region.drainInto(report); err != nil {
+			return nil, err
+		}
+	}
+	return report, nil
+}
+
+func (region *Region) applyChange(reader *numberReader) error {
+	board := region.board
+	kind, agent := reader.readNumber(changeKindCount), reader.readAgent(board)
+	status := &board.agents[agent]
+	if isExpected := kind != changeAgent; reader.err == nil && region.hasAgent(status) != isExpected {
+		return fmt.Errorf("the coordinator disagrees on whether the region has agent %d", agent)
+	}
+	isConsistent := true
+	switch kind {
+	case changeCall:
+		state := reader.readState(board, status.states[0].Public)
+		if isConsistent = status.clock == status.savedClock; isConsistent && reader.err == nil {
+			board.Advance(agent, state)
+		}
+	case changePeriod:
+		board.SetIdlePeriod(agent, reader.readPeriod())
+	case changeSpan:
+		saved := world.AgentStep{Agent: agent, Step: reader.readStep(board.lastStep)}
+		isConsistent = saved.Step > status.savedClock && board.AdvanceIdle(saved)
+	case changeAgent:
+		region.addAgent(agent, reader)
+	}
+	switch {
+	case reader.err != nil:
+		return reader.err
+	case !isConsistent:
+		return fmt.Errorf("the coordinator disagrees on whether a step of agent %d is idle", agent)
+	case !region.hasAgent(status):
+		region.removeAgent(agent)
+	}
+	return nil
+}
+
+// hasAgent agrees with Partition.findFollowers for the agent's saved state. If it also has
+// derived ones, then one of its states within MaxSkew steps is in the strip, so all are in the halo.
+func (region *Region) hasAgent(status *agentStatus) bool {
+	state := &status.states[0]
+	return state.Public != nil && region.board.strip.getDepth(state.Position) >= -region.haloWidth
+}
+
+func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader) {
+	board := region.board
+	status := &board.agents[agent]
+	if isNew := status.states[0].Public == nil; isNew {
+		status.archivedStep, status.firstWaiter = board.firstStep-1, noAgent
+	}
+	status.history, status.clearStep = reader.readHistory(board)
+	status.savedClock, status.requestedClock = status.clock, status.clock
+	status.endIdlePeriod()
+	if board.SetIdlePeriod(agent, reader.readPeriod()); reader.err != nil || status.clock < board.lowestSavedClock {
+		reader.fail()
+		return
+	}
+	board.countAgents(status.clock, 1)
+	board.indexAgent(agent)
+}
+
+// removeAgent keeps the history and archivedStep, because entries of the archive still refer to them.
+func (region *Region) removeAgent(agent world.AgentIndex) {
+	board := region.board
+	board.updateFrontier() // This also releases the agent's waiters.
+	board.frontier.remove(board.getLocation(agent))
+	board.countAgents(board.agents[agent].clock, -1)
+}
+
+func (region *Region) drainInto(report *pb.RegionReport) error {
+	board := region.board
+	region.readyAgents = board.DrainReady(region.readyAgents[:0])
+	for _, agent := range region.readyAgents {
+		current, clearStep := board.getLocation(agent), world.Step(0)
+		// If the agent is clear only of derived states, whoever derives them again needs its past ones.
+		if board.unsavedStepCount == 0 {
+			clearStep = board.agents[agent].clearStep
+		}
+		neighbors := region.searcher.findNeighbors(current, 0)
+		if len(report.Releases)+len(neighbors) > maxReportLength {
+			return fmt.Errorf("%d ready steps have over %d neighbors", len(region.readyAgents), maxReportLength)
+		}
+		numbers := append(report.Releases, int32(agent), int32(current.step), int32(clearStep), int32(len(neighbors)))
+		for index := range neighbors {
+			numbers = append(numbers, int32(neighbors[index].Agent))
+		}
+		report.Releases = numbers
+	}
+	region.idleSaves = board.DrainIdleSteps(region.idleSaves[:0])
+	for _, last := range region.idleSaves {
+		report.IdleSaves = append(report.IdleSaves, int32(last.Agent), int32(last.Step))
+	}
+	report.HasWork = board.HasWork() || board.HasRequestedSteps()
+	return nil
+}
+
+// mayBlockOtherRegion reports whether the agent's unrequested steps could keep an agent of another region from
+// reaching the agent's clock. That region sees the requested state, which is up to one move a step closer to it.
+func (board *Scoreboard) mayBlockOtherRegion(status *agentStatus) bool {
+	reach := board.rules.Radius + 2*int64(status.clock-status.requestedClock)*board.rules.MaxSpeed
+	return board.strip.getDepth(status.states[0].Position) < reach
+}

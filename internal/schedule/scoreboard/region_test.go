@@ -1,0 +1,209 @@
+package scoreboard
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// drawStreetTown is many halos long, so its agents enter and leave regions.
+func drawStreetTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
+	const agentCount, stepCount = 30, 30
+	rules := drawRules(t)
+	rules.Width, rules.Height, rules.Radius, rules.MaxSpeed = 200, 4, random.Int64N(12), 1+random.Int64N(8)
+	if rules.MaxSkew = min(rules.MaxSkew, 8); random.IntN(2) == 0 {
+		rules.Width, rules.Height = rules.Height, rules.Width
+	}
+	states := make([]world.State, agentCount)
+	for agent := range states {
+		position := world.Position{X: int32(random.Int64N(rules.Width)), Y: int32(random.Int64N(rules.Height))}
+		states[agent] = world.State{Position: position, Public: &world.Value{}}
+	}
+	config := Config{Rules: rules, LastStep: stepCount, Execution: drawExecution(t)}
+	return &pairwiseReference{config, [][]world.State{states}, make([]world.Step, agentCount)}
+}
+
+// remoteRegion has at most one of an update and a report in flight.
+type remoteRegion struct {
+	*Region
+	update *pb.RegionUpdate
+	report *pb.RegionReport
+}
+
+// regionRun drives a scoreboard and its regions, with arbitrary delays of messages and saves.
+type regionRun struct {
+	*idleReference
+	t       *rapid.T
+	random  *rand.Rand
+	board   *Scoreboard
+	regions []remoteRegion
+	// targets has the step up to which each agent has been released or requested.
+	targets []world.Step
+}
+
+// deliverMessage reports whether the region had anything to send or to receive.
+func (run *regionRun) deliverMessage(index int) bool {
+	var err error
+	switch remote := &run.regions[index]; {
+	case remote.update != nil:
+		if config := remote.update.GetConfig(); config != nil {
+			remote.Region = NewRegion(config, run.config.Rules, len(run.clocks), run.config.Execution)
+		}
+		remote.report, err = remote.ApplyUpdate(remote.update)
+		remote.update = nil
+	case remote.report != nil:
+		err, remote.report = run.board.ApplyReport(index, remote.report), nil
+	case run.board.HasUpdate(index):
+		remote.update = run.board.TakeUpdate(index)
+	default:
+		return false
+	}
+	require.NoError(run.t, err)
+	return true
+}
+
+// listDerivableClocks returns the clocks after all the idle steps that the pairwise rule allows.
+func (run *regionRun) listDerivableClocks() []world.Step {
+	derived := *run.pairwiseReference
+	derived.clocks = slices.Clone(run.clocks)
+	lastStep := min(run.config.LastStep, slices.Min(run.clocks)+run.config.Rules.MaxSkew)
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = false
+		for agent, clock := range derived.clocks {
+			next := world.AgentStep{Agent: world.AgentIndex(agent), Step: clock + 1}
+			if _, isCall := run.periods[next]; !isCall && next.Step <= lastStep &&
+				(run.neverWakes(next) || len(derived.listBlockers(agent)) == 0) {
+				derived.clocks[agent], hasAdvanced = next.Step, true
+			}
+		}
+	}
+	return derived.clocks
+}
+
+func (run *regionRun) drainBoard() {
+	agents, saves := run.board.DrainReady(nil), run.board.DrainIdleSteps(nil)
+	if len(agents)+len(saves) == 0 {
+		return
+	}
+	derived := *run.pairwiseReference
+	derived.clocks = run.listDerivableClocks()
+	for _, agent := range agents {
+		call := world.AgentStep{Agent: agent, Step: run.clocks[agent] + 1}
+		require.True(run.t, run.isReleasable(&derived, call), "%v is released", call)
+		run.targets[agent] = call.Step
+	}
+	for _, last := range saves {
+		require.LessOrEqual(run.t, last.Step, derived.clocks[last.Agent], "%v is derived", last)
+		run.targets[last.Agent] = max(run.targets[last.Agent], last.Step)
+	}
+}
+
+func (run *regionRun) isReleasable(view *pairwiseReference, call world.AgentStep) bool {
+	_, isCall := run.periods[call]
+	isUnsaved := func(neighbor world.Neighbor) bool { return run.clocks[neighbor.Agent] < call.Step-1 }
+	return isCall && call.Step <= slices.Min(run.clocks)+run.config.Rules.MaxSkew &&
+		len(view.listBlockers(int(call.Agent))) == 0 &&
+		!slices.ContainsFunc(run.listInput(int(call.Agent), call.Step), isUnsaved)
+}
+
+// settle delivers every message, and then requires the release of all that the saved steps allow.
+func (run *regionRun) settle() {
+	for isBusy := true; isBusy; {
+		run.drainBoard()
+		if isBusy = false; run.regions != nil {
+			run.board.CopyAgents()
+		}
+		for index := range run.regions {
+			isBusy = run.deliverMessage(index) || isBusy
+		}
+		isBusy = isBusy || run.board.HasWork() || run.board.HasRequestedSteps()
+	}
+	require.NotEmpty(run.t, run.listUnsavedAgents(), "the run is deadlocked")
+	if isWaitingForSaves := run.regions != nil && run.board.unsavedStepCount > 0; isWaitingForSaves {
+		return
+	}
+	for agent, clock := range run.clocks {
+		call := world.AgentStep{Agent: world.AgentIndex(agent), Step: clock + 1}
+		require.False(run.t, run.targets[agent] < call.Step && run.isReleasable(run.pairwiseReference, call),
+			"%v is not released", call)
+	}
+}
+
+func (run *regionRun) listUnsavedAgents() (agents []world.AgentIndex) {
+	for agent, target := range run.targets {
+		if target > run.clocks[agent] {
+			agents = append(agents, world.AgentIndex(agent))
+		}
+	}
+	return agents
+}
+
+// saveNextRecord checks a call's input at the latest time at which a task could read it.
+func (run *regionRun) saveNextRecord(agent world.AgentIndex) {
+	clock := run.clocks[agent]
+	saved := world.AgentStep{Agent: agent, Step: clock + 1 + world.Step(run.random.IntN(int(run.targets[agent]-clock)))}
+	if _, isCall := run.periods[saved]; isCall {
+		expected, actual := run.listInput(int(agent), saved.Step), run.board.AppendNeighbors(nil, agent)
+		isMissing := func(neighbor world.Neighbor) bool { return !slices.Contains(actual, neighbor) }
+		require.True(run.t, len(actual) == len(expected) && !slices.ContainsFunc(expected, isMissing),
+			"%v has neighbors %v, expected %v", saved, actual, expected)
+	}
+	run.saveStep(run.t, run.board, saved)
+	run.clocks[agent] = saved.Step
+}
+
+func (run *regionRun) changeRegions(recallInterval int) {
+	switch {
+	case run.board.HasIndex() && run.random.IntN(3) == 0:
+		partition := run.board.PlanPartition(1+run.random.IntN(6), math.Inf(1))
+		run.board.Delegate(partition)
+		run.regions = make([]remoteRegion, partition.CountRegions())
+	case run.random.IntN(recallInterval) == 0:
+		run.board.Recall()
+		run.regions = nil
+	case run.regions != nil:
+		run.board.CopyAgents()
+	}
+}
+
+func TestRegionsReleaseWhatThePairwiseRuleDoes(t *testing.T) {
+	delegatedCount, partialViewCount := 0, 0
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		towns := []func(*rapid.T, *rand.Rand) *pairwiseReference{drawStreetTown, drawCornerTown, drawReference}
+		reference := addIdlePeriods(towns[max(0, random.IntN(5)-2)](t, random), random)
+		run := regionRun{reference, t, random, reference.loadSavedSteps(t), nil, slices.Clone(reference.clocks)}
+		recallInterval := rapid.SampledFrom([]int{40, 1000, 6}).Draw(t, "recall_interval")
+		for slices.Min(run.clocks) < run.config.LastStep {
+			run.drainBoard()
+			run.changeRegions(recallInterval)
+			for range random.IntN(1 + 4*len(run.regions)) {
+				run.deliverMessage(random.IntN(len(run.regions)))
+			}
+			if len(run.listUnsavedAgents()) == 0 || random.IntN(8) == 0 {
+				run.settle()
+			}
+			// The low indexes are rarely chosen, so they straggle and the clocks spread.
+			agents := run.listUnsavedAgents()
+			for _, agent := range agents[random.IntN(len(agents)):] {
+				if run.saveNextRecord(agent); run.board.indexedCount == 0 {
+					delegatedCount++
+				}
+			}
+			require.LessOrEqual(t, run.board.GetHighestClock()-slices.Min(run.clocks), run.config.Rules.MaxSkew)
+			if run.regions != nil && run.board.indexedCount == 0 &&
+				!run.regions[0].hasAgent(&run.regions[0].board.agents[0]) {
+				partialViewCount++
+			}
+		}
+	})
+	require.Positive(t, delegatedCount)
+	require.Positive(t, partialViewCount)
+}
