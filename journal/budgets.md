@@ -108,3 +108,10 @@ response is charged only if it has both. A service that stops reporting and at o
   lost in transit to other workers can be released only if every listed worker announces: 160 calls were counted and 157 made.
 - Speculation subtracted the calls in flight from the remaining steps. A winning hedge and its original are two calls for one step, so
   it spent budget that the last step needed.
+
+## Usage of an abandoned result
+
+A reported result whose worker was lost went into `unsaved_usage` at once. If the worker returned and saved it, the record added
+the same usage again: 14 tokens for one call of 7. The usage now waits in memory until the step is saved, and is added only if another
+reported result explains the record. Until then, or for good after a failover, the call is of unknown cost and is charged the mean.
+Adding at once and subtracting later would still count twice across a failover, and was not built.

@@ -179,9 +179,9 @@ func (run *Run) promoteCall(call *call) {
 	run.dequeueStep(call.Agent)
 }
 
-// cancelCall ends an attached call whose result will not be saved.
+// cancelCall ends an attached call whose result is not expected to be saved.
 func (run *Run) cancelCall(call *call) {
-	run.ledger.addUnsavedUsage(call.usage)
+	run.recordAbandonedResult(call)
 	run.dispatcher.abortCall(call, callCanceled)
 }
 
@@ -251,13 +251,22 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 }
 
 // settleCalls ends the agent's calls up to its clock. A record does not name its
-// call, so one that is no longer running is presumed to have produced it.
+// call, so one with a reported result, or else one that is no longer running, is presumed to have produced it.
 func (run *Run) settleCalls(agent world.AgentIndex) {
 	var winner *call
 	clock := run.board.GetClock(agent)
 	for call := range run.listCalls(agent) {
-		if call.Step == clock && call.kind != kindPrediction && (winner == nil || call.state != callRunning) {
+		isLikelier := winner == nil || call.state != callRunning && winner.usage == nil
+		if call.Step == clock && call.kind != kindPrediction && isLikelier {
 			winner = call
+		}
+	}
+	saved := world.AgentStep{Agent: agent, Step: clock}
+	if usage := run.ledger.pendingUsage[saved]; usage != nil {
+		if delete(run.ledger.pendingUsage, saved); winner != nil && winner.usage != nil {
+			run.ledger.addUnsavedUsage(usage)
+		} else {
+			winner = nil // The abandoned result is presumed to be the record.
 		}
 	}
 	for call := range run.listCalls(agent) {

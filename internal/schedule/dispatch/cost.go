@@ -29,8 +29,10 @@ func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport)
 			ledger.hasChanges = true
 		}
 	}
-	if !hasSucceeded || call.state == callCanceled {
+	if !hasSucceeded {
 		ledger.addUnsavedUsage(call.usage)
+	} else if call.state == callCanceled {
+		run.recordAbandonedResult(call)
 	}
 	if len(call.usage) > 0 || hasSucceeded && !isCompletion {
 		run.sampleCosts(report, now-call.startTime)
@@ -75,6 +77,17 @@ func (ledger *ledger) selectCostSamples(names []string) {
 		}
 	}
 	ledger.totals.CostSamples = selected
+}
+
+// recordAbandonedResult records the cost of a response for which the dispatcher no longer waits. Its worker
+// may save it all the same, and the record has its usage too. So one such usage a step waits for settleCalls.
+func (run *Run) recordAbandonedResult(call *call) {
+	mayBeSaved := !call.kind.isSpeculative() && (run.board == nil || call.Step > run.board.GetClock(call.Agent))
+	if pending := run.ledger.pendingUsage; mayBeSaved && call.usage != nil && pending[call.AgentStep] == nil {
+		pending[call.AgentStep] = call.usage
+	} else {
+		run.ledger.addUnsavedUsage(call.usage)
+	}
 }
 
 // addUnsavedUsage records the cost of a call that produced no record, unless it is unknown.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
 // ledger counts a run's possibly billed calls so that no crash loses one.
@@ -33,6 +34,8 @@ type ledger struct {
 	totals *pb.Ledger
 	// hasChanges is set by a change of totals that no prepared version covers.
 	hasChanges bool
+	// pendingUsage has, for unsaved steps, the usage of an abandoned result that may yet become their record.
+	pendingUsage map[world.AgentStep]map[string]float64
 
 	// accounts is in order of creation, so that equal events give equal versions.
 	accounts         []*account
@@ -68,6 +71,7 @@ const accountRetention = 10 * time.Minute
 func newLedger(stored *pb.Ledger) ledger {
 	ledger := ledger{
 		totals: copyTotals(stored), accountsByWorker: map[WorkerID]*account{},
+		pendingUsage:   map[world.AgentStep]map[string]float64{},
 		inheritedCount: len(stored.GetWorkerIds()),
 		saved:          reservation{version: stored.GetVersion(), size: stored.GetReservedCalls()},
 	}
