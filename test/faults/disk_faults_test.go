@@ -12,6 +12,8 @@ import (
 
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/faultyfs"
+	"outstep/test/faults/history"
+	"outstep/test/faults/modelservice"
 )
 
 var withFaultyDisks = options{serverBinary: faultyServerBinary}
@@ -95,10 +97,19 @@ func replaceDiskWithoutLeader(h *harness, replace func(*cluster.Process)) {
 		h.HealNetwork()
 		replace(damaged)
 		startProcesses(damaged, lagging)
-		sleepThroughTimeouts()
-		sleepThroughTimeouts()
+		sleepThroughElections(h)
 		leader.Start()
 	})
+}
+
+// sleepThroughElections is for servers that lack saved steps, and must not elect a leader. If they do, it cannot
+// compute the steps again meanwhile, so every status that it serves shows the loss.
+func sleepThroughElections(h *harness) {
+	firstIndex := h.recorder.GetFrontier().CallCount
+	h.service.SetFaultIf(modelservice.Hold, func(index int, _ history.AgentStep) bool { return index >= firstIndex })
+	sleepThroughTimeouts()
+	sleepThroughTimeouts()
+	h.service.ClearFault()
 }
 
 // eraseDisksInTurn loses data if a server reports that it is ready before it holds every saved step.

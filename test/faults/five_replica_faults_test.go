@@ -62,8 +62,7 @@ func eraseTwoDisksWithoutLeader(h *harness) {
 		cluster.Kill(append(slices.Clone(damaged), leader)...)
 		eraseDisks(damaged...)
 		startProcesses(followers...)
-		sleepThroughTimeouts()
-		sleepThroughTimeouts()
+		sleepThroughElections(h)
 		leader.Start()
 	})
 }

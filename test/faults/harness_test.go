@@ -100,6 +100,7 @@ type options struct {
 	latency, modelTimeout                                      time.Duration
 	cacheSize, urlCount                                        int
 	hasLargeValues, hasIdlePeriods                             bool
+	script                                                     *modelservice.Script
 
 	healingDelay, maxSavingPause time.Duration
 	zones                        []string
@@ -228,7 +229,7 @@ func (h *harness) buildTown() *modelservice.Town {
 		Workload: h.workload, AgentCount: h.agentCount, StepCount: h.stepCount,
 		Varying: h.model == varyingModel || h.model == cachingModel, Latency: cmp.Or(h.latency, 40*time.Millisecond),
 		OutputBytes: h.outputBytes, HasLargeValues: h.hasLargeValues, CacheSize: h.cacheSize,
-		HasIdlePeriods: h.hasIdlePeriods,
+		HasIdlePeriods: h.hasIdlePeriods, Script: h.script,
 	}
 }
 

@@ -55,7 +55,7 @@ func getSpeculativePlaza(layout topology) setting {
 
 func findFault(name string) fault {
 	candidates := slices.Clone(generalFaults)
-	for _, targeted := range slices.Concat(membershipFaults, targetedFaults, listIdleCases()) {
+	for _, targeted := range slices.Concat(membershipFaults, targetedFaults, listIdleCases(), scriptedCases) {
 		candidates = append(candidates, targeted.fault)
 	}
 	return candidates[slices.IndexFunc(candidates, func(candidate fault) bool { return candidate.name == name })]
@@ -122,7 +122,7 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(targetedFaults, listIdleCases())
+	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

@@ -98,12 +98,15 @@ func (h *harness) growCluster(serverCount int) {
 func (h *harness) decommissionServers(servers ...*cluster.Process) {
 	h.t.Helper()
 	cluster.Retire(servers...)
-	h.controlCluster(servers, "decommission")
-	for _, server := range servers {
-		require.Zero(h.t, server.WaitForExit(), "exit code of the decommissioned %s", server.Name)
-		server.EraseDisk()
-	}
-	h.requireProgress()
+	func() {
+		// A stalled cluster also fails the command or an exit. The stall must still be reported.
+		defer h.requireProgress()
+		h.controlCluster(servers, "decommission")
+		for _, server := range servers {
+			require.Zero(h.t, server.WaitForExit(), "exit code of the decommissioned %s", server.Name)
+			server.EraseDisk()
+		}
+	}()
 	h.WaitUntilSettled()
 }
 

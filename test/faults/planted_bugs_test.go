@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/history"
-	"outstep/test/faults/modelservice"
 )
 
 // plantedBug is the product with one bug, the case that exposes it, and the property that it must violate.
@@ -43,15 +42,14 @@ var plantedBugs = []plantedBug{
 		plantBug("off_by_one_reach",
 			replaceCode("schedule/scoreboard", "check.go", "if isClear {", "if isClear && false {"),
 			replaceCode("schedule/scoreboard", "blocker.go", "lag*search.maxSpeed", "lag*search.maxSpeed-1")),
-		"none", getPlaza(oneOnThree), history.Lockstep,
+		"held_arrivals", getScriptedTown(oneOnThree), history.Lockstep,
 	},
 	{
-		// A call and its hedge can both finish, and then both records reach the store. Every value
-		// is inline, because fetching an overwritten one stops the run before its history is checked.
+		// Every value is inline, because fetching an overwritten one stops the run before its history is checked.
 		plantBug("overwritten_record", insertAfter("storage/store", "apply.go", "if !run.acceptRecord(record) {",
 			"_ = update.writeRecord(run.uid, record, encoded)"),
 			replaceCode("world", "world.go", "MaxInlineBytes = ", "MaxInlineBytes = 2 * ")),
-		"none", getSpeculativePlaza(oneOnThree), history.Durability,
+		"late_results", getScriptedTown(oneOnThree), history.Durability,
 	},
 	{
 		plantBug("vote_from_empty_disk",
@@ -78,7 +76,7 @@ var plantedBugs = []plantedBug{
 				}
 				return err
 			}`)),
-		"none", getPlaza(oneOnThree), history.ExactReads,
+		"held_arrivals", getScriptedTown(oneOnThree), history.ExactReads,
 	},
 	{
 		plantBug("no_recheck",
@@ -103,7 +101,7 @@ var plantedBugs = []plantedBug{
 	{
 		plantBug("no_wake_by_max_neighbors",
 			replaceCode("schedule/scoreboard", "idle.go", "MaxNeighbors == 0", "Width > 0")),
-		"idle_none", getPlaza(oneOnThree), history.Lockstep,
+		"displaced_neighbors", getScriptedTown(oneOnThree), history.Lockstep,
 	},
 	{
 		plantBug("predicted_idle_step",
@@ -116,17 +114,16 @@ var plantedBugs = []plantedBug{
 				if status.savedClock == current.step { return noAgent }
 				return tile.requestInput(current)
 			}()`),
-			// A later save gives the readers more time to see a state missing.
-			replaceCode("schedule/dispatch", "idle.go", "max(minIdleSaveInterval,", "max(time.Minute,")),
-		"idle_slow_readers", setting{oneOnThree, modelservice.Straggler, varyingModel, false}, history.SavedInputs,
+			// The periodic save would precede most reads of the state.
+			replaceCode("schedule/dispatch", "idle.go", "max(minIdleSaveInterval,", "max(time.Hour,")),
+		"held_idle_inputs", getScriptedTown(oneOnThree), history.SavedInputs,
 	},
 	{
-		// A call whose hedge has won leaves its own result in the worker's cache. Deltas
-		// are off, because one from a wrong base stops the run before its history is checked.
+		// Deltas are off, because one from a wrong base stops the run before its history is checked.
 		plantBug("unsaved_cached_private",
 			replaceCode("worker", "privatecache.go", " && value.Digest == reference.Digest", ""),
 			replaceCode("world/delta", "version.go", "!fits", "!fits || true")),
-		"idle_pause_worker", getSpeculativePlaza(oneOnThree), history.Lockstep,
+		"late_results", getScriptedTown(oneOnThree), history.Lockstep,
 	},
 }
 
@@ -145,9 +142,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.binary.name, func(t *testing.T) {
 			t.Parallel()
+			// The bug may also stall the case or crash a process. Only the check of the history counts.
 			injected := findFault(bug.fault).replaceBinary(bug.binary)
-			h := startHarness(t, bug.setting, injected.options)
-			injected.inject(h)
+			h, _ := recordFailures(t, bug.setting, injected.options, injected.inject)
 			report, err := h.checkHistory()
 			t.Log(report, "\nerror:", err)
 			require.Contains(t, report.ViolationCounts, bug.expected)

@@ -3,10 +3,6 @@
 package faults
 
 import (
-	"fmt"
-	"runtime"
-	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,48 +46,18 @@ var membershipBugs = []membershipBug{
 	},
 }
 
-// failureRecorder collects a case's output instead of failing the test. The case needs a goroutine of its own.
-type failureRecorder struct {
-	testing.TB
-	output    strings.Builder
-	hasFailed bool
-}
-
-func (recorder *failureRecorder) Log(arguments ...any) { fmt.Fprintln(&recorder.output, arguments...) }
-
-func (recorder *failureRecorder) Errorf(format string, arguments ...any) {
-	recorder.hasFailed = true
-	recorder.Log(fmt.Sprintf(format, arguments...))
-}
-
-func (recorder *failureRecorder) Fatalf(format string, arguments ...any) {
-	recorder.Errorf(format, arguments...)
-	recorder.FailNow()
-}
-
-func (*failureRecorder) FailNow() { runtime.Goexit() }
-
 func TestPlantedPlacementBugsAreCaught(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	for _, bug := range membershipBugs {
 		t.Run(bug.binary.name, func(t *testing.T) {
 			t.Parallel()
-			injected, recorder := findFault(bug.fault).replaceBinary(bug.binary), &failureRecorder{TB: t}
-			if injected.options.startsOnFirstRelease {
-				firstReleaseBinary.getPath(t) // Only this goroutine may skip the test.
-			}
-			var hasStarted bool
-			var group sync.WaitGroup
-			group.Go(func() {
-				h := startHarness(recorder, getPlaza(bug.layout), injected.options)
-				hasStarted = true
+			injected := findFault(bug.fault).replaceBinary(bug.binary)
+			_, recorder := recordFailures(t, getPlaza(bug.layout), injected.options, func(h *harness) {
 				injected.inject(h)
 				h.requirePromises()
 			})
-			group.Wait()
-			t.Log(recorder.output.String())
-			require.True(t, hasStarted && recorder.hasFailed, "the case must fail, and only after its fault")
+			require.True(t, recorder.hasFailed, "the case must fail")
 			require.Regexp(t, bug.expectedPattern, recorder.output.String())
 		})
 	}

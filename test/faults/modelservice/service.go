@@ -85,6 +85,7 @@ type CallFilter func(callIndex int, key history.AgentStep) bool
 type injection struct {
 	fault      Fault
 	isSelected CallFilter
+	heldCount  atomic.Int64
 }
 
 // Service records the calls to a Model.
@@ -113,11 +114,14 @@ func (service *Service) SetFault(fault Fault, period int) {
 
 // SetFaultIf applies fault to the calls for which isSelected is true.
 func (service *Service) SetFaultIf(fault Fault, isSelected CallFilter) {
-	service.injection.Store(&injection{fault, isSelected})
+	service.injection.Store(&injection{fault: fault, isSelected: isSelected})
 }
 
 // ClearFault ends the current fault. Calls that hang already keep hanging.
 func (service *Service) ClearFault() { service.SetFault(NoFault, 1) }
+
+// CountHeldCalls returns the number of calls that the current fault has held since it was set.
+func (service *Service) CountHeldCalls() int { return int(service.injection.Load().heldCount.Load()) }
 
 // NewHandler returns a handler that attributes its calls to worker.
 func (service *Service) NewHandler(worker string) http.Handler {
@@ -159,13 +163,17 @@ func (service *Service) recordRequest(request *Request, worker string) {
 
 // waitForFault returns the fault that applies to a call, once it is not Hold.
 func (service *Service) waitForFault(ctx context.Context, request *Request) Fault {
-	for {
+	for previous := (*injection)(nil); ; {
 		current := service.injection.Load()
 		if !current.isSelected(request.callIndex, history.AgentStep{Agent: request.Agent.ID, Step: request.Step}) {
 			return NoFault
 		} else if current.fault != Hold {
 			return current.fault
-		} else if sleep(ctx, pollInterval) != nil {
+		} else if current != previous {
+			previous = current
+			current.heldCount.Add(1)
+		}
+		if sleep(ctx, pollInterval) != nil {
 			return CloseBeforeHeader
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	Plaza Workload = "plaza"
 	// Straggler delays one remote agent so that the skew stays at its limit.
 	Straggler Workload = "straggler"
+	// Scripted follows Town.Script.
+	Scripted Workload = "scripted"
 )
 
 // The world is a coarse grid, so that distances often equal the radius or the reach exactly.
@@ -46,6 +48,8 @@ var TownRules = history.Rules{Seed: 42, Radius: 5, MaxSkew: 64}
 type Town struct {
 	Workload              Workload
 	AgentCount, StepCount int
+	// Script is set only for the workload Scripted.
+	Script *Script
 	// Varying makes the response differ on every attempt, so that recomputation cannot hide a lost record.
 	Varying bool
 	// Latency is the mean duration of an ordinary call. One call in 25 takes four times as long.
@@ -71,6 +75,8 @@ func (town *Town) GetRules() history.Rules {
 	rules := TownRules
 	if town.HasIdlePeriods {
 		rules.MaxNeighborCount = 3
+	} else if town.Script != nil {
+		rules.MaxNeighborCount = town.Script.MaxNeighborCount
 	}
 	return rules
 }
@@ -81,6 +87,9 @@ func (town *Town) ReleaseStraggler() { town.stragglerReleased.Store(true) }
 // BuildAgents returns the initial states in id order.
 func (town *Town) BuildAgents() []history.State {
 	random := rand.New(rand.NewPCG(TownRules.Seed, 0))
+	if town.Script != nil {
+		return town.Script.buildAgents(random, town.AgentCount)
+	}
 	agents := make([]history.State, town.AgentCount)
 	for index := range agents {
 		prefix := sparsePrefix
@@ -127,6 +136,9 @@ func (town *Town) ComputeResponse(ctx context.Context, request *Request) ([]byte
 	random := rand.New(rand.NewPCG(request.inputHash, variant))
 	if err := town.delayResponse(ctx, request, random); err != nil {
 		return nil, err
+	}
+	if town.Script != nil {
+		return town.Script.buildResponse(random, request, town.getValueBytes()), nil
 	}
 	var fields []string
 	position, hasMoved := town.drawMove(random, request.Agent.ID, [2]int64{request.Agent.X, request.Agent.Y})

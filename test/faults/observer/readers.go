@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -105,8 +106,7 @@ func (observer *Observer) readInput(ctx context.Context, server string, random *
 
 func (observer *Observer) readAgentStep(ctx context.Context, server string, key history.AgentStep, random *rand.Rand) {
 	if key.Agent != "" {
-		path := fmt.Sprintf("agents/%s/steps/%d", url.PathEscape(key.Agent), key.Step)
-		observer.recordRead(ctx, server, key, path, random)
+		observer.recordRead(ctx, server, key, drawQuery(random))
 	}
 }
 
@@ -116,15 +116,33 @@ func (observer *Observer) readSnapshot(ctx context.Context, server string, rando
 	if random.IntN(4) == 0 {
 		step = random.IntN(step + 1)
 	}
-	observer.recordRead(ctx, server, history.AgentStep{Step: step}, fmt.Sprintf("snapshots/%d", step), random)
+	observer.recordRead(ctx, server, history.AgentStep{Step: step}, drawQuery(random))
+}
+
+// drawQuery makes a third of the reads wait.
+func drawQuery(random *rand.Rand) string {
+	if random.IntN(3) == 0 {
+		return "?wait=50ms"
+	}
+	return ""
+}
+
+// ReadFromAllServers adds one read of each key from each server to the history. A key without an agent is a snapshot.
+func (observer *Observer) ReadFromAllServers(ctx context.Context, keys ...history.AgentStep) {
+	var group sync.WaitGroup
+	for _, server := range observer.config.GetServers() {
+		for _, key := range keys {
+			group.Go(func() { observer.recordRead(ctx, server, key, "") })
+		}
+	}
+	group.Wait()
 }
 
 // recordRead omits failed connections and aborted streams, which make no claim about the run.
-func (observer *Observer) recordRead(
-	ctx context.Context, server string, key history.AgentStep, path string, random *rand.Rand,
-) {
-	if random.IntN(3) == 0 {
-		path += "?wait=50ms"
+func (observer *Observer) recordRead(ctx context.Context, server string, key history.AgentStep, query string) {
+	path := fmt.Sprintf("snapshots/%d%s", key.Step, query)
+	if key.Agent != "" {
+		path = fmt.Sprintf("agents/%s/steps/%d%s", url.PathEscape(key.Agent), key.Step, query)
 	}
 	start := observer.recorder.GetTime()
 	statusCode, body, err := FetchPath(ctx, server, "/v1/runs/"+observer.config.RunID+"/"+path)
