@@ -4,12 +4,18 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"net/textproto"
+	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -84,16 +90,16 @@ func startProxiedCluster(t *testing.T, serverCount, shardCount int, serverFlags 
 	for index := range 10 {
 		fmt.Fprintf(&agents, `{"id":"a%d","x":%d,"y":0}`+"\n", index, index)
 	}
-	cluster.submitRun("endless", agents.String())
+	cluster.startSubmit("endless", agents.String(), cluster.addresses...).requireExit(0)
 	return cluster
 }
 
-func (cluster *proxiedCluster) submitRun(runID, agents string) {
+func (cluster *proxiedCluster) startSubmit(runID, agents string, servers ...string) *process {
 	t, directory := cluster.t, cluster.t.TempDir()
 	writeFile(t, directory, "agents.jsonl", agents)
 	scenario := writeFile(t, directory, "scenario.yaml", "{seed: 1, steps: 100000, world: {width: 50, height: 50}, "+
 		"radius: 100, max_speed: 1, agents: {file: agents.jsonl}, model: {kind: http, url: '"+cluster.modelURL+"'}}")
-	runOutstep(t, "submit", scenario, "--run-id", runID, "--servers", strings.Join(cluster.addresses, ","))
+	return startOutstep(t, "submit", scenario, "--run-id", runID, "--servers", strings.Join(servers, ","))
 }
 
 func (cluster *proxiedCluster) startWorker() {
@@ -199,6 +205,14 @@ func TestAFileLimitThatCannotSufficeIsRefusedAtStartup(t *testing.T) {
 		"--peers", peers, "--shards", "64").requireExit(1, "64 replicas", "the limit on open files is 256")
 }
 
+var largeAgentLine = `{"id":"a","x":0,"y":0,"private":"` + strings.Repeat("x", 1_000_000) + `"}`
+
+func (cluster *proxiedCluster) setBulkDelay(delay time.Duration) {
+	for _, proxy := range slices.Concat(cluster.proxies...) {
+		proxy.BulkDelay.Store(int64(delay))
+	}
+}
+
 // One Raft entry of the submission takes twice the election timeout to cross a link.
 func TestALargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 	cluster := startProxiedCluster(t, 3, 1)
@@ -210,9 +224,28 @@ func TestALargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 		return count
 	}
 	expectedCount := countLeaders()
-	for _, proxy := range slices.Concat(cluster.proxies...) {
-		proxy.BulkDelay.Store(int64(70 * time.Millisecond))
-	}
-	cluster.submitRun("large", `{"id":"a","x":0,"y":0,"private":"`+strings.Repeat("x", 1_000_000)+`"}`)
+	cluster.setBulkDelay(70 * time.Millisecond)
+	cluster.startSubmit("large", largeAgentLine, cluster.addresses...).requireExit(0)
 	require.Equal(t, expectedCount, countLeaders())
+}
+
+// Without interim responses, the client takes the delay for a dead server, and sends another copy over the same links.
+func TestASmallSubmissionOnSlowLinksGetsInterimResponses(t *testing.T) {
+	t.Parallel()
+	cluster := startProxiedCluster(t, 3, 1)
+	var hasInterimResponse atomic.Bool
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		hasInterimResponse.Store(true)
+		cluster.setBulkDelay(0)
+		return nil
+	}}
+	rewrite := func(request *httputil.ProxyRequest) {
+		request.SetURL(&url.URL{Scheme: "http", Host: cluster.addresses[0]})
+		request.Out = request.Out.WithContext(httptrace.WithClientTrace(request.Out.Context(), trace))
+	}
+	observer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: rewrite, ErrorLog: log.New(io.Discard, "", 0)})
+	t.Cleanup(observer.Close)
+	cluster.setBulkDelay(hangTimeout)
+	cluster.startSubmit("large", largeAgentLine, observer.Listener.Addr().String()).requireExit(0)
+	require.True(t, hasInterimResponse.Load())
 }

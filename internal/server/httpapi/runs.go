@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -92,8 +93,8 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		}
 		var response *pb.SubmitResponse
 		var frameCount atomic.Int64
-		mayBeQueued := func() bool { return frameCount.Load() > submission.MaxSmallRequestCount }
-		err = runWithInterimResponses(writer, request, mayBeQueued, func() error {
+		isAdvancing := func() bool { return handler.isSubmissionAdvancing(frameCount.Load()) }
+		err = runWithInterimResponses(writer, request, isAdvancing, func() error {
 			err := forwardFrames(http.NewResponseController(writer), request, func(frame *pb.SubmitRequest) error {
 				frameCount.Add(1)
 				return stream.Send(frame)
@@ -108,6 +109,18 @@ func (handler *handler) serveSubmission(writer http.ResponseWriter, request *htt
 		}
 		return writeJSON(writer, convertSubmission(response))
 	})
+}
+
+// isSubmissionAdvancing reports whether the client should keep waiting. Another attempt would send every agent again,
+// over links that may be why this one is slow. While a shard has no leader, a small submission gets no interim
+// response, so that the client's timeout applies. A large one may be queued, and would lose its position.
+func (handler *handler) isSubmissionAdvancing(frameCount int64) bool {
+	if frameCount == 0 { // The first read may write "100 Continue", so it must precede the interim responses.
+		return false
+	}
+	lacksLeader := func(route *pb.ShardRoute) bool { return route.GetLeader() == 0 }
+	return frameCount > submission.MaxSmallRequestCount ||
+		!slices.ContainsFunc(handler.Cluster.GetRouting().GetShards(), lacksLeader)
 }
 
 func convertSubmission(response *pb.SubmitResponse) api.Submission {
