@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
@@ -133,8 +134,10 @@ func (m *digestMachine) Checkpoint(directory string) (uint64, error) {
 type testCluster struct {
 	t     testing.TB
 	nodes map[uint64]*testNode
-	// addresses maps the id of each running node to its address.
-	addresses sync.Map
+	// listeners maps the id of each running node to its net.Listener.
+	listeners sync.Map
+	// isInMemory replaces the sockets with pipes, as a synctest bubble requires.
+	isInMemory bool
 	// expected has the acknowledged entries of each shard.
 	expected []digestState
 }
@@ -237,13 +240,25 @@ func (c *testCluster) dial(id uint64) *testConnection {
 			BaseDelay: 50 * time.Millisecond, MaxDelay: 500 * time.Millisecond, Multiplier: 2,
 		}}),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			if address, isRunning := c.addresses.Load(id); isRunning {
-				return new(net.Dialer).DialContext(ctx, "tcp", address.(string))
+			switch listener, _ := c.listeners.Load(id); listener := listener.(type) {
+			case *bufconn.Listener:
+				return listener.DialContext(ctx)
+			case net.Listener:
+				return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
 			}
 			return nil, errors.New("the node is stopped")
 		}))
 	require.NoError(c.t, err)
 	return &testConnection{ClientConn: connection}
+}
+
+func (c *testCluster) openListener() net.Listener {
+	if c.isInMemory {
+		return bufconn.Listen(1 << 20)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	return listener
 }
 
 func (c *testCluster) tryStart(id uint64) error {
@@ -265,20 +280,19 @@ func (c *testCluster) tryStart(id uint64) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(c.t, err)
+	listener := c.openListener()
 	server := grpc.NewServer(grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(16<<20),
 		grpc.WaitForHandlers(true))
 	host.Register(server)
 	go func() { _ = server.Serve(listener) }()
-	c.addresses.Store(id, listener.Addr().String())
+	c.listeners.Store(id, listener)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	node.host, node.cancel, node.result = host, cancel, result
 	go func() {
 		err := host.Run(ctx)
-		c.addresses.Delete(id)
+		c.listeners.Delete(id)
 		server.Stop()
 		for _, connection := range connections {
 			connection.Close()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,8 +13,16 @@ import (
 	"outstep/internal/storage/consensus"
 )
 
+// The bubble's clock stops while the machine or its disk stalls, so only the closed streams can cause an election.
 func TestService_ClosedEntryStreamsCauseNoElection(t *testing.T) {
-	c := startCluster(t, 3, 1)
+	synctest.Test(t, checkClosedEntryStreams)
+}
+
+func checkClosedEntryStreams(t *testing.T) {
+	c := createCluster(t, 3, 1)
+	c.isInMemory = true
+	c.startAll()
+	c.requireConverged()
 	c.write(0, 1)
 	leader, term := c.waitForLeader(0)
 	host := c.nodes[leader].host
