@@ -595,8 +595,10 @@ type CoordinatorMessage struct {
 	Barrier uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// SaveRequest.max_delay_microseconds, until the next message.
 	MaxSaveDelayMicroseconds uint32 `protobuf:"varint,7,opt,name=max_save_delay_microseconds,json=maxSaveDelayMicroseconds,proto3" json:"max_save_delay_microseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Until the next message, the worker waits this long after each of its messages, to collect reports.
+	MessageIntervalMicroseconds uint32 `protobuf:"varint,8,opt,name=message_interval_microseconds,json=messageIntervalMicroseconds,proto3" json:"message_interval_microseconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *CoordinatorMessage) Reset() {
@@ -674,6 +676,13 @@ func (x *CoordinatorMessage) GetBarrier() uint64 {
 func (x *CoordinatorMessage) GetMaxSaveDelayMicroseconds() uint32 {
 	if x != nil {
 		return x.MaxSaveDelayMicroseconds
+	}
+	return 0
+}
+
+func (x *CoordinatorMessage) GetMessageIntervalMicroseconds() uint32 {
+	if x != nil {
+		return x.MessageIntervalMicroseconds
 	}
 	return 0
 }
@@ -875,7 +884,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xba\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xfe\x02\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
@@ -883,7 +892,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x11canceled_call_ids\x18\x04 \x03(\x04R\x0fcanceledCallIds\x12$\n" +
 	"\x0eended_run_uids\x18\x05 \x03(\x06R\fendedRunUids\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12=\n" +
-	"\x1bmax_save_delay_microseconds\x18\a \x01(\rR\x18maxSaveDelayMicroseconds\"\xc8\x02\n" +
+	"\x1bmax_save_delay_microseconds\x18\a \x01(\rR\x18maxSaveDelayMicroseconds\x12B\n" +
+	"\x1dmessage_interval_microseconds\x18\b \x01(\rR\x1bmessageIntervalMicroseconds\"\xc8\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +

@@ -360,7 +360,7 @@ func newTestInput() inputcodec.Input {
 func (session *fakeSession) sendTask(task *pb.Task, input inputcodec.Input) {
 	task.RunUid, task.Step, task.Generation = testUID, testStep, session.generation
 	step := world.AgentStep{Agent: world.AgentIndex(task.Agent), Step: testStep}
-	task.Input = session.encoder.Encode(testUID, testIDs, step, input)
+	task.Input = &pb.Input{States: session.encoder.AppendInput(nil, testUID, testIDs, step.Agent, input)}
 	session.outgoing <- &pb.CoordinatorMessage{Tasks: []*pb.Task{task}}
 }
 

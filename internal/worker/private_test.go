@@ -29,7 +29,7 @@ func (session *fakeSession) sendStep(step world.Step, private world.Value) {
 	session.outgoing <- &pb.CoordinatorMessage{Tasks: []*pb.Task{{
 		CallId: session.generation<<8 | uint64(step), RunUid: testUID, Step: int32(step),
 		Generation: session.generation,
-		Input:      session.encoder.Encode(testUID, testIDs, world.AgentStep{Step: step}, input),
+		Input:      &pb.Input{States: session.encoder.AppendInput(nil, testUID, testIDs, 0, input)},
 	}}}
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,4 +21,19 @@ func TestReport_SaysWhetherTheResponseHasContent(t *testing.T) {
 		session.startCall(&pb.Task{CallId: callID}).response <- response
 		require.Equal(t, expected, session.requireReport(callID, pb.Outcome_OUTCOME_SUCCEEDED).HasContent, response)
 	}
+}
+
+func TestReport_WaitsForTheMessageInterval(t *testing.T) {
+	_, session := startSession(t, calltable.Limits{})
+	first, second := session.startCall(&pb.Task{CallId: 1}), session.startCall(&pb.Task{CallId: 2, Agent: 1})
+	session.outgoing <- &pb.CoordinatorMessage{
+		MessageIntervalMicroseconds: uint32(quietPeriod.Microseconds()), Barrier: 1,
+	}
+	receive(t, session.barriers)
+	startTime := time.Now()
+	first.response <- "{}"
+	session.requireReport(1, pb.Outcome_OUTCOME_SUCCEEDED)
+	second.response <- "{}"
+	session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
+	require.GreaterOrEqual(t, time.Since(startTime), quietPeriod)
 }

@@ -50,8 +50,8 @@ type session struct {
 	lease   lease
 	savers  shardMap[*saver]
 	fetcher *fetcher
-	// maxSaveDelayMicroseconds is that of the latest message.
-	maxSaveDelayMicroseconds atomic.Uint32
+	// These are the fields of the latest message.
+	maxSaveDelayMicroseconds, messageIntervalMicroseconds atomic.Uint32
 
 	// Used only by receiveMessages.
 	decoder     *inputcodec.Decoder
@@ -150,6 +150,7 @@ func (session *session) sendMessages(announcement *pb.Announcement) {
 	defer heartbeat.Stop()
 	for session.stream.Send(message) == nil {
 		heartbeat.Reset(heartbeatInterval)
+		time.Sleep(time.Duration(session.messageIntervalMicroseconds.Load()) * time.Microsecond)
 		select {
 		case <-worker.messageReady:
 		case <-heartbeat.C:
@@ -186,6 +187,7 @@ func (session *session) receiveMessages() error {
 func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
 	worker := session.worker
 	session.maxSaveDelayMicroseconds.Store(message.GetMaxSaveDelayMicroseconds())
+	session.messageIntervalMicroseconds.Store(message.GetMessageIntervalMicroseconds())
 	for _, run := range message.GetRuns() {
 		settings := &runSettings{Run: run, modelDigest: run.GetSpec().GetModel().ComputeAnswerDigest()}
 		settings.caller, settings.err = model.NewCaller(run.GetSpec(), worker.config.Model)

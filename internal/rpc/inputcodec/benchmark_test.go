@@ -13,6 +13,7 @@ import (
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/scenario"
+	"outstep/internal/pb"
 	"outstep/internal/world"
 	"outstep/test/fixtures/referencerun"
 )
@@ -73,7 +74,7 @@ func BenchmarkTown(b *testing.B) {
 // measureSessions decodes only one session, since a real decoder does not share the encoder's CPU cache.
 func measureSessions(b *testing.B, ids []string, steps []worldStep, sessionCount int) {
 	random := rand.New(rand.NewPCG(1, 1))
-	encoders, decoder := make([]Encoder, sessionCount), NewDecoder()
+	encoders, decoder, encoded := make([]Encoder, sessionCount), NewDecoder(), &pb.Input{}
 	var (
 		indexes                               []world.AgentIndex
 		neighbors                             []world.Neighbor
@@ -89,7 +90,7 @@ func measureSessions(b *testing.B, ids []string, steps []worldStep, sessionCount
 			}
 			session, startTime := random.IntN(sessionCount), time.Now()
 			input := Input{State: step.states[agent], Neighbors: neighbors}
-			encoded := encoders[session].Encode(1, ids, world.AgentStep{Agent: world.AgentIndex(agent)}, input)
+			encoded.States = encoders[session].AppendInput(encoded.States[:0], 1, ids, world.AgentIndex(agent), input)
 			wire, _ = proto.MarshalOptions{}.MarshalAppend(wire[:0], encoded)
 			encodeTime += time.Since(startTime)
 			byteCount, neighborCount = byteCount+len(wire), neighborCount+len(neighbors)

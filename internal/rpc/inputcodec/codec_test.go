@@ -21,6 +21,10 @@ func buildIDs(prefix string, count int) []string {
 	return ids
 }
 
+func encodeInput(encoder *Encoder, uid world.RunUID, ids []string, agent world.AgentIndex, input Input) *pb.Input {
+	return &pb.Input{States: encoder.AppendInput(nil, uid, ids, agent, input)}
+}
+
 // buildCrowd returns the input of agent 0, whose neighbors are agents 1 to neighborCount.
 func buildCrowd(neighborCount int, public []byte) Input {
 	input := Input{State: world.State{Public: &world.Value{Step: 3, Bytes: public}}}
@@ -62,7 +66,7 @@ func TestCodec_SessionRoundTrip(t *testing.T) {
 			}
 			private := states[len(states)-1].Public
 			input := Input{agents[0].State, private, agents[1:]}
-			encoded := encoder.Encode(uid, ids, world.AgentStep{Agent: agents[0].Agent, Step: 9}, input)
+			encoded := encodeInput(encoder, uid, ids, agents[0].Agent, input)
 			decoded, err := decoder.Decode(encoded)
 			require.NoError(t, err)
 			require.Greater(t, decoded.AllocatedBytes, len(encoded.States))
@@ -77,8 +81,8 @@ func TestCodec_SessionRoundTrip(t *testing.T) {
 func TestEncode_SendsAKnownNeighborInTwoBytes(t *testing.T) {
 	const neighborCount = 3000
 	encoder, ids, input := NewEncoder(), buildIDs("agent", neighborCount+1), buildCrowd(neighborCount, []byte("true"))
-	encoder.Encode(1, ids, world.AgentStep{Step: 4}, input)
-	require.InDelta(t, 2*neighborCount, len(encoder.Encode(1, ids, world.AgentStep{Step: 5}, input).States), 32)
+	encodeInput(encoder, 1, ids, 0, input)
+	require.InDelta(t, 2*neighborCount, len(encodeInput(encoder, 1, ids, 0, input).States), 32)
 }
 
 func TestCodec_ReusedRunTagMatchesNoOldEntry(t *testing.T) {
@@ -89,7 +93,7 @@ func TestCodec_ReusedRunTagMatchesNoOldEntry(t *testing.T) {
 		if uid%maxRunCount != 0 {
 			input.Neighbors = input.Neighbors[minCachedNeighborCount:]
 		}
-		decoded, err := decoder.Decode(encoder.Encode(uid, ids, world.AgentStep{Step: 4}, input))
+		decoded, err := decoder.Decode(encodeInput(encoder, uid, ids, 0, input))
 		require.NoError(t, err)
 		require.Equal(t, ids[input.Neighbors[0].Agent], decoded.Neighbors[0].ID)
 	}
@@ -98,7 +102,7 @@ func TestCodec_ReusedRunTagMatchesNoOldEntry(t *testing.T) {
 func TestEncode_SendsValuesPastTheLimitByReference(t *testing.T) {
 	const neighborCount = 2 * maxInlineBytesPerInput / world.MaxInlineBytes
 	input := buildCrowd(neighborCount, bytes.Repeat([]byte("1"), world.MaxInlineBytes))
-	encoded := NewEncoder().Encode(1, buildIDs("", neighborCount+1), world.AgentStep{Step: 4}, input)
+	encoded := encodeInput(NewEncoder(), 1, buildIDs("", neighborCount+1), 0, input)
 	require.Less(t, len(encoded.States), maxInlineBytesPerInput+20*neighborCount)
 	decoded, err := NewDecoder().Decode(encoded)
 	require.NoError(t, err)
@@ -108,7 +112,7 @@ func TestEncode_SendsValuesPastTheLimitByReference(t *testing.T) {
 
 func TestDecode_RefusesEveryTruncation(t *testing.T) {
 	input := buildCrowd(100, []byte("true"))
-	encoded := NewEncoder().Encode(1, buildIDs("", 101), world.AgentStep{Step: 4}, input).States
+	encoded := encodeInput(NewEncoder(), 1, buildIDs("", 101), 0, input).States
 	for size := range encoded {
 		_, err := NewDecoder().Decode(&pb.Input{States: encoded[:size]})
 		require.ErrorIs(t, err, ErrMalformed)
@@ -119,7 +123,7 @@ func FuzzDecode(f *testing.F) {
 	encoder := NewEncoder()
 	encodeCrowd := func(neighborCount int) []byte {
 		input := buildCrowd(neighborCount, []byte("1"))
-		return encoder.Encode(1, buildIDs("", neighborCount+1), world.AgentStep{Step: 4}, input).States
+		return encodeInput(encoder, 1, buildIDs("", neighborCount+1), 0, input).States
 	}
 	f.Add(encodeCrowd(0), encodeCrowd(2))
 	f.Add(encodeCrowd(70), encodeCrowd(71))

@@ -20,10 +20,7 @@ package inputcodec
 
 import (
 	"encoding/binary"
-	"slices"
-	"sync"
 
-	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -61,12 +58,12 @@ type Encoder struct {
 // NewEncoder returns the encoder of a new session.
 func NewEncoder() *Encoder { return &Encoder{} }
 
-// Encode encodes the input of step; ids is indexed by agent. It retains no slice.
-func (encoder *Encoder) Encode(uid world.RunUID, ids []string, step world.AgentStep, input Input) *pb.Input {
-	output := writers.Get().(*writer)
-	defer writers.Put(output)
-	*output = writer{buffer: output.buffer[:0]}
-	output.appendState(step.Agent, ids[step.Agent], input.State)
+// AppendInput appends the pb.Input.States of agent's input to buffer; ids is indexed by agent. It retains no slice.
+func (encoder *Encoder) AppendInput(
+	buffer []byte, uid world.RunUID, ids []string, agent world.AgentIndex, input Input,
+) []byte {
+	output := &writer{buffer: buffer}
+	output.appendState(agent, ids[agent], input.State)
 	if isInline := output.appendValue(&input.Private); !isInline {
 		output.buffer = binary.LittleEndian.AppendUint64(output.buffer, input.Private.Digest)
 	}
@@ -78,7 +75,7 @@ func (encoder *Encoder) Encode(uid world.RunUID, ids []string, step world.AgentS
 	} else {
 		encoder.appendUpdates(output, uid, ids, input.Neighbors)
 	}
-	return &pb.Input{States: slices.Clone(output.buffer)}
+	return output.buffer
 }
 
 func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []string, neighbors []world.Neighbor) {
@@ -110,9 +107,6 @@ func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []st
 		}
 	}
 }
-
-// writers are shared among sessions, so that no session retains a buffer of its largest input.
-var writers = sync.Pool{New: func() any { return new(writer) }}
 
 type writer struct {
 	buffer      []byte

@@ -47,6 +47,7 @@ type driver struct {
 	sessions         map[coordinator.SessionID]*session
 	operations       map[coordinator.OperationID]context.CancelFunc
 	replies          map[coordinator.RequestID]chan<- coordinator.Reply
+	pacer            messagePacer
 	publishedMetrics dispatch.Statistics
 }
 

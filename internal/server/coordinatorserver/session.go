@@ -27,6 +27,8 @@ type session struct {
 	id     coordinator.SessionID
 	outbox *outbox
 	end    context.CancelCauseFunc
+	// newTasks is scratch space of distributeTasks.
+	newTasks []*coordinator.Task
 }
 
 // Schedule serves one session of a worker.
@@ -93,17 +95,7 @@ func (driver *driver) receiveMessages(session *session, receive func() (*pb.Work
 
 // sendToSessions skips a session that closed later in the batch of events that produced output.
 func (driver *driver) sendToSessions(output *coordinator.Output) {
-	callCount := 0
-	for index := range output.Tasks {
-		task := &output.Tasks[index]
-		if session := driver.sessions[task.Session]; session != nil {
-			session.outbox.addTask(task, output.MaxSaveDelay)
-		}
-		if !task.Recheck {
-			callCount++
-		}
-	}
-	startedCalls.Add(float64(callCount))
+	driver.distributeTasks(output)
 	for _, confirm := range output.Confirms {
 		if session := driver.sessions[confirm.Session]; session != nil {
 			session.outbox.addConfirm(confirm.Call)
@@ -125,5 +117,29 @@ func (driver *driver) sendToSessions(output *coordinator.Output) {
 		} else if session != nil {
 			session.end(errReplaced)
 		}
+	}
+}
+
+// distributeTasks locks and wakes each outbox once, so that the tasks of one decision share a message.
+func (driver *driver) distributeTasks(output *coordinator.Output) {
+	const typicalReceiverCount = 64 // A constant capacity keeps the list on the stack.
+	callCount, receivers := 0, make([]*session, 0, typicalReceiverCount)
+	for index := range output.Tasks {
+		task := &output.Tasks[index]
+		if session := driver.sessions[task.Session]; session != nil {
+			if session.newTasks = append(session.newTasks, task); len(session.newTasks) == 1 {
+				receivers = append(receivers, session)
+			}
+		}
+		if !task.Recheck {
+			callCount++
+		}
+	}
+	startedCalls.Add(float64(callCount))
+	driver.pacer.countCalls(driver.now, callCount)
+	interval := driver.pacer.getInterval(driver.publishedMetrics.SlotCount, output.MaxSaveDelay)
+	for _, session := range receivers {
+		session.outbox.addTasks(session.newTasks, delays{output.MaxSaveDelay, interval})
+		session.newTasks = session.newTasks[:0]
 	}
 }

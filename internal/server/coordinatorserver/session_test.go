@@ -17,7 +17,7 @@ func TestSendToSessions_SkipsASessionThatClosedInTheSameBatch(t *testing.T) {
 		Tasks: []coordinator.Task{{Session: closedID}, {Session: openID}}, Confirms: calls, Cancels: calls,
 		EndedSessions: []coordinator.EndedSession{{Session: closedID}},
 	})
-	require.Len(t, open.outbox.tasks, 1)
+	require.Len(t, open.outbox.queued.tasks, 1)
 	require.Equal(t, []uint64{8}, open.outbox.controls.ConfirmedCallIds)
 	require.Equal(t, []uint64{8}, open.outbox.controls.CanceledCallIds)
 }

@@ -1,0 +1,96 @@
+package coordinatorserver
+
+import (
+	"sync"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/inputcodec"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/world"
+)
+
+// A message takes no further task once its inputs have messageTargetBytes. Only a whole
+// message renews a worker's lease, so a large one on a slow link would end the session.
+const messageTargetBytes = 256 << 10
+
+// preloadedTaskCount inputs fit in the first-level CPU cache.
+const preloadedTaskCount = 8
+
+// messageBuffer holds the tasks of one message. It is reused once the message is marshaled.
+type messageBuffer struct {
+	tasks []*pb.Task
+	// inputs backs the Input.States of tasks.
+	inputs []byte
+}
+
+// messageBufferPool is shared among sessions, so that no session retains a buffer of its largest message.
+var messageBufferPool = sync.Pool{New: func() any { return new(messageBuffer) }}
+
+// messageEncoder remembers what a session has already received.
+type messageEncoder struct {
+	// send must not retain its argument.
+	send     func(*pb.CoordinatorMessage) error
+	inputs   *inputcodec.Encoder
+	sentRuns map[world.RunUID]*pb.RunSpec
+}
+
+func newMessageEncoder(send func(*pb.CoordinatorMessage) error) *messageEncoder {
+	return &messageEncoder{send, inputcodec.NewEncoder(), map[world.RunUID]*pb.RunSpec{}}
+}
+
+// sendTasks sends tasks in as many messages as they need. It adds the last of them to controls.
+func (encoder *messageEncoder) sendTasks(tasks []coordinator.Task, controls *pb.CoordinatorMessage) error {
+	buffer := messageBufferPool.Get().(*messageBuffer)
+	defer messageBufferPool.Put(buffer)
+	for {
+		controls.Runs, controls.Tasks = encoder.encodeTasks(buffer, tasks)
+		if tasks = tasks[len(controls.Tasks):]; len(tasks) == 0 {
+			break
+		}
+		if err := encoder.send(&pb.CoordinatorMessage{Runs: controls.Runs, Tasks: controls.Tasks}); err != nil {
+			return err
+		}
+	}
+	for _, uid := range controls.EndedRunUids {
+		delete(encoder.sentRuns, world.RunUID(uid))
+	}
+	return encoder.send(controls)
+}
+
+// encodeTasks encodes the prefix of tasks that fits in one message. runs has the settings that the worker lacks for it.
+func (encoder *messageEncoder) encodeTasks(
+	buffer *messageBuffer, tasks []coordinator.Task,
+) (runs []*pb.Run, encoded []*pb.Task) {
+	index := 0
+	for buffer.inputs = buffer.inputs[:0]; index < len(tasks) && len(buffer.inputs) < messageTargetBytes; index++ {
+		task := &tasks[index]
+		if index%preloadedTaskCount == 0 {
+			preloadInputs(tasks[index:min(index+preloadedTaskCount, len(tasks))])
+		}
+		if encoder.sentRuns[task.Run] != task.Description.GetSpec() {
+			encoder.sentRuns[task.Run], runs = task.Description.GetSpec(), append(runs, task.Description)
+		}
+		if index == len(buffer.tasks) {
+			buffer.tasks = append(buffer.tasks, &pb.Task{Input: &pb.Input{}})
+		}
+		input, offset := buffer.tasks[index].Input, len(buffer.inputs)
+		buffer.inputs = encoder.inputs.AppendInput(buffer.inputs, task.Run, task.IDs, task.Agent, getInput(task))
+		input.States = buffer.inputs[offset:]
+		*buffer.tasks[index] = pb.Task{
+			CallId: uint64(task.Call), RunUid: uint64(task.Run), Agent: int32(task.Agent), Step: int32(task.Step),
+			KeyVariant: task.KeyVariant, PreviousError: task.PreviousError, Predicted: task.Predicted,
+			Recheck: task.Recheck, Generation: task.Generation, UrlIndex: task.URLIndex, Input: input,
+		}
+	}
+	return runs, buffer.tasks[:index]
+}
+
+func getInput(task *coordinator.Task) inputcodec.Input {
+	return inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors}
+}
+
+func preloadInputs(tasks []coordinator.Task) {
+	for index := range tasks {
+		inputcodec.Preload(tasks[index].IDs, tasks[index].Agent, getInput(&tasks[index]))
+	}
+}

@@ -1,0 +1,41 @@
+package coordinatorserver
+
+import "time"
+
+// A message costs the coordinator as much CPU time as several calls do, in system calls and wakeups. So at a high call
+// rate, each side of a session waits between its messages. journal/coordinator-cost.md has the measurements.
+const (
+	// Messages are paced after a ratePeriod with minPacedCallsPerSecond, below which they take less than a core.
+	ratePeriod             = 100 * time.Millisecond
+	minPacedCallsPerSecond = 25_000
+	// A task and its report together wait for one interval on average. By Little's law, a share of
+	// rate * intervalPerSlot of the slots is then idle: 2.5% at 100,000 calls/s, unless waiting tasks fill them.
+	intervalPerSlot = 250 * time.Nanosecond
+	// minMessageInterval is the resolution of Go's timers in an idle process.
+	minMessageInterval = time.Millisecond
+)
+
+// messagePacer selects the least interval between two messages in one direction of a session.
+type messagePacer struct {
+	periodStartTime time.Duration
+	periodCallCount int
+	// isRateHigh describes the previous period.
+	isRateHigh bool
+}
+
+func (pacer *messagePacer) countCalls(now time.Duration, callCount int) {
+	if elapsed := now - pacer.periodStartTime; elapsed >= ratePeriod {
+		isRateHigh := float64(pacer.periodCallCount) >= minPacedCallsPerSecond*elapsed.Seconds()
+		*pacer = messagePacer{periodStartTime: now, isRateHigh: isRateHigh}
+	}
+	pacer.periodCallCount += callCount
+}
+
+// getInterval returns 0 unless every run has a backlog, since maxSaveDelay is 0 then. So it delays no dependent call.
+func (pacer *messagePacer) getInterval(slotCount int, maxSaveDelay time.Duration) time.Duration {
+	interval := min(time.Duration(slotCount)*intervalPerSlot, maxSaveDelay/2)
+	if !pacer.isRateHigh || interval < minMessageInterval {
+		return 0
+	}
+	return interval
+}
