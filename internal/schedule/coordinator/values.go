@@ -62,7 +62,12 @@ type agentValues struct {
 }
 
 func newValueTable(budgets *valueBudgets, agentCount int, firstStep, lastStep world.Step) *valueTable {
-	agents := slices.Repeat([]agentValues{{clock: firstStep - 1}}, agentCount)
+	// The runtime cannot preempt a bulk copy, as in slices.Repeat. A garbage collection would wait for all of its
+	// page faults, and every goroutine that allocates would wait for the collection (journal/coordinator-cost.md).
+	agents := make([]agentValues, agentCount)
+	for agent := range agents {
+		agents[agent].clock = firstStep - 1
+	}
 	return &valueTable{
 		budgets: budgets, firstStep: firstStep, lastStep: lastStep, agents: agents,
 		replacedBytes: map[world.Step]byteBudget{}, releasedStep: firstStep,

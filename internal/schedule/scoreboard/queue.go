@@ -1,6 +1,10 @@
 package scoreboard
 
-import "outstep/internal/world"
+import (
+	"slices"
+
+	"outstep/internal/world"
+)
 
 // maxRetainedCapacity keeps each step's empty bucket from holding memory for every agent.
 const maxRetainedCapacity = 1024
@@ -31,6 +35,10 @@ func (queue *stepQueue[Item]) push(step world.Step, item Item) {
 	items := &queue.buckets[index].items
 	if len(*items) == maxRetainedCapacity && queue.spare != nil {
 		*items, queue.spare = append(queue.spare, *items...), nil
+	}
+	if len(*items) == cap(*items) && len(*items) > maxRetainedCapacity {
+		// The bulk copy of append cannot be preempted, so it would hold up a garbage collection.
+		*items = slices.AppendSeq(make([]Item, 0, len(*items)*3/2), slices.Values(*items))
 	}
 	*items = append(*items, item)
 	queue.count++

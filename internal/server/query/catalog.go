@@ -31,6 +31,20 @@ func (cluster *Cluster) ListRuns(ctx context.Context) ([]*pb.Run, error) {
 	})
 }
 
+// readAgentIDs avoids the bulk copies of a growing slice, which would hold up a garbage collection.
+func readAgentIDs(ctx context.Context, reader shardReader, uid world.RunUID) ([]string, error) {
+	chunks, count := [][]string(nil), 0
+	err := reader.ListAgentIDs(newShardRun(0, uid), newCallbackStream(ctx, func(chunk *pb.AgentIDs) error {
+		chunks, count = append(chunks, chunk.GetIds()), count+len(chunk.GetIds())
+		return nil
+	}))
+	ids := make([]string, 0, count)
+	for _, chunk := range chunks {
+		ids = slices.AppendSeq(ids, slices.Values(chunk))
+	}
+	return ids, err
+}
+
 // GetAgentIDs returns the ids of a visible run in id order. The slice is shared.
 func (cluster *Cluster) GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error) {
 	if ids, ok := cluster.idTables.Get(uid); ok {
@@ -39,13 +53,7 @@ func (cluster *Cluster) GetAgentIDs(ctx context.Context, uid world.RunUID) ([]st
 	// One load serves all callers, so no single caller may cancel it.
 	load := cluster.idLoads.DoChan(uid.String(), func() (any, error) {
 		ids, err := readShard(context.WithoutCancel(ctx), cluster, 0, idTransferTimeout,
-			func(ctx context.Context, reader shardReader) (ids []string, err error) {
-				err = reader.ListAgentIDs(newShardRun(0, uid), newCallbackStream(ctx, func(chunk *pb.AgentIDs) error {
-					ids = append(ids, chunk.GetIds()...)
-					return nil
-				}))
-				return ids, err
-			})
+			func(ctx context.Context, reader shardReader) ([]string, error) { return readAgentIDs(ctx, reader, uid) })
 		if err == nil {
 			cluster.idTables.Add(uid, ids)
 		}
