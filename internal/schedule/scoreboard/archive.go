@@ -43,9 +43,9 @@ func (tile *tile) listIfUnarchived(agent world.AgentIndex) {
 	}
 }
 
-func (board *Scoreboard) archiveStates(agent world.AgentIndex) {
+func (board *Scoreboard) archiveStates(agent world.AgentIndex) (entryCount int) {
 	status := &board.agents[agent]
-	for step := board.getFirstUnarchivedStep(status); step < board.getFirstIndexedStep(status); {
+	for step := board.getFirstUnarchivedStep(status); step < board.getFirstIndexedStep(status); entryCount++ {
 		position, target := status.findState(step).Position, &board.getLayer(step).archive
 		added := entry{
 			location: location{position, agent, step}, previous: position, firstStep: step, changeStep: noStep,
@@ -58,4 +58,5 @@ func (board *Scoreboard) archiveStates(agent world.AgentIndex) {
 		}
 		status.archivedStep, step = added.step, added.step+1
 	}
+	return entryCount
 }

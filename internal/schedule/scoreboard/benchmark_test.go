@@ -155,3 +155,67 @@ func measureLoad(b *testing.B, rules world.Rules, states []world.State) {
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/(1<<20), "heap-MiB")
 	b.ReportMetric(0, "ns/op")
 }
+
+// BenchmarkDelegation reports the longest call of each method that a delegation and its recall add to the coordinator's
+// loop. One agent has stopped at step 0, and the clocks rise by two steps for each Radius from it. Use -benchtime 1x.
+func BenchmarkDelegation(b *testing.B) {
+	town := benchmarkTown{agentCount: 1_000_000, crowdCount: 3000, crowdRadius: 400, maxSpeed: 200}
+	rules, states := town.generateStates(rand.New(rand.NewPCG(1, 2)))
+	for _, rules.MaxSkew = range []world.Step{2, 16} {
+		b.Run(fmt.Sprintf("skew=%d", rules.MaxSkew), func(b *testing.B) {
+			for b.Loop() {
+				measureDelegation(b, rules, states)
+			}
+		})
+	}
+}
+
+func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
+	maxDurations := map[string]time.Duration{}
+	measureCall := func(name string, call func()) {
+		startTime := time.Now()
+		call()
+		maxDurations[name] = max(maxDurations[name], time.Since(startTime))
+		b.ReportMetric(maxDurations[name].Seconds()*1000, name+"-ms")
+	}
+	execution := Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
+	board := New(Config{Rules: rules, LastStep: world.MaxStep, Execution: execution}, states)
+	board.DrainReady(nil) // No later step is checked, so no agent is clear, and each keeps all its states.
+	var blocked world.AgentIndex
+	for agent := range world.AgentIndex(len(states)) {
+		state := states[agent]
+		distance := math.Sqrt(float64(rules.Metric.GetSquaredDistance(state.Position, states[0].Position)))
+		clock := world.Step(math.Ceil(2 * distance / float64(rules.Radius)))
+		for step := range min(clock, rules.MaxSkew-1) {
+			state.Position.X += int32(rules.MaxSpeed) * (1 - 2*int32(step%2))
+			board.Advance(agent, state)
+		}
+		if clock < rules.MaxSkew && clock > board.GetClock(blocked) {
+			blocked = agent
+		}
+	}
+	board.DrainReady(nil)
+
+	measureCall("delegate", func() { board.Delegate(board.PlanPartition(4, 1.5)) })
+	for regions := make([]remoteRegion, 4); board.indexedCount > 0; {
+		measureCall("copy", board.CopyAgents)
+		for index := range regions {
+			deliverMessage := func() { regions[index].deliverMessage(b, board, index) }
+			if regions[index].update != nil {
+				deliverMessage() // on another server
+			}
+			measureCall("message", deliverMessage)
+		}
+	}
+	measureCall("explain", func() {
+		for ok := true; ok; {
+			blocked, _, ok = board.GetBlocker(blocked)
+		}
+	})
+	measureCall("recall", func() {
+		for board.Recall(); !board.HasIndex(); {
+			measureCall("rebuild", func() { board.DrainReady(nil) })
+		}
+	})
+	b.ReportMetric(0, "ns/op")
+}

@@ -26,9 +26,12 @@ const (
 var errMalformed = errors.New("the message is truncated or has a number out of range")
 
 type changeWriter struct {
-	numbers []int32
-	paths   [][]byte
+	numbers       []int32
+	paths         [][]byte
+	pathByteCount int
 }
+
+func (writer *changeWriter) countBytes() int { return 4*len(writer.numbers) + writer.pathByteCount }
 
 func (writer *changeWriter) writeChange(kind int32, agent world.AgentIndex, board *Scoreboard) {
 	status := &board.agents[agent]
@@ -66,7 +69,7 @@ func (writer *changeWriter) writePeriod(status *agentStatus) {
 		path = *status.idlePath
 	}
 	writer.numbers = append(writer.numbers, int32(status.lastIdleStep), neverWakes)
-	writer.paths = append(writer.paths, path)
+	writer.paths, writer.pathByteCount = append(writer.paths, path), writer.pathByteCount+len(path)
 }
 
 func (writer *changeWriter) writeHistory(history *history, clearStep world.Step) {
@@ -141,8 +144,8 @@ func (reader *numberReader) readPeriod() (period world.IdlePeriod) {
 	return period
 }
 
-func (reader *numberReader) readHistory(board *Scoreboard) (result history, clearStep world.Step) {
-	result.clock = reader.readStep(board.lastStep)
+func (reader *numberReader) readHistory(board *Scoreboard, maxClock world.Step) (result history, clearStep world.Step) {
+	result.clock = reader.readStep(maxClock)
 	clearStep = reader.readStep(result.clock)
 	var older []pastState
 	for index := int(reader.readNumber(len(reader.numbers))) - 1; index >= 0; index-- {

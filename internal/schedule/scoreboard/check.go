@@ -32,10 +32,11 @@ func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentInde
 // HasWork reports whether DrainReady has anything to do. Without a WorkLimit, that is false after each call of it.
 func (board *Scoreboard) HasWork() bool {
 	return !board.isLoaded || len(board.outdated) > 0 || board.ready.count > 0 || board.hasDueChecks() ||
-		board.delegation == nil && board.lists != nil
+		board.delegation == nil && !board.HasIndex()
 }
 
 // IsSettled reports whether every step that the saved steps allow is known to be released or derived.
+// It is false while there are regions.
 func (board *Scoreboard) IsSettled() bool { return board.delegation == nil && !board.HasWork() }
 
 func (board *Scoreboard) hasDueChecks() bool {

@@ -13,19 +13,22 @@ import (
 //
 //  1. Delegate stops the checks, and all derived steps are saved. From then on every clock is a saved one.
 //  2. Each agent is copied to the regions that follow it, and then each of its saved steps.
-//  3. Once every region has been without work, each released step has a neighbor list, because a
-//     released step stays released. The index is then dropped.
+//  3. Once every region has been without work, the index is dropped, and inputs are built from neighbor lists.
 //  4. After Recall, DrainReady rebuilds the index and resumes the checks.
 //
 // Both the regions and the rebuilt index release the ready steps again.
+//
+// From phase 3 on, each released step has a list. If the scoreboard released it, phase 1 saved the clocks that allowed
+// that, and a released step stays released, so a region has repeated it. An abandoned region may instead have relied on
+// idle steps that are still unsaved, and now belong to another strip. So a list is kept until its step is saved.
 
 const (
 	// Copying an agent is sequential, so one call copies copiesPerResult times as many as DrainReady returns.
 	copiesPerResult = 8
-	// Copying waits while a region has more than maxCopyBacklog numbers to receive.
-	maxCopyBacklog = 1 << 18
-	// The neighbor lists of all released steps take at most 256 MiB.
-	maxListedNeighborCount = 1 << 26
+	// Copying waits while a region has more than maxCopyBacklogBytes to receive.
+	maxCopyBacklogBytes = 1 << 20
+	// ApplyReport fails once the neighbor lists of all released steps exceed 256 MiB.
+	maxListedLength = 1 << 26
 )
 
 type delegation struct {
@@ -43,16 +46,16 @@ type regionLink struct {
 	// config is nil once it has been sent.
 	config      *pb.RegionConfig
 	updateCount uint64
-	// These are from the latest update and the latest report.
-	lowestSavedClock      world.Step
-	hasAllAgents, hasWork bool
-	// hasSettled is set once the region has had all agents and no work.
-	hasSettled bool
+	// These are from the latest update.
+	lowestSavedClock world.Step
+	hasAllAgents     bool
+	// hasWork is from the latest report. hasSettled is set once the region has had all agents and no work.
+	hasWork, hasSettled bool
 }
 
-// neighborLists holds the inputs that regions have found, until the index is whole again.
+// neighborLists holds the inputs that regions have found for unsaved steps.
 type neighborLists struct {
-	// lists is indexed by agent. An element is nil, or the neighbor count of the next step and then the neighbors.
+	// lists is nil, or indexed by agent. An element is nil, or the next step's neighbor count and then its neighbors.
 	lists        [][]int32
 	listedLength int
 }
@@ -66,7 +69,9 @@ func (board *Scoreboard) HasIndex() bool {
 // Delegate begins an exchange with one new Region for each strip. It must follow a DrainReady.
 func (board *Scoreboard) Delegate(partition Partition) {
 	board.delegation = &delegation{partition: partition, regions: make([]regionLink, partition.CountRegions())}
-	board.neighborLists = neighborLists{lists: make([][]int32, len(board.agents))}
+	if board.lists == nil {
+		board.lists = make([][]int32, len(board.agents))
+	}
 	for index := range board.delegation.regions {
 		area := partition.getStrip(index)
 		board.delegation.regions[index].config = &pb.RegionConfig{
@@ -86,14 +91,14 @@ func (board *Scoreboard) CopyAgents() {
 		return
 	}
 	delegation := board.delegation
-	hasBacklog := func(link regionLink) bool { return len(link.numbers) > maxCopyBacklog }
-	remainingCount := len(board.agents) - delegation.copiedCount
-	if remainingCount == 0 || slices.ContainsFunc(delegation.regions, hasBacklog) {
-		return
-	}
-	for range min(remainingCount, copiesPerResult*board.getResultLimit()) {
+	hasBacklog := func(link regionLink) bool { return link.countBytes() > maxCopyBacklogBytes }
+	for range min(len(board.agents)-delegation.copiedCount, copiesPerResult*board.getResultLimit()) {
 		agent := world.AgentIndex(delegation.copiedCount)
-		for index, last := delegation.partition.findFollowers(board.GetState(agent).Position); index <= last; index++ {
+		first, last := delegation.partition.findFollowers(board.GetState(agent).Position)
+		if slices.ContainsFunc(delegation.regions[first:last+1], hasBacklog) {
+			return
+		}
+		for index := first; index <= last; index++ {
 			delegation.regions[index].writeChange(changeAgent, agent, board)
 		}
 		delegation.copiedCount++
@@ -139,16 +144,17 @@ func (board *Scoreboard) TakeUpdate(region int) *pb.RegionUpdate {
 	return update
 }
 
-// ApplyReport queues a region's results for DrainReady and DrainIdleSteps. An error requires Recall.
+// ApplyReport queues a region's results for DrainReady and DrainIdleSteps. It refuses a step past the skew limit or
+// the last step, and a span outside its agent's idle period. An error requires Recall.
 func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error {
 	if err := board.applyReleases(&numberReader{numbers: report.GetReleases()}); err != nil {
 		return err
 	}
 	delegation := board.delegation
 	for reader := (numberReader{numbers: report.GetIdleSaves()}); len(reader.numbers) > 0; {
-		last := world.AgentStep{Agent: reader.readAgent(board), Step: reader.readStep(board.lastStep)}
-		if reader.err != nil {
-			return reader.err
+		last := world.AgentStep{Agent: reader.readAgent(board), Step: reader.readStep(board.getStepLimit())}
+		if status := &board.agents[last.Agent]; reader.err != nil || last.Step > max(status.clock, status.lastIdleStep) {
+			return errMalformed
 		}
 		board.addLayers(last.Step) // GetHighestClock covers every step that may be saved.
 		delegation.requestedSaves = append(delegation.requestedSaves, last)
@@ -165,7 +171,7 @@ func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error 
 
 func (board *Scoreboard) applyReleases(reader *numberReader) error {
 	for len(reader.numbers) > 0 {
-		agent, clock := reader.readAgent(board), reader.readStep(board.lastStep-1)
+		agent, clock := reader.readAgent(board), reader.readStep(board.getStepLimit()-1)
 		clearStep := reader.readStep(clock)
 		list := reader.numbers
 		for range reader.readNumber(len(reader.numbers)) {
@@ -173,14 +179,15 @@ func (board *Scoreboard) applyReleases(reader *numberReader) error {
 		}
 		// The step may have been saved since the update, after an earlier release.
 		if status := &board.agents[agent]; reader.err == nil && status.clock == clock {
-			board.setNeighborList(agent, list[:len(list)-len(reader.numbers)])
+			// The copy keeps one slow step from pinning the whole report.
+			board.setNeighborList(agent, slices.Clone(list[:len(list)-len(reader.numbers)]))
 			status.clearStep = max(status.clearStep, clearStep)
 			status.endIdlePeriod()
 			board.ready.push(clock, agent)
 		}
 	}
-	if board.listedLength > maxListedNeighborCount {
-		return fmt.Errorf("the ready steps have over %d neighbors", maxListedNeighborCount)
+	if board.listedLength > maxListedLength {
+		return fmt.Errorf("the ready steps have over %d neighbors", maxListedLength)
 	}
 	return reader.err
 }

@@ -70,7 +70,7 @@ func (tile *tile) deriveIdleSteps() {
 	for _, current := range tile.pending {
 		status, lastStep := &board.agents[current.agent], current.step+1
 		if status.neverWakes {
-			lastStep = min(status.lastIdleStep, board.lastStep, board.getThrottledClock())
+			lastStep = min(status.lastIdleStep, board.getStepLimit())
 		}
 		tile.derivations = append(tile.derivations,
 			derivation{current.agent, current.step, lastStep, status.requestedClock == current.step})

@@ -1,6 +1,10 @@
 package scoreboard
 
-import "outstep/internal/world"
+import (
+	"slices"
+
+	"outstep/internal/world"
+)
 
 // GetBlocker reports what kept the agent from being ready at its last check; ok is false if nothing did, or
 // only the save of idle steps. The blocker of a throttled agent is one of the agents at the lowest clock.
@@ -8,7 +12,7 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 	board.prepareSearches()
 	switch status := &board.agents[agent]; {
 	case !board.HasIndex():
-		return board.scanForBlocker(board.getLocation(agent))
+		return board.findUnindexedBlocker(board.getLocation(agent))
 	case status.waitReason == waitForAdvance:
 		return status.blocker, false, true
 	case board.getThrottledClock() <= status.clock && status.clock < board.lastStep:
@@ -18,19 +22,47 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 	}
 }
 
-// scanForBlocker visits every agent, and returns the slowest laggard within reach, which keeps chains short.
-// It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived.
-func (board *Scoreboard) scanForBlocker(center location) (blocker world.AgentIndex, throttled, ok bool) {
-	search := blockerSearch{ceiling: board.rules.Radius, maxSpeed: board.rules.MaxSpeed, clock: center.step}
-	slowest, throttled := location{agent: noAgent, step: center.step}, center.step >= board.getThrottledClock()
-	for agent := 0; agent < len(board.agents) && slowest.step > board.lowestClock; agent++ {
-		other := board.getLocation(world.AgentIndex(agent))
-		squaredDistance := board.rules.Metric.GetSquaredDistance(center.Position, other.Position)
-		if other.step < slowest.step && (throttled || search.testReach(squaredDistance, other.step) == 1) {
-			slowest = other
+// findUnindexedBlocker scans the agents once for a whole chain. A link holds until one of its two agents advances.
+func (board *Scoreboard) findUnindexedBlocker(center location) (blocker world.AgentIndex, throttled, ok bool) {
+	chain := board.blockerChain[max(0, slices.Index(board.blockerChain, center)):]
+	if len(chain) < 2 || chain[0] != center || chain[1] != board.getLocation(chain[1].agent) {
+		chain = board.scanForBlockers(center)
+	}
+	if board.blockerChain = chain; len(chain) < 2 || center.step == board.lastStep {
+		return noAgent, false, false
+	}
+	return chain[1].agent, center.step >= board.getThrottledClock(), true
+}
+
+// scanForBlockers returns center, and after each agent the slowest laggard within reach of it, which keeps the chain
+// short. It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived.
+func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
+	rules, isThrottled := &board.rules, center.step >= board.getThrottledClock()
+	isInReach := func(waiter, laggard location, radius, speed int64) bool {
+		reach := min(radius+int64(waiter.step-laggard.step)*speed, 2*world.MaxCoordinate)
+		return rules.Metric.GetSquaredDistance(waiter.Position, laggard.Position) <= reach*reach
+	}
+	var candidates []location
+	for agent := range world.AgentIndex(len(board.agents)) {
+		other := board.getLocation(agent)
+		// Each link lowers the clock, so a chain covers at most Radius+MaxSpeed for each step.
+		if other.step >= center.step || !isThrottled && !isInReach(center, other, 0, rules.Radius+rules.MaxSpeed) {
+			continue
+		}
+		if other.step == board.lowestClock && (isThrottled || isInReach(center, other, rules.Radius, rules.MaxSpeed)) {
+			return []location{center, other}
+		}
+		candidates = append(candidates, other)
+	}
+	for slowest := center; len(chain) == 0 || slowest != center; {
+		center, chain = slowest, append(chain, slowest)
+		for _, other := range candidates {
+			if other.step < slowest.step && isInReach(center, other, rules.Radius, rules.MaxSpeed) {
+				slowest = other
+			}
 		}
 	}
-	return slowest.agent, throttled, slowest.agent != noAgent && center.step < board.lastStep
+	return chain
 }
 
 // IsIdleUntil reports whether every agent is at step, or in an idle period that reaches it.

@@ -15,24 +15,24 @@ func (board *Scoreboard) dropIndex() {
 	}
 }
 
-// rebuildIndex adds a bounded number of the agents that the index lacks.
+// rebuildIndex adds a bounded number of the entries that the index lacks.
 func (board *Scoreboard) rebuildIndex() {
-	for range min(len(board.agents)-board.indexedCount, 4*board.getResultLimit()) {
+	for work := 0; work < board.execution.WorkLimit && board.indexedCount < len(board.agents); {
 		agent := world.AgentIndex(board.indexedCount)
 		board.indexedCount++
 		board.unlinkWaiter(agent)
 		board.agents[agent].archivedStep = board.firstStep - 1
-		board.indexAgent(agent)
+		work += workPerInsertion * board.indexAgent(agent)
 	}
-	if board.indexedCount == len(board.agents) {
-		board.neighborLists = neighborLists{}
+	if board.listedLength == 0 {
+		board.lists = nil
 	}
 }
 
 // indexAgent adds an agent that is in neither the frontier nor a queue.
-func (board *Scoreboard) indexAgent(agent world.AgentIndex) {
+func (board *Scoreboard) indexAgent(agent world.AgentIndex) (entryCount int) {
 	added := board.buildEntry(agent)
 	board.frontier.insert(&added)
-	board.archiveStates(agent)
 	board.enqueueChecks([]location{added.location})
+	return 1 + board.archiveStates(agent)
 }

@@ -10,15 +10,18 @@ import (
 const (
 	// One update is followed by up to maxDrainsPerUpdate times Execution.WorkLimit, which hides its round trip.
 	maxDrainsPerUpdate = 8
-	// A report is complete at reportTargetLength numbers. A crowd that exceeds maxReportLength needs a local index.
-	reportTargetLength, maxReportLength = 1 << 20, 1 << 24
+	// A report takes no further release once it has maxReportLength numbers, which ApplyReport reads in milliseconds.
+	maxReportLength = 1 << 20
+	// Each step costs a layer, so one update may raise the lowest saved clock by at most maxClockIncrease.
+	maxClockIncrease = 1 << 16
 )
 
 // Region is the scoreboard of one strip of a Partition. It has the agents of the strip and its halo, and checks those
 // whose state at their clock is in the strip. It is not safe for concurrent use.
 //
 // Its only input is the coordinator's saved steps, in order. After each update it therefore has every agent within
-// the halo, at a clock that the coordinator had, and releases only what a whole scoreboard would have released then.
+// the halo, at the saved clock that the coordinator had. It derives a subset of the idle steps that a whole scoreboard
+// would derive from those clocks. That only shows agents as slower, so it releases a subset of the calls.
 //
 // Nothing is handed over at a border. A call's record reaches both regions. Idle steps that lead out of the
 // strip are saved at once, and the next region continues from that record. Both may derive the same idle step.
@@ -52,26 +55,26 @@ func (region *Region) ApplyUpdate(update *pb.RegionUpdate) (*pb.RegionReport, er
 		return nil, fmt.Errorf("the update has sequence_number %d, expected %d", actual, region.sequenceNumber)
 	}
 	region.sequenceNumber++
-	for reader := (numberReader{numbers: update.GetChanges(), paths: update.GetPaths()}); len(reader.numbers) > 0; {
-		if err := region.applyChange(&reader); err != nil {
-			return nil, err
-		}
-	}
 	board := region.board
-	if from, to := board.lowestSavedClock, world.Step(update.GetLowestSavedClock()); to > from {
-		board.countAgents(to, 1)
-		board.countAgents(from, -1)
+	from, to := board.lowestSavedClock, world.Step(update.GetLowestSavedClock())
+	if from < 0 || to < from || to-from > maxClockIncrease || to > board.lastStep {
+		return nil, fmt.Errorf("the update changes lowest_saved_clock from %d to %d", from, to)
 	}
-	report := &pb.RegionReport{HasWork: update.GetHasAllAgents()}
-	for count := 0; report.HasWork && count < maxDrainsPerUpdate && len(report.Releases) < reportTargetLength; count++ {
-		if err := region.drainInto(report); err != nil {
+	for reader := (numberReader{numbers: update.GetChanges(), paths: update.GetPaths()}); len(reader.numbers) > 0; {
+		if err := region.applyChange(&reader, min(board.lastStep, to+world.MaxSkew)); err != nil {
 			return nil, err
 		}
+	}
+	board.countAgents(to, 1)
+	board.countAgents(from, -1)
+	report := &pb.RegionReport{HasWork: update.GetHasAllAgents()}
+	for count := 0; report.HasWork && count < maxDrainsPerUpdate && len(report.Releases) < maxReportLength; count++ {
+		region.drainInto(report)
 	}
 	return report, nil
 }
 
-func (region *Region) applyChange(reader *numberReader) error {
+func (region *Region) applyChange(reader *numberReader, maxClock world.Step) error {
 	board := region.board
 	kind, agent := reader.readNumber(changeKindCount), reader.readAgent(board)
 	status := &board.agents[agent]
@@ -88,10 +91,10 @@ func (region *Region) applyChange(reader *numberReader) error {
 	case changePeriod:
 		board.SetIdlePeriod(agent, reader.readPeriod())
 	case changeSpan:
-		saved := world.AgentStep{Agent: agent, Step: reader.readStep(board.lastStep)}
+		saved := world.AgentStep{Agent: agent, Step: reader.readStep(maxClock)}
 		isConsistent = saved.Step > status.savedClock && board.AdvanceIdle(saved)
 	case changeAgent:
-		region.addAgent(agent, reader)
+		region.addAgent(agent, reader, maxClock)
 	}
 	switch {
 	case reader.err != nil:
@@ -111,16 +114,17 @@ func (region *Region) hasAgent(status *agentStatus) bool {
 	return state.Public != nil && region.board.strip.getDepth(state.Position) >= -region.haloWidth
 }
 
-func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader) {
+func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader, maxClock world.Step) {
 	board := region.board
 	status := &board.agents[agent]
 	if isNew := status.states[0].Public == nil; isNew {
 		status.archivedStep, status.firstWaiter = board.firstStep-1, noAgent
 	}
-	status.history, status.clearStep = reader.readHistory(board)
+	status.history, status.clearStep = reader.readHistory(board, maxClock)
 	status.savedClock, status.requestedClock = status.clock, status.clock
 	status.endIdlePeriod()
-	if board.SetIdlePeriod(agent, reader.readPeriod()); reader.err != nil || status.clock < board.lowestSavedClock {
+	board.SetIdlePeriod(agent, reader.readPeriod())
+	if reader.err != nil || status.clock < board.lowestSavedClock || !region.hasAgent(status) {
 		reader.fail()
 		return
 	}
@@ -129,26 +133,29 @@ func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader) {
 }
 
 // removeAgent keeps the history and archivedStep, because entries of the archive still refer to them.
+// The agent has just advanced, so it waits for no blocker, and its items in the queues are void.
 func (region *Region) removeAgent(agent world.AgentIndex) {
 	board := region.board
 	board.updateFrontier() // This also releases the agent's waiters.
 	board.frontier.remove(board.getLocation(agent))
 	board.countAgents(board.agents[agent].clock, -1)
+	board.agents[agent].endIdlePeriod() // This frees the path.
 }
 
-func (region *Region) drainInto(report *pb.RegionReport) error {
+func (region *Region) drainInto(report *pb.RegionReport) {
 	board := region.board
 	region.readyAgents = board.DrainReady(region.readyAgents[:0])
 	for _, agent := range region.readyAgents {
 		current, clearStep := board.getLocation(agent), world.Step(0)
+		if len(report.Releases) >= maxReportLength {
+			board.ready.push(current.step, agent)
+			continue
+		}
 		// If the agent is clear only of derived states, whoever derives them again needs its past ones.
 		if board.unsavedStepCount == 0 {
 			clearStep = board.agents[agent].clearStep
 		}
 		neighbors := region.searcher.findNeighbors(current, 0)
-		if len(report.Releases)+len(neighbors) > maxReportLength {
-			return fmt.Errorf("%d ready steps have over %d neighbors", len(region.readyAgents), maxReportLength)
-		}
 		numbers := append(report.Releases, int32(agent), int32(current.step), int32(clearStep), int32(len(neighbors)))
 		for index := range neighbors {
 			numbers = append(numbers, int32(neighbors[index].Agent))
@@ -160,7 +167,6 @@ func (region *Region) drainInto(report *pb.RegionReport) error {
 		report.IdleSaves = append(report.IdleSaves, int32(last.Agent), int32(last.Step))
 	}
 	report.HasWork = board.HasWork() || board.HasRequestedSteps()
-	return nil
 }
 
 // mayBlockOtherRegion reports whether the agent's unrequested steps could keep an agent of another region from

@@ -37,6 +37,27 @@ type remoteRegion struct {
 	report *pb.RegionReport
 }
 
+// deliverMessage reports whether the region had anything to send or to receive.
+func (remote *remoteRegion) deliverMessage(t require.TestingT, board *Scoreboard, index int) bool {
+	var err error
+	switch {
+	case remote.update != nil:
+		if config := remote.update.GetConfig(); config != nil {
+			remote.Region = NewRegion(config, board.rules, len(board.agents), board.execution)
+		}
+		remote.report, err = remote.ApplyUpdate(remote.update)
+		remote.update = nil
+	case remote.report != nil:
+		err, remote.report = board.ApplyReport(index, remote.report), nil
+	case board.HasUpdate(index):
+		remote.update = board.TakeUpdate(index)
+	default:
+		return false
+	}
+	require.NoError(t, err)
+	return true
+}
+
 // regionRun drives a scoreboard and its regions, with arbitrary delays of messages and saves.
 type regionRun struct {
 	*idleReference
@@ -48,32 +69,50 @@ type regionRun struct {
 	targets []world.Step
 }
 
-// deliverMessage reports whether the region had anything to send or to receive.
 func (run *regionRun) deliverMessage(index int) bool {
-	var err error
-	switch remote := &run.regions[index]; {
-	case remote.update != nil:
-		if config := remote.update.GetConfig(); config != nil {
-			remote.Region = NewRegion(config, run.config.Rules, len(run.clocks), run.config.Execution)
+	defer run.checkInputsIfIndexChanged(run.board.indexedCount == len(run.clocks))
+	return run.regions[index].deliverMessage(run.t, run.board, index)
+}
+
+// checkInputsIfIndexChanged covers the moments at which the inputs change their source.
+func (run *regionRun) checkInputsIfIndexChanged(wasWhole bool) {
+	if isWhole := run.board.indexedCount == len(run.clocks); isWhole != wasWhole {
+		for _, agent := range run.listUnsavedAgents() {
+			run.checkInput(world.AgentStep{Agent: agent, Step: run.clocks[agent] + 1})
 		}
-		remote.report, err = remote.ApplyUpdate(remote.update)
-		remote.update = nil
-	case remote.report != nil:
-		err, remote.report = run.board.ApplyReport(index, remote.report), nil
-	case run.board.HasUpdate(index):
-		remote.update = run.board.TakeUpdate(index)
-	default:
-		return false
 	}
-	require.NoError(run.t, err)
-	return true
+}
+
+func (run *regionRun) checkInput(step world.AgentStep) {
+	if _, isCall := run.periods[step]; isCall {
+		expected, actual := run.listInput(int(step.Agent), step.Step), run.board.AppendNeighbors(nil, step.Agent)
+		isMissing := func(neighbor world.Neighbor) bool { return !slices.Contains(actual, neighbor) }
+		require.True(run.t, len(actual) == len(expected) && !slices.ContainsFunc(expected, isMissing),
+			"%v has neighbors %v, expected %v", step, actual, expected)
+	}
+}
+
+// checkClearSteps requires that no discarded state is within reach of a laggard, whether or not one comes near it.
+func (run *regionRun) checkClearSteps() {
+	board := run.board
+	for agent := range board.agents {
+		step := board.agents[agent].clearStep
+		for other := 0; other < len(board.agents) && step > board.lowestClock; other++ {
+			laggard := board.getLocation(world.AgentIndex(other))
+			reach := min(board.getClearCeiling()+int64(step-laggard.step)*board.rules.MaxSpeed, 2*world.MaxCoordinate)
+			squaredDistance := board.rules.Metric.GetSquaredDistance(run.getState(agent, step).Position, laggard.Position)
+			if laggard.step < step && squaredDistance <= reach*reach {
+				run.t.Fatalf("agent %d is clear at step %d, but %v is within reach", agent, step, laggard)
+			}
+		}
+	}
 }
 
 // listDerivableClocks returns the clocks after all the idle steps that the pairwise rule allows.
 func (run *regionRun) listDerivableClocks() []world.Step {
 	derived := *run.pairwiseReference
 	derived.clocks = slices.Clone(run.clocks)
-	lastStep := min(run.config.LastStep, slices.Min(run.clocks)+run.config.Rules.MaxSkew)
+	lastStep := min(run.board.GetLastStep(), slices.Min(run.clocks)+run.config.Rules.MaxSkew)
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
 		for agent, clock := range derived.clocks {
@@ -88,6 +127,7 @@ func (run *regionRun) listDerivableClocks() []world.Step {
 }
 
 func (run *regionRun) drainBoard() {
+	defer run.checkInputsIfIndexChanged(run.board.indexedCount == len(run.clocks))
 	agents, saves := run.board.DrainReady(nil), run.board.DrainIdleSteps(nil)
 	if len(agents)+len(saves) == 0 {
 		return
@@ -108,7 +148,7 @@ func (run *regionRun) drainBoard() {
 func (run *regionRun) isReleasable(view *pairwiseReference, call world.AgentStep) bool {
 	_, isCall := run.periods[call]
 	isUnsaved := func(neighbor world.Neighbor) bool { return run.clocks[neighbor.Agent] < call.Step-1 }
-	return isCall && call.Step <= slices.Min(run.clocks)+run.config.Rules.MaxSkew &&
+	return isCall && call.Step <= min(run.board.GetLastStep(), slices.Min(run.clocks)+run.config.Rules.MaxSkew) &&
 		len(view.listBlockers(int(call.Agent))) == 0 &&
 		!slices.ContainsFunc(run.listInput(int(call.Agent), call.Step), isUnsaved)
 }
@@ -125,6 +165,7 @@ func (run *regionRun) settle() {
 		}
 		isBusy = isBusy || run.board.HasWork() || run.board.HasRequestedSteps()
 	}
+	run.checkClearSteps()
 	require.NotEmpty(run.t, run.listUnsavedAgents(), "the run is deadlocked")
 	if isWaitingForSaves := run.regions != nil && run.board.unsavedStepCount > 0; isWaitingForSaves {
 		return
@@ -149,25 +190,38 @@ func (run *regionRun) listUnsavedAgents() (agents []world.AgentIndex) {
 func (run *regionRun) saveNextRecord(agent world.AgentIndex) {
 	clock := run.clocks[agent]
 	saved := world.AgentStep{Agent: agent, Step: clock + 1 + world.Step(run.random.IntN(int(run.targets[agent]-clock)))}
-	if _, isCall := run.periods[saved]; isCall {
-		expected, actual := run.listInput(int(agent), saved.Step), run.board.AppendNeighbors(nil, agent)
-		isMissing := func(neighbor world.Neighbor) bool { return !slices.Contains(actual, neighbor) }
-		require.True(run.t, len(actual) == len(expected) && !slices.ContainsFunc(expected, isMissing),
-			"%v has neighbors %v, expected %v", saved, actual, expected)
-	}
+	run.checkInput(saved)
 	run.saveStep(run.t, run.board, saved)
 	run.clocks[agent] = saved.Step
 }
 
+func (run *regionRun) recallRegions() {
+	run.board.Recall()
+	run.regions = nil
+}
+
+func (run *regionRun) setLastStep(step world.Step) {
+	run.board.SetLastStep(step)
+	for agent, target := range run.targets {
+		_, isCall := run.periods[world.AgentStep{Agent: world.AgentIndex(agent), Step: target}]
+		require.True(run.t, isCall || target <= step, "a requested span ends above the highest clock")
+		run.targets[agent] = min(target, step)
+	}
+}
+
 func (run *regionRun) changeRegions(recallInterval int) {
 	switch {
+	case slices.Min(run.clocks) == run.board.GetLastStep():
+		run.recallRegions()
+		run.setLastStep(run.config.LastStep)
 	case run.board.HasIndex() && run.random.IntN(3) == 0:
 		partition := run.board.PlanPartition(1+run.random.IntN(6), math.Inf(1))
 		run.board.Delegate(partition)
 		run.regions = make([]remoteRegion, partition.CountRegions())
 	case run.random.IntN(recallInterval) == 0:
-		run.board.Recall()
-		run.regions = nil
+		if run.recallRegions(); run.random.IntN(8) == 0 {
+			run.setLastStep(max(run.board.GetHighestClock(), slices.Min(run.clocks)+1))
+		}
 	case run.regions != nil:
 		run.board.CopyAgents()
 	}

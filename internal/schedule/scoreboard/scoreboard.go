@@ -78,6 +78,8 @@ type Scoreboard struct {
 	// delegation is nil unless regions make the checks.
 	delegation *delegation
 	neighborLists
+	// blockerChain is the latest result of scanForBlockers.
+	blockerChain []location
 
 	idleSaves
 	tiling
@@ -153,6 +155,11 @@ func (board *Scoreboard) GetHighestClock() world.Step {
 // getThrottledClock returns the lowest clock whose next step the skew limit forbids.
 func (board *Scoreboard) getThrottledClock() world.Step {
 	return board.lowestSavedClock + board.rules.MaxSkew
+}
+
+// getStepLimit returns the highest step that may now be released or derived.
+func (board *Scoreboard) getStepLimit() world.Step {
+	return min(board.lastStep, board.getThrottledClock())
 }
 
 // getClearStep returns the highest step at which the agent is known to be clear. No agent lags the lowest clock.

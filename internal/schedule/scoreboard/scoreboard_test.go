@@ -2,6 +2,7 @@ package scoreboard
 
 import (
 	"cmp"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -66,6 +67,10 @@ func (reference *pairwiseReference) listBlockers(agent int) (blockers []world.Ag
 func isRootWithin(a, b, margin int64) bool {
 	if a <= b || margin == 0 {
 		return a <= b
+	}
+	// Every term is below 2^37, so the rounding error is below 2^-14.
+	if excess := math.Sqrt(float64(a)) - math.Sqrt(float64(b)) - float64(margin); math.Abs(excess) > 0.01 {
+		return excess < 0
 	}
 	var squaredMargin, limit big.Int
 	squaredMargin.Mul(big.NewInt(margin), big.NewInt(margin))

@@ -23,7 +23,7 @@ const (
 	// DefaultWorkLimit is an Execution.WorkLimit that takes one core a few milliseconds.
 	DefaultWorkLimit = 1 << 19
 	// Work is counted in scanned index entries. These are the equivalents of other operations.
-	workPerCheck, workPerMove, workPerResult = 64, 32, 256
+	workPerCheck, workPerMove, workPerInsertion, workPerResult = 64, 32, 128, 256
 
 	defaultMinSplitLoad = 96
 	// No tile has more than 1/minTileCount of a large batch.
@@ -51,7 +51,7 @@ type Execution struct {
 	// MinSplitLoad is the least number of pending agents for which a tile splits. 0 selects a default.
 	MinSplitLoad int
 	// WorkLimit, unless 0, bounds the work of one DrainReady or DrainIdleSteps.
-	// IsSettled and HasRequestedSteps report whether any remains.
+	// HasWork and HasRequestedSteps report whether any remains.
 	WorkLimit int
 }
 

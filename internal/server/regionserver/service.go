@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"outstep/internal/forkjoin"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/schedule/coordinator"
@@ -28,7 +27,7 @@ var (
 	})
 )
 
-var execution = scoreboard.Execution{Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit}
+var execution = scoreboard.Execution{Executor: runTasks, WorkLimit: scoreboard.DefaultWorkLimit}
 
 // Service implements rpc.RegionServiceServer. The zero value is ready for use.
 type Service struct {
@@ -60,7 +59,7 @@ func (service *Service) UpdateRegion(_ context.Context, update *pb.RegionUpdate)
 	defer hosted.mutex.Unlock()
 	hosted.expiry.Reset(coordinator.RegionExpiry)
 	startTime := time.Now()
-	report, err := hosted.region.ApplyUpdate(update)
+	report, err := hosted.applyUpdate(update)
 	if busySeconds.Add(time.Since(startTime).Seconds()); err != nil {
 		service.deleteRegion(id)
 		return nil, status.Error(codes.Aborted, err.Error())

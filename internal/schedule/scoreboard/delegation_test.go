@@ -1,0 +1,139 @@
+package scoreboard
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// newLineBoard has an agent at each of the coordinates, a MaxSpeed of 1 and a MaxSkew of 10.
+func newLineBoard(radius int64, workLimit int, coordinates ...int32) *Scoreboard {
+	var states []world.State
+	for _, x := range coordinates {
+		states = append(states, world.State{Position: world.Position{X: x}, Public: &world.Value{}})
+	}
+	rules := world.Rules{Width: 1000, Height: 1, Radius: radius, MaxSpeed: 1, MaxSkew: 10}
+	return New(Config{Rules: rules, LastStep: world.MaxStep, Execution: Execution{WorkLimit: workLimit}}, states)
+}
+
+// delegateUntilSettled saves no step. It returns the size of the largest message.
+func delegateUntilSettled(t *testing.T, board *Scoreboard, borders ...int64) (maxByteCount int) {
+	board.Delegate(Partition{borders: borders, haloWidth: board.getHaloWidth()})
+	regions := make([]remoteRegion, len(borders)+1)
+	for isBusy := true; isBusy; {
+		board.CopyAgents()
+		isBusy = false
+		for index := range regions {
+			remote := &regions[index]
+			isBusy = remote.deliverMessage(t, board, index) || isBusy
+			maxByteCount = max(maxByteCount, proto.Size(remote.update), proto.Size(remote.report))
+		}
+	}
+	require.Zero(t, board.indexedCount)
+	return maxByteCount
+}
+
+func advanceInPlace(board *Scoreboard, agent world.AgentIndex, stepCount int) {
+	for range stepCount {
+		board.Advance(agent, board.GetState(agent))
+	}
+}
+
+func TestAStepKeepsItsInputIfOnlyAnAbandonedRegionCouldReleaseIt(t *testing.T) {
+	const caller, neighbor, sleeper = 1, 2, 3
+	board := newLineBoard(0, 1, 500, 10, 10, 13)
+	advanceInPlace(board, caller, 3)
+	advanceInPlace(board, neighbor, 3)
+	board.SetIdlePeriod(sleeper, world.IdlePeriod{LastStep: 100, NeverWakes: true})
+	board.DrainReady(nil)
+
+	// The sleeper's saved state blocks the caller, but this region derives its idle steps.
+	delegateUntilSettled(t, board)
+	var ready []world.AgentIndex
+	for board.HasWork() {
+		ready = board.DrainReady(ready)
+	}
+	require.Contains(t, ready, world.AgentIndex(caller))
+	for board.Recall(); !board.HasIndex(); {
+		board.DrainReady(nil)
+	}
+	require.Zero(t, board.GetClock(sleeper))
+
+	delegateUntilSettled(t, board, 12)
+	expected := []world.Neighbor{{Agent: neighbor, State: board.GetState(neighbor)}}
+	require.Equal(t, expected, board.AppendNeighbors(nil, caller))
+}
+
+func TestLongPathsAreCopiedInSmallUpdates(t *testing.T) {
+	board := newLineBoard(0, DefaultWorkLimit, make([]int32, 200)...)
+	path := make(world.Path, 2*world.MaxIdleSteps)
+	for agent := world.AgentIndex(1); int(agent) < len(board.agents); agent++ {
+		advanceInPlace(board, agent, 1) // Agent 0 blocks the idle steps.
+		board.SetIdlePeriod(agent, world.IdlePeriod{SourceStep: 1, LastStep: 1 + world.MaxIdleSteps, Path: path})
+	}
+	board.DrainReady(nil)
+	require.Less(t, delegateUntilSettled(t, board), 2<<20)
+}
+
+func TestACrowdIsReleasedInSmallReports(t *testing.T) {
+	const agentCount = 1500
+	board := newLineBoard(0, DefaultWorkLimit, make([]int32, agentCount)...)
+	board.DrainReady(nil)
+	require.Less(t, delegateUntilSettled(t, board), 3<<20)
+	require.Equal(t, agentCount*agentCount, board.listedLength)
+}
+
+func TestANeighborListDoesNotRetainItsReport(t *testing.T) {
+	board := newLineBoard(0, 0, 5, 5)
+	board.DrainReady(nil)
+	delegateUntilSettled(t, board)
+	releases := []int32{0, 0, 0, 1, 1}
+	require.NoError(t, board.ApplyReport(0, &pb.RegionReport{Releases: releases}))
+	clear(releases)
+	require.EqualValues(t, 1, board.AppendNeighbors(nil, 0)[0].Agent)
+}
+
+func TestAReportCannotExceedTheSkewLimitOrAnIdlePeriod(t *testing.T) {
+	for name, report := range map[string]*pb.RegionReport{
+		"throttled call":        {Releases: []int32{1, 10, 0, 0}},
+		"throttled span":        {IdleSaves: []int32{2, 11}},
+		"span without a period": {IdleSaves: []int32{0, 1}},
+		"unknown neighbor":      {Releases: []int32{0, 0, 0, 1, 3}},
+		"truncated list":        {Releases: []int32{0, 0, 0, 2, 1}},
+	} {
+		board := newLineBoard(0, 0, 0, 100, 200)
+		advanceInPlace(board, 1, 10)
+		advanceInPlace(board, 2, 10)
+		board.SetIdlePeriod(2, world.IdlePeriod{SourceStep: 10, LastStep: 100})
+		board.DrainReady(nil)
+		delegateUntilSettled(t, board)
+		require.Error(t, board.ApplyReport(0, report), name)
+	}
+}
+
+func TestGetBlockerFollowsAChainWithoutAnIndex(t *testing.T) {
+	board := newLineBoard(10, 0, 0, 10, 20, 30, 900)
+	for agent, clock := range []int{0, 1, 2, 3, 10} {
+		advanceInPlace(board, world.AgentIndex(agent), clock)
+	}
+	board.DrainReady(nil)
+	delegateUntilSettled(t, board)
+	listChain := func(agent world.AgentIndex) []world.AgentIndex {
+		return slices.Collect(func(yield func(world.AgentIndex) bool) {
+			for ok := true; ok && yield(agent); {
+				agent, _, ok = board.GetBlocker(agent)
+			}
+		})
+	}
+	require.Equal(t, []world.AgentIndex{3, 2, 1, 0}, listChain(3))
+	require.Equal(t, []world.AgentIndex{4, 0}, listChain(4))
+
+	board.GetBlocker(3)
+	advanceInPlace(board, 0, 1)
+	require.Equal(t, []world.AgentIndex{2, 1}, listChain(2), "the previous chain is outdated")
+}
