@@ -74,12 +74,21 @@ func (stream *saveStream) sendRequests() {
 		stream.addRequest(records)
 		request := &pb.SaveRequest{
 			Shard: int32(stream.shard), Batches: calltable.BuildBatches(records),
-			MaxDelayMicroseconds: stream.session.maxSaveDelayMicroseconds.Load(),
+			MaxDelayMicroseconds: stream.session.getRemainingSaveDelay(records),
 		}
 		if !stream.waitForGrant(request) || !stream.session.isAlive() || stream.client.Send(request) != nil {
 			return
 		}
 	}
+}
+
+// getRemainingSaveDelay returns the coordinator's allowance in microseconds, less the time that records were held.
+func (session *session) getRemainingSaveDelay(records []calltable.Record) uint32 {
+	delay := session.maxSaveDelayMicroseconds.Load()
+	if slices.ContainsFunc(records, func(record calltable.Record) bool { return record.WasHeld }) {
+		delay -= min(delay, session.messageIntervalMicroseconds.Load())
+	}
+	return delay
 }
 
 // waitForGrant reports whether request may be sent.

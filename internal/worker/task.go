@@ -75,7 +75,8 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		Generation: generation, Predicted: message.GetPredicted(), Recheck: message.GetRecheck(),
 		PublicStep: input.State.Public.Step, PrivateStep: input.Private.Step, URLIndex: message.GetUrlIndex(),
 		ModelDigest: settings.modelDigest, ModelChanges: settings.GetModelChanges(),
-		QueuedBytes: input.AllocatedBytes, Payload: task,
+		QueuedBytes: input.AllocatedBytes, HasBatchedReport: session.messageIntervalMicroseconds.Load() > 0,
+		Payload: task,
 	}
 	task.hasPrivate = task.findPrivate()
 	task.isInline, task.RequestBytes = task.hasPrivate && hasAllPublicValues(&input), task.computeMaxRequestBytes()

@@ -2,6 +2,11 @@ package calltable
 
 import "outstep/internal/pb"
 
+// Below this latency a call is cheap to repeat, so its record may wait for a batched report. A SaveRequest then
+// carries several records (journal/worker-overhead.md). Until that report the coordinator counts the call as
+// running, so a crash still loses no more calls than the worker has been assigned.
+const maxHeldLatencyMicroseconds = 50_000
+
 // validity says whether a call's result may be saved.
 type validity uint8
 
@@ -31,6 +36,8 @@ type call struct {
 	report *pb.CallReport
 	// record is set from a successful FinishCall until it is saved or the call is aborted.
 	record []byte
+	// isRecordHeld is set if the ActionSave for record follows TakeMessage instead of FinishCall.
+	isRecordHeld bool
 }
 
 func (call *call) isRunning() bool {
@@ -152,7 +159,10 @@ func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte)
 		// The coordinator may respond by backing off or by avoiding this worker.
 		defer table.abortWaitingCalls()
 	}
-	if table.saveIfConfirmed(call) && call.shard.unacknowledgedBytes > table.limits.UnacknowledgedBytes {
+	isOverLimit := call.shard.unacknowledgedBytes+len(record) > table.limits.UnacknowledgedBytes
+	call.isRecordHeld = call.isSaving() && !isOverLimit && task.HasBatchedReport &&
+		report.GetLatencyMicroseconds() < maxHeldLatencyMicroseconds
+	if table.saveIfConfirmed(call) && isOverLimit {
 		// Without the report the slot stays occupied, which bounds the unacknowledged bytes.
 		table.setPhase(task, phaseWithheld)
 		table.updateBarrier(call)

@@ -38,6 +38,7 @@ type randomDriver struct {
 	generation       uint64
 	barrierCallCount int
 	pendingEvents    []func()
+	batchesReports   bool
 }
 
 func (driver *randomDriver) require(condition bool, message string) {
@@ -81,6 +82,7 @@ func (driver *randomDriver) newTask(id uint64) *Task {
 	return &Task{
 		CallID: id, Run: world.RunUID(id % 2), Generation: driver.generation, Shard: driver.random.IntN(testShardCount),
 		QueuedBytes: driver.random.IntN(8), RequestBytes: driver.random.IntN(12),
+		HasBatchedReport: driver.batchesReports,
 	}
 }
 
@@ -254,11 +256,17 @@ func (driver *randomDriver) runEvents() {
 // Whatever the order of events, only results whose input proved true in the current session are sent, every
 // other paid result that the coordinator expects is saved, and no report, barrier, slot or byte is lost.
 func TestTable_RandomEvents(t *testing.T) {
+	t.Run("immediate reports", func(t *testing.T) { checkRandomEvents(t, false) })
+	t.Run("batched reports", func(t *testing.T) { checkRandomEvents(t, true) })
+}
+
+func checkRandomEvents(t *testing.T, batchesReports bool) {
 	limits := Limits{SlotCount: 4, RequestBytes: 10, QueuedBytes: 10, UnacknowledgedBytes: 8}
 	recheckedCount := 0
 	for seed := range uint64(2000) {
 		table := New(limits)
 		driver := &randomDriver{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), table: table, generation: 1}
+		driver.batchesReports = batchesReports
 		driver.runEvents()
 		for _, call := range driver.calls {
 			driver.require(call.reported, "a call was never reported")

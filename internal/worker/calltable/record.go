@@ -20,6 +20,8 @@ type Record struct {
 	Generation uint64
 	// Bytes is what FinishCall was given.
 	Bytes []byte
+	// WasHeld is set if the record may have waited for its report.
+	WasHeld bool
 
 	call  *call
 	shard *shard
@@ -46,8 +48,14 @@ func (table *Table) saveIfConfirmed(call *call) bool {
 	}
 	call.shard.unsent = append(call.shard.unsent, call)
 	call.shard.unacknowledgedBytes += len(call.record)
-	table.actions = append(table.actions, Action{Kind: ActionSave, Shard: call.shard.id})
+	if !call.isRecordHeld {
+		table.addSaveAction(call.shard)
+	}
 	return true
+}
+
+func (table *Table) addSaveAction(shard *shard) {
+	table.actions = append(table.actions, Action{Kind: ActionSave, Shard: shard.id})
 }
 
 // TakeRecords returns the shard's oldest unsent records, until they reach targetBytes. The driver
@@ -55,7 +63,7 @@ func (table *Table) saveIfConfirmed(call *call) bool {
 func (table *Table) TakeRecords(shardID, targetBytes int) (records []Record) {
 	for shard := table.getShard(shardID); len(shard.unsent) > 0 && targetBytes > 0; {
 		if call := shard.unsent.pop(); call.isSaving() {
-			records = append(records, Record{call.Run, call.generation, call.record, call, shard})
+			records = append(records, Record{call.Run, call.generation, call.record, call.isRecordHeld, call, shard})
 			targetBytes -= len(call.record)
 		}
 	}
@@ -74,7 +82,7 @@ func (table *Table) ResendRecords(records []Record) {
 	if len(calls) > 0 {
 		shard := calls[0].shard
 		shard.unsent = append(calls, shard.unsent...)
-		table.actions = append(table.actions, Action{Kind: ActionSave, Shard: shard.id})
+		table.addSaveAction(shard)
 	}
 }
 

@@ -100,6 +100,9 @@ func (table *Table) Drain() {
 func (table *Table) TakeMessage() *pb.WorkerMessage {
 	message := &pb.WorkerMessage{Draining: table.draining, DiscardedCallIds: table.discardedIDs}
 	for _, call := range table.finished {
+		if call.isRecordHeld {
+			table.addSaveAction(call.shard)
+		}
 		message.Reports = append(message.Reports, call.report)
 		table.markReported(call)
 	}
@@ -129,7 +132,7 @@ func (call *call) isSavedButUnreported() bool {
 // predictions. Every other call loses its generation until it is rechecked.
 func (table *Table) EndSession() {
 	for _, call := range table.listCalls(func(*call) bool { return true }) {
-		call.blockedBarrier = 0
+		call.blockedBarrier, call.isRecordHeld = 0, false
 		table.endRecheck(call)
 		table.releaseWithheldReport(call)
 		switch {

@@ -50,6 +50,8 @@ type Task struct {
 	Generation         uint64
 	Predicted, Recheck bool
 	URLIndex           int32
+	// HasBatchedReport is set if the driver waits between its messages, which it does only under a backlog.
+	HasBatchedReport bool
 
 	// PublicStep and PrivateStep are the Value.Step of the agent's own values in the input.
 	PublicStep, PrivateStep world.Step

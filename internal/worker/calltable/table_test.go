@@ -1,6 +1,7 @@
 package calltable
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,4 +142,32 @@ func TestBuildBatches_SeparatesRunsAndGenerations(t *testing.T) {
 		{RunUid: 1, Generation: 6, Records: []byte("c")},
 		{RunUid: 2, Generation: 6, Records: []byte("d")},
 	}, batches)
+}
+
+func TestRecord_WaitsOnlyForTheBatchedReportOfAShortCall(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hasBatchedReport    bool
+		latencyMicroseconds int64
+		recordBytes         int
+		isHeld              bool
+	}{
+		"short call":           {true, maxHeldLatencyMicroseconds - 1, 1, true},
+		"long call":            {true, maxHeldLatencyMicroseconds, 1, false},
+		"immediate report":     {false, 0, 1, false},
+		"unacknowledged bytes": {true, 0, testLimits.UnacknowledgedBytes + 1, false},
+	} {
+		table := New(testLimits)
+		takeSaveAction := func() bool {
+			isSave := func(action Action) bool { return action.Kind == ActionSave }
+			return slices.ContainsFunc(table.TakeActions(nil), isSave)
+		}
+		task := addTasks(table, 1, Task{HasBatchedReport: testCase.hasBatchedReport})[0]
+		sendRequest(t, table, task)
+		report := &pb.CallReport{LatencyMicroseconds: testCase.latencyMicroseconds}
+		table.FinishCall(task, report, make([]byte, testCase.recordBytes))
+		require.Equal(t, !testCase.isHeld, takeSaveAction(), name)
+		table.TakeMessage()
+		require.Equal(t, testCase.isHeld, takeSaveAction(), name)
+		require.Equal(t, testCase.isHeld, table.TakeRecords(0, 1)[0].WasHeld, name)
+	}
 }
