@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,6 +31,8 @@ const (
 	maxTimeScale    = 1000
 	maxRequestBytes = 256 << 20
 	maxCachedTowns  = 16
+	// ballastBytes delays each garbage collection, which scans the stack of every connection.
+	ballastBytes = 64 << 20
 )
 
 // Options holds the settings that affect only the timing and the usage of responses.
@@ -61,6 +64,7 @@ func (options Options) Validate() (key string, err error) {
 // Serve answers requests until ctx is canceled, and then returns nil.
 // It takes valid options, and one listener for each endpoint of options.Backend.
 func Serve(ctx context.Context, options Options, listeners ...net.Listener) error {
+	defer runtime.KeepAlive(make([]byte, ballastBytes)) // It is never written, so it is not resident.
 	group, ctx := errgroup.WithContext(ctx)
 	for index, handler := range NewHandlers(options) {
 		group.Go(func() error {
