@@ -4,7 +4,7 @@ import "outstep/internal/pb"
 
 // Below this latency a call is cheap to repeat, so its record may wait for a batched report. A SaveRequest then
 // carries several records (journal/worker-overhead.md). Until that report the coordinator counts the call as
-// running, so a crash still loses no more calls than the worker has been assigned.
+// running, so no further task is assigned in place of a held record.
 const maxHeldLatencyMicroseconds = 50_000
 
 // validity says whether a call's result may be saved.
