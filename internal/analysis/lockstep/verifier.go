@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 
+	"golang.org/x/sys/cpu"
+
 	"outstep/internal/world"
 )
 
@@ -31,14 +33,17 @@ const GCPercent = 25
 // value of step s-1, so those are held for two steps. A private value is needed only by its own agent's next step,
 // whose check overwrites it. So the verifier holds at most two snapshots, and one if private values dominate.
 type Verifier struct {
-	config   Config
-	expected world.AgentStep
+	config Config
 	// While states[s % 2] is filled, the checks of step s read the other one through getPrevious.
-	states      [2]visibleStates
-	getPrevious func() *Snapshot
-	// positions belongs to the expected step, and lets it be indexed before its checks have filled states.
-	positions     []world.Position
+	states        [2]visibleStates
+	getPrevious   func() *Snapshot
 	privateStates []privateState
+
+	// Checks read the fields above for each record, and AddRecord writes those below.
+	_        cpu.CacheLinePad
+	expected world.AgentStep
+	// positions belongs to the expected step, and lets it be indexed before its checks have filled states.
+	positions []world.Position
 	// callCount is the number of checked records so far that are not idle.
 	callCount int64
 
