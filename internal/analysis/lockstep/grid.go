@@ -9,6 +9,13 @@ import (
 	"outstep/internal/world"
 )
 
+// A large grid is built in concurrent parts, because no check of the next step can start without it.
+// Each part reads every agent's bucket, so further ones would gain little.
+const (
+	agentsPerPart = 1 << 16
+	maxPartCount  = 8
+)
+
 // Grid finds neighbors among the positions of one step. Queries may run concurrently.
 type Grid struct {
 	rules     world.Rules
@@ -35,19 +42,44 @@ func NewGrid(rules world.Rules, positions []world.Position) *Grid {
 		rules: rules, positions: positions, cellSize: int32(max(1, rules.Radius)),
 		bucketBits: bucketBits, starts: make([]int32, 1<<bucketBits+1), entries: make([]gridEntry, len(positions)),
 	}
-	for _, position := range positions {
-		grid.starts[grid.getBucket(position.X/grid.cellSize, position.Y/grid.cellSize)]++
+	buckets := make([]int32, len(positions))
+	for agent, position := range positions {
+		buckets[agent] = int32(grid.getBucket(position.X/grid.cellSize, position.Y/grid.cellSize))
 	}
-	for bucket := 1; bucket < len(grid.starts); bucket++ {
-		grid.starts[bucket] += grid.starts[bucket-1]
+	var parts sync.WaitGroup
+	partCount := min(1+len(positions)/agentsPerPart, maxPartCount)
+	for part := 1; part < partCount; part++ {
+		parts.Go(func() { grid.fillPart(buckets, part, partCount) })
 	}
-	for agent, position := range slices.Backward(positions) {
-		bucket := grid.getBucket(position.X/grid.cellSize, position.Y/grid.cellSize)
-		grid.starts[bucket]--
-		grid.entries[grid.starts[bucket]] = gridEntry{position, world.AgentIndex(agent)}
-	}
+	grid.fillPart(buckets, 0, partCount)
+	parts.Wait()
 	grid.getTree = sync.OnceValue(func() kdTree { return kdTree{}.appendSubtree(slices.Clone(grid.entries)) })
 	return grid
+}
+
+// fillPart sets one range of starts, and the entries of those buckets. buckets is indexed by agent.
+func (grid *Grid) fillPart(buckets []int32, part, partCount int) {
+	firstBucket := int32(len(grid.starts) * part / partCount)
+	starts := grid.starts[firstBucket : len(grid.starts)*(part+1)/partCount]
+	var entryCount int32 // of the lower buckets
+	for _, bucket := range buckets {
+		if bucket < firstBucket {
+			entryCount++
+		}
+		if index := uint(bucket - firstBucket); index < uint(len(starts)) {
+			starts[index]++
+		}
+	}
+	for index, count := range starts {
+		entryCount += count
+		starts[index] = entryCount
+	}
+	for agent, bucket := range slices.Backward(buckets) {
+		if index := uint(bucket - firstBucket); index < uint(len(starts)) {
+			starts[index]--
+			grid.entries[starts[index]] = gridEntry{grid.positions[agent], world.AgentIndex(agent)}
+		}
+	}
 }
 
 // getBucket keeps each aligned group of 16 cells of a row adjacent, so that a query loads fewer cache lines.
