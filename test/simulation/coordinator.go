@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -41,12 +42,15 @@ type coordinatorDriver struct {
 	operations map[coordinator.OperationID]func()
 	replies    map[coordinator.RequestID]func(coordinator.Reply)
 	leases     map[*worker]lease
+	// delegations is indexed by the name of the run.
+	delegations map[string]*delegation
 }
 
 func (r *replica) startCoordinator() {
 	c := &coordinatorDriver{
 		process: r.process, replica: r, term: r.status.Term, leases: map[*worker]lease{},
 		operations: map[coordinator.OperationID]func(){}, replies: map[coordinator.RequestID]func(coordinator.Reply){},
+		delegations: map[string]*delegation{},
 	}
 	r.coordinator = c
 	c.proposeCommand(nil, func() {
@@ -54,12 +58,16 @@ func (r *replica) startCoordinator() {
 		roster := must(r.machine.GetRoster())
 		c.startTime = c.now
 		c.observeRoster(roster)
+		logger := slog.New(regionLogObserver{c.logger.With("node", c.node).Handler(), c})
 		c.core = coordinator.New(coordinator.Config{
-			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: c.logger.With("node", c.node),
+			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: logger, RegionPolicy: c.regionPolicy,
 			Runs: must(r.machine.ListRuns()), Roster: roster, StandbyStepCount: 1 << c.random.IntN(10),
 			Execution: drawExecution(c.random.Uint64()),
 		})
 		c.scheduleDecision()
+		if c.hasRegions {
+			c.startServerPolling()
+		}
 		c.repeat(coordinatorHeartbeatInterval, func() bool {
 			if c.isRunning() && !c.isStopped {
 				c.sendHeartbeats()
@@ -196,11 +204,16 @@ func (c *coordinatorDriver) startOperation(operation coordinator.Operation) {
 	if operation.FailureCount > 1 {
 		delay = c.drawRetryDelay()
 	}
+	observeReport := func(*pb.RegionReport) {}
+	if operation.Kind == coordinator.UpdateRegion {
+		observeReport = c.observeUpdate(operation)
+	}
 	c.operations[operation.ID] = func() {}
 	c.runLater(delay, func() {
 		if c.operations[operation.ID] != nil {
 			c.operations[operation.ID] = c.performOperation(operation, func(result coordinator.OperationEnded) {
 				c.cancelOperation(operation.ID)
+				observeReport(result.Report)
 				c.postEvent(result)
 			})
 		}
@@ -237,6 +250,13 @@ func (c *coordinatorDriver) performOperation(
 			c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: progress})
 		}
 		return c.followShard(c.drawLeader(operation.Shard), operation, onSteps, endOperation)
+	case coordinator.UpdateRegion:
+		return c.updateRegion(operation, func(report *pb.RegionReport) {
+			if result.Report = report; report == nil {
+				result.Err = errUnavailable
+			}
+			onEnd(result)
+		})
 	case coordinator.Load:
 		return c.loadRun(operation, &result, endOperation)
 	}

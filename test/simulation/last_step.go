@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"strings"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
@@ -10,6 +11,15 @@ import (
 )
 
 // This file has the requests that change the step at which a run stops, and their checks.
+
+func (s *Simulation) repeatLastStepChanges() {
+	s.repeat(s.drawLogDuration(100*time.Millisecond, time.Second), func() bool {
+		if !s.haveFaultsEnded {
+			s.requestLastStepChange()
+		}
+		return !s.haveFaultsEnded
+	})
+}
 
 // requestLastStepChange extends a run or sets its pause step, near its highest clock.
 func (s *Simulation) requestLastStepChange() {

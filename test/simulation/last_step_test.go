@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -15,12 +14,7 @@ var lastStepSeedCount = flag.Uint64("last-step-seed-count", 10,
 
 func injectLastStepChanges(s *Simulation) {
 	s.operators[0].stepCount = shortStepCount
-	s.repeat(s.drawLogDuration(100*time.Millisecond, time.Second), func() bool {
-		if !s.haveFaultsEnded {
-			s.requestLastStepChange()
-		}
-		return !s.haveFaultsEnded
-	})
+	s.repeatLastStepChanges()
 	s.runFor(faultDuration / 4)
 	s.injectFaults(faultDuration, faults, s.interruptElection)
 }

@@ -81,6 +81,9 @@ func (s *Simulation) drawRecord(t *task) *world.Record {
 func (s *Simulation) drawMove(from world.Position, rules world.Rules) world.Position {
 	drawOffset := func() int32 { return int32(s.random.Int64N(2*rules.MaxSpeed+1) - rules.MaxSpeed) }
 	moved := world.Position{X: from.X + drawOffset(), Y: from.Y + drawOffset()}
+	if s.hasRegions && s.drawBool(0.85) {
+		moved = moveAlongStreet(from, rules)
+	}
 	if s.drawBool(s.changeRate) && rules.Contains(int64(moved.X), int64(moved.Y)) &&
 		rules.Metric.IsWithin(from, moved, rules.MaxSpeed) {
 		return moved

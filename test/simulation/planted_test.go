@@ -224,6 +224,48 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"membership: no answer from an uncommitted learner", "storage/placement/report.go",
 		"Replicas: replica.Members", "Replicas: sortUnion(replica.Voters, replica.Learners)", "no progress",
 	},
+	{
+		"regions: halo without the skew", "schedule/scoreboard/partition.go",
+		"int64(board.rules.MaxSkew+2)*board.rules.MaxSpeed", "board.rules.MaxSpeed", "",
+	},
+	{
+		"regions: no transfer on entry", "schedule/scoreboard/delegation.go",
+		"if index < first || index > last {", "if false {", "refused update",
+	},
+	{
+		"regions: no save at the lowest clock", "schedule/scoreboard/saves.go",
+		"board.dueClock++", "", "stalled regions",
+	},
+	{"regions: no save near a border", "schedule/scoreboard/idle.go", "board.mayBlockOtherRegion(status)", "false", ""},
+	{
+		"regions: repeated span", "schedule/coordinator/spans.go",
+		"last.Step <= values.agents[last.Agent].queuedClock", "false", "",
+	},
+	{"regions: repeated release", "schedule/dispatch/step.go", ":= run.agents[agent].released || ", ":= ", ""},
+	{
+		"regions: release of a saved step", "schedule/scoreboard/delegation.go",
+		"&& status.clock == clock", "&& status.clock >= clock", "",
+	},
+	{
+		"regions: index dropped early", "schedule/scoreboard/delegation.go",
+		"link.hasAllAgents && !link.hasWork", "link.hasAllAgents", "",
+	},
+	{
+		"regions: clear of unsaved steps", "schedule/scoreboard/region.go",
+		"if board.unsavedStepCount == 0 {", "if true {", "",
+	},
+	{
+		"regions: copy of unsaved steps", "schedule/scoreboard/delegation.go",
+		"if board.unsavedStepCount > 0 {", "if false {", "",
+	},
+	{
+		"regions: rebuild without the archive", "schedule/scoreboard/rebuild.go",
+		"board.agents[agent].archivedStep = board.firstStep - 1", "", "",
+	},
+	{
+		"regions: no recall at a pause step", "schedule/coordinator/pausestep.go",
+		`core.recallRegions(run, "the pause step has changed")`, "", "",
+	},
 }
 
 // Without -plant-bugs, this only checks that each replacement still applies.
@@ -245,6 +287,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				command.Args = append(command.Args, "-run", "ExtensionsAndPauseSteps")
 			} else if strings.HasPrefix(bug.name, "membership: ") {
 				command.Args = append(command.Args, "-run", "Membership")
+			} else if strings.HasPrefix(bug.name, "regions: ") {
+				command.Args = append(command.Args, "-run", "WithRegions", "-region-seed-count", "40")
 			}
 			if bug.violation != "" {
 				command.Args = append(command.Args, "-keep-going") // Another check may fail first.

@@ -17,6 +17,8 @@ type server struct {
 	diskDelay time.Duration
 	// replicas is indexed by shard, and nil while the server is down. It has nil for a shard that the server lacks.
 	replicas []*replica
+	// regionHost is nil before firstRegionSeed, and while the server is down.
+	regionHost *regionHost
 
 	// These are set from firstMembershipSeed on. host is nil while the server is down.
 	config            placement.Config
@@ -57,6 +59,9 @@ func (s *Simulation) startServer(server *server) {
 		return
 	}
 	s.logger.Info("start", "node", server.id)
+	if s.hasRegions {
+		server.regionHost = &regionHost{&process{Simulation: s, node: server.id}, map[uint64]*hostedRegion{}}
+	}
 	if server.replicas = make([]*replica, s.shardCount); s.hasMembershipChanges {
 		s.startHost(server)
 		return
@@ -85,6 +90,9 @@ func (server *server) pauseFor(duration time.Duration) {
 	if server.host != nil {
 		server.host.pauseFor(duration)
 	}
+	if server.regionHost != nil {
+		server.regionHost.pauseFor(duration)
+	}
 }
 
 // crashServer cuts the server's power. If closesConnections, its peers notice at once.
@@ -95,6 +103,10 @@ func (s *Simulation) crashServer(server *server, closesConnections bool) {
 	s.logger.Info("crash", "node", server.id)
 	if server.host != nil {
 		server.host.kill(closesConnections)
+	}
+	if server.regionHost != nil {
+		server.regionHost.kill(closesConnections)
+		server.regionHost = nil
 	}
 	replicas := server.listReplicas()
 	server.replicas, server.host, server.disk = nil, nil, server.disk.copySynced()

@@ -35,6 +35,7 @@ type Simulation struct {
 	rollbackState
 	membershipState
 	modelSettings
+	regionSettings
 	callLog
 
 	logger                        *slog.Logger
@@ -72,6 +73,8 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 	return runScript(seed, log, func(s *Simulation) {
 		if s.hasMembershipChanges {
 			s.injectMembershipFaults()
+		} else if s.hasRegions {
+			s.injectRegionFaults()
 		} else {
 			s.injectFaults(faultDuration, faults, s.interruptElection)
 		}
@@ -142,7 +145,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		// A long queue makes the dispatcher prefetch.
 		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
 	}
-	if s.firstRunStepCount = stepCount; seed >= firstIdleSeed && (seed < firstMembershipSeed || seed%4 == 0) {
+	if s.firstRunStepCount = stepCount; hasIdleSteps(seed) {
 		s.idleRate = drawElement(s, []float64{0.3, 0.6, 1})
 		s.neverWakeRate, s.longestPeriodRate = drawElement(s, []float64{0, 0.3, 0.3, 0.9}), 0.01
 		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount
@@ -152,11 +155,14 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		s.agentCount += 24
 		s.cachedAgents = make([]world.AgentIndex, s.agentCount/3)
 	}
+	if seed >= firstRegionSeed {
+		s.drawRegionSettings()
+	}
 	s.history, s.openTimes = newHistory(s.shardCount), map[uint64]time.Duration{}
 	s.rollbackTimes, s.partialRollbackTimes = make([]time.Duration, s.shardCount), make([]time.Duration, s.shardCount)
 	s.callLog = callLog{calls: map[callKey][]*task{}, lossTimes: map[runStep]time.Duration{}}
 	s.lastActors, s.minReplicaCount = map[stage]*server{}, fixedServerCount
-	if seed >= firstMembershipSeed {
+	if seed >= firstMembershipSeed && (seed < firstRegionSeed || seed%7 == 0) {
 		s.drawCluster()
 		return s
 	}
@@ -164,6 +170,16 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		s.createServer()
 	}
 	return s
+}
+
+func hasIdleSteps(seed uint64) bool {
+	switch {
+	case seed >= firstRegionSeed:
+		return seed%2 == 1
+	case seed >= firstMembershipSeed:
+		return seed%4 == 0
+	}
+	return seed >= firstIdleSeed
 }
 
 // runUntil reports whether isDone held within timeout.

@@ -22,6 +22,7 @@ var (
 
 	idleSeedCount       = flag.Uint64("idle-seed-count", 40, "the number of seeds with idle steps")
 	membershipSeedCount = flag.Uint64("membership-seed-count", 40, "the number of seeds with membership changes")
+	regionSeedCount     = flag.Uint64("region-seed-count", 20, "the number of seeds with regions")
 	repeatedSeedCount   = flag.Uint64("repeated-seed-count", 8, "the number of seeds of TestRun_IsDeterministic")
 )
 
@@ -30,6 +31,7 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		*seedCount, *repeatedSeedCount, *scenarioSeedCount = min(*seedCount, 5), 1, 1
 		*idleSeedCount, *membershipSeedCount = min(*idleSeedCount, 5), min(*membershipSeedCount, 2)
+		*regionSeedCount = min(*regionSeedCount, 2)
 	}
 	os.Exit(m.Run())
 }
@@ -60,6 +62,23 @@ func TestSeedsWithMembershipChanges(t *testing.T) {
 		events = append(events, "fault after "+string(stage))
 	}
 	runSeeds(t, firstMembershipSeed+*firstSeed, *membershipSeedCount, membershipFaults, events)
+}
+
+func TestSeedsWithRegions(t *testing.T) {
+	events := []string{
+		missingRegionEvent, regionTimeoutEvent, earlyRecallEvent, rebuildEvent, releaseEvent, idleSaveEvent,
+		haloEntryEvent, haloExitEvent, crossingEvent, string(arrivalWake), string(publicWake), string(selectionWake),
+		"reached pause step",
+	}
+	for _, stage := range regionStages {
+		events = append(events, "fault after "+string(stage))
+	}
+	for _, cause := range []string{
+		failedUpdateCause, "the run is slow", "the run speculates", "the pause step has changed",
+	} {
+		events = append(events, "recall: "+cause)
+	}
+	runSeeds(t, firstRegionSeed+*firstSeed, *regionSeedCount, regionFaults, slices.Concat(commonEvents, events))
 }
 
 // runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.
@@ -106,7 +125,7 @@ func TestRun_IsDeterministic(t *testing.T) {
 	t.Parallel()
 	traces := map[uint64]bool{}
 	for offset := range *repeatedSeedCount {
-		for _, base := range []uint64{0, firstIdleSeed, firstMembershipSeed} {
+		for _, base := range []uint64{0, firstIdleSeed, firstMembershipSeed, firstRegionSeed} {
 			seed := base + *firstSeed + offset
 			first, err := Run(seed, nil)
 			require.NoError(t, err)
@@ -116,5 +135,5 @@ func TestRun_IsDeterministic(t *testing.T) {
 			traces[first.Trace] = true
 		}
 	}
-	require.Len(t, traces, 3*int(*repeatedSeedCount))
+	require.Len(t, traces, 4*int(*repeatedSeedCount))
 }

@@ -47,9 +47,13 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 		MaxSkew: drawElement(s, maxSkews), MaxNeighbors: s.random.Int32N(3),
 	}}
 	t.requestedStates, t.submittedStepCount = map[pb.RunState]bool{}, stepCount
+	if s.hasRegions {
+		s.drawStreet(t.spec)
+	}
+	width, height := int32(t.spec.Width), int32(t.spec.Height)
 	for agent := range s.agentCount {
 		t.ids = append(t.ids, fmt.Sprintf("agent-%02d", agent))
-		t.positions = append(t.positions, world.Position{X: s.random.Int32N(size), Y: s.random.Int32N(size)})
+		t.positions = append(t.positions, world.Position{X: s.random.Int32N(width), Y: s.random.Int32N(height)})
 	}
 	s.towns = append(s.towns, t)
 	return t
