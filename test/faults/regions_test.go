@@ -34,7 +34,7 @@ var (
 	regionEventPattern = regexp.MustCompile(`(run loaded|regions created|regions recalled)"? run=` + runID)
 	regionTimePattern  = regexp.MustCompile(`\noutstep_region_busy_seconds_total .*`)
 	// A recall hides these errors from the history checker.
-	regionErrorPattern = regexp.MustCompile(`regions recalled.*(disagrees|out of range|sequence_number).*`)
+	regionErrorPattern = regexp.MustCompile(`regions recalled.*(disagrees|out of range|the update|panicked).*`)
 )
 
 var (

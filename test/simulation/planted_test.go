@@ -145,7 +145,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	{"idle: prediction past the skew", "schedule/dispatch/prediction.go", "LowestSavedClock", "LowestClock", "skew"},
 	{
 		"idle: sleep past the skew", "schedule/scoreboard/idle.go",
-		"board.getThrottledClock()", "board.getThrottledClock()+1", "skew",
+		"board.getStepLimit()", "board.lastStep, board.getThrottledClock()+1", "skew",
 	},
 	{
 		"idle: span without its path", "schedule/coordinator/spans.go",
@@ -153,7 +153,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"idle: never settled", "schedule/scoreboard/check.go",
-		"&& !board.hasDueChecks()", "&& board.GetLowestClock() == board.GetLowestSavedClock()", "busy loop",
+		"|| board.hasDueChecks()", "|| board.GetLowestClock() != board.GetLowestSavedClock()", "busy loop",
 	},
 	{
 		"idle: unchecked delta", "world/delta/delta.go",

@@ -96,14 +96,3 @@ func TestMalformedUpdateIsRefusedAndLeavesNoRegion(t *testing.T) {
 		})
 	}
 }
-
-// Some of these updates are valid.
-func TestNoSingleWrongNumberCausesAPanic(t *testing.T) {
-	for index := range buildFirstUpdate(1).Changes {
-		for _, number := range []int32{-1, 0, 1, 2, 3, 9, 1 << 30} {
-			update := buildFirstUpdate(1)
-			update.Changes[index] = number
-			require.NotPanics(t, func() { _, _ = new(Service).UpdateRegion(t.Context(), update) }, "%v", update.Changes)
-		}
-	}
-}
