@@ -101,6 +101,31 @@ The whole command on 80 steps of `town`, alternating with the first release at a
 
 The wall times are equal within the noise. The client uses about 10% more CPU time.
 
+## Checking 288 million steps
+
+Steps 0 to 127 of `scale/million-daily.yaml` with 200,000 agents, decoded from memory and checked with the model: 25.6 million steps in 9.1 million stored records.
+With 8 threads, the one goroutine that reads was busy for 7.9 s of 8.9 s. CPU seconds, at load averages of 110 to 180:
+
+| Variant | Threads | Total | Reader | Kept |
+| --- | --- | --- | --- | --- |
+| Before | 3 | 39.0 | 6.2 | |
+| A query reads 3 ranges of buckets instead of 9 buckets | 3 | 37.8 | 6.1 | No |
+| And a batch holds an idle step in 28 bytes | 3 | 38.2 | 5.8 | No |
+| And a batch touches its paths and buckets first | 3 | 36.9 | 5.1 | No |
+| Before | 8 | 47.5, 44.6 | 7.9, 7.3 | |
+| Those three | 8 | 47.3, 43.6 | 7.4, 6.8 | No |
+| **Only padding between the fields that the reader writes and those that checks read** | 8 | 37.9 | 4.6 | Yes |
+| The padding, those three, and batches of 1,024 | 8 | 37.4 | 3.9 | No: too little for more code in the reference |
+
+We first blamed cache misses in the grid. The clue was that the reader became slower with more threads: for each record, it wrote its position into the cache line of
+the configuration.
+
+No check of a step can start before the previous step's grid is built. With 1,000,000 agents, eight goroutines now fill one range of buckets each.
+`BenchmarkNewGrid` fell from 80, 72 and 60 ms to 20, 21 and 20 ms, which is 14 s over 288 steps.
+
+By extrapolation, the whole of `million-daily.yaml` takes 430 CPU seconds, without decompression and the further cache misses of the larger town.
+`million.yaml` takes 290, from 38 for the 4 million calls of `BenchmarkVerifier/million/rerun`.
+
 ## Reruns and budgets
 
 `verify --rerun` calls the model from the client, where no budget applied.

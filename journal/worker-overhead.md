@@ -78,6 +78,51 @@ It was removed again. Its 230 lines repeated the library's pool, cancellation an
 Tests use plain HTTP, so those of lost connections, cancellation and billing no longer covered the client that calls hosted models. The gain of 21 µs is
 2% of a core at the main job's 1,000 calls/s, and at the highest rates further workers buy the same.
 
+## A fourth pass: 300,000 calls/s
+
+One worker with 512 slots and one stub ran against a minimal server with 12 shards, on inputs at the density of `scale/million.yaml` (5.3 neighbors).
+Variants ran side by side at load averages of 80 to 180, so only figures within a row are comparable.
+
+**The roofline.** A call needs one write of about 1.3 KB, one read of 330 B, and one read that finds nothing. A Go program that does only that, on 512
+loopback connections and one thread, takes **14 to 16 µs on each side**. A saturated one-thread worker takes 74 µs and its stub 49 µs:
+
+| Part of the worker | Share of its profile |
+| --- | --- |
+| Socket reads and writes for the model | 23% |
+| The rest of `http.Transport`, mostly handoffs among its three goroutines | about 35% |
+| Decoding the input, encoding the request, validating the response, encoding the record | 8% |
+| gRPC, the call table, contexts, garbage collection and the scheduler | the rest, each under 8% |
+
+| Change | Load | Worker, µs a call | Stub, µs a call | Kept |
+| --- | --- | --- | --- | --- |
+| A short call's record waits for its batched report (3 ms) | 9,000 calls/s, 3 threads | 116, 104 to **107, 92** | | Yes |
+| 64 MiB of heap ballast in the stub | The same two runs | | 64, 56 to **59, 51** | Yes |
+| Both | 6,000 to 8,000 calls/s, 1 thread | 81, 80 to 77, 73 | 50, 48 to 46, 40 | |
+| Then fewer allocations: one array for the neighbors and one for their ids, one struct for an exchange; one lock for a message's tasks | The same four runs | 107, 92, 77, 73 to 104, 93, 80, 77 | | No |
+| `GOGC=400` | Saturated, 1 thread | 74 to 72 | 49 to 44 | No: the worker needs 390 MiB instead of 138 |
+| Transparent huge pages | The same | 74 to 71 | 49 to 45 | No: Go has no setting for them |
+| 128 slots | The same | 74 to 72 | 49 to 50 | |
+| The synchronous client of ae6578f | The same | 74 to 54 | 49 to 41 | No, for the reasons above |
+| 1 thread instead of 3 | Saturated | 87 to 74 | 52 to 49 | No |
+| The same | 6,000 calls/s, before reports were batched | 156 to 99 | 75 to 54 | No |
+
+**Holding records.** A saturated worker batches by itself, because its senders wait in the run queue: 3 to 7 records a request. Below saturation it sent 1.1 to
+1.5, and now sends 3.3 to 5.9. The record needs no timer of its own, since it leaves with its report, and a call of 50 ms or more is never held. On a real
+cluster of 3 servers, 12 shards and 2 x 256 slots, with a report interval of 3 ms forced on, three side-by-side pairs gave, in µs a call:
+
+| Process | Without | With |
+| --- | --- | --- |
+| Workers | 107, 99, 92 | 100, 91, 90 |
+| Servers | 103, 92, 83 | 97, 88, 83 |
+
+All records equal lockstep. The larger gain that we expect for the servers when workers have spare CPU time was not measured.
+
+**Threads** cost most at partial load, where each message wakes an idle one. We did not build a thread count that follows the load: it would be too low exactly when
+a crowd is released at once. Where only the rate counts, run one worker for each core with `GOMAXPROCS=1`.
+
+Wrong guess, for the second time: that the worker's own allocations matter. It remains at five times the roofline, and the only large step toward it is
+to replace `http.Transport`.
+
 ## Where a dependent call waits
 
 Timestamps at each stage, in `town` with 12,000 agents, 30 steps, time scale 0.2 and 14 x 1,000 slots, all processes on one machine. The
