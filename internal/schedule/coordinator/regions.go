@@ -115,7 +115,9 @@ func (core *Core) startRegionInterval(run *activeRun) (stepRate float64) {
 func (core *Core) endRegionInterval(run *activeRun) {
 	stepRate := core.startRegionInterval(run)
 	run.intervalCount++
-	if run.slowIntervalCount++; stepRate*slowRateDivisor >= core.regionPolicy.MinStepRate {
+	// A long copy itself slows the run. If that caused a recall, the next delegation would repeat it forever.
+	run.slowIntervalCount++
+	if stepRate*slowRateDivisor >= core.regionPolicy.MinStepRate || run.load.board.IsCopying() {
 		run.slowIntervalCount = 0
 	}
 	switch {

@@ -105,6 +105,12 @@ func (board *Scoreboard) CopyAgents() {
 	}
 }
 
+// IsCopying reports whether CopyAgents has begun and not finished. No step is checked in that time.
+func (board *Scoreboard) IsCopying() bool {
+	delegation := board.delegation
+	return delegation != nil && 0 < delegation.copiedCount && delegation.copiedCount < len(board.agents)
+}
+
 // forwardChange follows a change of an agent that was at previous.
 func (board *Scoreboard) forwardChange(kind int32, agent world.AgentIndex, previous world.Position) {
 	delegation := board.delegation

@@ -21,10 +21,17 @@ func newLineBoard(radius int64, workLimit int, coordinates ...int32) *Scoreboard
 	return New(Config{Rules: rules, LastStep: world.MaxStep, Execution: Execution{WorkLimit: workLimit}}, states)
 }
 
-// delegateUntilSettled saves no step. It returns the size of the largest message.
-func delegateUntilSettled(t *testing.T, board *Scoreboard, borders ...int64) (maxByteCount int) {
+func createRegions(board *Scoreboard, borders ...int64) []remoteRegion {
 	board.Delegate(Partition{borders: borders, haloWidth: board.getHaloWidth()})
-	regions := make([]remoteRegion, len(borders)+1)
+	return make([]remoteRegion, len(borders)+1)
+}
+
+func delegateUntilSettled(t *testing.T, board *Scoreboard, borders ...int64) (maxByteCount int) {
+	return settleRegions(t, board, createRegions(board, borders...))
+}
+
+// settleRegions saves no step. It returns the size of the largest message.
+func settleRegions(t *testing.T, board *Scoreboard, regions []remoteRegion) (maxByteCount int) {
 	for isBusy := true; isBusy; {
 		board.CopyAgents()
 		isBusy = false
@@ -67,6 +74,40 @@ func TestAStepKeepsItsInputIfOnlyAnAbandonedRegionCouldReleaseIt(t *testing.T) {
 	delegateUntilSettled(t, board, 12)
 	expected := []world.Neighbor{{Agent: neighbor, State: board.GetState(neighbor)}}
 	require.Equal(t, expected, board.AppendNeighbors(nil, caller))
+}
+
+func TestAnAgentThatReentersARegionIsArchivedOnce(t *testing.T) {
+	const resident, walker = 0, 1
+	board := newLineBoard(1, 0, 99, 103)
+	board.rules.MaxSkew = 2
+	board.DrainReady(nil)
+	regions := createRegions(board, 100)
+	settleRegions(t, board, regions)
+	// The walker stays two steps ahead, and returns from 105, outside the halo, within one segment of the archive.
+	for index, x := range []int32{104, 105, 104, 103, 102, 101, 100, 101, 102} {
+		if index >= 2 {
+			advanceInPlace(board, resident, 1)
+		}
+		board.Advance(walker, world.State{Position: world.Position{X: x}, Public: board.GetState(walker).Public})
+		settleRegions(t, board, regions)
+		require.Equal(t, x < 105, regions[0].hasAgent(&regions[0].board.agents[walker]))
+	}
+	require.Len(t, board.AppendNeighbors(nil, resident), 1)
+}
+
+func TestOnlyIdleStepsNearABorderAreSavedAtOnce(t *testing.T) {
+	board := newLineBoard(2, 0, 0, 79, 80)
+	for agent := world.AgentIndex(1); agent <= 2; agent++ {
+		advanceInPlace(board, agent, 1)
+	}
+	board.DrainReady(nil)
+	regions := createRegions(board, 98)
+	for agent := world.AgentIndex(1); agent <= 2; agent++ {
+		advanceInPlace(board, agent, 1)
+		board.SetIdlePeriod(agent, world.IdlePeriod{SourceStep: 2, LastStep: 100, NeverWakes: true})
+	}
+	settleRegions(t, board, regions)
+	require.Equal(t, []world.AgentStep{{Agent: 2, Step: 10}}, board.DrainIdleSteps(nil))
 }
 
 func TestLongPathsAreCopiedInSmallUpdates(t *testing.T) {

@@ -38,18 +38,18 @@ func (board *Scoreboard) findUnindexedBlocker(center location) (blocker world.Ag
 // short. It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived.
 func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	rules, isThrottled := &board.rules, center.step >= board.getThrottledClock()
-	isInReach := func(waiter, laggard location, radius, speed int64) bool {
-		reach := min(radius+int64(waiter.step-laggard.step)*speed, 2*world.MaxCoordinate)
-		return rules.Metric.GetSquaredDistance(waiter.Position, laggard.Position) <= reach*reach
+	isInReach := func(waiter, laggard location) bool {
+		return rules.Metric.IsWithin(waiter.Position, laggard.Position, rules.GetReach(waiter.step-laggard.step))
 	}
 	var candidates []location
 	for agent := range world.AgentIndex(len(board.agents)) {
 		other := board.getLocation(agent)
-		// Each link lowers the clock, so a chain covers at most Radius+MaxSpeed for each step.
-		if other.step >= center.step || !isThrottled && !isInReach(center, other, 0, rules.Radius+rules.MaxSpeed) {
+		// Each link lowers the clock, so a chain covers at most GetReach(1) for each step.
+		if lag := int64(center.step - other.step); lag <= 0 ||
+			!isThrottled && !rules.Metric.IsWithin(center.Position, other.Position, lag*rules.GetReach(1)) {
 			continue
 		}
-		if other.step == board.lowestClock && (isThrottled || isInReach(center, other, rules.Radius, rules.MaxSpeed)) {
+		if other.step == board.lowestClock && (isThrottled || isInReach(center, other)) {
 			return []location{center, other}
 		}
 		candidates = append(candidates, other)
@@ -57,7 +57,7 @@ func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	for slowest := center; len(chain) == 0 || slowest != center; {
 		center, chain = slowest, append(chain, slowest)
 		for _, other := range candidates {
-			if other.step < slowest.step && isInReach(center, other, rules.Radius, rules.MaxSpeed) {
+			if other.step < slowest.step && isInReach(center, other) {
 				slowest = other
 			}
 		}

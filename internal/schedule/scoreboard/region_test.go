@@ -99,9 +99,9 @@ func (run *regionRun) checkClearSteps() {
 		step := board.agents[agent].clearStep
 		for other := 0; other < len(board.agents) && step > board.lowestClock; other++ {
 			laggard := board.getLocation(world.AgentIndex(other))
-			reach := min(board.getClearCeiling()+int64(step-laggard.step)*board.rules.MaxSpeed, 2*world.MaxCoordinate)
-			squaredDistance := board.rules.Metric.GetSquaredDistance(run.getState(agent, step).Position, laggard.Position)
-			if laggard.step < step && squaredDistance <= reach*reach {
+			reach := board.getClearCeiling() + int64(step-laggard.step)*board.rules.MaxSpeed
+			center := run.getState(agent, step).Position
+			if laggard.step < step && board.rules.Metric.IsWithin(center, laggard.Position, reach) {
 				run.t.Fatalf("agent %d is clear at step %d, but %v is within reach", agent, step, laggard)
 			}
 		}
@@ -136,7 +136,7 @@ func (run *regionRun) drainBoard() {
 	derived.clocks = run.listDerivableClocks()
 	for _, agent := range agents {
 		call := world.AgentStep{Agent: agent, Step: run.clocks[agent] + 1}
-		require.True(run.t, run.isReleasable(&derived, call), "%v is released", call)
+		require.True(run.t, run.isReleasable(&derived, call) && !run.board.IsIdle(agent), "%v is released", call)
 		run.targets[agent] = call.Step
 	}
 	for _, last := range saves {
@@ -257,6 +257,7 @@ func TestRegionsReleaseWhatThePairwiseRuleDoes(t *testing.T) {
 				partialViewCount++
 			}
 		}
+		require.Zero(t, run.board.listedLength)
 	})
 	require.Positive(t, delegatedCount)
 	require.Positive(t, partialViewCount)
