@@ -181,7 +181,8 @@ func (core *Core) sendRegionUpdates(run *activeRun) {
 	minInterval := core.dispatcher.GetSaveDelay()
 	for index, target := range run.regions {
 		elapsed := core.now - target.updateTime
-		if target.update == 0 && (elapsed >= regionHeartbeatInterval || elapsed >= minInterval && board.HasUpdate(index)) {
+		if target.update == 0 &&
+			(elapsed >= regionHeartbeatInterval || elapsed >= minInterval && board.HasUpdate(index)) {
 			core.sendRegionUpdate(run, index)
 		}
 	}

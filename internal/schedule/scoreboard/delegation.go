@@ -159,7 +159,8 @@ func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error 
 	delegation := board.delegation
 	for reader := (numberReader{numbers: report.GetIdleSaves()}); len(reader.numbers) > 0; {
 		last := world.AgentStep{Agent: reader.readAgent(board), Step: reader.readStep(board.getStepLimit())}
-		if status := &board.agents[last.Agent]; reader.err != nil || last.Step > max(status.clock, status.lastIdleStep) {
+		status := &board.agents[last.Agent]
+		if reader.err != nil || last.Step > max(status.clock, status.lastIdleStep) {
 			return errMalformed
 		}
 		board.addLayers(last.Step) // GetHighestClock covers every step that may be saved.

@@ -37,6 +37,9 @@ func (board *Scoreboard) findUnindexedBlocker(center location) (blocker world.Ag
 // scanForBlockers returns center, and after each agent the slowest laggard within reach of it, which keeps the chain
 // short. It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived.
 func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
+	if center.step == board.lowestClock {
+		return []location{center}
+	}
 	rules, isThrottled := &board.rules, center.step >= board.getThrottledClock()
 	isInReach := func(waiter, laggard location) bool {
 		return rules.Metric.IsWithin(waiter.Position, laggard.Position, rules.GetReach(waiter.step-laggard.step))

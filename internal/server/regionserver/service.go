@@ -70,7 +70,8 @@ func (service *Service) UpdateRegion(_ context.Context, update *pb.RegionUpdate)
 func (service *Service) createRegion(id uint64, config *pb.RegionConfig) error {
 	agentCount := int(config.GetSpec().GetAgentCount())
 	if agentCount < 1 || agentCount > world.MaxAgentCount {
-		return status.Errorf(codes.InvalidArgument, "agent_count is %d, expected 1 to %d", agentCount, world.MaxAgentCount)
+		return status.Errorf(codes.InvalidArgument,
+			"agent_count is %d, expected 1 to %d", agentCount, world.MaxAgentCount)
 	}
 	created := &hostedRegion{
 		region: scoreboard.NewRegion(config, config.GetSpec().GetRules(), agentCount, execution),
