@@ -204,6 +204,7 @@ func (c *coordinatorDriver) startOperation(operation coordinator.Operation) {
 	if operation.FailureCount > 1 {
 		delay = c.drawRetryDelay()
 	}
+	checkBatches(operation.Command)
 	observeReport := func(*pb.RegionReport) {}
 	if operation.Kind == coordinator.UpdateRegion {
 		observeReport = c.observeUpdate(operation)

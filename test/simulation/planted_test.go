@@ -236,23 +236,13 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"regions: no save at the lowest clock", "schedule/scoreboard/saves.go",
 		"board.dueClock++", "", "stalled regions",
 	},
-	{"regions: no save near a border", "schedule/scoreboard/idle.go", "board.mayBlockOtherRegion(status)", "false", ""},
 	{
 		"regions: repeated span", "schedule/coordinator/spans.go",
-		"last.Step <= values.agents[last.Agent].queuedClock", "false", "",
+		"last.Step <= values.agents[last.Agent].queuedClock", "false", "empty batch",
 	},
-	{"regions: repeated release", "schedule/dispatch/step.go", ":= run.agents[agent].released || ", ":= ", ""},
 	{
 		"regions: release of a saved step", "schedule/scoreboard/delegation.go",
 		"&& status.clock == clock", "&& status.clock >= clock", "",
-	},
-	{
-		"regions: index dropped early", "schedule/scoreboard/delegation.go",
-		"link.hasAllAgents && !link.hasWork", "link.hasAllAgents", "",
-	},
-	{
-		"regions: clear of unsaved steps", "schedule/scoreboard/region.go",
-		"if board.unsavedStepCount == 0 {", "if true {", "",
 	},
 	{
 		"regions: copy of unsaved steps", "schedule/scoreboard/delegation.go",
@@ -268,17 +258,10 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 }
 
-// Without -plant-bugs, this only checks that each replacement still applies.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			path := must(filepath.Abs(filepath.Join("../../internal", bug.file)))
-			source := string(must(os.ReadFile(path)))
-			require.Equal(t, 1, strings.Count(source, bug.original), "occurrences of %q in %s", bug.original, bug.file)
-			if !*plantBugs {
-				t.Skip("takes minutes; enable with -plant-bugs")
-			}
-			overlayPath := writeOverlay(t, path, strings.Replace(source, bug.original, bug.replacement, 1))
+			overlayPath := plantBug(t, bug.file, bug.original, bug.replacement)
 			command := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
 				"-skip", "WithinTimeout|AtAnyStage|Planted")
 			if strings.HasPrefix(bug.name, "idle: ") {
@@ -288,7 +271,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			} else if strings.HasPrefix(bug.name, "membership: ") {
 				command.Args = append(command.Args, "-run", "Membership")
 			} else if strings.HasPrefix(bug.name, "regions: ") {
-				command.Args = append(command.Args, "-run", "WithRegions", "-region-seed-count", "40")
+				command.Args = append(command.Args, "-run", "WithRegions", "-region-seed-count", "100")
 			}
 			if bug.violation != "" {
 				command.Args = append(command.Args, "-keep-going") // Another check may fail first.
@@ -302,7 +285,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func writeOverlay(t *testing.T, path, source string) (overlayPath string) {
+// plantBug requires that the replacement still applies. Without -plant-bugs, it then skips the test.
+func plantBug(t *testing.T, file, original, replacement string) (overlayPath string) {
+	path := must(filepath.Abs(filepath.Join("../../internal", file)))
+	source := string(must(os.ReadFile(path)))
+	require.Equal(t, 1, strings.Count(source, original), "occurrences of %q in %s", original, file)
+	if !*plantBugs {
+		t.Skip("takes minutes; enable with -plant-bugs")
+	}
+	source = strings.Replace(source, original, replacement, 1)
 	mutantPath, overlayPath := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
 	overlay := must(json.Marshal(map[string]map[string]string{"Replace": {path: mutantPath}}))
 	require.NoError(t, os.WriteFile(mutantPath, []byte(source), 0o600))

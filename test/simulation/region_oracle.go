@@ -195,3 +195,12 @@ func (c *coordinatorDriver) checkExplanations() {
 		}
 	}
 }
+
+// checkBatches catches a span that was requested twice and queued twice, and so adds no record the second time.
+func checkBatches(command *pb.Command) {
+	for _, batch := range command.GetSaveRecords().GetBatches() {
+		if len(batch.Records) == 0 {
+			fail("empty batch: the coordinator proposes no record for run %d", batch.RunUid)
+		}
+	}
+}

@@ -38,7 +38,7 @@ type regionFixture struct {
 	regions map[uint64]*scoreboard.Region
 	// Updates fail on failingNodes, and never end on silentNodes.
 	failingNodes, silentNodes []uint64
-	updates                   []Operation
+	updates, lookups          []Operation
 	sent                      Output
 }
 
@@ -119,6 +119,9 @@ func (f *regionFixture) performOperation(operation Operation) Event {
 	case Follow:
 		f.following = operation.ID
 		return StepsReceived{Operation: operation.ID, Progress: result.Progress}
+	case LookUp:
+		f.lookups = append(f.lookups, operation)
+		return OperationEnded{}
 	case UpdateRegion:
 		if f.updates = append(f.updates, operation); slices.Contains(f.silentNodes, operation.Node) {
 			return OperationEnded{}

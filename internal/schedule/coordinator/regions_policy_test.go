@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -233,4 +235,40 @@ func TestRegionsStopAtThePauseStepAndPassItAfterAResume(t *testing.T) {
 
 	f.handleEvents(StateRequested{Run: runUID, State: running})
 	require.Equal(t, rowAgentCount, f.finishCalls())
+}
+
+// Both the regions and the rebuilt index release the ready steps again.
+func TestRepeatedReleaseCausesNoSecondLookup(t *testing.T) {
+	for _, isAnsweredFirst := range []bool{false, true} {
+		f := newRegionFixture(t)
+		fork := f.storage.entry
+		origin := &pb.Run{Uid: runUID + 1, Name: "origin", State: running, Spec: proto.CloneOf(fork.Spec)}
+		fork.Spec.ReusedRun, fork.ReusedUid = origin.Name, origin.Uid
+		f.startCore(rowPolicy)
+		f.core.catalog.Put(origin)
+		for agent := range world.AgentIndex(rowAgentCount) {
+			f.saveNextStep(agent)
+		}
+		lookupCount := 0
+		if isAnsweredFirst {
+			lookupCount = f.answerWithMisses()
+		}
+		f.runInterval(0)
+		require.True(t, f.hasRegions())
+		f.failingNodes = []uint64{2}
+		f.advanceTime(regionHeartbeatInterval)
+		require.Equal(t, rowAgentCount, lookupCount+f.answerWithMisses())
+		f.openSession()
+		require.Len(t, f.sent.Tasks, rowAgentCount)
+	}
+}
+
+// answerWithMisses returns the number of steps that were looked up.
+func (f *regionFixture) answerWithMisses() (lookupCount int) {
+	for ; len(f.lookups) > 0; f.lookups = f.lookups[1:] {
+		answers := slices.Repeat([]Answer{{IsFinal: true}}, len(f.lookups[0].Batch.Lookups))
+		lookupCount += len(answers)
+		f.handleEvents(OperationEnded{Operation: f.lookups[0].ID, Lookups: LookupResult{Answers: answers}})
+	}
+	return lookupCount
 }
