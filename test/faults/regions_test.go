@@ -26,7 +26,8 @@ const (
 // fails updates, so the backoff is limited to keep the next regions within WaitTimeout.
 var regionsBinary = &binary{name: "outstep-regions", mainPackage: productPackage, substitutions: []substitution{
 	insertAfter("server/coordinatorserver", "driver.go", "coordinator.New(coordinator.Config{",
-		"RegionPolicy: coordinator.RegionPolicy{MinAgentCount: 10, MinStepRate: 1, Interval: 500e6, MaxCopyCount: 16},"),
+		"RegionPolicy: coordinator.RegionPolicy{"+
+			"MinAgentCount: 10, MinStepRate: 1, Interval: 500e6, MaxCopyCount: 16},"),
 	replaceCode("schedule/coordinator", "regions.go", "maxBackoffExponent = ", "maxBackoffExponent = 1 // "),
 }}
 
@@ -131,7 +132,7 @@ func disruptRegionServer(disruptDuring func(h *harness, server *cluster.Process,
 		creationCount := h.countRegionCreations(runID)
 		server := h.findRegionServer()
 		disruptDuring(h, server, func() {
-			h.WaitUntil("regions are created again", func() bool { return h.countRegionCreations(runID) > creationCount })
+			h.WaitUntil("new regions are created", func() bool { return h.countRegionCreations(runID) > creationCount })
 			h.findRegionServer(server)
 			h.requireProgress()
 		})

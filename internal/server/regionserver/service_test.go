@@ -77,15 +77,15 @@ func TestRepeatedCreationIsRefused(t *testing.T) {
 
 func TestMalformedUpdateIsRefusedAndLeavesNoRegion(t *testing.T) {
 	for name, corrupt := range map[string]func(*pb.RegionUpdate){
-		"no spec":                          func(update *pb.RegionUpdate) { update.Config.Spec = nil },
-		"too many agents":                  func(update *pb.RegionUpdate) { update.Config.Spec.AgentCount = world.MaxAgentCount + 1 },
-		"unknown agent":                    func(update *pb.RegionUpdate) { update.Config.Spec.AgentCount = 1 },
-		"outside world":                    func(update *pb.RegionUpdate) { update.Config.Spec.Width = 2 },
-		"below lowest":                     func(update *pb.RegionUpdate) { update.Config.LowestSavedClock = 1 },
-		"unknown kind":                     func(update *pb.RegionUpdate) { update.Changes[0] = 99 },
-		"truncated":                        func(update *pb.RegionUpdate) { update.Changes = update.Changes[:len(update.Changes)-1] },
-		"repeated agents":                  func(update *pb.RegionUpdate) { update.Changes = append(update.Changes, update.Changes...) },
-		"lowest clock after the last step": func(update *pb.RegionUpdate) { update.LowestSavedClock = 10 },
+		"no spec":         func(update *pb.RegionUpdate) { update.Config.Spec = nil },
+		"too many agents": func(update *pb.RegionUpdate) { update.Config.Spec.AgentCount = world.MaxAgentCount + 1 },
+		"unknown agent":   func(update *pb.RegionUpdate) { update.Config.Spec.AgentCount = 1 },
+		"outside world":   func(update *pb.RegionUpdate) { update.Config.Spec.Width = 2 },
+		"below lowest":    func(update *pb.RegionUpdate) { update.Config.LowestSavedClock = 1 },
+		"unknown kind":    func(update *pb.RegionUpdate) { update.Changes[0] = 99 },
+		"truncated":       func(update *pb.RegionUpdate) { update.Changes = update.Changes[:len(update.Changes)-1] },
+		"repeated agents": func(update *pb.RegionUpdate) { update.Changes = append(update.Changes, update.Changes...) },
+		"past last step":  func(update *pb.RegionUpdate) { update.LowestSavedClock = 10 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			service, update := &Service{}, buildFirstUpdate(1)
