@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"outstep/internal/analysis/workload"
@@ -21,6 +22,8 @@ func BenchmarkCore(b *testing.B) {
 		{"asleep_change", "scale/asleep.yaml", []string{"steps=640", "model.stub.sleep.wake=change"}},
 		{"million", "scale/million.yaml", []string{"steps=3"}},
 		{"million_daily", "scale/million-daily.yaml", []string{"steps=16", "model.stub.gathering.first_step=0"}},
+		{"million_regions", "scale/million.yaml", []string{"steps=4"}},
+		{"million_daily_regions", "scale/million-daily.yaml", []string{"steps=16", "model.stub.gathering.first_step=0"}},
 	} {
 		b.Run(town.name, func(b *testing.B) {
 			spec, trace := loadTrace(b, town.path, town.overrides...)
@@ -28,6 +31,9 @@ func BenchmarkCore(b *testing.B) {
 				replay := newReplay(b, spec, trace, scoreboard.Execution{
 					Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit,
 				})
+				if strings.HasSuffix(town.name, "_regions") {
+					replay.allowRegions()
+				}
 				replay.runToCompletion()
 				replay.reportMetrics(b)
 			}

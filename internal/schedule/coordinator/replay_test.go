@@ -51,6 +51,7 @@ type replay struct {
 	savedSteps [replayShardCount]int64
 	idleSteps  [replayShardCount]int64
 	generation uint64
+	regions    map[uint64]*scoreboard.Region
 	// onOutput, unless nil, sees every output.
 	onOutput func(*Output)
 
@@ -189,6 +190,8 @@ func (r *replay) executeOutput(output *Output) {
 			result.IDs = make([]string, r.trace.AgentCount)
 		case Load:
 			result.Mirror = r.loadMirror(operation)
+		case UpdateRegion:
+			result.Report = r.updateRegion(operation.Update)
 		default:
 			for _, batch := range operation.Command.GetSaveRecords().GetBatches() {
 				records := &r.drawArrivals().records[operation.Shard]
@@ -197,6 +200,21 @@ func (r *replay) executeOutput(output *Output) {
 		}
 		r.postEvent(result)
 	}
+}
+
+// allowRegions gives the Core other servers, whose work is not timed.
+func (r *replay) allowRegions() {
+	r.regions, r.core.regionNodes = map[uint64]*scoreboard.Region{}, []uint64{2, 3, 4, 5, 6}
+}
+
+func (r *replay) updateRegion(update *pb.RegionUpdate) *pb.RegionReport {
+	if config := update.Config; config != nil {
+		execution := scoreboard.Execution{WorkLimit: scoreboard.DefaultWorkLimit}
+		r.regions[update.RegionId] = scoreboard.NewRegion(config, config.Spec.GetRules(), r.trace.AgentCount, execution)
+	}
+	report, err := r.regions[update.RegionId].ApplyUpdate(update)
+	require.NoError(r, err)
+	return report
 }
 
 func (r *replay) loadMirror(operation Operation) *Mirror {
