@@ -40,10 +40,15 @@ linters:
         schedule:
           list-mode: lax
           files: ["**/internal/schedule/**", "!$test"]
-          allow: [outstep/internal/world, outstep/internal/pb, outstep/internal/schedule]
+          allow: [outstep/internal/world, outstep/internal/pb, outstep/internal/cpucache, outstep/internal/schedule]
           deny: *other-layers
         utilities:
-          files: ["**/internal/contexts/**", "**/internal/filelimit/**", "**/internal/forkjoin/**", "!$test"]
+          files:
+            - "**/internal/contexts/**"
+            - "**/internal/cpucache/**"
+            - "**/internal/filelimit/**"
+            - "**/internal/forkjoin/**"
+            - "!$test"
           deny: *other-layers
         rpc:
           files: ["**/internal/rpc/**", "!$test"]

@@ -1,27 +1,38 @@
 package inputcodec
 
 import (
-	"runtime"
-
+	"outstep/internal/cpucache"
 	"outstep/internal/world"
 )
 
-// Preload reads the ids and values that Encode will copy. Each lies behind two pointers, which miss the CPU caches in
-// a large run. In a loop over several inputs these misses overlap, whereas Encode would wait for each in turn.
-func Preload(ids []string, agent world.AgentIndex, input Input) {
-	sum := sumEnds(ids[agent]) + sumEnds(input.State.Public.Bytes) + sumEnds(input.Private.Bytes)
-	if len(input.Neighbors) < minCachedNeighborCount {
-		for index := range input.Neighbors {
-			neighbor := &input.Neighbors[index]
-			sum += sumEnds(ids[neighbor.Agent]) + sumEnds(neighbor.Public.Bytes)
-		}
+// Each id and value that AppendInput copies lies behind two pointers, which miss the CPU
+// caches in a large run. These functions are consecutive stages for cpucache.RunAhead.
+
+// PreloadHeaders loads the pointers to the ids and public values of an input.
+func PreloadHeaders(ids []string, agent world.AgentIndex, input Input) {
+	cpucache.Load(&ids[agent])
+	cpucache.Load(input.State.Public)
+	for _, neighbor := range input.getCopiedNeighbors() {
+		cpucache.Load(&ids[neighbor.Agent])
+		cpucache.Load(neighbor.Public)
 	}
-	runtime.KeepAlive(sum)
 }
 
-func sumEnds[Bytes string | []byte](bytes Bytes) byte {
-	if len(bytes) == 0 {
-		return 0
+// PreloadBytes loads the ids and values of an input.
+func PreloadBytes(ids []string, agent world.AgentIndex, input Input) {
+	cpucache.LoadString(ids[agent])
+	cpucache.LoadSlice(input.State.Public.Bytes)
+	cpucache.LoadSlice(input.Private.Bytes)
+	for _, neighbor := range input.getCopiedNeighbors() {
+		cpucache.LoadString(ids[neighbor.Agent])
+		cpucache.LoadSlice(neighbor.Public.Bytes)
 	}
-	return bytes[0] + bytes[len(bytes)-1]
+}
+
+// getCopiedNeighbors returns none for an input that uses the session's table.
+func (input *Input) getCopiedNeighbors() []world.Neighbor {
+	if len(input.Neighbors) >= minCachedNeighborCount {
+		return nil
+	}
+	return input.Neighbors
 }

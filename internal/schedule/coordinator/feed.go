@@ -126,10 +126,11 @@ func checkGeneration(progress *pb.Progress, expected uint64) (finding string) {
 
 // acceptSteps passes on the steps that values lacks. It describes any contradiction with earlier messages.
 func (view *shardView) acceptSteps(
-	values *valueTable, steps []SavedStep, progress *pb.Progress, apply func(boardUpdate) (finding string),
+	values *valueTable, steps []SavedStep, progress *pb.Progress,
+	preload func(steps []SavedStep, index int), apply func(boardUpdate) (finding string),
 ) (finding string) {
-	values.preloadValues(steps)
 	for index := range steps {
+		preload(steps, index)
 		saved := &steps[index]
 		clock := values.agents[saved.Agent].clock
 		last := world.AgentStep{Agent: saved.Agent, Step: saved.getLastStep()}
@@ -158,15 +159,13 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (fi
 	if finding := checkGeneration(event.Progress, load.generation.GetId()); finding != "" {
 		return finding
 	}
-	for index := range event.Steps {
-		run.schedule.PreloadAgent(event.Steps[index].Agent)
-	}
-	return load.feeds[shard].acceptSteps(load.values, event.Steps, event.Progress, func(update boardUpdate) string {
+	apply := func(update boardUpdate) string {
 		finding := update.applyTo(run.schedule)
 		run.schedule.SetFetchesPrivate(update.Agent, load.values.agents[update.Agent].private.Bytes == nil)
 		run.lastSaveTime = core.now
 		return finding
-	})
+	}
+	return load.feeds[shard].acceptSteps(load.values, event.Steps, event.Progress, run.preloadSteps, apply)
 }
 
 func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress) {

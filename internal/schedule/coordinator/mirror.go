@@ -66,17 +66,15 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	} else {
 		finding = mirror.checkStandbyLag(progress)
 	}
-	if mirror.board != nil {
-		mirror.preloadBoard(steps)
-	}
 	if finding == "" {
-		finding = view.acceptSteps(mirror.values, steps, progress, func(update boardUpdate) string {
+		apply := func(update boardUpdate) string {
 			if update.Step == mirror.GetFirstStep() {
 				view.savedStepCount += int64(update.Step) - int64(mirror.config.Spec.GetFirstStep()) - 1
 			}
 			mirror.addUpdate(update)
 			return ""
-		})
+		}
+		finding = view.acceptSteps(mirror.values, steps, progress, mirror.preloadSteps, apply)
 	}
 	if finding != "" {
 		return fmt.Errorf("%w: shard %d %s", ErrAbsent, shard, finding)

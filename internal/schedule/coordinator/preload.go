@@ -1,46 +1,61 @@
 package coordinator
 
 import (
-	"runtime"
-
+	"outstep/internal/cpucache"
 	"outstep/internal/schedule/dispatch"
 	"outstep/internal/world"
 )
 
-// These functions read the state of a batch's agents in a short loop, in which the cache misses overlap
-// (see dispatch/preload.go). They affect no decision. KeepAlive keeps the compiler from removing the reads.
+// Each of these methods precedes the processing of the item at index, and loads the
+// state of later ones into the CPU caches (see cpucache.RunAhead). They affect no decision.
 
-func (table *valueTable) preloadValues(steps []SavedStep) {
-	var sum world.Step
-	for index := range steps {
-		sum += table.agents[steps[index].Agent].clock
-	}
-	runtime.KeepAlive(sum)
+func (run *activeRun) preloadSteps(steps []SavedStep, index int) {
+	cpucache.RunAhead(steps, index, cpucache.Load,
+		func(saved *SavedStep) {
+			run.load.values.preloadStep(saved)
+			run.schedule.PreloadAgent(saved.Agent)
+		},
+		func(saved *SavedStep) { run.schedule.PreloadAdvance(saved.Agent) },
+		func(saved *SavedStep) { run.schedule.PreloadSettlement(saved.Agent) })
 }
 
-func (table *valueTable) preloadCursors(steps []world.AgentStep) {
-	var sum int
-	for _, last := range steps {
-		cursor := &table.cursors[last.Agent]
-		sum += int(table.agents[last.Agent].clock+cursor.step) + len(cursor.period.Path)
+func (mirror *Mirror) preloadSteps(steps []SavedStep, index int) {
+	preloadValues := mirror.values.preloadStep
+	if board := mirror.board; board == nil {
+		cpucache.RunAhead(steps, index, preloadValues,
+			func(saved *SavedStep) { cpucache.Load(&mirror.initialUpdates[saved.Agent]) })
+	} else {
+		cpucache.RunAhead(steps, index, preloadValues,
+			func(saved *SavedStep) { board.PreloadAgent(saved.Agent) },
+			func(saved *SavedStep) { board.PreloadHistory(saved.Agent) })
 	}
-	runtime.KeepAlive(sum)
 }
 
-func (run *activeRun) preloadInputs(starts []dispatch.Start) {
-	var sum world.Step
-	for index := range starts {
-		if start := &starts[index]; start.Run == run.uid {
-			sum += run.load.values.agents[start.Agent].clock + run.schedule.GetClock(start.Agent)
+func (table *valueTable) preloadStep(saved *SavedStep) {
+	cpucache.Load(&table.agents[saved.Agent])
+	if table.cursors != nil && saved.Idle.IsDeclared() && saved.IdleStepCount == 0 {
+		cpucache.Load(&table.cursors[saved.Agent])
+	}
+}
+
+func (table *valueTable) preloadCursors(steps []world.AgentStep, index int) {
+	cpucache.RunAhead(steps, index,
+		func(last *world.AgentStep) {
+			cpucache.Load(&table.agents[last.Agent])
+			cpucache.Load(&table.cursors[last.Agent])
+		},
+		func(last *world.AgentStep) { cpucache.LoadSlice(table.cursors[last.Agent].period.Path) })
+}
+
+func (run *activeRun) preloadInputs(starts []dispatch.Start, index int) {
+	load := run.load
+	buildStage := func(preload func(world.AgentIndex)) func(*dispatch.Start) {
+		return func(start *dispatch.Start) {
+			if start.Run == run.uid {
+				preload(start.Agent)
+			}
 		}
 	}
-	runtime.KeepAlive(sum)
-}
-
-func (mirror *Mirror) preloadBoard(steps []SavedStep) {
-	var sum world.Step
-	for index := range steps {
-		sum += mirror.board.GetClock(steps[index].Agent) + mirror.board.GetSavedClock(steps[index].Agent)
-	}
-	runtime.KeepAlive(sum)
+	cpucache.RunAhead(starts, index, buildStage(load.board.PreloadNeighborList), buildStage(load.board.PreloadNeighbors),
+		buildStage(func(agent world.AgentIndex) { cpucache.Load(&load.values.agents[agent]) }))
 }

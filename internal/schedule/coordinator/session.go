@@ -87,8 +87,8 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 	for _, id := range message.GetDiscardedCallIds() {
 		core.dispatcher.DiscardCall(core.now, sender.workerID, dispatch.CallID(id))
 	}
-	core.dispatcher.PreloadCalls(sender.workerID, message.GetReports())
-	for _, report := range message.GetReports() {
+	for index, report := range message.GetReports() {
+		core.dispatcher.PreloadReports(sender.workerID, message.GetReports(), index)
 		core.dispatcher.FinishCall(core.now, sender.workerID, report)
 	}
 	if number := message.GetBarrier(); number != 0 {

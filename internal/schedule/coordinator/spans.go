@@ -90,8 +90,8 @@ func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
 	// Shards share neither a queue nor an agent.
 	core.execution.SelectExecutor(len(steps)).Run(core.shardCount, func(shard int) {
 		queue := &feeds[shard].spans
-		values.preloadCursors(queue.unencoded)
-		for _, last := range queue.unencoded {
+		for index, last := range queue.unencoded {
+			values.preloadCursors(queue.unencoded, index)
 			queue.addSpans(values, last)
 		}
 		queue.unencoded = queue.unencoded[:0]

@@ -14,14 +14,18 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 	}
 	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
 	core.execution.RunRanges(len(starts), func(first, end int) {
-		core.runs[starts[first].Run].preloadInputs(starts[first:end])
+		run := core.runs[starts[first].Run]
 		for index := first; index < end; index++ {
 			start, neighbors := &starts[index], []world.Neighbor(nil)
+			if start.Run != run.uid {
+				run = core.runs[start.Run]
+			}
+			run.preloadInputs(starts, index)
 			if core.getNeighborBuffer != nil {
 				neighbors = core.getNeighborBuffer()
 			}
 			session := core.workerSessions[start.Worker].id
-			core.output.Tasks[index] = core.runs[start.Run].buildTask(session, *start, neighbors)
+			core.output.Tasks[index] = run.buildTask(session, *start, neighbors)
 		}
 	})
 }

@@ -29,6 +29,8 @@ type stepBucket struct {
 	agents [][]world.AgentIndex // by region
 	// regions lists the regions that have entries, in order of their first arrival.
 	regions []int64
+	// poppedCount entries of the first region have been removed.
+	poppedCount int
 }
 
 func newBucketQueue(agentCount int) bucketQueue {
@@ -59,7 +61,8 @@ func (queue *bucketQueue) peek(lowestClock, maxStep world.Step) (first world.Age
 	queue.lowestStep = max(queue.lowestStep, lowestClock+1)
 	for ; queue.lowestStep <= min(maxStep, lowestClock+world.MaxSkew); queue.lowestStep++ {
 		if bucket := &queue.buckets[queue.lowestStep%world.MaxSkew]; len(bucket.regions) > 0 {
-			return world.AgentStep{Agent: bucket.agents[bucket.regions[0]][0], Step: queue.lowestStep}, true
+			agent := bucket.agents[bucket.regions[0]][bucket.poppedCount]
+			return world.AgentStep{Agent: agent, Step: queue.lowestStep}, true
 		}
 	}
 	return world.AgentStep{}, false
@@ -70,20 +73,20 @@ func (queue *bucketQueue) pop(lowestClock, maxStep world.Step) (first world.Agen
 	if first, ok = queue.peek(lowestClock, maxStep); ok {
 		bucket := &queue.buckets[first.Step%world.MaxSkew]
 		agents := &bucket.agents[bucket.regions[0]]
-		if *agents = (*agents)[1:]; len(*agents) == 0 {
-			*agents, bucket.regions = nil, bucket.regions[1:]
+		if bucket.poppedCount++; bucket.poppedCount == len(*agents) {
+			*agents, bucket.regions, bucket.poppedCount = nil, bucket.regions[1:], 0
 		}
 	}
 	return first, ok
 }
 
-// listNextAgents returns the entries of step's first region.
-func (queue *bucketQueue) listNextAgents(step world.Step) []world.AgentIndex {
+// getFirstRegion returns the entries of step's first region. Those before nextIndex have been removed.
+func (queue *bucketQueue) getFirstRegion(step world.Step) (agents []world.AgentIndex, nextIndex int) {
 	bucket := &queue.buckets[step%world.MaxSkew]
 	if len(bucket.regions) == 0 {
-		return nil
+		return nil, 0
 	}
-	return bucket.agents[bucket.regions[0]]
+	return bucket.agents[bucket.regions[0]], bucket.poppedCount
 }
 
 // findFirstStep removes entries until the first is valid, and returns it.
@@ -103,12 +106,14 @@ func (queue *bucketQueue) listSteps(minStep, maxStep world.Step) iter.Seq[world.
 	return func(yield func(world.AgentStep) bool) {
 		for step := minStep; step <= maxStep; step++ {
 			bucket := &queue.buckets[step%world.MaxSkew]
+			firstIndex := bucket.poppedCount
 			for _, region := range bucket.regions {
-				for _, agent := range bucket.agents[region] {
+				for _, agent := range bucket.agents[region][firstIndex:] {
 					if !yield(world.AgentStep{Agent: agent, Step: step}) {
 						return
 					}
 				}
+				firstIndex = 0
 			}
 		}
 	}

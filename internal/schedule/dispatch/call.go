@@ -74,6 +74,8 @@ type call struct {
 	wasUnsavedAtScan bool
 	// isMove is the result of movePacer.countMove.
 	isMove bool
+	// isReusable is set if the call began as kindOrdinary. See freeCall.
+	isReusable bool
 	// These two belong to callIndex.
 	indexInWorker int32
 	nextInBucket  *call
@@ -93,12 +95,13 @@ func (call *call) getAssignment() Assignment { return Assignment{call.worker.id,
 func (run *Run) startCall(now time.Duration, step world.AgentStep, kind callKind, target placement) (*call, *Start) {
 	dispatcher, worker := run.dispatcher, target.worker
 	dispatcher.lastCallID++
-	started := &call{
+	started := dispatcher.allocateCall()
+	*started = call{
 		id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind,
-		worker: worker, endpoint: target.endpoint,
+		worker: worker, endpoint: target.endpoint, isReusable: kind == kindOrdinary,
 	}
 	if worker.busySlotCount >= worker.slotCount {
-		worker.waiting, started.isWaiting = append(worker.waiting, started), true
+		worker.waiting, started.isWaiting = appendToQueue(worker.waiting, started), true
 	} else {
 		dispatcher.admitCall(now, started)
 	}
@@ -215,6 +218,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	if call == nil || !call.state.occupiesSlot() {
 		return
 	}
+	wasWaiting, wasSaved := call.isWaiting, call.state == callSaved
 	if call.isWaiting && report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		// Its report has overtaken that of the call whose slot it took, so its latency is unknown.
 		startTime := call.startTime
@@ -246,8 +250,14 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	default:
 		dispatcher.setCallState(call, callEnded)
 	}
-	dispatcher.startWaitingCall(now, call)
-	dispatcher.closeAccountsIfDrained(call.worker)
+	if wasWaiting {
+		call.worker.removeWaitingCall(call)
+	} else {
+		dispatcher.startWaitingCall(now, call.worker)
+	}
+	if dispatcher.closeAccountsIfDrained(call.worker); wasSaved {
+		dispatcher.freeCall(call)
+	}
 }
 
 // settleCalls ends the agent's calls up to its clock. A record does not name its
@@ -271,7 +281,10 @@ func (run *Run) settleCalls(agent world.AgentIndex) {
 	}
 	for call := range run.listCalls(agent) {
 		if call == winner || call.Step < clock {
-			run.dispatcher.abortCall(call, callSaved)
+			wasReported := call.state == callSucceeded
+			if run.dispatcher.abortCall(call, callSaved); wasReported {
+				run.dispatcher.freeCall(call)
+			}
 		} else if call.Step == clock {
 			run.cancelCall(call)
 		}

@@ -79,6 +79,7 @@ type Dispatcher struct {
 	endpoints map[endpointKey]*endpoint
 	pool      workerPool
 	heldCalls callIndex
+	freeCalls []*call
 	timers    timerHeap
 	random    *rand.Rand
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.

@@ -38,12 +38,21 @@ func (dispatcher *Dispatcher) offerWorker(worker *worker) {
 func (pool *workerPool) add(worker *worker) {
 	if !worker.pooled[pool.scope] && worker.isAvailable() {
 		worker.pooled[pool.scope] = true
-		pool.healthy = append(pool.healthy, worker)
+		pool.healthy = appendToQueue(pool.healthy, worker)
 	}
 	if !worker.pooledAsFull[pool.scope] && worker.canPrefetch() {
 		worker.pooledAsFull[pool.scope] = true
-		pool.full = append(pool.full, worker)
+		pool.full = appendToQueue(pool.full, worker)
 	}
+}
+
+// appendToQueue is append for a slice that is consumed from the front. A short one would be reallocated at each use.
+func appendToQueue[Item any](queue []Item, item Item) []Item {
+	const minGrowth = 64
+	if len(queue) == cap(queue) {
+		queue = slices.Grow(queue, minGrowth)
+	}
+	return append(queue, item)
 }
 
 // remove frees an ended session, which a list that is never read would keep.

@@ -62,17 +62,18 @@ func (run *Run) canPrefetch() bool {
 		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
 }
 
-// startWaitingCall mirrors what the worker did when a call ended, so that ages exclude the wait.
-func (dispatcher *Dispatcher) startWaitingCall(now time.Duration, ended *call) {
-	worker := ended.worker
-	if len(worker.waiting) == 0 {
-		return
+// startWaitingCall mirrors what a worker did when a running call ended, so that ages exclude the wait.
+func (dispatcher *Dispatcher) startWaitingCall(now time.Duration, worker *worker) {
+	if len(worker.waiting) > 0 {
+		dispatcher.endWait(now, worker.waiting[0])
+		worker.removeWaitingCall(worker.waiting[0])
 	}
-	index := max(0, slices.Index(worker.waiting, ended))
-	if started := worker.waiting[index]; started != ended {
-		dispatcher.endWait(now, started)
-	}
-	worker.waiting = slices.Delete(worker.waiting, index, index+1)
+}
+
+// removeWaitingCall moves only the calls before removed, which are few.
+func (worker *worker) removeWaitingCall(removed *call) {
+	copy(worker.waiting[1:], worker.waiting[:slices.Index(worker.waiting, removed)])
+	worker.waiting[0], worker.waiting = nil, worker.waiting[1:]
 }
 
 func (dispatcher *Dispatcher) endWait(now time.Duration, started *call) {

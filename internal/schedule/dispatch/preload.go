@@ -1,40 +1,53 @@
 package dispatch
 
 import (
+	"outstep/internal/cpucache"
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
-// The state of an agent or a call has left the CPU caches by its next event, and processing an event takes too
-// many instructions for the cache misses of consecutive ones to overlap. They do overlap in a short loop that
-// reads the state for a whole batch first. Go has no prefetch intrinsic, so the values go to preloadSum.
+// The state of an agent or a call has left the CPU caches by its next event. The methods of this file
+// load it while earlier events of the same batch are processed (see cpucache.RunAhead). They affect no decision.
 
-// PreloadAgent reads the state that Advance needs into the CPU caches. It requires Load and affects no decision.
+// PreloadAgent is the first stage of any use of the agent. It requires Load.
 func (run *Run) PreloadAgent(agent world.AgentIndex) {
-	state := &run.agents[agent]
-	run.dispatcher.preloadSum += int64(run.board.GetClock(agent)+run.board.GetSavedClock(agent)) +
-		state.affinity.lastUseTick
-	for call := state.calls; call != nil; call = call.next {
-		run.dispatcher.preloadSum += int64(call.Step) + int64(call.state) // in different cache lines
+	cpucache.Load(&run.agents[agent])
+	run.board.PreloadAgent(agent)
+}
+
+// PreloadAdvance follows PreloadAgent, for Advance and AdvanceIdle.
+func (run *Run) PreloadAdvance(agent world.AgentIndex) {
+	cpucache.Load(run.agents[agent].calls)
+	run.board.PreloadHistory(agent)
+}
+
+// PreloadSettlement follows PreloadAdvance.
+func (run *Run) PreloadSettlement(agent world.AgentIndex) {
+	if call := run.agents[agent].calls; call == nil {
+		run.board.PreloadPath(agent)
+	} else if call.state.isHeld() {
+		cpucache.Load(run.dispatcher.heldCalls.getBucket(call.id))
+		cpucache.Load(&call.worker.calls[call.indexInWorker])
 	}
 }
 
-// preloadQueue follows the removal of an entry from the bucket of step.
-func (run *Run) preloadQueue(step world.Step) {
-	const batchSize = 16
-	if agents := run.ready.buckets.listNextAgents(step); len(agents)%batchSize == 0 {
-		for _, agent := range agents[:min(batchSize, len(agents))] {
-			run.PreloadAgent(agent)
-		}
-	}
+func (run *Run) preloadAgents(agents []world.AgentIndex, index int) {
+	cpucache.RunAhead(agents, index, func(agent *world.AgentIndex) { run.PreloadAgent(*agent) })
 }
 
-// PreloadCalls is PreloadAgent for FinishCall.
-func (dispatcher *Dispatcher) PreloadCalls(id WorkerID, reports []*pb.CallReport) {
-	holder := dispatcher.workers[id]
-	for _, report := range reports {
-		if call := dispatcher.heldCalls.findCall(holder, CallID(report.GetCallId())); call != nil {
-			dispatcher.preloadSum += int64(call.state) + report.GetLatencyMicroseconds()
-		}
+// PreloadReports precedes the FinishCall of each of a worker's reports.
+func (dispatcher *Dispatcher) PreloadReports(id WorkerID, reports []*pb.CallReport, index int) {
+	held := &dispatcher.heldCalls
+	if index%cpucache.BlockLength != 0 || held.count == 0 || dispatcher.workers[id] == nil {
+		return
+	}
+	cpucache.RunAhead(reports, index,
+		func(report **pb.CallReport) { cpucache.Load(*report) },
+		func(report **pb.CallReport) { cpucache.Load(held.getBucket(CallID((*report).GetCallId()))) },
+		func(report **pb.CallReport) { cpucache.Load(*held.getBucket(CallID((*report).GetCallId()))) })
+	// Each report starts a waiting call.
+	waiting := dispatcher.workers[id].waiting
+	for _, started := range waiting[:min(len(waiting), len(reports)-index, cpucache.BlockLength)] {
+		cpucache.Load(started)
 	}
 }

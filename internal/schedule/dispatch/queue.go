@@ -90,7 +90,8 @@ func (run *Run) popUnsampled() (step world.AgentStep, isWarm, ok bool) {
 	}
 	if queue.blocks.IsEmpty() {
 		step, ok = queue.buckets.pop(run.board.GetLowestClock(), run.lastStep)
-		if run.preloadQueue(step.Step); !ok || !run.isQueued(step) || !run.startBlock(step) {
+		run.preloadAgents(queue.buckets.getFirstRegion(step.Step))
+		if !ok || !run.isQueued(step) || !run.startBlock(step) {
 			return step, false, ok
 		}
 	}

@@ -36,10 +36,8 @@ func (run *Run) collectReadySteps() {
 		return
 	}
 	run.readyBuffer = run.board.DrainReady(run.readyBuffer[:0])
-	for _, agent := range run.readyBuffer {
-		run.PreloadAgent(agent)
-	}
-	for _, agent := range run.readyBuffer {
+	for index, agent := range run.readyBuffer {
+		run.preloadAgents(run.readyBuffer, index)
 		isRepeated := run.agents[agent].released || run.isWithheld(agent)
 		if !isRepeated && (run.reuse.lastStep == 0 || !run.withholdStep(agent)) {
 			run.releaseStep(agent)

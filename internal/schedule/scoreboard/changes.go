@@ -9,6 +9,7 @@ import (
 // A change in pb.RegionUpdate is its kind, the agent, and then:
 //
 //	changeCall    state
+//	changeMove    x, y: a call that keeps the public value, whose step would cost a cache miss
 //	changePeriod  period
 //	changeSpan    the last saved step
 //	changeAgent   clock, clear step, state count, each state with its first step from the oldest on, period
@@ -17,6 +18,7 @@ import (
 //	period  last idle step and, unless that is 0, 1 if it never wakes or else 0, and one of the paths
 const (
 	changeCall = iota
+	changeMove
 	changePeriod
 	changeSpan
 	changeAgent
@@ -38,6 +40,8 @@ func (writer *changeWriter) writeChange(kind int32, agent world.AgentIndex, boar
 	switch writer.numbers = append(writer.numbers, kind, int32(agent)); kind {
 	case changeCall:
 		writer.writeState(status.states[0])
+	case changeMove:
+		writer.numbers = append(writer.numbers, status.states[0].Position.X, status.states[0].Position.Y)
 	case changePeriod:
 		writer.writePeriod(status)
 	case changeSpan:
@@ -119,14 +123,14 @@ func (reader *numberReader) readStep(maxStep world.Step) world.Step {
 	return world.Step(reader.readNumber(int(maxStep) + 1))
 }
 
-// readState shares previousPublic, which may be nil, if the value is unchanged. A region has no value's bytes.
-func (reader *numberReader) readState(board *Scoreboard, previousPublic *world.Value) (state world.State) {
-	state.Position.X = reader.readNumber(int(board.rules.Width))
-	state.Position.Y = reader.readNumber(int(board.rules.Height))
-	switch publicStep := reader.readStep(board.lastStep+1) - 1; {
-	case previousPublic != nil && previousPublic.Step == publicStep:
-		state.Public = previousPublic
-	case publicStep >= 0:
+func (reader *numberReader) readPosition(board *Scoreboard) world.Position {
+	return world.Position{X: reader.readNumber(int(board.rules.Width)), Y: reader.readNumber(int(board.rules.Height))}
+}
+
+// readState returns a public value without bytes, which a region does not need.
+func (reader *numberReader) readState(board *Scoreboard) world.State {
+	state := world.State{Position: reader.readPosition(board)}
+	if publicStep := reader.readStep(board.lastStep+1) - 1; publicStep >= 0 {
 		state.Public = &world.Value{Step: publicStep}
 	}
 	return state
@@ -149,7 +153,7 @@ func (reader *numberReader) readHistory(board *Scoreboard, maxClock world.Step) 
 	clearStep = reader.readStep(result.clock)
 	var older []pastState
 	for index := int(reader.readNumber(len(reader.numbers))) - 1; index >= 0; index-- {
-		past := pastState{reader.readState(board, nil), reader.readStep(result.clock)}
+		past := pastState{reader.readState(board), reader.readStep(result.clock)}
 		if index < len(result.states) {
 			result.states[index], result.firstSteps[index] = past.State, past.firstStep
 		} else {

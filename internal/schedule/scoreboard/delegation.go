@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"outstep/internal/cpucache"
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -177,7 +178,10 @@ func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error 
 }
 
 func (board *Scoreboard) applyReleases(reader *numberReader) error {
-	for len(reader.numbers) > 0 {
+	for index := 0; len(reader.numbers) > 0; index++ {
+		if index%cpucache.BlockLength == 0 {
+			board.preloadReleases(reader.numbers)
+		}
 		agent, clock := reader.readAgent(board), reader.readStep(board.getStepLimit()-1)
 		clearStep := reader.readStep(clock)
 		list := reader.numbers

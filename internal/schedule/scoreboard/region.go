@@ -83,8 +83,13 @@ func (region *Region) applyChange(reader *numberReader, maxClock world.Step) err
 	}
 	isConsistent := true
 	switch kind {
-	case changeCall:
-		state := reader.readState(board, status.states[0].Public)
+	case changeCall, changeMove:
+		state := status.states[0]
+		if kind == changeMove {
+			state.Position = reader.readPosition(board)
+		} else {
+			state = reader.readState(board)
+		}
 		if isConsistent = status.clock == status.savedClock; isConsistent && reader.err == nil {
 			board.Advance(agent, state)
 		}

@@ -110,7 +110,10 @@ func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *
 // The agent must have no unsaved step.
 func (board *Scoreboard) Advance(agent world.AgentIndex, state world.State) {
 	status := &board.agents[agent]
-	previous := status.states[0].Position
+	previous, kind := status.states[0].Position, int32(changeCall)
+	if state.Public == status.states[0].Public {
+		kind = changeMove
+	}
 	board.markOutdated(agent)
 	board.unlinkWaiter(agent)
 	status.addStep(state, board.getClearStep(status))
@@ -120,7 +123,7 @@ func (board *Scoreboard) Advance(agent world.AgentIndex, state world.State) {
 	board.moveClock(status.clock-1, status.clock)
 	board.setSavedClock(status, status.clock)
 	board.setNeighborList(agent, nil)
-	board.forwardChange(changeCall, agent, previous)
+	board.forwardChange(kind, agent, previous)
 }
 
 // GetRules returns the rules of the run.

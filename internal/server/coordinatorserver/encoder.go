@@ -3,6 +3,7 @@ package coordinatorserver
 import (
 	"sync"
 
+	"outstep/internal/cpucache"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/inputcodec"
 	"outstep/internal/schedule/coordinator"
@@ -12,9 +13,6 @@ import (
 // A message takes no further task once its inputs have messageTargetBytes. Only a whole
 // message renews a worker's lease, so a large one on a slow link would end the session.
 const messageTargetBytes = 256 << 10
-
-// preloadedTaskCount inputs fit in the first-level CPU cache.
-const preloadedTaskCount = 8
 
 // messageBuffer holds the tasks of one message. It is reused once the message is marshaled.
 type messageBuffer struct {
@@ -63,10 +61,8 @@ func (encoder *messageEncoder) encodeTasks(
 ) (runs []*pb.Run, encoded []*pb.Task) {
 	index := 0
 	for buffer.inputs = buffer.inputs[:0]; index < len(tasks) && len(buffer.inputs) < messageTargetBytes; index++ {
+		preloadInputs(tasks, index)
 		task := &tasks[index]
-		if index%preloadedTaskCount == 0 {
-			preloadInputs(tasks[index:min(index+preloadedTaskCount, len(tasks))])
-		}
 		if encoder.sentRuns[task.Run] != task.Description.GetSpec() {
 			encoder.sentRuns[task.Run], runs = task.Description.GetSpec(), append(runs, task.Description)
 		}
@@ -89,8 +85,9 @@ func getInput(task *coordinator.Task) inputcodec.Input {
 	return inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors}
 }
 
-func preloadInputs(tasks []coordinator.Task) {
-	for index := range tasks {
-		inputcodec.Preload(tasks[index].IDs, tasks[index].Agent, getInput(&tasks[index]))
-	}
+func preloadInputs(tasks []coordinator.Task, index int) {
+	cpucache.RunAhead(tasks, index, cpucache.Load,
+		func(task *coordinator.Task) { cpucache.LoadSlice(task.Neighbors) },
+		func(task *coordinator.Task) { inputcodec.PreloadHeaders(task.IDs, task.Agent, getInput(task)) },
+		func(task *coordinator.Task) { inputcodec.PreloadBytes(task.IDs, task.Agent, getInput(task)) })
 }

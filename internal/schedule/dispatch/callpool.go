@@ -1,0 +1,23 @@
+package dispatch
+
+// allocateCall prefers the call that was freed last, which is still in the CPU caches.
+func (dispatcher *Dispatcher) allocateCall() *call {
+	count := len(dispatcher.freeCalls)
+	if count == 0 {
+		return &call{}
+	}
+	allocated := dispatcher.freeCalls[count-1]
+	dispatcher.freeCalls[count-1], dispatcher.freeCalls = nil, dispatcher.freeCalls[:count-1]
+	return allocated
+}
+
+// freeCall takes a call that has just ended, having been both reported and saved while its session held it.
+//
+// The lists that are validated lazily could mistake a reused call for the earlier one, but none has this one:
+// they take only calls that are announced, speculative, unsaved at a scan, or no longer held by their session.
+func (dispatcher *Dispatcher) freeCall(ended *call) {
+	if ended.isReusable && !ended.wasUnsavedAtScan {
+		*ended = call{}
+		dispatcher.freeCalls = append(dispatcher.freeCalls, ended)
+	}
+}
