@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -258,7 +259,7 @@ func TestFiveInvalidResponsesPauseTheRunUntilResume(t *testing.T) {
 	run := getSharedCluster(t, 3).submitRun(t, model.writeScenario(t, 2, buildAgentLines(2)...))
 	run.startCommand("wait").requireExit(1, "paused", `"a01"`, "step 2", "max_speed")
 	run.requireHTTPError("/agents/a01/steps/2", http.StatusConflict, "not_saved_yet")
-	calls := model.getCalls()
+	calls := slices.DeleteFunc(model.getCalls(), func(call *call) bool { return call.Agent.ID != "a01" })
 	require.Equal(t, 4, calls[len(calls)-1].attemptIndex)
 	require.Equal(t, calls[len(calls)-1].body+"\n", run.runCommand("input", "a01", "2", "--json"))
 	require.Contains(t, run.runCommand("status"), `{"x":77,"output":"\u009b2J"}`)

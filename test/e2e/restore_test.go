@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +17,6 @@ import (
 func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 1, SlotCount: 8})
-	forbidRestarts(t, cluster.Workers)
 	directory, backup := filepath.Dir(cluster.GetLogDirectory()), t.TempDir()
 	restartServers := func(changeDirectory func(path, backupPath string)) {
 		for _, server := range cluster.Servers {
@@ -31,7 +29,7 @@ func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
 	}
 	releases := map[int]chan struct{}{1: make(chan struct{}), 2: make(chan struct{})}
 	model := startModel(t, func(call *call) {
-		if call.attemptIndex == 0 {
+		if call.attemptIndex == 0 || call.Step == 2 && call.attemptIndex == 1 {
 			call.waitForRelease(releases[call.Step])
 		}
 		if call.Agent.ID == "a00" {
@@ -46,18 +44,22 @@ func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
 	close(releases[1])
 	model.waitForCalls(t, 6)
 	require.Contains(t, run.fetchBody("/snapshots/1?wait=60s"), `"public":0`, "an ordinary restart keeps the calls")
-	time.Sleep(500 * time.Millisecond) // The worker holds a result until its delayed acknowledgment.
+	// A worker holds the results of step 1 until their delayed acknowledgment. A new one has only the calls of step 2.
+	cluster.Workers[0].Kill()
+	require.NoError(t, cluster.Workers[0].Restart())
+	forbidRestarts(t, cluster.Workers)
+	model.waitForCalls(t, 9)
 
 	restartServers(func(path, backupPath string) {
 		require.NoError(t, os.RemoveAll(path))
 		require.NoError(t, os.Rename(backupPath, path))
 	})
-	model.waitForCalls(t, 9)
+	model.waitForCalls(t, 12)
 	require.Contains(t, run.fetchBody("/snapshots/1?wait=60s"), `"public":1`)
 	close(releases[2])
 	run.waitAndExport()
 	keys := map[string][]string{}
-	for _, call := range model.getCalls() {
+	for _, call := range model.getCalls()[6:] {
 		if call.Step == 2 {
 			keys[call.Agent.ID] = append(keys[call.Agent.ID], call.getIdempotencyKey())
 		}

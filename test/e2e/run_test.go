@@ -155,6 +155,7 @@ func TestRunRestartsCrashedChildrenAndLocksItsDirectory(t *testing.T) {
 func TestRunDoesNotExecuteAnotherRunOfItsDirectory(t *testing.T) {
 	local := startLocalRun(t)
 	require.NoError(t, local.command.Process.Kill())
+	<-local.exited
 	local.repeatCommand("--run-id", "second", "--set", "steps=1").requireExit(0, `Paused run "town"`)
 	require.Len(t, local.model.getCalls(), 8+4)
 	require.Regexp(t, `(?s)second +completed.*town +paused`, runOutstep(t, "runs", "--data-dir", local.directory))

@@ -93,7 +93,11 @@ func TestExactCallBudgetCompletesWhenEveryServerIsKilled(t *testing.T) {
 
 func TestExactCallBudgetCompletesAfterAnInterrupt(t *testing.T) {
 	t.Parallel()
+	release := make(chan struct{})
 	model := startModel(t, func(call *call) {
+		if call.Step == 3 { // The run must not complete before the interrupt.
+			call.waitForRelease(release)
+		}
 		time.Sleep(20 * time.Millisecond)
 		respondIdle(call)
 	})
@@ -105,6 +109,8 @@ func TestExactCallBudgetCompletesAfterAnInterrupt(t *testing.T) {
 	interrupted := startOutstep(t, arguments...)
 	model.waitForCalls(t, 10)
 	interrupted.signalGroup(syscall.SIGINT)
+	interrupted.waitForOutput("Ctrl-C again")
+	close(release)
 	interrupted.requireExit(1, "interrupted")
 	require.Contains(t, runOutstep(t, arguments...), "completed")
 	require.Len(t, model.getCalls(), 150)
