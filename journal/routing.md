@@ -57,6 +57,11 @@ append can arrive after its control stream has ended, and would make it known ag
 With six race-instrumented clusters on two cores, a 1 MB submission sent its entry up to 9 times over links that took 2 s for each, and
 two of the six timed out after 30 s. The client retries after 5 s of silence; Raft's share of the copies was not isolated.
 
+The client was the cause. The two hops take 4.5 s on an idle machine, and only uploads of over 4 messages got interim responses. Now every
+submission gets them while each shard has a leader. In the same setting, on a loaded machine, 18 of 18 took 9 to 12 s. Without the change,
+four of six took 19 to 23 s and two failed. Sending them unconditionally was rejected: each interim response restarts the client's timeout,
+so a shard without a majority would hold a small `submit` for minutes.
+
 ## File descriptors
 
 One port serves peers, workers and readers, so a limit at `accept` would lock out peers and could name nothing. Sockets are instead

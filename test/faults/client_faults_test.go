@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,8 +52,13 @@ func buildModelFault(name string, injected modelservice.Fault) fault {
 			return h.recorder.GetFrontier().CallCount >= firstIndex+period*faultyCallCount
 		})
 		h.service.ClearFault()
+		endIndex := h.recorder.GetFrontier().CallCount
 		sleepThroughTimeouts()
 		h.requireProgress()
+		h.WaitUntil("the faulty calls have ended", func() bool {
+			isRunning := func(call history.Call) bool { return call.Outcome == history.Running }
+			return !slices.ContainsFunc(h.recorder.GetCalls(0)[:endIndex], isRunning)
+		})
 		for _, call := range h.recorder.GetCalls(0) {
 			if call.Outcome == history.Aborted {
 				h.maxDuplicateCount++

@@ -387,6 +387,9 @@ func pauseDuring(action func(), processes ...*cluster.Process) {
 	for _, process := range processes {
 		process.SendSignal(syscall.SIGSTOP)
 	}
+	for _, process := range processes {
+		process.WaitUntilPaused()
+	}
 	action()
 	for _, process := range processes {
 		process.SendSignal(syscall.SIGCONT)

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"testing"
@@ -108,12 +109,14 @@ func TestSelectedFaults(t *testing.T) {
 		"restored_all_but_first_server": getPlaza(fiveOnFive),
 	} {
 		t.Run(name, func(t *testing.T) {
+			injected := findFault(name)
+			cmp.Or(injected.options.binary, productBinary).getPath(t) // No compiler competes with the parallel cases.
 			// The model holds the straggler's first call for 10,000 CPU-bound calls of the other agents. That time
 			// counts toward maxStall, so on two cores such a case cannot share them with another.
 			if selected.workload != modelservice.Straggler {
 				t.Parallel()
 			}
-			runFault(t, findFault(name), selected)
+			runFault(t, injected, selected)
 		})
 	}
 }

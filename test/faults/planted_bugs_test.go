@@ -79,7 +79,7 @@ var plantedBugs = []plantedBug{
 		"held_arrivals", getScriptedTown(oneOnThree), history.ExactReads,
 	},
 	{
-		plantBug("no_recheck",
+		plantBug("no_recheck", windowRemoval,
 			replaceCode("worker/calltable", "recheck.go", "requestDigest != call.requestDigest", "false")),
 		"rolled_back_neighbors", getPlaza(oneOnThree), history.Lockstep,
 	},
@@ -89,7 +89,7 @@ var plantedBugs = []plantedBug{
 		"rolled_back_shards", getPlaza(sixOnSix), history.Lockstep,
 	},
 	{
-		plantBug("no_lineage_check",
+		plantBug("no_lineage_check", windowRemoval,
 			replaceCode("schedule/coordinator", "lineage.go", "generation.GetHasRecords()", "false")),
 		"mixed_histories", getPlaza(sixOnSix), history.Lockstep,
 	},
@@ -157,7 +157,7 @@ func TestBinariesBuild(t *testing.T) {
 	skipUnlessFullCheck(t)
 	binaries := []*binary{
 		productBinary, faultyServerBinary, firstReleaseBinary,
-		clockJumpBinary, standbyBinary, shortLogBinary, smallTilesBinary,
+		clockJumpBinary, standbyBinary, shortLogBinary, noWindowBinary, smallTilesBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)

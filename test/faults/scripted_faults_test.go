@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -61,10 +62,12 @@ func buildScriptedCase(name string, inject func(*harness), overrides options) ta
 
 // readCalledSteps asks every server for the record and the snapshot of each call, and for a state of its input.
 func (h *harness) readCalledSteps(calls []history.Call) {
+	keys := map[history.AgentStep]bool{}
 	for _, call := range calls[max(0, len(calls)-sampledCallCount):] {
 		snapshot := history.AgentStep{Step: call.Step}
-		h.observer.ReadFromAllServers(h.t.Context(), call.SampledInput, call.AgentStep, snapshot)
+		keys[call.AgentStep], keys[snapshot], keys[call.SampledInput] = true, true, true
 	}
+	h.observer.ReadFromAllServers(h.t.Context(), slices.Collect(maps.Keys(keys))...)
 }
 
 // holdArrivals stops each walker just before its arrival, at exactly the distance at which it blocks its watcher.
@@ -87,10 +90,10 @@ func holdArrivals(h *harness) {
 func holdIdleInputs(h *harness) {
 	const leadStepCount = 8
 	h.recorder.RecordOutage(func() {
-		isWatcher := func(call history.Call) bool { return modelservice.GetRoleName(call.Agent) == "watcher" }
-		calls := h.recorder.GetCalls(0)
-		laggard := calls[slices.IndexFunc(calls, isWatcher)].Agent
-		h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool { return key.Agent == laggard })
+		laggard := modelservice.FormatScriptedID("watcher", 0)
+		heldStep := history.AgentStep{Agent: laggard, Step: h.holdCalls() + 1}
+		h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool { return key == heldStep })
+		require.NoError(h.t, h.observer.WaitForStep(heldStep.Step-1))
 		callCount := h.recorder.GetFrontier().CallCount + leadStepCount*h.agentCount/len(h.script.Roles)
 		h.WaitUntil("the other watchers are ahead",
 			func() bool { return h.recorder.GetFrontier().CallCount >= callCount })

@@ -6,6 +6,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,8 +75,7 @@ type Cluster struct {
 
 // Start starts the servers and waits until they are ready. The end of the test stops every process.
 func Start(t testing.TB, config Config) *Cluster {
-	cluster := &Cluster{t: t, config: config, lastPort: firstPort,
-		host: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))}
+	cluster := &Cluster{t: t, config: config, lastPort: firstPort, host: reserveHost(t)}
 	t.Cleanup(cluster.stopProcesses)
 	for range config.ServerCount {
 		cluster.appendServer()
@@ -87,6 +88,19 @@ func Start(t testing.TB, config Config) *Cluster {
 	}
 	cluster.WaitUntilReady()
 	return cluster
+}
+
+// reserveHost returns a loopback address on whose firstPort it listens until the test ends.
+func reserveHost(t testing.TB) string {
+	for {
+		host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(firstPort)))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = listener.Close() })
+			return host
+		}
+	}
 }
 
 func (cluster *Cluster) addProcess(name string) *Process {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // Process is a server, worker or stub service. It keeps its identity across restarts.
@@ -83,6 +84,12 @@ func (process *Process) IsRunning() bool {
 func (process *Process) SendSignal(signal syscall.Signal) {
 	process.cluster.config.LogEvent("signal %s: %v", process.Name, signal)
 	require.NoError(process.cluster.t, process.command.Process.Signal(signal), "%s exited unexpectedly", process.Name)
+}
+
+// WaitUntilPaused returns once SIGSTOP has stopped every thread. Until then, the process can still change its files.
+func (process *Process) WaitUntilPaused() {
+	err := unix.Waitid(unix.P_PID, process.command.Process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	require.NoError(process.cluster.t, err, "%s exited unexpectedly", process.Name)
 }
 
 // WaitForExit returns the exit code, or -1 if a signal ended the process.

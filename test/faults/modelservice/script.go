@@ -29,6 +29,11 @@ type Role struct {
 	IsIdle bool
 }
 
+// FormatScriptedID returns the id of the agent that has a role in the group at groupIndex.
+func FormatScriptedID(roleName string, groupIndex int64) string {
+	return fmt.Sprintf("%s/%07d", roleName, groupIndex)
+}
+
 // GetRoleName returns the key in Script.Roles of the agent id.
 func GetRoleName(id string) string {
 	name, _, _ := strings.Cut(id, "/")
@@ -39,7 +44,7 @@ func (script *Script) buildAgents(random *rand.Rand, agentCount int) (agents []h
 	for name, role := range script.Roles {
 		for group := range int64(agentCount / len(script.Roles)) {
 			agents = append(agents,
-				history.State{ID: fmt.Sprintf("%s/%07d", name, group), X: role.XCycle[0], Y: group * groupDistance})
+				history.State{ID: FormatScriptedID(name, group), X: role.XCycle[0], Y: group * groupDistance})
 		}
 	}
 	slices.SortFunc(agents, func(a, b history.State) int { return cmp.Compare(a.ID, b.ID) })
