@@ -44,6 +44,7 @@ func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statem
 		if err = proto.Unmarshal(entry.Data, &command); offset > 0 && command.GetRewindRun() != nil {
 			return entries[offset:], update.commitBatch()
 		}
+		update.entryBytes += len(entry.Data)
 		if update.index, update.term = entry.Index, entry.Term; err == nil && len(entry.Data) > 0 {
 			err = update.applyCommand(&command)
 		}
@@ -167,7 +168,8 @@ func (update *update) writeRecord(uid world.RunUID, record *world.Record, encode
 			}
 		}
 	}
-	return update.store.writes.addRecord(update.batch, uid, record, encoded)
+	update.store.writes.addRecord(uid, record, encoded)
+	return nil
 }
 
 // decodeRecords calls visit for each record of a batch. The record is reused between calls.

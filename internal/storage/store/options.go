@@ -66,6 +66,9 @@ func (store *Store) makeOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
 	options.TargetFileSizes[0] = 64 << 20
+	// Each flush of a growing run overlaps its last file in the next level, which a compaction then rewrites whole.
+	// At this size that file holds few flushes, and there are at most about as many such files as blob files.
+	options.TargetFileSizes[1] = max(int64(options.MemTableSize/2), 8<<20)
 	// Lower levels inherit these settings: Zstandard level 1 for every data and blob block.
 	compression := *sstable.BalancedCompression
 	compression.Name, compression.AdaptiveReductionCutoffPercent = "ZSTD1", 0

@@ -161,6 +161,7 @@ func TestAMissingSpanIsFatal(t *testing.T) {
 		applyCommands(t, store, makeCreate(testUID, 1, 0, 9),
 			makeSave(testUID, makeRecord(0, 0, 0), makeSpan(0, 0, 1, 3), lost, makeSpan(0, 0, 7, 9)))
 		key := appendSpanLength(appendRecordKey(nil, prefixRecord, testUID, lost.AgentStep), lost.IdleStepCount)
+		require.NoError(t, store.Flush())
 		require.NoError(t, store.database.Delete(key, pebble.NoSync))
 		_, err := scanRequest(store, testUID, ScanRequest{LastStep: 9, AsStored: asStored})
 		require.ErrorContains(t, err, "missing")

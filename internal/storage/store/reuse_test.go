@@ -39,6 +39,7 @@ func TestProgressUpToAStepIgnoresRecordsThatAreSavedDuringTheRead(t *testing.T) 
 	progress, err := store.GetProgress(testUID)
 	require.NoError(t, err)
 	applyCommands(t, store, makeSave(testUID, records[4:]...))
+	require.NoError(t, store.Flush())
 	require.NoError(t, store.useRun(testUID, func(run *run) error {
 		return run.subtractStepsAbove(store.database, 2, []world.Step{3}, progress)
 	}))

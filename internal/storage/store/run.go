@@ -34,7 +34,7 @@ type run struct {
 	// clocksOnce initializes pending.table and published.clocks.
 	clocksOnce sync.Once
 
-	// pending includes the uncommitted batch. Store.applyMutex guards it.
+	// pending includes the unpublished batch. Store.applyMutex guards it.
 	pending struct {
 		fence
 		table       clockTable
@@ -47,7 +47,7 @@ type run struct {
 		summaries []byte
 	}
 
-	// published covers only committed batches. Store.mutex guards it and the fields below.
+	// published covers only written batches. Store.mutex guards it and the fields below.
 	published struct {
 		fence
 		// progress is immutable, and lacks the fields that derive from fence.
@@ -120,7 +120,7 @@ func (run *run) buildStoredRun() *pb.StoredRun {
 	}
 }
 
-// publishBatch makes a committed batch visible. The caller holds both mutexes.
+// publishBatch makes a written batch visible. The caller holds both mutexes.
 func (run *run) publishBatch(progress *pb.Progress) {
 	pending, published := &run.pending, &run.published
 	for subscription := range run.subscriptions {

@@ -59,7 +59,7 @@ func (store *Store) pinRun(uid world.RunUID) (*runEntry, *run, error) {
 
 func (store *Store) loadEntry(database *pebble.DB, entry *runEntry) error {
 	stored, lineage := new(pb.StoredRun), new(pb.Lineage)
-	err := errors.Join(
+	err := errors.Join(store.commitSteps(entry.uid, allSteps),
 		readMessage(database, appendRunKey(nil, prefixRun, entry.uid), stored),
 		readMessage(database, appendRunKey(nil, prefixLineage, entry.uid), lineage))
 	if err == nil && stored.GetDefinition() != nil {
@@ -138,7 +138,7 @@ func (store *Store) loadClocks(run *run) error {
 			}
 			return fmt.Errorf("corrupt run %s: step %d of agent %d has no predecessor", run.uid, step.Step, step.Agent)
 		}
-		_ = store.readRun(run, func(database *pebble.DB) error {
+		_ = store.readRun(run, allSteps, func(database *pebble.DB) error {
 			return iterateRange(database, run.makeCoveringRange(lowest+1, run.published.progress), advanceClock)
 		})
 		store.mutex.Lock()

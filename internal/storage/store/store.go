@@ -19,6 +19,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"outstep/internal/contexts"
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -71,9 +72,13 @@ type Store struct {
 	batch  *pebble.Batch
 	writes writeQueue
 
-	// mutex guards runs and each run's published state. It is never held during I/O.
+	buffer writeBuffer
+
+	// mutex guards the fields below and each run's published state. It is never held during I/O.
 	mutex sync.Mutex
 	runs  map[world.RunUID]*runEntry
+	// bufferedSteps has, for each run with an update in buffer, a lower bound of the steps of its records there.
+	bufferedSteps map[world.RunUID]world.Step
 	// appliedTerm is written under both applyMutex and mutex.
 	appliedTerm uint64
 
@@ -103,6 +108,7 @@ func Open(config Config) (*Store, error) {
 	store := &Store{
 		config: config, id: config.Resources.lastStoreID.Add(1),
 		runs: map[world.RunUID]*runEntry{}, recentlyModified: recentlyModified, hasGarbage: contexts.NewSignal(),
+		buffer: writeBuffer{runs: map[world.RunUID]*pb.StoredRun{}}, bufferedSteps: map[world.RunUID]world.Step{},
 	}
 	store.lifetime, store.stop = context.WithCancelCause(context.Background())
 	opened := make(chan error, 1)
@@ -129,6 +135,7 @@ func (store *Store) openDatabase() (err error) {
 		return err
 	}
 	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(options.MemTableSize / 4)))
+	store.buffer.maxBytes = min(int(options.MemTableSize/writeBuffersPerMemtable), maxWriteBufferBytes)
 	if err := store.recoverState(); err != nil {
 		return errors.Join(err, store.database.Close())
 	}
@@ -161,7 +168,9 @@ func (store *Store) Flush() error {
 	index := store.GetAppliedIndex()
 	var flushed <-chan struct{}
 	err := store.useDatabase(func(database *pebble.DB) (err error) {
-		flushed, err = database.AsyncFlush()
+		if err = store.commitBuffer(); err == nil {
+			flushed, err = database.AsyncFlush()
+		}
 		return err
 	})
 	if err != nil {

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"outstep/internal/pb"
@@ -12,7 +10,9 @@ import (
 // update accumulates the effects of one call of Apply.
 type update struct {
 	store *Store
-	batch *pebble.Batch
+	// batch has the writes that the write buffer cannot hold.
+	batch      *pebble.Batch
+	entryBytes int
 	// index and term are those of the entry being applied.
 	index, term uint64
 	// runs holds the runs that the batch refers to.
@@ -33,8 +33,10 @@ type runUpdate struct {
 	isModified bool
 	// storedLineage is the lineage before the batch.
 	storedLineage *pb.Lineage
-	// progress is set when the run is written to the batch.
-	progress *pb.Progress
+	// lowestUnsavedStep is at most the first step of any record that the batch adds, unless it rewinds the run.
+	lowestUnsavedStep world.Step
+	// stored is set once the batch is complete, if the run exists and is modified.
+	stored *pb.StoredRun
 }
 
 func (update *update) findRun(uid world.RunUID) (_ *runUpdate, err error) {
@@ -44,6 +46,7 @@ func (update *update) findRun(uid world.RunUID) (_ *runUpdate, err error) {
 		update.runs[uid] = found
 		if found.entry, found.run, err = update.store.pinRun(uid); found.run != nil {
 			found.storedLineage = found.run.pending.lineage
+			found.lowestUnsavedStep = world.Step(found.run.published.progress.GetMinStep()) + 1 // Only Apply writes it.
 		}
 	}
 	return found, err
@@ -62,30 +65,26 @@ func (update *update) modifyRun(uid uint64, precondition func(*run) bool, modify
 	return modify(found.run)
 }
 
-func (update *update) writeRun(modified *runUpdate) error {
-	run, stored := modified.run, modified.run.buildStoredRun()
-	modified.progress = stored.GetProgress()
+func (update *update) finishRun(modified *runUpdate) error {
+	run := modified.run
+	modified.stored = run.buildStoredRun()
 	update.store.recentlyModified.Add(run.uid, struct{}{})
-	err := writeMessage(update.batch, appendRunKey(nil, prefixRun, run.uid), stored)
-	if err != nil || run.pending.lineage == modified.storedLineage {
-		return err
+	if run.pending.lineage == modified.storedLineage {
+		return nil
 	}
 	return writeMessage(update.batch, appendRunKey(nil, prefixLineage, run.uid), run.pending.lineage)
 }
 
-// commitBatch publishes only after the commit, so a reader that sees a clock finds its record.
+// commitBatch publishes only after the write, so a reader that sees a clock finds its record.
 func (update *update) commitBatch() error {
-	err := errors.Join(update.store.writes.flushRecords(update.batch),
-		writeMessage(update.batch, []byte{prefixHeader}, update.store.buildHeader(update.index, update.term)))
 	for _, found := range update.runs {
 		if found.run != nil && found.isModified {
-			err = errors.Join(err, update.writeRun(found))
+			if err := update.finishRun(found); err != nil {
+				return err
+			}
 		}
 	}
-	if err != nil {
-		return err
-	}
-	if err := update.batch.Commit(pebble.NoSync); err != nil {
+	if err := update.store.writeUpdate(update); err != nil {
 		return err
 	}
 	update.publishBatch()
@@ -97,8 +96,8 @@ func (update *update) publishBatch() {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	for _, found := range update.runs {
-		if found.entry.run = found.run; found.progress != nil {
-			found.run.publishBatch(found.progress)
+		if found.entry.run = found.run; found.stored != nil {
+			found.run.publishBatch(found.stored.GetProgress())
 		}
 	}
 	if store.appliedTerm != update.term {

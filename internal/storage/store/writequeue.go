@@ -9,47 +9,59 @@ import (
 	"outstep/internal/world"
 )
 
-// writeQueue puts the records of one run into a batch in key order. Pebble begins each insertion into the memtable
-// where the last one ended, so that avoids most of the cache misses of a search from the top.
+// writeQueue puts records into a batch in key order. Consecutive searches of the memtable then visit mostly the same
+// nodes, which avoids most of their cache misses.
 type writeQueue struct {
-	uid     world.RunUID
 	order   []queuedRecord
 	records [][]byte
 }
 
 type queuedRecord struct {
+	uid world.RunUID
 	// key has the step in its upper half and the agent in its lower.
 	key        uint64
 	index      int32
 	spanLength world.Step
 }
 
-// addRecord retains encoded until the next flushRecords.
-func (queue *writeQueue) addRecord(batch *pebble.Batch, uid world.RunUID, record *world.Record, encoded []byte) error {
-	if uid != queue.uid {
-		if err := queue.flushRecords(batch); err != nil {
-			return err
-		}
-		queue.uid = uid
-	}
+// addRecord retains encoded until it is flushed.
+func (queue *writeQueue) addRecord(uid world.RunUID, record *world.Record, encoded []byte) {
 	key := uint64(record.Step)<<32 | uint64(record.Agent)
-	queue.order = append(queue.order, queuedRecord{key, int32(len(queue.records)), record.IdleStepCount})
+	queue.order = append(queue.order, queuedRecord{uid, key, int32(len(queue.records)), record.IdleStepCount})
 	queue.records = append(queue.records, encoded)
-	return nil
+}
+
+// takeRecords empties source.
+func (queue *writeQueue) takeRecords(source *writeQueue) {
+	for _, queued := range source.order {
+		queued.index += int32(len(queue.records))
+		queue.order = append(queue.order, queued)
+	}
+	queue.records = append(queue.records, source.records...)
+	source.clearRecords()
 }
 
 // flushRecords must precede a deletion of records, and the commit.
 func (queue *writeQueue) flushRecords(batch *pebble.Batch) error {
-	slices.SortFunc(queue.order, func(a, b queuedRecord) int { return cmp.Compare(a.key, b.key) })
+	slices.SortFunc(queue.order, func(a, b queuedRecord) int {
+		if a.uid != b.uid {
+			return cmp.Compare(a.uid, b.uid)
+		}
+		return cmp.Compare(a.key, b.key)
+	})
 	var buffer [recordKeyBytes + 1]byte
 	for _, queued := range queue.order {
 		step := world.AgentStep{Step: world.Step(queued.key >> 32), Agent: world.AgentIndex(queued.key)}
-		key := appendSpanLength(appendRecordKey(buffer[:0], prefixRecord, queue.uid, step), queued.spanLength)
+		key := appendSpanLength(appendRecordKey(buffer[:0], prefixRecord, queued.uid, step), queued.spanLength)
 		if err := batch.Set(key, queue.records[queued.index], nil); err != nil {
 			return err
 		}
 	}
+	queue.clearRecords()
+	return nil
+}
+
+func (queue *writeQueue) clearRecords() {
 	clear(queue.records)
 	queue.order, queue.records = queue.order[:0], queue.records[:0]
-	return nil
 }
