@@ -83,3 +83,12 @@ func TestConcurrentReadersFindEachStepOnceItIsPublished(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestRewindCutsABufferedSpan(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	applyCommands(t, store, makeCreate(testUID, 1, 0, 9), makeSave(testUID, makeRecord(0, 0, 0), makeSpan(0, 0, 1, 6)))
+	applyCommands(t, store, makeRewind(testUID, 0, &pb.Generation{Id: 1, MinStep: 2}))
+	progress, err := store.GetProgress(testUID)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, progress.GetIdleSteps())
+}
