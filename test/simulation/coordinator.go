@@ -291,7 +291,7 @@ func (p *process) followShard(
 			onEnd(err)
 			return
 		}
-		onSteps(must(coordinator.DecodeSteps(message.Records)), message.Progress)
+		onSteps(must(coordinator.AppendSteps(nil, message.Records)), message.Progress)
 	}
 	client.send(func() { source.serveFollow(client.peer, operation, onMessage) })
 	return client.close

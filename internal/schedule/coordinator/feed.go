@@ -20,10 +20,8 @@ type SavedStep struct {
 
 func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved.IdleStepCount-1, 0) }
 
-// DecodeSteps decodes the records of a pb.FollowResponse. It needs no Core, so feeds can call it concurrently.
-func DecodeSteps(batch []byte) ([]SavedStep, error) { return AppendSteps(nil, batch) }
-
-// AppendSteps is DecodeSteps with a buffer. A Core retains no SavedStep after Handle, but a Mirror may.
+// AppendSteps decodes the records of a pb.FollowResponse. It needs no Core, so feeds can call it concurrently.
+// Neither a Core nor a Mirror retains a SavedStep, so the caller may reuse steps.
 func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 	for record := new(world.Record); len(batch) > 0; {
 		if batch, err = world.DecodeRecord(batch, record); err != nil {
@@ -45,6 +43,15 @@ type boardUpdate struct {
 	state  world.State
 	isSpan bool
 	idle   *world.IdlePeriod
+}
+
+// clone returns an update that does not point into its SavedStep.
+func (update *boardUpdate) clone() boardUpdate {
+	cloned := *update
+	if update.idle != nil {
+		cloned.idle = new(*update.idle)
+	}
+	return cloned
 }
 
 // board is a scoreboard, or the dispatch.Run that owns one.

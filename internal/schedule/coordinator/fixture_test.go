@@ -122,7 +122,7 @@ func (f *fixture) applyCommand(shard *fakeShard, command *pb.Command) {
 
 func (f *fixture) saveSpans(shard *fakeShard, batch *pb.RecordBatch) {
 	shard.spanProposalCount++
-	spans, err := DecodeSteps(batch.Records)
+	spans, err := AppendSteps(nil, batch.Records)
 	require.NoError(f, err)
 	for _, span := range spans {
 		if !shard.isSealed && batch.Generation == shard.generation && span.Step == shard.clock+1 {

@@ -89,12 +89,12 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 func (mirror *Mirror) addUpdate(update boardUpdate) {
 	switch {
 	case update.Step == mirror.GetFirstStep():
-		mirror.initialUpdates[update.Agent] = update
+		mirror.initialUpdates[update.Agent] = update.clone()
 		if mirror.missingCount--; mirror.missingCount == 0 {
 			mirror.buildBoard()
 		}
 	case mirror.board == nil:
-		mirror.laterUpdates = append(mirror.laterUpdates, update)
+		mirror.laterUpdates = append(mirror.laterUpdates, update.clone())
 	case mirror.inconsistency == nil:
 		if finding := update.applyTo(mirror.board); finding != "" {
 			cause := fmt.Sprintf("shard %d %s", update.Agent.GetShard(len(mirror.shards)), finding)

@@ -145,7 +145,7 @@ func (r *replay) takeEvents() []Event {
 		}
 	}
 	for shard, records := range due.records {
-		steps, err := DecodeSteps(records)
+		steps, err := AppendSteps(nil, records)
 		require.NoError(r, err)
 		for index := range steps {
 			saved := &steps[index]
@@ -226,7 +226,7 @@ func (r *replay) loadMirror(operation Operation) *Mirror {
 	mirror := NewMirror(operation.Mirror)
 	r.generation = operation.Mirror.Generation
 	for shard := range records {
-		steps, err := DecodeSteps(records[shard])
+		steps, err := AppendSteps(nil, records[shard])
 		require.NoError(r, err)
 		startTime := time.Now()
 		require.NoError(r, mirror.ApplySteps(shard, steps, &pb.Progress{Generation: r.generation}))

@@ -1,10 +1,17 @@
 package dispatch
 
-// allocateCall prefers the call that was freed last, which is still in the CPU caches.
+import "outstep/internal/cpucache"
+
+// allocateCall prefers the call that was freed last, which is likeliest to be in the CPU caches.
 func (dispatcher *Dispatcher) allocateCall() *call {
 	count := len(dispatcher.freeCalls)
 	if count == 0 {
 		return &call{}
+	}
+	if count%cpucache.BlockLength == 0 {
+		for _, next := range dispatcher.freeCalls[count-cpucache.BlockLength:] {
+			cpucache.Load(next)
+		}
 	}
 	allocated := dispatcher.freeCalls[count-1]
 	dispatcher.freeCalls[count-1], dispatcher.freeCalls = nil, dispatcher.freeCalls[:count-1]

@@ -23,9 +23,8 @@ func (run *Run) PreloadAdvance(agent world.AgentIndex) {
 
 // PreloadSettlement follows PreloadAdvance.
 func (run *Run) PreloadSettlement(agent world.AgentIndex) {
-	if call := run.agents[agent].calls; call == nil {
-		run.board.PreloadPath(agent)
-	} else if call.state.isHeld() {
+	run.board.PreloadHistoryElements(agent)
+	if call := run.agents[agent].calls; call != nil && call.state.isHeld() {
 		cpucache.Load(run.dispatcher.heldCalls.getBucket(call.id))
 		cpucache.Load(&call.worker.calls[call.indexInWorker])
 	}

@@ -95,7 +95,9 @@ func (run *Run) popUnsampled() (step world.AgentStep, isWarm, ok bool) {
 			return step, false, ok
 		}
 	}
-	step, isWarm = queue.blocks.Pop()
+	if step, isWarm = queue.blocks.Pop(); !queue.blocks.IsEmpty() {
+		run.PreloadAgent(queue.blocks.Peek().Agent)
+	}
 	return step, isWarm, true
 }
 

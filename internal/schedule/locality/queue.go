@@ -7,10 +7,10 @@
 package locality
 
 import (
-	"container/heap"
 	"iter"
 	"slices"
 
+	"outstep/internal/cpucache"
 	"outstep/internal/world"
 )
 
@@ -60,17 +60,19 @@ func (queue *Queue) Push(step world.AgentStep, position world.Position, lastUse 
 	if step.Step <= owner.firstStep || lastUse == 0 {
 		rank = owner.sweep.getRank(position)
 	}
-	queue.entries = append(queue.entries, entry{step, rank, owner.lastStep})
-	heap.Fix(&queue.entries, len(queue.entries)-1)
+	queue.entries.push(entry{step, rank, owner.lastStep})
 }
 
 // IsEmpty reports whether the queue has no step.
 func (queue *Queue) IsEmpty() bool { return len(queue.entries) == 0 }
 
+// Peek returns the first step, which must exist.
+func (queue *Queue) Peek() world.AgentStep { return queue.entries[0].AgentStep }
+
 // Pop removes the first step, which must exist.
 func (queue *Queue) Pop() (step world.AgentStep, isWarm bool) {
 	first := queue.entries[0]
-	heap.Pop(&queue.entries)
+	queue.entries.removeFirst()
 	return first.AgentStep, first.rank < 0
 }
 
@@ -85,19 +87,37 @@ func (queue *Queue) ListSteps() iter.Seq[world.AgentStep] {
 	}
 }
 
-// entryHeap passes no entry through the interface values of container/heap, which would allocate.
-type entryHeap []entry
-
-func (entries *entryHeap) Len() int       { return len(*entries) }
-func (entries *entryHeap) Swap(i, j int)  { (*entries)[i], (*entries)[j] = (*entries)[j], (*entries)[i] }
-func (entries *entryHeap) Push(value any) { *entries = append(*entries, value.(entry)) }
-
-func (entries *entryHeap) Less(i, j int) bool {
-	first, second := &(*entries)[i], &(*entries)[j]
+func (first *entry) precedes(second *entry) bool {
 	return first.blockEnd < second.blockEnd || first.blockEnd == second.blockEnd && first.rank < second.rank
 }
 
-func (entries *entryHeap) Pop() any {
-	*entries = (*entries)[:len(*entries)-1]
-	return nil
+// entryHeap is a binary heap. Unlike container/heap, it overlaps the cache misses of its levels.
+type entryHeap []entry
+
+func (heap *entryHeap) push(added entry) {
+	*heap = append(*heap, added)
+	entries, index := *heap, len(*heap)-1
+	for ; index > 0 && added.precedes(&entries[(index-1)/2]); index = (index - 1) / 2 {
+		entries[index] = entries[(index-1)/2]
+	}
+	entries[index] = added
+}
+
+func (heap *entryHeap) removeFirst() {
+	const cachedEntryCount = 1024
+	entries, count := *heap, len(*heap)-1
+	moved, index := entries[count], 0
+	for child := 1; child < count; child = 2*index + 1 {
+		if descendant := 8*index + 7; cachedEntryCount < descendant && descendant+8 <= count {
+			cpucache.LoadSlice(entries[descendant : descendant+8]) // three levels below index
+		}
+		if child+1 < count && entries[child+1].precedes(&entries[child]) {
+			child++
+		}
+		if !entries[child].precedes(&moved) {
+			break
+		}
+		entries[index], index = entries[child], child
+	}
+	entries[index], *heap = moved, entries[:count]
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"outstep/internal/cpucache"
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -158,7 +157,8 @@ func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error 
 		return err
 	}
 	delegation := board.delegation
-	for reader := (numberReader{numbers: report.GetIdleSaves()}); len(reader.numbers) > 0; {
+	for index, reader := 0, (numberReader{numbers: report.GetIdleSaves()}); len(reader.numbers) > 0; index++ {
+		board.preloadIdleSaves(reader.numbers, index)
 		last := world.AgentStep{Agent: reader.readAgent(board), Step: reader.readStep(board.getStepLimit())}
 		status := &board.agents[last.Agent]
 		if reader.err != nil || last.Step > max(status.clock, status.lastIdleStep) {
@@ -179,9 +179,7 @@ func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error 
 
 func (board *Scoreboard) applyReleases(reader *numberReader) error {
 	for index := 0; len(reader.numbers) > 0; index++ {
-		if index%cpucache.BlockLength == 0 {
-			board.preloadReleases(reader.numbers)
-		}
+		board.preloadReleases(reader.numbers, index)
 		agent, clock := reader.readAgent(board), reader.readStep(board.getStepLimit()-1)
 		clearStep := reader.readStep(clock)
 		list := reader.numbers

@@ -24,10 +24,16 @@ func (board *Scoreboard) PreloadHistory(agent world.AgentIndex) {
 	cpucache.Load(board.agents[agent].idlePath)
 }
 
-// PreloadPath follows PreloadHistory.
-func (board *Scoreboard) PreloadPath(agent world.AgentIndex) {
-	if path := board.agents[agent].idlePath; path != nil {
-		cpucache.LoadSlice(*path)
+// PreloadHistoryElements follows PreloadHistory.
+func (board *Scoreboard) PreloadHistoryElements(agent world.AgentIndex) {
+	status := &board.agents[agent]
+	if status.idlePath != nil {
+		cpucache.LoadSlice(*status.idlePath)
+	}
+	if status.older != nil && len(*status.older) > 1 {
+		older := *status.older
+		cpucache.Load(&older[1]) // for trim
+		cpucache.Load(&older[len(older)-1])
 	}
 }
 
@@ -50,14 +56,29 @@ func (board *Scoreboard) PreloadNeighbors(agent world.AgentIndex) {
 	}
 }
 
-// preloadReleases preloads the agents of the first block of releases, which are not validated yet.
-func (board *Scoreboard) preloadReleases(releases []int32) {
+// preloadReleases precedes the release at index, with which releases begins. They are not validated yet.
+func (board *Scoreboard) preloadReleases(releases []int32, index int) {
 	const headerLength = 4 // It begins with the agent and ends with the neighbor count.
+	if index%cpucache.BlockLength != 0 {
+		return
+	}
 	for count := 0; count < cpucache.BlockLength && len(releases) >= headerLength; count++ {
 		if agent := releases[0]; uint(agent) < uint(len(board.agents)) {
 			board.PreloadAgent(world.AgentIndex(agent))
 		}
 		neighbors := releases[headerLength:]
 		releases = neighbors[min(uint(releases[headerLength-1]), uint(len(neighbors))):]
+	}
+}
+
+// preloadIdleSaves is preloadReleases for pairs of an agent and a step.
+func (board *Scoreboard) preloadIdleSaves(saves []int32, index int) {
+	if index%cpucache.BlockLength != 0 {
+		return
+	}
+	for offset := 0; offset < min(len(saves), 2*cpucache.BlockLength); offset += 2 {
+		if agent := saves[offset]; uint(agent) < uint(len(board.agents)) {
+			cpucache.Load(&board.agents[agent])
+		}
 	}
 }

@@ -33,7 +33,7 @@ type mirrorFeeder struct {
 
 type feedMessage struct {
 	shard    int
-	steps    []coordinator.SavedStep
+	steps    *[]coordinator.SavedStep
 	progress *pb.Progress
 }
 
@@ -53,7 +53,7 @@ func (feeder *mirrorFeeder) feedMirror(uid world.RunUID, config coordinator.Mirr
 		request := newFollowRequest(shard, uid, mirror.GetFirstStep())
 		go func() {
 			feeder.stop(follow(feeder.ctx, request, func(response *pb.FollowResponse) error {
-				steps, err := coordinator.DecodeSteps(response.GetRecords())
+				steps, err := decodeSteps(response)
 				if err != nil {
 					return err
 				}
@@ -64,12 +64,13 @@ func (feeder *mirrorFeeder) feedMirror(uid world.RunUID, config coordinator.Mirr
 	for generation, advanceTime := uint64(0), time.Now(); feeder.ctx.Err() == nil; {
 		select {
 		case message := <-messages:
-			if err := mirror.ApplySteps(message.shard, message.steps, message.progress); err != nil {
+			if err := mirror.ApplySteps(message.shard, *message.steps, message.progress); err != nil {
 				return err
 			}
-			if len(message.steps) > 0 {
+			if len(*message.steps) > 0 {
 				advanceTime = time.Now()
 			}
+			stepBufferPool.Put(message.steps)
 		case generation = <-feeder.generation:
 			advanceTime = time.Now()
 		case <-feeder.ctx.Done():

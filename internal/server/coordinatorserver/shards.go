@@ -24,6 +24,13 @@ const minLoggedFailureCount = 64
 
 var stepBufferPool = sync.Pool{New: func() any { return new([]coordinator.SavedStep) }}
 
+// decodeSteps returns a buffer of stepBufferPool.
+func decodeSteps(response *pb.FollowResponse) (steps *[]coordinator.SavedStep, err error) {
+	steps = stepBufferPool.Get().(*[]coordinator.SavedStep)
+	*steps, err = coordinator.AppendSteps((*steps)[:0], response.GetRecords())
+	return steps, err
+}
+
 // proposeCommand proposes to shard 0 within the driver's term. A failure leaves the outcome
 // unknown, so it stops the driver. onApplied must not block.
 func (driver *driver) proposeCommand(command *pb.Command, onApplied func()) {
@@ -133,9 +140,8 @@ func (driver *driver) followShard(ctx context.Context, operation coordinator.Ope
 	request := newFollowRequest(operation.Shard, operation.Run, operation.FirstStep)
 	request.KnownClocks = operation.KnownClocks
 	return driver.cluster.FollowShard(ctx, request, func(response *pb.FollowResponse) error {
-		steps := stepBufferPool.Get().(*[]coordinator.SavedStep)
-		var err error
-		if *steps, err = coordinator.AppendSteps((*steps)[:0], response.GetRecords()); err != nil {
+		steps, err := decodeSteps(response)
+		if err != nil {
 			return err
 		}
 		followedSteps.Add(float64(len(*steps)))

@@ -1,0 +1,26 @@
+package locality
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"outstep/internal/world"
+)
+
+// BenchmarkQueue times one Pop and one Push with a million steps queued.
+func BenchmarkQueue(b *testing.B) {
+	const agentCount = 1_000_000
+	queue, random, lastUse := Queue{}, rand.New(rand.NewPCG(1, 1)), int64(1<<60)
+	queue.AddBlock(1, 2, 0, nil)
+	pushStep := func() {
+		lastUse--
+		queue.Push(world.AgentStep{Step: 2}, world.Position{}, lastUse-random.Int64N(agentCount))
+	}
+	for range agentCount {
+		pushStep()
+	}
+	for b.Loop() {
+		queue.Pop()
+		pushStep()
+	}
+}
