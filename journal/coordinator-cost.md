@@ -34,6 +34,78 @@ are then too small to fork. A loaded run had 120 to 160 starts in a decision, an
 second. One machine cannot offer enough load to tell. 1,024 was not kept: an old run then takes more than its share of the free slots
 before a new run's reservation has grown.
 
+## Messages
+
+With the index on other servers, 12 servers still made only 152,000 calls/s. The loop was always busy, and the process took 26 µs a call.
+We expected the encoding to matter, and planned a compact format for tasks and reports. A local profile showed 0.7 µs for
+sending a task, of which a part is marshaling, but only about 3 reports in a message, and 5 µs in gRPC's reader and writer and
+Go's scheduler. So the format stayed, and messages became fewer.
+
+The interval is 250 ns for each slot of the cluster, which bounds the idle share of slots whatever the latency of calls. We rejected, by
+calculation only, an interval in proportion to the sessions: 20 workers of 20 slots with calls of 3 ms would lose 40%. Pacing also needs
+a backlog and 25,000 calls/s, so neither a dependent call nor the main job's steady state meets it.
+
+µs for a call, side by side on a loaded machine, one unchecked run each: 3 servers, 400,000 agents, and 16 x 1,250 slots whose
+calls were replaced by a sleep of 1 ms. The two changes are one commit (e281a74), and are separated only by function.
+
+| Change | Function | Before | After |
+| --- | --- | --- | --- |
+| Paced messages | Receiving reports | 2.2 | 0.7 |
+| | gRPC's reader and writer | 3.6 | 1.9 |
+| | Go's scheduler | 2.5 | 1.5 |
+| One lock for an outbox and decision, copied neighbor lists | `executeOutput` | 0.21 | 0.23 |
+| Both, and pooled messages without allocation | `sendMessages` | 3.9 | 2.6 |
+| | Garbage collection | 2.0 | 1.0 |
+| All | The process | 33.2 | 23.5 |
+
+## Cache misses
+
+A miss of the caches and the TLB takes about 370 ns on these virtual machines. The earlier preloading loops reached only the tables that are
+indexed by agent, and regions added neighbor lists and public values behind pointers. `cpucache` follows such pointers in stages.
+
+µs of the loop for a step in `BenchmarkCore`, with all five variants at once on an otherwise idle 8-core node, one run each. Each row includes those above it.
+
+| Change | `million_regions` | `million_daily_regions` |
+| --- | --- | --- |
+| None | 4.47 | 0.72 |
+| Prefetch instructions, for one event at a time, four events ahead (not committed) | 4.49 | 0.62 |
+| The same in blocks of 16 events | 4.18 | 0.61 |
+| A region is told of an unchanged public value without reading its step | 3.64 | 0.54 |
+| Reused calls, `worker.waiting` without a search, worker queues that grow by 64 | 3.36 | 0.55 |
+
+The second row was a wrong guess. We expected a prefetch to cost nothing, but a single one took 200 ns in the profile, presumably
+for its page walk. In a block it takes 50 to 100 ns. The third row gained little because one remaining miss, that of the fourth, had overlapped
+with those that it removed. `plaza` went from 5.5 to 5.1 µs and `daily` stayed at 2.3.
+
+## On a cluster
+
+Twelve 8-core servers and about 21,000 slots. Each row is a sample of 8 s from an interrupted run, so **no record was checked**.
+
+| Code, worker nodes | Town | Thousand calls/s | Thousand steps/s | Loop busy | Limit |
+| --- | --- | --- | --- | --- | --- |
+| 0434e70, 7 | `million` | 152 | | 100% | The loop |
+| The changes above, 7 | `million` | 296 | | 78% | Workers, at 7.1 of 8 cores |
+| | With transparent huge pages | 256 | | 77% | Workers, at 6.9 cores |
+| | With `GOGC=300` | 238 | | 100% | A false cache gain had begun a temporal block |
+| | `million-daily`, lowest step 78 | 94 | 1,485 | 99% | The loop |
+| With the three below, 10 | `million`, three samples | 191, 202, 223 | | 98% to 100% | Regions were recalled repeatedly after timeouts |
+| | `million-daily`, lowest steps 32 and 88 | 113, 120 | 2,285, 630 | 99% to 100% | The loop, on a CPU for 73% to 83% of the time |
+| | The same at step 130 | 31 | 131 | 97% | Rebuilding the index after a recall |
+
+The last three rows ran on other machines, whose hosts withheld up to 1.8 cores of a server.
+
+At 296,000 calls/s the process took 11.8 µs a call and the loop 2.5: the feed 0.67, starting calls 0.60, inputs 0.40, the regions'
+releases 0.28, reports 0.25, and outboxes and the rest 0.27. The record store's 2.5 µs are as much as the loop's.
+
+Huge pages gained 11% to 14% in a local replay, but doubled the time of its load, and gained nothing here. The row with `GOGC=300` says nothing about it.
+Neither was kept. Those profiles led to three more uses of prefetching:
+
+| Prefetched | Before | After |
+| --- | --- | --- |
+| The past states that `trim` reads, in `million-daily` | 14% of the loop | Not measured at the same step |
+| The agents of a region's idle saves | 7% of the loop | Likewise |
+| The lower levels of the heap of temporal blocks: `BenchmarkQueue`, three loaded runs side by side | 620 to 740 ns | 340 to 400 ns; 490 to 510 without `container/heap` alone |
+
 ## Work in proportion to the agents
 
 | Operation on the loop | Replacement |

@@ -12,6 +12,7 @@ import (
 
 // BenchmarkCore replays the example towns, and times only the Core and its Mirror. Use -benchtime 1x.
 func BenchmarkCore(b *testing.B) {
+	dailyOverrides := []string{"steps=16", "model.stub.gathering.first_step=0"}
 	for _, town := range []struct {
 		name, path string
 		overrides  []string
@@ -21,9 +22,9 @@ func BenchmarkCore(b *testing.B) {
 		{"asleep_never", "scale/asleep.yaml", []string{"steps=640"}},
 		{"asleep_change", "scale/asleep.yaml", []string{"steps=640", "model.stub.sleep.wake=change"}},
 		{"million", "scale/million.yaml", []string{"steps=3"}},
-		{"million_daily", "scale/million-daily.yaml", []string{"steps=16", "model.stub.gathering.first_step=0"}},
+		{"million_daily", "scale/million-daily.yaml", dailyOverrides},
 		{"million_regions", "scale/million.yaml", []string{"steps=4"}},
-		{"million_daily_regions", "scale/million-daily.yaml", []string{"steps=16", "model.stub.gathering.first_step=0"}},
+		{"million_daily_regions", "scale/million-daily.yaml", dailyOverrides},
 	} {
 		b.Run(town.name, func(b *testing.B) {
 			spec, trace := loadTrace(b, town.path, town.overrides...)

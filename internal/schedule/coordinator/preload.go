@@ -56,6 +56,8 @@ func (run *activeRun) preloadInputs(starts []dispatch.Start, index int) {
 			}
 		}
 	}
-	cpucache.RunAhead(starts, index, buildStage(load.board.PreloadNeighborList), buildStage(load.board.PreloadNeighbors),
+	cpucache.RunAhead(starts, index,
+		buildStage(load.board.PreloadNeighborList),
+		buildStage(load.board.PreloadNeighbors),
 		buildStage(func(agent world.AgentIndex) { cpucache.Load(&load.values.agents[agent]) }))
 }

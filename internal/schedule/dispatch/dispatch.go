@@ -100,8 +100,6 @@ type Dispatcher struct {
 	pending, returned Decisions
 	// truncated is set when Decide stopped at maxStartsPerDecision.
 	truncated bool
-	// preloadSum only keeps the compiler from removing the reads in preload.go.
-	preloadSum int64
 }
 
 // Statistics covers all runs.

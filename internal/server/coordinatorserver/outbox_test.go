@@ -2,6 +2,7 @@ package coordinatorserver
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,7 +45,7 @@ func startOutbox(t *testing.T) (*outbox, <-chan *pb.CoordinatorMessage) {
 			return sendValue(t.Context(), messages, proto.CloneOf(message))
 		})
 	}()
-	t.Cleanup(func() { <-ended })
+	t.Cleanup(func() { require.ErrorIs(t, <-ended, context.Canceled) })
 	<-messages
 	return outbox, messages
 }
