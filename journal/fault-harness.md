@@ -123,6 +123,30 @@ In two complete runs after the first fix, one in memory and one on a disk, the l
 - Progress of `min_step` was taken to mean that a silent worker's steps had been requeued. With a straggler those steps are 64 ahead
   and block nobody, so the worker was resumed before its timeout and nothing was measured.
 
+## Planted bugs that showed only by chance
+
+Two planted bugs went uncaught in one run. Repeating all of them showed how small the margins were. The table has violations of the
+expected property in each run, on a loaded machine.
+
+| Planted bug | Before, 6 runs | Now, 15 runs | What forces it |
+| --- | --- | --- | --- |
+| No wake under `max_neighbors` | 0 to 13 | 500 | 50 sleepers are each displaced 10 times. |
+| Overwritten record | 8 to 31 | 61 to 63 | Proxies hold back 20 records, and their worker is paused before it can cancel them. |
+| Vote from an empty disk | 14 to 31 | 30 to 792 | New calls are held, so a wrong leader cannot recompute the lost steps between two statuses. |
+| Unsaved input | 17 to 28 | 60 | Three servers are asked for the inputs of 20 held calls. |
+| Early snapshot | 18 to 36 | 10 to 52 | Three servers are asked for the snapshots of held calls. Sampling readers add the rest. |
+| Unsaved cached `private` | 53 to 229 | 20 | The worker whose 20 results lost is the only one left. |
+| Reach too short | 75 to 162 | 122 to 201 | Walkers are held at exactly the reach. |
+
+The other history bugs had at least 58 violations in every run, and the missing reservation always exceeded its budget by the 80 held
+calls. The early removal of servers failed five of six runs, because `cluster decommission` timed out before the stall was checked.
+
+- The first script for `max_neighbors` gave no violation. The bug only lets the search skip nodes of the index without a change, and the
+  bystander shared a leaf with the walker. It now stands across a quadrant's edge.
+- Holding a call of every agent stalled `mixed_histories` and `rolled_back_neighbors` in 4 of about 40 runs, at load averages above 200: the
+  held calls filled the window of admission control. Setting `max_concurrent_calls` fixed only the initial window, which slow calls then
+  shrank to as few as 18. Those two cases now use a build without the window.
+
 ## Cost and coverage
 
 A case costs about 25 CPU-seconds, 40% of them in the kernel. Six settings per fault took 10 min 11 s on a busy 32-core machine, and four
