@@ -212,6 +212,9 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 			blocked, _, ok = board.GetBlocker(blocked)
 		}
 	})
+	for agent := range board.agents {
+		board.agents[agent].clearStep = 0 // Regions with unsaved idle steps report none.
+	}
 	measureCall("recall", func() {
 		for board.Recall(); !board.HasIndex(); {
 			measureCall("rebuild", func() { board.DrainReady(nil) })
