@@ -90,6 +90,8 @@ func (c *coordinatorDriver) observeDelegation(runName string, regionCount int) {
 func (c *coordinatorDriver) observeRecall(runName, cause string) {
 	if strings.HasSuffix(cause, errUnavailable.Error()) {
 		cause = failedUpdateCause
+	} else if silence := "the server does not answer"; strings.HasSuffix(cause, silence) {
+		cause = silence
 	} else if strings.HasPrefix(cause, "node ") {
 		fail("refused report: %s", cause)
 	}

@@ -15,14 +15,17 @@ import (
 // run are recalled, and its own scoreboard continues. journal/regions.md has the measurements.
 
 // RegionTimeout is the time after which the driver fails an UpdateRegion operation.
-const RegionTimeout = time.Second
+// A recall costs a large run seconds, so a server that is only slow gets as long.
+const RegionTimeout = 5 * time.Second
 
 // RegionExpiry is the time without an update after which a server frees a region.
-const RegionExpiry = 5 * time.Second
+const RegionExpiry = RegionTimeout + 2*time.Second
 
 const (
 	// regionHeartbeatInterval needs no timer, since an idle feed repeats its progress.
 	regionHeartbeatInterval = 500 * time.Millisecond
+	// silentRegionTimeout replaces RegionTimeout while the server also answers no status request.
+	silentRegionTimeout = time.Second
 	// A few servers share minRegionCount regions, each of which uses about one core.
 	minRegionCount, maxRegionCount = 4, 16
 	// Regions are recalled after maxSlowIntervalCount consecutive intervals below 1/slowRateDivisor of MinStepRate.
@@ -173,6 +176,11 @@ func (core *Core) recallRegions(run *activeRun, cause string) {
 	run.schedule.ObserveScoreboardWork()
 }
 
+func (core *Core) failRegion(run *activeRun, failed *region, cause string) {
+	run.failureCount, run.failedNode = run.failureCount+1, failed.node
+	core.recallRegions(run, fmt.Sprintf("node %d: %s", failed.node, cause))
+}
+
 // sendRegionUpdates keeps at most one update in flight for each region, so the batches grow with the load.
 func (core *Core) sendRegionUpdates(run *activeRun) {
 	board := run.load.board
@@ -181,6 +189,10 @@ func (core *Core) sendRegionUpdates(run *activeRun) {
 	minInterval := core.dispatcher.GetSaveDelay()
 	for index, target := range run.regions {
 		elapsed := core.now - target.updateTime
+		if target.update != 0 && elapsed >= silentRegionTimeout && !slices.Contains(core.regionNodes, target.node) {
+			core.failRegion(run, target, "the server does not answer")
+			return
+		}
 		if target.update == 0 &&
 			(elapsed >= regionHeartbeatInterval || elapsed >= minInterval && board.HasUpdate(index)) {
 			core.sendRegionUpdate(run, index)
@@ -201,8 +213,7 @@ func (core *Core) sendRegionUpdate(run *activeRun, index int) {
 				run.schedule.ObserveScoreboardWork()
 			}
 			if result.Err != nil {
-				run.failureCount, run.failedNode = run.failureCount+1, target.node
-				core.recallRegions(run, fmt.Sprintf("node %d: %v", target.node, result.Err))
+				core.failRegion(run, target, result.Err.Error())
 			}
 		},
 	})

@@ -272,3 +272,13 @@ func (f *regionFixture) answerWithMisses() (lookupCount int) {
 	}
 	return lookupCount
 }
+
+func TestSlowRegionIsRecalledEarlyOnlyIfItsServerIsSilent(t *testing.T) {
+	f := startDelegatedRun(t)
+	f.silentNodes = []uint64{2}
+	f.advanceTime(regionHeartbeatInterval)
+	f.advanceTime(silentRegionTimeout)
+	require.True(t, f.hasRegions())
+	f.handleEvents(buildDisksMeasured(1, nil, 1, 3))
+	require.False(t, f.hasRegions())
+}
