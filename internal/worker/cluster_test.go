@@ -331,7 +331,7 @@ func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) err
 		select {
 		case message = <-session.outgoing:
 		case <-time.After(heartbeatInterval):
-			message = &pb.CoordinatorMessage{}
+			message = &pb.CoordinatorMessage{MessageIntervalMicroseconds: message.GetMessageIntervalMicroseconds()}
 		case err := <-session.end:
 			return err
 		case <-node.t.Context().Done():
