@@ -45,7 +45,12 @@ func (encoder *messageEncoder) sendTasks(tasks []coordinator.Task, controls *pb.
 		if tasks = tasks[len(controls.Tasks):]; len(tasks) == 0 {
 			break
 		}
-		if err := encoder.send(&pb.CoordinatorMessage{Runs: controls.Runs, Tasks: controls.Tasks}); err != nil {
+		// Every message replaces the worker's delays, so each must repeat them.
+		err := encoder.send(&pb.CoordinatorMessage{
+			Runs: controls.Runs, Tasks: controls.Tasks, MaxSaveDelayMicroseconds: controls.MaxSaveDelayMicroseconds,
+			MessageIntervalMicroseconds: controls.MessageIntervalMicroseconds,
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -56,13 +56,15 @@ func TestOutbox_SplitsTasksAndKeepsTheirInputsWhileBuffersAreReused(t *testing.T
 		decoder, runCount := inputcodec.NewDecoder(), 0
 		for range 3 {
 			for agent := range world.AgentIndex(testAgentCount) {
-				outbox.addTasks([]*coordinator.Task{buildTask(agent)}, delays{})
+				outbox.addTasks([]*coordinator.Task{buildTask(agent)}, delays{2 * time.Millisecond, time.Millisecond})
 				synctest.Wait() // The first task blocks the sender, so the others form one batch.
 			}
 			outbox.addCancel(7)
 			for agent := world.AgentIndex(0); agent < testAgentCount; {
 				message := <-messages
 				require.Less(t, proto.Size(message), 2*messageTargetBytes)
+				require.EqualValues(t, 2000, message.MaxSaveDelayMicroseconds)
+				require.EqualValues(t, 1000, message.MessageIntervalMicroseconds)
 				for _, task := range message.Tasks {
 					input, err := decoder.Decode(task.Input)
 					require.NoError(t, err)

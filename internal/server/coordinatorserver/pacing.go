@@ -31,7 +31,8 @@ func (pacer *messagePacer) countCalls(now time.Duration, callCount int) {
 	pacer.periodCallCount += callCount
 }
 
-// getInterval returns 0 unless every run has a backlog, since maxSaveDelay is 0 then. So it delays no dependent call.
+// getInterval returns 0 unless every run has a backlog, since maxSaveDelay is 0 otherwise. A session keeps its
+// interval until its next task, so the end of a backlog delays a task, a report or a barrier by at most one interval.
 func (pacer *messagePacer) getInterval(slotCount int, maxSaveDelay time.Duration) time.Duration {
 	interval := min(time.Duration(slotCount)*intervalPerSlot, maxSaveDelay/2)
 	if !pacer.isRateHigh || interval < minMessageInterval {

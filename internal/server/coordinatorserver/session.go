@@ -54,6 +54,7 @@ func (service *Service) Schedule(stream rpc.CoordinatorService_ScheduleServer) e
 		driver.core.Handle(driver.now, coordinator.SessionOpened{Session: session.id, Message: first})
 	})
 	// Returning from the handler unblocks both goroutines.
+	// Send marshals its argument before it returns. Only tracing or a stats handler, which are off, would retain it.
 	go func() { end(session.outbox.sendMessages(ctx, stream.Send)) }()
 	go func() { end(driver.receiveMessages(session, stream.Recv)) }()
 	<-ctx.Done()
