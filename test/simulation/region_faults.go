@@ -22,7 +22,10 @@ type regionSettings struct {
 	maxRegionDelay time.Duration
 }
 
-var regionFaults = append(slices.Clip(faults), fault{"temporary speculation", (*Simulation).speculateTemporarily})
+var regionFaults = slices.Concat(faults, []fault{
+	{"temporary speculation", (*Simulation).speculateTemporarily},
+	{"stalled update", (*Simulation).stallUpdate},
+})
 
 // drawRegionSettings includes intervals below the model's latency, with which regions are recalled after a few steps.
 func (s *Simulation) drawRegionSettings() {
@@ -34,6 +37,10 @@ func (s *Simulation) drawRegionSettings() {
 			Interval:     s.drawLogDuration(5*time.Millisecond, 500*time.Millisecond),
 			MaxCopyCount: drawElement(s, []float64{2, math.Inf(1), math.Inf(1)}),
 		},
+	}
+	if s.drawBool(0.2) {
+		// Only at the product's interval does a stalled run usually keep its regions until RegionTimeout.
+		s.regionPolicy.Interval = time.Second
 	}
 }
 
@@ -57,6 +64,10 @@ func moveAlongStreet(from world.Position, rules world.Rules) world.Position {
 }
 
 func (s *Simulation) injectRegionFaults() {
+	if s.regionPolicy.Interval == time.Second && s.runUntilStage(indexDropped, 3*time.Second) != nil {
+		s.stallUpdate(nil)
+		s.runFor(s.earliestFaultTime - s.now)
+	}
 	if s.drawBool(0.4) {
 		s.repeatLastStepChanges()
 	}
@@ -72,6 +83,24 @@ func (s *Simulation) injectRegionFaults() {
 		}
 		return actor
 	})
+}
+
+// stallUpdate delays an update on its way to a server that still answers status requests.
+// It may suspend the other faults, most of which would end the regions before RegionTimeout.
+func (s *Simulation) stallUpdate(*server) bool {
+	isUpdate := func(end *socket) bool {
+		return slices.ContainsFunc(s.servers, func(server *server) bool {
+			return server.regionHost != nil && server.regionHost.process == end.process
+		})
+	}
+	if !s.runUntil(time.Second, func() bool { return slices.ContainsFunc(s.listOpenSockets(), isUpdate) }) {
+		return false
+	}
+	stalled := s.sockets[slices.IndexFunc(s.sockets, isUpdate)]
+	if stalled.stalledUntil = s.now + s.drawDuration(time.Second, 2*coordinator.RegionTimeout); s.drawBool(0.7) {
+		s.earliestFaultTime = max(s.earliestFaultTime, min(stalled.stalledUntil, s.now+coordinator.RegionTimeout))
+	}
+	return true
 }
 
 // speculateTemporarily turns on hedging and prediction, which search the index, while that may be dropped.

@@ -29,6 +29,7 @@ const (
 	haloExitEvent      = "exit from a halo"
 	crossingEvent      = "border crossing"
 	failedUpdateCause  = "an update failed"
+	silentServerCause  = "the server does not answer"
 )
 
 var regionStages = []stage{regionsCreated, indexDropped, regionsRecalled}
@@ -90,8 +91,8 @@ func (c *coordinatorDriver) observeDelegation(runName string, regionCount int) {
 func (c *coordinatorDriver) observeRecall(runName, cause string) {
 	if strings.HasSuffix(cause, errUnavailable.Error()) {
 		cause = failedUpdateCause
-	} else if silence := "the server does not answer"; strings.HasSuffix(cause, silence) {
-		cause = silence
+	} else if strings.HasSuffix(cause, silentServerCause) {
+		cause = silentServerCause
 	} else if strings.HasPrefix(cause, "node ") {
 		c.observeRefusal("report", cause)
 	}

@@ -68,17 +68,17 @@ func TestSeedsWithRegions(t *testing.T) {
 	events := []string{
 		missingRegionEvent, regionTimeoutEvent, earlyRecallEvent, rebuildEvent, releaseEvent, idleSaveEvent,
 		haloEntryEvent, haloExitEvent, crossingEvent, string(arrivalWake), string(publicWake), string(selectionWake),
-		"reached pause step",
+		"reached pause step", "raised budget", "passed recheck", "failed recheck", "refused run", "standby takeover",
 	}
 	for _, stage := range regionStages {
 		events = append(events, "fault after "+string(stage))
 	}
 	for _, cause := range []string{
-		failedUpdateCause, "the run is slow", "the run speculates", "the pause step has changed",
+		failedUpdateCause, silentServerCause, "the run is slow", "the run speculates", "the pause step has changed",
 	} {
 		events = append(events, "recall: "+cause)
 	}
-	runSeeds(t, firstRegionSeed+*firstSeed, *regionSeedCount, regionFaults, slices.Concat(commonEvents, events))
+	runSeeds(t, firstRegionSeed+*firstSeed, *regionSeedCount, regionFaults, events)
 }
 
 // runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.
