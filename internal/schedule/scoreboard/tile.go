@@ -122,7 +122,10 @@ func (tile *tile) contains(position world.Position) bool {
 // splitIntoTiles reorders batch and divides it among new tiles. The frontier then needs a refresh.
 func (board *Scoreboard) splitIntoTiles(batch []location) {
 	board.tiles = board.tiles[:0]
-	board.partitionBuffer = slices.Grow(board.partitionBuffer[:0], len(batch))
+	if length := len(board.partitionBuffer); length < len(batch) {
+		// Unlike make, slices.Grow clears memory without preemption, which would hold up a garbage collection.
+		board.partitionBuffer = make([]location, max(len(batch), length*5/4))
+	}
 	board.splitNode(&board.frontier.root, board.frontier.level, batch, board.execution.getSplitLoad(len(batch)))
 }
 
