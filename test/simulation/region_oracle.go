@@ -94,21 +94,13 @@ func (c *coordinatorDriver) observeRecall(runName, cause string) {
 	} else if strings.HasSuffix(cause, silentServerCause) {
 		cause = silentServerCause
 	} else if strings.HasPrefix(cause, "node ") {
-		c.observeRefusal("report", cause)
+		fail("refused report: %s", cause)
 	}
 	c.counts["recall: "+cause]++
 	if !c.delegations[runName].isIndexDropped {
 		c.counts[earlyRecallEvent]++
 	}
 	c.reachRegionStage(regionsRecalled, c.node)
-}
-
-// observeRefusal excepts a shard that was replaced by that of another branch. Its resumed feed delivers stored
-// records before the progress that shows their generation, and those may contradict what a region has derived.
-func (c *coordinatorDriver) observeRefusal(messageKind, cause string) {
-	if c.counts["refusal after a rollback"]++; c.getPartialRollbackTime() < c.startTime {
-		fail("refused %s: %s", messageKind, cause)
-	}
 }
 
 // observeUpdate must directly follow the decision that made operation.

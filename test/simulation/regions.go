@@ -24,8 +24,8 @@ type hostedRegion struct {
 	updateTime time.Duration
 }
 
-// applyUpdate returns nil if the host lacks the region, or the region refuses the update.
-func (h *regionHost) applyUpdate(sender *coordinatorDriver, update *pb.RegionUpdate) *pb.RegionReport {
+// applyUpdate returns nil if the host lacks the region.
+func (h *regionHost) applyUpdate(update *pb.RegionUpdate) *pb.RegionReport {
 	if config := update.Config; config != nil {
 		rules, execution := config.Spec.GetRules(), drawExecution(h.random.Uint64())
 		created := scoreboard.NewRegion(config, rules, int(config.Spec.AgentCount), execution)
@@ -39,8 +39,7 @@ func (h *regionHost) applyUpdate(sender *coordinatorDriver, update *pb.RegionUpd
 	hosted.updateTime = h.now
 	report, err := hosted.ApplyUpdate(update)
 	if err != nil {
-		sender.observeRefusal("update", err.Error())
-		delete(h.regions, update.RegionId)
+		fail("refused update: %v", err)
 	}
 	return report
 }
@@ -62,7 +61,7 @@ func (c *coordinatorDriver) updateRegion(
 		}
 	})
 	client.send(func() {
-		report := proto.CloneOf(host.applyUpdate(c, proto.CloneOf(operation.Update)))
+		report := proto.CloneOf(host.applyUpdate(proto.CloneOf(operation.Update)))
 		host.runLater(c.drawLogDuration(10*time.Microsecond, c.maxRegionDelay), func() {
 			client.peer.send(func() {
 				client.isClosed, client.peer.isClosed = true, true

@@ -97,15 +97,21 @@ func (core *Core) followShard(run *activeRun, shard int, knownClocks []byte) {
 		Kind: Follow, Shard: shard, Run: run.uid,
 		FirstStep: run.schedule.GetLowestSavedClock(), KnownClocks: knownClocks,
 	}}
+	// Stored steps precede the first progress. Until that shows their generation, they may be of another history.
+	var storedSteps []SavedStep
 	following.onSteps = func(event StepsReceived) {
-		if event.Progress != nil {
-			following.FailureCount = 0
+		if event.Progress == nil {
+			storedSteps = append(storedSteps, event.Steps...)
+			return
+		}
+		if following.FailureCount = 0; storedSteps != nil {
+			event.Steps, storedSteps = append(storedSteps, event.Steps...), nil
 		}
 		feed := &run.load.feeds[shard]
 		previousCount := feed.savedStepCount
 		if finding := core.applySteps(run, shard, event); finding != "" {
 			core.handleRollback(run, shard, finding)
-		} else if event.Progress != nil {
+		} else {
 			core.finishLossChecks(run, shard, feed.savedStepCount == previousCount)
 			core.applyProgress(run, shard, event.Progress)
 		}
@@ -115,7 +121,7 @@ func (core *Core) followShard(run *activeRun, shard int, knownClocks []byte) {
 			core.handleRollback(run, shard, fmt.Sprintf("has lost step %d", following.FirstStep))
 			return
 		}
-		following.FirstStep = run.schedule.GetLowestSavedClock()
+		following.FirstStep, storedSteps = run.schedule.GetLowestSavedClock(), nil
 		following.KnownClocks = run.load.values.encodeClocks(shard, core.shardCount, following.FirstStep)
 		core.retryOperation(following)
 		// The likely cause is a new leader, which should not wait for the feed to find it sealed.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -162,4 +163,22 @@ func TestCheckLineages(t *testing.T) {
 			require.Equal(t, expectedStep, found.commonStep, lineages)
 		}
 	}
+}
+
+func TestResumedFeedReleasesNothingBeforeItShowsItsGeneration(t *testing.T) {
+	f := newRegionFixture(t)
+	f.startCore(RegionPolicy{})
+	f.openSession()
+	report := &pb.CallReport{CallId: uint64(f.sent.Tasks[0].Call), Outcome: pb.Outcome_OUTCOME_SUCCEEDED}
+	f.handleEvents(MessageReceived{1, &pb.WorkerMessage{Reports: []*pb.CallReport{report}}},
+		OperationEnded{Operation: f.following, Err: errors.New("connection reset")})
+	f.sent.Tasks, f.latestSteps[0].Step, f.latestSteps[1].Step = nil, 1, 1
+	chunk := slices.Clone(f.latestSteps[:2])
+	f.handleEvents(StepsReceived{Operation: f.following, Steps: chunk})
+	require.Empty(t, f.sent.Tasks, "the records may belong to another branch")
+
+	clear(chunk) // The driver reuses it.
+	f.handleEvents(StepsReceived{Operation: f.following, Progress: f.getProgress()})
+	require.Len(t, f.sent.Tasks, 1)
+	require.Equal(t, world.AgentStep{Step: 2}, f.sent.Tasks[0].AgentStep)
 }
