@@ -217,8 +217,10 @@ func (x *RegionConfig) GetHigh() int64 {
 
 type RegionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each ready step: agent, clock, a step at which the agent is clear or 0, neighbor count, neighbors.
+	// For each ready step: agent, clock, and a step at which the agent is clear or 0.
 	Releases []int32 `protobuf:"varint,1,rep,packed,name=releases,proto3" json:"releases,omitempty"`
+	// One scoreboard.NeighborList for each release.
+	NeighborLists [][]byte `protobuf:"bytes,4,rep,name=neighbor_lists,json=neighborLists,proto3" json:"neighbor_lists,omitempty"`
 	// Pairs of an agent and the step up to which its idle steps must be saved.
 	IdleSaves []int32 `protobuf:"varint,2,rep,packed,name=idle_saves,json=idleSaves,proto3" json:"idle_saves,omitempty"`
 	// The region stopped at its work limit, and continues at the next update.
@@ -264,6 +266,13 @@ func (x *RegionReport) GetReleases() []int32 {
 	return nil
 }
 
+func (x *RegionReport) GetNeighborLists() [][]byte {
+	if x != nil {
+		return x.NeighborLists
+	}
+	return nil
+}
+
 func (x *RegionReport) GetIdleSaves() []int32 {
 	if x != nil {
 		return x.IdleSaves
@@ -300,9 +309,10 @@ const file_outstep_v1_region_proto_rawDesc = "" +
 	"\x12lowest_saved_clock\x18\x04 \x01(\x05R\x10lowestSavedClock\x12\x12\n" +
 	"\x04axis\x18\x05 \x01(\x05R\x04axis\x12\x10\n" +
 	"\x03low\x18\x06 \x01(\x03R\x03low\x12\x12\n" +
-	"\x04high\x18\a \x01(\x03R\x04high\"d\n" +
+	"\x04high\x18\a \x01(\x03R\x04high\"\x8b\x01\n" +
 	"\fRegionReport\x12\x1a\n" +
-	"\breleases\x18\x01 \x03(\x05R\breleases\x12\x1d\n" +
+	"\breleases\x18\x01 \x03(\x05R\breleases\x12%\n" +
+	"\x0eneighbor_lists\x18\x04 \x03(\fR\rneighborLists\x12\x1d\n" +
 	"\n" +
 	"idle_saves\x18\x02 \x03(\x05R\tidleSaves\x12\x19\n" +
 	"\bhas_work\x18\x03 \x01(\bR\ahasWorkB\x15Z\x13outstep/internal/pbb\x06proto3"

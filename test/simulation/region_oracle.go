@@ -144,7 +144,7 @@ func (c *coordinatorDriver) addTargets(d *delegation, report *pb.RegionReport) {
 			c.counts[event]++
 		}
 	}
-	for numbers := report.Releases; len(numbers) > 0; numbers = numbers[4+numbers[3]:] {
+	for numbers := range slices.Chunk(report.Releases, 3) {
 		addTarget(releaseEvent, numbers[0], numbers[1]+1)
 	}
 	for pair := range slices.Chunk(report.IdleSaves, 2) {

@@ -56,6 +56,7 @@ func (c *coordinatorDriver) sendHeartbeats() {
 }
 
 func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
+	coordinator.CompleteTasks(output.Tasks, nil)
 	for _, receiver := range c.sessions {
 		var tasks []*task
 		for _, assigned := range output.Tasks {

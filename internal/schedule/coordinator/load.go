@@ -48,7 +48,7 @@ type load struct {
 	ids    []string
 	feeds  []feed
 	values *valueTable
-	// board is the dispatcher's scoreboard, from phaseLoaded on. Only regions.go uses it.
+	// board is the dispatcher's scoreboard, from phaseLoaded on. It is used for regions.
 	board *scoreboard.Scoreboard
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool

@@ -5,6 +5,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
 
@@ -31,7 +32,8 @@ type Output struct {
 	Err error
 }
 
-// Task is a call or a recheck, with its input. The driver owns Neighbors, and the other data is immutable.
+// Task is a call or a recheck, with its input, which the driver
+// must pass to CompleteTasks. The driver owns Neighbors, and the other data is immutable.
 type Task struct {
 	dispatch.Start
 	Session SessionID
@@ -43,6 +45,9 @@ type Task struct {
 	State     world.State
 	Private   world.Value
 	Neighbors []world.Neighbor
+	// list, unless nil, and publics yield Neighbors in CompleteTasks.
+	list    scoreboard.NeighborList
+	publics publicTable
 }
 
 // SessionCall names a call and the session of its worker.
@@ -76,7 +81,7 @@ const (
 	Load
 	// LookUp answers Batch.
 	LookUp
-	// UpdateRegion passes Update to Node, once and within RegionTimeout.
+	// UpdateRegion passes Update to Node, once and within RegionTimeout, and validates the report's neighbor lists.
 	UpdateRegion
 )
 

@@ -32,7 +32,9 @@ func (mirror *Mirror) preloadSteps(steps []SavedStep, index int) {
 }
 
 func (table *valueTable) preloadStep(saved *SavedStep) {
-	cpucache.Load(&table.agents[saved.Agent])
+	if cpucache.Load(&table.agents[saved.Agent]); saved.Public.Step == saved.Step {
+		cpucache.Load(&table.publics[saved.Agent])
+	}
 	if table.cursors != nil && saved.Idle.IsDeclared() && saved.IdleStepCount == 0 {
 		cpucache.Load(&table.cursors[saved.Agent])
 	}
@@ -48,16 +50,9 @@ func (table *valueTable) preloadCursors(steps []world.AgentStep, index int) {
 }
 
 func (run *activeRun) preloadInputs(starts []dispatch.Start, index int) {
-	load := run.load
-	buildStage := func(preload func(world.AgentIndex)) func(*dispatch.Start) {
-		return func(start *dispatch.Start) {
-			if start.Run == run.uid {
-				preload(start.Agent)
-			}
+	cpucache.RunAhead(starts, index, func(start *dispatch.Start) {
+		if start.Run == run.uid {
+			cpucache.Load(&run.load.values.agents[start.Agent])
 		}
-	}
-	cpucache.RunAhead(starts, index,
-		buildStage(load.board.PreloadNeighborList),
-		buildStage(load.board.PreloadNeighbors),
-		buildStage(func(agent world.AgentIndex) { cpucache.Load(&load.values.agents[agent]) }))
+	})
 }

@@ -206,7 +206,8 @@ func (core *Core) sendRegionUpdate(run *activeRun, index int) {
 		update.Config.Spec = removeModel(run.description.GetSpec())
 	}
 	core.startOperation(&operation{
-		load: run.load, Operation: Operation{Kind: UpdateRegion, Run: run.uid, Node: target.node, Update: update},
+		load:      run.load,
+		Operation: Operation{Kind: UpdateRegion, Run: run.uid, IDs: run.load.ids, Node: target.node, Update: update},
 		onEnd: func(result OperationEnded) {
 			if target.update = 0; result.Err == nil {
 				result.Err = run.load.board.ApplyReport(index, result.Report)

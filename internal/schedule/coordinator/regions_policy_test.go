@@ -101,9 +101,8 @@ func TestFailedUpdateRecallsAllRegionsAndRepeatsNoCall(t *testing.T) {
 
 func TestMalformedReportRecallsTheRegions(t *testing.T) {
 	for name, report := range map[string]*pb.RegionReport{
-		"truncated release":        {Releases: []int32{0, 1, 0}},
-		"unknown agent":            {Releases: []int32{rowAgentCount, 1, 0, 0}},
-		"unknown neighbor":         {Releases: []int32{0, 1, 0, 1, -1}},
+		"truncated release":        {Releases: []int32{0, 1}, NeighborLists: [][]byte{nil}},
+		"unknown agent":            {Releases: []int32{rowAgentCount, 1, 0}, NeighborLists: [][]byte{nil}},
 		"save after the last step": {IdleSaves: []int32{0, 2001}},
 	} {
 		f := startDelegatedRun(t)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"outstep/internal/schedule/dispatch"
-	"outstep/internal/world"
 )
 
 // buildTasks only reads the runs, so it can use several cores.
@@ -16,29 +15,33 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 	core.execution.RunRanges(len(starts), func(first, end int) {
 		run := core.runs[starts[first].Run]
 		for index := first; index < end; index++ {
-			start, neighbors := &starts[index], []world.Neighbor(nil)
+			start := &starts[index]
 			if start.Run != run.uid {
 				run = core.runs[start.Run]
 			}
 			run.preloadInputs(starts, index)
-			if core.getNeighborBuffer != nil {
-				neighbors = core.getNeighborBuffer()
-			}
-			session := core.workerSessions[start.Worker].id
-			core.output.Tasks[index] = run.buildTask(session, *start, neighbors)
+			core.buildTask(&core.output.Tasks[index], run, start)
 		}
 	})
 }
 
-func (run *activeRun) buildTask(session SessionID, start dispatch.Start, neighbors []world.Neighbor) Task {
-	if start.Predicted {
-		neighbors = append(neighbors, start.PredictedNeighbors...)
-	} else {
-		neighbors = run.schedule.AppendNeighbors(neighbors, start.Agent)
+func (core *Core) buildTask(task *Task, run *activeRun, start *dispatch.Start) {
+	load := run.load
+	*task = Task{
+		Start: *start, Session: core.workerSessions[start.Worker].id, Description: run.description,
+		Generation: load.generation.GetId(), IDs: load.ids, State: load.board.GetState(start.Agent),
+		Private: load.values.agents[start.Agent].private, publics: load.values.publics,
 	}
-	return Task{
-		Start: start, Session: session, Description: run.description, Generation: run.load.generation.GetId(),
-		IDs: run.load.ids, State: run.schedule.GetState(start.Agent),
-		Private: run.load.values.agents[start.Agent].private, Neighbors: neighbors,
+	if list := load.board.GetNeighborList(start.Agent); list != nil && !start.Predicted {
+		task.list = list
+		return
+	}
+	if core.getNeighborBuffer != nil {
+		task.Neighbors = core.getNeighborBuffer()
+	}
+	if start.Predicted {
+		task.Neighbors = append(task.Neighbors, start.PredictedNeighbors...)
+	} else {
+		task.Neighbors = run.schedule.AppendNeighbors(task.Neighbors, start.Agent)
 	}
 }

@@ -41,6 +41,7 @@ type valueTable struct {
 	// lastStep is the run's. No retained path has a move past it.
 	firstStep, lastStep world.Step
 	agents              []agentValues
+	publics             publicTable
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.
 	cursors []spanCursor
 	// replacedBytes[s] is the size of the public values that were replaced at step
@@ -70,7 +71,7 @@ func newValueTable(budgets *valueBudgets, agentCount int, firstStep, lastStep wo
 	}
 	return &valueTable{
 		budgets: budgets, firstStep: firstStep, lastStep: lastStep, agents: agents,
-		replacedBytes: map[world.Step]byteBudget{}, releasedStep: firstStep,
+		replacedBytes: map[world.Step]byteBudget{}, releasedStep: firstStep, publics: make(publicTable, agentCount),
 	}
 }
 
@@ -115,6 +116,7 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 		}
 		values.public = new(saved.Public)
 		table.budgets.public.admit(values.public)
+		table.publics.addVersion(saved.Agent, values.public, int(values.publicBytes))
 		values.publicStep, values.publicBytes = saved.Public.Step, int32(len(values.public.Bytes))
 	}
 	table.heldBytes.public += previous.public - table.budgets.public

@@ -27,8 +27,10 @@ const (
 	copiesPerResult = 8
 	// Copying waits while a region has more than maxCopyBacklogBytes to receive.
 	maxCopyBacklogBytes = 1 << 20
-	// ApplyReport fails once the neighbor lists of all released steps exceed 256 MiB.
-	maxListedLength = 1 << 26
+	// ApplyReport fails once the neighbor lists of all released steps exceed this.
+	maxListedBytes = 1 << 29
+
+	numbersPerRelease, numbersPerIdleSave = 3, 2
 )
 
 type delegation struct {
@@ -53,13 +55,6 @@ type regionLink struct {
 	hasWork, hasSettled bool
 }
 
-// neighborLists holds the inputs that regions have found for unsaved steps.
-type neighborLists struct {
-	// lists is nil, or indexed by agent. An element is nil, or the next step's neighbor count and then its neighbors.
-	lists        [][]int32
-	listedLength int
-}
-
 // HasIndex reports whether the scoreboard makes its own checks. Delegate,
 // CountWaiters, VisitLaggards, and AppendNeighbors for a step that is not released require that.
 func (board *Scoreboard) HasIndex() bool {
@@ -70,7 +65,7 @@ func (board *Scoreboard) HasIndex() bool {
 func (board *Scoreboard) Delegate(partition Partition) {
 	board.delegation = &delegation{partition: partition, regions: make([]regionLink, partition.CountRegions())}
 	if board.lists == nil {
-		board.lists = make([][]int32, len(board.agents))
+		board.lists = make([]NeighborList, len(board.agents))
 	}
 	for index := range board.delegation.regions {
 		area := partition.getStrip(index)
@@ -153,12 +148,12 @@ func (board *Scoreboard) TakeUpdate(region int) *pb.RegionUpdate {
 // ApplyReport queues a region's results for DrainReady and DrainIdleSteps. It refuses a step past the skew limit or
 // the last step, and a span outside its agent's idle period. An error requires Recall.
 func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error {
-	if err := board.applyReleases(&numberReader{numbers: report.GetReleases()}); err != nil {
+	if err := board.applyReleases(report); err != nil {
 		return err
 	}
 	delegation := board.delegation
 	for index, reader := 0, (numberReader{numbers: report.GetIdleSaves()}); len(reader.numbers) > 0; index++ {
-		board.preloadIdleSaves(reader.numbers, index)
+		board.preloadReported(reader.numbers, numbersPerIdleSave, index)
 		last := world.AgentStep{Agent: reader.readAgent(board), Step: reader.readStep(board.getStepLimit())}
 		status := &board.agents[last.Agent]
 		if reader.err != nil || last.Step > max(status.clock, status.lastIdleStep) {
@@ -177,49 +172,29 @@ func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error 
 	return nil
 }
 
-func (board *Scoreboard) applyReleases(reader *numberReader) error {
-	for index := 0; len(reader.numbers) > 0; index++ {
-		board.preloadReleases(reader.numbers, index)
+// applyReleases retains the lists. Unmarshaling allocates each by itself, so a slow step does not pin the report.
+func (board *Scoreboard) applyReleases(report *pb.RegionReport) error {
+	reader := numberReader{numbers: report.GetReleases()}
+	if len(reader.numbers) != numbersPerRelease*len(report.GetNeighborLists()) {
+		return errMalformed
+	}
+	for index, list := range report.GetNeighborLists() {
+		board.preloadReported(reader.numbers, numbersPerRelease, index)
 		agent, clock := reader.readAgent(board), reader.readStep(board.getStepLimit()-1)
 		clearStep := reader.readStep(clock)
-		list := reader.numbers
-		for range reader.readNumber(len(reader.numbers)) {
-			reader.readAgent(board)
+		if list == nil {
+			list = []byte{}
 		}
 		// The step may have been saved since the update, after an earlier release.
 		if status := &board.agents[agent]; reader.err == nil && status.clock == clock {
-			// The copy keeps one slow step from pinning the whole report.
-			board.setNeighborList(agent, slices.Clone(list[:len(list)-len(reader.numbers)]))
+			board.setNeighborList(agent, list)
 			status.clearStep = max(status.clearStep, clearStep)
 			status.endIdlePeriod()
 			board.ready.push(clock, agent)
 		}
 	}
-	if board.listedLength > maxListedLength {
-		return fmt.Errorf("the ready steps have over %d neighbors", maxListedLength)
+	if board.listedBytes > maxListedBytes {
+		return fmt.Errorf("the ready steps have over %d neighbors", maxListedBytes/bytesPerNeighbor)
 	}
 	return reader.err
-}
-
-func (board *Scoreboard) setNeighborList(agent world.AgentIndex, list []int32) {
-	if board.lists != nil {
-		board.listedLength += len(list) - len(board.lists[agent])
-		board.lists[agent] = list
-	}
-}
-
-// appendListedNeighbors panics if the step has no list.
-func (board *Scoreboard) appendListedNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
-	step, others := board.agents[agent].clock, board.lists[agent][1:]
-	buffer = slices.Grow(buffer, len(others))
-	neighbors := buffer[len(buffer):][:len(others)]
-	for index, number := range others {
-		other := &board.agents[number]
-		state := other.getRecentState(step)
-		if step < other.firstSteps[1] {
-			state = other.findState(step)
-		}
-		neighbors[index].Agent, neighbors[index].State = world.AgentIndex(number), *state
-	}
-	return buffer[:len(buffer)+len(others)]
 }

@@ -126,26 +126,24 @@ func TestACrowdIsReleasedInSmallReports(t *testing.T) {
 	board := newLineBoard(0, DefaultWorkLimit, make([]int32, agentCount)...)
 	board.DrainReady(nil)
 	require.Less(t, delegateUntilSettled(t, board), 3<<20)
-	require.Equal(t, agentCount*agentCount, board.listedLength)
+	require.Equal(t, agentCount*(agentCount-1)*bytesPerNeighbor, board.listedBytes)
 }
 
-func TestANeighborListDoesNotRetainItsReport(t *testing.T) {
-	board := newLineBoard(0, 0, 5, 5)
-	board.DrainReady(nil)
-	delegateUntilSettled(t, board)
-	releases := []int32{0, 0, 0, 1, 1}
-	require.NoError(t, board.ApplyReport(0, &pb.RegionReport{Releases: releases}))
-	clear(releases)
-	require.EqualValues(t, 1, board.AppendNeighbors(nil, 0)[0].Agent)
+func TestNeighborListsMustBeWholeAndNameExistingAgents(t *testing.T) {
+	list := encodeNeighbors([]world.Neighbor{{Agent: 2, State: world.State{Public: &world.Value{}}}})
+	report := &pb.RegionReport{NeighborLists: [][]byte{nil, list}}
+	require.NoError(t, ValidateNeighborLists(report, 3))
+	require.Error(t, ValidateNeighborLists(report, 2))
+	report.NeighborLists[1] = list[:bytesPerNeighbor-1]
+	require.Error(t, ValidateNeighborLists(report, 3))
 }
 
 func TestAReportCannotExceedTheSkewLimitOrAnIdlePeriod(t *testing.T) {
 	for name, report := range map[string]*pb.RegionReport{
-		"throttled call":        {Releases: []int32{1, 10, 0, 0}},
+		"throttled call":        {Releases: []int32{1, 10, 0}, NeighborLists: [][]byte{nil}},
 		"throttled span":        {IdleSaves: []int32{2, 11}},
 		"span without a period": {IdleSaves: []int32{0, 1}},
-		"unknown neighbor":      {Releases: []int32{0, 0, 0, 1, 3}},
-		"truncated list":        {Releases: []int32{0, 0, 0, 2, 1}},
+		"missing list":          {Releases: []int32{0, 0, 0}},
 	} {
 		board := newLineBoard(0, 0, 0, 100, 200)
 		advanceInPlace(board, 1, 10)

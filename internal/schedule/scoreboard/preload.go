@@ -7,9 +7,6 @@ import (
 
 // The methods of this file are stages for cpucache.RunAhead. They change nothing.
 
-// A longer list belongs to a crowd, whose agents are cached.
-const maxPreloadedNeighborCount = 32
-
 // PreloadAgent is the first stage of any use of the agent.
 func (board *Scoreboard) PreloadAgent(agent world.AgentIndex) {
 	cpucache.Load(&board.agents[agent])
@@ -37,47 +34,18 @@ func (board *Scoreboard) PreloadHistoryElements(agent world.AgentIndex) {
 	}
 }
 
-// PreloadNeighborList follows PreloadAgent, for AppendNeighbors.
-func (board *Scoreboard) PreloadNeighborList(agent world.AgentIndex) {
-	if board.lists != nil {
-		cpucache.LoadSlice(board.lists[agent])
-	}
-}
-
-// PreloadNeighbors follows PreloadNeighborList.
-func (board *Scoreboard) PreloadNeighbors(agent world.AgentIndex) {
-	if board.lists == nil {
-		return
-	}
-	if list := board.lists[agent]; 0 < len(list) && list[0] <= maxPreloadedNeighborCount {
-		for _, neighbor := range list[1:] {
-			cpucache.Load(&board.agents[neighbor].states)
-		}
-	}
-}
-
-// preloadReleases precedes the release at index, with which releases begins. They are not validated yet.
-func (board *Scoreboard) preloadReleases(releases []int32, index int) {
-	const headerLength = 4 // It begins with the agent and ends with the neighbor count.
+// preloadReported precedes the item at index, with which numbers begins. Each
+// item has itemLength numbers, of which the first is an agent that is not validated yet.
+func (board *Scoreboard) preloadReported(numbers []int32, itemLength, index int) {
 	if index%cpucache.BlockLength != 0 {
 		return
 	}
-	for count := 0; count < cpucache.BlockLength && len(releases) >= headerLength; count++ {
-		if agent := releases[0]; uint(agent) < uint(len(board.agents)) {
+	for offset := 0; offset < min(len(numbers), itemLength*cpucache.BlockLength); offset += itemLength {
+		switch agent := numbers[offset]; {
+		case uint(agent) >= uint(len(board.agents)):
+		case itemLength == numbersPerRelease:
 			board.PreloadAgent(world.AgentIndex(agent))
-		}
-		neighbors := releases[headerLength:]
-		releases = neighbors[min(uint(releases[headerLength-1]), uint(len(neighbors))):]
-	}
-}
-
-// preloadIdleSaves is preloadReleases for pairs of an agent and a step.
-func (board *Scoreboard) preloadIdleSaves(saves []int32, index int) {
-	if index%cpucache.BlockLength != 0 {
-		return
-	}
-	for offset := 0; offset < min(len(saves), 2*cpucache.BlockLength); offset += 2 {
-		if agent := saves[offset]; uint(agent) < uint(len(board.agents)) {
+		default:
 			cpucache.Load(&board.agents[agent])
 		}
 	}

@@ -24,7 +24,7 @@ func (board *Scoreboard) rebuildIndex() {
 		board.agents[agent].archivedStep = board.firstStep - 1
 		work += workPerInsertion * board.indexAgent(agent)
 	}
-	if board.listedLength == 0 {
+	if board.listedBytes == 0 {
 		board.lists = nil
 	}
 }

@@ -10,8 +10,8 @@ import (
 const (
 	// One update is followed by up to maxDrainsPerUpdate times Execution.WorkLimit, which hides its round trip.
 	maxDrainsPerUpdate = 8
-	// A report takes no further release once it has maxReportLength numbers, which ApplyReport reads in milliseconds.
-	maxReportLength = 1 << 20
+	// A report takes no further release once its lists have maxReportBytes.
+	maxReportBytes = 1 << 21
 	// Each step costs a layer, so one update may raise the lowest saved clock by at most maxClockIncrease.
 	maxClockIncrease = 1 << 16
 )
@@ -32,7 +32,9 @@ type Region struct {
 	// These are scratch space.
 	readyAgents []world.AgentIndex
 	idleSaves   []world.AgentStep
-	searcher    searcher
+	neighbors   []world.Neighbor
+	// reportBytes is the size of the current report's lists.
+	reportBytes int
 }
 
 // NewRegion returns a region without agents.
@@ -46,7 +48,7 @@ func NewRegion(config *pb.RegionConfig, rules world.Rules, agentCount int, execu
 	// One placeholder, at the run's lowest saved clock, is counted for all the agents that the region lacks.
 	board.isRegion = true
 	board.countAgents(lowestClock, 1)
-	return &Region{board: board, haloWidth: board.getHaloWidth(), searcher: searcher{board: board}}
+	return &Region{board: board, haloWidth: board.getHaloWidth()}
 }
 
 // ApplyUpdate returns what the update and the work left from earlier ones yield. After an error the Region is unusable.
@@ -68,7 +70,8 @@ func (region *Region) ApplyUpdate(update *pb.RegionUpdate) (*pb.RegionReport, er
 	board.countAgents(to, 1)
 	board.countAgents(from, -1)
 	report := &pb.RegionReport{HasWork: update.GetHasAllAgents()}
-	for count := 0; report.HasWork && count < maxDrainsPerUpdate && len(report.Releases) < maxReportLength; count++ {
+	region.reportBytes = 0
+	for count := 0; report.HasWork && count < maxDrainsPerUpdate && region.reportBytes < maxReportBytes; count++ {
 		region.drainInto(report)
 	}
 	return report, nil
@@ -152,7 +155,7 @@ func (region *Region) drainInto(report *pb.RegionReport) {
 	region.readyAgents = board.DrainReady(region.readyAgents[:0])
 	for _, agent := range region.readyAgents {
 		current, clearStep := board.getLocation(agent), world.Step(0)
-		if len(report.Releases) >= maxReportLength {
+		if region.reportBytes >= maxReportBytes {
 			board.ready.push(current.step, agent)
 			continue
 		}
@@ -160,12 +163,10 @@ func (region *Region) drainInto(report *pb.RegionReport) {
 		if board.unsavedStepCount == 0 {
 			clearStep = board.agents[agent].clearStep
 		}
-		neighbors := region.searcher.findNeighbors(current, 0)
-		numbers := append(report.Releases, int32(agent), int32(current.step), int32(clearStep), int32(len(neighbors)))
-		for index := range neighbors {
-			numbers = append(numbers, int32(neighbors[index].Agent))
-		}
-		report.Releases = numbers
+		region.neighbors = board.AppendNeighbors(region.neighbors[:0], agent)
+		list := encodeNeighbors(region.neighbors)
+		report.Releases = append(report.Releases, int32(agent), int32(current.step), int32(clearStep))
+		report.NeighborLists, region.reportBytes = append(report.NeighborLists, list), region.reportBytes+len(list)
 	}
 	region.idleSaves = board.DrainIdleSteps(region.idleSaves[:0])
 	for _, last := range region.idleSaves {

@@ -89,6 +89,12 @@ func (run *regionRun) checkInput(step world.AgentStep) {
 		isMissing := func(neighbor world.Neighbor) bool { return !slices.Contains(actual, neighbor) }
 		require.True(run.t, len(actual) == len(expected) && !slices.ContainsFunc(expected, isMissing),
 			"%v has neighbors %v, expected %v", step, actual, expected)
+		run.board.GetNeighborList(step.Agent).AppendNeighbors(nil, func(version world.AgentStep) *world.Value {
+			if public := run.getState(int(version.Agent), step.Step-1).Public; public.Step != version.Step {
+				run.t.Fatalf("the list of %v has the public value %v, expected step %d", step, version, public.Step)
+			}
+			return nil
+		})
 	}
 }
 
@@ -257,7 +263,7 @@ func TestRegionsReleaseWhatThePairwiseRuleDoes(t *testing.T) {
 				partialViewCount++
 			}
 		}
-		require.Zero(t, run.board.listedLength)
+		require.Zero(t, run.board.listedBytes)
 	})
 	require.Positive(t, delegatedCount)
 	require.Positive(t, partialViewCount)

@@ -18,6 +18,9 @@ const heartbeatInterval = 450 * time.Millisecond
 // An outbox copies a list of up to maxCopiedNeighborCount, so that the loop reuses its buffer while that is cached.
 const maxCopiedNeighborCount = 32
 
+// maxRetainedNeighborCount keeps each session from holding the buffer that a crowd once needed.
+const maxRetainedNeighborCount = 1 << 16
+
 // neighborBufferPool recycles Task.Neighbors, which dominates allocation in a crowd (journal/optimizations.md).
 var neighborBufferPool = sync.Pool{New: func() any { return new([]world.Neighbor) }}
 
@@ -28,13 +31,13 @@ func putNeighborBuffer(buffer []world.Neighbor) { neighborBufferPool.Put(new(buf
 // taskBatch is the tasks that an outbox has collected between two messages.
 type taskBatch struct {
 	tasks []coordinator.Task
-	// neighbors backs the copied lists of tasks.
+	// neighbors backs the copied and the completed lists of tasks.
 	neighbors []world.Neighbor
 }
 
 func (batch *taskBatch) addTask(task *coordinator.Task) {
 	batch.tasks = append(batch.tasks, *task)
-	if offset := len(batch.neighbors); len(task.Neighbors) <= maxCopiedNeighborCount {
+	if offset := len(batch.neighbors); !task.IsListed() && len(task.Neighbors) <= maxCopiedNeighborCount {
 		batch.neighbors = append(batch.neighbors, task.Neighbors...)
 		batch.tasks[len(batch.tasks)-1].Neighbors = batch.neighbors[offset:]
 		putNeighborBuffer(task.Neighbors)
@@ -43,12 +46,14 @@ func (batch *taskBatch) addTask(task *coordinator.Task) {
 
 func (batch *taskBatch) removeTasks() {
 	for index := range batch.tasks {
-		if neighbors := batch.tasks[index].Neighbors; len(neighbors) > maxCopiedNeighborCount {
-			putNeighborBuffer(neighbors)
+		if task := &batch.tasks[index]; !task.IsListed() && len(task.Neighbors) > maxCopiedNeighborCount {
+			putNeighborBuffer(task.Neighbors)
 		}
 	}
 	clear(batch.tasks)
-	clear(batch.neighbors)
+	if clear(batch.neighbors); cap(batch.neighbors) > maxRetainedNeighborCount {
+		batch.neighbors = nil
+	}
 	batch.tasks, batch.neighbors = batch.tasks[:0], batch.neighbors[:0]
 }
 
@@ -124,6 +129,7 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 
 		controls.MaxSaveDelayMicroseconds = uint32(delays.maxSaveDelay.Microseconds())
 		controls.MessageIntervalMicroseconds = uint32(delays.messageInterval.Microseconds())
+		batch.neighbors = coordinator.CompleteTasks(batch.tasks, batch.neighbors)
 		if err := encoder.sendTasks(batch.tasks, controls); err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/server/reuse"
 	"outstep/internal/world"
 )
@@ -111,13 +112,21 @@ func (driver *driver) performOperation(ctx context.Context, request coordinator.
 	case coordinator.LookUp:
 		result.Lookups, result.Err = reuse.LookUp(ctx, driver.cluster, request.Batch)
 	case coordinator.UpdateRegion:
-		ctx, cancel := context.WithTimeout(ctx, coordinator.RegionTimeout)
-		defer cancel()
-		result.Report, result.Err = driver.cluster.UpdateRegion(ctx, request.Node, request.Update)
+		result.Report, result.Err = driver.updateRegion(ctx, request)
 	case coordinator.Load:
 		result.Mirror, result.Err = driver.loadRun(ctx, request)
 	}
 	return result
+}
+
+func (driver *driver) updateRegion(ctx context.Context, request coordinator.Operation) (*pb.RegionReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinator.RegionTimeout)
+	defer cancel()
+	report, err := driver.cluster.UpdateRegion(ctx, request.Node, request.Update)
+	if err != nil {
+		return nil, err
+	}
+	return report, scoreboard.ValidateNeighborLists(report, len(request.IDs))
 }
 
 func (driver *driver) loadRun(ctx context.Context, request coordinator.Operation) (_ *coordinator.Mirror, err error) {

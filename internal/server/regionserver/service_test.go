@@ -31,7 +31,8 @@ func buildFirstUpdate(id uint64) *pb.RegionUpdate {
 func createRegion(t *testing.T, service *Service, id uint64) {
 	report, err := service.UpdateRegion(t.Context(), buildFirstUpdate(id))
 	require.NoError(t, err)
-	require.Equal(t, []int32{0, 0, 0, 1, 1, 1, 0, 0, 1, 0}, report.Releases)
+	require.Equal(t, []int32{0, 0, 0, 1, 0, 0}, report.Releases)
+	require.EqualValues(t, 1, scoreboard.NeighborList(report.NeighborLists[0]).GetAgent(0))
 }
 
 func sendHeartbeat(t *testing.T, service *Service, id, sequenceNumber uint64) error {
