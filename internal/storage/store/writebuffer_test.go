@@ -92,3 +92,20 @@ func TestRewindCutsABufferedSpan(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, progress.GetIdleSteps())
 }
+
+func TestFetchOfValuesCommitsTheBufferOnlyForItsSteps(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	applyCommands(t, store, makeCreate(testUID, 2, 0, 9), makeSave(testUID, makeSteps(2, 0, 1, 1)...))
+	require.NoError(t, store.Flush())
+	applyCommands(t, store, makeSave(testUID, makeRecord(1, 2, 1)))
+	for _, step := range []world.Step{1, 2} {
+		var values [][]byte
+		requests := []ValueRequest{{AgentStep: world.AgentStep{Agent: 1, Step: step}}, {}}
+		require.NoError(t, store.FetchValueChains(testUID, 0, requests, func(chain ValueChain) error {
+			values = append(values, chain.Base)
+			return nil
+		}))
+		require.Equal(t, [][]byte{makeRecord(1, step, 1).Public.Bytes, makeRecord(0, 0, 1).Public.Bytes}, values)
+		require.Equal(t, step == 2, readCommittedIndex(t, store) == store.GetAppliedIndex())
+	}
+}
