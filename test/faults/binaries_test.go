@@ -108,7 +108,8 @@ func extractCommit(commit, directory string) error {
 	return os.CopyFS(directory, files)
 }
 
-func (binary *binary) buildExecutable(path, overlayDirectory string) error {
+// writeOverlay puts the changed sources beside overlayPath.
+func (binary *binary) writeOverlay(overlayPath string) error {
 	replacements := map[string]string{}
 	for index, change := range binary.substitutions {
 		directory, err := exec.Command("go", "list", "-f", "{{.Dir}}", change.packagePath).Output()
@@ -123,15 +124,19 @@ func (binary *binary) buildExecutable(path, overlayDirectory string) error {
 		if count := strings.Count(string(source), change.original); count != 1 {
 			return fmt.Errorf("%s contains %q %d times, expected once", sourcePath, change.original, count)
 		}
-		replacements[sourcePath] = filepath.Join(overlayDirectory, fmt.Sprintf("%d.go", index))
+		replacements[sourcePath] = filepath.Join(filepath.Dir(overlayPath), fmt.Sprintf("%d.go", index))
 		changed := strings.Replace(string(source), change.original, change.replacement, 1)
 		if err := os.WriteFile(replacements[sourcePath], []byte(changed), 0o600); err != nil {
 			return err
 		}
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	return errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600))
+}
+
+func (binary *binary) buildExecutable(path, overlayDirectory string) error {
 	overlayPath := filepath.Join(overlayDirectory, "overlay.json")
-	if err := errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	if err := binary.writeOverlay(overlayPath); err != nil {
 		return err
 	}
 	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s",

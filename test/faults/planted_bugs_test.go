@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -152,12 +153,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// TestBinariesBuild is sequential, so that compilers do not compete with the parallel tests.
-func TestBinariesBuild(t *testing.T) {
-	skipUnlessFullCheck(t)
+func listBinaries() []*binary {
 	binaries := []*binary{
 		productBinary, faultyServerBinary, firstReleaseBinary,
-		clockJumpBinary, standbyBinary, shortLogBinary, noWindowBinary, smallTilesBinary,
+		clockJumpBinary, standbyBinary, shortLogBinary, noWindowBinary, smallTilesBinary, regionsBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)
@@ -165,7 +164,19 @@ func TestBinariesBuild(t *testing.T) {
 	for _, bug := range membershipBugs {
 		binaries = append(binaries, bug.binary)
 	}
-	for _, built := range binaries {
+	return binaries
+}
+
+func TestSubstitutionsMatchTheSources(t *testing.T) {
+	for _, changed := range listBinaries() {
+		require.NoError(t, changed.writeOverlay(filepath.Join(t.TempDir(), "overlay.json")), changed.name)
+	}
+}
+
+// TestBinariesBuild is sequential, so that compilers do not compete with the parallel tests.
+func TestBinariesBuild(t *testing.T) {
+	skipUnlessFullCheck(t)
+	for _, built := range listBinaries() {
 		t.Run(built.name, func(t *testing.T) {
 			t.Parallel()
 			require.FileExists(t, built.getPath(t))
