@@ -13,14 +13,25 @@ func (run *Run) allowsBlocks() bool {
 	return run.model.GetDispatchOrder() == pb.DispatchOrder_DISPATCH_ORDER_AUTO
 }
 
+// From minCostlyBlockAgentCount agents on, the queue of a block exceeds the CPU caches, and slows the coordinator.
+const minCostlyBlockAgentCount = 100_000
+
+// getUsableGain ignores the gain of a large run whose calls spend most of their time in outstep.
+func (run *Run) getUsableGain() float64 {
+	if len(run.agents) >= minCostlyBlockAgentCount && run.bottleneckMeter.isMostlyOverhead() {
+		return 0
+	}
+	return run.sampler.estimator.GetGain()
+}
+
 // reliesOnCache is true if a task that waits at a worker or an endpoint does harm: its neighbors age out of the cache.
 func (run *Run) reliesOnCache() bool {
-	return run.allowsBlocks() && run.sampler.estimator.GetGain() >= minCacheGain
+	return run.allowsBlocks() && run.getUsableGain() >= minCacheGain
 }
 
 // startBlock begins a block with first, which was the lowest step in the buckets, unless that would gain nothing.
 func (run *Run) startBlock(first world.AgentStep) bool {
-	gain := run.sampler.estimator.GetGain()
+	gain := run.getUsableGain()
 	if gain == 0 || !run.allowsBlocks() {
 		return false
 	}

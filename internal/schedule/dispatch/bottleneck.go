@@ -59,6 +59,8 @@ func (meter *bottleneckMeter) observeReport(slotTime time.Duration, report *pb.C
 	}
 }
 
+func (meter *bottleneckMeter) isMostlyOverhead() bool { return meter.modelTime < meter.slotTime/2 }
+
 // findBottleneck follows the start of every call that can start.
 func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 	switch counts := &run.callCounts; {
@@ -95,7 +97,7 @@ func (run *Run) GetBottleneck(now time.Duration) Bottleneck {
 	switch isBusy := bottleneck == BottleneckSlots || bottleneck == BottleneckBackend; {
 	case run.paused:
 		return BottleneckNone
-	case isBusy && meter.modelTime < meter.slotTime/2:
+	case isBusy && meter.isMostlyOverhead():
 		return BottleneckOutstep
 	case isBusy && run.dispatcher.statistics.SlotCount > 0 && !slices.ContainsFunc(run.routes, isUnsaturated):
 		return BottleneckBackend
