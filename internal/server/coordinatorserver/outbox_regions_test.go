@@ -31,10 +31,13 @@ type delegatedRun struct {
 	groups    []int
 	following coordinator.OperationID
 	// generation and savedStepCount are the shard's.
-	generation      uint64
-	savedStepCount  int64
-	regions         map[uint64]*scoreboard.Region
-	listedTaskCount int
+	generation     uint64
+	savedStepCount int64
+	regions        map[uint64]*scoreboard.Region
+
+	unsentTasks                    []coordinator.Task
+	sentTaskCount, listedTaskCount int
+	takenBuffers                   [][]world.Neighbor
 }
 
 func startDelegatedRun(t *testing.T, outbox *outbox) *delegatedRun {
@@ -80,17 +83,32 @@ func (run *delegatedRun) handleEvents(events ...coordinator.Event) {
 		run.core.Handle(run.now, events[0])
 		output := run.core.Decide(run.now)
 		require.NoError(run, output.Err)
-		for _, task := range output.Tasks {
-			if run.outbox.addTasks([]*coordinator.Task{&task}, delays{}); task.IsListed() {
-				run.listedTaskCount++
-			}
-		}
+		run.unsentTasks = append(run.unsentTasks, output.Tasks...)
 		for range output.Commands {
 			events = append(events, coordinator.CommandApplied{})
 		}
 		for _, operation := range output.Operations {
 			events = append(events, run.performOperation(operation))
 		}
+	}
+}
+
+// sendTasks keeps few tasks in flight, so most of a large group's reach the outbox after some neighbors have advanced.
+func (run *delegatedRun) sendTasks() {
+	const maxCallCount = 8
+	for ; len(run.unsentTasks) > 0 && run.sentTaskCount < int(run.savedStepCount)+maxCallCount; run.sentTaskCount++ {
+		task := &run.unsentTasks[0]
+		if run.unsentTasks = run.unsentTasks[1:]; task.IsListed() {
+			run.listedTaskCount++
+		}
+		run.outbox.addTasks([]*coordinator.Task{task}, delays{})
+	}
+	// Another run's task may take any pooled buffer, and write to it at any later time.
+	if buffer := getNeighborBuffer(); cap(buffer) > 0 {
+		run.takenBuffers = append(run.takenBuffers, buffer[:1])
+	}
+	for _, buffer := range run.takenBuffers {
+		buffer[0].Position.Y = 0
 	}
 }
 
@@ -149,6 +167,7 @@ func TestOutbox_CompletesTheInputsOfRegionsWhileTheirNeighborsAdvance(t *testing
 		outbox, messages := startOutbox(t)
 		run, decoder := startDelegatedRun(t, outbox), inputcodec.NewDecoder()
 		for startTime := time.Now(); run.savedStepCount < callCount; {
+			run.sendTasks()
 			for _, task := range (<-messages).Tasks {
 				input, err := decoder.Decode(task.Input)
 				require.NoError(t, err)
