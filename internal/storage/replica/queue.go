@@ -26,14 +26,17 @@ func (q *queue[T]) push(items ...T) bool {
 	if len(items) == 0 {
 		return true
 	}
+	defer q.nonEmpty.Notify()
+	return q.pushWithoutSignal(items...)
+}
+
+func (q *queue[T]) pushWithoutSignal(items ...T) bool {
 	q.mutex.Lock()
-	isOpen := !q.isClosed
-	if isOpen {
+	defer q.mutex.Unlock()
+	if !q.isClosed {
 		q.items = append(q.items, items...)
 	}
-	q.mutex.Unlock()
-	q.nonEmpty.Notify()
-	return isOpen
+	return !q.isClosed
 }
 
 func (q *queue[T]) getLength() int {
