@@ -241,12 +241,6 @@ func (c *Core) GetStatus() Status {
 	}}
 }
 
-// IsSurplus reports whether the latest commits did not wait for a node.
-func (c *Core) IsSurplus(nodeID uint64) bool {
-	peer := c.sessions.findByNodeID(nodeID)
-	return peer != nil && peer.surplusTerm == c.self.term
-}
-
 func (c *Core) isActive() bool {
 	return c.haltError == nil && !c.isRemoved
 }

@@ -120,11 +120,6 @@ func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp:
 		if !message.GetReject() {
-			if message.GetIndex() > c.self.commit {
-				peer.surplusTerm = 0
-			} else if message.GetIndex() > peer.acknowledgedIndex {
-				peer.surplusTerm = message.GetTerm()
-			}
 			peer.acknowledgedIndex = message.GetIndex()
 		}
 	case raftpb.MsgHeartbeatResp:

@@ -50,8 +50,6 @@ type peer struct {
 	// not recent, heldResponse keeps its latest heartbeat response from Raft.
 	acknowledgedIndex uint64
 	heldResponse      *raftpb.Message
-	// surplusTerm is the current term if the latest new entries that raftID accepted were already committed.
-	surplusTerm uint64
 	// commitNotice is an append without entries. It waits for the next tick or
 	// message, since under load the next append makes it and its response redundant.
 	commitNotice *pb.ReplicaMessage

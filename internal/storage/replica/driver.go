@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -42,12 +41,11 @@ func (g *Group[M]) run(ctx context.Context) {
 }
 
 func (g *Group[M]) runCore(ctx context.Context, start startFunc) error {
-	g.coreMutex.Lock()
-	g.start, g.startTime = start, time.Now()
-	g.coreMutex.Unlock()
 	defer g.stopCore()
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
+	startTime := time.Now()
+	var events []func(*consensus.Core)
 	for {
 		isTick := false
 		select {
@@ -57,57 +55,26 @@ func (g *Group[M]) runCore(ctx context.Context, start startFunc) error {
 			isTick = true
 		case <-g.events.nonEmpty:
 		}
-		g.coreMutex.Lock()
-		err := g.handleEvents(isTick)
-		g.coreMutex.Unlock()
-		if err != nil {
-			return err
+		g.core.SetTime(time.Since(startTime))
+		events = g.events.take(events)
+		for _, event := range events {
+			event(g.core)
 		}
-	}
-}
-
-// deliverEvent is events.push, but runs an idle core in the caller, which saves the wakeup of a thread.
-func (g *Group[M]) deliverEvent(event func(*consensus.Core)) bool {
-	if noInline || !g.coreMutex.TryLock() {
-		return g.events.push(event)
-	}
-	defer g.coreMutex.Unlock()
-	isOpen := g.events.pushWithoutSignal(event)
-	if g.start == nil || g.handleEvents(false) != nil {
-		g.events.nonEmpty.Notify()
-	}
-	return isOpen
-}
-
-var noInline = os.Getenv("INLINE") == ""
-
-// handleEvents requires coreMutex. Once it has failed, it only returns the same error.
-func (g *Group[M]) handleEvents(isTick bool) error {
-	if g.coreErr != nil {
-		return g.coreErr
-	}
-	g.core.SetTime(time.Since(g.startTime))
-	g.takenEvents = g.events.take(g.takenEvents)
-	for _, event := range g.takenEvents {
-		event(g.core)
-	}
-	if isTick {
-		g.core.Tick()
-		g.closeIdleStreams()
-	}
-	output := g.core.TakeOutput()
-	if g.coreErr = output.Err; g.coreErr == nil {
-		g.dispatchOutput(output, g.start)
+		if isTick {
+			g.core.Tick()
+			g.closeIdleStreams()
+		}
+		output := g.core.TakeOutput()
+		if output.Err != nil {
+			return output.Err
+		}
+		g.dispatchOutput(output, start)
 		g.publishStatus(g.core.GetStatus())
 	}
-	return g.coreErr
 }
 
 // stopCore fails every proposal and read barrier, those still queued included.
 func (g *Group[M]) stopCore() {
-	g.coreMutex.Lock()
-	defer g.coreMutex.Unlock()
-	g.start = nil
 	g.core.Close()
 	g.events.close()
 	for _, event := range g.events.take(nil) {
@@ -161,7 +128,7 @@ func (g *Group[M]) saveWrites(writes []raftlog.Write) error {
 		return err
 	}
 	logWriteSeconds.Observe(time.Since(startTime).Seconds())
-	g.deliverEvent(func(core *consensus.Core) { core.HandleWritten(writeCount) })
+	g.events.push(func(core *consensus.Core) { core.HandleWritten(writeCount) })
 	return nil
 }
 
@@ -202,7 +169,7 @@ func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 	}
 	applySeconds.Observe(time.Since(startTime).Seconds())
 	durableIndex := g.machines.getCurrent().GetDurableIndex()
-	g.deliverEvent(func(core *consensus.Core) { core.HandleTasksDone(taskCount, durableIndex) })
+	g.events.push(func(core *consensus.Core) { core.HandleTasksDone(taskCount, durableIndex) })
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"outstep/internal/rpc/routing"
 	"outstep/internal/storage/consensus"
@@ -31,15 +30,9 @@ type Group[M statemachine.StateMachine] struct {
 	writes *queue[raftlog.Write]
 	tasks  *queue[consensus.Task]
 
-	// coreMutex guards the fields down to controlStreams.
-	coreMutex sync.Mutex
-	// start is nil unless runCore is running.
-	start       startFunc
-	startTime   time.Time
-	takenEvents []func(*consensus.Core)
-	coreErr     error
-	core        *consensus.Core
-	callbacks   []callback
+	// These belong to the goroutine of runCore.
+	core      *consensus.Core
+	callbacks []callback
 	// streams has an entry for each node that the core has recently addressed.
 	streams        map[uint64]*peerStreams
 	controlStreams controlStreamCounts

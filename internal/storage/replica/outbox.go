@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,8 +20,6 @@ const (
 	socketCheckDelay = 500 * time.Millisecond
 )
 
-var surplusDelay, _ = time.ParseDuration(os.Getenv("LAZY"))
-
 // outbox holds one shard's messages for one peer. It may drop and reorder them, as Raft permits.
 //
 // Appends have a stream of their own, so that heartbeats, votes and acknowledgments do not wait behind them. That
@@ -39,10 +36,6 @@ type outbox struct {
 	unansweredSince time.Time
 	// uncheckedSince is the time of the first append of any size since the last answer or check, or zero.
 	uncheckedSince time.Time
-	// While isSurplus holds, entries wait for releaseTimer, which fires at releaseTime, or for another message.
-	isSurplus    bool
-	releaseTimer *time.Timer
-	releaseTime  time.Time
 }
 
 func newOutbox(checkAppendSocket func()) *outbox {
@@ -65,21 +58,8 @@ func (o *outbox) enqueueMessage(message *pb.ReplicaMessage) {
 			destination = o.appends
 		}
 	}
-	if destination.getLength() >= maxQueuedMessages {
-		return
-	}
-	now := time.Now()
-	if o.isSurplus && surplusDelay > 0 && len(message.Raft.GetEntryData()) > 0 {
-		o.appends.pushWithoutSignal(message)
-		if now = time.Now(); !now.Before(o.releaseTime) {
-			o.releaseTime, o.releaseTimer = now.Add(surplusDelay), time.AfterFunc(surplusDelay, o.appends.nonEmpty.Notify)
-		}
-		return
-	}
-	destination.push(message)
-	if now.Before(o.releaseTime) && o.releaseTimer.Stop() {
-		o.releaseTime = now
-		o.appends.nonEmpty.Notify()
+	if destination.getLength() < maxQueuedMessages {
+		destination.push(message)
 	}
 }
 

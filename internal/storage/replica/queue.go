@@ -26,17 +26,14 @@ func (q *queue[T]) push(items ...T) bool {
 	if len(items) == 0 {
 		return true
 	}
-	defer q.nonEmpty.Notify()
-	return q.pushWithoutSignal(items...)
-}
-
-func (q *queue[T]) pushWithoutSignal(items ...T) bool {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if !q.isClosed {
+	isOpen := !q.isClosed
+	if isOpen {
 		q.items = append(q.items, items...)
 	}
-	return !q.isClosed
+	q.mutex.Unlock()
+	q.nonEmpty.Notify()
+	return isOpen
 }
 
 func (q *queue[T]) getLength() int {

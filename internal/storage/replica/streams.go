@@ -28,7 +28,7 @@ func (g *Group[M]) sendMessage(message *pb.ReplicaMessage, start startFunc) {
 		streams = g.openStreams(message.To, start)
 		g.streams[message.To] = streams
 	}
-	streams.idleTicks, streams.isSurplus = 0, g.core.IsSurplus(message.To)
+	streams.idleTicks = 0
 	streams.enqueueMessage(message)
 }
 
@@ -88,7 +88,7 @@ func (g *Group[M]) receiveMessages(peerID uint64, stream rpc.ReplicationService_
 		if err != nil {
 			return err
 		}
-		if !g.deliverEvent(func(core *consensus.Core) {
+		if !g.events.push(func(core *consensus.Core) {
 			for _, message := range request.Messages {
 				if streams := g.streams[peerID]; streams != nil {
 					streams.observeMessage(message)
