@@ -125,7 +125,32 @@ Neither was kept. Those profiles led to three more uses of prefetching:
 | After | 35 to 65 | 35 | 29 | 3 | 3 | 2 | 6 | 3 |
 
 Two runs at 4211a44, on a nearly idle 32-core virtual machine with three servers on one disk, submitted in 6.3 to 6.4 s. The longest interval during the
-submission was **741 ms in one and 7 ms in the other**. The cause of the first is unknown. The map gave 14 and 26 ms, and every other column at most 4 ms.
+submission was **741 ms in one and 7 ms in the other**. The map gave 14 and 26 ms, and every other column at most 4 ms.
 
 Three visits of every agent remain: planning a temporal block, the scans of hedging and prediction, and one shard's clocks when its feed
 reconnects. `Decide` also skips paused runs that have nothing to save, and sums the shards' progress once instead of at each feed message.
+
+## Bulk copies stop the whole server
+
+We blamed the shared disk for the 741 ms. That was wrong. On a loaded machine it recurred in five runs of five, without a write stall, and
+a separate process that synced the same disk every 4 ms saw no such delay. Execution traces showed the cause:
+
+1. `slices.Repeat` allocated the 64 MB value table, around the start of a garbage collection.
+2. It filled the fresh pages in `runtime.typedslicecopy`, which cannot be preempted, for 194 and 730 ms.
+3. The collection waited for that goroutine, and each goroutine that allocated, Raft's included, was parked in a mark assist.
+
+`make` clears memory in preemptible chunks, unlike `append`, `slices.Grow` and `slices.Repeat`. A heap profile lists every allocation
+above 2 MB. Four for each agent were of the second kind: that table, the ids, a step's queue and the partition buffer. None is now.
+
+| Code | Load average | Longest interval during the submission, ms |
+| --- | --- | --- |
+| 7c99dd3 | 61 to 95 | 605, 737, 486, 507, 159 |
+| Without the first three | 53 to 103 | 24, 20, 10, 12, 17, **55**, 13, 13 |
+| Without all four | 40 to 44 | 14, 17, 11, 7 |
+| The same (4ac6397), without instrumentation | 62 to 147 | 44, 22, 18, 11, **534**, 15, **58**, 28 |
+| Traced, two benchmarks at once | 94 to 229 | 21 to 102 in 18 runs, 8 of them above 50 |
+| Traced | 238 to 281 | 30 to 118 in 8 runs, and **936** |
+
+The trace of the 936 ms has a second cause. The dispatcher began a temporal block, although the model has no cache, and moved the queued
+steps of 1,000,000 agents into its heap in one decision. The 534 ms has no trace. The map's column also exceeded 50 ms in some runs, up to
+97 ms; that was not traced.

@@ -53,6 +53,47 @@ so more shards raise the same limit. Random 8 KiB records ran at 84, 211 and 249
 | 16 memtables of 16 MiB instead of 4 of 64 MiB | Skiplist insertion is a third of the write CPU. Total CPU fell 6% and 12%, within the noise, for four times the files. | No |
 | Reuse the batch and feed buffers | They were 15% of the bytes that a leader allocated. The time saved was not measured. | Yes |
 
+## A write buffer, and smaller files below level 0
+
+With 1,000,000 agents, a server that did not coordinate spent 16% of its CPU time on memtable insertions and 14% on compactions.
+
+- An entry's few hundred records are far apart in the skiplist, even when sorted. Pebble reuses its position only if no key lies between
+  two insertions, so sorting helps through the CPU caches, and only as much as the batch is dense. Small records now wait in a buffer.
+- Each flush overlaps the run's last file in the next level, which had up to 128 MiB and was rewritten at every second flush.
+
+All variants of one table ran side by side, at a load average of about 200. `BenchmarkRun -agents 83000 -steps 70 -spread 2 -stores 3`, one run:
+
+| Write buffer | None | 1 MiB | **2 MiB** | 4 MiB |
+| --- | --- | --- | --- | --- |
+| CPU µs a record | 8.8 | 7.8 | 7.4 | 6.9 |
+
+A larger buffer delays the entry or the read that commits it for longer. Next is the replayed Raft log of
+`scale/million-daily.yaml --agents 83000 --steps 170`, with memtables of 21 MiB. Its flushes wrote 89 MiB of tables. One run:
+
+| Buffer | File size, MiB | `L0CompactionThreshold` | Compacted, MiB | CPU s to write | CPU s for 10 snapshots |
+| --- | --- | --- | --- | --- | --- |
+| No | 128 | 4 | 279 | 25.5 | 4.5 |
+| Yes | 128 | 4 | 269 | 23.8 | 4.7 |
+| Yes | 128 | 8 | 152 | 19.4 | 5.2 |
+| **Yes** | **8** | **4** | 102 | 16.9 | 5.0 |
+| Yes | 8 | 8 | 82 | 16.0 | 5.4 |
+| Yes | 16 | 16 | 66 | 14.8 | 6.1 |
+
+The threshold stays, because 8 also made the snapshot of one `BenchmarkIdleRun` over three times as slow. The file size is half a memtable,
+at least 8 MiB. With 8 KiB records that left 123 tables instead of 35, at the same CPU time for writes and scans.
+
+gRPC's buffer pool also has every power of two again, since zeroing its 1 MiB buffers was 2.6% of a server's profile. That was not timed
+alone. Server CPU in µs a step with all three changes, side by side on the loaded machine, every record checked:
+
+| Scenario | de8214a | 7c99dd3 | Changed |
+| --- | --- | --- | --- |
+| `scale/million.yaml --agents 250000 --steps 6 --shards 3`, 2 x 512 slots | | 81, 112, 108 | 69, 98, 92 |
+| `festival.yaml --steps 10 --time-scale 0.5`, 8 x 500 slots | 139, 147 | 141, 148 | 128, 136 |
+| Its largest server, MiB | 462, 459 | 511, 513 | 457, 449 |
+
+Six planted faults in the buffer each fail a test: no commit before a deletion, a rewind, a flush or a run's load, an off-by-one step, and
+uncounted duplicates.
+
 ## The cost of fencing
 
 Noisy trials suggested that generations had cut the apply rate by up to a fifth. Three alternating runs of `BenchmarkRun` (100 steps, tmpfs,

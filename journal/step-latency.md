@@ -61,6 +61,31 @@ Bold figures miss the target. At 10,000 calls/s the followers gain, and the lead
 At 4211a44, one pair of 35-step runs gave a p50 of **4.9 ms** and a p99 of **18.0 ms**, against 5.3 and 15.4 ms for de8214a. The servers used
 340 µs of CPU time a step, against 270.
 
+## Cheaper commits
+
+The leader already syncs its log while it replicates. The [write buffer](record-store.md) now takes Pebble off the path too. a1501c2 has two
+more options, and neither was kept. `BenchmarkReplication` with one 300 B entry in flight, side by side on a loaded machine:
+
+| Variant | CPU of three hosts, µs a commit | p50, ms |
+| --- | --- | --- |
+| **Unchanged** | 1,383, 1,406, 1,482 | 0.95, 0.96, 1.01 |
+| The goroutine that has an event runs the idle Raft core itself | 1,347, 1,378, 1,456 | 0.93, 0.94, 1.00 |
+| Appends wait 4 ms for a follower that the last commit did not need | 1,178, 1,180, 1,295 | 1.05, 1.05, 1.15 |
+
+The first gains too little for a second way into the core. The second also leaves one follower nearly always behind, which would delay an
+election in which it campaigns first.
+
+The machine was never idle, so the target's benchmark gave p50s of 8 to 124 ms in every variant. With 4,000 agents, 4 x 1,050 slots and
+12 steps, in alternation during its quietest minutes:
+
+| Figure | de8214a | 7c99dd3 | With the write buffer |
+| --- | --- | --- | --- |
+| p50, ms | 6.4, 6.6 | 3.7, 3.7 | 3.0, 4.5 |
+| p99, ms | 16, 23 | 28, 30 | 19, 17 |
+| Server CPU, µs a step | 713, 645 | 916, 925 | 926, 832 |
+
+That shows no clear gain in the median. Without a backlog the servers still need more CPU time than those of de8214a, which made fewer commits.
+
 ## Wrong guesses
 
 - **One write of 256 KiB of zeros.** It created a large folio in the page cache, all of which each small commit then dirtied. A benchmark
