@@ -45,8 +45,10 @@ llama:
 
 # A case is up to six servers with their workers and proxies, and gets two cores.
 # The matrix takes about 15 minutes on 32 cores. The timeout leaves room for builds and slow disks.
+# TestSelectedFaults belongs to "make test". Its cases would run before the matrix, on a few cores.
 faults:
-	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
+	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -skip TestSelectedFaults \
+		-timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
 
 simulate:
 	go test ./test/simulation -run TestSeeds -timeout 0 -keep-going \

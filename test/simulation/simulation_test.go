@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -123,17 +124,20 @@ func TestSeedsWithAPrefixCache(t *testing.T) {
 
 func TestRun_IsDeterministic(t *testing.T) {
 	t.Parallel()
-	traces := map[uint64]bool{}
+	var seedsByTrace sync.Map
 	for offset := range *repeatedSeedCount {
 		for _, base := range []uint64{0, firstIdleSeed, firstMembershipSeed, firstRegionSeed} {
 			seed := base + *firstSeed + offset
-			first, err := Run(seed, nil)
-			require.NoError(t, err)
-			second, err := Run(seed, nil)
-			require.NoError(t, err)
-			require.Equal(t, first, second, "seed %d", seed)
-			traces[first.Trace] = true
+			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+				t.Parallel()
+				first, err := Run(seed, nil)
+				require.NoError(t, err)
+				second, err := Run(seed, nil)
+				require.NoError(t, err)
+				require.Equal(t, first, second)
+				otherSeed, isRepeated := seedsByTrace.LoadOrStore(first.Trace, seed)
+				require.False(t, isRepeated, "seed %d has the same trace", otherSeed)
+			})
 		}
 	}
-	require.Len(t, traces, 4*int(*repeatedSeedCount))
 }
