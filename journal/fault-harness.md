@@ -146,6 +146,9 @@ calls. The early removal of servers failed five of six runs, because `cluster de
 - Holding a call of every agent stalled `mixed_histories` and `rolled_back_neighbors` in 4 of about 40 runs, at load averages above 200: the
   held calls filled the window of admission control. Setting `max_concurrent_calls` fixed only the initial window, which slow calls then
   shrank to as few as 18. Those two cases now use a build without the window.
+- That left those rollbacks untested on the product, so each has a variant in which a pause step aligns the clocks. With the window fixed at
+  18, `mixed_histories` stalls and both variants pass. They catch the two planted bugs with 71 and 594 wrong records. Pausing one step
+  earlier and resuming still stalled: calls of the following step started while steps of the lowest one were left, and filled the window.
 
 ## Cost and coverage
 

@@ -125,7 +125,7 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases)
+	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -58,6 +59,14 @@ var rollbackCases = []targetedFault{
 	{fault{"mixed_histories", mixHistories, withoutWindow}, listPlazas(varyingModel, sixOnSix)},
 }
 
+// pauseStepRollbackCases repeat the cases of withoutWindow on the product. A pause step
+// aligns the clocks, so held calls cannot fill the window before the other agents have caught up.
+var pauseStepRollbackCases = []targetedFault{
+	{fault{"rolled_back_aligned_neighbors", rollBackAlignedNeighbors, withFreeSlots},
+		append(listPlazas(varyingModel, oneOnThree, fiveOnFive), listPlazas(deterministicModel, threeOnThree)...)},
+	{fault{"mixed_paused_histories", mixPausedHistories, withFreeSlots}, listPlazas(varyingModel, sixOnSix)},
+}
+
 // takeSnapshots backs up servers at one instant, and returns a step that every backup has.
 func takeSnapshots(h *harness, servers []*cluster.Process) (keptStep int) {
 	keptStep = h.getStatus().MinStep
@@ -71,6 +80,12 @@ func takeSnapshots(h *harness, servers []*cluster.Process) (keptStep int) {
 
 // backUpStoppedCluster lets the run advance after the backup, and returns a step that the backup has.
 func backUpStoppedCluster(h *harness) (keptStep int) {
+	keptStep = crashAndBackUpServers(h)
+	h.requireProgress()
+	return keptStep
+}
+
+func crashAndBackUpServers(h *harness) (keptStep int) {
 	keptStep = h.getStatus().MinStep
 	crashAllServers(h, func(servers ...*cluster.Process) {
 		cluster.Kill(servers...)
@@ -79,8 +94,14 @@ func backUpStoppedCluster(h *harness) (keptStep int) {
 		}
 	})
 	h.WaitUntilReady()
-	h.requireProgress()
 	return keptStep
+}
+
+// holdCallsBeforePauseStep returns a pause step that no agent reaches until the model's fault is replaced.
+func (h *harness) holdCallsBeforePauseStep() (step int) {
+	step = h.holdCalls() + 1
+	h.controlRun("pause", "--at-step", strconv.Itoa(step))
+	return step
 }
 
 // rollBackDisks kills the stopped servers, applies replace to the changed ones, and starts them all again.
@@ -127,15 +148,27 @@ func rollBackCluster(h *harness) {
 	h.service.ClearFault()
 }
 
-// rollBackNeighbors loses the latest steps of a few agents in the plaza. Every other agent keeps
+func rollBackNeighbors(h *harness) { loseNeighborSteps(h, h.holdCalls()+1, func() {}) }
+
+func rollBackAlignedNeighbors(h *harness) {
+	step := h.holdCallsBeforePauseStep()
+	loseNeighborSteps(h, step, func() {
+		h.WaitUntil("every step up to the pause step is saved or held", func() bool {
+			return h.getStatus().SavedSteps+h.service.CountHeldCalls() >= h.agentCount*step
+		})
+		h.controlRun("pause", "--at-step", "none")
+	})
+}
+
+// loseNeighborSteps loses the latest steps of a few agents in the plaza. Every other agent keeps
 // its clock, so its running call is for exactly its next step, from an input that may be lost.
-func rollBackNeighbors(h *harness) {
+func loseNeighborSteps(h *harness, step int, beforeSnapshots func()) {
 	isLost := func(id string) bool { return strings.HasPrefix(id, "plaza") && strings.HasSuffix(id, "0") }
-	step := h.holdCalls() + 1
 	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool {
 		return key.Step > step || key.Step == step && isLost(key.Agent)
 	})
 	require.NoError(h.t, h.observer.WaitForStep(step-1))
+	beforeSnapshots()
 	h.waitForHeldCalls()
 	keptStep := takeSnapshots(h, h.Servers)
 	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool {
@@ -209,6 +242,23 @@ func mixHistories(h *harness) {
 		h.waitForAcknowledgedStep(lastStep)
 		rollBackDisks(h, keptStep, h.Servers, changed, (*cluster.Process).SwapDisk)
 	}
+	h.service.ClearFault()
+	repairCut(h, keptStep, rewindRun)
+}
+
+// mixPausedHistories does the same, but only its second rollback has running calls.
+func mixPausedHistories(h *harness) {
+	lastStep := h.holdCallsBeforePauseStep()
+	keptStep := crashAndBackUpServers(h)
+	h.service.ClearFault()
+	h.waitForAcknowledgedStep(lastStep)
+	rollBackDisks(h, keptStep, h.Servers, h.Servers, (*cluster.Process).SwapDisk)
+	h.waitForAcknowledgedStep(lastStep)
+	h.requirePause("paused at step")
+	h.service.SetFault(modelservice.Hold, 1)
+	h.controlRun("resume")
+	h.waitForHeldCalls()
+	rollBackDisks(h, keptStep, h.Servers, h.Servers[3:], (*cluster.Process).SwapDisk)
 	h.service.ClearFault()
 	repairCut(h, keptStep, rewindRun)
 }
