@@ -45,10 +45,24 @@ func (run *Run) startBlock(first world.AgentStep) bool {
 	queue, lowestClock, lastStep := &run.ready, run.board.GetLowestClock(), first.Step+depth-1
 	sweep := locality.NewSweep(run.rules, depth, len(run.agents), run.board.GetState)
 	queue.blocks.AddBlock(first.Step, lastStep, lowestClock, sweep)
-	for step, ok := first, true; ok; step, ok = queue.buckets.pop(lowestClock, lastStep) {
+	run.pushInOrder(first)
+	run.fillBlock(initialFillCount)
+	return true
+}
+
+// A new block takes initialFillCount steps from the buckets, and fillCountPerStart more before each
+// start. Moving a million at once would stop all runs for a second. Until all have moved, the order is approximate.
+const initialFillCount, fillCountPerStart = 1 << 15, 32
+
+func (run *Run) fillBlock(maxCount int) {
+	queue := &run.ready
+	for range maxCount {
+		step, ok := queue.buckets.pop(run.board.GetLowestClock(), queue.blocks.GetLastStep())
+		if queue.isFillingBlock = ok; !ok {
+			return
+		}
 		run.pushInOrder(step)
 	}
-	return true
 }
 
 // estimateLastAffordableStep returns the step that all agents can reach within the budgets. Blocks

@@ -122,14 +122,14 @@ func TestBlockingStepsIncludeBackoffsAndQueuedSteps(t *testing.T) {
 	require.Equal(t, []Phase{PhaseBackoff, PhaseRunning, PhaseReady, PhaseReady}, phases)
 }
 
-func TestLargeRunStartsEveryStepRegionByRegion(t *testing.T) {
-	fixture := newFixture(t, minRegionalAgentCount)
-	states := make([]world.State, minRegionalAgentCount)
+func TestLargeRunStartsEveryStepCellByCell(t *testing.T) {
+	fixture := newFixture(t, minGridAgentCount)
+	states := make([]world.State, minGridAgentCount)
 	for agent := range int32(len(states)) {
 		states[agent].Position = world.Position{X: agent % 2 * (world.MaxCoordinate - 1), Y: world.MaxCoordinate - 1}
 	}
 	spec := &pb.RunSpec{
-		Steps: 1, AgentCount: minRegionalAgentCount,
+		Steps: 1, AgentCount: minGridAgentCount,
 		Width: world.MaxCoordinate, Height: world.MaxCoordinate, MaxSkew: 1,
 	}
 	startRun(fixture.Dispatcher, spec, buildBoard(spec, states))

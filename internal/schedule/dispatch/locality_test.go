@@ -194,3 +194,13 @@ func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
 	})
 	require.Positive(t, min(blockCount, parkedCount))
 }
+
+func TestOrder_FillsALargeBlockGradually(t *testing.T) {
+	const agentCount, stepCount = initialFillCount + 4000, 4
+	cluster := newCachingCluster(t, agentCount, 150, stepCount, nil, 1024)
+	cluster.runUntil(func() bool { return cluster.run.ready.isFillingBlock })
+	require.True(t, cluster.run.ready.isFillingBlock)
+	cluster.runToEnd()
+	require.Len(t, cluster.starts, agentCount*stepCount)
+	require.Greater(t, cluster.getHitShare(), 0.4)
+}

@@ -19,6 +19,8 @@ type readyQueue struct {
 	// blocks has the other steps up to blocks.GetLastStep, and buckets those above it.
 	blocks  locality.Queue
 	buckets bucketQueue
+	// isFillingBlock is set while buckets may still have steps of the latest block.
+	isFillingBlock bool
 	// byWorker repeats some entries of buckets.
 	byWorker workerQueues
 	// count is the number of queued steps.
@@ -88,9 +90,12 @@ func (run *Run) popUnsampled() (step world.AgentStep, isWarm, ok bool) {
 	if !run.allowsBlocks() && queue.blocks.GetLastStep() > 0 {
 		run.removeBlocks()
 	}
+	if queue.isFillingBlock {
+		run.fillBlock(fillCountPerStart)
+	}
 	if queue.blocks.IsEmpty() {
 		step, ok = queue.buckets.pop(run.board.GetLowestClock(), run.lastStep)
-		run.preloadAgents(queue.buckets.getFirstRegion(step.Step))
+		run.preloadAgents(queue.buckets.getFirstCell(step.Step))
 		if !ok || !run.isQueued(step) || !run.startBlock(step) {
 			return step, false, ok
 		}

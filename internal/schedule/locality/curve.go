@@ -6,7 +6,7 @@ import "outstep/internal/world"
 const curveOrder = 12
 
 // computeCurveIndex returns the distance of a position along the Hilbert curve through a square of the given side.
-// Any interval of the curve is a compact region, whatever its length, so one order suits every cache size.
+// Any interval of the curve is a compact area, whatever its length, so one order suits every cache size.
 func computeCurveIndex(position world.Position, side int64) uint32 {
 	x, y := uint32(int64(position.X)<<curveOrder/side), uint32(int64(position.Y)<<curveOrder/side)
 	var index uint32

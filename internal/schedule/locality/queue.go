@@ -2,7 +2,7 @@
 // prompt prefix in a model server's cache. It is pure, and knows no cache size.
 //
 // The technique is temporal blocking, as in stencil codes. Steps are grouped into blocks, and a sweep along a
-// space-filling curve takes each region through a whole block before it enters the next region.
+// space-filling curve takes each area through a whole block before it enters the next area.
 // journal/temporal-blocking.md compares the alternatives.
 package locality
 
@@ -31,7 +31,7 @@ type block struct {
 // step starts only if no warm one is ready, so no more agents are active than the slots need.
 //
 // A block has finitely many steps, and those of later blocks never precede them. So no step starves, and a
-// region that falls behind gets every slot that it can use. The zero value has no block.
+// area that falls behind gets every slot that it can use. The zero value has no block.
 type Queue struct {
 	blocks  []block // ascending
 	entries entryHeap

@@ -14,6 +14,9 @@ const (
 	crowdDensityRatio = 8
 )
 
+// Crowds are found from at most maxSampleSize agents, which takes a few milliseconds.
+const maxSampleSize = 1 << 17
+
 // Sweep is the order in which agents enter a block: the crowds, largest first, and then the rest along a curve.
 //
 // A crowd waits for its slowest call at each step, so it is the critical path and needs the most time for a
@@ -34,11 +37,13 @@ func NewSweep(
 	// A margin of empty cells gives every nonempty cell eight neighbors.
 	sweep.columnCount = rules.Width/sweep.cellSide + 3
 	cellSizes, nonemptyCount := make([]uint32, sweep.columnCount*(rules.Height/sweep.cellSide+3)), 0
-	for agent := range world.AgentIndex(agentCount) {
-		size := &cellSizes[sweep.getCell(getState(agent).Position)]
-		if *size++; *size == 1 {
+	stride := 1 + agentCount/maxSampleSize
+	for agent := 0; agent < agentCount; agent += stride {
+		size := &cellSizes[sweep.getCell(getState(world.AgentIndex(agent)).Position)]
+		if *size == 0 {
 			nonemptyCount++
 		}
+		*size += uint32(stride)
 	}
 
 	sweep.crowdLevels = make([]uint8, len(cellSizes))
