@@ -11,6 +11,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [last-step](last-step.md): extending a run in place, and pausing every agent at one step.
 - [coordinator-cost](coordinator-cost.md): the CPU time of a call with 1,000,000 agents, and work that paused other runs.
 - [sharding](sharding.md): why storage is sharded by id order, and scheduling is divided into tiles on one server.
+- [regions](regions.md): scheduling a large run on several servers.
 - [temporal-blocking](temporal-blocking.md): ordering steps to keep a model server's prefix cache warm.
 - [prefetch](prefetch.md): hiding the round trip between two calls of a slot.
 - [idle-steps](idle-steps.md): deriving steps without calls, and when to save them.

@@ -90,7 +90,7 @@ The scoreboard alone, on a node, with equal inputs. Each cell is one run. "Ideal
 | | 256 with halos | 1.83 | 4.3 | 1.2 | 1.9, 1.7 |
 
 The estimate of 16% for the halos was right, but we had missed the imbalance: calls start region by region, so a batch keeps one or
-two large tiles busy. We kept shared tiles. Tiles on several servers would need halos, and were not built.
+two large tiles busy. We kept shared tiles. Tiles on several servers need halos; they are the [regions](regions.md).
 
 ### When to fork
 
@@ -157,10 +157,21 @@ Unchecked trials of 15 s on the same machines, one each, gained nothing:
 | 2,048 calls and transparent huge pages; another server coordinated | 120,000 |
 
 The serial part alone is 3 µs, and the whole server spends 26 to 28 µs a call. Each bounds one 8-core server at about 300,000 calls/s,
-with perfect forks and no idle core. So that rate needs the dispatcher and the sessions divided among servers, which is not built.
+with perfect forks and no idle core. We concluded that this rate needs the dispatcher and the sessions divided among servers. That was wrong:
+both figures were mostly cache misses and messages, not work. See [the outcome](#with-regions).
 
 `million-daily.yaml` on 12 servers saved 1,063,000, 871,000, 889,000, 364,000, 234,000 and 209,000 steps/s in its first six tenths.
 It was stopped there, so its records are unchecked.
+
+### With regions
+
+[Regions](regions.md) move the index and the checks to the other servers, and keep one dispatcher. Thousand steps/s of checked runs, on
+different machines of one kind:
+
+| Design | 3 servers | 6 | 12 | 12, with idle steps | Coordinator's server, µs a call |
+| --- | --- | --- | --- | --- | --- |
+| Tiles on one server (90b5cf6) | 112 | 134 | 149 | Stopped | 26 to 28 |
+| Regions, prefetching and fewer messages (d0bb567) | 184 | 262 | 326, 301, 287 | 1,846 | 12 to 15 with 12 servers |
 
 ### Bounded decisions
 
