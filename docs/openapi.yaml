@@ -30,6 +30,7 @@ paths:
         default: *error
     put:
       summary: Create a run, or update the settings of an existing one
+      description: If the Prefer header is "processing", the server may send status 102 every second until it answers.
       requestBody:
         required: true
         description: SubmitRequest messages of proto/outstep/v1/coordinator.proto, each of at most 4 MiB and preceded by its length as a varint.

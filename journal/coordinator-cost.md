@@ -152,5 +152,6 @@ above 2 MB. Four for each agent were of the second kind: that table, the ids, a 
 | Traced | 238 to 281 | 30 to 118 in 8 runs, and **936** |
 
 The trace of the 936 ms has a second cause. The dispatcher began a temporal block, although the model has no cache, and moved the queued
-steps of 1,000,000 agents into its heap in one decision. The 534 ms has no trace. The map's column also exceeded 50 ms in some runs, up to
+steps of 1,000,000 agents into its heap in one decision. [regions.md](regions.md#wrong-guesses) has the fix.
+The 534 ms has no trace. The map's column also exceeded 50 ms in some runs, up to
 97 ms; that was not traced.

@@ -132,3 +132,8 @@ Forty seeds caught too few of the planted bugs.
 
 The first scenario for the recovery command passed without the fix: shard 0 recovered, saw the other shard's stale leader and healed it.
 Only its planted bug showed that.
+
+## Longest sweeps
+
+By e9c7073, which precedes regions, seeds 1 to 100,000 had passed, as had the first 100,000 with membership changes and the first 25,000
+with idle steps.

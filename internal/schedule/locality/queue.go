@@ -30,7 +30,7 @@ type block struct {
 // reached. Of these the most recently used agent goes first, since under LRU it is cached if any is. A cold
 // step starts only if no warm one is ready, so no more agents are active than the slots need.
 //
-// A block has finitely many steps, and those of later blocks never precede them. So no step starves, and a
+// A block has finitely many steps, and those of later blocks never precede them. So no step starves, and an
 // area that falls behind gets every slot that it can use. The zero value has no block.
 type Queue struct {
 	blocks  []block // ascending
