@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"sync/atomic"
+	"sync/atomic" //nolint:depguard // Only the Core writes the table, so its outputs stay deterministic.
 
 	"outstep/internal/cpucache"
 	"outstep/internal/world"
