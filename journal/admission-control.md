@@ -247,3 +247,9 @@ includes the repeated call; without faults the longest wait was 8.1 s. Each figu
 The guess that the start costs at most about a second was wrong for two of the five. The planner predicts each time within 0.3%, so the
 cause is the order of calls and not overhead. Two thirds of the loss remain without the cache measurement. The likely cause is that the ramp moves
 a step of the critical path into a later wave of calls; that was not traced.
+
+## Repeated calls in one run of seven
+
+At e595c66, one run of `examples/backend/share.yaml` canceled and repeated 35 of 10,000 calls, and reached 96.5% of the attainable rate. It
+shared 8 cores with nine other clusters that started at the same time. Six more runs on 32 shared cores repeated none, and reached 98.8% to 99.0%.
+The cause was not traced.

@@ -36,6 +36,10 @@ Ten other clusters of at most about 200 calls/s ran beside the two larger cases,
 
 The first row is a cold load, from a build with `defaultStandbyStepCount` raised to 2,000,000,000. Larger cold loads were not measured.
 
+With [regions](regions.md), at e81bdcc to beeb470, the [times](../docs/guarantees.md#measured-recovery) are about the same, but a follower has
+1,402 to 1,424 MiB with 200,000 agents, and 2,557 to 2,660 MiB with 1,000,000. One more round has no result: the host withheld 12 of
+the 32 cores, and the round was stopped after 8 minutes.
+
 ## Wrong guesses
 
 - **A standby could resume a broken stream if generation and step count agree**, as the coordinator does. It cannot. A shard is reopened

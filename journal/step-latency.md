@@ -86,6 +86,40 @@ The machine was never idle, so the target's benchmark gave p50s of 8 to 124 ms i
 
 That shows no clear gain in the median. Without a backlog the servers still need more CPU time than those of de8214a, which made fewer commits.
 
+## Result at bb0f40c
+
+Three alternating pairs; all records equal lockstep. The host withheld 2.1, 0.2 and 2.1 cores from the rounds of de8214a, and 0.0, 1.9 and 1.1
+from those of bb0f40c. So the second run of the one and the first of the other are the fair pair.
+
+| Workload | Figure | de8214a | bb0f40c |
+| --- | --- | --- | --- |
+| 35 steps as above | p50, ms | 6.2, 4.7, 9.8 | **3.9, 10.2, 6.6** |
+| | p99, ms | 22.2, 13.5, 32.1 | **29.4, 57.2, 42.6** |
+| | Server CPU, µs a step | 262, 265, 234 | 322, 272, 299 |
+| `town.yaml`, 60 steps, 8 x 256 slots, time scale 0 | Thousands of steps/s | 95.7, 113.4, 91.4 | 126.6, 111.6, 113.7 |
+| | Server CPU, µs a step | 49.7, 46.4, 50.6 | 37.2, 40.0, 39.6 |
+| | Export, million records/s | 2.0, 2.4, 1.9 | 2.7, 2.1, 2.1 |
+| | Verify, million records/s | 1.8, 1.8, 1.5 | 2.2, 1.9, 1.9 |
+| `festival.yaml`, 25 steps with the plaza full for 5 from step 10, 1,000 x 1 slots, time scale 0.1 | Efficiency | 0.958, 0.974, 0.973 | 0.971, 0.968, 0.969 |
+| | Speedup over shared / pinned lockstep, median | 1.30 / 1.89 | 1.30 / 1.89 |
+| | Server CPU, µs a step | 494, 468, 486 | 427, 471, 466 |
+| | The leader's part | 361, 322, 347 | **373, 416, 412** |
+| | Largest server, MiB | 885, 878, 884 | **987, 1,002, 1,015** |
+
+With 1,000 workers, heap profiles of the leader show 73 MB of gRPC read buffers against 28 MB, because a worker now has two connections
+instead of one. The garbage collector doubles that. The leader's extra CPU time is in wakeups of the Go scheduler. Both were left.
+
+**The tail is the start of the run.** A temporary counter at e81bdcc sorted the waits above 20 ms by time, in runs of 10 steps. Two runs on a
+quiet host had 5,674 and 4,632, of which 99% were in the first 2 s and about 2,900 in the first 0.5 s. The p99 of 35 steps is the 6,800th
+longest wait. de8214a was not counted, so the cause of the difference is not established. The host withheld CPU time from the first round:
+
+| Variant, 10 steps | p50, ms | p99, ms | Server CPU, µs a step |
+| --- | --- | --- | --- |
+| Unchanged | 19.0, 4.6, 4.3 | 406, 61, 50 | 279, 302, 293 |
+| 2 partial entries | 6.6, 5.5, 4.5 | 78, 74, 34 | 273, 285, 277 |
+| Data in memory | 3.8, 3.7, 3.2 | 78, 49, 36 | 301, 309, 302 |
+| No ramp: `model.max_concurrent_calls=21000` | 6.8, 5.4, 6.6 | 722, 698, 106 | 296, 298, 285 |
+
 ## Wrong guesses
 
 - **One write of 256 KiB of zeros.** It created a large folio in the page cache, all of which each small commit then dirtied. A benchmark
