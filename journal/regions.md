@@ -63,7 +63,7 @@ Regions that outlive their coordinator would shorten the second. They would need
 ## Wrong guesses
 
 - **A timeout of 1 s for an update.** Live servers exceeded it in four of six runs, mostly just after the creation. We suspect the first touch
-  of 128 MB. It is now 5 s, unless the server also misses its status request. No later run on the cluster logged a false recall.
+  of 128 MB. It is now 5 s, unless the server also misses its status request. No later log that we read on the cluster had a false recall.
 - **Archiving cell by cell in a rebuild.** The misses only moved from the trees to the histories: 2.8 and 3.2 s against 2.3 and 2.8 s, for a million
   agents with 16 states each on a loaded machine (`BenchmarkDelegation`, not committed). Without past states a rebuild takes 0.3 to 0.8 s.
 - **Every released step is released again by new regions.** Not if an abandoned region had relied on idle steps that are still unsaved. Its input
