@@ -13,6 +13,8 @@ import (
 // No state change holds a lock, so a run that waits delays no other. Instead, each change
 // checks its transition again after every wait, and takes effect when it is proposed.
 
+const requestedPauseReason = "paused on request"
+
 func ignoreResult(error) {}
 
 // putEntry saves entry, which it takes over, with the current ledger of an active run.
@@ -68,7 +70,7 @@ func (event StateRequested) applyTo(core *Core) {
 	sendReply := func(err error) { core.sendReply(Reply{Request: event.Request, Err: err}) }
 	switch event.State {
 	case pb.RunState_RUN_STATE_PAUSED:
-		core.pauseRun(event.Run, "paused on request", nil, sendReply)
+		core.pauseRun(event.Run, requestedPauseReason, nil, sendReply)
 	case pb.RunState_RUN_STATE_RUNNING:
 		core.resumeRun(event.Run, sendReply)
 	default:

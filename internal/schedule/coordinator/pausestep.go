@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
@@ -57,10 +58,18 @@ func (core *Core) setPauseStep(uid world.RunUID, step world.Step) error {
 	return nil
 }
 
+const pauseStepReasonPrefix = "paused at step"
+
 func (core *Core) savePauseStep(run *activeRun, step world.Step) {
 	lastStep := min(cmp.Or(step, world.MaxStep), run.getFinalStep())
 	core.setLastStep(run, min(lastStep, run.schedule.GetLastStep()))
-	core.editEntry(run.uid, func(entry *pb.Run) { entry.PauseStep = int32(step) })
+	core.editEntry(run.uid, func(entry *pb.Run) {
+		// A paused run saves the results that workers hold. After a rollback, some can be above the former pause step.
+		if strings.HasPrefix(entry.Reason, pauseStepReasonPrefix) {
+			entry.Reason = requestedPauseReason
+		}
+		entry.PauseStep = int32(step)
+	})
 	run.unsavedPauseStepCount++
 	core.afterCommands(func() {
 		if run.unsavedPauseStepCount--; run.unsavedPauseStepCount == 0 && run.load.phase == phaseLoaded {
@@ -101,7 +110,8 @@ func (core *Core) stopAtLastStep(run *activeRun) {
 		case state == pb.RunState_RUN_STATE_COMPLETED:
 			core.saveEnd(run.uid, state)
 		default:
-			core.savePause(run.uid, fmt.Sprintf("paused at step %d on request", run.schedule.GetLastStep()), nil)
+			reason := fmt.Sprintf("%s %d on request", pauseStepReasonPrefix, run.schedule.GetLastStep())
+			core.savePause(run.uid, reason, nil)
 		}
 	})
 }

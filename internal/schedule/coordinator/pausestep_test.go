@@ -102,3 +102,14 @@ func TestIdleStepsStopAtThePauseStep(t *testing.T) {
 	f.handleEvents(f.readFeed(0), f.readFeed(1))
 	require.Equal(t, completed, f.entry.State)
 }
+
+func TestRaisingThePauseStepRemovesItFromTheReason(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	require.NoError(t, f.requestPauseStep(1))
+	f.saveStep(1)
+	require.Equal(t, "paused at step 1 on request", f.entry.Reason)
+	require.NoError(t, f.requestPauseStep(5))
+	require.Equal(t, paused, f.entry.State)
+	require.Equal(t, "paused on request", f.entry.Reason)
+}
