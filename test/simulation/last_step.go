@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -92,7 +93,10 @@ func (s *Simulation) checkPauseStep(uid world.RunUID, step world.Step, event str
 func (s *Simulation) checkClocksAtPauseStep(entry *pb.Run) {
 	t := s.getTown(world.RunUID(entry.Uid))
 	s.checkPauseStep(t.uid, s.history.getHighestClock(t), "saved")
-	if !strings.HasPrefix(entry.Reason, "paused at step") || s.getPartialRollbackTime() > 0 {
+	// Only after a rollback can workers hold results above a former pause step.
+	t.isAtPauseStep = strings.HasPrefix(entry.Reason, "paused at step") ||
+		t.isAtPauseStep && entry.State == pb.RunState_RUN_STATE_PAUSED && slices.Max(s.rollbackTimes) == 0
+	if !t.isAtPauseStep || s.getPartialRollbackTime() > 0 {
 		return
 	}
 	s.counts["reached pause step"]++

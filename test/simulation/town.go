@@ -23,6 +23,8 @@ type town struct {
 	requestedStates map[pb.RunState]bool
 	// spec.Steps includes every requested extension, and acknowledgedStepCount only those that got a reply.
 	submittedStepCount, acknowledgedStepCount int32
+	// isAtPauseStep lasts from a pause at a step until the next change of state, even if that step is raised.
+	isAtPauseStep bool
 }
 
 func (s *Simulation) getTown(uid world.RunUID) *town {
