@@ -146,6 +146,7 @@ func (c *coordinatorDriver) decide() {
 		c.replica.startCoordinator()
 		return
 	}
+	c.decisionDigest.addOutput(c.now, &output)
 	c.executeOutput(&output)
 	if deadline, ok := c.core.GetDeadline(); ok {
 		c.setTimer(c.startTime + deadline)

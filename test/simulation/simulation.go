@@ -58,13 +58,17 @@ type Simulation struct {
 	backgroundWriteRate float64
 	// counts has the number of times that each kind of fault and recovery occurred.
 	counts map[string]int
+
+	decisionDigest decisionDigest
 }
 
 // Result describes an execution that violated nothing.
 type Result struct {
 	// Trace is a hash of every message and applied entry, and of their times.
-	Trace  uint64
-	Counts map[string]int
+	Trace uint64
+	// DecisionDigest is a hash of the coordinators' decisions, and of their times.
+	DecisionDigest uint64
+	Counts         map[string]int
 }
 
 // Run simulates one seed. It returns the first violation of a promise as an
@@ -110,7 +114,7 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 			s.checkFinalState(t)
 		}
 	}
-	return Result{Trace: s.trace, Counts: s.counts}, nil
+	return Result{Trace: s.trace, DecisionDigest: uint64(s.decisionDigest), Counts: s.counts}, nil
 }
 
 func newSimulation(seed uint64, log io.Writer) *Simulation {
