@@ -53,4 +53,4 @@ faults:
 simulate:
 	go test ./test/simulation -run TestSeeds -timeout 0 -keep-going \
 		-seed-count $(SEED_COUNT) -idle-seed-count $(SEED_COUNT) -membership-seed-count $(SEED_COUNT) \
-		-region-seed-count $(SEED_COUNT)
+		-region-seed-count $(SEED_COUNT) -disk-seed-count $(SEED_COUNT)

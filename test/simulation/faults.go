@@ -113,6 +113,7 @@ func (s *Simulation) heal() {
 	s.networkFaults = networkFaults{}
 	for _, server := range s.servers {
 		server.diskDelay = healthyDiskDelay
+		server.diskGate.endHang()
 		s.startServer(server)
 	}
 }

@@ -101,7 +101,7 @@ func (h *host) update() {
 		h.sentReport = h.state.Report
 		h.sendReports()
 	}
-	if !h.isSaving {
+	if !h.isSaving && !h.server.diskGate.isHung {
 		h.saveAndApplyState(h.state)
 	}
 }
@@ -113,7 +113,7 @@ func (h *host) saveAndApplyState(state *placement.State) {
 		return
 	}
 	h.isSaving = true
-	h.recordPipe.send(h.Simulation, h.server.diskDelay, func() {
+	h.sendToDisk(h.server, &h.recordPipe, h.server.diskDelay, func() {
 		h.whenRunning(func() {
 			h.server.disk.record = &pb.NodeRecord{
 				NodeId: h.node, Map: report.Map, BootstrappedShards: report.BootstrappedShards,

@@ -152,12 +152,12 @@ func (r *replica) checkDurable(message *pb.ReplicaMessage) {
 
 // useDisk runs operation and later reports it. A crash may precede either.
 func (r *replica) useDisk(queue *pipe, delay time.Duration, operation, report func()) {
-	queue.send(r.Simulation, r.drawDuration(0, delay), func() {
+	r.sendToDisk(r.server, queue, r.drawDuration(0, delay), func() {
 		if !r.isDead {
 			operation()
 		}
 	})
-	queue.send(r.Simulation, delay, func() { r.handle(report) })
+	r.sendToDisk(r.server, queue, delay, func() { r.handle(report) })
 }
 
 func (r *replica) saveWrites(writes []raftlog.Write) {

@@ -15,6 +15,7 @@ type server struct {
 	id        uint64
 	disk      disk
 	diskDelay time.Duration
+	diskGate  diskGate
 	// replicas is indexed by shard, and nil while the server is down. It has nil for a shard that the server lacks.
 	replicas []*replica
 	// regionHost is nil before firstRegionSeed, and while the server is down.
@@ -56,6 +57,10 @@ func (s *Simulation) isGone(id uint64) bool {
 
 func (s *Simulation) startServer(server *server) {
 	if server.replicas != nil || s.isGone(server.id) {
+		return
+	}
+	if server.diskGate.isHung {
+		server.diskGate.runOperation(func() { s.startServer(server) })
 		return
 	}
 	s.logger.Info("start", "node", server.id)

@@ -56,6 +56,8 @@ type Simulation struct {
 	referenceRate float64
 	// backgroundWriteRate is the probability that a leader proposes an extra entry at a tick.
 	backgroundWriteRate float64
+	// hasDiskFaults holds from firstDiskFaultSeed.
+	hasDiskFaults bool
 	// counts has the number of times that each kind of fault and recovery occurred.
 	counts map[string]int
 
@@ -75,11 +77,14 @@ type Result struct {
 // error, and writes the events to log unless that is nil.
 func Run(seed uint64, log io.Writer) (Result, error) {
 	return runScript(seed, log, func(s *Simulation) {
-		if s.hasMembershipChanges {
+		switch {
+		case s.hasDiskFaults:
+			s.injectDiskFaults()
+		case s.hasMembershipChanges:
 			s.injectMembershipFaults()
-		} else if s.hasRegions {
+		case s.hasRegions:
 			s.injectRegionFaults()
-		} else {
+		default:
 			s.injectFaults(faultDuration, faults, s.interruptElection)
 		}
 	})
@@ -159,14 +164,15 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		s.agentCount += 24
 		s.cachedAgents = make([]world.AgentIndex, s.agentCount/3)
 	}
-	if seed >= firstRegionSeed {
+	s.hasDiskFaults = seed >= firstDiskFaultSeed
+	if seed >= firstRegionSeed && !s.hasDiskFaults {
 		s.drawRegionSettings()
 	}
 	s.history, s.openTimes = newHistory(s.shardCount), map[uint64]time.Duration{}
 	s.rollbackTimes, s.partialRollbackTimes = make([]time.Duration, s.shardCount), make([]time.Duration, s.shardCount)
 	s.callLog = callLog{calls: map[callKey][]*task{}, lossTimes: map[runStep]time.Duration{}}
 	s.lastActors, s.minReplicaCount = map[stage]*server{}, fixedServerCount
-	if seed >= firstMembershipSeed && (seed < firstRegionSeed || seed%7 == 0) {
+	if seed >= firstMembershipSeed && (seed < firstRegionSeed || seed%7 == 0 || s.hasDiskFaults) {
 		s.drawCluster()
 		return s
 	}
@@ -178,7 +184,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 
 func hasIdleSteps(seed uint64) bool {
 	switch {
-	case seed >= firstRegionSeed:
+	case seed >= firstRegionSeed && seed < firstDiskFaultSeed:
 		return seed%2 == 1
 	case seed >= firstMembershipSeed:
 		return seed%4 == 0

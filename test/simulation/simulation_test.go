@@ -32,7 +32,7 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		*seedCount, *repeatedSeedCount, *scenarioSeedCount = min(*seedCount, 5), 1, 1
 		*idleSeedCount, *membershipSeedCount = min(*idleSeedCount, 5), min(*membershipSeedCount, 2)
-		*regionSeedCount = min(*regionSeedCount, 2)
+		*regionSeedCount, *diskSeedCount = min(*regionSeedCount, 2), min(*diskSeedCount, 2)
 	}
 	os.Exit(m.Run())
 }
@@ -126,7 +126,7 @@ func TestRun_IsDeterministic(t *testing.T) {
 	t.Parallel()
 	var seedsByTrace sync.Map
 	for offset := range *repeatedSeedCount {
-		for _, base := range []uint64{0, firstIdleSeed, firstMembershipSeed, firstRegionSeed} {
+		for _, base := range []uint64{0, firstIdleSeed, firstMembershipSeed, firstRegionSeed, firstDiskFaultSeed} {
 			seed := base + *firstSeed + offset
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 				t.Parallel()

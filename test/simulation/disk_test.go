@@ -1,0 +1,15 @@
+package simulation
+
+import (
+	"flag"
+	"testing"
+)
+
+var diskSeedCount = flag.Uint64("disk-seed-count", 10, "the number of seeds with frequent disk faults")
+
+// diskEvents are reached by the seeds with disk faults.
+var diskEvents = []string{"installed checkpoint", "deleted replica"}
+
+func TestSeedsWithDiskFaults(t *testing.T) {
+	runSeeds(t, firstDiskFaultSeed+*firstSeed, *diskSeedCount, diskFaults, diskEvents)
+}
