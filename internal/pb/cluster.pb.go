@@ -139,7 +139,8 @@ func (x *ClusterLayout) GetReplicaCount() int32 {
 // Shard 0 commits it, and every server passes it on and caches it.
 type ClusterMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 until shard 0 has committed a map.
+	// Drawn at random when the cluster is created. After a migration from format 2, it is 0 until shard 0 has committed
+	// a map, and then that shard's group id.
 	ClusterId     uint64         `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	InitialLayout *ClusterLayout `protobuf:"bytes,2,opt,name=initial_layout,json=initialLayout,proto3" json:"initial_layout,omitempty"`
 	// These three order the maps of one cluster, the most significant first.

@@ -117,7 +117,13 @@ type NodeReport struct {
 	Layout *ClusterLayout `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
 	Server *ServerReport  `protobuf:"bytes,6,opt,name=server,proto3" json:"server,omitempty"`
 	// The nodes whose reports the sender is receiving. Ascending.
-	HeardNodeIds  []uint64 `protobuf:"varint,7,rep,packed,name=heard_node_ids,json=heardNodeIds,proto3" json:"heard_node_ids,omitempty"`
+	HeardNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=heard_node_ids,json=heardNodeIds,proto3" json:"heard_node_ids,omitempty"`
+	// As in NodeRecord.
+	IsFounder bool `protobuf:"varint,12,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
+	// Present while a server of an older cluster is contacting the sender directly.
+	OlderCluster *OlderCluster `protobuf:"bytes,13,opt,name=older_cluster,json=olderCluster,proto3" json:"older_cluster,omitempty"`
+	// A replica of the sender stores a run. Set only while the sender knows of an older cluster.
+	HoldsRun      bool `protobuf:"varint,14,opt,name=holds_run,json=holdsRun,proto3" json:"holds_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +207,81 @@ func (x *NodeReport) GetHeardNodeIds() []uint64 {
 	return nil
 }
 
+func (x *NodeReport) GetIsFounder() bool {
+	if x != nil {
+		return x.IsFounder
+	}
+	return false
+}
+
+func (x *NodeReport) GetOlderCluster() *OlderCluster {
+	if x != nil {
+		return x.OlderCluster
+	}
+	return nil
+}
+
+func (x *NodeReport) GetHoldsRun() bool {
+	if x != nil {
+		return x.HoldsRun
+	}
+	return false
+}
+
+// OlderCluster describes a cluster that had the founders of this one as its servers.
+type OlderCluster struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Its running servers that this cluster does not list. Ascending.
+	NodeIds       []uint64 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OlderCluster) Reset() {
+	*x = OlderCluster{}
+	mi := &file_outstep_v1_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OlderCluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OlderCluster) ProtoMessage() {}
+
+func (x *OlderCluster) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OlderCluster.ProtoReflect.Descriptor instead.
+func (*OlderCluster) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OlderCluster) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *OlderCluster) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 // NodeRecord is stored once for each data directory.
 type NodeRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -213,14 +294,16 @@ type NodeRecord struct {
 	// The shards, local or not, that are known to have committed an entry. Ascending.
 	BootstrappedShards []int32 `protobuf:"varint,5,rep,packed,name=bootstrapped_shards,json=bootstrappedShards,proto3" json:"bootstrapped_shards,omitempty"`
 	// The latest that the server knows. Absent until it has joined a cluster.
-	Map           *ClusterMap `protobuf:"bytes,6,opt,name=map,proto3" json:"map,omitempty"`
+	Map *ClusterMap `protobuf:"bytes,6,opt,name=map,proto3" json:"map,omitempty"`
+	// The cluster was created while this directory was empty. False in directories that predate format 4.
+	IsFounder     bool `protobuf:"varint,7,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_outstep_v1_node_proto_msgTypes[2]
+	mi := &file_outstep_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +315,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_node_proto_msgTypes[2]
+	mi := &file_outstep_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +328,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeRecord) GetNodeId() uint64 {
@@ -290,6 +373,13 @@ func (x *NodeRecord) GetMap() *ClusterMap {
 	return nil
 }
 
+func (x *NodeRecord) GetIsFounder() bool {
+	if x != nil {
+		return x.IsFounder
+	}
+	return false
+}
+
 var File_outstep_v1_node_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_node_proto_rawDesc = "" +
@@ -302,7 +392,7 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x04\x10\x05\"\x85\x04\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x04\x10\x05\"\x80\x05\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +
@@ -312,13 +402,21 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"\x03map\x18\x04 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x121\n" +
 	"\x06layout\x18\x05 \x01(\v2\x19.outstep.v1.ClusterLayoutR\x06layout\x120\n" +
 	"\x06server\x18\x06 \x01(\v2\x18.outstep.v1.ServerReportR\x06server\x12$\n" +
-	"\x0eheard_node_ids\x18\a \x03(\x04R\fheardNodeIds\x1aQ\n" +
+	"\x0eheard_node_ids\x18\a \x03(\x04R\fheardNodeIds\x12\x1d\n" +
+	"\n" +
+	"is_founder\x18\f \x01(\bR\tisFounder\x12=\n" +
+	"\rolder_cluster\x18\r \x01(\v2\x18.outstep.v1.OlderClusterR\folderCluster\x12\x1b\n" +
+	"\tholds_run\x18\x0e \x01(\bR\bholdsRun\x1aQ\n" +
 	"\vRoutesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.ShardRouteR\x05value:\x028\x01\x1a<\n" +
 	"\x0eHopCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xfd\x01\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"H\n" +
+	"\fOlderCluster\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\x9c\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x121\n" +
@@ -327,7 +425,9 @@ const file_outstep_v1_node_proto_rawDesc = "" +
 	"markerName\x12'\n" +
 	"\x0fmarker_identity\x18\x04 \x01(\tR\x0emarkerIdentity\x12/\n" +
 	"\x13bootstrapped_shards\x18\x05 \x03(\x05R\x12bootstrappedShards\x12(\n" +
-	"\x03map\x18\x06 \x01(\v2\x16.outstep.v1.ClusterMapR\x03mapB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x03map\x18\x06 \x01(\v2\x16.outstep.v1.ClusterMapR\x03map\x12\x1d\n" +
+	"\n" +
+	"is_founder\x18\a \x01(\bR\tisFounderB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_node_proto_rawDescOnce sync.Once
@@ -341,32 +441,34 @@ func file_outstep_v1_node_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_node_proto_rawDescData
 }
 
-var file_outstep_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_outstep_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_outstep_v1_node_proto_goTypes = []any{
 	(*StreamHeader)(nil),  // 0: outstep.v1.StreamHeader
 	(*NodeReport)(nil),    // 1: outstep.v1.NodeReport
-	(*NodeRecord)(nil),    // 2: outstep.v1.NodeRecord
-	nil,                   // 3: outstep.v1.NodeReport.RoutesEntry
-	nil,                   // 4: outstep.v1.NodeReport.HopCountsEntry
-	(*ClusterMap)(nil),    // 5: outstep.v1.ClusterMap
-	(*ClusterLayout)(nil), // 6: outstep.v1.ClusterLayout
-	(*ServerReport)(nil),  // 7: outstep.v1.ServerReport
-	(*ShardRoute)(nil),    // 8: outstep.v1.ShardRoute
+	(*OlderCluster)(nil),  // 2: outstep.v1.OlderCluster
+	(*NodeRecord)(nil),    // 3: outstep.v1.NodeRecord
+	nil,                   // 4: outstep.v1.NodeReport.RoutesEntry
+	nil,                   // 5: outstep.v1.NodeReport.HopCountsEntry
+	(*ClusterMap)(nil),    // 6: outstep.v1.ClusterMap
+	(*ClusterLayout)(nil), // 7: outstep.v1.ClusterLayout
+	(*ServerReport)(nil),  // 8: outstep.v1.ServerReport
+	(*ShardRoute)(nil),    // 9: outstep.v1.ShardRoute
 }
 var file_outstep_v1_node_proto_depIdxs = []int32{
-	3, // 0: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
-	4, // 1: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
-	5, // 2: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
-	6, // 3: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
-	7, // 4: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
-	6, // 5: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
-	5, // 6: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
-	8, // 7: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 0: outstep.v1.NodeReport.routes:type_name -> outstep.v1.NodeReport.RoutesEntry
+	5, // 1: outstep.v1.NodeReport.hop_counts:type_name -> outstep.v1.NodeReport.HopCountsEntry
+	6, // 2: outstep.v1.NodeReport.map:type_name -> outstep.v1.ClusterMap
+	7, // 3: outstep.v1.NodeReport.layout:type_name -> outstep.v1.ClusterLayout
+	8, // 4: outstep.v1.NodeReport.server:type_name -> outstep.v1.ServerReport
+	2, // 5: outstep.v1.NodeReport.older_cluster:type_name -> outstep.v1.OlderCluster
+	7, // 6: outstep.v1.NodeRecord.layout:type_name -> outstep.v1.ClusterLayout
+	6, // 7: outstep.v1.NodeRecord.map:type_name -> outstep.v1.ClusterMap
+	9, // 8: outstep.v1.NodeReport.RoutesEntry.value:type_name -> outstep.v1.ShardRoute
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_node_proto_init() }
@@ -382,7 +484,7 @@ func file_outstep_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_node_proto_rawDesc), len(file_outstep_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -840,6 +840,8 @@ type ReplicaState struct {
 	Watermarks []*PeerWatermark `protobuf:"bytes,11,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Names the state machine's directory. Grows with every installed checkpoint.
 	StateNumber uint64 `protobuf:"varint,9,opt,name=state_number,json=stateNumber,proto3" json:"state_number,omitempty"`
+	// No entry from this index on has user data. 0, as before data directory 4, stands for last_index + 1.
+	FirstDiscardableIndex uint64 `protobuf:"varint,15,opt,name=first_discardable_index,json=firstDiscardableIndex,proto3" json:"first_discardable_index,omitempty"`
 	// Data directory 2 has these in place of raft_id and watermarks. Its Raft ids are node ids.
 	LegacyIsVoter bool             `protobuf:"varint,6,opt,name=legacy_is_voter,json=legacyIsVoter,proto3" json:"legacy_is_voter,omitempty"`
 	LegacyPeers   []*PeerWatermark `protobuf:"bytes,8,rep,name=legacy_peers,json=legacyPeers,proto3" json:"legacy_peers,omitempty"`
@@ -936,6 +938,13 @@ func (x *ReplicaState) GetWatermarks() []*PeerWatermark {
 func (x *ReplicaState) GetStateNumber() uint64 {
 	if x != nil {
 		return x.StateNumber
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetFirstDiscardableIndex() uint64 {
+	if x != nil {
+		return x.FirstDiscardableIndex
 	}
 	return 0
 }
@@ -1497,7 +1506,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\bwas_slow\x18\x10 \x01(\bR\awasSlow\x12\x1f\n" +
 	"\vis_draining\x18\x11 \x01(\bR\n" +
 	"isDraining\x12!\n" +
-	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\"\x8f\x03\n" +
+	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\"\xc7\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1511,7 +1520,8 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\v \x03(\v2\x19.outstep.v1.PeerWatermarkR\n" +
 	"watermarks\x12!\n" +
-	"\fstate_number\x18\t \x01(\x04R\vstateNumber\x12&\n" +
+	"\fstate_number\x18\t \x01(\x04R\vstateNumber\x126\n" +
+	"\x17first_discardable_index\x18\x0f \x01(\x04R\x15firstDiscardableIndex\x12&\n" +
 	"\x0flegacy_is_voter\x18\x06 \x01(\bR\rlegacyIsVoter\x12<\n" +
 	"\flegacy_peers\x18\b \x03(\v2\x19.outstep.v1.PeerWatermarkR\vlegacyPeers\"X\n" +
 	"\rPeerWatermark\x12\x17\n" +

@@ -1182,12 +1182,14 @@ type Routing struct {
 	Servers []*Server `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
 	// ClusterMap.version.
 	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// ClusterMap.cluster_id, or 0 without servers.
+	// ClusterMap.cluster_id, or 0 while the sender serves no cluster.
 	ClusterId uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Identifies the sender's loopback interface. 0 if unknown.
-	LoopbackId    uint64 `protobuf:"fixed64,7,opt,name=loopback_id,json=loopbackId,proto3" json:"loopback_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoopbackId uint64 `protobuf:"fixed64,7,opt,name=loopback_id,json=loopbackId,proto3" json:"loopback_id,omitempty"`
+	// The addresses of the removed servers.
+	FormerAddresses []string `protobuf:"bytes,8,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
@@ -1260,6 +1262,13 @@ func (x *Routing) GetLoopbackId() uint64 {
 		return x.LoopbackId
 	}
 	return 0
+}
+
+func (x *Routing) GetFormerAddresses() []string {
+	if x != nil {
+		return x.FormerAddresses
+	}
+	return nil
 }
 
 type ShardRoute struct {
@@ -1527,7 +1536,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\fmin_interval\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vminInterval\"\\\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\xee\x01\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\x99\x02\n" +
 	"\aRouting\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shards\x12,\n" +
@@ -1537,7 +1546,8 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vloopback_id\x18\a \x01(\x06R\n" +
-	"loopbackIdJ\x04\b\x03\x10\x04R\x05epoch\"\xbb\x01\n" +
+	"loopbackId\x12)\n" +
+	"\x10former_addresses\x18\b \x03(\tR\x0fformerAddressesJ\x04\b\x03\x10\x04R\x05epoch\"\xbb\x01\n" +
 	"\n" +
 	"ShardRoute\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x12\n" +

@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	ReplicationService_Deliver_FullMethodName         = "/outstep.v1.ReplicationService/Deliver"
 	ReplicationService_DeliverEntries_FullMethodName  = "/outstep.v1.ReplicationService/DeliverEntries"
+	ReplicationService_AnnounceRemoval_FullMethodName = "/outstep.v1.ReplicationService/AnnounceRemoval"
 	ReplicationService_FetchCheckpoint_FullMethodName = "/outstep.v1.ReplicationService/FetchCheckpoint"
 )
 
@@ -38,6 +39,8 @@ type ReplicationServiceClient interface {
 	// Like Deliver, for the messages that may hold log entries. It has a TCP
 	// connection of its own, so that heartbeats do not wait behind them.
 	DeliverEntries(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.DeliverRequest, emptypb.Empty], error)
+	// Gives a header and a report to whatever runs at the address of a removed server.
+	AnnounceRemoval(ctx context.Context, in *pb.DeliverRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Creates a checkpoint that lasts as long as the stream. The first request
 	// is answered with the manifest, and each later one with the chunks of a file.
 	FetchCheckpoint(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.CheckpointRequest, pb.CheckpointResponse], error)
@@ -77,6 +80,16 @@ func (c *replicationServiceClient) DeliverEntries(ctx context.Context, opts ...g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicationService_DeliverEntriesClient = grpc.ClientStreamingClient[pb.DeliverRequest, emptypb.Empty]
 
+func (c *replicationServiceClient) AnnounceRemoval(ctx context.Context, in *pb.DeliverRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, ReplicationService_AnnounceRemoval_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicationServiceClient) FetchCheckpoint(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.CheckpointRequest, pb.CheckpointResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ReplicationService_ServiceDesc.Streams[2], ReplicationService_FetchCheckpoint_FullMethodName, cOpts...)
@@ -102,6 +115,8 @@ type ReplicationServiceServer interface {
 	// Like Deliver, for the messages that may hold log entries. It has a TCP
 	// connection of its own, so that heartbeats do not wait behind them.
 	DeliverEntries(grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]) error
+	// Gives a header and a report to whatever runs at the address of a removed server.
+	AnnounceRemoval(context.Context, *pb.DeliverRequest) (*emptypb.Empty, error)
 	// Creates a checkpoint that lasts as long as the stream. The first request
 	// is answered with the manifest, and each later one with the chunks of a file.
 	FetchCheckpoint(grpc.BidiStreamingServer[pb.CheckpointRequest, pb.CheckpointResponse]) error
@@ -120,6 +135,9 @@ func (UnimplementedReplicationServiceServer) Deliver(grpc.ClientStreamingServer[
 }
 func (UnimplementedReplicationServiceServer) DeliverEntries(grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]) error {
 	return status.Error(codes.Unimplemented, "method DeliverEntries not implemented")
+}
+func (UnimplementedReplicationServiceServer) AnnounceRemoval(context.Context, *pb.DeliverRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AnnounceRemoval not implemented")
 }
 func (UnimplementedReplicationServiceServer) FetchCheckpoint(grpc.BidiStreamingServer[pb.CheckpointRequest, pb.CheckpointResponse]) error {
 	return status.Error(codes.Unimplemented, "method FetchCheckpoint not implemented")
@@ -159,6 +177,24 @@ func _ReplicationService_DeliverEntries_Handler(srv interface{}, stream grpc.Ser
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicationService_DeliverEntriesServer = grpc.ClientStreamingServer[pb.DeliverRequest, emptypb.Empty]
 
+func _ReplicationService_AnnounceRemoval_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.DeliverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServiceServer).AnnounceRemoval(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReplicationService_AnnounceRemoval_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServiceServer).AnnounceRemoval(ctx, req.(*pb.DeliverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ReplicationService_FetchCheckpoint_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(ReplicationServiceServer).FetchCheckpoint(&grpc.GenericServerStream[pb.CheckpointRequest, pb.CheckpointResponse]{ServerStream: stream})
 }
@@ -172,7 +208,12 @@ type ReplicationService_FetchCheckpointServer = grpc.BidiStreamingServer[pb.Chec
 var ReplicationService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "outstep.v1.ReplicationService",
 	HandlerType: (*ReplicationServiceServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "AnnounceRemoval",
+			Handler:    _ReplicationService_AnnounceRemoval_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Deliver",
