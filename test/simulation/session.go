@@ -66,7 +66,6 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 			}
 		}
 		confirmedIDs, canceledIDs := receiver.selectCalls(output.Confirms), receiver.selectCalls(output.Cancels)
-		receiver.worker.observeSentCancels(canceledIDs)
 		if len(tasks)+len(confirmedIDs)+len(canceledIDs)+len(output.EndedRuns) > 0 || output.Barrier != 0 {
 			controls := &pb.CoordinatorMessage{
 				ConfirmedCallIds: confirmedIDs, CanceledCallIds: canceledIDs, Barrier: output.Barrier,
@@ -77,9 +76,13 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 			receiver.coordinatorEnd.send(func() { receiver.worker.handleMessage(tasks, controls) })
 		}
 		for _, ended := range output.EndedSessions {
-			if ended.Session == receiver.id {
-				c.endSession(receiver, false)
+			if ended.Session != receiver.id {
+				continue
 			}
+			if ended.IsDrained {
+				receiver.coordinatorEnd.send(func() { receiver.worker.exit(true) })
+			}
+			c.endSession(receiver, false)
 		}
 	}
 }

@@ -70,6 +70,8 @@ type call struct {
 	// Only setCallState and promoteCall change these two, since counters depend on them.
 	state callState
 	kind  callKind
+	// isAdopted is set if an earlier session of the worker started the call.
+	isAdopted bool
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
 	// isMove is the result of movePacer.countMove.

@@ -16,6 +16,9 @@ var noUsage = map[string]float64{}
 func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport) {
 	ledger, hasSucceeded := &run.ledger, report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED
 	isCompletion := run.model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI
+	if call.isAdopted && report.MayBeBilled() {
+		ledger.deductBilledCall(call.worker)
+	}
 	switch {
 	case !report.MayBeBilled():
 		ledger.addCalls(call.worker, -1)

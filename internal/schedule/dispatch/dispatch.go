@@ -85,8 +85,6 @@ type Dispatcher struct {
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue        []*call
 	nextUnsavedScanTime time.Duration
-	// drainingCalls lists the announced calls of draining workers until their run has started.
-	drainingCalls []*call
 
 	lastCallID      CallID
 	lastSuccessTime time.Duration
@@ -133,7 +131,6 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 		run.collectReadySteps()
 		run.requestIdleSave(now)
 	}
-	dispatcher.cancelBlockedRechecks()
 	dispatcher.recheckUnsavedResults(now)
 	dispatcher.startRechecks()
 	for _, run := range dispatcher.activeRuns {

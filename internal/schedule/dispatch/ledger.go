@@ -28,6 +28,9 @@ import (
 // the difference between the two counts is final. Once every account has been reconciled in
 // this way, the rest of the reservation is released. If a worker is lost together with the
 // coordinator, the rest stays counted. journal/budgets.md compares the alternatives.
+//
+// After a rollback of the ledger, an announced call may come from a later reservation, while a lost worker has used
+// all of the inherited one. So a call is deducted from the inherited reservation only once it cannot be refunded.
 type ledger struct {
 	// totals has the live counts and no accounts. Its Version is the latest prepared
 	// one, and its ReservedCalls is what remains of the inherited reservation.
@@ -55,6 +58,8 @@ type account struct {
 	workerID      WorkerID
 	sessionNumber uint64
 	callCount     int64
+	// pendingDeductionCount is the number of announced calls that reduce the inherited reservation if they are billed.
+	pendingDeductionCount int64
 	// session is the worker's latest, or nil if it has had none with this dispatcher.
 	session *worker
 }
@@ -103,32 +108,49 @@ func (ledger *ledger) hasLaterSession(announcement *pb.Announcement) bool {
 	return account != nil && account.sessionNumber > announcement.GetSessionNumber()
 }
 
-// countUnknownCalls adds the unreported calls of a worker without an account. Their reports may
-// refund them, and a ledger that was rolled back never counted them.
-func (run *Run) countUnknownCalls(announcement *pb.Announcement) {
-	if ledger := &run.ledger; ledger.accountsByWorker[WorkerID(announcement.GetWorkerId())] == nil {
-		for _, announced := range announcement.GetCalls() {
-			if announced.GetRunUid() == uint64(run.uid) && !announced.GetFinished() {
-				ledger.totals.Calls, ledger.hasChanges = ledger.totals.Calls+1, true
-			}
+// reconcileAnnouncement updates the account of a new session.
+func (run *Run) reconcileAnnouncement(session *worker, announcement *pb.Announcement) {
+	var unreportedCount int64
+	for _, announced := range announcement.GetCalls() {
+		if announced.GetRunUid() == uint64(run.uid) && !announced.GetFinished() {
+			unreportedCount++
 		}
 	}
+	ledger := &run.ledger
+	if ledger.accountsByWorker[session.id] == nil && unreportedCount > 0 {
+		// The reports may refund these calls, and a ledger that was rolled back never counted them.
+		ledger.totals.Calls += unreportedCount
+		ledger.hasChanges = true
+	}
+	ledger.reconcileAccount(session, session.callCounts[run.uid], unreportedCount)
 }
 
 // reconcileAccount replaces the ledger's count of a worker's calls with the worker's own.
 // Without an account, the earlier calls of the worker are already part of the total.
-func (ledger *ledger) reconcileAccount(session *worker, callCount int64) {
+func (ledger *ledger) reconcileAccount(session *worker, callCount, unreportedCount int64) {
 	account, totals := ledger.accountsByWorker[session.id], ledger.totals
 	if account == nil {
 		account = ledger.addAccount(session.id, callCount)
 	} else if account.session == nil {
-		totals.ReservedCalls -= min(totals.ReservedCalls, max(0, callCount-account.callCount))
+		addedCount := max(0, callCount-account.callCount)
+		account.pendingDeductionCount = min(addedCount, unreportedCount)
+		totals.ReservedCalls -= min(totals.ReservedCalls, addedCount-account.pendingDeductionCount)
 		if ledger.inheritedCount--; ledger.inheritedCount == 0 && totals.ReservedCalls > 0 {
 			totals.ReservedCalls, ledger.hasChanges = 0, true
 		}
 	}
 	account.session, account.sessionNumber = session, session.sessionNumber
 	ledger.addCalls(session, callCount-account.callCount)
+}
+
+// deductBilledCall follows the report of an announced call that may be billed.
+func (ledger *ledger) deductBilledCall(session *worker) {
+	account := ledger.accountsByWorker[session.id]
+	if account.pendingDeductionCount > 0 && ledger.totals.ReservedCalls > 0 {
+		account.pendingDeductionCount--
+		ledger.totals.ReservedCalls--
+		ledger.hasChanges = true
+	}
 }
 
 func (ledger *ledger) addCalls(session *worker, count int64) {

@@ -45,6 +45,23 @@ func TestFailoverReleasesTheReservationOnceEveryWorkerHasAnnounced(t *testing.T)
 	require.EqualValues(t, 8, fixture.getStoredCallCount())
 }
 
+// After a rollback of the ledger, worker 2 may have used the whole reservation, and worker 1 a later one.
+func TestAnnouncedCallReducesTheInheritedReservationOnlyIfItIsBilled(t *testing.T) {
+	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_SUCCEEDED} {
+		fixture := newFixture(t, 4, 4)
+		fixture.addIsolatedAgents(8, nil)
+		starts := fixture.takeStarts(0)
+		storedCount := fixture.getStoredCallCount()
+
+		run := fixture.failOver()
+		announced := Start{Assignment: Assignment{1, 99}, Run: 1, AgentStep: starts[0].AgentStep}
+		fixture.getCallCounts(1)[1]++
+		fixture.addWorker(1, 4, announced)
+		fixture.reportOutcome(announced, outcome)
+		require.Equal(t, storedCount, run.countCalls(), outcome)
+	}
+}
+
 func TestOvercountOfASteadyRunIsAQuarterOfItsSlots(t *testing.T) {
 	fixture := newFixture(t, 1000)
 	run := fixture.addIsolatedAgents(1000, nil)

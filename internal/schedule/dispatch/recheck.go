@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"slices"
 	"time"
 
 	"outstep/internal/pb"
@@ -15,7 +14,9 @@ import (
 
 // adoptCall takes over an announced call. Its step may lie ahead of the scoreboard.
 func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, announced *pb.AnnouncedCall) {
-	adopted := &call{id: CallID(announced.GetCallId()), startTime: now, worker: worker, kind: kindAnnounced}
+	adopted := &call{
+		id: CallID(announced.GetCallId()), startTime: now, worker: worker, kind: kindAnnounced, isAdopted: true,
+	}
 	adopted.Agent, adopted.Step = world.AgentIndex(announced.GetAgent()), world.Step(announced.GetStep())
 	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
 	if run != nil && run.acceptAnnouncedAgent(adopted.Agent) {
@@ -66,19 +67,12 @@ func (dispatcher *Dispatcher) startRechecks() {
 	}
 }
 
-// cancelBlockedRechecks ends the announced calls of draining workers whose step is not released although
-// the scoreboard is current. That follows a rollback, and the release may need calls that nobody makes.
-func (dispatcher *Dispatcher) cancelBlockedRechecks() {
-	dispatcher.drainingCalls = slices.DeleteFunc(dispatcher.drainingCalls, func(call *call) bool {
-		if !call.state.isAttached() || !call.state.isHeld() {
-			return true
-		}
-		isCurrent := call.run.started && call.run.isSettled() && !call.run.isWithheld(call.Agent)
-		if isCurrent && !call.run.isReleased(call.AgentStep) {
-			call.run.cancelCall(call)
-		}
-		return isCurrent
-	})
+// isBlockedResult reports whether the call is an announced result whose step is not released although the scoreboard
+// is current. That follows a rollback, and the release may need calls that no worker is left to make.
+func (call *call) isBlockedResult() bool {
+	run := call.run
+	return call.kind == kindAnnounced && call.state == callSucceeded &&
+		run.started && run.isSettled() && !run.isWithheld(call.Agent) && !run.isReleased(call.AgentStep)
 }
 
 // DiscardCall reports that a call failed its recheck, and requeues its step. An

@@ -101,7 +101,7 @@ func TestResultsThatGetNoRecheckAreCanceled(t *testing.T) {
 	require.True(t, fixture.IsWorkerIdle(1))
 }
 
-func TestDrainCancelsAnnouncedCallsThatARollbackBlocked(t *testing.T) {
+func TestDrainKeepsAResultThatARollbackBlockedUntilItsEnd(t *testing.T) {
 	fixture := newFixture(t)
 	spec, board := buildRow(2, 1000, nil)
 	run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec})
@@ -110,9 +110,14 @@ func TestDrainCancelsAnnouncedCallsThatARollbackBlocked(t *testing.T) {
 	fixture.DrainWorker(1)
 	run.Load(board)
 	fixture.takeStarts(time.Second)
-	require.Empty(t, fixture.Cancels, "the scoreboard may lag until Start")
+	require.False(t, fixture.IsWorkerIdle(1), "the scoreboard may lag until Start")
 	run.Start()
 	fixture.takeStarts(0)
 	require.Equal(t, []Start{released}, fixture.rechecks)
-	require.Equal(t, []Assignment{blocked.Assignment}, fixture.Cancels)
+	require.False(t, fixture.IsWorkerIdle(1))
+	require.Empty(t, fixture.Cancels, "the blocked step may be released before the drain ends")
+
+	run.Advance(0, run.GetState(0))
+	fixture.takeStarts(0)
+	require.True(t, fixture.IsWorkerIdle(1))
 }

@@ -106,7 +106,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	run.SetReruns(entry.GetReruns())
 	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
 		worker := dispatcher.workers[id]
-		run.ledger.reconcileAccount(worker, worker.callCounts[run.uid])
+		run.ledger.reconcileAccount(worker, worker.callCounts[run.uid], 0)
 		run.adoptCachedValues(worker)
 	}
 	return run

@@ -97,9 +97,8 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	dispatcher.statistics.WorkerCount++
 	dispatcher.statistics.SlotCount += slotCount
 	for _, run := range dispatcher.runs {
-		run.countUnknownCalls(announcement)
 		run.adoptCachedValues(added)
-		run.ledger.reconcileAccount(added, added.callCounts[run.uid])
+		run.reconcileAnnouncement(added, announcement)
 		run.inheritLimits(now, added)
 	}
 	dispatcher.requireLedgerSaves(added)
@@ -121,8 +120,6 @@ func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 	for _, call := range drained.listCalls() {
 		if call.isSpeculating() {
 			call.run.cancelCall(call)
-		} else if call.kind == kindAnnounced {
-			dispatcher.drainingCalls = append(dispatcher.drainingCalls, call)
 		}
 	}
 	dispatcher.closeAccountsIfDrained(drained)
@@ -135,10 +132,10 @@ func (dispatcher *Dispatcher) closeAccountsIfDrained(worker *worker) {
 	}
 }
 
-// IsWorkerIdle reports whether a worker holds no call, no unsaved result and no count that a ledger needs.
+// IsWorkerIdle reports whether a worker holds no call, no result that can be saved and no count that a ledger needs.
 func (dispatcher *Dispatcher) IsWorkerIdle(id WorkerID) bool {
-	worker := dispatcher.workers[id]
-	return worker == nil || len(worker.calls) == 0 && worker.unsavedLedgerCount == 0
+	worker, needsWorker := dispatcher.workers[id], func(held *call) bool { return !held.isBlockedResult() }
+	return worker == nil || worker.unsavedLedgerCount == 0 && !slices.ContainsFunc(worker.calls, needsWorker)
 }
 
 // RemoveWorker ends a session whose stream has closed. Its steps are requeued after
