@@ -15,6 +15,8 @@ type callLog struct {
 	calls map[callKey][]*task
 	// lossTimes has the latest time at which a rollback or a rewind removed the record of a step.
 	lossTimes map[runStep]time.Duration
+	// unknownWorkers have been in no roster since the last rollback of shard 0. It is replaced, never modified.
+	unknownWorkers []*worker
 }
 
 type runStep struct {
@@ -41,12 +43,6 @@ func (t *task) hasLostLease() bool {
 // precedesRollback reports whether the step may be saved only in a history that was rolled back, or depend on one.
 func (t *task) precedesRollback() bool {
 	return t.worker.openTimes[t.Generation] <= slices.Max(t.worker.rollbackTimes)
-}
-
-// hasCrashedWithCancel covers a cancel that observeControls never sees because its receiver has crashed.
-// The cancel ends the call's lease, so the step can be called again before the worker's lease expires.
-func (t *task) hasCrashedWithCancel() bool {
-	return t.isCanceledAfterRollback && t.worker.isDead
 }
 
 func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
@@ -88,34 +84,6 @@ func (s *Simulation) checkCallCount(entry *pb.Run, reportedCount int64) {
 	}
 }
 
-// observeCatalogRollback marks the unreported calls of a forgotten history that the next coordinator will deduct from
-// a restored reservation. It cannot tell them from calls of that reservation, which another worker may have used up.
-func (s *Simulation) observeCatalogRollback() {
-	restored := s.history[0]
-	for _, w := range s.workers {
-		for _, t := range w.tasks {
-			ledger, lastIndex := restored.catalog[t.Run].GetLedger(), len(t.catalogEntries)-1
-			isForgotten := lastIndex >= len(restored.entries) ||
-				restored.entries[lastIndex] != t.catalogEntries[lastIndex]
-			sharesReservation := ledger.GetReservedCalls() > 0 && len(ledger.WorkerIds) > 1 &&
-				slices.Contains(ledger.WorkerIds, w.id)
-			t.usesRestoredReservation = isForgotten && sharesReservation && !t.isReported
-		}
-	}
-}
-
-// observeReports lowers the required count by the refund of each call that observeCatalogRollback has marked.
-func (w *worker) observeReports(reports []*pb.CallReport) {
-	for _, report := range reports {
-		t := w.tasks[report.CallId]
-		if t.usesRestoredReservation && !t.isReported && !report.MayBeBilled() {
-			w.counts["refund of a forgotten call"]++
-			w.history[0].billedCounts[t.Run]--
-		}
-		t.isReported = true
-	}
-}
-
 // checkActivity checks the live count under the condition on which the HTTP API prefers it to the catalog's.
 func (c *coordinatorDriver) checkActivity() {
 	for _, t := range c.towns {
@@ -132,31 +100,27 @@ func (c *coordinatorDriver) checkActivity() {
 // checkRepetition requires a reason for each earlier successful call with the same input.
 func (s *Simulation) checkRepetition(t *task) {
 	for _, earlier := range s.calls[t.getKey()] {
-		if t.isRepeatable || t.isSpeculative() || earlier.isRepeatable || earlier.hasCrashedWithCancel() {
+		if t.isRepeatable || t.isSpeculative() || earlier.isRepeatable {
 			continue
 		}
 		s.counts["repeated call"]++
 		wasRecordLost := s.lossTimes[t.getKey().runStep] >= min(t.assignTime, earlier.assignTime)
-		if !wasRecordLost && !t.hasLostLease() && !earlier.hasLostLease() {
+		switch {
+		case wasRecordLost || t.hasLostLease() || earlier.hasLostLease():
+		case slices.Contains(t.unknownWorkers, earlier.worker):
+			// No server had a record of that worker. journal/oracle-exemptions.md explains why this is permitted.
+			s.counts["repeated call of an unknown worker"]++
+		default:
 			fail("repeated call: worker %d called step %d of agent %d, which worker %d was given at %v",
 				t.worker.id, t.Step, t.Agent, earlier.worker.id, earlier.assignTime)
 		}
 	}
 }
 
-// mayBlockDrain reports whether the task's worker is draining and an input of its step may be unsaved. After a rollback
-// the guarantees permit repeating such a call, whether or not the worker has received its cancel by then.
-func (t *task) mayBlockDrain() bool {
-	return t.worker.isDraining && t.worker.history.getLowestClock(t.worker.getTown(t.Run)) < t.Step-1
-}
-
-func (w *worker) observeSentCancels(callIDs []uint64) {
-	for _, id := range callIDs {
-		if t := w.tasks[id]; t != nil && t.precedesRollback() {
-			t.isCanceledAfterRollback = true
-			t.isRepeatable = t.isRepeatable || t.mayBlockDrain()
-		}
-	}
+// observeRoster applies to each roster that shard 0 saves, or that a new coordinator reads.
+func (log *callLog) observeRoster(roster *pb.Roster) {
+	isListed := func(w *worker) bool { return slices.Contains(roster.WorkerIds, w.id) }
+	log.unknownWorkers = slices.DeleteFunc(slices.Clone(log.unknownWorkers), isListed)
 }
 
 // observeControls notes which calls the coordinator has a right to repeat.
@@ -206,15 +170,6 @@ func (s *Simulation) observeLoss(shard int, uid world.RunUID, before, after *sha
 type lease struct {
 	session *session
 	expiry  time.Duration
-}
-
-// observeRoster ends the leases that a rollback of shard 0 has forgotten: no coordinator can know to wait for them.
-func (c *coordinatorDriver) observeRoster(roster *pb.Roster) {
-	for _, w := range c.everyWorker {
-		if !slices.Contains(roster.WorkerIds, w.id) {
-			w.leaseLossTime = max(w.leaseLossTime, c.rollbackTimes[0])
-		}
-	}
 }
 
 func (c *coordinatorDriver) renewLease(opened *session) {

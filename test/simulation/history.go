@@ -168,6 +168,8 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	case *pb.Command_PutRun:
 		h.catalog[world.RunUID(kind.PutRun.Uid)] = kind.PutRun
 		s.checkCatalogEntry(kind.PutRun)
+	case *pb.Command_PutRoster:
+		s.observeRoster(kind.PutRoster)
 	case *pb.Command_PutClusterMap:
 		s.checkClusterMap(h.clusterMap, kind.PutClusterMap)
 		h.clusterMap = kind.PutClusterMap

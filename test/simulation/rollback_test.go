@@ -1,14 +1,10 @@
 package simulation
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"outstep/internal/world"
 )
 
 // findSeed returns the first seed whose settings match.
@@ -58,38 +54,4 @@ func TestRunCompletesAgainAfterItsRepairIsRolledBack(t *testing.T) {
 		s.rollBackCluster(unrepaired, false)
 	})
 	require.NoError(t, err)
-}
-
-func TestOracle_UndeliveredCancelPermitsRepeatingOnlyABlockedCallOfADrainingWorker(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		isDraining, isRolledBack bool
-		stepOffset               world.Step
-		isPermitted              bool
-	}{
-		"blocked after a rollback": {isDraining: true, isRolledBack: true, stepOffset: 2, isPermitted: true},
-		"all inputs are saved":     {isDraining: true, isRolledBack: true, stepOffset: 1},
-		"no rollback":              {isDraining: true, stepOffset: 2},
-		"no drain":                 {isRolledBack: true, stepOffset: 2},
-	} {
-		_, err := runScript(1, nil, func(s *Simulation) {
-			w := s.workers[0]
-			require.True(t, s.runUntil(time.Minute, func() bool { return len(w.tasks) > 0 }))
-			earlier := w.tasks[slices.Sorted(maps.Keys(w.tasks))[0]]
-			earlier.Step = s.history.getLowestClock(s.getTown(earlier.Run)) + test.stepOffset
-			s.calls[earlier.getKey()], w.isDraining = []*task{earlier}, test.isDraining
-			if test.isRolledBack {
-				s.rollbackTimes[0] = s.now
-			}
-			repeated := *earlier
-			w.observeSentCancels([]uint64{earlier.handle.CallID})
-			s.checkRepetition(&repeated)
-			fail("the repetition is permitted")
-		})
-		if test.isPermitted {
-			require.ErrorContains(t, err, "the repetition is permitted", name)
-		} else {
-			require.ErrorContains(t, err, "repeated call", name)
-		}
-	}
 }

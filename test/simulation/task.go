@@ -33,15 +33,11 @@ type task struct {
 	// missingValues are the values of request that are still to be fetched.
 	missingValues []valueReference
 	// isRunning holds from BeginCall to FinishCall, and isSent once the model has the request.
-	isRunning, isSent, isReleased, isReported bool
+	isRunning, isSent, isReleased bool
 	// isRepeatable holds if the call gives no reason not to call its step again.
 	isRepeatable bool
-	// isCanceledAfterRollback is set when the coordinator sends the cancel, whether or not it is delivered.
-	isCanceledAfterRollback bool
-	// catalogEntries is the log of shard 0 at assignTime.
-	catalogEntries []appliedEntry
-	// usesRestoredReservation is set by observeCatalogRollback.
-	usesRestoredReservation bool
+	// unknownWorkers is callLog.unknownWorkers at assignTime.
+	unknownWorkers []*worker
 }
 
 type valueReference struct {
@@ -52,7 +48,7 @@ type valueReference struct {
 func newTask(receiver *session, assigned coordinator.Task) *task {
 	w := receiver.worker
 	t := &task{Task: assigned, worker: w, session: receiver, assignTime: w.now}
-	t.isRepeatable, t.catalogEntries = t.isSpeculative(), w.history[0].entries
+	t.isRepeatable, t.unknownWorkers = t.isSpeculative(), w.unknownWorkers
 	t.handle = &calltable.Task{
 		CallID: uint64(t.Call), Run: t.Run, AgentStep: t.AgentStep, Shard: t.Agent.GetShard(w.shardCount),
 		Generation: t.Generation, Predicted: t.Predicted, Recheck: t.Recheck,

@@ -131,7 +131,6 @@ func (w *worker) sendMessage() {
 	}
 	current, message := w.session, w.table.TakeMessage()
 	current.sendTime = w.now
-	w.observeReports(message.Reports)
 	current.workerEnd.send(func() {
 		if isHeartbeat := len(message.Reports) == 0 && proto.Size(message) == 0; !isHeartbeat {
 			current.coordinator.postEvent(coordinator.MessageReceived{Session: current.id, Message: message})
