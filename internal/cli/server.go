@@ -53,6 +53,8 @@ SIGTERM hands over leadership and stops.`,
 	flags.DurationVar(&config.HealingDelay, "healing-delay", placement.DefaultHealingDelay,
 		"rebuild the replicas of a server that has been down for this long; 0 means never")
 	peers := flags.String("peers", "", "the cluster's servers, this one included, as `ID=HOST:PORT,...`")
+	flags.Func("tuning", "", config.Tuning.Parse)
+	flags.Lookup("tuning").Hidden = true
 	requireFlags(command, "id", "data-dir", "peers")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if config.NodeID == 0 {

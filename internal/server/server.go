@@ -47,7 +47,8 @@ type Config struct {
 	FoundingDelay time.Duration
 	Security      transport.Security
 	// FS defaults to the operating system's file system.
-	FS vfs.FS
+	FS     vfs.FS
+	Tuning Tuning
 }
 
 // Run serves until ctx is canceled, and then hands over its leaderships. It
@@ -89,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	shardService := shardserver.New(host, config.FS, config.DataDirectory)
 	cluster.SetLocalService(shardService)
-	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster)
+	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster, config.Tuning.Coordinator)
 
 	grpcServer := transport.NewServer(config.Security, router.GetRelayOptions()...)
 	defer grpcServer.Stop()
@@ -139,7 +140,7 @@ func openHost(
 			LoopbackID: transport.GetLoopbackID(),
 		},
 		SetAddresses: peers.SetAddresses, Resize: budget.resize, LoadClusterMap: (*store.Store).GetClusterMap,
-		Directory: config.DataDirectory, FS: config.FS,
+		Directory: config.DataDirectory, FS: config.FS, Tuning: config.Tuning.Replica,
 		GetConnection: func(nodeID uint64) replica.Connection { return peers.GetConnection(nodeID) },
 		OpenStateMachine: func(shard int, directory string) (*store.Store, error) {
 			return store.Open(store.Config{

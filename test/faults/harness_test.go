@@ -5,6 +5,7 @@ package faults
 import (
 	"cmp"
 	_ "embed"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/server"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/history"
 	"outstep/test/faults/modelservice"
@@ -101,6 +103,7 @@ type options struct {
 	cacheSize, urlCount                                        int
 	hasLargeValues, hasIdlePeriods                             bool
 	script                                                     *modelservice.Script
+	tuning                                                     server.Tuning
 
 	healingDelay, maxSavingPause time.Duration
 	zones                        []string
@@ -186,6 +189,11 @@ func (h *harness) startCluster() {
 
 // listServerFlags omits --replicas where the default must give h.replicaCount.
 func (h *harness) listServerFlags() (flags []string) {
+	if h.tuning != (server.Tuning{}) {
+		text, err := json.Marshal(h.tuning)
+		require.NoError(h.t, err)
+		flags = append(flags, "--tuning", string(text))
+	}
 	if h.serverCount >= 5 && h.replicaCount == 3 && !h.startsOnFirstRelease {
 		flags = append(flags, "--replicas", "3")
 	}

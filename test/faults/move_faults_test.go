@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/server"
+	"outstep/internal/storage/replica"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/faultyfs"
 )
@@ -38,12 +40,8 @@ type moveRound struct {
 	hasReached     movePhase
 }
 
-// In shortLogBinary, a Raft log is truncated after 2 MiB, so a new replica needs a checkpoint, which takes seconds.
-var shortLogBinary = &binary{name: "faultyserver-short-log", mainPackage: faultyServerPackage,
-	substitutions: []substitution{
-		replaceCode("storage/replica", "host.go", "bytes/replicaCount", "bytes/replicaCount/96"),
-		replaceCode("storage/replica", "throttle.go", "BytesPerSecond = 64 << 20", "BytesPerSecond = 2 << 20"),
-	}}
+// With shortLogTuning, a Raft log is truncated after 2 MiB, so a new replica needs a checkpoint, which takes seconds.
+var shortLogTuning = server.Tuning{Replica: replica.Tuning{LogBudgetDivisor: 96, TransferBytesPerSecond: 2 << 20}}
 
 func listMoveCases() (cases []targetedFault) {
 	interruptions := map[string]func(*harness, move){
@@ -65,7 +63,9 @@ func listMoveCases() (cases []targetedFault) {
 				[]moveRound{{false, hasTargetDirectory}, {false, isTargetVoter}, {true, isTargetVoter}})
 		}, options{serverBinary: faultyServerBinary, hasMoves: true}}, settings})
 	}
-	withCopies := options{serverBinary: shortLogBinary, hasMoves: true, outputBytes: 2048, slotCount: 10}
+	withCopies := options{
+		serverBinary: faultyServerBinary, tuning: shortLogTuning, hasMoves: true, outputBytes: 2048, slotCount: 10,
+	}
 	for _, name := range []string{"power_loss_all", "power_loss_target", "erase_source", "partition_voter"} {
 		cases = append(cases, targetedFault{fault{name + "_during_copies", func(h *harness) {
 			h.WaitUntil("each shard has 3 MB", func() bool { return h.getStatus().CountSavedCalls() >= 3000 })

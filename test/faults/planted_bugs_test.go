@@ -156,7 +156,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 func listBinaries() []*binary {
 	binaries := []*binary{
 		productBinary, faultyServerBinary, firstReleaseBinary,
-		clockJumpBinary, standbyBinary, shortLogBinary, noWindowBinary, smallTilesBinary, regionsBinary,
+		clockJumpBinary, noWindowBinary, smallTilesBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)

@@ -11,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server"
+	"outstep/internal/server/coordinatorserver"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/modelservice"
 )
@@ -22,14 +25,11 @@ const (
 	regionCallBudget = 2000
 )
 
-// In regionsBinary, every run that saves a step has regions. A busy machine also
+// With regionTuning, every run that saves a step has regions. A busy machine also
 // fails updates, so the backoff is limited to keep the next regions within WaitTimeout.
-var regionsBinary = &binary{name: "outstep-regions", mainPackage: productPackage, substitutions: []substitution{
-	insertAfter("server/coordinatorserver", "driver.go", "coordinator.New(coordinator.Config{",
-		"RegionPolicy: coordinator.RegionPolicy{"+
-			"MinAgentCount: 10, MinStepRate: 1, Interval: 500e6, MaxCopyCount: 16},"),
-	replaceCode("schedule/coordinator", "regions.go", "maxBackoffExponent = ", "maxBackoffExponent = 1 // "),
-}}
+var regionTuning = server.Tuning{Coordinator: coordinatorserver.Tuning{RegionPolicy: coordinator.RegionPolicy{
+	MinAgentCount: 10, MinStepRate: 1, Interval: 500 * time.Millisecond, MaxCopyCount: 16, MaxBackoffExponent: 1,
+}}}
 
 var (
 	regionEventPattern = regexp.MustCompile(`(run loaded|regions created|regions recalled)"? run=` + runID)
@@ -89,7 +89,7 @@ func TestFaultsWithRegions(t *testing.T) {
 }
 
 func runRegionFault(t *testing.T, injected fault, selected setting) {
-	injected.options.binary = regionsBinary
+	injected.options.tuning = regionTuning
 	h := startHarness(t, selected, injected.options)
 	h.WaitUntilReady()
 	h.findRegionServer()

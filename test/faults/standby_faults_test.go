@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/server"
+	"outstep/internal/server/coordinatorserver"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/modelservice"
 )
 
-// standbyBinary keeps a standby for every run. The product does so only for runs too large to record.
-var standbyBinary = &binary{name: "outstep-standby", mainPackage: productPackage, substitutions: []substitution{
-	replaceCode("schedule/coordinator", "standby.go", "StandbyStepCount = 200_000", "StandbyStepCount = 1"),
-}}
+// standbyTuning keeps a standby for every run. By default, only runs too large to record have one.
+var standbyTuning = server.Tuning{Coordinator: coordinatorserver.Tuning{StandbyStepCount: 1}}
 
 var standbyCases = []targetedFault{
 	{buildStandbyFault("kill_leader", requireTakeover(killServer)),
@@ -36,7 +36,7 @@ func buildStandbyFault(name string, inject func(*harness)) fault {
 		}
 		h.requireProgress()
 		inject(h)
-	}, options{binary: standbyBinary}}
+	}, options{tuning: standbyTuning}}
 }
 
 func requireTakeover(inject func(*harness, *cluster.Process)) func(*harness) {

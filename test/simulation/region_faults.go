@@ -33,7 +33,8 @@ func (s *Simulation) drawRegionSettings() {
 	s.regionSettings = regionSettings{
 		hasRegions: true, maxRegionDelay: s.drawLogDuration(100*time.Microsecond, 200*time.Millisecond),
 		regionPolicy: coordinator.RegionPolicy{
-			MinAgentCount: 2 + s.random.IntN(4), MinStepRate: drawElement(s, []float64{0.1, 0.1, 20}),
+			MaxBackoffExponent: 8,
+			MinAgentCount:      2 + s.random.IntN(4), MinStepRate: drawElement(s, []float64{0.1, 0.1, 20}),
 			Interval:     s.drawLogDuration(5*time.Millisecond, 500*time.Millisecond),
 			MaxCopyCount: drawElement(s, []float64{2, math.Inf(1), math.Inf(1)}),
 		},

@@ -32,8 +32,6 @@ const (
 	maxSlowIntervalCount, slowRateDivisor = 5, 5
 	// Every balanceIntervalCount intervals, regions are drawn again if the busiest has maxImbalance times its due load.
 	balanceIntervalCount, maxImbalance = 10, 1.5
-	// The wait after a failure doubles up to 2^maxBackoffExponent intervals.
-	maxBackoffExponent = 8
 )
 
 // RegionPolicy says when a run's scoreboard is divided into regions.
@@ -45,11 +43,13 @@ type RegionPolicy struct {
 	Interval    time.Duration
 	// MaxCopyCount limits the mean number of regions that follow an agent.
 	MaxCopyCount float64
+	// The wait after a failure doubles up to 2^MaxBackoffExponent intervals.
+	MaxBackoffExponent int
 }
 
 // Below 50,000 steps/s, the scoreboard leaves the loop mostly idle, and a region would only add a round trip.
 var defaultRegionPolicy = RegionPolicy{
-	MinAgentCount: 50_000, MinStepRate: 50_000, Interval: time.Second, MaxCopyCount: 1.5,
+	MinAgentCount: 50_000, MinStepRate: 50_000, Interval: time.Second, MaxCopyCount: 1.5, MaxBackoffExponent: 8,
 }
 
 // regionState belongs to a run that is large enough for regions.
@@ -125,7 +125,7 @@ func (core *Core) endRegionInterval(run *activeRun) {
 	}
 	switch {
 	case run.regions == nil:
-		isDue := run.intervalCount >= 1<<min(run.failureCount, maxBackoffExponent)
+		isDue := run.intervalCount >= 1<<min(run.failureCount, core.regionPolicy.MaxBackoffExponent)
 		if isDue && stepRate >= core.regionPolicy.MinStepRate && !run.isPaused && run.load.board.HasIndex() {
 			core.createRegions(run)
 		}

@@ -19,7 +19,9 @@ import (
 const rowAgentCount, rowSpacing = 32, 1000
 
 // rowPolicy gives four regions to a run that saves one step of every agent in an interval.
-var rowPolicy = RegionPolicy{MinAgentCount: 8, MinStepRate: rowAgentCount, Interval: time.Second, MaxCopyCount: 4}
+var rowPolicy = RegionPolicy{
+	MinAgentCount: 8, MinStepRate: rowAgentCount, Interval: time.Second, MaxCopyCount: 4, MaxBackoffExponent: 8,
+}
 
 // regionFixture drives a Core with one shard and real regions. All I/O completes at once.
 type regionFixture struct {
@@ -190,7 +192,7 @@ func (f *regionFixture) takeCreatedNodes() (nodes []uint64) {
 // runUntilCreation runs at the full rate until regions are created.
 func (f *regionFixture) runUntilCreation() (intervalCount int, nodes []uint64) {
 	for f.updates = nil; nodes == nil; intervalCount++ {
-		require.Less(f, intervalCount, 1<<maxBackoffExponent, "no regions are created")
+		require.Less(f, intervalCount, 1<<rowPolicy.MaxBackoffExponent, "no regions are created")
 		f.runInterval(rowAgentCount)
 		nodes = f.takeCreatedNodes()
 	}

@@ -118,9 +118,9 @@ func TestMalformedReportRecallsTheRegions(t *testing.T) {
 func TestBackoffDoublesAndTheFailedNodeIsLeftOutOnce(t *testing.T) {
 	f := startDelegatedRun(t)
 	f.failingNodes = []uint64{2, 3}
-	for failureCount := 1; failureCount <= maxBackoffExponent+1; failureCount++ {
+	for failureCount := 1; failureCount <= rowPolicy.MaxBackoffExponent+1; failureCount++ {
 		intervalCount, nodes := f.runUntilCreation()
-		require.Equal(t, 1<<min(failureCount, maxBackoffExponent), intervalCount)
+		require.Equal(t, 1<<min(failureCount, rowPolicy.MaxBackoffExponent), intervalCount)
 		node := uint64(2 + failureCount%2)
 		require.Equal(t, []uint64{node, node, node, node}, nodes)
 	}

@@ -14,6 +14,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/server/query"
 	"outstep/internal/server/submission"
 	"outstep/internal/storage/replica"
@@ -33,17 +34,24 @@ type Service struct {
 	cluster  *query.Cluster
 	uploads  submission.Admission
 	standbys *standbySet
+	tuning   Tuning
 
 	mutex   sync.Mutex
 	current *driver       // nil unless this server coordinates
 	changed chan struct{} // closed when current changes
 }
 
+// Tuning holds the fields of coordinator.Config that tests change.
+type Tuning struct {
+	StandbyStepCount int64
+	RegionPolicy     coordinator.RegionPolicy
+}
+
 // New returns a service that refuses requests until Run gains leadership. group is shard 0.
-func New(group *replica.Handle[*store.Store], cluster *query.Cluster) *Service {
+func New(group *replica.Handle[*store.Store], cluster *query.Cluster, tuning Tuning) *Service {
 	return &Service{
 		group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{}),
-		standbys: &standbySet{group: group, cluster: cluster},
+		standbys: &standbySet{group: group, cluster: cluster}, tuning: tuning,
 	}
 }
 

@@ -57,6 +57,14 @@ type Config[M statemachine.StateMachine] struct {
 	LoadClusterMap func(machine M) (*pb.ClusterMap, error)
 	// Limits applies to each local replica. By default they share a fixed budget.
 	Limits consensus.Limits
+	Tuning Tuning
+}
+
+// Tuning holds the thresholds that tests lower. Each zero field selects its default.
+type Tuning struct {
+	// LogBudgetDivisor divides the byte budgets from which the replicas' limits are computed.
+	LogBudgetDivisor       uint64
+	TransferBytesPerSecond float64
 }
 
 func (config Config[M]) validate() error {
@@ -100,7 +108,7 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
-	h := &Host[M]{config: config, transferLimiter: newTransferLimiter()}
+	h := &Host[M]{config: config, transferLimiter: newTransferLimiter(config.Tuning.TransferBytesPerSecond)}
 	h.links = &peerLinks{
 		nodeID: config.NodeID, getConnection: config.GetConnection, getState: h.getState,
 		adoptMap: func(clusterMap *pb.ClusterMap) { h.reporter.adoptMap(clusterMap) }, refusals: map[uint64]refusal{},
@@ -234,8 +242,8 @@ func (h *Host[M]) getLimits() consensus.Limits {
 	if h.config.Limits != (consensus.Limits{}) {
 		return h.config.Limits
 	}
-	replicaCount := uint64(max(h.getState().ExpectedReplicaCount, 1))
-	divide := func(bytes uint64) uint64 { return max(bytes/replicaCount, 2<<20) }
+	divisor := uint64(max(h.getState().ExpectedReplicaCount, 1)) * max(h.config.Tuning.LogBudgetDivisor, 1)
+	divide := func(bytes uint64) uint64 { return max(bytes/divisor, 2<<20) }
 	return consensus.Limits{
 		MessageBytes:   512 << 10,
 		InflightBytes:  divide(24 << 20),

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -27,10 +28,11 @@ type transferLimiter struct {
 	outgoing, incoming *rate.Limiter
 }
 
-func newTransferLimiter() *transferLimiter {
+func newTransferLimiter(bytesPerSecond float64) *transferLimiter {
+	limit := rate.Limit(cmp.Or(bytesPerSecond, transferBytesPerSecond))
 	return &transferLimiter{
-		outgoing: rate.NewLimiter(transferBytesPerSecond, transferBurstBytes),
-		incoming: rate.NewLimiter(transferBytesPerSecond, transferBurstBytes),
+		outgoing: rate.NewLimiter(limit, transferBurstBytes),
+		incoming: rate.NewLimiter(limit, transferBurstBytes),
 	}
 }
 

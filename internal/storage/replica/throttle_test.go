@@ -15,7 +15,7 @@ func TestThrottle_TransfersShareOneLimit(t *testing.T) {
 	chunk := &pb.CheckpointResponse{Data: make([]byte, 512<<10)}
 	for rateExponent, expectedSeconds := range map[uint32]float64{0: 2, 1: 1, unlimitedExponent: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			limiter, startTime := newTransferLimiter().outgoing, time.Now()
+			limiter, startTime := newTransferLimiter(0).outgoing, time.Now()
 			var transfers sync.WaitGroup
 			for range 2 {
 				transfers.Go(func() {

@@ -41,6 +41,7 @@ func main() {
 		}
 		return nil
 	})
+	flag.Func("tuning", "server.Tuning as JSON", config.Tuning.Parse)
 	faultFile := flag.String("fault-file", "", "file that names the current disk fault")
 	flag.Parse()
 
