@@ -8,7 +8,7 @@ linters:
       forbid:
         - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
           msg: a pure package takes the time as an argument
-    # The layers of docs/architecture.md. Each rule lists the only internal packages that a layer may import.
+    # The layers of docs/internals/architecture.md. Each rule lists the only internal packages that a layer may import.
     depguard:
       rules:
         pure:
@@ -36,7 +36,7 @@ linters:
           list-mode: lax
           files: ["**/internal/world/**", "**/internal/pb/**", "!$test"]
           allow: [outstep/internal/world, outstep/internal/pb]
-          deny: &other-layers [{pkg: outstep/, desc: "not in a lower layer; see docs/architecture.md"}]
+          deny: &other-layers [{pkg: outstep/, desc: "not in a lower layer; see docs/internals/architecture.md"}]
         schedule:
           list-mode: lax
           files: ["**/internal/schedule/**", "!$test"]
@@ -52,7 +52,7 @@ linters:
           deny: *other-layers
         rpc:
           files: ["**/internal/rpc/**", "!$test"]
-          deny: [{pkg: outstep/internal/storage, desc: &layer "not in a lower layer; see docs/architecture.md"}]
+          deny: [{pkg: outstep/internal/storage, desc: &layer "not in a lower layer; see docs/internals/architecture.md"}]
         below-server:
           files: ["**/internal/rpc/**", "**/internal/storage/**", "!$test"]
           deny:

@@ -1,4 +1,4 @@
-# One image serves as server, worker and client. docs/kubernetes.md describes its use.
+# One image serves as server, worker and client. docs/operations/kubernetes.md describes its use.
 FROM golang:1.26.8 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

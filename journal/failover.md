@@ -36,7 +36,7 @@ Ten other clusters of at most about 200 calls/s ran beside the two larger cases,
 
 The first row is a cold load, from a build with `defaultStandbyStepCount` raised to 2,000,000,000. Larger cold loads were not measured.
 
-With [regions](regions.md), at e81bdcc to beeb470, the [times](../docs/guarantees.md#measured-recovery) are about the same, but a follower has
+With [regions](regions.md), at e81bdcc to beeb470, the [times](../docs/performance.md#recovery) are about the same, but a follower has
 1,402 to 1,424 MiB with 200,000 agents, and 2,557 to 2,660 MiB with 1,000,000. One more round has no result: the host withheld 12 of
 the 32 cores, and the round was stopped after 8 minutes.
 

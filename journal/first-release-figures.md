@@ -4,7 +4,7 @@ These are the runs, targets and misses of commit de8214a. [performance.md](../do
 
 ## Method
 
-Figures come from [`outstep bench`](../docs/bench.md) with the [stub model](../docs/stub.md), which compares every record of a run with the
+Figures come from [`outstep bench`](../docs/reference/bench.md) with the [stub model](../docs/reference/stub.md), which compares every record of a run with the
 lockstep reference. Lists of numbers are repeated runs; a single number is a single run. Unless stated, there are 3 servers,
 1 shard, 20,000 agents and 300 B records, and hedging and prediction are off. Lockstep times are computed without any
 overhead, which favors them.
@@ -42,7 +42,7 @@ rule loses 6% to agents that could have become neighbors but did not, and more s
 
 ### With hedging and prediction
 
-`festival` on the cluster with 100 x 200 slots. These are [opt-in](../docs/speculation.md). The figures **assume that a second attempt
+`festival` on the cluster with 100 x 200 slots. These are [opt-in](../docs/guides/speed.md#hedging-and-prediction). The figures **assume that a second attempt
 redraws half of the log-latency variance, and that 20% of visible states are unpredictable**. Lockstep and the AI Metropolis
 cluster rule both take 8.00 s a step.
 

@@ -2,7 +2,7 @@
 
 An agent id is any UTF-8, `/` and `..` included, and no response may be a redirect. `http.ServeMux` redirects a path with a `..` segment,
 which is what `url.PathEscape` makes of that id. The API therefore matches the escaped path against a table, segment by segment. The table
-has a second use: tests iterate over it to check that every route authenticates and appears in `docs/openapi.yaml`.
+has a second use: tests iterate over it to check that every route authenticates and appears in `docs/reference/openapi.yaml`.
 
 Browsers resolve even `%2E%2E` before they send a request, so `?by=index` addresses an agent by its rank.
 

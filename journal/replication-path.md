@@ -44,7 +44,7 @@ rate to copy rate, and the log has to cover only the last.
 
 With 8 KiB records on the same saturated machine, a wiped server that was also killed 2 s into its copy was ready after 14.8 s, with
 1.7 GB. The run saved 5,100 steps/s meanwhile, against 5,200 to 7,200 in the four 5 s intervals before and 8,500 after. All three servers shared
-one disk. That copy was not rate-limited; a learner's [now is](../docs/replication.md#checkpoints).
+one disk. That copy was not rate-limited; a learner's [now is](../docs/internals/replication.md#placement).
 
 ## Reconnecting sooner: removed
 

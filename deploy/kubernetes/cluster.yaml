@@ -1,4 +1,4 @@
-# docs/kubernetes.md creates the namespace and the secrets. Pods read these values when they start.
+# docs/operations/kubernetes.md creates the namespace and the secrets. Pods read these values when they start.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: outstep, namespace: outstep}

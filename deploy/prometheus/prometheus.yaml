@@ -1,4 +1,4 @@
-# docs/monitoring.md describes the metrics. Put the cluster's token and CA beside this file.
+# docs/reference/metrics.md describes the metrics. Put the cluster's token and CA beside this file.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

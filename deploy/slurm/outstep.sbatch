@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs a scenario on a cluster that lasts for one job. RUN_ID.backup carries the run to the next job; see docs/slurm.md.
+# Runs a scenario on a cluster that lasts for one job. RUN_ID.backup carries the run to the next job.
+# See docs/operations/slurm.md.
 #SBATCH --job-name=outstep --nodes=4 --ntasks-per-node=1 --cpus-per-task=8 --mem=16G --time=24:00:00
 # The job outlives a failed node, and gets 30 minutes for its last backup.
 #SBATCH --no-kill --signal=B:USR1@1800

@@ -1,4 +1,4 @@
-# Six villagers, played by any OpenAI-compatible server. See docs/openai.md.
+# Six villagers, played by any OpenAI-compatible server. See docs/guides/openai.md.
 seed: 1
 steps: 20
 world: {width: 60, height: 40} # meters

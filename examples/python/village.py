@@ -13,7 +13,10 @@ def move_toward(coordinate: int, target: int) -> int:
 
 
 def step(request: Request) -> Response:
-    """Compute one agent's next state. The result must depend only on `request`."""
+    """Compute one agent's next state. The result must depend only on `request`.
+
+    Keep no mutable state in this process, and do not read the run's snapshots or records.
+    """
     agent, random = request["agent"], create_random(request)
     time.sleep(random.expovariate(1 / 0.03))  # call your language model here
 

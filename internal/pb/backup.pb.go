@@ -22,7 +22,7 @@ const (
 )
 
 // BackupBlock is the content of one frame of a backup file. A file has one header,
-// the ids, the records and one trailer, in this order. See docs/backup-format.md.
+// the ids, the records and one trailer, in this order. See docs/internals/storage-format.md.
 type BackupBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:

@@ -118,7 +118,7 @@ func TestTheDocumentedCertificatesPassStrictVerification(t *testing.T) {
 	t.Parallel()
 	skipWithoutOpenSSL(t)
 	for page, certFile := range map[string]string{"deployment.md": "server1.pem", "kubernetes.md": "server.pem"} {
-		script := findInFile(t, "docs/"+page, `(?s)(openssl rand.*?)\n(?:cd \.\.|\n)`) +
+		script := findInFile(t, "docs/operations/"+page, `(?s)(openssl rand.*?)\n(?:cd \.\.|\n)`) +
 			"\nopenssl verify -x509_strict -purpose sslserver -CAfile ca.pem " + certFile
 		command := exec.Command("sh", "-ec", script)
 		command.Dir = t.TempDir()

@@ -86,7 +86,7 @@ func TestRunMetricsFollowAPauseALostWorkerAFailoverAndADeletion(t *testing.T) {
 
 // requireDocumentedMetrics compares a scrape with the manual in both directions, and with the alert rules.
 func requireDocumentedMetrics(t *testing.T, metrics string) {
-	manual, err := os.ReadFile("../../docs/monitoring.md")
+	manual, err := os.ReadFile("../../docs/reference/metrics.md")
 	require.NoError(t, err)
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
 	require.NoError(t, err)

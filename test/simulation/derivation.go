@@ -9,7 +9,8 @@ import (
 )
 
 // derivation is a run's saved history, extended by the idle steps that follow from it. It applies the rules of
-// docs/model-protocol.md to the model's responses, and shares no code with the scoreboard or the lockstep reference.
+// docs/reference/model-protocol.md to the model's responses, and shares no code with the scoreboard
+// or the lockstep reference.
 //
 // It ignores an agent whose state at a step is unknown. If the scheduler was right to compute a
 // step, no such agent can affect it; otherwise the check of the completed run finds the difference.

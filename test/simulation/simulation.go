@@ -1,8 +1,3 @@
-// Package simulation runs a cluster in virtual time, under faults drawn from a seed.
-//
-// The replica core, Raft log, record store, placement core, coordinator core and workers' call tables are
-// the real ones, on in-memory disks that lose unsynced writes in a crash. What does I/O
-// around them is replaced, and so is the model service. Equal seeds give equal executions.
 package simulation
 
 import (

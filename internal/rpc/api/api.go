@@ -1,4 +1,4 @@
-// Package api defines the bodies of the HTTP API. docs/openapi.yaml describes its routes.
+// Package api defines the bodies of the HTTP API. docs/reference/openapi.yaml describes its routes.
 package api
 
 import "outstep/internal/world"

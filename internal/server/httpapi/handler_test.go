@@ -111,7 +111,7 @@ func TestUnknownPathsAndMethods(t *testing.T) {
 }
 
 func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
-	content, err := os.ReadFile("../../../docs/openapi.yaml")
+	content, err := os.ReadFile("../../../docs/reference/openapi.yaml")
 	require.NoError(t, err)
 	var document struct {
 		Paths      map[string]map[string]any

@@ -1,5 +1,5 @@
 // Package placement decides which servers form a cluster and where each shard has its replicas.
-// docs/placement.md describes the rules.
+// docs/internals/replication.md has an overview, and planChanges applies the rules.
 //
 // Each server has one Core, which has no goroutine, clock, file or socket. Its driver passes in the peers' reports,
 // calls Update with the state of the local replicas, and makes the server match the returned State.

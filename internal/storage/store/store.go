@@ -1,5 +1,5 @@
 // Package store holds the replicated state of one shard: a deterministic state
-// machine for pb.Command on Pebble. docs/storage-format.md describes the files.
+// machine for pb.Command on Pebble. docs/internals/storage-format.md describes the files.
 //
 // Pebble's write-ahead log is off, because the Raft log serves that purpose.
 // Every batch carries its applied index, so a crash leaves the state after some

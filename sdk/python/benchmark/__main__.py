@@ -1,4 +1,4 @@
-"""Benchmarks of the Python package on a local outstep cluster. docs/bench.md describes them.
+"""Benchmarks of the Python package on a local cluster. docs/reference/bench.md describes them.
 
 Each run prints one JSON object, and the command fails if a record is wrong or a call is repeated.
 """

@@ -31,7 +31,7 @@ func (history *History) countCalls(limit Time) (billedCount, validCount int) {
 	return billedCount, validCount
 }
 
-// computeMaxOvercount applies the table in docs/budgets.md to each lost worker.
+// computeMaxOvercount applies the bounds in docs/guides/budgets.md to each lost worker.
 func (history *History) computeMaxOvercount() (callCount int) {
 	const minReservation, slotsPerReservedCall, maxHorizon = 16, 4, 2 * time.Second
 	horizonCallCount, firstIndex := 0, 0

@@ -24,7 +24,7 @@ const replyInstructions = `Reply with one JSON object that has exactly these key
 	`or null to keep your current destination. You walk at most %d units per step.
 "remember": a short note to add to your memories, or "" for none.`
 
-// promptData is the dot of both templates. docs/openai.md lists its fields.
+// promptData is the dot of both templates. docs/guides/openai.md lists its fields.
 type promptData struct {
 	Step        world.Step
 	Params      any

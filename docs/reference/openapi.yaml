@@ -1,0 +1,601 @@
+openapi: 3.1.0
+info:
+  title: outstep HTTP API
+  version: "1"
+  description: Any server answers for the whole cluster. See http-api.md for guarantees and limits.
+security: [{}, {bearer: []}]
+
+paths:
+  /v1/runs:
+    get:
+      summary: List the runs in id order
+      responses:
+        "200":
+          description: The status of every run
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RunList"}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/runs/{run}:
+    parameters: [&run {$ref: "#/components/parameters/run"}]
+    get:
+      summary: Get the status of a run
+      parameters: [&uid {$ref: "#/components/parameters/uid"}]
+      responses:
+        "200":
+          description: The status
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/RunStatus"}
+        default: *error
+    put:
+      summary: Create a run, or update the settings of an existing one
+      description: If the Prefer header is "processing", the server may send status 102 every second until it answers.
+      requestBody:
+        required: true
+        description: SubmitRequest messages of proto/outstep/v1/coordinator.proto, each of at most 4 MiB and preceded by its length as a varint.
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The run is saved
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Submission"}
+        default: *error
+  /v1/runs/{run}/pause:
+    post:
+      summary: Start no more calls
+      parameters:
+        - *run
+        - *uid
+        - name: at_step
+          in: query
+          description: Pause once every agent is at this step, and let none pass it. "none" withdraws that.
+          schema: {type: string}
+      responses: &empty
+        "200":
+          description: An empty object
+          content:
+            application/json:
+              schema: {type: object}
+        default: *error
+  /v1/runs/{run}/resume:
+    post: {summary: Continue a paused run, parameters: [*run, *uid], responses: *empty}
+  /v1/runs/{run}/cancel:
+    post: {summary: End a run and keep its records, parameters: [*run, *uid], responses: *empty}
+  /v1/runs/{run}/delete:
+    post: {summary: Remove a run and its records, parameters: [*run, *uid], responses: *empty}
+  /v1/runs/{run}/rewind:
+    post:
+      summary: Return an inconsistent run to a step on which its shards agree
+      description: The run stays paused. If the Prefer header is "processing", the server sends status 102 every second until it answers.
+      parameters:
+        - *run
+        - *uid
+        - name: dry_run
+          in: query
+          required: true
+          description: With true, nothing is changed.
+          schema: {type: boolean}
+      responses:
+        "200":
+          description: What was discarded, or with dry_run would be
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Rewind"}
+        default: *error
+  /v1/runs/{run}/backup:
+    get:
+      summary: Get a consistent copy of a run
+      parameters: [*run, *uid]
+      responses:
+        "200":
+          description: A file as described in docs/internals/storage-format.md
+          content: {application/octet-stream: {}}
+        default: *error
+    put:
+      summary: Create a run from a backup of a run with the same id
+      description: If the Prefer header is "processing", the server sends status 102 every second until it answers.
+      parameters:
+        - *run
+        - name: restore_id
+          in: query
+          description: A random unsigned 64-bit number. A repeated request with the same one succeeds although the run exists.
+          schema: {type: integer}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The run is saved
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Submission"}
+        default: *error
+  /v1/runs/{run}/reruns/reserve:
+    post:
+      summary: Withhold a part of the run's budgets for verify --rerun
+      parameters: [*run, *uid]
+      requestBody: {required: true, description: ReserveRerunRequest of proto/outstep/v1/coordinator.proto, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: Reservation of proto/outstep/v1/run.proto, content: {application/octet-stream: {}}}
+        default: *error
+  /v1/runs/{run}/reruns/settle:
+    post:
+      summary: Replace a reservation with what was spent
+      parameters: [*run, *uid]
+      requestBody: {required: true, description: SettleRerunRequest of proto/outstep/v1/coordinator.proto, content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: An empty body}
+        default: *error
+  /v1/runs/{run}/spec:
+    get:
+      summary: Get the settings of a run
+      parameters: [*run, *uid]
+      responses:
+        "200":
+          description: RunSpec of proto/outstep/v1/run.proto, in the Protocol Buffers JSON mapping with the original field names
+          content:
+            application/json:
+              schema: {type: object}
+        default: *error
+  /v1/runs/{run}/agents:
+    get:
+      summary: List the agent ids in id order
+      parameters: [*run, *uid]
+      responses:
+        "200":
+          description: The ids
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AgentList"}
+        default: *error
+  /v1/runs/{run}/agents/{id}/steps/{t}:
+    get:
+      summary: Get one record
+      parameters:
+        - *run
+        - &id {$ref: "#/components/parameters/id"}
+        - &t {$ref: "#/components/parameters/t"}
+        - &wait {$ref: "#/components/parameters/wait"}
+        - &by {$ref: "#/components/parameters/by"}
+        - *uid
+      responses:
+        "200":
+          description: The record
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Record"}
+        default: *error
+  /v1/runs/{run}/agents/{id}/blockers:
+    get:
+      summary: Get the chain of steps for which an agent waits
+      parameters: [*run, *id, *by, *uid]
+      responses:
+        "200":
+          description: The chain, which begins with the agent. Each entry waits for the next.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
+        default: *error
+  /v1/runs/{run}/agents/{id}/outputs:
+    get:
+      summary: List one agent's saved outputs and idle steps in an inclusive range of at most 1,000 steps
+      parameters:
+        - *run
+        - *id
+        - {name: first_step, in: query, required: true, schema: {type: integer}}
+        - {name: last_step, in: query, required: true, schema: {type: integer}}
+        - *by
+        - *uid
+      responses:
+        "200":
+          description: Consecutive steps from first_step on, as far as the agent has saved them
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OutputList"}
+        default: *error
+  /v1/runs/{run}/snapshots/{t}:
+    get:
+      summary: Get every agent's record at one step
+      parameters: [*run, *t, *wait, *uid]
+      responses:
+        "200":
+          description: One record a line, in id order
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/Record"}
+        default: *error
+  /v1/runs/{run}/records:
+    get:
+      summary: Get the records of an inclusive range of steps in binary
+      parameters:
+        - *run
+        - {name: first_step, in: query, required: true, schema: {type: integer}}
+        - {name: last_step, in: query, required: true, schema: {type: integer}}
+        - *wait
+        - *uid
+      responses:
+        "200":
+          description: Records as encoded in internal/world/record.go, each preceded by its length as a varint, by step and then id order
+          content: {application/octet-stream: {}}
+        default: *error
+  /v1/runs/{run}/scan:
+    post:
+      summary: Get selected records as they are stored, after a first step with whole values
+      parameters: [*run, *uid]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ScanRequest"}}}}
+      responses:
+        "200":
+          description: Frames as in /records, with spans and deltas, and then an empty frame. Compressed if Accept-Encoding lists zstd
+          headers: {Outstep-History: {description: Changes when the run is rewound, schema: {type: string}}}
+          content: {application/octet-stream: {}}
+        default: *error
+  /v1/runs/{run}/map:
+    get:
+      summary: Get every agent's position
+      parameters:
+        - *run
+        - name: step
+          in: query
+          description: Without it, an active run returns each agent's latest position, which mixes steps, and an ended run those at min_step.
+          schema: {type: integer}
+        - name: allow_unsaved
+          in: query
+          description: Accepts a step above min_step. An agent that has not saved it has the clock -1.
+          schema: {type: boolean}
+        - *uid
+      responses:
+        "200":
+          description: The positions and their steps, in id order
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Map"}
+        default: *error
+  /v1/cluster:
+    get:
+      summary: Describe the servers, shards and workers
+      responses:
+        "200":
+          description: This server's view of the cluster
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        default: *error
+  /v1/cluster/health:
+    get:
+      summary: Get the redundancy of each shard and the state of each server
+      responses:
+        "200":
+          description: This server's view, whatever the status
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ClusterHealth"}
+        default: *error
+  /v1/cluster/servers:
+    get:
+      summary: List the addresses of the servers, without contacting any
+      parameters:
+        - {name: wait, in: query, description: "How long to wait for a map_version other than known_version, such as 5s", schema: {type: string}}
+        - {name: known_version, in: query, schema: {type: integer, default: 0}}
+      responses:
+        "200":
+          description: This server's copy of the cluster map
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ServerList"}
+        default: *error
+  /v1/cluster/membership:
+    post:
+      summary: Add or decommission servers, or change the replica count
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MembershipChange"}}}}
+      responses:
+        "200":
+          description: The change is saved. Replicas move afterwards
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MembershipResult"}
+        default: *error
+  /v1/cluster/recover:
+    post:
+      summary: Remove lost servers without a quorum, and discard the steps that only they held
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryRequest"}}}}
+      responses:
+        "200":
+          description: The shards that have lost their majority
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recovery"}
+        default: *error
+  /healthz:
+    get: {summary: Check that the process is alive, security: [], responses: *empty}
+  /readyz:
+    get: {summary: "Check that every local replica is caught up, voting and in a quorum", security: [], responses: *empty}
+  /metrics:
+    get:
+      summary: Get the metrics of this server and of the runs
+      parameters:
+        - {name: runs, in: query, schema: {type: boolean, default: true}}
+      responses:
+        "200": {description: Prometheus text, content: {text/plain: {}}}
+        default: *error
+  /debug/pprof/profile:
+    get:
+      summary: Record a CPU profile
+      responses: &profile
+        "200": {description: As served by Go's net/http/pprof}
+        default: *error
+  /debug/pprof/trace:
+    get: {summary: Record an execution trace, responses: *profile}
+  /debug/pprof/{name}:
+    get:
+      summary: Get a runtime profile, such as heap or goroutine
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses: *profile
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: Required if the cluster has a token.}
+  parameters:
+    run: {name: run, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}}
+    id: {name: id, in: path, required: true, description: The percent-encoded agent id., schema: {type: string}}
+    t: {name: t, in: path, required: true, description: The step., schema: {type: integer}}
+    uid: {name: uid, in: query, description: Answer 404 unless the run has this uid., schema: {type: string}}
+    by: {name: by, in: query, description: Read id as the agent's index in id order., schema: {enum: [index]}}
+    wait: {name: wait, in: query, description: "How long to wait for the step to be saved, from 0s to 1h.", schema: {type: string, default: 0s}}
+  responses:
+    Error:
+      description: A refusal
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ErrorResponse"}
+  schemas:
+    ErrorResponse:
+      type: object
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+    Error:
+      type: object
+      properties:
+        code:
+          type: string
+          enum: [invalid_argument, unauthenticated, forbidden, not_found, method_not_allowed, not_saved_yet, invalid_state, unavailable]
+        message: {type: string}
+    Record:
+      type: object
+      properties:
+        id: {type: string}
+        step: {type: integer}
+        x: {type: integer}
+        "y": {type: integer}
+        public: {}
+        private: {}
+        output: {}
+    RunList:
+      type: object
+      properties:
+        runs: {type: array, items: {$ref: "#/components/schemas/RunStatus"}}
+    RunStatus:
+      type: object
+      properties:
+        id: {type: string}
+        uid: {type: string}
+        state: &state {type: string, enum: [running, paused, completed, canceled]}
+        reason: {type: string}
+        last_error: {type: string}
+        steps: {type: integer}
+        agent_count: {type: integer}
+        min_step: {type: integer}
+        max_step: {type: integer}
+        saved_steps: {type: integer}
+        idle_steps: {type: integer, description: The part of saved_steps that is idle}
+        reused_steps: {type: integer, description: The part of saved_steps that a fork took from its origin}
+        time_fraction: {type: number, description: The estimated share of the run's time that the saved steps have taken}
+        stalled_seconds: {type: number}
+        usage: {type: object, additionalProperties: {type: number}}
+        first_step: {type: integer}
+        pause_step: {type: integer, description: "The step at which every agent stops, or 0"}
+        width: {type: integer}
+        height: {type: integer}
+        max_skew: {type: integer}
+        rejected_response: {type: string}
+        rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
+        model_changes: {type: array, items: {$ref: "#/components/schemas/ModelChange"}}
+        activity: {oneOf: [{$ref: "#/components/schemas/Activity"}, {type: "null"}]}
+    ModelChange:
+      type: object
+      properties:
+        min_step: {type: integer}
+        max_step: {type: integer}
+        description: {type: string}
+    Activity:
+      type: object
+      properties:
+        worker_count: {type: integer}
+        slot_count: {type: integer}
+        busy_slot_count: {type: integer}
+        bottleneck:
+          description: What held the run back for most of the last seconds. Empty unless the run is running.
+          type: string
+          enum: ["", slots, backend, limit, dependencies, outstep]
+        running_call_count: {type: integer}
+        ready_step_count: {type: integer}
+        blocking_steps: &steps {type: array, items: {$ref: "#/components/schemas/StepStatus"}}
+        started_call_count: {type: integer}
+        hedge_count: {type: integer}
+        hedge_win_count: {type: integer}
+        prediction_count: {type: integer}
+        prediction_hit_count: {type: integer}
+        draining_worker_count: {type: integer}
+        current_failure: {oneOf: [{$ref: "#/components/schemas/Failure"}, {type: "null"}]}
+    Failure:
+      description: The latest failure whose step is not saved yet. A problem of the whole run has only a message.
+      type: object
+      properties:
+        message: {type: string}
+        agent_id: {type: string}
+        step: {type: integer}
+        age_seconds: {type: number, description: The time since the failure}
+    StepStatus:
+      type: object
+      properties:
+        agent_id: {type: string}
+        step: {type: integer}
+        phase: {type: string, enum: [blocked, throttled, ready, running, saving, backoff, paused, completed]}
+        worker: {type: string}
+        age_seconds: {type: number, description: "The time since the step's first attempt began, or 0"}
+        failure_count: {type: integer}
+    Submission:
+      type: object
+      properties:
+        id: {type: string}
+        uid: {type: string}
+        state: *state
+        created: {type: boolean}
+        relaxed_limits: {type: array, items: {type: string}, description: Each limit that the submission raised or removed}
+    Rewind:
+      type: object
+      properties:
+        inconsistency: {type: string, description: "Why the shards disagree. If empty, nothing is changed."}
+        step: {type: integer, description: The step to which every agent returns.}
+        discarded_steps: {type: integer}
+    ScanRequest:
+      type: object
+      properties:
+        first_step: {type: integer}
+        last_step: {type: integer, description: Inclusive}
+        agents:
+          description: Ascending ranges [first, end) of indexes in id order. The default is all agents
+          type: array
+          items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}
+        omit:
+          type: object
+          properties:
+            public: {type: boolean}
+            private: {type: boolean}
+            output: {type: boolean}
+            costs: {type: boolean, description: "The input digest, the latency and the usage"}
+        allow_unsaved: {type: boolean, description: Skip unsaved steps instead of answering 409}
+        shards: {type: array, items: {type: integer}, description: Ascending. The default is all shards}
+        resume_step: {type: integer, description: "With resume_agent, the key before which records are skipped"}
+        resume_agent: {type: integer}
+    AgentList:
+      type: object
+      properties:
+        ids: {type: array, items: {type: string}}
+    Explanation:
+      type: object
+      properties:
+        chain: *steps
+    OutputList:
+      type: object
+      properties:
+        outputs: {type: array, items: {$ref: "#/components/schemas/OutputEntry"}}
+    OutputEntry:
+      description: A call, the initial state, or up to 32 idle steps
+      type: object
+      properties:
+        first_step: {type: integer}
+        last_step: {type: integer, description: Inclusive}
+        idle: {type: boolean}
+        preview: {type: string, description: Up to 1 KiB of the output's JSON text}
+        truncated: {type: boolean}
+    Map:
+      type: object
+      properties:
+        x: &integers {type: array, items: {type: integer}}
+        "y": *integers
+        clocks: *integers
+    Cluster:
+      type: object
+      properties:
+        dashboard_open: {type: boolean, description: A dashboard has polled this server within 5 s}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        worker_count: {type: integer}
+        slot_count: {type: integer}
+        busy_slot_count: {type: integer}
+    Node:
+      type: object
+      properties:
+        id: {type: integer}
+        address: {type: string}
+        reachable: {type: boolean}
+        ready: {type: boolean}
+        free_disk_bytes: {type: integer}
+        total_disk_bytes: {type: integer}
+    Shard:
+      type: object
+      properties:
+        id: {type: integer}
+        leader: {type: integer}
+        voters: *integers
+        replicas: *integers
+    ClusterHealth:
+      type: object
+      properties:
+        status: {type: string, enum: [healthy, degraded, unavailable]}
+        problems: {type: array, items: {type: string}, description: Empty exactly if the cluster is healthy}
+        tolerated_failures: {type: integer, description: The minimum over the shards}
+        server_id: &answering {type: integer, description: The server that answered}
+        map_version: {type: integer}
+        replica_count: {type: integer}
+        healing_delay_seconds: {type: number, description: 0 means never}
+        servers: {type: array, items: {$ref: "#/components/schemas/ServerHealth"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardHealth"}}
+    ServerHealth:
+      type: object
+      properties:
+        id: {type: integer}
+        address: {type: string}
+        zone: {type: string}
+        state: {type: string, enum: [active, decommissioning, removed], description: A removed server is safe to switch off}
+        up: {type: boolean}
+        down_seconds: {type: number, description: The downtime that counts toward the healing delay}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        ready: {type: boolean, description: This and the byte counts are zero unless the server is heard directly}
+        stored_bytes: {type: integer}
+        free_disk_bytes: {type: integer}
+    ShardHealth:
+      type: object
+      properties:
+        id: {type: integer}
+        leader: {type: integer}
+        voters: *integers
+        desired: *integers
+        moving: {type: boolean}
+        tolerated_failures: {type: integer, description: "Further voters whose failure leaves a majority, or -1 without one"}
+    ServerAddress:
+      type: object
+      properties:
+        id: {type: integer, minimum: 1, maximum: 9007199254740991}
+        address: {type: string}
+    ServerList:
+      type: object
+      properties:
+        server_id: *answering
+        cluster_id: {type: string, description: '"0" until the server has joined a cluster'}
+        map_version: {type: integer}
+        loopback_id: {type: string, description: Equal for processes that share a loopback interface}
+        servers: &addresses {type: array, items: {$ref: "#/components/schemas/ServerAddress"}}
+    MembershipChange:
+      type: object
+      additionalProperties: false
+      properties:
+        add: *addresses
+        decommission: *integers
+        replica_count: {type: integer, description: "3 or 5, or 0 to keep the count"}
+    MembershipResult:
+      type: object
+      properties:
+        map_version: {type: integer, description: This version and every later one include the change}
+    RecoveryRequest:
+      type: object
+      additionalProperties: false
+      required: [lost, dry_run]
+      properties:
+        lost: *integers
+        dry_run: {type: boolean}
+    Recovery:
+      type: object
+      properties:
+        shards: *integers
