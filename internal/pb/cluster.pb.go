@@ -712,9 +712,13 @@ type ServerReport struct {
 	// The number of replicas for which it has file descriptors.
 	MaxReplicaCount int32 `protobuf:"varint,6,opt,name=max_replica_count,json=maxReplicaCount,proto3" json:"max_replica_count,omitempty"`
 	// The size on disk of each replica that it has, by shard.
-	ReplicaBytes  map[int32]uint64 `protobuf:"bytes,7,rep,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaBytes map[int32]uint64 `protobuf:"bytes,7,rep,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For each replica that is corrupt and not yet repaired, the cause, by shard.
+	CorruptShards map[int32]string `protobuf:"bytes,8,rep,name=corrupt_shards,json=corruptShards,proto3" json:"corrupt_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The number of times that it has found corruption since it started.
+	CorruptionCount uint64 `protobuf:"varint,9,opt,name=corruption_count,json=corruptionCount,proto3" json:"corruption_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
@@ -796,6 +800,20 @@ func (x *ServerReport) GetReplicaBytes() map[int32]uint64 {
 	return nil
 }
 
+func (x *ServerReport) GetCorruptShards() map[int32]string {
+	if x != nil {
+		return x.CorruptShards
+	}
+	return nil
+}
+
+func (x *ServerReport) GetCorruptionCount() uint64 {
+	if x != nil {
+		return x.CorruptionCount
+	}
+	return 0
+}
+
 var File_outstep_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_cluster_proto_rawDesc = "" +
@@ -848,7 +866,7 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05is_up\x18\x02 \x01(\bR\x04isUp\x125\n" +
 	"\bdowntime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdowntime\x120\n" +
-	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\"\xe7\x02\n" +
+	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\"\xa8\x04\n" +
 	"\fServerReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x19\n" +
@@ -856,10 +874,15 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x0ffree_disk_bytes\x18\x04 \x01(\x04R\rfreeDiskBytes\x12(\n" +
 	"\x10total_disk_bytes\x18\x05 \x01(\x04R\x0etotalDiskBytes\x12*\n" +
 	"\x11max_replica_count\x18\x06 \x01(\x05R\x0fmaxReplicaCount\x12O\n" +
-	"\rreplica_bytes\x18\a \x03(\v2*.outstep.v1.ServerReport.ReplicaBytesEntryR\freplicaBytes\x1a?\n" +
+	"\rreplica_bytes\x18\a \x03(\v2*.outstep.v1.ServerReport.ReplicaBytesEntryR\freplicaBytes\x12R\n" +
+	"\x0ecorrupt_shards\x18\b \x03(\v2+.outstep.v1.ServerReport.CorruptShardsEntryR\rcorruptShards\x12)\n" +
+	"\x10corruption_count\x18\t \x01(\x04R\x0fcorruptionCount\x1a?\n" +
 	"\x11ReplicaBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
+	"\x12CorruptShardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*b\n" +
 	"\vServerState\x12\x17\n" +
 	"\x13SERVER_STATE_ACTIVE\x10\x00\x12 \n" +
 	"\x1cSERVER_STATE_DECOMMISSIONING\x10\x01\x12\x18\n" +
@@ -878,7 +901,7 @@ func file_outstep_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_outstep_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_outstep_v1_cluster_proto_goTypes = []any{
 	(ServerState)(0),            // 0: outstep.v1.ServerState
 	(*ClusterLayout)(nil),       // 1: outstep.v1.ClusterLayout
@@ -892,7 +915,8 @@ var file_outstep_v1_cluster_proto_goTypes = []any{
 	(*ServerHealth)(nil),        // 9: outstep.v1.ServerHealth
 	(*ServerReport)(nil),        // 10: outstep.v1.ServerReport
 	nil,                         // 11: outstep.v1.ServerReport.ReplicaBytesEntry
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	nil,                         // 12: outstep.v1.ServerReport.CorruptShardsEntry
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
 }
 var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: outstep.v1.ClusterMap.initial_layout:type_name -> outstep.v1.ClusterLayout
@@ -902,15 +926,16 @@ var file_outstep_v1_cluster_proto_depIdxs = []int32{
 	3,  // 4: outstep.v1.MembershipChange.added_servers:type_name -> outstep.v1.Server
 	2,  // 5: outstep.v1.ClusterHealth.map:type_name -> outstep.v1.ClusterMap
 	9,  // 6: outstep.v1.ClusterHealth.servers:type_name -> outstep.v1.ServerHealth
-	12, // 7: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
-	12, // 8: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
+	13, // 7: outstep.v1.ClusterHealth.heal_delay:type_name -> google.protobuf.Duration
+	13, // 8: outstep.v1.ServerHealth.downtime:type_name -> google.protobuf.Duration
 	10, // 9: outstep.v1.ServerHealth.report:type_name -> outstep.v1.ServerReport
 	11, // 10: outstep.v1.ServerReport.replica_bytes:type_name -> outstep.v1.ServerReport.ReplicaBytesEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 11: outstep.v1.ServerReport.corrupt_shards:type_name -> outstep.v1.ServerReport.CorruptShardsEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_cluster_proto_init() }
@@ -924,7 +949,7 @@ func file_outstep_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_cluster_proto_rawDesc), len(file_outstep_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

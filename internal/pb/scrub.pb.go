@@ -399,7 +399,7 @@ func (x *ScrubRequest) GetIsFast() bool {
 // ScrubState is what one server knows about scrubs. It is also the content of the file SCRUB.
 type ScrubState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The verification of the files of each local replica, by shard.
+	// The verification of the files of each local replica, by shard. The key -1 stands for the server's own files.
 	Verifications map[int32]*ScrubTask `protobuf:"bytes,1,rep,name=verifications,proto3" json:"verifications,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The comparison of the replicas of each shard, which its leader advances and every server passes on.
 	Comparisons   map[int32]*ScrubTask `protobuf:"bytes,2,rep,name=comparisons,proto3" json:"comparisons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -525,12 +525,14 @@ type ScrubPass struct {
 	ReadBytes uint64 `protobuf:"varint,4,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	// By node id, the evidence against each replica that the pass found corrupt.
 	CorruptionCauses map[uint64]string `protobuf:"bytes,5,rep,name=corruption_causes,json=corruptionCauses,proto3" json:"corruption_causes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The cursor of a verification.
-	FileNumber uint64 `protobuf:"varint,6,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
-	FileOffset uint64 `protobuf:"varint,7,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
+	// Only in a verification.
+	FileCursor string `protobuf:"bytes,6,opt,name=file_cursor,json=fileCursor,proto3" json:"file_cursor,omitempty"`
 	// The fields below belong to a comparison.
-	Cursor *ContentCursor `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Names a range in which the replicas differ without a majority, if there is one.
+	ContentCursor *ContentCursor `protobuf:"bytes,7,opt,name=content_cursor,json=contentCursor,proto3" json:"content_cursor,omitempty"`
+	// By node id, a range in which the replica differs from the majority. Once its server has been told, the entry
+	// moves to corruption_causes.
+	DivergenceCauses map[uint64]string `protobuf:"bytes,8,rep,name=divergence_causes,json=divergenceCauses,proto3" json:"divergence_causes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Unless empty, says how the replicas differ without an intact majority.
 	Conflict string `protobuf:"bytes,9,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The voters that took no part in the comparison of some range.
 	AbsentNodeIds []uint64 `protobuf:"varint,10,rep,packed,name=absent_node_ids,json=absentNodeIds,proto3" json:"absent_node_ids,omitempty"`
@@ -605,23 +607,23 @@ func (x *ScrubPass) GetCorruptionCauses() map[uint64]string {
 	return nil
 }
 
-func (x *ScrubPass) GetFileNumber() uint64 {
+func (x *ScrubPass) GetFileCursor() string {
 	if x != nil {
-		return x.FileNumber
+		return x.FileCursor
 	}
-	return 0
+	return ""
 }
 
-func (x *ScrubPass) GetFileOffset() uint64 {
+func (x *ScrubPass) GetContentCursor() *ContentCursor {
 	if x != nil {
-		return x.FileOffset
+		return x.ContentCursor
 	}
-	return 0
+	return nil
 }
 
-func (x *ScrubPass) GetCursor() *ContentCursor {
+func (x *ScrubPass) GetDivergenceCauses() map[uint64]string {
 	if x != nil {
-		return x.Cursor
+		return x.DivergenceCauses
 	}
 	return nil
 }
@@ -693,7 +695,7 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\tScrubTask\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.outstep.v1.ScrubPassR\acurrent\x121\n" +
-	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bprevious\"\xc7\x04\n" +
+	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bprevious\"\xd4\x05\n" +
 	"\tScrubPass\x12\x1f\n" +
 	"\vrequest_ids\x18\x01 \x03(\x06R\n" +
 	"requestIds\x129\n" +
@@ -703,16 +705,18 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\n" +
 	"read_bytes\x18\x04 \x01(\x04R\treadBytes\x12X\n" +
 	"\x11corruption_causes\x18\x05 \x03(\v2+.outstep.v1.ScrubPass.CorruptionCausesEntryR\x10corruptionCauses\x12\x1f\n" +
-	"\vfile_number\x18\x06 \x01(\x04R\n" +
-	"fileNumber\x12\x1f\n" +
-	"\vfile_offset\x18\a \x01(\x04R\n" +
-	"fileOffset\x121\n" +
-	"\x06cursor\x18\b \x01(\v2\x19.outstep.v1.ContentCursorR\x06cursor\x12\x1a\n" +
+	"\vfile_cursor\x18\x06 \x01(\tR\n" +
+	"fileCursor\x12@\n" +
+	"\x0econtent_cursor\x18\a \x01(\v2\x19.outstep.v1.ContentCursorR\rcontentCursor\x12X\n" +
+	"\x11divergence_causes\x18\b \x03(\v2+.outstep.v1.ScrubPass.DivergenceCausesEntryR\x10divergenceCauses\x12\x1a\n" +
 	"\bconflict\x18\t \x01(\tR\bconflict\x12&\n" +
 	"\x0fabsent_node_ids\x18\n" +
 	" \x03(\x04R\rabsentNodeIds\x120\n" +
 	"\x14changing_range_count\x18\v \x01(\x04R\x12changingRangeCount\x1aC\n" +
 	"\x15CorruptionCausesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
+	"\x15DivergenceCausesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x15Z\x13outstep/internal/pbb\x06proto3"
 
@@ -728,7 +732,7 @@ func file_outstep_v1_scrub_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_scrub_proto_rawDescData
 }
 
-var file_outstep_v1_scrub_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_outstep_v1_scrub_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_outstep_v1_scrub_proto_goTypes = []any{
 	(*ContentCursor)(nil),         // 0: outstep.v1.ContentCursor
 	(*ContentChecksum)(nil),       // 1: outstep.v1.ContentChecksum
@@ -742,29 +746,31 @@ var file_outstep_v1_scrub_proto_goTypes = []any{
 	nil,                           // 9: outstep.v1.ScrubState.VerificationsEntry
 	nil,                           // 10: outstep.v1.ScrubState.ComparisonsEntry
 	nil,                           // 11: outstep.v1.ScrubPass.CorruptionCausesEntry
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	nil,                           // 12: outstep.v1.ScrubPass.DivergenceCausesEntry
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_outstep_v1_scrub_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.ContentChecksum.next:type_name -> outstep.v1.ContentCursor
 	0,  // 1: outstep.v1.ChecksumRequest.cursor:type_name -> outstep.v1.ContentCursor
 	1,  // 2: outstep.v1.ChecksumResponse.checksum:type_name -> outstep.v1.ContentChecksum
-	12, // 3: outstep.v1.ChecksumResponse.read_duration:type_name -> google.protobuf.Duration
+	13, // 3: outstep.v1.ChecksumResponse.read_duration:type_name -> google.protobuf.Duration
 	9,  // 4: outstep.v1.ScrubState.verifications:type_name -> outstep.v1.ScrubState.VerificationsEntry
 	10, // 5: outstep.v1.ScrubState.comparisons:type_name -> outstep.v1.ScrubState.ComparisonsEntry
 	8,  // 6: outstep.v1.ScrubTask.current:type_name -> outstep.v1.ScrubPass
 	8,  // 7: outstep.v1.ScrubTask.previous:type_name -> outstep.v1.ScrubPass
-	13, // 8: outstep.v1.ScrubPass.start_time:type_name -> google.protobuf.Timestamp
-	13, // 9: outstep.v1.ScrubPass.end_time:type_name -> google.protobuf.Timestamp
+	14, // 8: outstep.v1.ScrubPass.start_time:type_name -> google.protobuf.Timestamp
+	14, // 9: outstep.v1.ScrubPass.end_time:type_name -> google.protobuf.Timestamp
 	11, // 10: outstep.v1.ScrubPass.corruption_causes:type_name -> outstep.v1.ScrubPass.CorruptionCausesEntry
-	0,  // 11: outstep.v1.ScrubPass.cursor:type_name -> outstep.v1.ContentCursor
-	7,  // 12: outstep.v1.ScrubState.VerificationsEntry.value:type_name -> outstep.v1.ScrubTask
-	7,  // 13: outstep.v1.ScrubState.ComparisonsEntry.value:type_name -> outstep.v1.ScrubTask
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	0,  // 11: outstep.v1.ScrubPass.content_cursor:type_name -> outstep.v1.ContentCursor
+	12, // 12: outstep.v1.ScrubPass.divergence_causes:type_name -> outstep.v1.ScrubPass.DivergenceCausesEntry
+	7,  // 13: outstep.v1.ScrubState.VerificationsEntry.value:type_name -> outstep.v1.ScrubTask
+	7,  // 14: outstep.v1.ScrubState.ComparisonsEntry.value:type_name -> outstep.v1.ScrubTask
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_scrub_proto_init() }
@@ -778,7 +784,7 @@ func file_outstep_v1_scrub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_scrub_proto_rawDesc), len(file_outstep_v1_scrub_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

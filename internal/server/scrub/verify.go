@@ -1,0 +1,47 @@
+package scrub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
+)
+
+// verifiedBytesPerStep takes tens of milliseconds to read from a network disk.
+const verifiedBytesPerStep = 16 << 20
+
+// verifyFiles is the stepFunc of a verification. A finding ends the pass, because the repair replaces files.
+func (scrubber *Scrubber) verifyFiles(_ context.Context, shard int32, pass *pb.ScrubPass) (time.Duration, bool) {
+	startTime := time.Now()
+	next, readBytes, err := scrubber.config.Storage.VerifyFiles(shard, pass.GetFileCursor(), verifiedBytesPerStep)
+	cost := max(time.Since(startTime), minStepCost)
+	switch {
+	case errors.Is(err, datadir.ErrCorrupt):
+		addCause(&pass.CorruptionCauses, scrubber.config.NodeID, describeError(err))
+		return cost, true
+	case err != nil:
+		slog.Debug("cannot verify a replica now", "shard", shard, "error", err)
+		return 0, false
+	}
+	pass.FileCursor = next
+	pass.ReadBytes += uint64(readBytes)
+	return cost, next == ""
+}
+
+// addCause keeps the first cause for each node.
+func addCause(causes *map[uint64]string, nodeID uint64, cause string) {
+	if *causes == nil {
+		*causes = map[uint64]string{}
+	}
+	if (*causes)[nodeID] == "" {
+		(*causes)[nodeID] = cause
+	}
+}
+
+// describeError returns a valid protobuf string, although err may quote damaged data.
+func describeError(err error) string { return strings.ToValidUTF8(fmt.Sprintf("%.500s", err), "?") }
