@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_RewindRun
 	//	*Command_PutLedger
 	//	*Command_PutClusterMap
+	//	*Command_PutReopenings
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,6 +169,15 @@ func (x *Command) GetPutClusterMap() *ClusterMap {
 	return nil
 }
 
+func (x *Command) GetPutReopenings() *PutReopenings {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutReopenings); ok {
+			return x.PutReopenings
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -217,6 +227,10 @@ type Command_PutClusterMap struct {
 	PutClusterMap *ClusterMap `protobuf:"bytes,10,opt,name=put_cluster_map,json=putClusterMap,proto3,oneof"`
 }
 
+type Command_PutReopenings struct {
+	PutReopenings *PutReopenings `protobuf:"bytes,15,opt,name=put_reopenings,json=putReopenings,proto3,oneof"`
+}
+
 func (*Command_SaveRecords) isCommand_Kind() {}
 
 func (*Command_CreateRun) isCommand_Kind() {}
@@ -236,6 +250,8 @@ func (*Command_RewindRun) isCommand_Kind() {}
 func (*Command_PutLedger) isCommand_Kind() {}
 
 func (*Command_PutClusterMap) isCommand_Kind() {}
+
+func (*Command_PutReopenings) isCommand_Kind() {}
 
 // PutLedger replaces the ledger of an active run's catalog entry, without rewriting its settings.
 type PutLedger struct {
@@ -344,9 +360,12 @@ type RecordBatch struct {
 	// In SaveRecords, the generation whose coordinator built or rechecked the inputs.
 	// A run that has never had a generation is open for 0, as in logs of format 2.
 	// In a response of ScanRecords, that of the last rewind that the replica has applied, or 0.
-	Generation    uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a response of GetRecord, the replica's Progress.generation.
+	Generation uint64 `protobuf:"fixed64,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// In a response of GetRecord, the replica's Progress.reopening_number.
+	ReopeningNumber uint64 `protobuf:"varint,4,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecordBatch) Reset() {
@@ -396,6 +415,13 @@ func (x *RecordBatch) GetRecords() []byte {
 func (x *RecordBatch) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *RecordBatch) GetReopeningNumber() uint64 {
+	if x != nil {
+		return x.ReopeningNumber
 	}
 	return 0
 }
@@ -537,6 +563,11 @@ func (x *StageAgents) GetIds() []string {
 // ends. A generation other than the current one is appended to the lineage. The
 // command is ignored unless the current generation is previous_generation and the
 // shard has at least min_saved_steps.
+//
+// With the current generation, the command is a reopening. It is then also ignored
+// unless the shard's reopening number is below generation.reopening_number, or 0, and
+// is at least each number that generation.reopenings lists for the shard.
+// It stores generation.reopening_number, and has the effect of PutReopenings.
 type OpenRun struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	RunUid             uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
@@ -614,6 +645,67 @@ func (x *OpenRun) GetLastStep() int32 {
 	return 0
 }
 
+// PutReopenings replaces Generation.reopenings, if generation is the current one and the list is longer.
+type PutReopenings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Generation    uint64                 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Reopenings    []*Reopening           `protobuf:"bytes,3,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutReopenings) Reset() {
+	*x = PutReopenings{}
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutReopenings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutReopenings) ProtoMessage() {}
+
+func (x *PutReopenings) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutReopenings.ProtoReflect.Descriptor instead.
+func (*PutReopenings) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PutReopenings) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *PutReopenings) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *PutReopenings) GetReopenings() []*Reopening {
+	if x != nil {
+		return x.Reopenings
+	}
+	return nil
+}
+
 // RewindRun deletes the records above generation.min_step, appends the generation
 // to the lineage and leaves the run sealed. Usage totals do not fall. The command
 // is ignored unless the current generation is previous_generation.
@@ -628,7 +720,7 @@ type RewindRun struct {
 
 func (x *RewindRun) Reset() {
 	*x = RewindRun{}
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +732,7 @@ func (x *RewindRun) String() string {
 func (*RewindRun) ProtoMessage() {}
 
 func (x *RewindRun) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[7]
+	mi := &file_outstep_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +745,7 @@ func (x *RewindRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RewindRun.ProtoReflect.Descriptor instead.
 func (*RewindRun) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RewindRun) GetRunUid() uint64 {
@@ -685,14 +777,18 @@ type Generation struct {
 	// The lowest clock over all shards when the generation began.
 	MinStep int32 `protobuf:"varint,2,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
 	// Set by a shard once it has saved a record of this generation.
-	HasRecords    bool `protobuf:"varint,3,opt,name=has_records,json=hasRecords,proto3" json:"has_records,omitempty"`
+	HasRecords bool `protobuf:"varint,3,opt,name=has_records,json=hasRecords,proto3" json:"has_records,omitempty"`
+	// The number of this shard's last reopening in the generation, or 0.
+	ReopeningNumber uint64 `protobuf:"varint,4,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
+	// The reopenings of all shards whose steps the coordinator may have used, oldest first.
+	Reopenings    []*Reopening `protobuf:"bytes,5,rep,name=reopenings,proto3" json:"reopenings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +800,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[8]
+	mi := &file_outstep_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +813,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -741,6 +837,83 @@ func (x *Generation) GetHasRecords() bool {
 	return false
 }
 
+func (x *Generation) GetReopeningNumber() uint64 {
+	if x != nil {
+		return x.ReopeningNumber
+	}
+	return 0
+}
+
+func (x *Generation) GetReopenings() []*Reopening {
+	if x != nil {
+		return x.Reopenings
+	}
+	return nil
+}
+
+// Reopening is an OpenRun that let a sealed shard continue its generation.
+type Reopening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Increases with each attempt to reopen the shard.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The lowest clock over all shards before the coordinator used a step of this reopening.
+	MinStep       int32 `protobuf:"varint,3,opt,name=min_step,json=minStep,proto3" json:"min_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reopening) Reset() {
+	*x = Reopening{}
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reopening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reopening) ProtoMessage() {}
+
+func (x *Reopening) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
+func (*Reopening) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Reopening) GetShard() int32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Reopening) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Reopening) GetMinStep() int32 {
+	if x != nil {
+		return x.MinStep
+	}
+	return 0
+}
+
 // Lineage lists the latest generations that a shard has applied to a run, oldest first.
 type Lineage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -753,7 +926,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +938,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[9]
+	mi := &file_outstep_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +951,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lineage) GetGenerations() []*Generation {
@@ -807,7 +980,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +992,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_command_proto_msgTypes[10]
+	mi := &file_outstep_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1005,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_outstep_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Roster) GetWorkerIds() []uint64 {
@@ -854,7 +1027,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x14outstep/v1/run.proto\"\xa7\x04\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x14outstep/v1/run.proto\"\xeb\x04\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -870,19 +1043,21 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"put_ledger\x18\t \x01(\v2\x15.outstep.v1.PutLedgerH\x00R\tputLedger\x12@\n" +
 	"\x0fput_cluster_map\x18\n" +
-	" \x01(\v2\x16.outstep.v1.ClusterMapH\x00R\rputClusterMapB\x06\n" +
+	" \x01(\v2\x16.outstep.v1.ClusterMapH\x00R\rputClusterMap\x12B\n" +
+	"\x0eput_reopenings\x18\x0f \x01(\v2\x19.outstep.v1.PutReopeningsH\x00R\rputReopeningsB\x06\n" +
 	"\x04kind\"P\n" +
 	"\tPutLedger\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12*\n" +
 	"\x06ledger\x18\x02 \x01(\v2\x12.outstep.v1.LedgerR\x06ledger\"@\n" +
 	"\vSaveRecords\x121\n" +
-	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"`\n" +
+	"\abatches\x18\x01 \x03(\v2\x17.outstep.v1.RecordBatchR\abatches\"\x8b\x01\n" +
 	"\vRecordBatch\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x06R\n" +
-	"generation\"\x81\x01\n" +
+	"generation\x12)\n" +
+	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\"\x81\x01\n" +
 	"\tCreateRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1f\n" +
 	"\vagent_count\x18\x02 \x01(\x05R\n" +
@@ -902,19 +1077,35 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\x12&\n" +
 	"\x0fmin_saved_steps\x18\x04 \x01(\x03R\rminSavedSteps\x12\x1b\n" +
-	"\tlast_step\x18\x05 \x01(\x05R\blastStep\"\x8d\x01\n" +
+	"\tlast_step\x18\x05 \x01(\x05R\blastStep\"\x7f\n" +
+	"\rPutReopenings\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x06R\n" +
+	"generation\x125\n" +
+	"\n" +
+	"reopenings\x18\x03 \x03(\v2\x15.outstep.v1.ReopeningR\n" +
+	"reopenings\"\x8d\x01\n" +
 	"\tRewindRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\v2\x16.outstep.v1.GenerationR\n" +
 	"generation\x12/\n" +
-	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"X\n" +
+	"\x13previous_generation\x18\x03 \x01(\x06R\x12previousGeneration\"\xba\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bmin_step\x18\x02 \x01(\x05R\aminStep\x12\x1f\n" +
 	"\vhas_records\x18\x03 \x01(\bR\n" +
-	"hasRecords\"a\n" +
+	"hasRecords\x12)\n" +
+	"\x10reopening_number\x18\x04 \x01(\x04R\x0freopeningNumber\x125\n" +
+	"\n" +
+	"reopenings\x18\x05 \x03(\v2\x15.outstep.v1.ReopeningR\n" +
+	"reopenings\"T\n" +
+	"\tReopening\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
+	"\bmin_step\x18\x03 \x01(\x05R\aminStep\"a\n" +
 	"\aLineage\x128\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x16.outstep.v1.GenerationR\vgenerations\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"[\n" +
@@ -935,45 +1126,50 @@ func file_outstep_v1_command_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_command_proto_rawDescData
 }
 
-var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_outstep_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_outstep_v1_command_proto_goTypes = []any{
-	(*Command)(nil),     // 0: outstep.v1.Command
-	(*PutLedger)(nil),   // 1: outstep.v1.PutLedger
-	(*SaveRecords)(nil), // 2: outstep.v1.SaveRecords
-	(*RecordBatch)(nil), // 3: outstep.v1.RecordBatch
-	(*CreateRun)(nil),   // 4: outstep.v1.CreateRun
-	(*StageAgents)(nil), // 5: outstep.v1.StageAgents
-	(*OpenRun)(nil),     // 6: outstep.v1.OpenRun
-	(*RewindRun)(nil),   // 7: outstep.v1.RewindRun
-	(*Generation)(nil),  // 8: outstep.v1.Generation
-	(*Lineage)(nil),     // 9: outstep.v1.Lineage
-	(*Roster)(nil),      // 10: outstep.v1.Roster
-	(*Run)(nil),         // 11: outstep.v1.Run
-	(*ClusterMap)(nil),  // 12: outstep.v1.ClusterMap
-	(*Ledger)(nil),      // 13: outstep.v1.Ledger
+	(*Command)(nil),       // 0: outstep.v1.Command
+	(*PutLedger)(nil),     // 1: outstep.v1.PutLedger
+	(*SaveRecords)(nil),   // 2: outstep.v1.SaveRecords
+	(*RecordBatch)(nil),   // 3: outstep.v1.RecordBatch
+	(*CreateRun)(nil),     // 4: outstep.v1.CreateRun
+	(*StageAgents)(nil),   // 5: outstep.v1.StageAgents
+	(*OpenRun)(nil),       // 6: outstep.v1.OpenRun
+	(*PutReopenings)(nil), // 7: outstep.v1.PutReopenings
+	(*RewindRun)(nil),     // 8: outstep.v1.RewindRun
+	(*Generation)(nil),    // 9: outstep.v1.Generation
+	(*Reopening)(nil),     // 10: outstep.v1.Reopening
+	(*Lineage)(nil),       // 11: outstep.v1.Lineage
+	(*Roster)(nil),        // 12: outstep.v1.Roster
+	(*Run)(nil),           // 13: outstep.v1.Run
+	(*ClusterMap)(nil),    // 14: outstep.v1.ClusterMap
+	(*Ledger)(nil),        // 15: outstep.v1.Ledger
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	2,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
 	4,  // 1: outstep.v1.Command.create_run:type_name -> outstep.v1.CreateRun
 	5,  // 2: outstep.v1.Command.stage_agents:type_name -> outstep.v1.StageAgents
-	11, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
-	10, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
+	13, // 3: outstep.v1.Command.put_run:type_name -> outstep.v1.Run
+	12, // 4: outstep.v1.Command.put_roster:type_name -> outstep.v1.Roster
 	6,  // 5: outstep.v1.Command.open_run:type_name -> outstep.v1.OpenRun
-	7,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
+	8,  // 6: outstep.v1.Command.rewind_run:type_name -> outstep.v1.RewindRun
 	1,  // 7: outstep.v1.Command.put_ledger:type_name -> outstep.v1.PutLedger
-	12, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
-	13, // 9: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
-	3,  // 10: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
-	3,  // 11: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	8,  // 12: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	8,  // 13: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	8,  // 14: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	11, // 15: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 8: outstep.v1.Command.put_cluster_map:type_name -> outstep.v1.ClusterMap
+	7,  // 9: outstep.v1.Command.put_reopenings:type_name -> outstep.v1.PutReopenings
+	15, // 10: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
+	3,  // 11: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
+	3,  // 12: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
+	9,  // 13: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	10, // 14: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	9,  // 15: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	10, // 16: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	9,  // 17: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	13, // 18: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -994,6 +1190,7 @@ func file_outstep_v1_command_proto_init() {
 		(*Command_RewindRun)(nil),
 		(*Command_PutLedger)(nil),
 		(*Command_PutClusterMap)(nil),
+		(*Command_PutReopenings)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1001,7 +1198,7 @@ func file_outstep_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_command_proto_rawDesc), len(file_outstep_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,25 @@ func (run *Run) HasLostCompletion(progress *Progress) bool {
 	return run.GetState() == RunState_RUN_STATE_COMPLETED && progress.GetMinStep() < run.GetSpec().GetSteps()
 }
 
+// FindReopeningAfter returns the first listed reopening of shard with a number above the given one, or nil.
+func (generation *Generation) FindReopeningAfter(shard int, number uint64) *Reopening {
+	for _, reopening := range generation.GetReopenings() {
+		if int(reopening.GetShard()) == shard && reopening.GetNumber() > number {
+			return reopening
+		}
+	}
+	return nil
+}
+
+// Opening identifies the last OpenRun or RewindRun that a shard has applied to a run.
+// Of two states of a shard with the same Opening, one has every record of the other.
+type Opening struct{ Generation, ReopeningNumber uint64 }
+
+// GetOpening returns the zero value for a shard that lacks the run.
+func (progress *Progress) GetOpening() Opening {
+	return Opening{progress.GetGeneration(), progress.GetReopeningNumber()}
+}
+
 // SumProgress combines the progress of a run's shards.
 func SumProgress(shards []*Progress) *Progress {
 	total := &Progress{MinStep: world.MaxStep, Usage: map[string]float64{}}

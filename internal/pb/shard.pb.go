@@ -482,6 +482,8 @@ type Progress struct {
 	Usage      map[string]float64 `protobuf:"bytes,4,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The last generation of the lineage, or 0.
 	Generation uint64 `protobuf:"fixed64,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// That generation's reopening_number.
+	ReopeningNumber uint64 `protobuf:"varint,10,opt,name=reopening_number,json=reopeningNumber,proto3" json:"reopening_number,omitempty"`
 	// The shard accepts no record until the next OpenRun.
 	Sealed bool `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// Steps that RewindRun has deleted, except idle and reused ones. Their calls were paid for.
@@ -557,6 +559,13 @@ func (x *Progress) GetUsage() map[string]float64 {
 func (x *Progress) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Progress) GetReopeningNumber() uint64 {
+	if x != nil {
+		return x.ReopeningNumber
 	}
 	return 0
 }
@@ -1461,7 +1470,7 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\"\n" +
 	"\rwait_for_step\x18\x03 \x01(\x05R\vwaitForStep\x12'\n" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
-	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\"\xa0\x03\n" +
+	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\"\xcb\x03\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +
@@ -1470,7 +1479,9 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x05usage\x18\x04 \x03(\v2\x1f.outstep.v1.Progress.UsageEntryR\x05usage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x06R\n" +
-	"generation\x12\x16\n" +
+	"generation\x12)\n" +
+	"\x10reopening_number\x18\n" +
+	" \x01(\x04R\x0freopeningNumber\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\bR\x06sealed\x12#\n" +
 	"\rrewound_steps\x18\a \x01(\x03R\frewoundSteps\x12-\n" +
 	"\alineage\x18\b \x01(\v2\x13.outstep.v1.LineageR\alineage\x12\x1d\n" +

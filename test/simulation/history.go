@@ -34,8 +34,8 @@ type shardHistory struct {
 // shardRun is one shard's part of a run.
 type shardRun struct {
 	// records is indexed by agent, then by step. It has the first write of each, resolved.
-	records              [][]*agentState
-	generation, openTerm uint64
+	records                               [][]*agentState
+	generation, reopeningNumber, openTerm uint64
 }
 
 // agentState is a resolved record of one step, with the period that the model declared in or before it, or nil.
@@ -81,7 +81,7 @@ func (h *shardHistory) clone() *shardHistory {
 }
 
 func (run *shardRun) copyUpTo(lastStep world.Step) *shardRun {
-	copied := &shardRun{generation: run.generation, openTerm: run.openTerm}
+	copied := &shardRun{generation: run.generation, reopeningNumber: run.reopeningNumber, openTerm: run.openTerm}
 	for _, records := range run.records {
 		copied.records = append(copied.records, slices.Clip(records[:min(len(records), int(lastStep)+1)]))
 	}
@@ -146,8 +146,9 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 		}
 	case *pb.Command_OpenRun:
 		open, run := kind.OpenRun, h.runs[world.RunUID(kind.OpenRun.RunUid)]
-		if run != nil && run.generation == open.PreviousGeneration && run.countSavedSteps() >= open.MinSavedSteps {
-			run.generation, run.openTerm = open.Generation.Id, term
+		if run != nil && run.acceptsOpening(shard, open) {
+			run.generation, run.reopeningNumber = open.Generation.Id, open.Generation.ReopeningNumber
+			run.openTerm = term
 			s.observeOpening(shard, run.generation)
 		}
 	case *pb.Command_RewindRun:
@@ -157,7 +158,7 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 				fail("false rewind: no shard was rolled back alone, but shard %d discards steps of run %d", shard, uid)
 			}
 			rewound := run.copyUpTo(world.Step(rewind.Generation.MinStep))
-			rewound.generation, rewound.openTerm = rewind.Generation.Id, 0
+			rewound.generation, rewound.reopeningNumber, rewound.openTerm = rewind.Generation.Id, 0, 0
 			h.runs[uid] = rewound
 			s.observeLoss(shard, uid, run, rewound)
 		}
@@ -178,6 +179,17 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 		entry.Ledger, h.catalog[world.RunUID(entry.Uid)] = kind.PutLedger.Ledger, entry
 		s.checkCallCount(entry, entry.CountCalls(nil))
 	}
+}
+
+func (run *shardRun) acceptsOpening(shard int, open *pb.OpenRun) bool {
+	if run.generation != open.PreviousGeneration || run.countSavedSteps() < open.MinSavedSteps {
+		return false
+	}
+	isLost := func(listed *pb.Reopening) bool {
+		return int(listed.Shard) == shard && listed.Number > run.reopeningNumber
+	}
+	return open.Generation.Id != run.generation ||
+		open.Generation.ReopeningNumber > run.reopeningNumber && !slices.ContainsFunc(open.Generation.Reopenings, isLost)
 }
 
 // appendRecords saves each record that begins at its agent's next step, and passes each of its steps to onSaved.

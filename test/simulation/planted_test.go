@@ -85,6 +85,10 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"generation.GetHasRecords()", "false", "continued from an inconsistent cut",
 	},
 	{
+		"no check of reopenings", "schedule/coordinator/lineage.go",
+		"found.addLostReopenings(generation, shards)", "", "continued from an inconsistent cut",
+	},
+	{
 		"no reservation", "schedule/dispatch/reservation.go",
 		"return startLimit - run.statistics.StartedCallCount", "if run.isRunning() {\n\t\treturn 1\n\t}\n\treturn 0",
 		"underreported calls",

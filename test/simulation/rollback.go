@@ -72,9 +72,7 @@ func (s *Simulation) observeOpening(shard int, generation uint64) {
 	if openTime, isKnown := s.openTimes[generation]; !isKnown {
 		s.openTimes[generation] = s.now
 	} else if s.rollbackTimes[0] < openTime && openTime <= s.rollbackTimes[shard] {
-		// The generation now has two branches, and mixing those is a documented limit.
 		s.counts["reopening after a rollback"]++
-		s.snapshots = nil
 	}
 }
 

@@ -37,6 +37,54 @@ func TestRunCompletesAfterAShardLosesOnlyStepsThatItsFeedNeverDelivered(t *testi
 	require.Zero(t, result.Counts["coordinator restart"])
 }
 
+// resaveTimeout exceeds the time after which a coordinator repeats a step whose acknowledged record was lost.
+const resaveTimeout = 25 * time.Second
+
+func (h *shardHistory) countSavedSteps() (count int64) {
+	for _, run := range h.runs {
+		if run != nil {
+			count += run.countSavedSteps()
+		}
+	}
+	return count
+}
+
+// restoreShardTwice makes a shard lose steps that its feed has not delivered, and puts them back once it has saved
+// other versions and another shard has advanced.
+func (s *Simulation) restoreShardTwice(shard int) {
+	for _, feed := range s.findLeader(shard).machine.feeds {
+		feed.peer.stalledUntil = s.now + feedTimeout
+	}
+	source := s.takeSnapshot()
+	s.runFor(feedTimeout / 2)
+	abandoned := s.takeSnapshot()
+	s.rollBackShard(source, shard, 0)
+	s.runFor(5 * time.Second) // Every step that needs none of the lost ones is saved meanwhile.
+	for _, advancing := range []int{shard, 0} {
+		stepCount := s.history[advancing].countSavedSteps()
+		s.runUntil(resaveTimeout, func() bool { return s.history[advancing].countSavedSteps() > stepCount })
+	}
+	s.rollBackShard(abandoned, shard, 0)
+}
+
+// The first rollback loses only undelivered steps, so the shard saves them again, differently, in the same generation.
+// The second one brings back their first versions, once shard 0 has saved a step that may depend on the second.
+func TestShardThatIsRestoredTwiceInOneGenerationIsRefused(t *testing.T) {
+	t.Parallel()
+	var seed uint64
+	refusalCount := 0
+	for range 15 {
+		seed = findSeedFrom(seed+1, func(s *Simulation) bool { return s.shardCount == 2 && s.slotCount == 3 })
+		result, err := runScript(seed, getLog(), func(s *Simulation) {
+			s.runFor(time.Second)
+			s.restoreShardTwice(1)
+		})
+		require.NoError(t, err)
+		refusalCount += result.Counts["refused run"]
+	}
+	require.Positive(t, refusalCount)
+}
+
 // The operator has already had the run checked, so only the check at the coordinator's start finds the loss.
 func TestRunCompletesAgainAfterItsRepairIsRolledBack(t *testing.T) {
 	t.Parallel()

@@ -127,7 +127,7 @@ func (m *machine) updateFeeds() {
 		}
 		progress, err := m.GetProgress(f.uid)
 		if err != nil || progress.SavedSteps != f.progress.SavedSteps ||
-			progress.Generation != f.progress.Generation || progress.Sealed != f.progress.Sealed {
+			progress.GetOpening() != f.progress.GetOpening() || progress.Sealed != f.progress.Sealed {
 			f.sendNextResponse()
 		}
 		return false

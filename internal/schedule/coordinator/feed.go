@@ -87,7 +87,9 @@ type shardView struct {
 // which blocks more steps and never fewer.
 type feed struct {
 	shardView
-	reopening  OperationID
+	// buffered has the messages of the current stream that are not applied yet, merged into one.
+	buffered   StepsReceived
+	reopening  reopeningState
 	lossChecks []*lossCheck
 	spans      spanQueue
 }
@@ -97,31 +99,19 @@ func (core *Core) followShard(run *activeRun, shard int, knownClocks []byte) {
 		Kind: Follow, Shard: shard, Run: run.uid,
 		FirstStep: run.schedule.GetLowestSavedClock(), KnownClocks: knownClocks,
 	}}
-	// Stored steps precede the first progress. Until that shows their generation, they may be of another history.
-	var storedSteps []SavedStep
+	feed := &run.load.feeds[shard]
 	following.onSteps = func(event StepsReceived) {
-		if event.Progress == nil {
-			storedSteps = append(storedSteps, event.Steps...)
-			return
+		if event.Progress != nil {
+			following.FailureCount = 0
 		}
-		if following.FailureCount = 0; storedSteps != nil {
-			event.Steps, storedSteps = append(storedSteps, event.Steps...), nil
-		}
-		feed := &run.load.feeds[shard]
-		previousCount := feed.savedStepCount
-		if finding := core.applySteps(run, shard, event); finding != "" {
-			core.handleRollback(run, shard, finding)
-		} else {
-			core.finishLossChecks(run, shard, feed.savedStepCount == previousCount)
-			core.applyProgress(run, shard, event.Progress)
-		}
+		core.receiveSteps(run, shard, event)
 	}
 	following.onEnd = func(result OperationEnded) {
 		if errors.Is(result.Err, ErrAbsent) {
 			core.handleRollback(run, shard, fmt.Sprintf("has lost step %d", following.FirstStep))
 			return
 		}
-		following.FirstStep, storedSteps = run.schedule.GetLowestSavedClock(), nil
+		following.FirstStep, feed.buffered = run.schedule.GetLowestSavedClock(), StepsReceived{}
 		following.KnownClocks = run.load.values.encodeClocks(shard, core.shardCount, following.FirstStep)
 		core.retryOperation(following)
 		// The likely cause is a new leader, which should not wait for the feed to find it sealed.
@@ -130,9 +120,54 @@ func (core *Core) followShard(run *activeRun, shard int, knownClocks []byte) {
 	core.startOperation(following)
 }
 
+// receiveSteps buffers steps until a progress message shows that they belong to the load's history.
+func (core *Core) receiveSteps(run *activeRun, shard int, event StepsReceived) {
+	feed, progress := &run.load.feeds[shard], event.Progress
+	if progress == nil {
+		feed.bufferSteps(event)
+		return
+	}
+	if finding := run.load.describeRollback(shard, progress); finding != "" {
+		core.handleRollback(run, shard, finding)
+		return
+	}
+	if feed.buffered.Steps == nil && feed.reopening.isCurrent(progress) {
+		feed.buffered = event // It is applied at once, so it needs no copy.
+	} else {
+		feed.bufferSteps(event)
+	}
+	core.applyBufferedSteps(run, shard)
+	core.continueReopening(run, shard, progress)
+}
+
+func (feed *feed) bufferSteps(event StepsReceived) {
+	feed.buffered.Steps, feed.buffered.Progress = append(feed.buffered.Steps, event.Steps...), event.Progress
+}
+
+func (core *Core) applyBufferedSteps(run *activeRun, shard int) {
+	feed := &run.load.feeds[shard]
+	event, previousCount := feed.buffered, feed.savedStepCount
+	if event.Progress == nil || !feed.reopening.isCurrent(event.Progress) {
+		return
+	}
+	feed.buffered = StepsReceived{}
+	if finding := core.applySteps(run, shard, event); finding != "" {
+		core.handleRollback(run, shard, finding)
+		return
+	}
+	core.finishLossChecks(run, shard, feed.savedStepCount == previousCount)
+	core.applyProgress(run, shard, event.Progress)
+}
+
+const otherGenerationText = "is in another generation"
+
+func describeStepCount(progress *pb.Progress, expectedCount int64) string {
+	return fmt.Sprintf("has %d saved steps, but had %d", progress.GetSavedSteps(), expectedCount)
+}
+
 func checkGeneration(progress *pb.Progress, expected uint64) (finding string) {
 	if progress != nil && progress.GetGeneration() != expected {
-		return "is in another generation"
+		return otherGenerationText
 	}
 	return ""
 }
@@ -162,16 +197,13 @@ func (view *shardView) acceptSteps(
 		}
 	}
 	if progress != nil && progress.GetSavedSteps() != view.savedStepCount {
-		return fmt.Sprintf("has %d saved steps, but had %d", progress.GetSavedSteps(), view.savedStepCount)
+		return describeStepCount(progress, view.savedStepCount)
 	}
 	return ""
 }
 
 func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (finding string) {
 	load := run.load
-	if finding := checkGeneration(event.Progress, load.generation.GetId()); finding != "" {
-		return finding
-	}
 	apply := func(update boardUpdate) string {
 		finding := update.applyTo(run.schedule)
 		run.schedule.SetFetchesPrivate(update.Agent, load.values.agents[update.Agent].private.Bytes == nil)
@@ -183,11 +215,9 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (fi
 
 func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress) {
 	feed := &run.load.feeds[shard]
-	wasSealed := feed.progress.GetSealed()
+	wasSealed := feed.progress.GetReopeningNumber() != progress.GetReopeningNumber()
 	feed.progress = progress
-	if progress.GetSealed() {
-		core.reopenShard(run, shard, 0)
-	} else {
+	if !progress.GetSealed() {
 		core.continueSpans(run, shard, wasSealed)
 	}
 	if !run.load.hasNewProgress {
@@ -205,24 +235,6 @@ func (core *Core) observeNewProgress() {
 	}
 	clear(core.advancedRuns)
 	core.advancedRuns = core.advancedRuns[:0]
-}
-
-// reopenShard has no effect on a shard that lacks a step that the feed has delivered. The steps
-// of one generation form a sequence, and a rollback leaves a prefix of it, so a count decides that.
-func (core *Core) reopenShard(run *activeRun, shard, failureCount int) {
-	feed := &run.load.feeds[shard]
-	core.cancelOperation(feed.reopening)
-	reopening := &operation{load: run.load, Operation: Operation{
-		Kind: Propose, Shard: shard, FailureCount: failureCount,
-		Command: run.buildOpenCommand(run.load.generation.GetId(), feed.savedStepCount),
-	}}
-	reopening.onEnd = func(result OperationEnded) {
-		if result.Err != nil {
-			core.reopenShard(run, shard, failureCount+1)
-		}
-	}
-	core.startOperation(reopening)
-	feed.reopening = reopening.ID
 }
 
 func (core *Core) observeProgress(run *activeRun) {

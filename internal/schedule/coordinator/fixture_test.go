@@ -24,6 +24,9 @@ type fakeShard struct {
 	clock      world.Step
 	generation uint64
 	isSealed   bool
+	// reopenings is what PutReopenings has listed.
+	reopenings      []*pb.Reopening
+	reopeningNumber uint64
 	// Each read of the lineage takes the first of these, until one is left.
 	lineages []*pb.Lineage
 	// While isSilent, the feed delivers nothing.
@@ -45,7 +48,10 @@ type fixture struct {
 	// While holdsCommands, commands for shard 0 collect in heldCommands.
 	holdsCommands bool
 	heldCommands  []*pb.Command
-	loading       Operation
+	// While holdsReopenings, the proposals of PutReopenings collect in heldReopenings.
+	holdsReopenings bool
+	heldReopenings  []Operation
+	loading         Operation
 	// lookingUp is the latest LookUp, which only the test ends.
 	lookingUp Operation
 	// standby, unless nil, answers the next Load.
@@ -110,7 +116,10 @@ func (f *fixture) applyCommand(shard *fakeShard, command *pb.Command) {
 	case *pb.Command_OpenRun:
 		if kind.OpenRun.PreviousGeneration == shard.generation && kind.OpenRun.MinSavedSteps <= int64(shard.clock) {
 			shard.generation, shard.isSealed = kind.OpenRun.Generation.Id, false
+			shard.reopeningNumber = kind.OpenRun.Generation.ReopeningNumber
 		}
+	case *pb.Command_PutReopenings:
+		shard.reopenings = kind.PutReopenings.Reopenings
 	case *pb.Command_RewindRun:
 		shard.generation, shard.clock = kind.RewindRun.Generation.Id, world.Step(kind.RewindRun.Generation.MinStep)
 	case *pb.Command_DropRun:
@@ -134,7 +143,7 @@ func (f *fixture) saveSpans(shard *fakeShard, batch *pb.RecordBatch) {
 func (shard *fakeShard) getProgress() *pb.Progress {
 	return &pb.Progress{
 		MinStep: int32(shard.clock), MaxStep: int32(shard.clock), SavedSteps: int64(shard.clock),
-		Generation: shard.generation, Sealed: shard.isSealed,
+		Generation: shard.generation, Sealed: shard.isSealed, ReopeningNumber: shard.reopeningNumber,
 	}
 }
 
@@ -145,6 +154,10 @@ func (f *fixture) performOperation(operation Operation) Event {
 	}
 	if operation.Kind == LookUp {
 		f.lookingUp = operation
+		return OperationEnded{}
+	}
+	if f.holdsReopenings && operation.Command.GetPutReopenings() != nil {
+		f.heldReopenings = append(f.heldReopenings, operation)
 		return OperationEnded{}
 	}
 	shard := &f.shards[operation.Shard]

@@ -32,6 +32,27 @@ func TestShardIsReopenedOnlyIfItKeptEveryKnownStep(t *testing.T) {
 	require.ErrorContains(t, f.sent.Err, "shard 1 has 3 saved steps, but had 4")
 }
 
+func TestStepsOfAReopenedShardWaitUntilEveryShardListsTheReopening(t *testing.T) {
+	f := newFixture(t)
+	f.shards[0].clock, f.shards[1].clock = 4, 3
+	f.startCore()
+	f.holdsReopenings = true
+	f.restartShard(1, 4)
+	f.handleEvents(f.readFeed(1))
+	f.holdsReopenings = false
+	require.Len(t, f.heldReopenings, 2)
+	for _, proposal := range f.heldReopenings {
+		require.EqualValues(t, 3, f.core.runs[runUID].schedule.GetLowestSavedClock())
+		f.handleEvents(f.performOperation(proposal))
+	}
+	require.EqualValues(t, 4, f.core.runs[runUID].schedule.GetLowestSavedClock())
+	require.EqualValues(t, 3, f.shards[0].reopenings[0].MinStep)
+
+	f.shards[1].reopeningNumber = 0
+	f.restartShard(1, 4)
+	require.ErrorContains(t, f.sent.Err, "shard 1 has lost a reopening")
+}
+
 func TestInconsistentCutIsRefusedUntilItIsRewound(t *testing.T) {
 	f := newFixture(t)
 	f.shards[0].clock, f.shards[1].clock = 5, 3

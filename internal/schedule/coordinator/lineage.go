@@ -23,6 +23,9 @@ type Inconsistency struct {
 // generation saved records only after every shard had applied it. If it has records, a shard that
 // does not list it is therefore older than that generation, or on another branch. Every branch
 // began with a generation, and shares with the others the steps that were complete at that time.
+//
+// A generation can also branch at a reopening (reopen.go). A shard is then older than a reopening
+// that another shard lists for it.
 func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
 	firstStep := world.Step(spec.GetFirstStep())
 	shardCounts := map[uint64]int{}
@@ -43,6 +46,7 @@ func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
 		}
 		for _, generation := range slices.Backward(generations) {
 			if shardCounts[generation.GetId()] == len(shards) {
+				found.addLostReopenings(generation, shards)
 				break
 			}
 			found.commonStep = min(found.commonStep, world.Step(generation.GetMinStep()))
@@ -55,6 +59,19 @@ func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
 		return nil
 	}
 	return &found
+}
+
+// addLostReopenings compares one shard's list of reopenings with the number that each shard has in that generation.
+func (found *Inconsistency) addLostReopenings(common *pb.Generation, shards []*pb.Progress) {
+	hasID := func(generation *pb.Generation) bool { return generation.GetId() == common.GetId() }
+	for shard, progress := range shards {
+		generations := progress.GetLineage().GetGenerations()
+		number := generations[slices.IndexFunc(generations, hasID)].GetReopeningNumber()
+		if lost := common.FindReopeningAfter(shard, number); lost != nil {
+			found.commonStep = min(found.commonStep, world.Step(lost.GetMinStep()))
+			found.Cause = fmt.Sprintf("shard %d has no record of a period on which other shards depend", shard)
+		}
+	}
 }
 
 func checkSkew(lowest, highest, maxSkew world.Step) *Inconsistency {

@@ -23,7 +23,7 @@ import (
 //  4. A record gets the generation from a task, or from a recheck of an older call against
 //     its true input. Either way its input consists of steps that this load has seen.
 //  5. A rollback restarts the shard's servers, and a new term seals the shard. It is reopened
-//     only if it still has every step that this load has seen (feed.go).
+//     only if it still has every step that this load has seen (reopen.go).
 //
 // So a shard that lost steps saves nothing more until all shards have been checked together.
 
@@ -44,6 +44,8 @@ const (
 type load struct {
 	phase      loadPhase
 	generation *pb.Generation
+	// reopenings is pb.Generation.Reopenings. It is replaced, never modified.
+	reopenings []*pb.Reopening
 	// ids is nil until it has been read.
 	ids    []string
 	feeds  []feed
@@ -77,7 +79,7 @@ func (core *Core) compareLineages(run *activeRun) {
 	core.readLineages(run.load, run.uid, func(shards []*pb.Progress) {
 		hasChanged := false
 		for shard, progress := range shards {
-			hasChanged = hasChanged || progress.GetGeneration() != feeds[shard].progress.GetGeneration()
+			hasChanged = hasChanged || progress.GetOpening() != feeds[shard].progress.GetOpening()
 			feeds[shard].progress = progress
 		}
 		switch found := CheckLineages(run.description.GetSpec(), shards); {
@@ -116,7 +118,7 @@ func (core *Core) openShards(run *activeRun) {
 	load.generation = core.drawGeneration(world.Step(load.sumProgress().GetMinStep()))
 	buildCommand := func(shard int) *pb.Command {
 		progress := load.feeds[shard].progress
-		return run.buildOpenCommand(progress.GetGeneration(), progress.GetSavedSteps())
+		return run.buildOpenCommand(load.generation, progress.GetGeneration(), progress.GetSavedSteps())
 	}
 	core.proposeToAllShards(load, buildCommand, func() {
 		load.phase = phaseCatchingUp
@@ -124,9 +126,11 @@ func (core *Core) openShards(run *activeRun) {
 	})
 }
 
-func (run *activeRun) buildOpenCommand(previousGeneration uint64, minSavedSteps int64) *pb.Command {
+func (run *activeRun) buildOpenCommand(
+	generation *pb.Generation, previousGeneration uint64, minSavedSteps int64,
+) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_OpenRun{OpenRun: &pb.OpenRun{
-		RunUid: uint64(run.uid), Generation: run.load.generation, LastStep: run.description.GetSpec().GetSteps(),
+		RunUid: uint64(run.uid), Generation: generation, LastStep: run.description.GetSpec().GetSteps(),
 		PreviousGeneration: previousGeneration, MinSavedSteps: minSavedSteps,
 	}}}
 }

@@ -109,6 +109,8 @@ func (f *regionFixture) handleEvents(events ...Event) {
 func (f *regionFixture) performOperation(operation Operation) Event {
 	result := OperationEnded{Operation: operation.ID, Progress: f.getProgress()}
 	switch operation.Kind {
+	case Propose:
+		f.storage.applyCommand(&f.storage.shards[0], operation.Command)
 	case ReadIDs:
 		for agent := range rowAgentCount {
 			result.IDs = append(result.IDs, fmt.Sprintf("%02d", agent))
@@ -147,7 +149,10 @@ func (f *regionFixture) updateRegion(node uint64, update *pb.RegionUpdate) (*pb.
 }
 
 func (f *regionFixture) getProgress() *pb.Progress {
-	progress := &pb.Progress{MinStep: int32(world.MaxStep), Generation: f.storage.shards[0].generation}
+	shard := &f.storage.shards[0]
+	progress := &pb.Progress{
+		MinStep: int32(world.MaxStep), Generation: shard.generation, ReopeningNumber: shard.reopeningNumber,
+	}
 	for _, latest := range f.latestSteps {
 		step := int32(latest.Step)
 		progress.MinStep, progress.MaxStep = min(progress.MinStep, step), max(progress.MaxStep, step)

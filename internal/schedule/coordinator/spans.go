@@ -107,7 +107,7 @@ func (core *Core) proposeNewBatches(run *activeRun) {
 	}
 }
 
-// continueSpans follows a feed message of an open shard. wasSealed describes the message before it.
+// continueSpans follows a feed message of an open shard. wasSealed is set if it is the first after a reopening.
 func (core *Core) continueSpans(run *activeRun, shard int, wasSealed bool) {
 	queue := &run.load.feeds[shard].spans
 	if len(queue.batches) == 0 {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -66,24 +68,64 @@ func appendGeneration(lineage *pb.Lineage, generation *pb.Generation) *pb.Lineag
 	return &pb.Lineage{Generations: generations[excess:], Truncated: lineage.GetTruncated() || excess > 0}
 }
 
+// editLastGeneration returns a copy of lineage, which must not be empty.
+func editLastGeneration(lineage *pb.Lineage, edit func(last *pb.Generation)) *pb.Lineage {
+	generations := slices.Clone(lineage.GetGenerations())
+	last := proto.CloneOf(generations[len(generations)-1])
+	edit(last)
+	generations[len(generations)-1] = last
+	return &pb.Lineage{Generations: generations, Truncated: lineage.GetTruncated()}
+}
+
 // markHasRecords returns lineage itself, unless the mark is new.
 func markHasRecords(lineage *pb.Lineage) *pb.Lineage {
 	last := fence{lineage: lineage}.getLast()
 	if last == nil || last.GetHasRecords() {
 		return lineage
 	}
-	generations := slices.Clone(lineage.GetGenerations())
-	generations[len(generations)-1] = &pb.Generation{Id: last.GetId(), MinStep: last.GetMinStep(), HasRecords: true}
-	return &pb.Lineage{Generations: generations, Truncated: lineage.GetTruncated()}
+	return editLastGeneration(lineage, func(last *pb.Generation) { last.HasRecords = true })
+}
+
+// mayReopen is false for a repeated or overtaken command, and if the shard has lost a reopening that requested lists.
+func (run *run) mayReopen(requested *pb.Generation) bool {
+	number := run.pending.getLast().GetReopeningNumber()
+	// The reopenings in the log of a format 2 store all have the number 0.
+	isNew := number < requested.GetReopeningNumber() || number == 0
+	return isNew && requested.FindReopeningAfter(run.shard, number) == nil
+}
+
+// extendReopenings relies on the coordinator only appending to the list.
+func extendReopenings(generation *pb.Generation, reopenings []*pb.Reopening) {
+	if len(reopenings) > len(generation.GetReopenings()) {
+		generation.Reopenings = reopenings
+	}
+}
+
+func (update *update) putReopenings(command *pb.PutReopenings) error {
+	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
+		return run.pending.getGeneration() == command.GetGeneration()
+	}, func(run *run) error {
+		run.pending.lineage = editLastGeneration(run.pending.lineage, func(last *pb.Generation) {
+			extendReopenings(last, command.GetReopenings())
+		})
+		return nil
+	})
 }
 
 func (update *update) openRun(command *pb.OpenRun) error {
+	generation := command.GetGeneration()
+	isReopening := generation.GetId() == command.GetPreviousGeneration()
 	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
 		return run.pending.getGeneration() == command.GetPreviousGeneration() &&
-			run.pending.savedSteps >= command.GetMinSavedSteps()
+			run.pending.savedSteps >= command.GetMinSavedSteps() && (!isReopening || run.mayReopen(generation))
 	}, func(run *run) error {
-		if command.GetGeneration().GetId() != command.GetPreviousGeneration() {
-			run.pending.lineage = appendGeneration(run.pending.lineage, command.GetGeneration())
+		if isReopening {
+			run.pending.lineage = editLastGeneration(run.pending.lineage, func(last *pb.Generation) {
+				last.ReopeningNumber = generation.GetReopeningNumber()
+				extendReopenings(last, generation.GetReopenings())
+			})
+		} else {
+			run.pending.lineage = appendGeneration(run.pending.lineage, generation)
 		}
 		run.pending.openTerm = update.term
 		if lastStep := world.Step(command.GetLastStep()); lastStep > run.lastStep {

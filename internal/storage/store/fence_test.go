@@ -32,8 +32,7 @@ func TestLineageIsWrittenOnlyWhenItChanges(t *testing.T) {
 	applyCommands(t, store, makeOpen(testUID, 0, generation, 0), makeFencedSave(testUID, 1, makeRecord(0, 10, 1)))
 	key := appendRunKey(nil, prefixLineage, testUID)
 	require.NoError(t, store.database.Delete(key, pebble.NoSync))
-	applyCommands(t, store,
-		newTerm, makeOpen(testUID, 1, generation, 0), makeFencedSave(testUID, 1, makeRecord(0, 11, 1)))
+	applyCommands(t, store, makeFencedSave(testUID, 1, makeRecord(0, 11, 1)), newTerm)
 	isRewritten, err := hasKey(store.database, key)
 	require.NoError(t, err)
 	require.False(t, isRewritten)
@@ -154,4 +153,28 @@ func TestDelayedStagingRestoresNoRewoundStep(t *testing.T) {
 		makeCreate(testUID, 1, 0, 9), stage, makeRewind(testUID, 0, &pb.Generation{Id: 1, MinStep: 1}), stage)
 	_, err := store.GetRecord(testUID, world.AgentStep{Step: 2})
 	require.ErrorIs(t, err, ErrNotSaved)
+}
+
+func TestReopeningAppliesOnceAndOnlyAfterTheListedOnes(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	reopen := func(number uint64, listed ...*pb.Reopening) *pb.Command {
+		return makeOpen(testUID, 0xaa, &pb.Generation{Id: 0xaa, ReopeningNumber: number, Reopenings: listed}, 0)
+	}
+	applyCommands(t, store, makeCreate(testUID, 1, 0, 9), makeStage(testUID, 0, []string{"ada"}, makeRecord(0, 0, 0)),
+		makeOpen(testUID, 0, &pb.Generation{Id: 0xaa}, 0), reopen(2),
+		newTerm, reopen(2), reopen(1), reopen(4, &pb.Reopening{Number: 3}))
+	require.ErrorIs(t, store.CheckSave(testUID, 0xaa), ErrSealed)
+
+	listed := []*pb.Reopening{{Number: 2}, {Shard: 1, Number: 9}, {Number: 5}, {Shard: 1, Number: 10}}
+	put := func(generation uint64, count int) *pb.Command {
+		return &pb.Command{Kind: &pb.Command_PutReopenings{PutReopenings: &pb.PutReopenings{
+			RunUid: uint64(testUID), Generation: generation, Reopenings: listed[:count],
+		}}}
+	}
+	applyCommands(t, store, reopen(5, listed[:2]...), put(0xaa, 3), put(0xaa, 1), put(0xbb, 4))
+	require.NoError(t, store.CheckSave(testUID, 0xaa))
+	progress, err := store.GetProgress(testUID)
+	require.NoError(t, err)
+	requireEqualMessages(t, &pb.Generation{Id: 0xaa, ReopeningNumber: 5, Reopenings: listed[:3]},
+		progress.GetLineage().GetGenerations()[0])
 }

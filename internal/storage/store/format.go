@@ -12,7 +12,7 @@ import (
 )
 
 // formatVersion covers the keys below, their values and the encoding of world.Record.
-const formatVersion = 2
+const formatVersion = 3
 
 // The first byte of a key. Integers in keys are big endian, so keys sort numerically.
 const (

@@ -70,11 +70,12 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 	edit.Private.Digest, edit.PrivateDelta.ChainBytes = 0x1112131415161718, 50
 	edit.Idle = world.IdlePeriod{SourceStep: 302, LastStep: 305, NeverWakes: true, Path: world.Path{2, 1}}
 	rewind := &pb.Generation{Id: 0xbb, MinStep: 301}
+	reopening := &pb.Generation{Id: 0xbb, ReopeningNumber: 2, Reopenings: []*pb.Reopening{{Shard: 1, Number: 4}}}
 	applyCommands(t, store, makeDrop(9), makeCreate(testUID, 3, 300, 400),
 		makeStage(testUID, 0, []string{"ada", "bo", "cy"}, makeRecord(0, 300, 0), makeRecord(2, 300, 0)),
 		makeOpen(testUID, 0, &pb.Generation{Id: 0xaa, MinStep: 300}, 0),
 		makeFencedSave(testUID, 0xaa, record, makeRecord(2, 302, 0)),
-		makeRewind(testUID, 0xaa, rewind), newTerm, makeOpen(testUID, 0xbb, rewind, 1),
+		makeRewind(testUID, 0xaa, rewind), newTerm, makeOpen(testUID, 0xbb, reopening, 1),
 		makeFencedSave(testUID, 0xbb, edit, makeSpan(2, 302, 303, 305)),
 		makePut(testUID, "town", pb.RunState_RUN_STATE_PAUSED),
 		&pb.Command{Kind: &pb.Command_PutRoster{PutRoster: &pb.Roster{WorkerIds: []uint64{5}}}})
@@ -97,7 +98,7 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 func TestFormat1StoreOpensWholeAndContinues(t *testing.T) {
 	store := openStore(t, extractGoldenStore(t, 1))
 	expected := strings.NewReplacer(
-		"a[] = [0801", "a[] = [0802", // The format version.
+		"a[] = [0801", "a[] = [0803", // The format version.
 		"\ni[", "\ng[746f776e000000000000000007] = []\ni[", // The name index.
 	).Replace(readGoldenKeys(t, 1))
 	require.Equal(t, expected, dumpKeys(t, store))
@@ -115,6 +116,17 @@ func TestFormat1StoreOpensWholeAndContinues(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, entry.String(), "127.0.0.1/step")
 	require.NotContains(t, entry.String(), "secret")
+}
+
+func TestFormat2StoreOpensWholeAndContinues(t *testing.T) {
+	store := openStore(t, extractGoldenStore(t, 2))
+	require.Equal(t, readGoldenKeys(t, 2), dumpKeys(t, store))
+
+	// The rest of the old log has reopenings without a number.
+	reopen := makeOpen(testUID, 0xbb, &pb.Generation{Id: 0xbb}, 1)
+	applyCommands(t, store, newTerm, reopen, newTerm, reopen)
+	require.NoError(t, store.CheckSave(testUID, 0xbb))
+	require.Contains(t, dumpKeys(t, store), "a[] = [0803")
 }
 
 // The power fails at each write of the migration in turn.

@@ -151,7 +151,7 @@ func (run *run) buildProgress(appliedTerm uint64) *pb.Progress {
 		MinStep: progress.GetMinStep(), MaxStep: progress.GetMaxStep(), IdleSteps: progress.GetIdleSteps(),
 		SavedSteps: progress.GetSavedSteps(), RewoundSteps: run.rewoundSteps, Usage: progress.GetUsage(),
 		Generation: run.published.getGeneration(), Sealed: run.published.isSealed(appliedTerm),
-		ReusedSteps: progress.GetReusedSteps(),
+		ReusedSteps: progress.GetReusedSteps(), ReopeningNumber: run.published.getLast().GetReopeningNumber(),
 	}
 }
 

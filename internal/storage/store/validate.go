@@ -50,6 +50,8 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 		if store.config.Shard != 0 {
 			return newArgumentError("shard %d stores no catalog, roster or cluster map", store.config.Shard)
 		}
+	case *pb.Command_PutReopenings:
+		return validateGeneration(&pb.Generation{Id: kind.PutReopenings.GetGeneration()})
 	case *pb.Command_DropRun:
 	default:
 		return newArgumentError("command kind is missing or unknown")
