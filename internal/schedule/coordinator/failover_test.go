@@ -138,3 +138,20 @@ func TestAcknowledgedStepIsNotRepeatedWhileItsFeedLags(t *testing.T) {
 		require.Equal(t, expected, f.listCalledSteps())
 	}
 }
+
+func TestDrainedWorkerStaysListedWhileItsBlockedResultHasALease(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1, &pb.AnnouncedCall{CallId: 5, RunUid: runUID, Step: 6, Finished: true})
+	message := &pb.WorkerMessage{Draining: true}
+	for _, task := range f.sent.Tasks {
+		report := &pb.CallReport{CallId: uint64(task.Call), Outcome: pb.Outcome_OUTCOME_CANCELED}
+		message.Reports = append(message.Reports, report)
+	}
+	f.handleEvents(MessageReceived{1, message})
+	require.Equal(t, []EndedSession{{Session: 1, IsDrained: true}}, f.sent.EndedSessions)
+	f.advanceTime(dispatch.MaxReconnectTimeout - 1)
+	require.Equal(t, []uint64{1}, f.roster.WorkerIds)
+	f.advanceTime(1)
+	require.Empty(t, f.roster.WorkerIds)
+}

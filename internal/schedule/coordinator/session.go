@@ -115,9 +115,15 @@ func (core *Core) removeSession(removed *session, listedFor time.Duration) {
 
 func (core *Core) endDrainedSessions() {
 	for _, draining := range slices.Clone(core.drainingSessions) {
-		if core.dispatcher.IsWorkerIdle(draining.workerID) {
-			core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{draining.id, true})
-			core.removeSession(draining, 0)
+		if !core.dispatcher.IsWorkerIdle(draining.workerID) {
+			continue
 		}
+		var listedFor time.Duration
+		if core.dispatcher.HoldsCalls(draining.workerID) {
+			// A rollback has blocked these results. A worker that misses the end of its session returns with them.
+			listedFor = dispatch.MaxReconnectTimeout
+		}
+		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{draining.id, true})
+		core.removeSession(draining, listedFor)
 	}
 }

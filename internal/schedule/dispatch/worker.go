@@ -138,6 +138,12 @@ func (dispatcher *Dispatcher) IsWorkerIdle(id WorkerID) bool {
 	return worker == nil || worker.unsavedLedgerCount == 0 && !slices.ContainsFunc(worker.calls, needsWorker)
 }
 
+// HoldsCalls reports whether a worker has an unreported call or an unsaved result.
+func (dispatcher *Dispatcher) HoldsCalls(id WorkerID) bool {
+	worker := dispatcher.workers[id]
+	return worker != nil && len(worker.calls) > 0
+}
+
 // RemoveWorker ends a session whose stream has closed. Its steps are requeued after
 // the reconnect timeout, unless they are saved or announced again by then.
 func (dispatcher *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
