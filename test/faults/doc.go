@@ -37,7 +37,7 @@
 // Faults that concern rollbacks, budgets, backups, forks, large values, prefix caches and standbys have their own
 // settings. After a rollback, the run must either continue with correct records, or make no call and refuse
 // to resume until it is rewound. Scripted towns force situations that random walks rarely reach, such as an agent
-// at exactly the blocking distance. Further tests use builds with lower thresholds, so that a small town
+// at exactly the blocking distance. Further tests lower thresholds, so that a small town
 // reaches the code for large ones; -run WithRegions is one of them.
 //
 // # Membership
