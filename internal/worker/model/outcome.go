@@ -19,7 +19,11 @@ import (
 	"outstep/internal/world"
 )
 
-const maxRetryAfter = 24 * time.Hour
+const (
+	maxRetryAfter = 24 * time.Hour
+	// statusOverloaded is what Anthropic, and gateways to it, send in place of 503.
+	statusOverloaded = 529
+)
 
 // classifyTransportError classifies an attempt that got no complete response.
 func (caller *Caller) classifyTransportError(
@@ -100,7 +104,8 @@ var contextOverflowPattern = regexp.MustCompile(`(?i)context[ _](length|size|win
 
 func classifyStatus(status int) pb.Outcome {
 	switch status {
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, http.StatusServiceUnavailable:
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, http.StatusServiceUnavailable,
+		statusOverloaded:
 		return pb.Outcome_OUTCOME_REJECTED
 	}
 	if status/100 == 5 { // a proxy answers 502 and 504 also after its upstream has done the work

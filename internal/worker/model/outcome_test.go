@@ -99,8 +99,8 @@ func TestCall_PermanentTLSErrorIsFatalUnlessAnotherURLMayWork(t *testing.T) {
 
 func TestCall_ClassifiesStatusCodes(t *testing.T) {
 	for expected, statuses := range map[pb.Outcome][]int{
-		pb.Outcome_OUTCOME_REJECTED: {408, 409, 429, 503},
-		pb.Outcome_OUTCOME_FAILED:   {500, 501, 502, 504, 529},
+		pb.Outcome_OUTCOME_REJECTED: {408, 409, 429, 503, 529},
+		pb.Outcome_OUTCOME_FAILED:   {500, 501, 502, 504},
 		pb.Outcome_OUTCOME_INVALID:  {201, 301, 307, 400, 403, 404},
 	} {
 		for _, status := range statuses {
