@@ -79,8 +79,11 @@ func printUsageAndCost(writer io.Writer, plan *planner.Plan) error {
 		if usage.GrowthPerStep > 0 {
 			growth, totalWithoutGrowth = "+"+formatAmount(usage.GrowthPerStep), formatAmount(usage.TotalWithoutGrowth)
 		}
-		if usage.Price != nil {
-			cost = formatAmount(*usage.Price * usage.Total)
+		if usage.Cost != nil {
+			cost = formatAmount(usage.Cost.Total)
+		}
+		if len(usage.PricedParts) > 0 {
+			cost += " without " + strings.Join(usage.PricedParts, " and ")
 		}
 		rows = append(rows, []string{
 			usage.Name, formatAmount(usage.PerCall), growth, formatAmount(usage.Total), totalWithoutGrowth, cost,

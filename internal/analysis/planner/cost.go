@@ -28,13 +28,44 @@ func (plan *Plan) addCosts(options Options) {
 	var needed Cost
 	for index, usage := range plan.Usage {
 		if price, ok := options.Prices[usage.Name]; ok {
-			plan.Usage[index].Price = &price
-			needed.Total += price * usage.Total
-			needed.TotalWithoutGrowth += price * usage.TotalWithoutGrowth
+			charged := plan.subtractPricedParts(usage, usage.Name, options.Prices)
+			cost := Cost{price * charged.Total, price * charged.TotalWithoutGrowth}
+			plan.Usage[index].Price, plan.Usage[index].Cost = &price, &cost
+			plan.Usage[index].PricedParts = charged.PricedParts
+			needed.Total += cost.Total
+			needed.TotalWithoutGrowth += cost.TotalWithoutGrowth
 		}
 	}
 	for index, forecast := range plan.Forecasts {
 		factor := float64(forecast.CallCount) / max(1, callCount)
 		plan.Forecasts[index].Cost = &Cost{factor * needed.Total, factor * needed.TotalWithoutGrowth}
 	}
+}
+
+// usageParts lists the disjoint totals that another one includes, by the conventions of OpenAI's API.
+var usageParts = map[string][]string{
+	"tokens":            {"prompt_tokens", "completion_tokens"},
+	"total_tokens":      {"prompt_tokens", "completion_tokens"},
+	"prompt_tokens":     {"cached_tokens", "cache_write_tokens"},
+	"input_tokens":      {"cached_tokens", "cache_write_tokens"},
+	"completion_tokens": {"reasoning_tokens"},
+	"output_tokens":     {"reasoning_tokens"},
+}
+
+// subtractPricedParts returns whole without the parts of name, at any depth, that have a price of their own.
+func (plan *Plan) subtractPricedParts(whole Usage, name string, prices map[string]float64) Usage {
+	for _, partName := range usageParts[name] {
+		index := slices.IndexFunc(plan.Usage, func(usage Usage) bool { return usage.Name == partName })
+		if _, isPriced := prices[partName]; !isPriced || index < 0 {
+			whole = plan.subtractPricedParts(whole, partName, prices)
+			continue
+		}
+		// A service of kind http may use these names for separate counts, which shows if the part is larger.
+		if part := plan.Usage[index]; part.PerCall <= whole.PerCall {
+			whole.Total = max(0, whole.Total-part.Total)
+			whole.TotalWithoutGrowth = max(0, whole.TotalWithoutGrowth-part.TotalWithoutGrowth)
+			whole.PricedParts = append(whole.PricedParts, partName)
+		}
+	}
+	return whole
 }

@@ -64,6 +64,9 @@ type Usage struct {
 	TotalWithoutGrowth float64 `json:"total_without_growth"`
 	// Price is that of one unit, or nil.
 	Price *float64 `json:"price"`
+	// Cost is nil without a Price. It excludes PricedParts: the totals that this one includes and that have a price.
+	Cost        *Cost    `json:"cost"`
+	PricedParts []string `json:"priced_parts,omitempty"`
 }
 
 // ExtrapolateUsage returns a forecast for each reported name, in order, over stepCount steps that begin with the
