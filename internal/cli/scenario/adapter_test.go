@@ -53,3 +53,18 @@ func TestLoad_LocatesAnAgentThatTheAdapterWouldMisread(t *testing.T) {
 		assert.NoError(t, err, "other kinds treat the state as opaque")
 	}
 }
+
+func TestLoad_RefusesAConditionOnACSVCellUntilItsColumnIsJSON(t *testing.T) {
+	path := writeAgentsFile(t, "a.csv", "id,x,y,sick\na,1,1,TRUE\nb,1,1,FALSE\nc,1,1, False\nd,1,1,0",
+		"columns: {private: [sick]}")
+	overrides := []string{"model.kind=openai", `model.openai={model: m, prompt: "{{if .Agent.Private.sick}}a{{end}}"}`}
+	_, err := Load(path, overrides...)
+	require.ErrorContains(t, err, `a.csv:3: agent "b"`)
+	require.ErrorContains(t, err, "agents.columns.json")
+
+	loaded, err := Load(path, append(overrides, "agents.columns.json=[sick]")...)
+	require.NoError(t, err)
+	for index, expected := range []string{"true", "false", "false", "0"} {
+		require.Equal(t, `{"sick":`+expected+"}", string(loaded.Agents[index].Private))
+	}
+}

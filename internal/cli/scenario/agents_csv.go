@@ -133,8 +133,11 @@ func appendNumberCell(buffer []byte, cell string) ([]byte, error) {
 }
 
 func appendJSONCell(buffer []byte, cell string) ([]byte, error) {
-	if strings.TrimSpace(cell) == "" {
+	switch word := strings.TrimSpace(cell); {
+	case word == "":
 		return append(buffer, "null"...), nil
+	case strings.EqualFold(word, "true"), strings.EqualFold(word, "false"): // spreadsheets write TRUE, and pandas True
+		return strconv.AppendBool(buffer, strings.EqualFold(word, "true")), nil
 	}
 	value, err := world.CompactValue([]byte(cell))
 	if err != nil {

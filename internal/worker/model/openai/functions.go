@@ -2,7 +2,6 @@ package openai
 
 import (
 	"bytes"
-	"cmp"
 	jsonv1 "encoding/json"
 	"errors"
 	"fmt"
@@ -15,20 +14,22 @@ import (
 // templateFunctions give templates JSON's view of agents' values. The predefined functions of these names
 // would print null as <nil> and an object as map[age:30], and would compare numbers as strings.
 var templateFunctions = template.FuncMap{
-	"json":       formatJSON,
-	"printValue": printValue,
-	"print":      bindPrinter(fmt.Sprint),
-	"println":    bindPrinter(fmt.Sprintln),
-	"html":       bindPrinter(template.HTMLEscaper),
-	"js":         bindPrinter(template.JSEscaper),
-	"urlquery":   bindPrinter(template.URLQueryEscaper),
-	"printf":     printFormatted,
-	"eq":         isEqualToAny,
-	"ne":         isDifferent,
-	"lt":         bindOrder(func(order int) bool { return order < 0 }),
-	"le":         bindOrder(func(order int) bool { return order <= 0 }),
-	"gt":         bindOrder(func(order int) bool { return order > 0 }),
-	"ge":         bindOrder(func(order int) bool { return order >= 0 }),
+	"json":     formatJSON,
+	"print":    bindPrinter(fmt.Sprint),
+	"println":  bindPrinter(fmt.Sprintln),
+	"html":     bindPrinter(template.HTMLEscaper),
+	"js":       bindPrinter(template.JSEscaper),
+	"urlquery": bindPrinter(template.URLQueryEscaper),
+	"printf":   printFormatted,
+	"eq":       isEqualToAny,
+	"ne":       func(first, second any) bool { return !isEqual(first, second) },
+	"lt":       bindOrder(func(order int) bool { return order < 0 }),
+	"le":       bindOrder(func(order int) bool { return order <= 0 }),
+	"gt":       bindOrder(func(order int) bool { return order > 0 }),
+	"ge":       bindOrder(func(order int) bool { return order >= 0 }),
+
+	// instrumentList inserts these.
+	"printValue": printValue, "checkCondition": checkCondition, "convertKey": convertKey,
 }
 
 var errNullValue = errors.New("the value is null; put {{with}} around it, or print it with json")
@@ -43,23 +44,28 @@ func decodeValue(encoded []byte) (value any) {
 	decoder := jsonv1.NewDecoder(bytes.NewReader(encoded))
 	decoder.UseNumber()
 	_ = decoder.Decode(&value) // a saved value is valid JSON, or empty for null
-	return replaceZeros(value)
+	return adjustTypes("", value)
 }
 
-// replaceZeros makes the number 0 false for {{if}}, which takes a jsonv1.Number for a string that is not empty.
-func replaceZeros(value any) any {
+// adjustTypes makes the number 0 false for {{if}}, which takes a jsonv1.Number for a string that is not empty.
+// It also marks the strings under the keys that a model writes. key is that of value, or "".
+func adjustTypes(key string, value any) any {
 	switch value := value.(type) {
+	case string:
+		if key == "says" || key == "text" {
+			return freeText(value)
+		}
 	case jsonv1.Number:
 		if strings.Trim(string(value), "-0.") == "" {
 			return 0
 		}
 	case map[string]any:
 		for key, member := range value {
-			value[key] = replaceZeros(member)
+			value[key] = adjustTypes(key, member)
 		}
 	case []any:
 		for index, element := range value {
-			value[index] = replaceZeros(element)
+			value[index] = adjustTypes("", element)
 		}
 	}
 	return value
@@ -113,8 +119,9 @@ func bindPrinter(printer func(...any) string) func(...any) (string, error) {
 	}
 }
 
-func printFormatted(format string, values ...any) (string, error) {
-	const errorMarker = "%!" // begins what package fmt prints for a verb that does not suit its operand
+func printFormatted(formatValue any, values ...any) (string, error) {
+	format := fmt.Sprint(formatValue) // a string or a freeText
+	const errorMarker = "%!"          // begins what package fmt prints for a verb that does not suit its operand
 	text, err := bindPrinter(func(values ...any) string { return fmt.Sprintf(format, values...) })(values...)
 	if strings.Contains(text, errorMarker) && !strings.Contains(format, "%%") &&
 		!strings.Contains(fmt.Sprint(values...), "%") {
@@ -140,55 +147,4 @@ func (number number) Format(state fmt.State, verb rune) {
 		operand = integer
 	}
 	fmt.Fprintf(state, fmt.FormatString(state, verb), operand)
-}
-
-// compareValues orders two numbers or two strings.
-func compareValues(first, second any) (int, error) {
-	first, firstError := convertValue(first)
-	second, secondError := convertValue(second)
-	if firstError != nil || secondError != nil {
-		return 0, errors.New("cannot compare null")
-	}
-	firstNumber, isFirstNumber := first.(number)
-	secondNumber, isSecondNumber := second.(number)
-	if isFirstNumber && isSecondNumber {
-		// Integers above 2^53 can have equal float64 values.
-		firstInteger, firstError := strconv.ParseInt(firstNumber.spelling, 10, 64)
-		secondInteger, secondError := strconv.ParseInt(secondNumber.spelling, 10, 64)
-		if firstError == nil && secondError == nil {
-			return cmp.Compare(firstInteger, secondInteger), nil
-		}
-		return cmp.Compare(firstNumber.getFloat(), secondNumber.getFloat()), nil
-	}
-	if isFirstNumber || isSecondNumber {
-		return 0, errors.New("cannot compare a number with a value of another type")
-	}
-	return strings.Compare(fmt.Sprint(first), fmt.Sprint(second)), nil
-}
-
-func bindOrder(isAccepted func(order int) bool) func(first, second any) (bool, error) {
-	return func(first, second any) (bool, error) {
-		order, err := compareValues(first, second)
-		return isAccepted(order), err
-	}
-}
-
-// isDifferent treats null as equal only to null, and a number as equal to the string of its spelling.
-func isDifferent(first, second any) bool {
-	if isNull(first) || isNull(second) {
-		return isNull(first) != isNull(second)
-	}
-	if order, err := compareValues(first, second); err == nil {
-		return order != 0
-	}
-	return fmt.Sprint(first) != fmt.Sprint(second)
-}
-
-func isEqualToAny(value, first any, others ...any) bool {
-	for _, other := range append(others, first) {
-		if !isDifferent(value, other) {
-			return true
-		}
-	}
-	return false
 }

@@ -2,10 +2,8 @@ package openai
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"text/template"
-	"text/template/parse"
 
 	"outstep/internal/world"
 )
@@ -38,9 +36,9 @@ type promptData struct {
 type promptWorld struct{ Width, Height, Radius, MaxSpeed int64 }
 
 type promptNeighbor struct {
-	ID     string
+	ID     freeText
 	X, Y   int32
-	Says   string
+	Says   freeText
 	Public map[string]any
 }
 
@@ -64,42 +62,10 @@ func parseTemplate(name, text string) (*template.Template, error) {
 	return parsed, nil
 }
 
-// instrumentList rewrites each {{X}} under list as {{X | printValue "X"}}, and begins each block with an
-// empty write. Package template has no other hook for the values that it prints, or for ending a long loop.
-func instrumentList(list *parse.ListNode) {
-	if list == nil {
-		return
-	}
-	list.Nodes = slices.Insert(list.Nodes, 0, parse.Node(&parse.TextNode{NodeType: parse.NodeText, Pos: list.Pos}))
-	for _, node := range list.Nodes {
-		branch := &parse.BranchNode{}
-		switch node := node.(type) {
-		case *parse.ActionNode:
-			if len(node.Pipe.Decl) == 0 {
-				source := node.String()
-				arguments := []parse.Node{
-					parse.NewIdentifier("printValue").SetPos(node.Pos),
-					&parse.StringNode{NodeType: parse.NodeString, Pos: node.Pos, Quoted: source, Text: source},
-				}
-				call := &parse.CommandNode{NodeType: parse.NodeCommand, Pos: node.Pos, Args: arguments}
-				node.Pipe.Cmds = append(node.Pipe.Cmds, call)
-			}
-		case *parse.IfNode:
-			branch = &node.BranchNode
-		case *parse.RangeNode:
-			branch = &node.BranchNode
-		case *parse.WithNode:
-			branch = &node.BranchNode
-		}
-		instrumentList(branch.List)
-		instrumentList(branch.ElseList)
-	}
-}
-
 func newPromptNeighbor(agent *world.Agent) promptNeighbor {
 	public := decodeObject(agent.Public)
-	says, _ := public["says"].(string)
-	return promptNeighbor{ID: agent.ID, X: agent.Position.X, Y: agent.Position.Y, Says: says, Public: public}
+	says, _ := public["says"].(freeText)
+	return promptNeighbor{ID: freeText(agent.ID), X: agent.Position.X, Y: agent.Position.Y, Says: says, Public: public}
 }
 
 func (adapter *Adapter) renderMessages(

@@ -11,10 +11,12 @@ import (
 // renderPrompt executes text with the dot set to a private value of every JSON type.
 func renderPrompt(t *testing.T, text string) (string, error) {
 	const private = `{"profile":{"age":30,"likes":["a<b",null]},"none":null,"empty":{},"open":true,"name":"Ada",
-		"zero":0,"nine":9,"ten":10,"price":1.50,"id":9007199254740993}`
+		"zero":0,"nine":9,"ten":10,"price":1.50,"id":9007199254740993,"text":"No",
+		"cells":{"no":"FALSE","yes":"TRUE","zero":" 0.0","nine":"9","blank":"","time":"9:30","Ada":"baker"}}`
 	adapter := newTestAdapter(t, `{{define "part"}}{{.}}{{end}}{{with .Agent.Private}}`+text+"{{end}}")
 	state := &agentState{private: privateState{Destination: &point{1, 2}, Memories: []memory{{3, "met bo"}}}}
-	request := &world.Request{Step: 10, Agent: world.Agent{Private: []byte(private)}}
+	request := &world.Request{Step: 10, Agent: world.Agent{ID: "Ada", Private: []byte(private)}}
+	request.Neighbors = []world.Agent{{ID: "9", Public: []byte(`{"says":"no"}`)}}
 	_, prompt, err := adapter.renderMessages(request, state)
 	return prompt, err
 }
@@ -40,6 +42,44 @@ func TestTemplate_TreatsValuesAsJSON(t *testing.T) {
 		assert.NoError(t, err, test[0])
 		assert.Equal(t, test[1], prompt, test[0])
 	}
+}
+
+func TestTemplate_ComparesCSVCellsByValue(t *testing.T) {
+	for _, test := range [][2]string{
+		{`{{ge .nine "65"}} {{ge .nine 65}} {{lt .zero .nine}} {{gt "1e1" .nine}}`, "false false true true"},
+		{`{{eq .no false}} {{eq .yes true}} {{ne .no true}} {{eq .zero false}}`, "true true true true"},
+		{`{{eq .zero 0}} {{eq .nine 9.0}} {{eq .nine "09"}} {{lt .time "9:45"}}`, "true true false true"},
+		{`{{if and .yes .nine (not .blank)}}a{{end}}{{with .no}}b{{.}}{{end}} {{or .no "c"}}`, "abFALSE FALSE"},
+		{`{{if and .blank .absent}}{{else}}short circuit{{end}}`, "short circuit"},
+		{`{{if .no}}Married: {{json .no}}{{end}}`, `Married: "FALSE"`},
+	} {
+		prompt, err := renderPrompt(t, "{{with .cells}}"+test[0]+"{{end}}")
+		assert.NoError(t, err, test[0])
+		assert.Equal(t, test[1], prompt, test[0])
+	}
+}
+
+func TestTemplate_RefusesToGuessWhatACSVCellMeans(t *testing.T) {
+	for _, text := range []string{
+		`{{if .no}}{{end}}`, `{{if .zero}}{{end}}`, `{{with .no}}married{{end}}`, `{{if .blank}}{{else if .no}}{{end}}`,
+		`{{not .no}}`, `{{.no | not}}`, `{{if and .no .yes}}{{end}}`, `{{if or .blank .no}}{{end}}`,
+		`{{print (and .no "a")}}`, `{{if $value := .no}}{{end}}`, `{{template "part" not .zero}}`,
+	} {
+		_, err := renderPrompt(t, "{{with .cells}}"+text+"{{end}}")
+		assert.ErrorContains(t, err, "agents.columns.json", text)
+	}
+	for _, text := range []string{`{{ge .blank "65"}}`, `{{lt .time "17:00"}}`, `{{lt "9,500" "12,000"}}`} {
+		_, err := renderPrompt(t, "{{with .cells}}"+text+"{{end}}")
+		assert.ErrorContains(t, err, "cannot compare", text)
+	}
+}
+
+func TestTemplate_TreatsIDsAndTheModelsWordsAsText(t *testing.T) {
+	prompt, err := renderPrompt(t, `{{if .text}}a{{end}}{{range $.Neighbors}}{{if and .Says .Public.says}}b{{end}}
+		{{- lt .ID "10"}} {{lt .ID $.Agent.ID}} {{index $.Agent.Private.cells .Says}}{{end}}
+		{{- index .cells $.Agent.ID}} {{$.Agent.ID | index .cells}}`)
+	assert.NoError(t, err)
+	assert.Equal(t, "abfalse true FALSEbaker baker", prompt)
 }
 
 func TestTemplate_RefusesToPrintAPlaceholder(t *testing.T) {

@@ -19,7 +19,7 @@ type point struct {
 
 type memory struct {
 	Step world.Step `json:"step"`
-	Text string     `json:"text"`
+	Text freeText   `json:"text"`
 }
 
 // publicState and privateState hold the keys that the adapter owns. The user's
@@ -77,7 +77,7 @@ func (state *agentState) applyAction(action action, step world.Step, rules world
 	state.public.Says = action.say
 	private := &state.private
 	if action.remember != "" {
-		private.Memories = append(private.Memories, memory{Step: step, Text: action.remember})
+		private.Memories = append(private.Memories, memory{Step: step, Text: freeText(action.remember)})
 	}
 	private.Memories = private.Memories[max(len(private.Memories)-maxMemories, 0):]
 	if action.destination != nil {

@@ -1,0 +1,139 @@
+package openai
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// Every CSV cell is a string unless the scenario says otherwise, so a string in an agent's state may
+// stand for a number or a boolean. The functions here read it that way where only that reading makes
+// sense, and refuse it where both do.
+
+// freeText is a string that never stands for another type: an id, or something that a model wrote.
+type freeText string
+
+// convertKey lets a freeText index a map.
+func convertKey(_ string, value any) any {
+	if text, ok := value.(freeText); ok {
+		return string(text)
+	}
+	return value
+}
+
+var (
+	numberPattern = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
+	digitsPattern = regexp.MustCompile(`\d+`)
+	// These are the spellings of spreadsheets in several languages, R and pandas.
+	truePattern  = regexp.MustCompile(`(?i)^\s*(true|yes|[ty1]|1\.0|wahr|vrai|verdadero)\s*$`)
+	falsePattern = regexp.MustCompile(
+		`(?i)^\s*(false|no|off|[fn\s]|[-+]?0+([.,]0*)?|falsch|faux|falso|null|none|nan|#?n/?a)\s*$`)
+)
+
+// checkCondition refuses a string that looks false, since package template takes every string but "" as true.
+func checkCondition(_ string, value any) (any, error) {
+	if text, ok := value.(string); ok && falsePattern.MatchString(text) {
+		return nil, fmt.Errorf("the text %.64q would count as true; if it is a CSV cell with a boolean or a number, "+
+			"list its column in agents.columns.json, or else compare it with eq or ne", text)
+	}
+	return value, nil
+}
+
+// parseNumber accepts a number, or a string that spells one.
+func parseNumber(value any) (number, bool) {
+	if text, ok := value.(string); ok {
+		text = strings.TrimSpace(text)
+		return number{text}, numberPattern.MatchString(text)
+	}
+	parsed, ok := value.(number)
+	return parsed, ok
+}
+
+func compareNumbers(first, second number) int {
+	// Integers above 2^53 can have equal float64 values.
+	firstInteger, firstError := strconv.ParseInt(first.spelling, 10, 64)
+	secondInteger, secondError := strconv.ParseInt(second.spelling, 10, 64)
+	if firstError == nil && secondError == nil {
+		return cmp.Compare(firstInteger, secondInteger)
+	}
+	return cmp.Compare(first.getFloat(), second.getFloat())
+}
+
+// hasType reports whether either value is a T.
+func hasType[T any](first, second any) bool {
+	_, isFirst := first.(T)
+	_, isSecond := second.(T)
+	return isFirst || isSecond
+}
+
+// compareValues orders two numbers or two strings.
+func compareValues(first, second any) (int, error) {
+	first, firstError := convertValue(first)
+	second, secondError := convertValue(second)
+	if firstError != nil || secondError != nil {
+		return 0, errors.New("cannot compare null")
+	}
+	firstNumber, isFirstNumber := parseNumber(first)
+	secondNumber, isSecondNumber := parseNumber(second)
+	if isFirstNumber && isSecondNumber {
+		return compareNumbers(firstNumber, secondNumber), nil
+	}
+	firstText, secondText := fmt.Sprint(first), fmt.Sprint(second)
+	order := strings.Compare(firstText, secondText)
+	switch {
+	case hasType[freeText](first, second) && !hasType[number](first, second):
+	case isFirstNumber || isSecondNumber:
+		return 0, fmt.Errorf("cannot compare %.64q with %.64q, of which only one is a number", firstText, secondText)
+	case order != strings.Compare(padDigits(firstText), padDigits(secondText)):
+		return 0, fmt.Errorf("cannot compare %.64q with %.64q, whose order as text is not that of their numbers; "+
+			"write them as plain numbers", firstText, secondText)
+	}
+	return order, nil
+}
+
+// padDigits gives all integers in text one width, so that their order as text is their order by value.
+func padDigits(text string) string {
+	return digitsPattern.ReplaceAllStringFunc(text, func(digits string) string { return fmt.Sprintf("%020s", digits) })
+}
+
+func bindOrder(isAccepted func(order int) bool) func(first, second any) (bool, error) {
+	return func(first, second any) (bool, error) {
+		order, err := compareValues(first, second)
+		return isAccepted(order), err
+	}
+}
+
+// isEqual treats null as equal only to null, and a number or a boolean as equal to any string that spells it.
+func isEqual(first, second any) bool {
+	first, firstError := convertValue(first)
+	second, secondError := convertValue(second)
+	if firstError != nil || secondError != nil {
+		return firstError != nil && secondError != nil
+	}
+	firstNumber, isFirstNumber := parseNumber(first)
+	secondNumber, isSecondNumber := parseNumber(second)
+	firstText, secondText := fmt.Sprint(first), fmt.Sprint(second)
+	matchesBoth := func(pattern *regexp.Regexp) bool {
+		return pattern.MatchString(firstText) && pattern.MatchString(secondText)
+	}
+	switch {
+	case hasType[number](first, second) && isFirstNumber && isSecondNumber:
+		return compareNumbers(firstNumber, secondNumber) == 0
+	case hasType[bool](first, second) && hasType[string](first, second):
+		return matchesBoth(truePattern) || matchesBoth(falsePattern)
+	default:
+		return firstText == secondText
+	}
+}
+
+func isEqualToAny(value, first any, others ...any) bool {
+	for _, other := range append(others, first) {
+		if isEqual(value, other) {
+			return true
+		}
+	}
+	return false
+}
