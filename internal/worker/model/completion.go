@@ -59,7 +59,8 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 	var usage []world.Usage
 	attempt.runOnProcessor(func() {
 		var response []byte
-		if response, usage, err = pending.BuildResponse(received.body); err == nil {
+		response, usage, err = pending.BuildResponse(received.body, &target.prompts)
+		if err == nil {
 			result, err = ParseResponse(response, caller.rules, attempt.Request)
 		}
 	})

@@ -204,6 +204,8 @@ func TestCompletion_ClassifiesErrors(t *testing.T) {
 		},
 		pb.Outcome_OUTCOME_REJECTED: {
 			{200, `{"error":{"code":429}}`, "HTTP 429"},
+			{529, `{"type":"error","error":{"type":"overloaded_error","message":"Overloaded"}}`, "^HTTP 529"},
+			{200, `{"error":{"code":529}}`, "HTTP 529"},
 			{200, `{"error":{"code":"503","message":"later"},"choices":null}`, ": later$"},
 			{200, `{"error":{"type":"rate_limit_error"}}`, "HTTP 429"},
 			{200, `{"status":429,"error":{"message":"later"}}`, "HTTP 429"},
@@ -253,9 +255,44 @@ func TestCompletion_ReportsOnlyKnownUsage(t *testing.T) {
 	}
 }
 
+func TestCompletion_CountsTokensThatAServerReportsSeparately(t *testing.T) {
+	const counts, reasoning = `"prompt_tokens":10,"completion_tokens":8,`, `"completion_tokens_details":`
+	const withReasoning = "{tokens 48} {prompt_tokens 10} {completion_tokens 38}"
+	const unchanged = "{tokens 18} {prompt_tokens 10} {completion_tokens 8}"
+	for _, test := range [][2]string{
+		{`"total_tokens":48`, withReasoning},
+		{`"total_tokens":48,` + reasoning + `{"reasoning_tokens":30}`, withReasoning},
+		{`"total_tokens":18,` + reasoning + `{"reasoning_tokens":30}`, withReasoning},
+		{`"reasoning_tokens":30`, withReasoning},
+		{`"total_tokens":21,"reasoning_tokens":3`, "{tokens 21} {prompt_tokens 10} {completion_tokens 11}"},
+		{`"total_tokens":18,` + reasoning + `{"reasoning_tokens":6}`, unchanged},
+		{`"total_tokens":18,` + reasoning + `{"reasoning_tokens":9}`, unchanged},
+		{`"total_tokens":48,"prompt_tokens_details":{"cached_tokens":4}`, withReasoning + " {cached_tokens 4}"},
+		{`"prompt_tokens_details":[],"completion_tokens_details":7,"total_tokens":48`, withReasoning},
+
+		{`"prompt_tokens_details":{"cache_write_tokens":6}`, unchanged + " {cache_write_tokens 6}"},
+		{`"cache_write_tokens":30`, "{tokens 48} {prompt_tokens 40} {completion_tokens 8} {cache_write_tokens 30}"},
+		{
+			`"total_tokens":23,"cache_read_input_tokens":3,"cache_creation_input_tokens":2`,
+			"{tokens 23} {prompt_tokens 15} {completion_tokens 8} {cached_tokens 3} {cache_write_tokens 2}",
+		},
+		{
+			`"total_tokens":118,"cache_read_input_tokens":3,"cache_creation_input_tokens":100`,
+			"{tokens 118} {prompt_tokens 110} {completion_tokens 8} {cached_tokens 3} {cache_write_tokens 100}",
+		},
+	} {
+		body := formatCompletion(greeting, `"usage":{`+counts+test[0]+`}`)
+		caller := newTestCaller(t, newCompletionSpec(startFixedService(t, 200, body)), nil)
+		result, err := caller.Call(t.Context(), newTestAttempt())
+		require.NoError(t, err, test[0])
+		require.Equal(t, "["+test[1]+"]", fmt.Sprint(result.Usage), test[0])
+	}
+}
+
 func TestCompletion_TruncatedPromptIsFatal(t *testing.T) {
 	english := strings.Repeat("The baker walks to the market. ", 2000) // 12,000 words
 	chinese := strings.Repeat("面包师今天早上去市场购买新鲜的面粉和鸡蛋。", 600)            // 12,000 ideographs
+	buildWords := func(count int) string { return strings.Repeat("word ", count) }
 	for _, test := range []struct {
 		prompt, usage string
 		isTruncated   bool
@@ -266,7 +303,14 @@ func TestCompletion_TruncatedPromptIsFatal(t *testing.T) {
 		{english[:len(english)/4], `"prompt_tokens":1026`, true},
 		{chinese, `"prompt_tokens":2048`, true},
 		{strings.Repeat("flour,eggs,salt,", 2000), `"prompt_tokens":4096`, true},
+		{buildWords(2614), `"prompt_tokens":2048`, true},
+		{buildWords(2614), `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":1024}`, true},
+		{buildWords(2614), `"prompt_tokens":2400`, true},
+		{buildWords(4100), `"prompt_tokens":4095`, true},
 
+		{buildWords(1980), `"prompt_tokens":2048`, false},
+		{buildWords(2614), `"prompt_tokens":2048,"cache_read_input_tokens":1024`, false},
+		{strings.Repeat("0 1 ", 2000), `"prompt_tokens":2080`, false}, // an estimate of 4 characters a token
 		{english, `"prompt_tokens":12000`, false},
 		{english, `"prompt_tokens":0`, false},
 		{english, `"prompt_tokens":200,"prompt_tokens_details":{"cached_tokens":13800}`, false},

@@ -1,6 +1,10 @@
 package model
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"outstep/internal/worker/model/openai"
+)
 
 // endpoint is one URL of a model service.
 type endpoint struct {
@@ -11,4 +15,5 @@ type endpoint struct {
 	servesCompletions bool
 	// hasPermanentError is set while the latest attempt to connect failed for a reason that no retry removes.
 	hasPermanentError atomic.Bool
+	prompts           openai.PromptHistory
 }

@@ -93,7 +93,7 @@ func checkChoice(key, value string, choices ...string) error {
 
 // validateBudget refuses a limit on a total that no completion adds to.
 func validateBudget(budget map[string]float64) error {
-	names := []string{"calls", totalUsage, promptUsage, completionUsage, cachedUsage}
+	names := []string{"calls", totalUsage, promptUsage, completionUsage, cachedUsage, cacheWriteUsage}
 	for _, name := range slices.Sorted(maps.Keys(budget)) {
 		if !slices.Contains(names, name) {
 			return settings.NewKeyError("model.budget", "kind openai never reports %.64q; expected names among %s",

@@ -16,8 +16,6 @@ import (
 const (
 	// replyErrorPrefix marks the errors that a retry shows to the model.
 	replyErrorPrefix = "reply: "
-	// minContextTokens is less than any server truncates a prompt to. A lower count is no measurement.
-	minContextTokens = 128
 	// maxTokensTolerance allows for end markers, and for servers that decode several tokens at once.
 	maxTokensTolerance = 8
 )
@@ -64,7 +62,8 @@ func ParseUsage(body []byte) []world.Usage {
 
 // BuildResponse converts a body that had status 200 to a response body of the model protocol. It may be
 // called once. The usage is meaningful after an error too, which is an *APIError if the body holds one.
-func (pending *PendingStep) BuildResponse(body []byte) ([]byte, []world.Usage, error) {
+// history belongs to the server that sent body.
+func (pending *PendingStep) BuildResponse(body []byte, history *PromptHistory) ([]byte, []world.Usage, error) {
 	var fields envelope
 	syntaxError := json.Unmarshal(body, &fields, jsonOptions)
 	tokens := parseUsage(fields.Usage, fields.Timings)
@@ -78,7 +77,7 @@ func (pending *PendingStep) BuildResponse(body []byte) ([]byte, []world.Usage, e
 	case syntaxError != nil:
 		err = fmt.Errorf("malformed completion: %w", syntaxError)
 	case len(choices) == 1:
-		response, err = pending.applyChoice(&choices[0], tokens)
+		response, err = pending.applyChoice(&choices[0], tokens, history)
 	default:
 		err = fmt.Errorf("expected a completion with 1 choice, got %d", len(choices))
 		if apiError := ParseError(body); apiError != nil {
@@ -88,7 +87,7 @@ func (pending *PendingStep) BuildResponse(body []byte) ([]byte, []world.Usage, e
 	return response, tokens.listUsage(), err
 }
 
-func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts) ([]byte, error) {
+func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, history *PromptHistory) ([]byte, error) {
 	if len(choice.Error) > 0 {
 		// Generation had begun, so the call may be billed whatever the error's code.
 		return nil, &APIError{Message: parseErrorFields(choice.Error).Message, Status: 500}
@@ -100,7 +99,7 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts) ([]b
 	reasoningContent, _ := choice.Message.ReasoningContent.(string)
 	separateReasoning, _ := choice.Message.Reasoning.(string)
 	saved := output{content, cmp.Or(reasoningContent, separateReasoning, reasoning), choice.FinishReason, tokens}
-	if err := cmp.Or(pending.checkPromptLength(tokens), pending.checkReplyLength(&saved)); err != nil {
+	if err := cmp.Or(pending.checkPromptLength(tokens, history), pending.checkReplyLength(&saved)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrServerSettings, err)
 	}
 	adapter := pending.adapter
@@ -156,35 +155,19 @@ func writeTexts(builder *strings.Builder, value any) {
 	}
 }
 
-// checkPromptLength detects a server that silently shortened the prompt to fit its context.
-func (pending *PendingStep) checkPromptLength(tokens tokenCounts) error {
-	if pending.adapter.settings.GetSkipTruncationCheck() || tokens.Prompt < minContextTokens ||
-		int64(tokens.maxPrompt)+minContextTokens >= pending.minPromptTokenCount {
-		return nil
-	}
-	return fmt.Errorf("it truncated the prompt from at least %d tokens to %d (usage.prompt_tokens); "+
-		"raise its context length (Ollama: OLLAMA_CONTEXT_LENGTH), or shorten the prompt; "+
-		"if that count only omits cached tokens, submit again with "+
-		"--set model.openai.skip_truncation_check=true --allow-model-change",
-		pending.minPromptTokenCount, tokens.Prompt)
-}
-
 // checkReplyLength detects a server that does not read the token limit, even if it reports no usage.
 func (pending *PendingStep) checkReplyLength(saved *output) error {
-	options, tokens := pending.adapter.settings, saved.Usage
-	count := int64(tokens.Completion)
-	if count == 0 && tokens.Prompt > 0 {
-		count = int64(tokens.Total - tokens.Prompt)
-	}
-	if count <= 0 {
-		count = countMinTokens(saved.Content, saved.Reasoning)
+	options, count := pending.adapter.settings, int64(saved.Usage.Completion)
+	if count == 0 {
+		count = computeTokenBounds(saved.Content, saved.Reasoning).min
 	}
 	if count <= int64(options.GetMaxTokens())+maxTokensTolerance {
 		return nil
 	}
 	otherField := maxTokensFields[1-slices.Index(maxTokensFields, getMaxTokensField(options))]
 	return fmt.Errorf("it generated at least %d tokens although model.openai.max_tokens is %d; if it reads the limit "+
-		"from %s, set model.openai.max_tokens_field to that", count, options.GetMaxTokens(), otherField)
+		"from %s, set model.openai.max_tokens_field to that; if it does not limit reasoning, raise max_tokens",
+		count, options.GetMaxTokens(), otherField)
 }
 
 // parseFinishedReply refuses a reply that the model did not end itself: any object in it may be a draft.

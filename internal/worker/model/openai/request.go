@@ -106,10 +106,10 @@ type completionRequest struct {
 
 // PendingStep holds what is needed to interpret a completion. It refers to no neighbor and no prompt.
 type PendingStep struct {
-	adapter             *Adapter
-	step                world.Step
-	state               *agentState
-	minPromptTokenCount int64
+	adapter      *Adapter
+	step         world.Step
+	state        *agentState
+	promptBounds tokenBounds
 }
 
 // BuildRequest returns the body of the completion request, which depends only on
@@ -142,5 +142,5 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 		fields.Seed = new(hash >> 33) // 31 bits suit every server's seed type
 	}
 	body, err := json.Marshal(fields, jsonOptions)
-	return body, &PendingStep{adapter, request.Step, state, countMinTokens(systemText, userText)}, err
+	return body, &PendingStep{adapter, request.Step, state, computeTokenBounds(systemText, userText)}, err
 }

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"strings"
 	"unicode"
 	"unicode/utf8"
 )
@@ -16,26 +17,49 @@ const (
 	minTokensPerLetter         = 1.0 / 16
 )
 
-// countMinTokens returns a token count that no tokenizer is expected to fall below. Tokenizers split
-// text into words before they merge, so the count follows the words. It is capped at the estimate
-// from characters, which servers without a tokenizer report.
-func countMinTokens(texts ...string) int64 {
-	var tokenCount, characterCount float64
+// maxTokensPerLetter applies to ASCII letters and spaces. Any other byte may be a token.
+const maxTokensPerLetter = 1.0 / 3
+
+// tokenBounds is the inclusive range in which every tokenizer's count for some text is expected.
+type tokenBounds struct{ min, max int64 }
+
+// computeTokenBounds caps the lower bound at the estimate from characters, which servers without a tokenizer report.
+func computeTokenBounds(texts ...string) tokenBounds {
+	var minCount, maxCount, characterCount float64
 	for _, text := range texts {
-		var wordTokenCount float64
-		var previous rune
+		for field := range strings.FieldsSeq(text) {
+			minCount += countMinTokens(field)
+		}
 		for _, character := range text {
 			characterCount++
-			if weight := getLetterWeight(character); weight == 0 {
-				tokenCount, wordTokenCount = tokenCount+boundWordTokens(wordTokenCount), 0
-			} else if character != previous { // one token can hold many repetitions
-				wordTokenCount += weight
+			if character == ' ' || character < utf8.RuneSelf && unicode.IsLetter(character) {
+				maxCount += maxTokensPerLetter
+			} else {
+				maxCount += float64(utf8.RuneLen(character))
 			}
-			previous = character
 		}
-		tokenCount += boundWordTokens(wordTokenCount)
 	}
-	return int64(min(tokenCount, characterCount*minTokensPerCharacter))
+	return tokenBounds{int64(min(minCount, characterCount*minTokensPerCharacter)), int64(maxCount)}
+}
+
+// countMinTokens takes text without whitespace. Tokenizers split at whitespace before they merge, and
+// mostly at punctuation too. So a field with any word has a whole token, and the count follows its words.
+func countMinTokens(field string) (tokenCount float64) {
+	var wordTokenCount float64
+	var previous rune
+	for _, character := range field {
+		if weight := getLetterWeight(character); weight == 0 {
+			tokenCount, wordTokenCount = tokenCount+boundWordTokens(wordTokenCount), 0
+		} else if character != previous { // one token can hold many repetitions
+			wordTokenCount += weight
+		}
+		previous = character
+	}
+	tokenCount += boundWordTokens(wordTokenCount)
+	if tokenCount == 0 {
+		return 0
+	}
+	return max(tokenCount, 1)
 }
 
 func boundWordTokens(tokenCount float64) float64 {

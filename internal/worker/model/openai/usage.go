@@ -16,6 +16,7 @@ const (
 	promptUsage     = "prompt_tokens"
 	completionUsage = "completion_tokens"
 	cachedUsage     = "cached_tokens"
+	cacheWriteUsage = "cache_write_tokens"
 )
 
 // maxTokenCount keeps sums of counts within int64.
@@ -30,38 +31,82 @@ func (count *tokenCount) UnmarshalJSON(value []byte) error {
 	return nil
 }
 
-// tokenCounts is a completion's usage. Servers that do not count report 0, so 0 means unknown.
+// tokenCounts is a completion's usage. Servers that do not count report 0, so 0 means unknown. As far as
+// the server's convention can be told, Prompt includes cache reads and writes, and Completion includes reasoning.
 type tokenCounts struct {
 	Prompt     tokenCount `json:"prompt_tokens"`
 	Completion tokenCount `json:"completion_tokens"`
 	Total      tokenCount `json:"total_tokens"`
-	// cached is nil if unknown. It depends on the order of calls, so it is no part of a record's output.
-	cached *tokenCount
-	// maxPrompt is Prompt plus the tokens read from or written to a cache, which some servers omit from Prompt.
+	// These are nil if unknown. They depend on the order of calls, so they are no part of a record's output.
+	cached, cacheWrites *tokenCount
+	// maxPrompt is the reported prompt count plus the cache reads and writes, which a server may omit undetectably.
 	maxPrompt tokenCount
+	// hasAnthropicFields marks a gateway to Anthropic, whose own API omits them.
+	hasAnthropicFields bool
+}
+
+// reportedUsage holds the members of usage, of its details and of llama.cpp's timings, whose names do not conflict.
+type reportedUsage struct {
+	tokenCounts
+	PromptDetails     jsontext.Value `json:"prompt_tokens_details"`
+	CompletionDetails jsontext.Value `json:"completion_tokens_details"`
+
+	Reasoning       tokenCount  `json:"reasoning_tokens"`
+	Cached          *tokenCount `json:"cached_tokens"`
+	CacheWrites     *tokenCount `json:"cache_write_tokens"`
+	DeepSeekCached  *tokenCount `json:"prompt_cache_hit_tokens"`
+	LlamaCached     *tokenCount `json:"cache_n"`
+	AnthropicCached *tokenCount `json:"cache_read_input_tokens"`
+	AnthropicWrites *tokenCount `json:"cache_creation_input_tokens"`
 }
 
 func parseUsage(usage, timings jsontext.Value) tokenCounts {
-	var fields struct {
-		tokenCounts
-		Details struct {
-			Cached *tokenCount `json:"cached_tokens"`
-		} `json:"prompt_tokens_details"`
-		CacheHit   *tokenCount `json:"prompt_cache_hit_tokens"` // DeepSeek
-		CacheRead  *tokenCount `json:"cache_read_input_tokens"` // gateways to Anthropic
-		CacheWrite tokenCount  `json:"cache_creation_input_tokens"`
-		Reused     *tokenCount `json:"cache_n"` // in llama.cpp's timings
+	var fields reportedUsage
+	for _, object := range []*jsontext.Value{&timings, &usage, &fields.PromptDetails, &fields.CompletionDetails} {
+		// A malformed object leaves counts unknown. Decoding null would clear the earlier ones.
+		if object.Kind() == '{' {
+			_ = json.Unmarshal(object.Clone(), &fields, jsonOptions)
+		}
 	}
-	// An absent or malformed object leaves counts unknown.
-	_ = json.Unmarshal(timings, &fields, jsonOptions)
-	_ = json.Unmarshal(usage, &fields, jsonOptions)
 	tokens := fields.tokenCounts
+	tokens.cached = cmp.Or(fields.DeepSeekCached, fields.AnthropicCached, fields.Cached, fields.LlamaCached)
+	tokens.cacheWrites = cmp.Or(fields.AnthropicWrites, fields.CacheWrites)
+	tokens.hasAnthropicFields = fields.AnthropicCached != nil || fields.AnthropicWrites != nil
+	tokens.includeCacheTokens(fields.Reasoning)
+	tokens.includeReasoning(fields.Reasoning)
 	if tokens.Total > 0 || tokens.Prompt > 0 && tokens.Completion > 0 {
 		tokens.Total = max(tokens.Total, tokens.Prompt+tokens.Completion)
 	}
-	tokens.cached = cmp.Or(fields.CacheHit, fields.CacheRead, fields.Details.Cached, fields.Reused)
-	tokens.maxPrompt = tokens.Prompt + *cmp.Or(tokens.cached, new(tokenCount)) + fields.CacheWrite
 	return tokens
+}
+
+// includeCacheTokens adds the cache reads and writes to Prompt if they exceed it, or if Total counts them separately.
+func (tokens *tokenCounts) includeCacheTokens(reasoningCount tokenCount) {
+	writeCount := *cmp.Or(tokens.cacheWrites, new(tokenCount))
+	cacheCount := *cmp.Or(tokens.cached, new(tokenCount)) + writeCount
+	tokens.maxPrompt = tokens.Prompt + cacheCount
+	remainder := tokens.Total - tokens.Prompt - tokens.Completion
+	isSeparate := func(count tokenCount) bool {
+		return remainder != reasoningCount && (remainder == count || remainder == count+reasoningCount)
+	}
+	switch {
+	case tokens.Prompt == 0:
+	case isSeparate(writeCount) && writeCount > 0:
+		tokens.Prompt += writeCount
+	case isSeparate(cacheCount) || cacheCount > tokens.Prompt:
+		tokens.Prompt += cacheCount
+	}
+}
+
+// includeReasoning corrects Completion for servers such as xAI's and Gemini's, which count only the visible reply.
+func (tokens *tokenCounts) includeReasoning(reasoningCount tokenCount) {
+	// A gateway may estimate reasoningCount, which can then slightly exceed a Completion that includes it.
+	if reasoningCount > tokens.Completion+tokens.Completion/4 {
+		tokens.Completion += reasoningCount
+	}
+	if tokens.Prompt > 0 {
+		tokens.Completion = max(tokens.Completion, tokens.Total-tokens.Prompt)
+	}
 }
 
 // listUsage omits unknown counts, which tells the dispatcher that it cannot enforce a budget on them.
@@ -76,6 +121,9 @@ func (tokens tokenCounts) listUsage() (usage []world.Usage) {
 	addCount(completionUsage, tokens.Completion)
 	if tokens.cached != nil && len(usage) > 0 {
 		usage = append(usage, world.Usage{Name: cachedUsage, Amount: float64(*tokens.cached)})
+	}
+	if tokens.cacheWrites != nil && len(usage) > 0 {
+		usage = append(usage, world.Usage{Name: cacheWriteUsage, Amount: float64(*tokens.cacheWrites)})
 	}
 	return usage
 }

@@ -1,0 +1,79 @@
+package openai
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/world"
+)
+
+// instructionWordCount is about the length of the system message.
+const instructionWordCount = 60
+
+// completePrompt returns the error of a step whose messages have wordCount words, and whose usage has tokenCount.
+func completePrompt(t *testing.T, adapter *Adapter, history *PromptHistory, wordCount, tokenCount int) error {
+	private := fmt.Appendf(nil, `{"diary":%q}`, strings.Repeat("market, ", wordCount-instructionWordCount))
+	_, pending, err := adapter.BuildRequest(&world.Request{Step: 1, Agent: world.Agent{Private: private}}, "")
+	require.NoError(t, err)
+	_, _, err = pending.BuildResponse(fmt.Appendf(nil, `{"usage":{"prompt_tokens":%d},
+		"choices":[{"finish_reason":"stop","message":{"content":"{\"say\":\"\"}"}}]}`, tokenCount), history)
+	return err
+}
+
+func TestBuildResponse_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testing.T) {
+	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
+	for _, test := range []struct{ contextTokens, keptTokens int }{{2048, 2048}, {3000, 2744}, {4096, 2500}} {
+		var history PromptHistory
+		var err error
+		wordCount, truncatedCount := 500, 0
+		for ; err == nil && truncatedCount < 20; wordCount += 10 {
+			tokenCount := 2 * wordCount
+			if tokenCount >= test.contextTokens {
+				tokenCount = test.keptTokens
+				truncatedCount++
+			}
+			err = completePrompt(t, adapter, &history, wordCount, tokenCount)
+		}
+		require.ErrorIs(t, err, ErrServerSettings, "%+v", test)
+		require.ErrorContains(t, err, "outstep rewind")
+		require.Equal(t, minPlateauLengthCount, truncatedCount)
+
+		wordCount -= 10
+		require.Error(t, completePrompt(t, adapter, &history, wordCount, test.keptTokens), "a resume without a fix")
+		require.NoError(t, completePrompt(t, adapter, &history, 300, 600), "a prompt that fits")
+		require.NoError(t, completePrompt(t, adapter, &history, wordCount, 2*wordCount), "a longer context")
+		require.NoError(t, completePrompt(t, adapter, &history, test.keptTokens/2, test.keptTokens))
+	}
+}
+
+func TestBuildResponse_AcceptsEqualTokenCountsThatNoTruncationExplains(t *testing.T) {
+	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
+	var equalLengths, fixedCharge PromptHistory
+	for index := range 20 {
+		require.NoError(t, completePrompt(t, adapter, &equalLengths, 1020+index%8, 2048))
+		require.NoError(t, completePrompt(t, adapter, &fixedCharge, 100+10*index, 1000))
+	}
+}
+
+func TestPromptHistory_RaisesNoAlarmForATokenizerWithNoise(t *testing.T) {
+	const workerCount, callCount = 100, 1000
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, lengthDeviation := range []float64{3, 30, 300} {
+		for _, noiseDeviation := range []float64{1, 5, 15, 60} {
+			for range workerCount {
+				var history PromptHistory
+				for call := range callCount {
+					length := int64(1500 + float64(call)/10 + lengthDeviation*random.NormFloat64())
+					count := int64(1.3*float64(length) + noiseDeviation*random.NormFloat64())
+					if history.addPrompt(length, count) {
+						t.Fatalf("false alarm with the lengths %v", history.lengths)
+					}
+				}
+			}
+		}
+	}
+}
