@@ -9,11 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// writeEditedFork returns a scenario with the settings of path, whose edits file has these lines.
+// writeEditedFork returns a scenario with the settings of path, whose edits file, if any, has these lines.
 func (origin *run) writeEditedFork(path string, step int, edits ...string) string {
-	writeFile(origin.t, filepath.Dir(path), "edits.jsonl", strings.Join(edits, "\n"))
+	editsFile := "null"
+	if content := strings.Join(edits, "\n"); content != "" {
+		editsFile = filepath.Base(writeFile(origin.t, filepath.Dir(path), "edits.jsonl", content))
+	}
 	return editScenario(origin.t, path, "agents: {file: agents.jsonl}",
-		fmt.Sprintf("from: {run: %s, step: %d, edits: edits.jsonl}", origin.id, step))
+		fmt.Sprintf("from: {run: %s, step: %d, edits: %s}", origin.id, step, editsFile))
 }
 
 func TestEditsReplaceKeysAndAddAndRemoveAgents(t *testing.T) {

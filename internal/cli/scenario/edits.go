@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -12,6 +13,8 @@ import (
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
+
+const editExample = `{"id":"ada","x":5}`
 
 var editKeys = []string{"id", "x", "y", "public", "private", "remove"}
 
@@ -32,6 +35,9 @@ type edit struct {
 // loadEdits checks all that does not depend on the origin.
 func loadEdits(path string, rules world.Rules) (*Edits, error) {
 	edits := &Edits{path: path, linesByID: map[string]int{}}
+	if _, isCSV := delimitersByExtension[strings.ToLower(filepath.Ext(path))]; isCSV {
+		return nil, settings.NewKeyError("from.edits", "must be a JSON file, with lines such as %s", editExample)
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, &settings.KeyError{Key: "from.edits", Cause: err}
@@ -50,6 +56,10 @@ func loadEdits(path string, rules world.Rules) (*Edits, error) {
 		edits.linesByID[entry.ID], edits.entries = line, append(edits.entries, entry)
 		return nil
 	})
+	if err == nil && len(edits.entries) == 0 {
+		err = locateError(path, 1, fmt.Errorf(
+			"file has no edits; add a line such as %s, or remove from.edits to fork without edits", editExample))
+	}
 	return edits, err
 }
 

@@ -24,7 +24,7 @@ func parseOverride(text string) (*source, error) {
 		return nil, override.newError(0, "", "expected KEY=VALUE")
 	case !utf8.ValidString(text):
 		return nil, override.newError(0, "", "the text is not valid UTF-8")
-	case isString && (value != "null" || !hasAlternative(key)):
+	case isString && (value != "null" || !hasAlternative(key) && key != "from.edits"):
 		override.root = newStringNode(value)
 	case strings.TrimSpace(value) != "":
 		if err := override.parseText([]byte(value)); err != nil {

@@ -79,6 +79,8 @@ func Parse(path string, content []byte, overrides ...string) (*Scenario, error) 
 	} else if err == nil && scenario.From.EditsFile != "" {
 		editsPath := resolvePath(filepath.Dir(path), scenario.From.EditsFile)
 		scenario.Edits, err = loadEdits(editsPath, scenario.Spec.GetRules())
+	} else if err == nil && keys.hasKey("from.edits") {
+		err = settings.NewKeyError("from.edits", "is empty; name a file, or set it to null to fork without edits")
 	}
 	if invalid, ok := errors.AsType[*settings.KeyError](err); ok {
 		return nil, fmt.Errorf("%s: %w", keys.locateKey(invalid.Key), err)

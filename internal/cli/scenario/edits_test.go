@@ -1,0 +1,35 @@
+package scenario
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// forkScenario reads its edits from the file that loadFiles writes.
+var forkScenario = strings.Replace(minimalScenario, "agents:\n  file: agents.jsonl",
+	"from: {run: base, step: 1, edits: agents.jsonl}", 1)
+
+func TestLoad_RefusesAnEditsFileWithoutEdits(t *testing.T) {
+	for _, content := range []string{"", "\n\n", " \r\n\t\r\n", "\ufeff", "\xff\xfe", "\ufeff\r\n", "[]", "[\n]\n"} {
+		_, err := loadFiles(t, forkScenario, content)
+		assert.ErrorContains(t, err, "agents.jsonl:1: file has no edits", "%q", content)
+	}
+	for _, content := range []string{"{}", "null", "id,x,y\n", `["id","x","y"]`} {
+		_, err := loadFiles(t, forkScenario, content)
+		assert.ErrorContains(t, err, "agents.jsonl:1: ", "%q", content)
+	}
+}
+
+func TestLoad_RefusesAnEmptyOrCSVEditsPath(t *testing.T) {
+	const edit = `{"id":"ada","x":1}`
+	_, err := loadFiles(t, forkScenario, edit, "from.edits=edits.CSV")
+	assert.ErrorContains(t, err, "from.edits: must be a JSON file")
+	_, err = loadFiles(t, strings.Replace(forkScenario, "agents.jsonl", `""`, 1), edit)
+	assert.ErrorContains(t, err, "from.edits: is empty")
+	_, err = loadFiles(t, forkScenario, edit, "from.edits=") // as with a shell variable that is not set
+	assert.ErrorContains(t, err, "from.edits: is empty")
+	_, err = loadFiles(t, forkScenario, "", "from.edits=null")
+	assert.NoError(t, err)
+}
