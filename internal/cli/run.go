@@ -198,7 +198,7 @@ func (run *localRun) followRun(ctx context.Context, status *api.RunStatus) error
 		formatDashboardURL(run.client.FormatURL(run.cluster.Servers[0].Address), run.runID, run.cluster.GeneratedToken))
 	reference, display := status.RunReference, newProgressDisplay(run.stderr, status)
 	// The workers start last, so that no call is made with an earlier command's settings.
-	if err := run.cluster.StartWorkers(ctx, run.workerCount, run.slotCount); err != nil {
+	if err := run.startWorkers(ctx); err != nil {
 		return err
 	}
 	followErr := pollUntilDone(ctx, func() (bool, error) {

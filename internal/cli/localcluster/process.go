@@ -60,9 +60,24 @@ type Process struct {
 type instance struct {
 	process *os.Process
 	exited  chan struct{}
-	// stopRequested suppresses the restart. Process.mutex guards it.
-	stopRequested bool
+
+	// Process.mutex guards these fields. stopRequested suppresses the restart.
+	stopRequested, isTerminating bool
+	// resumed, unless nil, makes the exit no crash, and delays the restart until it is closed.
+	resumed <-chan struct{}
 }
+
+// terminate sends SIGTERM only once, since a second would make a worker abandon its calls.
+func (instance *instance) terminate() {
+	// Signal fails only if the process has already exited.
+	if !instance.isTerminating {
+		instance.isTerminating = true
+		_ = instance.process.Signal(syscall.SIGTERM)
+	}
+	_ = instance.process.Signal(syscall.SIGCONT)
+}
+
+func (instance *instance) kill() { _ = instance.process.Kill() } // fails only if the process has already exited
 
 // GetPID returns the process id of the latest start.
 func (process *Process) GetPID() int {
@@ -73,7 +88,7 @@ func (process *Process) GetPID() int {
 
 // Kill sends SIGKILL and waits for the exit. The process stays down until Restart.
 func (process *Process) Kill() {
-	if stopped := process.requestStop(syscall.SIGKILL); stopped != nil {
+	if stopped := process.requestStop((*instance).kill); stopped != nil {
 		<-stopped.exited
 	}
 }
@@ -86,14 +101,12 @@ func (process *Process) Restart() error {
 	return process.startInstance()
 }
 
-func (process *Process) requestStop(signal os.Signal) *instance {
+func (process *Process) requestStop(sendSignal func(*instance)) *instance {
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
 	if process.current != nil {
 		process.current.stopRequested = true
-		// Either call fails only if the process has already exited.
-		_ = process.current.process.Signal(signal)
-		_ = process.current.process.Signal(syscall.SIGCONT)
+		sendSignal(process.current)
 	}
 	return process.current
 }
@@ -132,11 +145,20 @@ func (process *Process) superviseInstance(started *instance, command *exec.Cmd) 
 	}
 	cause := fmt.Errorf("%s ended with %v; the last line of %s is: %s",
 		process.Name, command.ProcessState, process.LogPath, readLastLine(process.LogPath))
-	for cause != nil {
-		delay := process.recordCrash(cause)
-		process.mutex.Unlock()
-		time.Sleep(delay)
-		process.mutex.Lock()
+	for isCrash := started.resumed == nil; cause != nil; isCrash = true {
+		if isCrash {
+			delay := process.recordCrash(cause)
+			process.mutex.Unlock()
+			time.Sleep(delay)
+			process.mutex.Lock()
+		}
+		for started.resumed != nil { // another suspension may begin while the mutex is released
+			resumed := started.resumed
+			started.resumed = nil
+			process.mutex.Unlock()
+			<-resumed
+			process.mutex.Lock()
+		}
 		if started.stopRequested {
 			return
 		}
@@ -182,7 +204,7 @@ func (process *Process) isListening() bool {
 func stopProcesses(ctx context.Context, processes []*Process) {
 	var group sync.WaitGroup
 	for _, process := range processes {
-		if stopped := process.requestStop(syscall.SIGTERM); stopped != nil {
+		if stopped := process.requestStop((*instance).terminate); stopped != nil {
 			group.Go(func() {
 				select {
 				case <-stopped.exited:
