@@ -56,6 +56,22 @@ func TestRunGivesURLCredentialsOnlyToItsWorkers(t *testing.T) {
 	requireNoFileContains(t, directory, secretPrefix)
 }
 
+func TestANamedURLIsSavedNowhere(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, func(call *call) {
+		call.sendResponse(http.StatusNotFound, "cannot serve "+call.request.RequestURI)
+	})
+	directory := t.TempDir()
+	command := newOutstepCommand(t, "run", model.writeScenario(t, 1, buildAgentLines(1)...), "--data-dir", directory,
+		"--workers", "1", "--set", "model.url=worker://agents")
+	command.Env = append(command.Environ(), "OUTSTEP_MODEL_URL=agents="+model.url+"/"+secretPrefix)
+	started := startProcess(t, command)
+	stdout := started.requireExit(1, "HTTP 404 from worker://agents: cannot serve")
+	require.Equal(t, "/step/"+secretPrefix, model.getCalls()[0].request.RequestURI)
+	require.NotContains(t, stdout+started.stderr.String(), secretPrefix)
+	requireNoFileContains(t, directory, secretPrefix)
+}
+
 func TestSubmitRefusesURLCredentials(t *testing.T) {
 	t.Parallel()
 	scenarioPath := startProtectedModel(t, respondIdle).writeScenario(t, 1, buildAgentLines(1)...)

@@ -99,7 +99,7 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 	}
 	endpoints := make([]*endpoint, len(resolved))
 	for index, entry := range resolved {
-		endpoints[index] = &endpoint{credentials: entry, name: entry.url.Scheme + "://" + entry.url.Host}
+		endpoints[index] = &endpoint{credentials: entry}
 	}
 	caller := &Caller{
 		rules:          spec.GetRules(),

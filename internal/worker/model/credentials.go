@@ -23,6 +23,7 @@ import (
 // credentials. So each credential is configured together with the URLs that may receive it.
 const (
 	// urlVariable lists complete URLs, which may have credentials, and which receive headersVariable.
+	// An entry NAME=URL replaces the model URL worker://NAME, and all of it is secret.
 	urlVariable     = "OUTSTEP_MODEL_URL"
 	headersVariable = "OUTSTEP_MODEL_HEADERS"
 	// baseURLVariable lists the URLs that receive apiKeyVariable in runs of kind openai.
@@ -66,6 +67,9 @@ type credentials struct {
 	// url has no user information: header holds that as basic authentication.
 	url    *url.URL
 	header http.Header
+	// name is all that messages may say of url: worker://NAME if isNamed, or else the scheme and host.
+	name    string
+	isNamed bool
 	// secrets are redacted from messages, in case the service echoes them.
 	secrets []*regexp.Regexp
 	// keys are the secrets that are redacted from chat completions too.
@@ -76,6 +80,7 @@ func newCredentials(address *url.URL, header http.Header) credentials {
 	created := credentials{url: new(*address), header: header.Clone()}
 	// The proxy settings exempt localhost only in lower case.
 	created.url.User, created.url.Host = nil, strings.ToLower(address.Host)
+	created.name = created.url.Scheme + "://" + created.url.Host
 	for name, values := range header {
 		for _, value := range values {
 			secret := value[strings.LastIndexByte(value, ' ')+1:] // without a scheme such as Bearer
@@ -88,9 +93,7 @@ func newCredentials(address *url.URL, header http.Header) credentials {
 	ordinary := strings.Split(settings.RemoveCredentials(address).RawQuery, "&")
 	for parameter := range strings.SplitSeq(address.RawQuery, "&") {
 		if !slices.Contains(ordinary, parameter) {
-			value := parameter[strings.IndexByte(parameter, '=')+1:]
-			unescaped, _ := url.QueryUnescape(value) // empty if value is malformed
-			created.addSecrets(value, unescaped)
+			created.addQuerySecret(parameter)
 		}
 	}
 	if user := address.User; user != nil && header.Get("Authorization") == "" {
@@ -100,6 +103,23 @@ func newCredentials(address *url.URL, header http.Header) credentials {
 		created.addSecrets(encoded, cmp.Or(password, user.Username()))
 	}
 	return created
+}
+
+// setName makes every part of the URL a secret.
+func (credentials *credentials) setName(name string) {
+	address := credentials.url
+	credentials.name, credentials.isNamed = "worker://"+name, true
+	credentials.addSecrets(address.Hostname())
+	credentials.addSecrets(strings.Split(address.Path, "/")...)
+	for parameter := range strings.SplitSeq(address.RawQuery, "&") {
+		credentials.addQuerySecret(parameter)
+	}
+}
+
+func (credentials *credentials) addQuerySecret(parameter string) {
+	value := parameter[strings.IndexByte(parameter, '=')+1:]
+	unescaped, _ := url.QueryUnescape(value) // empty if value is malformed
+	credentials.addSecrets(value, unescaped)
 }
 
 func (credentials *credentials) addSecrets(secrets ...string) {
@@ -124,7 +144,7 @@ func compileSecretPattern(secret string) *regexp.Regexp {
 }
 
 func (credentials credentials) hasSecret() bool {
-	return len(credentials.header) > 0 || settings.NeedsCredentials(credentials.url)
+	return credentials.isNamed || len(credentials.header) > 0 || settings.NeedsCredentials(credentials.url)
 }
 
 // loadCredentials returns the credentials that the environment holds for runs of this kind.
@@ -137,7 +157,7 @@ func loadCredentials(getEnvironment func(string) string, kind pb.ModelKind) ([]c
 	if len(header) > 0 && len(addresses) == 0 {
 		return nil, fmt.Errorf("%s is set, but %s lists no URL to send it to", headersVariable, urlVariable)
 	}
-	var baseURLs []*url.URL
+	var baseURLs []listedURL
 	apiKey := strings.TrimSpace(getEnvironment(apiKeyVariable))
 	if apiKey != "" && kind == pb.ModelKind_MODEL_KIND_OPENAI {
 		if !httpguts.ValidHeaderFieldValue(apiKey) {
@@ -150,7 +170,7 @@ func loadCredentials(getEnvironment func(string) string, kind pb.ModelKind) ([]c
 	}
 	var loaded []credentials
 	for index, address := range slices.Concat(addresses, baseURLs) {
-		isSame, combined := matchEndpoint(address), header.Clone()
+		isSame, combined := matchEndpoint(address.URL), header.Clone()
 		if index >= len(addresses) {
 			if slices.ContainsFunc(addresses, isSame) {
 				continue
@@ -160,13 +180,25 @@ func loadCredentials(getEnvironment func(string) string, kind pb.ModelKind) ([]c
 		if slices.ContainsFunc(baseURLs, isSame) && combined.Get("Authorization") == "" {
 			combined.Set("Authorization", "Bearer "+apiKey)
 		}
-		loaded = append(loaded, newCredentials(address, combined))
+		entry := newCredentials(address.URL, combined)
+		if address.name != "" {
+			entry.setName(address.name)
+		}
+		loaded = append(loaded, entry)
 	}
 	return loaded, nil
 }
 
+// listedURL is an entry of a variable. Its name may be empty.
+type listedURL struct {
+	*url.URL
+	name string
+}
+
+var listedURLPattern = regexp.MustCompile(`(?s)^(?:([\w-]+)=)?(.*)$`)
+
 // parseURLList splits list at each comma that precedes a scheme, so a URL may contain commas.
-func parseURLList(variable, list string) (addresses []*url.URL, err error) {
+func parseURLList(variable, list string) (addresses []listedURL, err error) {
 	var texts []string
 	for field := range strings.SplitSeq(list, ",") {
 		if last := len(texts) - 1; last >= 0 && !strings.Contains(field, "://") {
@@ -176,11 +208,12 @@ func parseURLList(variable, list string) (addresses []*url.URL, err error) {
 		}
 	}
 	for index, text := range texts {
-		address, err := settings.ParseModelURL(strings.Trim(text, ", \t\r\n"))
+		match := listedURLPattern.FindStringSubmatch(strings.Trim(text, ", \t\r\n"))
+		address, err := settings.ParseHTTPURL(match[2])
 		if err != nil {
 			return nil, fmt.Errorf("URL %d of %s %w", index+1, variable, err)
 		}
-		addresses = append(addresses, address)
+		addresses = append(addresses, listedURL{address, match[1]})
 	}
 	return addresses, nil
 }
@@ -205,9 +238,9 @@ func parseHeaders(text string) (http.Header, error) {
 }
 
 // matchEndpoint returns a predicate for the URLs that equal address apart from credentials and a final slash.
-func matchEndpoint(address *url.URL) func(*url.URL) bool {
+func matchEndpoint(address *url.URL) func(listedURL) bool {
 	identity := formatEndpointIdentity(address)
-	return func(other *url.URL) bool { return formatEndpointIdentity(other) == identity }
+	return func(other listedURL) bool { return formatEndpointIdentity(other.URL) == identity }
 }
 
 func formatEndpointIdentity(address *url.URL) string {
@@ -225,6 +258,9 @@ func resolveCredentials(model *pb.Model, options Options) ([]credentials, error)
 	entriesByEndpoint, useCounts := map[string][]credentials{}, map[string]int{}
 	for _, entry := range configured {
 		identity := formatEndpointIdentity(entry.url)
+		if entry.isNamed {
+			identity = entry.name
+		}
 		entriesByEndpoint[identity] = append(entriesByEndpoint[identity], entry)
 	}
 	resolved := make([]credentials, len(model.GetUrls()))
@@ -234,23 +270,33 @@ func resolveCredentials(model *pb.Model, options Options) ([]credentials, error)
 			return nil, fmt.Errorf("model URL %d %w", index+1, err)
 		}
 		identity := formatEndpointIdentity(address)
+		name, isNamed := settings.ParseWorkerURL(text)
+		if isNamed {
+			identity = text
+		}
 		switch entries := entriesByEndpoint[identity]; {
 		case len(entries) > 0:
 			entry := entries[useCounts[identity]%len(entries)]
-			entry.url = new(*entry.url)
-			entry.url.Path, entry.url.RawPath = address.Path, address.RawPath // with the run's final slash, if any
+			if !isNamed {
+				entry.url = new(*entry.url)
+				entry.url.Path, entry.url.RawPath = address.Path, address.RawPath // with the run's final slash, if any
+			}
 			resolved[index] = entry
 			useCounts[identity]++
+		case isNamed:
+			return nil, fmt.Errorf("model URL %s is undefined: list %s=URL in %s of each worker",
+				text, name, urlVariable)
 		case settings.NeedsCredentials(address):
 			return nil, fmt.Errorf("model URL %d needs credentials: list the complete URL in %s of each worker (%s)",
 				index+1, urlVariable, settings.RedactURL(text))
 		default:
 			resolved[index] = newCredentials(address, http.Header{})
 		}
-		isExposed := address.Scheme == "http" && !transport.IsLoopback(address.Host)
-		if isExposed && resolved[index].hasSecret() && !options.AllowPlaintext {
-			return nil, fmt.Errorf("refusing to send model credentials to http://%s unencrypted: "+
-				"use https, or pass --allow-plaintext on a trusted network", address.Host)
+		entry := resolved[index]
+		isExposed := entry.url.Scheme == "http" && !transport.IsLoopback(entry.url.Host)
+		if isExposed && entry.hasSecret() && !options.AllowPlaintext {
+			return nil, fmt.Errorf("refusing to send model credentials to %s unencrypted: "+
+				"use https, or pass --allow-plaintext on a trusted network", entry.name)
 		}
 	}
 	return resolved, nil

@@ -125,3 +125,31 @@ func TestMoveCredentials_WorkersRestoreEachURL(t *testing.T) {
 		require.Equal(t, address, resolved[index].url.String())
 	}
 }
+
+func TestCredentials_NamedURLStaysOnTheWorker(t *testing.T) {
+	service := startService(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.WriteHeader(http.StatusBadRequest)
+		isExpected := request.RequestURI == "/v1/s3cr%2Bt/chat/completions?t=hush"
+		fmt.Fprint(writer, isExpected, " ", request.Host, request.URL, " ", request.URL.Path, " ",
+			len(request.Header["A"]))
+	})
+	variables := environment{
+		urlVariable:     "spare=https://[::1]/x, main=" + service.URL + "/v1/s3cr%2Bt?t=hush",
+		headersVariable: "A: b",
+	}
+	caller := newTestCaller(t, newCompletionSpec("worker://main"), variables)
+	failure := requireFailure(t, caller, pb.Outcome_OUTCOME_INVALID)
+	require.Regexp(t, "^HTTP 400 from worker://main: true .* 1$", failure.Message)
+	require.NotRegexp(t, `s3cr|hush|127\.0`, failure.Message+string(failure.Response))
+	service.Close()
+	require.NotContains(t, requireFailure(t, caller, pb.Outcome_OUTCOME_UNREACHABLE).Message, "127.0")
+
+	_, err := NewCaller(newTestSpec("worker://other"), Options{GetEnvironment: variables.get})
+	require.ErrorContains(t, err, "other=URL in "+urlVariable)
+	variables = environment{urlVariable: "main=http://model.invalid/s3cret"}
+	require.True(t, HasCredentials(variables.get))
+	_, err = NewCaller(newTestSpec("worker://main"), Options{GetEnvironment: variables.get})
+	require.ErrorContains(t, err, "to worker://main unencrypted")
+	_, err = NewCaller(newTestSpec("worker://main/other/path"), Options{GetEnvironment: variables.get})
+	require.ErrorContains(t, err, "must have the form")
+}

@@ -9,8 +9,6 @@ import (
 // endpoint is one URL of a model service.
 type endpoint struct {
 	credentials
-	// name is the scheme and host, the only parts of url that messages may contain.
-	name string
 	// servesCompletions is true for kind openai.
 	servesCompletions bool
 	// hasPermanentError is set while the latest attempt to connect failed for a reason that no retry removes.

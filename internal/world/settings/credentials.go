@@ -24,6 +24,18 @@ var (
 		`(?i)^(model|deployment|engine|(api.?)?version|author|keyword|passenger)(s|.?id|.?name)?$`)
 )
 
+// workerURLPattern matches a model URL that is only a name, for which each worker has the real URL.
+var workerURLPattern = regexp.MustCompile(`^worker://([\w-]{1,64})$`)
+
+// ParseWorkerURL returns NAME if address has the form worker://NAME.
+func ParseWorkerURL(address string) (name string, ok bool) {
+	match := workerURLPattern.FindStringSubmatch(address)
+	if match == nil {
+		return "", false
+	}
+	return match[1], true
+}
+
 // IsCredentialName reports whether a query parameter or header of this name usually holds a credential.
 func IsCredentialName(name string) bool { return credentialNamePattern.MatchString(name) }
 

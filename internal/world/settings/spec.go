@@ -115,6 +115,14 @@ func validateURLs(model *pb.Model) error {
 
 // ParseModelURL parses the URL of a model service. Its error omits address, which may contain credentials.
 func ParseModelURL(address string) (*url.URL, error) {
+	if _, isNamed := ParseWorkerURL(address); isNamed {
+		return url.Parse(address)
+	}
+	return ParseHTTPURL(address)
+}
+
+// ParseHTTPURL is ParseModelURL without the form worker://NAME.
+func ParseHTTPURL(address string) (*url.URL, error) {
 	parsed, err := url.Parse(address)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "" {
 		return nil, errors.New("must have the form http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH")
