@@ -74,6 +74,7 @@ type Result struct {
 // Caller calls the model of one run. It is safe for concurrent use.
 type Caller struct {
 	rules          world.Rules
+	pathLimit      pathLimit
 	timeout        time.Duration
 	stubParameters string
 	budget         map[string]float64
@@ -103,6 +104,7 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 	}
 	caller := &Caller{
 		rules:          spec.GetRules(),
+		pathLimit:      pathLimit{world.GetMaxPathBytes(int(spec.GetAgentCount())), world.Step(spec.GetSteps())},
 		timeout:        settings.GetTimeout().AsDuration(),
 		stubParameters: settings.GetStub(),
 		budget:         settings.GetBudget(),
@@ -196,11 +198,22 @@ func (caller *Caller) callService(
 	return result, nil
 }
 
-// parseResponse is ParseResponse, but also refuses and drops any amount that would lower a total with a budget.
+// parseResponse is ParseResponse with the limits of the run. It refuses
+// and drops any amount that would lower a total with a budget.
 func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (result Result, err error) {
-	result, isParsed := parseLargeResponse(body, caller.rules, attempt)
-	if !isParsed {
+	if len(body) < minLargeResponseBytes {
 		result, err = ParseResponse(body, caller.rules, attempt.Request)
+	} else {
+		attempt.runOnProcessor(func() {
+			var isParsed bool
+			result, isParsed = parseLargeResponse(body, caller.rules, attempt)
+			if !isParsed {
+				result, err = ParseResponse(body, caller.rules, attempt.Request)
+			}
+		})
+	}
+	if err == nil {
+		err = caller.pathLimit.checkPath(&result.Idle)
 	}
 	result.Usage = slices.DeleteFunc(result.Usage, func(usage world.Usage) bool {
 		isRefused := usage.Amount < 0 && caller.budget[usage.Name] > 0

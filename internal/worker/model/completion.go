@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -64,7 +65,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 			result, err = ParseResponse(response, caller.rules, attempt.Request)
 		}
 	})
-	if err != nil {
+	if err := cmp.Or(err, caller.pathLimit.checkPath(&result.Idle)); err != nil {
 		return Result{}, classifyCompletionError(target, received, usage, err)
 	}
 	result.Usage = usage

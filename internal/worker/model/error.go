@@ -54,7 +54,9 @@ func (failure *Error) MayBeBilled() bool {
 // sanitize establishes the invariants of Message and Response. Redaction precedes
 // truncation, which could otherwise leave a prefix of a secret.
 func (failure *Error) sanitize(secrets []*regexp.Regexp) {
-	message, response := failure.Message, string(failure.Response)
+	// Searching all of a response of 32 MiB would occupy the worker for seconds.
+	message := failure.Message[:min(len(failure.Message), maxErrorResponseBytes)]
+	response := string(failure.Response[:min(len(failure.Response), maxErrorResponseBytes)])
 	for _, secret := range secrets {
 		message = secret.ReplaceAllLiteralString(message, redactionMarker)
 		response = secret.ReplaceAllLiteralString(response, redactionMarker)

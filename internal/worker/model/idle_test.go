@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -113,4 +114,19 @@ func TestParseResponse_AcceptsExactlyTheLegalPathsAndRecordsKeepThem(t *testing.
 			require.Equal(t, expected, [2]int32{actual.X, actual.Y})
 		}
 	})
+}
+
+func TestCall_RefusesAPathBeyondTheAgentsShareOfTheRunsLimit(t *testing.T) {
+	address := startFixedService(t, 200, `{"idle":{"steps":9999,"path":[`+strings.Repeat("[200,2],", 1999)+`[200,2]]}}`)
+	callWith := func(agentCount, remainingStepCount int32) error {
+		spec := newTestSpec(address)
+		spec.AgentCount, spec.Steps = agentCount, int32(newTestAttempt().Request.Step)+remainingStepCount
+		_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+		return err
+	}
+	require.NoError(t, callWith(500_000, 5000))
+	require.NoError(t, callWith(1_000_000, 1073), "moves past the last step take no memory")
+	require.NoError(t, callWith(world.MaxAgentCount, 512))
+	failure := requireOutcome(t, callWith(1_000_000, 1074), pb.Outcome_OUTCOME_INVALID)
+	require.Contains(t, failure.Message, "idle.path: only the first 1073 moves fit")
 }

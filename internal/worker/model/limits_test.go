@@ -84,3 +84,27 @@ func TestRunOnProcessor_AdmitsOneGoroutineForEachProcessor(t *testing.T) {
 	}
 	goroutines.Wait()
 }
+
+func TestCall_LargeResponseWaitsForAProcessorAndSmallOneDoesNot(t *testing.T) {
+	processors := getProcessors()
+	for range cap(processors) {
+		processors <- struct{}{}
+	}
+	release := sync.OnceFunc(func() {
+		for range cap(processors) {
+			<-processors
+		}
+	})
+	defer release()
+	callErrors, caller := make(chan error, 1), newPaddingCaller(t, minLargeResponseBytes, time.Hour)
+	go func() {
+		_, err := caller.Call(t.Context(), newTestAttempt())
+		callErrors <- err
+	}()
+	_, err := newPaddingCaller(t, 100, time.Hour).Call(t.Context(), newTestAttempt())
+	require.NoError(t, err)
+	time.Sleep(100 * time.Millisecond)
+	require.Empty(t, callErrors)
+	release()
+	require.NoError(t, <-callErrors)
+}
