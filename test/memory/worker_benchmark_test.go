@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/world"
@@ -29,14 +30,17 @@ import (
 const binaryVariable = "OUTSTEP_BINARY"
 
 const (
-	slotCount    = 250
-	modelLatency = time.Second
+	slotCount      = 250
+	modelLatency   = time.Second
+	maxWorkerBytes = 1 << 30
 )
 
 // workload is a run whose agents all have the same position.
 type workload struct {
 	name                                             string
 	workerCount, agentCount, stepCount, maxNeighbors int
+	// idleStepCount of each agent's steps need no call.
+	idleStepCount int
 	// public is JSON. model holds the model's YAML keys other than url; the default is kind http.
 	public, model string
 	// buildResponse returns the parts of the response to the model's callCount-th call.
@@ -47,6 +51,8 @@ func listWorkloads() []workload {
 	value, whitespace := strings.Repeat("v", world.MaxPrivateBytes-16), strings.Repeat(" ", 16<<20)
 	respondIdle := func(int64) []string { return []string{"{}"} }
 	formatString := func(size int) string { return `"` + value[:size-2] + `"` }
+	longestPath := fmt.Sprintf(`{"idle":{"steps":%d,"wake":"never","path":[%s[0,0]]}}`,
+		world.MaxIdleSteps, strings.Repeat("[1,0],", world.MaxIdleSteps-1))
 	return []workload{{
 		name: "crowd_3000x16KiB", workerCount: 4, agentCount: 3000, stepCount: 1,
 		public: formatString(world.MaxPublicBytes), buildResponse: respondIdle,
@@ -75,10 +81,14 @@ func listWorkloads() []workload {
 	}, {
 		name: "responses_16MiB", workerCount: 1, agentCount: 250, stepCount: 2, maxNeighbors: 1, public: "0",
 		buildResponse: func(int64) []string { return []string{"{", whitespace, "}"} },
+	}, {
+		name: "paths_100000", workerCount: 2, agentCount: 400, stepCount: 2, maxNeighbors: 1, public: "0",
+		idleStepCount: 1, buildResponse: func(int64) []string { return []string{longestPath} },
 	}}
 }
 
 // BenchmarkWorkerMemory reports the largest worker's peak resident memory and the repeated model calls.
+// It fails if a worker exceeds maxWorkerBytes or a call is repeated.
 func BenchmarkWorkerMemory(b *testing.B) {
 	binary := os.Getenv(binaryVariable)
 	if binary == "" {
@@ -102,6 +112,9 @@ func (workload *workload) measureRun(b *testing.B, binary string) {
 		buffer := make([]byte, 256<<10) // io.Discard alone would read 8 KiB at a time
 		_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, request.Body, buffer)
 		time.Sleep(modelLatency)
+		if len(parts) == 1 { // a known length lets the worker read more responses at once
+			writer.Header().Set("Content-Length", fmt.Sprint(len(parts[0])))
+		}
 		for _, part := range parts {
 			for size := 0; len(part) > 0; part = part[size:] {
 				size = copy(buffer, part)
@@ -126,7 +139,10 @@ func (workload *workload) measureRun(b *testing.B, binary string) {
 	require.NoError(b, <-exited, "%s", &output)
 	require.Positive(b, peakBytes, "no worker process was found")
 	b.ReportMetric(float64(peakBytes>>20), "MiB/worker")
-	b.ReportMetric(float64(int(callCount.Load())-workload.agentCount*workload.stepCount), "repeated-calls")
+	repeatedCount := int(callCount.Load()) - workload.agentCount*(workload.stepCount-workload.idleStepCount)
+	b.ReportMetric(float64(repeatedCount), "repeated-calls")
+	assert.LessOrEqual(b, int(peakBytes>>20), maxWorkerBytes>>20, "peak MiB of the largest worker")
+	assert.Zero(b, repeatedCount, "repeated calls")
 }
 
 // writeScenario returns the directory of scenario.yaml.
