@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/internal/logbuffer"
 	"outstep/internal/server"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
@@ -88,6 +89,8 @@ SIGTERM hands over leadership and stops.`,
 		); err != nil {
 			return err
 		}
+		flushLog := logbuffer.Install()
+		defer flushLog()
 		return server.Run(command.Context(), config)
 	}
 	return command

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"outstep/internal/logbuffer"
 	"outstep/internal/worker"
 	"outstep/internal/worker/model"
 )
@@ -40,6 +41,8 @@ SIGTERM finishes and saves the calls in flight, then stops. A second signal aban
 			return worker.ErrClusterWithoutToken
 		}
 		worker.ConfigureRuntime(*slotCount)
+		flushLog := logbuffer.Install()
+		defer flushLog()
 		return worker.Run(command.Context(), worker.Config{
 			Servers: addresses, SlotCount: *slotCount, Security: security,
 			Model: model.Options{AllowPlaintext: security.AllowPlaintext},
