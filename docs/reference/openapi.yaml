@@ -555,6 +555,7 @@ components:
         ready: {type: boolean, description: This and the byte counts are zero unless the server is heard directly}
         stored_bytes: {type: integer}
         free_disk_bytes: {type: integer}
+        disk_hung: {type: boolean, description: A write takes a second or more}
     ShardHealth:
       type: object
       properties:

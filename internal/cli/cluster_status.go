@@ -83,12 +83,15 @@ func printClusterHealth(output io.Writer, health *api.ClusterHealth) error {
 
 func describeServer(server api.ServerHealth) string {
 	condition := "down"
+	if server.IsDiskHung {
+		condition = "disk hung"
+	}
 	switch {
 	case server.State == api.ServerRemoved:
 		return server.State
 	case server.IsUp && server.IsReady:
 		condition = "ready"
-	case server.IsUp:
+	case server.IsUp && !server.IsDiskHung:
 		condition = "not ready"
 	case server.DownSeconds > 0:
 		condition += " for " + formatSeconds(server.DownSeconds)

@@ -632,7 +632,7 @@ func (x *ClusterHealth) GetCapacityProblems() []string {
 type ServerHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// It is heard by the sender, or by a server that the sender hears.
+	// It is heard by the sender, or by a server that the sender hears, and its disk does not hang.
 	IsUp bool `protobuf:"varint,2,opt,name=is_up,json=isUp,proto3" json:"is_up,omitempty"`
 	// Counts only the time during which the sender ran and shard 0 had a leader.
 	Downtime *durationpb.Duration `protobuf:"bytes,3,opt,name=downtime,proto3" json:"downtime,omitempty"`
@@ -717,8 +717,12 @@ type ServerReport struct {
 	CorruptShards map[int32]string `protobuf:"bytes,8,rep,name=corrupt_shards,json=corruptShards,proto3" json:"corrupt_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The number of times that it has found corruption since it started.
 	CorruptionCount uint64 `protobuf:"varint,9,opt,name=corruption_count,json=corruptionCount,proto3" json:"corruption_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The longest duration of its recent and unfinished synchronous writes, rounded down.
+	DiskLatencyNanoseconds int64 `protobuf:"varint,20,opt,name=disk_latency_nanoseconds,json=diskLatencyNanoseconds,proto3" json:"disk_latency_nanoseconds,omitempty"`
+	// Its disk has stopped responding while those of most servers respond, so it counts as failed.
+	IsDiskHung    bool `protobuf:"varint,21,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerReport) Reset() {
@@ -814,6 +818,20 @@ func (x *ServerReport) GetCorruptionCount() uint64 {
 	return 0
 }
 
+func (x *ServerReport) GetDiskLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.DiskLatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *ServerReport) GetIsDiskHung() bool {
+	if x != nil {
+		return x.IsDiskHung
+	}
+	return false
+}
+
 var File_outstep_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_cluster_proto_rawDesc = "" +
@@ -866,7 +884,7 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05is_up\x18\x02 \x01(\bR\x04isUp\x125\n" +
 	"\bdowntime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdowntime\x120\n" +
-	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\"\xa8\x04\n" +
+	"\x06report\x18\x04 \x01(\v2\x18.outstep.v1.ServerReportR\x06report\"\x84\x05\n" +
 	"\fServerReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x19\n" +
@@ -876,7 +894,10 @@ const file_outstep_v1_cluster_proto_rawDesc = "" +
 	"\x11max_replica_count\x18\x06 \x01(\x05R\x0fmaxReplicaCount\x12O\n" +
 	"\rreplica_bytes\x18\a \x03(\v2*.outstep.v1.ServerReport.ReplicaBytesEntryR\freplicaBytes\x12R\n" +
 	"\x0ecorrupt_shards\x18\b \x03(\v2+.outstep.v1.ServerReport.CorruptShardsEntryR\rcorruptShards\x12)\n" +
-	"\x10corruption_count\x18\t \x01(\x04R\x0fcorruptionCount\x1a?\n" +
+	"\x10corruption_count\x18\t \x01(\x04R\x0fcorruptionCount\x128\n" +
+	"\x18disk_latency_nanoseconds\x18\x14 \x01(\x03R\x16diskLatencyNanoseconds\x12 \n" +
+	"\fis_disk_hung\x18\x15 \x01(\bR\n" +
+	"isDiskHung\x1a?\n" +
 	"\x11ReplicaBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +

@@ -614,7 +614,11 @@ type ReplicaStatus struct {
 	WasSlow    bool `protobuf:"varint,16,opt,name=was_slow,json=wasSlow,proto3" json:"was_slow,omitempty"`
 	IsDraining bool `protobuf:"varint,17,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The sender would act on a handover.
-	MayCampaign   bool `protobuf:"varint,25,opt,name=may_campaign,json=mayCampaign,proto3" json:"may_campaign,omitempty"`
+	MayCampaign bool `protobuf:"varint,25,opt,name=may_campaign,json=mayCampaign,proto3" json:"may_campaign,omitempty"`
+	// As in ServerReport.
+	IsDiskHung bool `protobuf:"varint,30,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
+	// The sender has stopped Raft until its disk responds again.
+	IsSuspended   bool `protobuf:"varint,31,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +824,20 @@ func (x *ReplicaStatus) GetIsDraining() bool {
 func (x *ReplicaStatus) GetMayCampaign() bool {
 	if x != nil {
 		return x.MayCampaign
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsDiskHung() bool {
+	if x != nil {
+		return x.IsDiskHung
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
 	}
 	return false
 }
@@ -1475,7 +1493,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x8c\a\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd1\a\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1506,7 +1524,10 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\bwas_slow\x18\x10 \x01(\bR\awasSlow\x12\x1f\n" +
 	"\vis_draining\x18\x11 \x01(\bR\n" +
 	"isDraining\x12!\n" +
-	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\"\xc7\x03\n" +
+	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\x12 \n" +
+	"\fis_disk_hung\x18\x1e \x01(\bR\n" +
+	"isDiskHung\x12!\n" +
+	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\"\xc7\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 			return table
 		},
 	})
-	shardService := shardserver.New(host, config.FS, config.DataDirectory)
+	shardService := shardserver.New(host)
 	cluster.SetLocalService(shardService)
 	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster, config.Tuning.Coordinator)
 

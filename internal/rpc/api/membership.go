@@ -100,6 +100,8 @@ type ServerHealth struct {
 	IsReady       bool   `json:"ready"`
 	StoredBytes   uint64 `json:"stored_bytes"`
 	FreeDiskBytes uint64 `json:"free_disk_bytes"`
+	// IsDiskHung holds while writes take a second or more. IsUp is then false, unless most disks are as slow.
+	IsDiskHung bool `json:"disk_hung"`
 }
 
 // ShardHealth describes a shard. Leader is 0 while unknown.

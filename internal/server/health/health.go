@@ -7,6 +7,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
+	"outstep/internal/storage/placement"
 )
 
 var stateNames = map[pb.ServerState]string{
@@ -34,6 +35,8 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing) *api.ClusterHealth
 		health.Servers = append(health.Servers, server)
 		switch {
 		case server.State != api.ServerActive:
+		case server.IsDiskHung:
+			addProblem(health, "the disk of server %d does not respond", server.ID)
 		case !server.IsUp:
 			addProblem(health, "server %d is down", server.ID)
 		case observations[server.ID].GetReport() == nil:
@@ -86,6 +89,7 @@ func assessServer(listed *pb.Server, observed *pb.ServerHealth, table *pb.Routin
 		Zone:          listed.GetZone(), State: stateNames[listed.GetState()],
 		IsUp: observed.GetIsUp(), DownSeconds: observed.GetDowntime().AsDuration().Seconds(),
 		IsReady: report.GetIsReady(), FreeDiskBytes: report.GetFreeDiskBytes(),
+		IsDiskHung: !placement.IsDiskResponsive(report),
 	}
 	if server.State == api.ServerRemoved {
 		return server

@@ -21,7 +21,7 @@ func BuildMetrics(health *api.ClusterHealth) prometheus.Gatherer {
 	setGauge("tolerated_failures", "Further server failures that every shard survives; -1 if one has no majority.",
 		health.ToleratedFailures)
 	setGauge("moving_shards", "Shards whose replicas are moving to other servers.", health.CountMovingShards())
-	upGauges := newGauges("server_up", "1 if the server is heard, directly or through another.", "server")
+	upGauges := newGauges("server_up", "1 if some server hears this one and its disk does not hang.", "server")
 	for _, server := range health.Servers {
 		if server.State == api.ServerRemoved {
 			continue

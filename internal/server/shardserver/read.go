@@ -12,6 +12,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
 	"outstep/internal/world"
 )
@@ -157,7 +158,15 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 
 func (server *server) Follow(request *pb.FollowRequest, stream rpc.ShardService_FollowServer) error {
 	run := request.GetRun()
+	shard, err := server.getShard(run.GetShard())
+	if err != nil {
+		return err
+	}
 	send := func(response *pb.FollowResponse) error {
+		// Heartbeats would otherwise keep the stream of a suspended replica open.
+		if _, isServing := shard.group.GetStateMachine(); !isServing {
+			return replica.ErrUnavailable
+		}
 		err := stream.Send(response)
 		if interval := request.GetMinInterval().AsDuration(); interval > 0 && response.GetProgress() != nil {
 			contexts.Sleep(stream.Context(), interval)

@@ -4,9 +4,7 @@ package shardserver
 import (
 	"context"
 	"errors"
-	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -52,10 +50,8 @@ func computeWeight(group raftGroup, size, budgetBytes int64) int64 {
 
 type server struct {
 	rpc.UnimplementedShardServiceServer
-	host          *replica.Host[*store.Store]
-	fs            vfs.FS
-	dataDirectory string
-	shards        map[int32]*localShard
+	host   *replica.Host[*store.Store]
+	shards map[int32]*localShard
 	// shardCount includes the shards of other servers.
 	shardCount int
 
@@ -69,14 +65,10 @@ func newServer() *server {
 	}
 }
 
-// New returns the service for host, whose state machines must be of type
-// *store.Store. A nil fs is the operating system's file system.
-func New(host *replica.Host[*store.Store], fs vfs.FS, dataDirectory string) rpc.ShardServiceServer {
-	if fs == nil {
-		fs = vfs.Default
-	}
+// New returns the service for host.
+func New(host *replica.Host[*store.Store]) rpc.ShardServiceServer {
 	server := newServer()
-	server.host, server.fs, server.dataDirectory = host, fs, dataDirectory
+	server.host = host
 	routing, _ := host.GetRouting()
 	server.shardCount = len(routing.GetShards())
 	for id := range server.shardCount {
@@ -100,14 +92,11 @@ func (server *server) WatchRouting(_ *emptypb.Empty, stream rpc.ShardService_Wat
 }
 
 func (server *server) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeStatus, error) {
-	usage, err := server.fs.GetDiskUsage(server.dataDirectory)
-	if err != nil {
-		return nil, convertError(fmt.Errorf("read disk usage of %s: %w", server.dataDirectory, err))
-	}
+	report := server.host.GetServerReport()
 	routing, _ := server.host.GetRouting()
 	return &pb.NodeStatus{
 		Routing: routing, Ready: server.host.IsReady(),
-		FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
+		FreeDiskBytes: report.GetFreeDiskBytes(), TotalDiskBytes: report.GetTotalDiskBytes(),
 	}, nil
 }
 

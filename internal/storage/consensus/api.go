@@ -101,6 +101,8 @@ type Output struct {
 	Flush bool
 	// Fetch, unless nil, requests a checkpoint, reported to HandleFetched.
 	Fetch *Fetch
+	// CancelFetch makes an unfinished fetch of an earlier Output fail.
+	CancelFetch bool
 	// Err, unless nil, stops the replica. The other fields are then empty.
 	Err error
 }

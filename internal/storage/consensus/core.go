@@ -183,6 +183,7 @@ func (c *Core) Tick() {
 	c.sender.sendCommitNotices()
 	c.sessions.tick()
 	c.reads.expireReads()
+	c.cancelBlockedFetch()
 	if c.haltError != nil && c.self.tick >= c.haltTick {
 		c.self.output.Err = c.haltError
 	}
@@ -252,6 +253,7 @@ func (c *Core) isLeading() bool {
 // reviewMembership takes the next step, if any, toward a group on the desired nodes.
 func (c *Core) reviewMembership() {
 	c.roster.refresh()
+	c.updateSuspension()
 	switch {
 	case c.roster.isObsolete():
 		c.self.logger.Info("this replica was removed from the shard")

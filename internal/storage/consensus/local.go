@@ -25,10 +25,13 @@ type localReplica struct {
 	tick       int
 	now        time.Duration
 	isDraining bool
+	// See suspension.go.
+	diskState   DiskState
+	isSuspended bool
 
 	// raftID names this disk for as long as it has kept all its promises.
 	raftID uint64
-	// node is nil during a restart of Raft, and after a halt or a removal.
+	// node is nil during a restart of Raft or a suspension, and after a halt or a removal.
 	node *raft.RawNode
 	// These fields mirror node as of its latest Ready. vote and leader are Raft ids.
 	term, vote, commit uint64

@@ -44,6 +44,7 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 		StorageDelayNanoseconds: int64(c.handover.storageDelay),
 		WasSlow:                 c.handover.wasSlow(), IsDraining: self.isDraining,
 		MayCampaign: c.election.mayCampaign(),
+		IsDiskHung:  self.diskState != DiskHealthy, IsSuspended: self.isSuspended,
 	}
 	c.founding.describeState(status)
 	return status

@@ -63,7 +63,7 @@ func (c *Core) restartRaftIfDue() {
 		}
 	}
 	// A new Raft node takes the whole log for durable.
-	if c.self.node == nil && c.writer.isIdle() && c.isActive() {
+	if c.self.node == nil && c.writer.isIdle() && c.isActive() && !c.self.isSuspended {
 		c.startRaft()
 	}
 }

@@ -124,7 +124,7 @@ func (t *sessionTable) requireNodes(nodeIDs []uint64) {
 }
 
 func (t *sessionTable) isLive(peer *peer) bool {
-	return peer.isConnected() && t.self.tick-peer.statusTick < silenceTicks/2
+	return peer.isConnected() && t.self.tick-peer.statusTick < silenceTicks/2 && !peer.status.IsSuspended
 }
 
 func (t *sessionTable) isLiveVoter(peer *peer) bool {

@@ -3,6 +3,7 @@
 //	FORMAT                  the version of this layout and of the Raft log
 //	LOCK                    held while a server runs
 //	NODE                    a pb.NodeRecord, then its XXH64
+//	PROBE                   overwritten to time the disk, and never read
 //	marker-ID, identity-ID/ empty; their metadata reveals a copy
 //	shard-K/log/            the Raft log
 //	shard-K/state-N/        the state machine; N + 1 receives a checkpoint

@@ -7,15 +7,15 @@ import (
 	"outstep/internal/storage/consensus"
 )
 
-// IsServerReady reports whether a server has joined, and each replica that the cluster relies on it for is ready.
-// Replicas that are moving in or out do not count, so a move takes no server out of a load balancer.
-func IsServerReady(clusterMap *pb.ClusterMap, id uint64, isReplicaReady func(shard int) bool) bool {
-	for index, shard := range clusterMap.GetShards() {
+// IsServerReady reports whether a server has joined, its disk responds, and each replica that the cluster relies on it
+// for is ready. Replicas that are moving in or out do not count, so a move takes no server out of a load balancer.
+func IsServerReady(report *pb.NodeReport, id uint64, isReplicaReady func(shard int) bool) bool {
+	for index, shard := range report.Map.GetShards() {
 		if slices.Contains(shard.NodeIds, id) && !isJoining(shard, id) && !isReplicaReady(index) {
 			return false
 		}
 	}
-	return IsMember(clusterMap, id)
+	return IsMember(report.Map, id) && IsDiskResponsive(report.Server)
 }
 
 func (c *Core) assignReplicas(replicas map[int]Replica) (placements map[int]consensus.Placement, required []int) {

@@ -57,6 +57,7 @@ type Input struct {
 	// Replicas has every replica on this server, by shard.
 	Replicas                      map[int]Replica
 	FreeDiskBytes, TotalDiskBytes uint64
+	DiskDelays                    DiskDelays
 	// MaxReplicaCount is the number of replicas for which the server has file descriptors.
 	MaxReplicaCount int
 }
@@ -80,6 +81,8 @@ type State struct {
 	RequiredShards []int
 	// Placements has an entry for each required or existing replica, by shard.
 	Placements map[int]consensus.Placement
+	// DiskState goes to every local replica at once, even while the NodeRecord cannot be saved.
+	DiskState consensus.DiskState
 	// ExpectedReplicaCount is the number of replicas among which to divide memory and file descriptors.
 	ExpectedReplicaCount int
 	// Err, unless nil, stops the server once the map is durable.
@@ -148,6 +151,7 @@ func (c *Core) Update(input Input) *State {
 
 	state := &State{Report: own, Routing: c.buildRouting(), Addresses: c.listAddresses(), Err: c.stopCause}
 	state.Placements, state.RequiredShards = c.assignReplicas(input.Replicas)
+	state.DiskState = classifyDisk(own.Server.IsDiskHung, input.DiskDelays)
 	state.ExpectedReplicaCount = max(len(state.Placements), c.getEvenShare())
 	return state
 }

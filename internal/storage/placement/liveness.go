@@ -13,9 +13,9 @@ const stableUptime = 5 * time.Second
 
 // liveness is tracked by every server, so that a new leader of shard 0 need not start counting again.
 type liveness struct {
-	// isUp holds if this server hears the other, or hears a third that does.
+	// isUp holds if this server hears the other, or hears a third that does, and the other's disk does not hang.
 	isUp bool
-	// downtime excludes the time without a leader of shard 0, during which this server may be the one that is cut off.
+	// downtime excludes the time in which shard 0 cannot commit, since this server may then be the one that is cut off.
 	uptime, downtime time.Duration
 }
 
@@ -26,23 +26,35 @@ func (c *Core) updateLiveness(elapsed time.Duration) {
 			isHeard[id] = true
 		}
 	}
-	updated := map[uint64]liveness{}
+	updated, canCommitMap := map[uint64]liveness{}, c.canCommitMap()
 	for _, server := range listMembers(c.clusterMap) {
 		entry := c.liveness[server.Id]
 		if entry.isUp {
 			entry.uptime += elapsed
-		} else if c.getRoute(0).GetLeader() != 0 {
+		} else if canCommitMap {
 			entry.downtime += elapsed
 		}
 		if entry.uptime >= stableUptime {
 			entry.downtime = 0
 		}
-		if entry.isUp = isHeard[server.Id]; !entry.isUp {
+		entry.isUp = isHeard[server.Id] && !c.hasHungDisk(server.Id)
+		if !entry.isUp {
 			entry.uptime = 0
 		}
 		updated[server.Id] = entry
 	}
 	c.liveness = updated
+}
+
+// canCommitMap reports whether shard 0 has a leader and a quorum of disks. A leader outlasts the latter.
+func (c *Core) canCommitMap() bool {
+	route, hungCount := c.getRoute(0), 0
+	for _, id := range route.GetVoters() {
+		if c.hasHungDisk(id) {
+			hungCount++
+		}
+	}
+	return route.GetLeader() != 0 && hungCount <= (len(route.GetVoters())-1)/2
 }
 
 func (c *Core) isUp(id uint64) bool { return c.liveness[id].isUp }

@@ -67,7 +67,9 @@ func (p *planner) updateServers() {
 			}
 			server.ReportedAddress, server.Zone = report.Address, report.Zone
 		}
-		if !isActive(server) && len(report.GetReplicaBytes()) == 0 && !p.mayNeedServer(server.Id) {
+		// A server cannot delete its replicas from a hung disk.
+		isDeletingReplicas := len(report.GetReplicaBytes()) > 0 && !report.GetIsDiskHung()
+		if !isActive(server) && !isDeletingReplicas && !p.mayNeedServer(server.Id) {
 			server.State = pb.ServerState_SERVER_STATE_REMOVED
 		}
 	}

@@ -63,6 +63,8 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 	}
 	for _, server := range listMembers(c.clusterMap) {
 		switch isLost := slices.Contains(lostIDs, server.Id); {
+		case isLost && !IsDiskResponsive(c.getServerReport(server.Id)):
+			return fmt.Errorf("node %d still runs, although its disk does not respond; stop it first", server.Id)
 		case isLost && c.isUp(server.Id):
 			return fmt.Errorf("node %d is up, so it is not lost", server.Id)
 		case !isLost && !c.isUp(server.Id):

@@ -24,9 +24,10 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 			Address: c.config.Addresses[c.config.NodeID], Zone: c.config.Zone,
 			FreeDiskBytes: input.FreeDiskBytes, TotalDiskBytes: input.TotalDiskBytes,
 			MaxReplicaCount: int32(input.MaxReplicaCount), ReplicaBytes: map[int32]uint64{},
+			DiskLatencyNanoseconds: int64(input.DiskDelays.Latency), IsDiskHung: c.detectHungDisk(input.DiskDelays),
 		},
 	}
-	own.Server.IsReady = IsServerReady(c.clusterMap, c.config.NodeID, func(shard int) bool {
+	own.Server.IsReady = IsServerReady(own, c.config.NodeID, func(shard int) bool {
 		return input.Replicas[shard].IsReady
 	})
 	bootstrapped := slices.Clone(c.bootstrappedShards)

@@ -32,7 +32,8 @@ func (p *planner) listTargets(index int) (targets []uint64) {
 
 func (p *planner) canReceive(index int, id uint64) bool {
 	report := p.core.reports[id]
-	return report.GetMap() != nil && slices.Contains(report.HeardNodeIds, p.core.getRoute(index).Leader) &&
+	return report.GetMap() != nil && p.core.isUp(id) &&
+		slices.Contains(report.HeardNodeIds, p.core.getRoute(index).Leader) &&
 		len(p.incoming[id]) < maxIncomingCount && p.checkCapacity(index, id) == nil
 }
 

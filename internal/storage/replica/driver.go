@@ -24,6 +24,16 @@ func (g *Group[M]) deferCallback(done func(error)) func(error) {
 // startFunc runs a function in a goroutine of Group.run. Its error is fatal.
 type startFunc func(run func(context.Context) error)
 
+// startCancelable is start for a function whose context the caller can also end.
+func (start startFunc) startCancelable(run func(context.Context) error) context.CancelFunc {
+	lifetime, cancel := context.WithCancel(context.Background())
+	start(func(ctx context.Context) error {
+		defer context.AfterFunc(ctx, cancel)()
+		return run(lifetime)
+	})
+	return cancel
+}
+
 // run runs the replica until ctx ends, and waits for its goroutines. A fatal error fails the host.
 func (g *Group[M]) run(ctx context.Context) {
 	var goroutines sync.WaitGroup
@@ -61,6 +71,7 @@ func (g *Group[M]) runCore(ctx context.Context, start startFunc) error {
 			event(g.core)
 		}
 		if isTick {
+			g.core.SetDiskState(g.host.getState().DiskState)
 			g.core.Tick()
 			g.closeIdleStreams()
 		}
@@ -95,8 +106,13 @@ func (g *Group[M]) dispatchOutput(output consensus.Output, start startFunc) {
 	if output.Flush {
 		start(g.flushStateMachine)
 	}
+	if output.CancelFetch && g.cancelFetch != nil {
+		g.cancelFetch()
+	}
 	if output.Fetch != nil {
-		start(func(ctx context.Context) error { return g.fetchCheckpoint(ctx, *output.Fetch) })
+		g.cancelFetch = start.startCancelable(func(ctx context.Context) error {
+			return g.fetchCheckpoint(ctx, *output.Fetch)
+		})
 	}
 }
 
@@ -124,7 +140,7 @@ func (g *Group[M]) publishStatus(status consensus.Status) {
 // saveWrites makes all the writes that queued during the previous fsync durable with one more.
 func (g *Group[M]) saveWrites(writes []raftlog.Write) error {
 	startTime, writeCount := time.Now(), len(writes)
-	if err := g.log.Save(writes...); err != nil {
+	if err := g.host.diskMonitor.timeWrite(func() error { return g.log.Save(writes...) }); err != nil {
 		return err
 	}
 	logWriteSeconds.Observe(time.Since(startTime).Seconds())

@@ -36,6 +36,8 @@ type Group[M statemachine.StateMachine] struct {
 	// streams has an entry for each node that the core has recently addressed.
 	streams        map[uint64]*peerStreams
 	controlStreams controlStreamCounts
+	// cancelFetch ends the latest fetch. It is nil before the first.
+	cancelFetch context.CancelFunc
 
 	// fetchBackoff belongs to fetchCheckpoint, of which the core requests one at a time.
 	fetchBackoff *routing.Backoff

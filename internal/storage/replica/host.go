@@ -94,6 +94,7 @@ type Host[M statemachine.StateMachine] struct {
 	controller *controller[M]
 
 	transferLimiter *transferLimiter
+	diskMonitor     diskMonitor
 
 	// failure ends with the first fatal error as its cause.
 	failure context.Context
@@ -202,6 +203,8 @@ func (h *Host[M]) Run(ctx context.Context) error {
 			}
 		})
 	}
+	goroutines.Go(func() { h.diskMonitor.runClock(ctx, h.reporter.isStale) })
+	goroutines.Go(func() { h.diskMonitor.runProbes(ctx, h.directory.WriteProbe) })
 	closed := make(chan error, 1)
 	go func() {
 		goroutines.Wait()
@@ -255,14 +258,17 @@ func (h *Host[M]) getLimits() consensus.Limits {
 	}
 }
 
-// IsReady reports whether the server has joined its cluster, and each replica
+// IsReady reports whether the server has joined its cluster, its disk responds, and each replica
 // that is not moving in or out is caught up, voting and in a quorum.
 func (h *Host[M]) IsReady() bool {
-	return placement.IsServerReady(h.getState().Report.Map, h.config.NodeID, func(shard int) bool {
+	return placement.IsServerReady(h.getState().Report, h.config.NodeID, func(shard int) bool {
 		group := h.GetGroup(shard)
 		return group != nil && group.view.Load().IsReady
 	})
 }
+
+// GetServerReport returns what the server last told its peers about itself. It does not use the disk.
+func (h *Host[M]) GetServerReport() *pb.ServerReport { return h.getState().Report.Server }
 
 // GetRouting returns the immutable routes of all shards, and a channel that is
 // closed when they change.

@@ -102,6 +102,7 @@ func (r *reporter[M]) gatherInput() placement.Input {
 	input := placement.Input{
 		Replicas:      map[int]placement.Replica{},
 		FreeDiskBytes: usage.freeBytes, TotalDiskBytes: usage.totalBytes, MaxReplicaCount: r.maxReplicaCount,
+		DiskDelays: r.host.diskMonitor.getDelays(),
 	}
 	for shard, group := range r.host.groups.getCurrent() {
 		input.Replicas[shard] = placement.Replica{
@@ -124,11 +125,22 @@ func (r *reporter[M]) publishState(state *placement.State) (err error) {
 			slog.Error("cannot connect to a server of the cluster", "error", err)
 		}
 	}
+	logDiskChange(previous.Report.GetServer(), state.Report.Server)
 	r.state.Store(state)
 	storeIfChanged(r.outgoing, state.Report)
 	storeIfChanged(r.table, state.Routing)
 	r.host.groups.isStale.Notify()
 	return nil
+}
+
+func logDiskChange(previous, current *pb.ServerReport) {
+	switch {
+	case current.IsDiskHung == previous.GetIsDiskHung():
+	case current.IsDiskHung:
+		slog.Error("the disk hangs; this server counts as failed until it responds")
+	default:
+		slog.Info("the disk no longer counts as hung", "latency", time.Duration(current.DiskLatencyNanoseconds))
+	}
 }
 
 func storeIfChanged[T proto.Message](destination *watched[T], value T) {
