@@ -1,6 +1,11 @@
 package simulation
 
-import "time"
+import (
+	"time"
+
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/placement"
+)
 
 // diskGate holds back the operations of a hung disk. A restart of the server does not end a hang.
 type diskGate struct {
@@ -28,6 +33,27 @@ func (g *diskGate) endHang() {
 // sendToDisk is queue.send for an operation that a hang of the server's disk delays further.
 func (s *Simulation) sendToDisk(server *server, queue *pipe, delay time.Duration, operation func()) {
 	queue.send(s, delay, func() { server.diskGate.runOperation(operation) })
+}
+
+// probeDisk is called at each tick of the host.
+func (h *host) probeDisk() {
+	h.diskTimer.AdvanceClock(placement.UpdateInterval)
+	if h.isProbing {
+		return
+	}
+	h.isProbing = true
+	startTime := h.diskTimer.StartWrite()
+	h.sendToDisk(h.server, new(pipe), h.server.diskDelay, func() {
+		h.diskTimer.FinishProbe(startTime)
+		h.isProbing = false
+	})
+}
+
+func (server *server) getDiskState() consensus.DiskState {
+	if server.host == nil {
+		return consensus.DiskHealthy
+	}
+	return server.host.state.DiskState
 }
 
 func (s *Simulation) hangDisks(duration time.Duration, servers ...*server) {

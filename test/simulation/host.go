@@ -30,6 +30,8 @@ type host struct {
 
 	recordPipe pipe
 	isSaving   bool
+	diskTimer  placement.DiskTimer
+	isProbing  bool
 	// proposer has an unfinished proposal of a map, or is nil.
 	proposer *replica
 }
@@ -76,6 +78,9 @@ func (h *host) tick() {
 			h.core.ForgetReport(peer.id)
 		}
 	}
+	if h.hasDiskFaults {
+		h.probeDisk()
+	}
 	h.sendReports()
 	h.commitMap(nil)
 	h.scheduleUpdate()
@@ -92,6 +97,7 @@ func (h *host) update() {
 	input := placement.Input{
 		Elapsed: h.now - h.updateTime, Replicas: map[int]placement.Replica{},
 		FreeDiskBytes: diskBytes, TotalDiskBytes: diskBytes, MaxReplicaCount: h.shardCount,
+		DiskDelays: h.diskTimer.GetDelays(),
 	}
 	for _, r := range h.server.listReplicas() {
 		input.Replicas[r.shard] = placement.Replica{Status: r.status}

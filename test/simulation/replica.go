@@ -29,6 +29,8 @@ type replica struct {
 	machine, fetched *machine
 	writePipe        pipe
 	taskPipe         pipe
+	// fetchGate holds back the result of a fetch from a hung disk.
+	fetchGate diskGate
 	// coordinator is set while this replica leads shard 0.
 	coordinator *coordinatorDriver
 	standbys    []*mirrorFeeder
@@ -53,6 +55,7 @@ func (s *Simulation) startReplica(server *server, shard int) {
 	}
 	s.repeat(consensus.TickInterval, func() bool {
 		if r.isRunning() {
+			r.core.SetDiskState(server.getDiskState())
 			r.handle(r.core.Tick)
 			r.addBackgroundLoad()
 		}
@@ -129,6 +132,9 @@ func (r *replica) takeOutput() {
 		r.useDisk(new(pipe), 4*r.server.diskDelay,
 			func() { check(r.machine.Flush()) },
 			func() { r.core.HandleFlushed(r.machine.GetDurableIndex()) })
+	}
+	if output.CancelFetch {
+		r.fetchGate.endHang()
 	}
 	if output.Fetch != nil {
 		r.fetchCheckpoint(*output.Fetch)
@@ -208,9 +214,15 @@ func (r *replica) runTask(task consensus.Task) {
 func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 	const outgoingPath = "/outgoing"
 	var checkpoint *consensus.Checkpoint
+	r.reachStage(checkpointRequested, r.server)
 	r.useDisk(new(pipe), r.drawLogDuration(5*time.Millisecond, time.Second), func() {
 		source, path := r.getServer(fetch.Source).getReplica(r.shard), getStatePath(fetch.StateNumber)
 		if source == nil || !r.isConnected(source.node, r.node) {
+			return
+		}
+		if source.server.diskGate.isHung {
+			r.fetchGate.isHung = true
+			source.server.diskGate.runOperation(r.fetchGate.endHang)
 			return
 		}
 		r.reachStage(checkpointFetched, r.server)
@@ -223,7 +235,7 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 		r.fetched = r.openMachine(fetch.StateNumber)
 		checkpoint = &consensus.Checkpoint{AppliedIndex: r.fetched.GetAppliedIndex()}
 		checkpoint.SourceTerm, checkpoint.History = source.core.DescribeLog()
-	}, func() { r.core.HandleFetched(checkpoint) })
+	}, func() { r.fetchGate.runOperation(func() { r.core.HandleFetched(checkpoint) }) })
 }
 
 func (r *replica) observeStatus(status consensus.Status) {

@@ -15,6 +15,7 @@ const (
 	mapProposed          stage = "map proposed"
 	mapCommitted         stage = "map committed"
 	learnerSaved         stage = "addition of a learner saved"
+	checkpointRequested  stage = "checkpoint requested"
 	checkpointFetched    stage = "checkpoint fetched"
 	promotionSaved       stage = "promotion saved"
 	handoverStarted      stage = "handover started"
