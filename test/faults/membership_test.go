@@ -23,7 +23,8 @@ const maxSavingPause = 2 * time.Second
 const removalPattern = "removed from the cluster|has been decommissioned"
 
 var membershipFaults = slices.Concat(
-	listMoveCases(), healingCases, growthCases, lostMajorityCases, upgradeCases, listFiveReplicaCases())
+	listMoveCases(), healingCases, growthCases, lostMajorityCases, upgradeCases, listFiveReplicaCases(),
+	listHungDiskCases())
 
 // listMembershipCases gives every fourth case idle periods.
 func listMembershipCases() (cases []targetedFault) {

@@ -5,6 +5,9 @@ package faults
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,8 +22,29 @@ import (
 // move has the servers of a move of shard 0. The one that stays is the leader, unless the source is.
 type move struct{ source, target, remaining *cluster.Process }
 
-// movePhase reports whether the move of shard to target has reached a phase.
-type movePhase func(shard cluster.ShardHealth, target *cluster.Process) bool
+var moveRoles = []struct {
+	name       string
+	findServer func(move) *cluster.Process
+}{
+	{"source", func(current move) *cluster.Process { return current.source }},
+	{"target", func(current move) *cluster.Process { return current.target }},
+	{"voter", func(current move) *cluster.Process { return current.remaining }},
+}
+
+// movePhase is a state of a move of shard 0, which has three replicas.
+type movePhase struct {
+	// The shard's configuration has this many members and voters during the phase.
+	memberCount, voterCount int
+	hasBegun                func(shard cluster.ShardHealth, target *cluster.Process) bool
+	// interruptsChange delays the fault until the leader has begun the change or handover that ends the phase.
+	interruptsChange bool
+}
+
+var (
+	additionPhase = movePhase{3, 3, hasTargetDirectory, false}
+	copyPhase     = movePhase{4, 3, isTargetCopying, false}
+	removalPhase  = movePhase{4, 4, isTargetVoter, true}
+)
 
 func hasTargetDirectory(_ cluster.ShardHealth, target *cluster.Process) bool {
 	return target.HasReplica(0)
@@ -34,14 +58,27 @@ func isTargetVoter(shard cluster.ShardHealth, target *cluster.Process) bool {
 	return slices.Contains(shard.Voters, target.ID)
 }
 
-// moveRound decommissions one server, and interrupts its move of shard 0 once hasReached is true.
+// moveRound decommissions one server, and interrupts its move of shard 0 in phase.
 type moveRound struct {
 	isLeaderSource bool
-	hasReached     movePhase
+	phase          movePhase
 }
 
 // With shortLogTuning, a Raft log is truncated after 2 MiB, so a new replica needs a checkpoint, which takes seconds.
 var shortLogTuning = server.Tuning{Replica: replica.Tuning{LogBudgetDivisor: 96, TransferBytesPerSecond: 2 << 20}}
+
+// In heldMovesBinary, a leader keeps a configuration while the file of holdMoves exists beside its --fault-file.
+var heldMovesBinary = &binary{name: "faultyserver-held-moves", mainPackage: faultyServerPackage,
+	substitutions: []substitution{
+		insertAfter("storage/consensus", "reconfigure.go", "package consensus", `import ("flag"; "fmt"; "os"; "path")`),
+		insertAfter("storage/consensus", "reconfigure.go", "self, current := r.self, r.self.configuration", `
+			if _, err := os.Stat(fmt.Sprintf("%s/hold-%d-%d", path.Dir(flag.Lookup("fault-file").Value.String()),
+				len(current.Members), len(makeConfState(current).Voters))); err == nil {
+				return
+			}`),
+	}}
+
+var moveSettings = listPlazas(varyingModel, topology{2, 6, 3})
 
 func listMoveCases() (cases []targetedFault) {
 	interruptions := map[string]func(*harness, move){
@@ -52,27 +89,32 @@ func listMoveCases() (cases []targetedFault) {
 	for name, inject := range map[string]serverOutage{
 		"power_loss": cutPowerOfServers, "partition": partitionServers, "erase": replaceDisks,
 	} {
-		interruptions[name+"_source"] = func(h *harness, current move) { inject(h, current.source) }
-		interruptions[name+"_target"] = func(h *harness, current move) { inject(h, current.target) }
-		interruptions[name+"_voter"] = func(h *harness, current move) { inject(h, current.remaining) }
+		for _, role := range moveRoles {
+			interruptions[name+"_"+role.name] = func(h *harness, current move) { inject(h, role.findServer(current)) }
+		}
 	}
-	settings := listPlazas(varyingModel, topology{2, 6, 3})
 	for _, name := range slices.Sorted(maps.Keys(interruptions)) {
-		cases = append(cases, targetedFault{fault{name + "_during_moves", func(h *harness) {
-			interruptMoves(h, interruptions[name],
-				[]moveRound{{false, hasTargetDirectory}, {false, isTargetVoter}, {true, isTargetVoter}})
-		}, options{serverBinary: faultyServerBinary, hasMoves: true}}, settings})
-	}
-	withCopies := options{
-		serverBinary: faultyServerBinary, tuning: shortLogTuning, hasMoves: true, outputBytes: 2048, slotCount: 10,
+		cases = append(cases, buildMoveCase(name, interruptions[name]))
 	}
 	for _, name := range []string{"power_loss_all", "power_loss_target", "erase_source", "partition_voter"} {
-		cases = append(cases, targetedFault{fault{name + "_during_copies", func(h *harness) {
-			h.WaitUntil("each shard has 3 MB", func() bool { return h.getStatus().CountSavedCalls() >= 3000 })
-			interruptMoves(h, interruptions[name], []moveRound{{false, isTargetCopying}, {true, isTargetCopying}})
-		}, withCopies}, settings})
+		cases = append(cases, buildCopyCase(name, interruptions[name]))
 	}
 	return cases
+}
+
+func buildMoveCase(name string, interrupt func(*harness, move)) targetedFault {
+	return targetedFault{fault{name + "_during_moves", func(h *harness) {
+		interruptMoves(h, interrupt, []moveRound{{false, additionPhase}, {false, removalPhase}, {true, removalPhase}})
+	}, options{serverBinary: heldMovesBinary, hasMoves: true}}, moveSettings}
+}
+
+func buildCopyCase(name string, interrupt func(*harness, move)) targetedFault {
+	return targetedFault{fault{name + "_during_copies", func(h *harness) {
+		h.WaitUntil("each shard has 3 MB", func() bool { return h.getStatus().CountSavedCalls() >= 3000 })
+		interruptMoves(h, interrupt, []moveRound{{false, copyPhase}, {true, copyPhase}})
+	}, options{
+		serverBinary: heldMovesBinary, tuning: shortLogTuning, hasMoves: true, outputBytes: 2048, slotCount: 10,
+	}}, moveSettings}
 }
 
 func interruptMoves(h *harness, interrupt func(*harness, move), rounds []moveRound) {
@@ -84,9 +126,11 @@ func interruptMoves(h *harness, interrupt func(*harness, move), rounds []moveRou
 		}
 		spares := h.GetActiveServers(append(followers, leader)...)
 		slowDisksDuring(h, func() {
+			releaseMoves := holdMoves(h, round.phase)
 			cluster.Retire(current.source)
 			h.controlCluster([]*cluster.Process{current.source}, "decommission", "--no-wait")
-			current.target = waitForMovePhase(h, leader, spares, round.hasReached)
+			current.target = waitForMovePhase(h, leader, spares, round.phase)
+			releaseMoves()
 		})
 		interrupt(h, current)
 		current.source.WaitForExit()
@@ -105,9 +149,31 @@ func slowDisksDuring(h *harness, action func()) {
 	})
 }
 
+// changePattern matches a leader's log line for a step that follows removalPhase.
+var changePattern = regexp.MustCompile(`(removing a member|handing over leadership) node=\d+ shard=0 `)
+
+// holdMoves keeps every move from leaving phase, so that the phase lasts until the harness has observed it.
+func holdMoves(h *harness, phase movePhase) (release func()) {
+	path := filepath.Join(h.directory, fmt.Sprintf("hold-%d-%d", phase.memberCount, phase.voterCount))
+	require.NoError(h.t, os.WriteFile(path, nil, 0o600))
+	countChanges := func() (count int) {
+		for _, server := range h.Servers {
+			count += len(changePattern.FindAllString(server.ReadLog(), -1))
+		}
+		return count
+	}
+	return func() {
+		changeCount := countChanges()
+		require.NoError(h.t, os.Remove(path))
+		if phase.interruptsChange {
+			h.WaitUntil("the leader continues the move", func() bool { return countChanges() > changeCount })
+		}
+	}
+}
+
 // waitForMovePhase returns the one of spares to which shard 0 is moving.
 func waitForMovePhase(
-	h *harness, leader *cluster.Process, spares []*cluster.Process, hasReached movePhase,
+	h *harness, leader *cluster.Process, spares []*cluster.Process, phase movePhase,
 ) *cluster.Process {
 	var shard cluster.ShardHealth
 	var index int
@@ -115,7 +181,7 @@ func waitForMovePhase(
 		shard = leader.WaitForHealth().Shards[0]
 		index = slices.IndexFunc(spares,
 			func(spare *cluster.Process) bool { return slices.Contains(shard.Desired, spare.ID) })
-		return index >= 0 && hasReached(shard, spares[index])
+		return index >= 0 && phase.hasBegun(shard, spares[index])
 	})
 	require.True(h.t, shard.IsMoving, "the move ended before the fault")
 	h.t.Logf("interrupting the move at %+v", shard)

@@ -155,7 +155,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func listBinaries() []*binary {
 	binaries := []*binary{
-		productBinary, faultyServerBinary, firstReleaseBinary,
+		productBinary, faultyServerBinary, heldMovesBinary, firstReleaseBinary,
 		clockJumpBinary, noWindowBinary, smallTilesBinary,
 	}
 	for _, bug := range plantedBugs {

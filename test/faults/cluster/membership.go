@@ -11,7 +11,15 @@ import (
 
 // Health is the response to GET /v1/cluster/health.
 type Health struct {
-	Shards []ShardHealth `json:"shards"`
+	Servers []ServerHealth `json:"servers"`
+	Shards  []ShardHealth  `json:"shards"`
+}
+
+// ServerHealth is the state of one server.
+type ServerHealth struct {
+	ID         int  `json:"id"`
+	IsUp       bool `json:"up"`
+	IsDiskHung bool `json:"disk_hung"`
 }
 
 // ShardHealth has node ids.

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"outstep/internal/logbuffer"
 	"outstep/internal/server"
 	"outstep/internal/storage/placement"
 	"outstep/test/faults/faultyfs"
@@ -22,7 +23,7 @@ import (
 
 func main() {
 	fs := faultyfs.New()
-	config := server.Config{FS: fs, Peers: map[uint64]string{}}
+	config := server.Config{FS: fs.WrapWithHangs(), Peers: map[uint64]string{}}
 	flag.Uint64Var(&config.NodeID, "id", 0, "node id")
 	flag.StringVar(&config.DataDirectory, "data-dir", "", "data directory")
 	flag.StringVar(&config.Listen, "listen", "", "HOST:PORT")
@@ -57,14 +58,20 @@ func main() {
 				if err := fs.CutPower(); err != nil {
 					panic(err)
 				}
-				log.Fatal("simulated power loss")
+				exitWithMessage("simulated power loss")
 			}
 		}
 	}()
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	if err := server.Run(ctx, config); err != nil {
-		log.Fatal(err)
+	log.SetOutput(fs.WrapLog(os.Stderr))
+	flushLog := logbuffer.Install()
+	err := server.Run(ctx, config)
+	flushLog()
+	if err != nil {
+		exitWithMessage(err.Error())
 	}
 }
+
+func exitWithMessage(message string) { log.New(os.Stderr, "", log.LstdFlags).Fatal(message) }
