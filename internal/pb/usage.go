@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // CallsUsage is the usage total that counts possibly billed calls. The scheduler
@@ -22,6 +23,11 @@ func (report *CallReport) MayBeBilled() bool {
 	default:
 		return true
 	}
+}
+
+// GetModelLatency returns the time that the worker waited for the model service, or 0 if that is unknown.
+func (report *CallReport) GetModelLatency() time.Duration {
+	return time.Duration(report.GetLatencyMicroseconds()) * time.Microsecond
 }
 
 // ComputeUsage returns the run's usage totals, given the sum of its shards' progress. CallsUsage is

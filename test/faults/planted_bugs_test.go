@@ -95,8 +95,9 @@ var plantedBugs = []plantedBug{
 		"mixed_histories", getPlaza(sixOnSix), history.Lockstep,
 	},
 	{
-		plantBug("no_reservation", insertAfter("schedule/dispatch", "reservation.go",
-			"countReservedCalls() int64 {", "if run.isRunning() { return 1 << 30 }")),
+		plantBug("no_reservation",
+			replaceCode("schedule/dispatch", "spending.go", " && run.ledger.CountReservedCalls() != 0", ""),
+			replaceCode("schedule/budget", "reservation.go", " || 2*reservedCount < size", "")),
 		"call_budget_kill_everything", getPlaza(oneOnThree), history.Spending,
 	},
 	{

@@ -89,9 +89,8 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"found.addLostReopenings(generation, shards)", "", "continued from an inconsistent cut",
 	},
 	{
-		"no reservation", "schedule/dispatch/reservation.go",
-		"return startLimit - run.statistics.StartedCallCount", "if run.isRunning() {\n\t\treturn 1\n\t}\n\treturn 0",
-		"underreported calls",
+		"no reservation", "schedule/dispatch/spending.go",
+		" && run.ledger.CountReservedCalls() != 0", "", "underreported calls",
 	},
 	{
 		"update that removes the budget", "schedule/coordinator/submission.go",

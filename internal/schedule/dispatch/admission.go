@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 // Slots are only a ceiling. A call starts when three controllers of its endpoint all admit
@@ -202,7 +203,7 @@ func (run *Run) inheritLimits(now time.Duration, worker *worker) {
 		}
 		throttle.tolerance = float64(limits.GetRejectionTolerance())
 		throttle.pauseSeconds = float64(limits.GetPauseSeconds())
-		throttle.nextStartTime = now + convertSeconds(float64(limits.GetRemainingPauseSeconds()))
+		throttle.nextStartTime = now + numeric.ConvertSeconds(float64(limits.GetRemainingPauseSeconds()))
 		throttle.lastActiveTime, throttle.current.startTime = throttle.nextStartTime, now
 		run.dispatcher.scheduleDecision(now, throttle.nextStartTime)
 	}

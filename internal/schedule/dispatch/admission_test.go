@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 // service answers a fixture's calls in virtual time.
@@ -36,7 +37,7 @@ func newService(t *testing.T, model *pb.Model, slotCounts ...int32) *service {
 
 func respondInASecond(start Start) (time.Duration, *pb.CallReport) {
 	random := rand.New(rand.NewPCG(uint64(start.Agent), uint64(start.Step)))
-	return convertSeconds(0.5 + random.Float64()), &pb.CallReport{}
+	return numeric.ConvertSeconds(0.5 + random.Float64()), &pb.CallReport{}
 }
 
 func rejectCall(retryAfter time.Duration) (time.Duration, *pb.CallReport) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 const (
@@ -38,9 +39,9 @@ func (run *Run) scheduleBatchSearch(now time.Duration, endpoint *endpoint) {
 		run.model.GetKind() != pb.ModelKind_MODEL_KIND_HTTP {
 		return
 	}
-	deadline, timers := now+convertSeconds(batchSilenceShare*timeout), &run.dispatcher.timers
+	deadline, timers := now+numeric.ConvertSeconds(batchSilenceShare*timeout), &run.dispatcher.timers
 	if search.initialLimit > 0 {
-		deadline = now + convertSeconds(batchDoublingShare*timeout)
+		deadline = now + numeric.ConvertSeconds(batchDoublingShare*timeout)
 	}
 	search.deadline = deadline
 	timers.schedule(deadline, func() {

@@ -55,7 +55,7 @@ func simulateReservations(b *testing.B, callLatency, saveLatency time.Duration) 
 			next = min(next, max(now, deadline))
 		}
 		busySeconds += float64(dispatcher.GetStatistics().BusySlotCount) * (next - now).Seconds()
-		unusedSeconds += float64(run.countReservedCalls()) * (next - now).Seconds()
+		unusedSeconds += float64(run.ledger.CountReservedCalls()) * (next - now).Seconds()
 		now = next
 		events.fireExpired(now)
 	}

@@ -65,20 +65,6 @@ func (run *Run) fillBlock(maxCount int) {
 	}
 }
 
-// estimateLastAffordableStep returns the step that all agents can reach within the budgets. Blocks
-// end there, so that a run that a budget pauses has spent it on complete snapshots.
-func (run *Run) estimateLastAffordableStep() world.Step {
-	stepCount := float64(run.lastStep - run.firstStep)
-	startedStepCount := float64(run.savedStepCount+int64(run.callCounts.running+run.callCounts.saving)) /
-		float64(len(run.agents))
-	for _, name := range run.budgetNames {
-		if spending := run.entry.ComputeSpending(name, run.progress); spending.EstimateTotal() > 0 {
-			stepCount = min(stepCount, startedStepCount*spending.Limit/spending.EstimateTotal())
-		}
-	}
-	return run.firstStep + world.Step(stepCount)
-}
-
 // removeBlocks returns to lowest step first at once.
 func (run *Run) removeBlocks() {
 	removed := run.ready.blocks

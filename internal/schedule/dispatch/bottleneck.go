@@ -53,7 +53,7 @@ func (meter *bottleneckMeter) setBottleneck(now time.Duration, bottleneck Bottle
 }
 
 func (meter *bottleneckMeter) observeReport(slotTime time.Duration, report *pb.CallReport) {
-	if latency := getModelLatency(report); latency > 0 {
+	if latency := report.GetModelLatency(); latency > 0 {
 		meter.slotTime += slotTime
 		meter.modelTime += latency
 	}
@@ -75,9 +75,9 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 		return BottleneckDependencies
 	case run.dispatcher.pool.peek() == nil:
 		return BottleneckSlots
-	case run.getNextStartTime() > now || !run.isWithinLimits():
+	case run.limiter.GetNextStartTime() > now || !run.isWithinLimits():
 		return BottleneckLimit
-	case run.dispatcher.truncated || run.countReservedCalls() == 0 ||
+	case run.dispatcher.truncated || run.ledger.CountReservedCalls() == 0 ||
 		now < run.movePacer.nextMoveTime && run.hasOpenRoute(now, false):
 		return BottleneckOutstep
 	default:

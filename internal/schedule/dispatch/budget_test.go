@@ -10,6 +10,9 @@ import (
 	"outstep/internal/pb"
 )
 
+// A budget allows this many calls before any has reported a cost.
+const minTrialCalls, maxTrialCalls = 8, 256
+
 // answerUntilPaused answers every call after a second, and returns the number of calls and the pause.
 func (fixture *fixture) answerUntilPaused(answer func(Start)) (callCount int, pause Pause) {
 	fixture.Pauses = nil
@@ -73,7 +76,7 @@ func TestTokenBudgetIncludesInvalidResponses(t *testing.T) {
 	require.Empty(t, fixture.takeStarts(time.Minute))
 	require.Equal(t, []Pause{{Run: 1, Cause: "the budget for tokens is reached: 100 of 100"}}, fixture.Pauses)
 	stored := &pb.Run{Ledger: fixture.savedLedger}
-	require.Equal(t, usageMap{"tokens": 100, pb.CallsUsage: 2}, stored.ComputeUsage(run.progress))
+	require.Equal(t, usageMap{"tokens": 100, pb.CallsUsage: 2}, stored.ComputeUsage(run.ledger.GetProgress()))
 }
 
 func TestCallsInFlightCountAgainstATokenBudget(t *testing.T) {
@@ -98,7 +101,7 @@ func TestCallsOfUnknownCostAreBoundedBeforeAnyMeasurement(t *testing.T) {
 		callCount, pause := fixture.failUntilPaused()
 		require.Equal(t, minTrialCalls, callCount)
 		require.Regexp(t, `^OUTCOME_FAILED; \d+ calls of unknown cost may have used up the budget`, pause.Cause)
-		require.NoError(t, run.entry.CheckBudgets(run.progress))
+		require.NoError(t, run.ledger.GetEntry().CheckBudgets(run.ledger.GetProgress()))
 		run.Resume()
 	}
 }
@@ -116,7 +119,7 @@ func TestCallsOfUnknownCostAreChargedTheMeanThroughAFailover(t *testing.T) {
 	run := fixture.failOver()
 	fixture.addWorker(1, 5)
 	require.Empty(t, fixture.takeStarts(time.Minute))
-	require.EqualError(t, run.entry.CheckBudgets(run.progress), pause.Cause)
+	require.EqualError(t, run.ledger.GetEntry().CheckBudgets(run.ledger.GetProgress()), pause.Cause)
 }
 
 func TestCompletionsThatStopReportingUsageAreChargedTheMean(t *testing.T) {
@@ -187,7 +190,7 @@ func TestServiceThatStopsReportingIsPausedAtTheBudgetThroughAFailover(t *testing
 		callCount, pause := fixture.answerUntilPaused(func(start Start) { fixture.saveStepsWithContent(start) })
 		require.Equal(t, expectedCount, callCount)
 		require.Contains(t, pause.Cause, `the last 90 responses with content did not report "tokens"`)
-		require.NoError(t, run.entry.CheckBudgets(run.progress))
+		require.NoError(t, run.ledger.GetEntry().CheckBudgets(run.ledger.GetProgress()))
 		run.Resume()
 	}
 }

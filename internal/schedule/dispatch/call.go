@@ -208,11 +208,6 @@ func (dispatcher *Dispatcher) findCall(id WorkerID, callID CallID) *call {
 	return dispatcher.heldCalls.findCall(dispatcher.workers[id], callID)
 }
 
-// getModelLatency returns the time that the worker waited for the model service, or 0 if that is unknown.
-func getModelLatency(report *pb.CallReport) time.Duration {
-	return time.Duration(report.GetLatencyMicroseconds()) * time.Microsecond
-}
-
 // FinishCall processes a worker's report. The slot is free at once; a successful
 // call keeps its lease until the step is saved.
 func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report *pb.CallReport) {
@@ -234,7 +229,6 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	run := call.run
 	if run != nil {
 		run.recordCost(now, call, report)
-		run.settleUsage(report)
 		run.callCounters.observeReport(report)
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
@@ -274,12 +268,9 @@ func (run *Run) settleCalls(agent world.AgentIndex) {
 		}
 	}
 	saved := world.AgentStep{Agent: agent, Step: clock}
-	if usage := run.ledger.pendingUsage[saved]; usage != nil {
-		if delete(run.ledger.pendingUsage, saved); winner != nil && winner.usage != nil {
-			run.ledger.addUnsavedUsage(usage)
-		} else {
-			winner = nil // The abandoned result is presumed to be the record.
-		}
+	isAbandonedRecord := run.ledger.ResolveAbandonedUsage(saved, winner != nil && winner.usage != nil)
+	if isAbandonedRecord {
+		winner = nil
 	}
 	for call := range run.listCalls(agent) {
 		if call == winner || call.Step < clock {

@@ -13,7 +13,7 @@ func TestUsageOfAnAbandonedResultIsCountedOnce(t *testing.T) {
 	usage := usageMap{"tokens": 7}
 	saveRecord := func(run *Run) {
 		run.Advance(0, run.GetState(0))
-		run.SetProgress(addRecord(run.progress, usage))
+		run.SetProgress(addRecord(run.ledger.GetProgress(), usage))
 	}
 	abandonments := map[string]func(*fixture, *Run, Start){
 		"lost worker": func(fixture *fixture, _ *Run, first Start) {
@@ -67,8 +67,8 @@ func TestUsageOfAnAbandonedResultIsCountedOnce(t *testing.T) {
 				fixture.takeStarts(time.Second)
 				responseCount := finishStep(fixture, run, first)
 				require.Equal(t, usageMap{pb.CallsUsage: responseCount, "tokens": 7 * responseCount},
-					run.entry.ComputeUsage(run.progress))
-				require.Zero(t, run.entry.CountUnmeasuredCalls(run.progress))
+					run.ledger.GetEntry().ComputeUsage(run.ledger.GetProgress()))
+				require.Zero(t, run.ledger.GetEntry().CountUnmeasuredCalls(run.ledger.GetProgress()))
 			})
 		}
 	}
@@ -86,6 +86,6 @@ func TestReportedResultExplainsARecordBeforeADisconnectedCallDoes(t *testing.T) 
 		fixture.takeStarts(0)
 		fixture.RemoveWorker(fixture.now, starts[1-savedIndex].Worker)
 		fixture.saveStepsWithUsage(usageMap{"tokens": 7}, starts[savedIndex])
-		require.Equal(t, usageMap{pb.CallsUsage: 2, "tokens": 7}, run.entry.ComputeUsage(run.progress))
+		require.Equal(t, usageMap{pb.CallsUsage: 2, "tokens": 7}, run.ledger.GetEntry().ComputeUsage(run.ledger.GetProgress()))
 	}
 }

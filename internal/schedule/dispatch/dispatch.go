@@ -174,10 +174,10 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	hasFreeSlot := dispatcher.pool.peek() != nil
 	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
-		addDeadline(run.getLedgerDeadline())
+		addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
 		addDeadline(run.nextIdleSaveTime, run.hasDeferredIdleSteps())
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
-		startTime := run.getNextStartTime()
+		startTime := run.limiter.GetNextStartTime()
 		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
 		moveTime := run.movePacer.nextMoveTime
 		addDeadline(moveTime, moveTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
@@ -210,7 +210,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
 	var best *Run
 	for _, run := range dispatcher.activeRuns {
-		if run.ready.count == 0 || run.getNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
+		if run.ready.count == 0 || run.limiter.GetNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
 			!run.hasOpenRoute(now, isPrefetch) && run.findProbe(now, isPrefetch) < 0 || !run.hasCapacity() {
 			continue
 		}

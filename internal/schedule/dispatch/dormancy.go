@@ -11,8 +11,8 @@ func (run *Run) isDormant() bool {
 	if !run.paused || run.attachedCallCount+run.callCounts.running > 0 || run.hasScoreboardWork() {
 		return false
 	}
-	_, needsLedgerSave := run.getLedgerDeadline()
-	return !needsLedgerSave && run.renewal.requestedVersion == 0 && len(run.ledger.prepared) == 0
+	_, needsLedgerSave := run.ledger.GetSaveDeadline(run.getDemand())
+	return !needsLedgerSave && !run.ledger.IsSaving()
 }
 
 func (run *Run) activate() {

@@ -73,7 +73,7 @@ func (fixture *fixture) failOver() *Run {
 	fixture.Dispatcher = New(fixture.random.Uint64())
 	run := fixture.AddRun(&pb.Run{Uid: 1, Spec: spec, Ledger: fixture.savedLedger})
 	run.Load(board)
-	run.SetProgress(previous.progress)
+	run.SetProgress(previous.ledger.GetProgress())
 	run.Start()
 	setWindows(run, 1e6)
 	return run
@@ -196,7 +196,7 @@ func (fixture *fixture) saveStepsWithUsage(usage usageMap, starts ...Start) {
 		fixture.sendReport(start, &pb.CallReport{Usage: usage})
 		run := fixture.findRun(start.Run)
 		run.Advance(start.Agent, run.GetState(start.Agent))
-		run.SetProgress(addRecord(run.progress, usage))
+		run.SetProgress(addRecord(run.ledger.GetProgress(), usage))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 const (
@@ -44,11 +45,11 @@ type health struct {
 	silence                 silence
 	consecutiveFailureCount int
 	// meanLatency, in nanoseconds, leaves out idle steps. longestLatency is a decaying maximum.
-	meanLatency    runningMean
+	meanLatency    numeric.RunningMean
 	longestLatency time.Duration
 	nextProbeTime  time.Duration
 	// meanModelLatency is meanLatency without fetches and round trips. It was last typical at fastModelTime.
-	meanModelLatency runningMean
+	meanModelLatency numeric.RunningMean
 	fastModelTime    time.Duration
 	// lastAnsweredID is that of the newest call that succeeded.
 	lastAnsweredID CallID
@@ -68,7 +69,7 @@ func (health *health) observeOutcome(now time.Duration, call *call, report *pb.C
 	case pb.Outcome_OUTCOME_SUCCEEDED:
 		if call.admission.isKnown {
 			health.lastAnsweredID = max(health.lastAnsweredID, call.id)
-			health.addLatency(now-call.startTime, getModelLatency(report))
+			health.addLatency(now-call.startTime, report.GetModelLatency())
 		}
 	}
 	health.silence, health.consecutiveFailureCount = silence{startTime: now}, 0
@@ -77,16 +78,16 @@ func (health *health) observeOutcome(now time.Duration, call *call, report *pb.C
 
 func (health *health) addLatency(latency, modelLatency time.Duration) {
 	const idleLatencyShare, longestLatencySamples = 1.0 / 32, 1 << 14
-	if float64(latency) < idleLatencyShare*health.meanLatency.value && health.condition != conditionSlow {
+	if float64(latency) < idleLatencyShare*health.meanLatency.Value && health.condition != conditionSlow {
 		return
 	}
 	health.longestLatency = max(latency, health.longestLatency-health.longestLatency/longestLatencySamples)
 	if health.condition == conditionSlow {
-		health.meanLatency.addSample(float64(latency), minLatencySamples) // probes are rare
-		health.meanModelLatency.addSample(float64(modelLatency), minLatencySamples)
+		health.meanLatency.AddSample(float64(latency), minLatencySamples) // probes are rare
+		health.meanModelLatency.AddSample(float64(modelLatency), minLatencySamples)
 	} else {
-		health.meanLatency.addSample(float64(latency), maxLatencySamples)
-		health.meanModelLatency.addSample(float64(modelLatency), maxLatencySamples)
+		health.meanLatency.AddSample(float64(latency), maxLatencySamples)
+		health.meanModelLatency.AddSample(float64(modelLatency), maxLatencySamples)
 	}
 }
 
@@ -133,8 +134,8 @@ func (run *Run) needsHealthCheck() bool {
 func (run *Run) getTypicalLatency() time.Duration {
 	var latencies []time.Duration
 	for _, route := range run.routes {
-		if route.meanLatency.sampleCount >= minLatencySamples {
-			latencies = append(latencies, time.Duration(route.meanLatency.value))
+		if route.meanLatency.SampleCount >= minLatencySamples {
+			latencies = append(latencies, time.Duration(route.meanLatency.Value))
 		}
 	}
 	if len(latencies) == 0 {
@@ -153,7 +154,7 @@ func (run *Run) checkRoutes(now, typicalLatency time.Duration) {
 	for _, route := range run.routes {
 		previous := route.condition
 		route.condition = route.getCondition(now, typicalLatency)
-		if time.Duration(route.meanModelLatency.value) <= max(slowLatencyRatio*typicalLatency, minSlowLatency) {
+		if time.Duration(route.meanModelLatency.Value) <= max(slowLatencyRatio*typicalLatency, minSlowLatency) {
 			route.fastModelTime = now
 		}
 		if route.condition == conditionSlow && route.isNeededByHolders(now) {
@@ -182,7 +183,7 @@ func (route route) isNeededByHolders(now time.Duration) bool {
 
 func (endpoint *endpoint) getCondition(now, typicalLatency time.Duration) condition {
 	duration, callCount := endpoint.silence.measure(now, endpoint.runningCount)
-	expectedLatency := max(typicalLatency, time.Duration(endpoint.meanLatency.value))
+	expectedLatency := max(typicalLatency, time.Duration(endpoint.meanLatency.Value))
 	isSilent := typicalLatency > 0 && duration > max(minSilence, silentLatencies*expectedLatency) &&
 		float64(duration)*float64(callCount) > silentResponseCount*float64(expectedLatency)
 	slowLatency := slowLatencyRatio * typicalLatency
@@ -192,7 +193,7 @@ func (endpoint *endpoint) getCondition(now, typicalLatency time.Duration) condit
 	switch {
 	case isSilent || endpoint.consecutiveFailureCount >= endpointFailureThreshold:
 		return conditionDown
-	case endpoint.meanLatency.sampleCount >= minLatencySamples && expectedLatency > max(slowLatency, minSlowLatency):
+	case endpoint.meanLatency.SampleCount >= minLatencySamples && expectedLatency > max(slowLatency, minSlowLatency):
 		return conditionSlow
 	default:
 		return conditionHealthy
@@ -201,7 +202,7 @@ func (endpoint *endpoint) getCondition(now, typicalLatency time.Duration) condit
 
 // scheduleProbe backs off exponentially, since the interval is the time for which the endpoint has been down.
 func (endpoint *endpoint) scheduleProbe(now time.Duration) {
-	interval := 2 * time.Duration(endpoint.meanLatency.value)
+	interval := 2 * time.Duration(endpoint.meanLatency.Value)
 	if endpoint.condition == conditionDown {
 		interval, _ = endpoint.silence.measure(now, endpoint.runningCount)
 		excessCount := min(max(0, endpoint.consecutiveFailureCount-endpointFailureThreshold), 4)

@@ -69,7 +69,7 @@ func (hedger *hedger) addSample(now time.Duration, isWin bool) {
 		hedger.winCount++
 		hedger.run.statistics.HedgeWinCount++
 	}
-	minPeriod := time.Duration(minPeriodLatencies * hedger.run.speculation.meanLatency.value)
+	minPeriod := time.Duration(minPeriodLatencies * hedger.run.speculation.meanLatency.Value)
 	if hedger.sampleCount >= minPeriodSamples && now-hedger.periodStartTime >= minPeriod {
 		hedger.isProbing = hedger.winCount < minWinRate*hedger.sampleCount
 		hedger.sampleCount, hedger.winCount = 0, 0
@@ -95,7 +95,7 @@ func (hedger *hedger) appendCandidates(now time.Duration, candidates []candidate
 		if original == nil {
 			continue
 		}
-		age := float64(now-original.startTime) / run.speculation.meanLatency.value
+		age := float64(now-original.startTime) / run.speculation.meanLatency.Value
 		firstBenefit := run.getCriticality(agent) * math.Sqrt(waiterCount) * age
 		for ; callCount < maxCallsPerStep; callCount++ {
 			// Each further call is less likely to be the fastest, and wins by less.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 	"outstep/internal/world"
 )
 
@@ -31,31 +32,31 @@ const (
 // movePacer limits the rate of a run's moves while its calls are short.
 type movePacer struct {
 	// modelLatency excludes fetches, which would make short calls look long.
-	modelLatency runningMean
+	modelLatency numeric.RunningMean
 	// These are the rest of a call's time in its slot, with and without a move. Their difference is a fetch.
-	moveOverhead, otherOverhead runningMean
+	moveOverhead, otherOverhead numeric.RunningMean
 	nextMoveTime                time.Duration
 }
 
 func (pacer *movePacer) observeReport(now time.Duration, ended *call, report *pb.CallReport) {
-	latency := getModelLatency(report)
+	latency := report.GetModelLatency()
 	if latency <= 0 || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		return
 	}
-	pacer.modelLatency.addSample(float64(latency), latencyWindow)
+	pacer.modelLatency.AddSample(float64(latency), latencyWindow)
 	if !ended.admission.isKnown {
 		return // Its startTime is not when it took the slot.
 	}
 	if overhead := float64(now - ended.startTime - latency); ended.isMove {
-		pacer.moveOverhead.addSample(overhead, moveWindow)
+		pacer.moveOverhead.AddSample(overhead, moveWindow)
 	} else {
-		pacer.otherOverhead.addSample(overhead, latencyWindow)
+		pacer.otherOverhead.AddSample(overhead, latencyWindow)
 	}
 }
 
 func (pacer *movePacer) areCallsShort() bool {
-	latency := pacer.modelLatency.value
-	fetchTime := max(pacer.moveOverhead.value-pacer.otherOverhead.value, float64(minFetchTime))
+	latency := pacer.modelLatency.Value
+	fetchTime := max(pacer.moveOverhead.Value-pacer.otherOverhead.Value, float64(minFetchTime))
 	return 0 < latency && latency < min(maxPacedFetchTimes*fetchTime, float64(maxPacedLatency))
 }
 

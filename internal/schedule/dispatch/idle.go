@@ -51,7 +51,7 @@ func (run *Run) estimateCallShare() float64 {
 	if completeStepCount == 0 {
 		return 1
 	}
-	return min(1, margin*float64(run.savedStepCount-run.progress.GetIdleSteps())/completeStepCount)
+	return min(1, margin*float64(run.savedStepCount-run.ledger.GetProgress().GetIdleSteps())/completeStepCount)
 }
 
 func (run *Run) hasDeferredIdleSteps() bool {

@@ -58,7 +58,7 @@ func TestAnnouncedCallReducesTheInheritedReservationOnlyIfItIsBilled(t *testing.
 		fixture.getCallCounts(1)[1]++
 		fixture.addWorker(1, 4, announced)
 		fixture.reportOutcome(announced, outcome)
-		require.Equal(t, storedCount, run.countCalls(), outcome)
+		require.Equal(t, storedCount, run.ledger.CountCalls(), outcome)
 	}
 }
 
@@ -71,7 +71,7 @@ func TestOvercountOfASteadyRunIsAQuarterOfItsSlots(t *testing.T) {
 		setWindows(run, 1e6) // responses in order of arrival look like a queue
 		running = append(running[1:], fixture.takeOneStart(time.Millisecond))
 		if index > 2000 {
-			require.LessOrEqual(t, fixture.getStoredCallCount()-run.countCalls(), int64(250))
+			require.LessOrEqual(t, fixture.getStoredCallCount()-run.ledger.CountCalls(), int64(250))
 		}
 	}
 	require.Less(t, fixture.savedLedger.Version, uint64(50), "saves in 5 s")
@@ -91,7 +91,7 @@ func TestDrainEndsOnlyOnceTheCountIsSettled(t *testing.T) {
 	fixture.isCatalogStalled = false
 	fixture.takeStarts(0)
 	require.True(t, fixture.IsWorkerIdle(1))
-	require.EqualValues(t, 3, fixture.failOver().countCalls())
+	require.EqualValues(t, 3, fixture.failOver().ledger.CountCalls())
 }
 
 func TestPausedLedgerCountsRunningCallsAndReservesNothing(t *testing.T) {
@@ -115,10 +115,10 @@ func TestWorkerThatReturnsLateRefundsTheTasksThatItNeverReceived(t *testing.T) {
 	fixture.takeStarts(0)
 	fixture.ExpireWorker(fixture.now, 1)
 	fixture.takeStarts(time.Minute)
-	require.EqualValues(t, 4, run.countCalls())
+	require.EqualValues(t, 4, run.ledger.CountCalls())
 	fixture.getCallCounts(1)[1] = 1
 	fixture.addWorker(1, 4)
-	require.EqualValues(t, 1, run.countCalls())
+	require.EqualValues(t, 1, run.ledger.CountCalls())
 }
 
 func TestFailoverAfterALostWorkerAddsNoCalls(t *testing.T) {
@@ -129,7 +129,7 @@ func TestFailoverAfterALostWorkerAddsNoCalls(t *testing.T) {
 	fixture.takeStarts(minReconnectTimeout)
 	run := fixture.failOver()
 	fixture.addWorker(2, 4)
-	require.EqualValues(t, 8, run.countCalls())
+	require.EqualValues(t, 8, run.ledger.CountCalls())
 }
 
 func TestRunThatIsAddedAgainKeepsItsCount(t *testing.T) {
@@ -139,9 +139,9 @@ func TestRunThatIsAddedAgainKeepsItsCount(t *testing.T) {
 	fixture.RemoveRun(run)
 	spec, _ := buildRow(4, 1000, nil)
 	run = fixture.AddRun(&pb.Run{Uid: 1, Spec: spec, Ledger: fixture.savedLedger})
-	require.EqualValues(t, 4, run.countCalls())
+	require.EqualValues(t, 4, run.ledger.CountCalls())
 	fixture.addWorker(1, 4)
-	require.EqualValues(t, 4, run.countCalls())
+	require.EqualValues(t, 4, run.ledger.CountCalls())
 }
 
 func TestRunWithoutALedgerBeginsWithItsRecordsAndUnsavedUsage(t *testing.T) {

@@ -28,7 +28,7 @@ func PrepareLoad(spec *pb.RunSpec, board *scoreboard.Scoreboard) PreparedLoad {
 
 // Load is PrepareLoad and FinishLoad.
 func (run *Run) Load(board *scoreboard.Scoreboard) {
-	run.FinishLoad(PrepareLoad(run.entry.GetSpec(), board))
+	run.FinishLoad(PrepareLoad(&pb.RunSpec{AgentCount: run.agentCount, FirstStep: int32(run.firstStep)}, board))
 }
 
 // FinishLoad takes over the scoreboard. Its cost depends on the number of calls.
@@ -47,7 +47,7 @@ func (run *Run) FinishLoad(prepared PreparedLoad) {
 // acceptAnnouncedAgent reports whether the run has an agent of this index, which may be used even before the load.
 func (run *Run) acceptAnnouncedAgent(agent world.AgentIndex) bool {
 	if run.agents == nil {
-		run.agents = make([]agentState, run.entry.GetSpec().GetAgentCount())
+		run.agents = make([]agentState, run.agentCount)
 	}
 	return 0 <= agent && int(agent) < len(run.agents)
 }

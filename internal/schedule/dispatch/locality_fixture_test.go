@@ -130,7 +130,7 @@ func (cluster *cachingCluster) startCall(start Start) {
 		cluster.FinishCall(cluster.now, start.Worker, report)
 		if report.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && start.Step == run.getNextStep(start.Agent) {
 			run.Advance(start.Agent, run.GetState(start.Agent))
-			run.SetProgress(addRecord(run.progress, nil))
+			run.SetProgress(addRecord(run.ledger.GetProgress(), nil))
 		}
 	})
 }

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"math"
 
+	"outstep/internal/schedule/numeric"
 	"outstep/internal/world"
 )
 
@@ -31,17 +32,17 @@ type motion struct {
 	history  uint8
 }
 
-type accuracy struct{ position, velocity, public runningMean }
+type accuracy struct{ position, velocity, public numeric.RunningMean }
 
 func (model *motionModel) recordStep(agent world.AgentIndex, previous, next world.State) {
 	motion := &model.motions[agent]
 	velocity := world.Position{X: next.Position.X - previous.Position.X, Y: next.Position.Y - previous.Position.Y}
 	accuracy, history := &model.accuracies[motion.history], motion.history%eventCount*eventCount
-	recordOutcome := func(mean *runningMean, isKept bool, event uint8) {
+	recordOutcome := func(mean *numeric.RunningMean, isKept bool, event uint8) {
 		if isKept {
-			mean.addSample(1, outcomeWindow)
+			mean.AddSample(1, outcomeWindow)
 		} else {
-			mean.addSample(0, outcomeWindow)
+			mean.AddSample(0, outcomeWindow)
 			history |= event
 		}
 	}
@@ -61,11 +62,11 @@ type forecast struct {
 func (model *motionModel) predictState(agent world.AgentIndex, position world.Position, lag world.Step) forecast {
 	motion := model.motions[agent]
 	accuracy := &model.accuracies[motion.history]
-	probability := accuracy.position.value
+	probability := accuracy.position.Value
 	x := int64(position.X) + int64(lag)*int64(motion.velocity.X)
 	y := int64(position.Y) + int64(lag)*int64(motion.velocity.Y)
-	if accuracy.velocity.value > probability && model.rules.Contains(x, y) {
-		position, probability = world.Position{X: int32(x), Y: int32(y)}, accuracy.velocity.value
+	if accuracy.velocity.Value > probability && model.rules.Contains(x, y) {
+		position, probability = world.Position{X: int32(x), Y: int32(y)}, accuracy.velocity.Value
 	}
-	return forecast{position, math.Pow(probability, float64(lag)), math.Pow(accuracy.public.value, float64(lag))}
+	return forecast{position, math.Pow(probability, float64(lag)), math.Pow(accuracy.public.Value, float64(lag))}
 }

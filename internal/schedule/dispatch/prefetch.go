@@ -36,7 +36,7 @@ func (worker *worker) canPrefetch() bool {
 }
 
 func (run *Run) needsDeepPrefetch() bool {
-	cluster, latency := &run.dispatcher.statistics, run.speculation.meanLatency.value
+	cluster, latency := &run.dispatcher.statistics, run.speculation.meanLatency.Value
 	return cluster.SlotCount >= minLargeSlotCount*cluster.WorkerCount &&
 		0 < latency && latency < float64(maxShortLatency) && !run.reliesOnCache()
 }
@@ -49,7 +49,7 @@ func (run *Run) canPrefetch() bool {
 	}
 	cluster := &run.dispatcher.statistics
 	if run.reliesOnCache() && (cluster.SlotCount < slotsPerWaitingTask*cluster.WorkerCount ||
-		run.speculation.meanLatency.value > float64(maxCachedPrefetchLatency)) {
+		run.speculation.meanLatency.Value > float64(maxCachedPrefetchLatency)) {
 		return false
 	}
 	minReadyCount := minReadyStepsPerSlot * cluster.SlotCount
@@ -57,8 +57,7 @@ func (run *Run) canPrefetch() bool {
 		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
 	}
 	return run.ready.count >= minReadyCount &&
-		run.model.GetMaxCallsPerSecond() == 0 && run.model.GetMaxConcurrentCalls() == 0 &&
-		len(run.usagePacers) == 0 && !run.hasSaturatedRoute &&
+		!run.limiter.HasLimit() && !run.hasSaturatedRoute &&
 		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
 }
 

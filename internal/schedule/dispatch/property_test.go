@@ -169,7 +169,7 @@ func (cluster *faultyCluster) executeDecisions() {
 		cluster.t.Fatalf("%d running calls, free slots %v, %+v",
 			runningCount, freeCounts, cluster.dispatcher.GetStatistics())
 	}
-	if run := cluster.run; !run.paused && run.countReservedCalls() > 0 && run.callCounts.speculative > 0 &&
+	if run := cluster.run; !run.paused && run.ledger.CountReservedCalls() > 0 && run.callCounts.speculative > 0 &&
 		run.ready.count > run.callCounts.canceled {
 		cluster.t.Fatalf("%d ready steps wait behind %d speculative calls", run.ready.count, run.callCounts.speculative)
 	}

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 // respondAfter returns a responder whose latencies are within 10% of meanLatency.
 func respondAfter(meanLatency time.Duration) func(Start) (time.Duration, *pb.CallReport) {
 	random := rand.New(rand.NewPCG(1, 1))
 	return func(Start) (time.Duration, *pb.CallReport) {
-		return convertSeconds(meanLatency.Seconds() * (0.9 + 0.2*random.Float64())), &pb.CallReport{}
+		return numeric.ConvertSeconds(meanLatency.Seconds() * (0.9 + 0.2*random.Float64())), &pb.CallReport{}
 	}
 }
 

@@ -23,7 +23,7 @@ func TestUnbilledFailuresAreRetriedWithoutLimit(t *testing.T) {
 			require.Empty(t, fixture.takeStarts(initialBackoff/2-1))
 		}
 		require.Empty(t, fixture.Pauses)
-		require.Zero(t, run.countCalls())
+		require.Zero(t, run.ledger.CountCalls())
 		require.Equal(t, outcome.String(), run.GetStatistics().LastError)
 	}
 }

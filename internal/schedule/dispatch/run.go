@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/budget"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
@@ -18,6 +19,7 @@ type Run struct {
 	uid                 world.RunUID
 	model               *pb.Model
 	rules               world.Rules
+	agentCount          int32
 	firstStep, lastStep world.Step
 	// board is nil until Load.
 	board           *scoreboard.Scoreboard
@@ -52,19 +54,12 @@ type Run struct {
 	// inheritedLimits is from the ledger of an earlier dispatcher.
 	inheritedLimits map[uint64]*pb.EndpointLimits
 
-	callCounts  callCounts
-	usagePacers []*usagePacer
-	// nextStartTime is the earliest start that Model.MaxCallsPerSecond allows.
-	nextStartTime time.Duration
-	lastCallID    CallID
+	callCounts callCounts
+	lastCallID CallID
 
-	// entry is the live equivalent of the catalog entry. It refers to model and ledger.totals.
-	entry          *pb.Run
-	progress       *pb.Progress
-	ledger         ledger
-	renewal        renewal
-	budgetNames    []string // sorted
-	budgetBaseline budgetBaseline
+	ledger        *budget.Ledger
+	ledgerWaiters []ledgerWaiter
+	limiter       budget.RateLimiter
 	// lastBilledFailure explains a pause that calls of unknown cost cause.
 	lastBilledFailure Pause
 
@@ -87,26 +82,21 @@ type callCounts struct {
 func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	spec := entry.GetSpec()
 	run := &Run{
-		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()),
+		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()), agentCount: spec.GetAgentCount(),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
 		retries: map[*retryState]struct{}{}, disconnectedCalls: map[*call]struct{}{},
 		ready:           newReadyQueue(int(spec.GetAgentCount())),
 		delayedAgents:   map[world.AgentIndex]bool{},
-		ledger:          newLedger(entry.GetLedger()),
+		ledger:          budget.NewLedger(entry),
 		inheritedLimits: entry.GetLedger().GetEndpointLimits(),
-	}
-	run.entry = &pb.Run{
-		Spec:         &pb.RunSpec{AgentCount: spec.GetAgentCount(), FirstStep: spec.GetFirstStep()},
-		UnsavedUsage: entry.GetUnsavedUsage(), Ledger: run.ledger.totals,
 	}
 	run.speculation = newSpeculation(run)
 	dispatcher.runs = append(dispatcher.runs, run)
 	run.activate()
 	run.SetModel(spec.GetModel())
-	run.SetReruns(entry.GetReruns())
 	for _, id := range slices.Sorted(maps.Keys(dispatcher.workers)) {
 		worker := dispatcher.workers[id]
-		run.ledger.reconcileAccount(worker, worker.callCounts[run.uid], 0)
+		run.reconcileAccount(worker, nil)
 		run.adoptCachedValues(worker)
 	}
 	return run
@@ -119,9 +109,9 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 			run.cancelCall(call)
 		}
 	}
-	for _, account := range run.ledger.accounts {
-		if session := account.session; session != nil && session.callCounts[run.uid] != account.callCount {
-			session.callCounts[run.uid] = account.callCount
+	for id, worker := range dispatcher.workers {
+		if count, ok := run.ledger.FindAccountCallCount(uint64(id)); ok && worker.callCounts[run.uid] != count {
+			worker.callCounts[run.uid] = count
 		}
 	}
 	run.releaseWaiters(math.MaxUint64)
@@ -148,9 +138,7 @@ func (run *Run) Start() {
 	}
 	run.started = true
 	run.activate()
-	// This adds the calls of records that are older than the ledger.
-	run.ledger.totals.Calls = run.countCalls() - run.ledger.totals.ReservedCalls
-	run.resetBudgetBaseline()
+	run.ledger.Start()
 }
 
 func (run *Run) isRunning() bool { return run.started && !run.paused }
@@ -161,22 +149,15 @@ func (run *Run) getRemainingStepCount() int64 {
 
 // SetModel replaces the run's limits, timeouts and budgets.
 func (run *Run) SetModel(model *pb.Model) {
-	if model.GetMaxCallsPerSecond() != run.model.GetMaxCallsPerSecond() {
-		run.nextStartTime = 0
-	}
 	hasNewEndpoints := run.routeVersion == 0 || !slices.Equal(model.GetUrls(), run.model.GetUrls()) ||
 		model.GetOpenai().GetModel() != run.model.GetOpenai().GetModel()
-	run.model, run.entry.Spec.Model = model, model
+	run.model = model
 	if hasNewEndpoints {
 		run.rebuildRoutes()
 	}
-	run.selectUsagePacers()
-	run.budgetNames = slices.Sorted(maps.Keys(model.GetBudget()))
-	run.ledger.selectCostSamples(run.budgetNames)
+	run.limiter.SetModel(model)
+	run.ledger.SetModel(model)
 }
-
-// SetReruns replaces the part of the budgets that verification has taken.
-func (run *Run) SetReruns(reruns *pb.Reruns) { run.entry.Reruns = reruns }
 
 // Pause stops new calls. Ordinary calls in flight continue.
 func (run *Run) Pause() {
@@ -192,7 +173,7 @@ func (run *Run) Resume() {
 	run.paused, run.lastBilledFailure = false, Pause{}
 	run.activate()
 	run.endPauses()
-	run.resetBudgetBaseline()
+	run.ledger.Resume()
 	for retry := range run.retries {
 		retry.failureCount, retry.billedFailureCount, retry.invalidCount = 0, 0, 0
 	}

@@ -112,7 +112,7 @@ func (sampler *gainSampler) observeOutcome(now time.Duration, ended *call, repor
 		return
 	}
 	// The time in the slot includes fetches, so a worker's cache of private values would pass for one of the model.
-	usage, latency := report.GetUsage(), cmp.Or(getModelLatency(report), now-ended.startTime)
+	usage, latency := report.GetUsage(), cmp.Or(report.GetModelLatency(), now-ended.startTime)
 	result := pairedResult{latency, usage["prompt_tokens"], usage["cached_tokens"]}
 	if ended.AgentStep == pair.warm {
 		pair.warmResult = result

@@ -28,6 +28,6 @@ func (run *Run) getSaveDelay() time.Duration {
 	if run.ready.count <= runningCount || run.reliesOnCache() {
 		return 0
 	}
-	backlog := float64(run.ready.count-runningCount) / float64(runningCount) * run.speculation.meanLatency.value
+	backlog := float64(run.ready.count-runningCount) / float64(runningCount) * run.speculation.meanLatency.Value
 	return time.Duration(min(backlog/saveDelaysPerBacklog, float64(maxSaveDelay)))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 // slowLatencies draws latencies in seconds whose mean is a large share of defaultTimeout.
@@ -30,7 +31,7 @@ func measureSlowServer(t *testing.T, name string, capacity int) (share, timeoutS
 	freeTimes := make([]time.Duration, capacity)
 	var unloadedTime, unloadedSuccessCount time.Duration
 	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-		latency := convertSeconds(slowLatencies[name](random))
+		latency := numeric.ConvertSeconds(slowLatencies[name](random))
 		if unloadedTime += min(latency, defaultTimeout); latency < defaultTimeout {
 			unloadedSuccessCount++
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 	"outstep/internal/world"
 )
 
@@ -57,7 +58,7 @@ type speculation struct {
 	// calls lists the attached speculative calls, oldest first, and stale entries until the next scan.
 	calls []*call
 
-	meanLatency  runningMean
+	meanLatency  numeric.RunningMean
 	nextScanTime time.Duration
 	candidates   []candidate
 }
@@ -67,14 +68,6 @@ type candidate struct {
 	speculator speculator
 	agent      world.AgentIndex
 	benefit    float64
-}
-
-// runningMean averages all samples at first, and then decays older ones.
-type runningMean struct{ value, sampleCount float64 }
-
-func (mean *runningMean) addSample(sample, window float64) {
-	mean.sampleCount = min(mean.sampleCount+1, window)
-	mean.value += (sample - mean.value) / mean.sampleCount
 }
 
 func newSpeculation(run *Run) speculation {
@@ -102,7 +95,7 @@ func (speculation *speculation) observeReport(now time.Duration, call *call, rep
 	}
 	// A hedge is canceled unless it is fast, so its latency would be a biased sample.
 	if outcome == pb.Outcome_OUTCOME_SUCCEEDED && call.kind != kindHedge {
-		speculation.meanLatency.addSample(float64(now-call.startTime), latencyWindow)
+		speculation.meanLatency.AddSample(float64(now-call.startTime), latencyWindow)
 	}
 	for _, speculator := range speculation.speculators {
 		speculator.observeOutcome(now, call, outcome)
@@ -146,7 +139,7 @@ func (speculation *speculation) getSlotThreshold() float64 {
 func (speculation *speculation) needsScan() bool {
 	run := speculation.run
 	return (run.model.GetHedgeBudget() > 0 || run.model.GetPredictionBudget() > 0) &&
-		run.isRunning() && run.callCounts.running > 0 && run.ready.count == 0 && speculation.meanLatency.value > 0
+		run.isRunning() && run.callCounts.running > 0 && run.ready.count == 0 && speculation.meanLatency.Value > 0
 }
 
 // startCalls runs after every ordinary call that can start has started.
@@ -155,7 +148,7 @@ func (speculation *speculation) startCalls(now time.Duration) {
 	if !speculation.needsScan() || now < speculation.nextScanTime || !speculation.run.isSettled() {
 		return
 	}
-	speculation.nextScanTime = now + max(time.Duration(speculation.meanLatency.value/scansPerLatency),
+	speculation.nextScanTime = now + max(time.Duration(speculation.meanLatency.Value/scansPerLatency),
 		minScanInterval, time.Duration(len(speculation.run.agents))*scanIntervalPerAgent)
 	speculation.calls = slices.DeleteFunc(speculation.calls, func(call *call) bool {
 		speculation.resolveCall(call)
@@ -184,7 +177,7 @@ func (speculation *speculation) hasSpareCapacity(now time.Duration) bool {
 	run := speculation.run
 	next, isOpen := run.findOpenRoute(now, false)
 	return isOpen && next.hasSpareCapacity() && run.hasCapacity() && run.hasBudgetSurplus() &&
-		max(run.getStartTimeAfterCall(now), run.getNextStartTime()) <= now
+		run.limiter.HasSpareRate(now)
 }
 
 // startCall starts a call of the agent's next step, with its own idempotency key, on the next free worker.
@@ -223,7 +216,7 @@ func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 	shortage := 0
 	for _, run := range dispatcher.activeRuns {
 		demand, counts := run.ready.count, &run.callCounts
-		if !run.isRunning() || run.getNextStartTime() > now {
+		if !run.isRunning() || run.limiter.GetNextStartTime() > now {
 			demand = 0
 		}
 		if limit := int(run.model.GetMaxConcurrentCalls()); limit > 0 {

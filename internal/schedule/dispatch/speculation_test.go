@@ -42,7 +42,7 @@ func TestWinningHedgeCancelsTheOriginal(t *testing.T) {
 	require.Len(t, fixture.takeStarts(0), 2)
 	require.Equal(t, []Assignment{original.Assignment}, fixture.Cancels)
 	require.Equal(t, int64(1), run.GetStatistics().HedgeWinCount)
-	require.Equal(t, run.savedStepCount+3, run.countCalls(), "one call was wasted and two are running")
+	require.Equal(t, run.savedStepCount+3, run.ledger.CountCalls(), "one call was wasted and two are running")
 }
 
 func TestHedgeDoesNotDelayARetry(t *testing.T) {
@@ -67,7 +67,7 @@ func TestTruePredictionReplacesTheOrdinaryCall(t *testing.T) {
 	fixture.saveSteps(straggler)
 	require.Equal(t, straggler.Agent, fixture.takeOneStart(0).Agent)
 	require.Equal(t, []Assignment{predicted.Assignment}, fixture.Confirms)
-	require.Equal(t, run.savedStepCount+2, run.countCalls())
+	require.Equal(t, run.savedStepCount+2, run.ledger.CountCalls())
 }
 
 func TestFalsePredictionIsDiscarded(t *testing.T) {
@@ -80,7 +80,7 @@ func TestFalsePredictionIsDiscarded(t *testing.T) {
 	require.Len(t, fixture.takeStarts(0), 2)
 	require.Empty(t, fixture.Confirms)
 	require.Equal(t, []Assignment{predicted.Assignment}, fixture.Cancels)
-	require.Equal(t, run.savedStepCount+3, run.countCalls(), "one call was wasted and two are running")
+	require.Equal(t, run.savedStepCount+3, run.ledger.CountCalls(), "one call was wasted and two are running")
 }
 
 func TestFailedSpeculativeCallIsInvisible(t *testing.T) {

@@ -92,7 +92,7 @@ func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []
 				continue
 			}
 			// A probe must have time to succeed at the latency of its own endpoint.
-			if call.kind == kindOrdinary && float64(age) >= silentLatencies*call.endpoint.meanLatency.value {
+			if call.kind == kindOrdinary && float64(age) >= silentLatencies*call.endpoint.meanLatency.Value {
 				calls = append(calls, call)
 			}
 			if age > threshold && !call.isWaiting {

@@ -56,7 +56,7 @@ func (run *Run) GetStatistics() RunStatistics {
 	// The run's own count includes prefetched tasks.
 	statistics.RunningCallCount = min(run.callCounts.running, run.dispatcher.statistics.BusySlotCount)
 	statistics.ReadyStepCount = run.ready.count
-	statistics.CallCount, statistics.LedgerVersion = run.countCalls(), run.ledger.saved.version
+	statistics.CallCount, statistics.LedgerVersion = run.ledger.CountCalls(), run.ledger.GetSavedVersion()
 	return statistics
 }
 

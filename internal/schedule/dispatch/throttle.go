@@ -3,6 +3,8 @@ package dispatch
 import (
 	"math"
 	"time"
+
+	"outstep/internal/schedule/numeric"
 )
 
 // journal/admission-control.md has the measurements behind these constants.
@@ -27,6 +29,8 @@ const (
 	minEqualLevelCount = 2
 
 	maxOutageBackoff = time.Second
+	// Paced calls may catch up on rateBurst of idle time, so that late timers do not lower the rate.
+	rateBurst = 10 * time.Millisecond
 )
 
 type throttleMode uint8
@@ -156,7 +160,7 @@ func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 		throttle.mode, throttle.quota = throttleOff, quotaDetector{}
 	}
 	if throttle.mode == throttleSlowStart || throttle.mode == throttleRate {
-		throttle.nextStartTime = max(throttle.nextStartTime, now-rateBurst) + convertSeconds(1/rate)
+		throttle.nextStartTime = max(throttle.nextStartTime, now-rateBurst) + numeric.ConvertSeconds(1/rate)
 		if throttle.nextStartTime > now {
 			throttle.lastWaitEndTime = throttle.nextStartTime
 		}

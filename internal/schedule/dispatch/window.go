@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"outstep/internal/schedule/numeric"
 )
 
 // journal/admission-control.md has the measurements behind these constants.
@@ -106,10 +108,6 @@ type deliveryCounts struct {
 	weightedCount float64
 }
 
-func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(min(seconds*float64(time.Second), 1<<60))
-}
-
 func (window *window) observeCache() {
 	if !window.hasCache && window.phase == phaseHolding {
 		window.nextDecreaseTime = 0
@@ -207,7 +205,7 @@ func (window *window) observeTimeout(call *call, callCount, previousFailureCount
 	}
 	// Load makes calls slow before it makes them time out. Calls that hang among fast ones only fill the window.
 	if window.slowSuccessTime <= call.startTime && window.fastSuccessConcurrency > call.admission.concurrency/2 &&
-		window.fastSuccessTime >= call.startTime-convertSeconds(window.getHorizon()) {
+		window.fastSuccessTime >= call.startTime-numeric.ConvertSeconds(window.getHorizon()) {
 		if window.phase == phaseGrowing {
 			window.limit = max(window.limit, 2*float64(min(call.admission.concurrency, window.fastSuccessConcurrency)))
 		}
@@ -478,7 +476,7 @@ func (window *window) continueDecreasing(now time.Duration) {
 func (window *window) endDecrease(now time.Duration, limit float64) {
 	window.setLimit(phaseHolding, limit)
 	if window.minLimit <= 1 {
-		window.nextDecreaseTime = now + convertSeconds(window.heldLatency/decreaseCostShare)
+		window.nextDecreaseTime = now + numeric.ConvertSeconds(window.heldLatency/decreaseCostShare)
 	}
 }
 
@@ -490,14 +488,14 @@ func (window *window) abandonDecrease(now time.Duration) {
 	if reference.maxLatency > window.timeout/2 && !window.lacksQueue() {
 		costShare = urgentDecreaseCostShare
 	}
-	window.nextDecreaseTime = now + convertSeconds(lostSeconds/costShare)
+	window.nextDecreaseTime = now + numeric.ConvertSeconds(lostSeconds/costShare)
 	if window.heldLatency == 0 && !reference.wasFull && current.minLatency*baseLatencyTolerance > reference.minLatency {
 		// The latency has another cause than load.
 		window.baseLatency, window.maxBaseConcurrency = reference.minLatency, reference.getConcurrency()
 		window.setLimit(phaseGrowing, window.fallbackLimit)
 		if costShare == urgentDecreaseCostShare {
 			// So calls near the timeout need no further experiment, which would lose about one latency.
-			window.nextDecreaseTime = now + convertSeconds(reference.getLatency()/decreaseCostShare)
+			window.nextDecreaseTime = now + numeric.ConvertSeconds(reference.getLatency()/decreaseCostShare)
 		}
 		return
 	}
@@ -522,7 +520,7 @@ func (window *window) continueHolding(now time.Duration) {
 }
 
 func (window *window) tryIncrease(now time.Duration) {
-	window.nextIncreaseTime = now + increaseInterval + convertSeconds(2*window.reference.activeTime)
+	window.nextIncreaseTime = now + increaseInterval + numeric.ConvertSeconds(2*window.reference.activeTime)
 	latency, growth := window.reference.getLatency(), min(window.getSafeGrowth(), window.getSteps().increase)
 	if latency < window.timeout/2 && !(window.hasQueue() && window.reference.maxLatency >= window.timeout) ||
 		window.hasSimilarLatencies(&window.reference) && !window.hasQueue() {

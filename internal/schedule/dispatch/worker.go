@@ -73,7 +73,7 @@ func (worker *worker) listCalls() []*call {
 func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Announcement) (isAdded bool) {
 	id := WorkerID(announcement.GetWorkerId())
 	dispatcher.RemoveWorker(now, id)
-	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.ledger.hasLaterSession(announcement) }) {
+	if slices.ContainsFunc(dispatcher.runs, func(run *Run) bool { return run.ledger.HasLaterSession(announcement) }) {
 		return false
 	}
 	// A cancel that was meant for the earlier session would abort a call that this one adopts.
@@ -98,7 +98,7 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	dispatcher.statistics.SlotCount += slotCount
 	for _, run := range dispatcher.runs {
 		run.adoptCachedValues(added)
-		run.reconcileAnnouncement(added, announcement)
+		run.reconcileAccount(added, announcement.GetCalls())
 		run.inheritLimits(now, added)
 	}
 	dispatcher.requireLedgerSaves(added)

@@ -26,7 +26,7 @@ func TestLostWorkerRepeatsOnlyUnsavedSteps(t *testing.T) {
 		[]world.AgentStep{repeated[0].AgentStep, repeated[1].AgentStep})
 	require.Equal(t, Statistics{WorkerCount: 1, SlotCount: 3, BusySlotCount: 2, LostCallCount: 2},
 		fixture.GetStatistics())
-	require.EqualValues(t, 5, run.countCalls())
+	require.EqualValues(t, 5, run.ledger.CountCalls())
 }
 
 func TestAnnouncedCallsAreNotRepeated(t *testing.T) {
@@ -35,7 +35,7 @@ func TestAnnouncedCallsAreNotRepeated(t *testing.T) {
 	starts := fixture.takeStarts(0)
 	fixture.addWorker(1, 5, starts...)
 	require.Empty(t, fixture.takeStarts(time.Minute), "after a reconnection")
-	require.EqualValues(t, 2, run.countCalls())
+	require.EqualValues(t, 2, run.ledger.CountCalls())
 
 	fixture.failOver()
 	fixture.addWorker(1, 5, starts...)
@@ -103,7 +103,7 @@ func TestFullWorkerHoldsOneWaitingTask(t *testing.T) {
 	require.Equal(t, time.Second, run.GetStepStatus(fixture.now, starts[1].Agent).Age)
 	fixture.sendReport(waiting, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_CANCELED, Unbilled: true})
 	require.Equal(t, waiting.AgentStep, fixture.takeOneStart(0).AgentStep)
-	require.EqualValues(t, 3, run.countCalls())
+	require.EqualValues(t, 3, run.ledger.CountCalls())
 }
 
 func TestNoPrefetchWhereStartTimesMatter(t *testing.T) {
@@ -149,7 +149,7 @@ func TestWorkerThatReconnectsInTimeRepeatsNoCall(t *testing.T) {
 		fixture.addWorker(1, 20, starts...)
 	}
 	require.Empty(t, fixture.takeStarts(time.Minute))
-	require.EqualValues(t, 20, run.countCalls())
+	require.EqualValues(t, 20, run.ledger.CountCalls())
 }
 
 func TestExpiredSessionIsNotAwaitedAgain(t *testing.T) {

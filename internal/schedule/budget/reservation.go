@@ -1,4 +1,4 @@
-package dispatch
+package budget
 
 import (
 	"time"
@@ -25,10 +25,16 @@ const (
 // reservation is the permission that one version of the ledger gives.
 type reservation struct {
 	version uint64
-	// startLimit is the inclusive limit of RunStatistics.StartedCallCount.
+	// startLimit is the inclusive limit of Ledger.startCount.
 	startLimit int64
 	// size is the version's ReservedCalls.
 	size int64
+}
+
+// Demand bounds the calls that a run can make. It is zero for a run that may start none.
+type Demand struct {
+	// SlotCount is the number of calls that the run can have in flight.
+	SlotCount, RemainingStepCount int64
 }
 
 // renewal decides when a run's ledger is saved, and how many calls it reserves.
@@ -44,63 +50,67 @@ type renewal struct {
 	requestStartCount int64
 }
 
-// countReservedCalls returns the number of calls that may start without another save.
-func (run *Run) countReservedCalls() int64 {
-	startLimit := run.ledger.saved.startLimit
-	for _, prepared := range run.ledger.prepared {
+// CountReservedCalls returns the number of calls that may start without another save.
+func (ledger *Ledger) CountReservedCalls() int64 {
+	startLimit := ledger.saved.startLimit
+	for _, prepared := range ledger.prepared {
 		startLimit = min(startLimit, prepared.startLimit)
 	}
-	return startLimit - run.statistics.StartedCallCount
+	return startLimit - ledger.startCount
 }
 
 // getReservationSize returns the number of calls that a version would reserve if it were prepared now.
-func (run *Run) getReservationSize() int64 {
-	slotCount := int64(min(run.dispatcher.statistics.SlotCount, len(run.agents)))
-	if !run.isRunning() || slotCount == 0 {
+func (ledger *Ledger) getReservationSize(demand Demand) int64 {
+	slotCount := demand.SlotCount
+	if slotCount == 0 {
 		return 0
 	}
-	size := max(int64(run.renewal.size), slotCount/slotsPerReservedCall, min(slotCount, minBurstSize))
-	size = min(size, run.getRemainingStepCount())
-	if spending := run.entry.ComputeSpending(pb.CallsUsage, run.progress); spending.Limit > 0 {
+	size := max(int64(ledger.renewal.size), slotCount/slotsPerReservedCall, min(slotCount, minBurstSize))
+	size = min(size, demand.RemainingStepCount)
+	if spending := ledger.entry.ComputeSpending(pb.CallsUsage, ledger.progress); spending.Limit > 0 {
 		return int64(min(float64(size), max(0, spending.Limit-spending.EstimateTotal())))
 	}
 	return size
 }
 
-// getLedgerDeadline returns the time of the next request for a save, given no further event.
-func (run *Run) getLedgerDeadline() (deadline time.Duration, ok bool) {
-	ledger := &run.ledger
-	if run.renewal.requestedVersion > 0 || len(ledger.prepared) > 0 {
+// IsSaving reports whether a version has been requested or prepared, and is not known to be saved.
+func (ledger *Ledger) IsSaving() bool {
+	return ledger.renewal.requestedVersion > 0 || len(ledger.prepared) > 0
+}
+
+// GetSaveDeadline returns the time of the next request for a save, given no further event.
+func (ledger *Ledger) GetSaveDeadline(demand Demand) (deadline time.Duration, ok bool) {
+	if ledger.IsSaving() {
 		return 0, false
 	}
-	size, reservedCount := run.getReservationSize(), run.countReservedCalls()
-	hasChanges := ledger.hasChanges && run.started
+	size, reservedCount := ledger.getReservationSize(demand), ledger.CountReservedCalls()
+	hasChanges := ledger.hasChanges && ledger.isStarted
 	needsSettling := size == 0 && (reservedCount > 0 || hasChanges)
 	if ledger.requiredVersion > ledger.saved.version || 2*reservedCount < size || needsSettling {
 		return 0, true
 	}
-	return run.renewal.requestTime + changeSaveInterval, hasChanges
+	return ledger.renewal.requestTime + changeSaveInterval, hasChanges
 }
 
-// renewReservation requests a save of the ledger if one is due.
-func (run *Run) renewReservation(now time.Duration) {
-	ledger, renewal := &run.ledger, &run.renewal
+// RequestSaveIfDue returns true once for each version that the caller must prepare and save.
+func (ledger *Ledger) RequestSaveIfDue(now time.Duration, demand Demand) (isRequested bool) {
+	renewal := &ledger.renewal
 	elapsed := now - renewal.requestTime
 	if renewal.requestedVersion > 0 && ledger.saved.version >= renewal.requestedVersion {
 		renewal.requestedVersion = 0
 		renewal.saveLatency = min(max(elapsed, renewal.saveLatency*15/16), maxHorizon/savesPerHorizon)
 	}
-	if deadline, ok := run.getLedgerDeadline(); !ok || deadline > now {
-		return
+	if deadline, ok := ledger.GetSaveDeadline(demand); !ok || deadline > now {
+		return false
 	}
-	startCount := float64(run.statistics.StartedCallCount - renewal.requestStartCount)
+	startCount := float64(ledger.startCount - renewal.requestStartCount)
 	horizon := max(minHorizon, savesPerHorizon*renewal.saveLatency)
 	// The rate within a burst says little about a whole horizon, so the size at most doubles.
 	expectedCount := startCount * float64(horizon) / float64(max(elapsed, 1))
 	renewal.size = max(renewal.size/2, min(expectedCount, 2*max(renewal.size, startCount)))
 
 	renewal.requestedVersion, renewal.requestTime = ledger.totals.Version+1, now
-	renewal.requestStartCount = run.statistics.StartedCallCount
+	renewal.requestStartCount = ledger.startCount
 	ledger.deleteExpiredAccounts(now)
-	run.dispatcher.pending.LedgerSaves = append(run.dispatcher.pending.LedgerSaves, run.uid)
+	return true
 }

@@ -1,4 +1,4 @@
-package dispatch
+package budget
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 	"outstep/internal/world"
 )
 
-// ledger counts a run's possibly billed calls so that no crash loses one.
+// Ledger counts a run's possibly billed calls so that no crash loses one.
 //
 // Invariant: the latest saved pb.Ledger has calls + reserved_calls >= the calls billed.
 //
@@ -31,7 +31,18 @@ import (
 //
 // After a rollback of the ledger, an announced call may come from a later reservation, while a lost worker has used
 // all of the inherited one. So a call is deducted from the inherited reservation only once it cannot be refunded.
-type ledger struct {
+type Ledger struct {
+	// entry is the live equivalent of the catalog entry. It refers to totals.
+	entry    *pb.Run
+	progress *pb.Progress
+	// names lists the budgets in sorted order.
+	names    []string
+	baseline baseline
+	// isStarted is set once the workers have had the time to announce their counts.
+	isStarted bool
+	// startCount counts the calls of ObserveStart.
+	startCount int64
+
 	// totals has the live counts and no accounts. Its Version is the latest prepared
 	// one, and its ReservedCalls is what remains of the inherited reservation.
 	totals *pb.Ledger
@@ -42,7 +53,7 @@ type ledger struct {
 
 	// accounts is in order of creation, so that equal events give equal versions.
 	accounts         []*account
-	accountsByWorker map[WorkerID]*account
+	accountsByWorker map[uint64]*account
 	// inheritedCount is the number of accounts without a session.
 	inheritedCount int
 
@@ -50,42 +61,60 @@ type ledger struct {
 	prepared []reservation // oldest first
 	// requiredVersion must be saved even if no reservation is needed.
 	requiredVersion uint64
-	waiters         []ledgerWaiter
+	renewal         renewal
 }
 
 // account mirrors one worker's count of the run's calls.
 type account struct {
-	workerID      WorkerID
+	workerID      uint64
 	sessionNumber uint64
 	callCount     int64
 	// pendingDeductionCount is the number of announced calls that reduce the inherited reservation if they are billed.
 	pendingDeductionCount int64
 	// session is the worker's latest, or nil if it has had none with this dispatcher.
-	session *worker
-}
-
-// ledgerWaiter is a session that may neither get tasks nor end before version is saved.
-type ledgerWaiter struct {
-	session *worker
-	version uint64
+	session Session
 }
 
 // accountRetention is how long after its last session a returning worker can still correct the count.
 const accountRetention = 10 * time.Minute
 
-func newLedger(stored *pb.Ledger) ledger {
-	ledger := ledger{
-		totals: copyTotals(stored), accountsByWorker: map[WorkerID]*account{},
+// Session is one session of a worker. Its status is read whenever a version is prepared.
+type Session interface{ GetAccountStatus() AccountStatus }
+
+// AccountStatus says whether a session can still change its worker's count of calls.
+type AccountStatus struct {
+	AcceptsTasks, HasUnreportedCalls, HasEnded bool
+	// EndTime is valid if HasEnded is set.
+	EndTime time.Duration
+}
+
+// NewLedger continues the ledger of a catalog entry.
+func NewLedger(entry *pb.Run) *Ledger {
+	stored := entry.GetLedger()
+	ledger := &Ledger{
+		totals: copyTotals(stored), accountsByWorker: map[uint64]*account{},
 		pendingUsage:   map[world.AgentStep]map[string]float64{},
 		inheritedCount: len(stored.GetWorkerIds()),
 		saved:          reservation{version: stored.GetVersion(), size: stored.GetReservedCalls()},
 	}
+	ledger.entry = &pb.Run{
+		Spec: &pb.RunSpec{}, UnsavedUsage: entry.GetUnsavedUsage(), Ledger: ledger.totals, Reruns: entry.GetReruns(),
+	}
+	ledger.SetModel(entry.GetSpec().GetModel())
 	ids, sessionNumbers, callCounts := stored.GetWorkerIds(), stored.GetWorkerSessionNumbers(), stored.GetWorkerCalls()
 	for index := range min(len(ids), len(sessionNumbers), len(callCounts)) {
-		added := ledger.addAccount(WorkerID(ids[index]), callCounts[index])
+		added := ledger.addAccount(ids[index], callCounts[index])
 		added.sessionNumber = sessionNumbers[index]
 	}
 	return ledger
+}
+
+// Start precedes the first call. The workers that have not announced their counts by now are presumed lost.
+func (ledger *Ledger) Start() {
+	ledger.isStarted = true
+	// This adds the calls of records that are older than the ledger.
+	ledger.totals.Calls = ledger.CountCalls() - ledger.totals.ReservedCalls
+	ledger.Resume()
 }
 
 func copyTotals(source *pb.Ledger) *pb.Ledger {
@@ -96,56 +125,45 @@ func copyTotals(source *pb.Ledger) *pb.Ledger {
 	return totals
 }
 
-func (ledger *ledger) addAccount(id WorkerID, callCount int64) *account {
+func (ledger *Ledger) addAccount(id uint64, callCount int64) *account {
 	added := &account{workerID: id, callCount: callCount}
 	ledger.accounts, ledger.accountsByWorker[id] = append(ledger.accounts, added), added
 	return added
 }
 
-// hasLaterSession reports whether the announcement was overtaken, so that its counts may be too low.
-func (ledger *ledger) hasLaterSession(announcement *pb.Announcement) bool {
-	account := ledger.accountsByWorker[WorkerID(announcement.GetWorkerId())]
+// HasLaterSession reports whether the announcement was overtaken, so that its counts may be too low.
+func (ledger *Ledger) HasLaterSession(announcement *pb.Announcement) bool {
+	account := ledger.accountsByWorker[announcement.GetWorkerId()]
 	return account != nil && account.sessionNumber > announcement.GetSessionNumber()
 }
 
-// reconcileAnnouncement updates the account of a new session.
-func (run *Run) reconcileAnnouncement(session *worker, announcement *pb.Announcement) {
-	var unreportedCount int64
-	for _, announced := range announcement.GetCalls() {
-		if announced.GetRunUid() == uint64(run.uid) && !announced.GetFinished() {
-			unreportedCount++
-		}
-	}
-	ledger := &run.ledger
-	if ledger.accountsByWorker[session.id] == nil && unreportedCount > 0 {
-		// The reports may refund these calls, and a ledger that was rolled back never counted them.
-		ledger.totals.Calls += unreportedCount
-		ledger.hasChanges = true
-	}
-	ledger.reconcileAccount(session, session.callCounts[run.uid], unreportedCount)
-}
-
-// reconcileAccount replaces the ledger's count of a worker's calls with the worker's own.
-// Without an account, the earlier calls of the worker are already part of the total.
-func (ledger *ledger) reconcileAccount(session *worker, callCount, unreportedCount int64) {
-	account, totals := ledger.accountsByWorker[session.id], ledger.totals
+// ReconcileAccount replaces the ledger's count of a worker's calls with callCount, the worker's own. That includes
+// unreportedCount announced calls. Without an account, the earlier calls of the worker are already part of the total.
+func (ledger *Ledger) ReconcileAccount(
+	workerID, sessionNumber uint64, session Session, callCount, unreportedCount int64,
+) {
+	account, totals := ledger.accountsByWorker[workerID], ledger.totals
 	if account == nil {
-		account = ledger.addAccount(session.id, callCount)
+		account = ledger.addAccount(workerID, callCount)
+		// The reports may refund these calls, and a ledger that was rolled back never counted them.
+		totals.Calls += unreportedCount
+		ledger.hasChanges = ledger.hasChanges || unreportedCount > 0
 	} else if account.session == nil {
 		addedCount := max(0, callCount-account.callCount)
 		account.pendingDeductionCount = min(addedCount, unreportedCount)
 		totals.ReservedCalls -= min(totals.ReservedCalls, addedCount-account.pendingDeductionCount)
-		if ledger.inheritedCount--; ledger.inheritedCount == 0 && totals.ReservedCalls > 0 {
+		ledger.inheritedCount--
+		if ledger.inheritedCount == 0 && totals.ReservedCalls > 0 {
 			totals.ReservedCalls, ledger.hasChanges = 0, true
 		}
 	}
-	account.session, account.sessionNumber = session, session.sessionNumber
-	ledger.addCalls(session, callCount-account.callCount)
+	account.session, account.sessionNumber = session, sessionNumber
+	ledger.addCalls(workerID, callCount-account.callCount)
 }
 
-// deductBilledCall follows the report of an announced call that may be billed.
-func (ledger *ledger) deductBilledCall(session *worker) {
-	account := ledger.accountsByWorker[session.id]
+// DeductBilledCall precedes ObserveReport for an announced call that may be billed.
+func (ledger *Ledger) DeductBilledCall(workerID uint64) {
+	account := ledger.accountsByWorker[workerID]
 	if account.pendingDeductionCount > 0 && ledger.totals.ReservedCalls > 0 {
 		account.pendingDeductionCount--
 		ledger.totals.ReservedCalls--
@@ -153,16 +171,33 @@ func (ledger *ledger) deductBilledCall(session *worker) {
 	}
 }
 
-func (ledger *ledger) addCalls(session *worker, count int64) {
-	ledger.accountsByWorker[session.id].callCount += count
+// FindAccountCallCount returns the count of a worker, if it has an account.
+func (ledger *Ledger) FindAccountCallCount(workerID uint64) (count int64, ok bool) {
+	if account := ledger.accountsByWorker[workerID]; account != nil {
+		return account.callCount, true
+	}
+	return 0, false
+}
+
+// ObserveStart counts a call that has been assigned to a worker. It uses one of CountReservedCalls.
+func (ledger *Ledger) ObserveStart(workerID uint64) {
+	ledger.startCount++
+	ledger.addCalls(workerID, 1)
+}
+
+func (ledger *Ledger) addCalls(workerID uint64, count int64) {
+	ledger.accountsByWorker[workerID].callCount += count
 	ledger.totals.Calls += count
 	ledger.hasChanges = ledger.hasChanges || count < 0
 }
 
-func (ledger *ledger) deleteExpiredAccounts(now time.Duration) {
+func (ledger *Ledger) deleteExpiredAccounts(now time.Duration) {
 	ledger.accounts = slices.DeleteFunc(ledger.accounts, func(account *account) bool {
-		session := account.session
-		isExpired := session != nil && session.state == sessionEnded && now-session.endTime > accountRetention
+		if account.session == nil {
+			return false
+		}
+		status := account.session.GetAccountStatus()
+		isExpired := status.HasEnded && now-status.EndTime > accountRetention
 		if isExpired {
 			delete(ledger.accountsByWorker, account.workerID)
 		}
@@ -170,80 +205,53 @@ func (ledger *ledger) deleteExpiredAccounts(now time.Duration) {
 	})
 }
 
-// PrepareLedger returns the next version of the ledger. The caller writes every version to the
-// run's catalog entry, in order, and then calls HandleLedgerSaved. A paused run reserves nothing.
-func (run *Run) PrepareLedger() *pb.Ledger {
-	run.activate()
-	ledger, reservedCount := &run.ledger, run.getReservationSize()
+// PrepareVersion returns the next version. The caller saves every version, in order, and then calls HandleSaved.
+func (ledger *Ledger) PrepareVersion(demand Demand) *pb.Ledger {
+	reservedCount := ledger.getReservationSize(demand)
 	ledger.totals.Version++
 	ledger.hasChanges = false
 	next := copyTotals(ledger.totals)
-	next.EndpointLimits = run.inheritedLimits
-	if run.started {
-		next.EndpointLimits = run.exportLimits()
-		// The workers that have not announced by now are presumed lost.
+	if ledger.isStarted {
+		// The workers that have not announced may have used the rest of the inherited reservation.
 		next.Calls, next.ReservedCalls = next.Calls+next.ReservedCalls, reservedCount
 	}
 	for _, account := range ledger.accounts {
-		if run.isAccountOpen(account, reservedCount) {
-			next.WorkerIds = append(next.WorkerIds, uint64(account.workerID))
+		if ledger.isAccountOpen(account, reservedCount) {
+			next.WorkerIds = append(next.WorkerIds, account.workerID)
 			next.WorkerSessionNumbers = append(next.WorkerSessionNumbers, account.sessionNumber)
 			next.WorkerCalls = append(next.WorkerCalls, account.callCount)
 		}
 	}
-	startLimit := run.statistics.StartedCallCount + reservedCount
+	startLimit := ledger.startCount + reservedCount
 	ledger.prepared = append(ledger.prepared, reservation{next.Version, startLimit, next.ReservedCalls})
 	return next
 }
 
 // isAccountOpen reports whether the worker's count may change under the next version.
-func (run *Run) isAccountOpen(account *account, reservedCount int64) bool {
-	session := account.session
-	if session == nil {
-		return !run.started
+func (ledger *Ledger) isAccountOpen(account *account, reservedCount int64) bool {
+	if account.session == nil {
+		return !ledger.isStarted
 	}
-	return session.busySlotCount > 0 || session.state == sessionDisconnected ||
-		session.state == sessionActive && reservedCount > 0
+	status := account.session.GetAccountStatus()
+	return status.HasUnreportedCalls || status.AcceptsTasks && reservedCount > 0
 }
 
-// HandleLedgerSaved reports that a version from PrepareLedger is durable. It ignores nil and old versions.
-func (run *Run) HandleLedgerSaved(saved *pb.Ledger) {
-	ledger := &run.ledger
-	for len(ledger.prepared) > 0 && ledger.prepared[0].version <= saved.GetVersion() {
+// HandleSaved reports that a result of PrepareVersion is durable. It ignores old versions.
+func (ledger *Ledger) HandleSaved(version uint64) {
+	for len(ledger.prepared) > 0 && ledger.prepared[0].version <= version {
 		ledger.saved, ledger.prepared = ledger.prepared[0], ledger.prepared[1:]
 	}
-	run.releaseWaiters(ledger.saved.version)
 }
 
-// requireLedgerSaves holds back a session whose accounts have opened or closed until that is saved.
-func (dispatcher *Dispatcher) requireLedgerSaves(session *worker) {
-	for _, run := range dispatcher.runs {
-		if ledger := &run.ledger; run.requireLedgerSave() {
-			ledger.waiters = append(ledger.waiters, ledgerWaiter{session, ledger.requiredVersion})
-			session.unsavedLedgerCount++
-		}
-	}
-}
+// GetSavedVersion returns the latest version that is known to be durable.
+func (ledger *Ledger) GetSavedVersion() uint64 { return ledger.saved.version }
 
-// requireLedgerSave returns false if the saved version is current and reserves nothing, so that its accounts
-// are irrelevant. Otherwise it demands a new version.
-func (run *Run) requireLedgerSave() bool {
-	ledger := &run.ledger
+// RequireSave makes a new version due, and returns its number. It returns 0 instead if the saved
+// version is current and reserves nothing, so that its accounts are irrelevant.
+func (ledger *Ledger) RequireSave() (version uint64) {
 	if !ledger.hasChanges && len(ledger.prepared) == 0 && ledger.saved.size == 0 {
-		return false
+		return 0
 	}
-	run.activate()
 	ledger.requiredVersion = ledger.totals.Version + 1
-	return true
-}
-
-func (run *Run) releaseWaiters(savedVersion uint64) {
-	run.ledger.waiters = slices.DeleteFunc(run.ledger.waiters, func(waiter ledgerWaiter) bool {
-		if waiter.version > savedVersion {
-			return false
-		}
-		waiter.session.unsavedLedgerCount--
-		run.dispatcher.offerWorker(waiter.session)
-		return true
-	})
+	return ledger.requiredVersion
 }

@@ -1,4 +1,4 @@
-package dispatch
+package budget
 
 import (
 	"cmp"
@@ -7,25 +7,29 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/world"
 )
 
 // noUsage is the usage of a call that is known to add nothing to the totals.
 var noUsage = map[string]float64{}
 
-// recordCost processes the report of a call whose state does not reflect it yet.
-func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport) {
-	ledger, hasSucceeded := &run.ledger, report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED
-	isCompletion := run.model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI
-	if call.isAdopted && report.MayBeBilled() {
-		ledger.deductBilledCall(call.worker)
-	}
+// ObserveReport records the cost of a call that took latency, and returns its usage, which is nil if unknown.
+// usage is the result for an earlier report of the same call, or nil.
+//
+// The usage of a success is not added to the totals. It arrives with the progress once
+// the record is saved, and otherwise the caller passes it to AddAbandonedUsage.
+func (ledger *Ledger) ObserveReport(
+	workerID uint64, report *pb.CallReport, latency time.Duration, usage map[string]float64,
+) map[string]float64 {
+	hasSucceeded := report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED
+	isCompletion := ledger.entry.Spec.Model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI
 	switch {
 	case !report.MayBeBilled():
-		ledger.addCalls(call.worker, -1)
+		ledger.addCalls(workerID, -1)
 	case len(report.GetUsage()) > 0:
-		call.usage = report.GetUsage()
+		usage = report.GetUsage()
 	case hasSucceeded:
-		call.usage = noUsage
+		usage = noUsage
 		// A service may answer without its language model, but no completion is free.
 		if isCompletion {
 			ledger.totals.UnmeasuredSavedCalls++
@@ -33,13 +37,12 @@ func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport)
 		}
 	}
 	if !hasSucceeded {
-		ledger.addUnsavedUsage(call.usage)
-	} else if call.state == callCanceled {
-		run.recordAbandonedResult(call)
+		ledger.addUnsavedUsage(usage)
 	}
-	if len(call.usage) > 0 || hasSucceeded && !isCompletion {
-		run.sampleCosts(report, now-call.startTime)
+	if len(usage) > 0 || hasSucceeded && !isCompletion {
+		ledger.sampleCosts(report, latency)
 	}
+	return usage
 }
 
 const (
@@ -55,8 +58,8 @@ const (
 // reporting. No count tells these apart, since a whole town may sleep for a thousand steps. But
 // a language model takes time and produces content, so a response that lacks either is free. The
 // others are of unknown cost, until a paid response shows that the service still reports.
-func (run *Run) sampleCosts(report *pb.CallReport, latency time.Duration) {
-	for name, sample := range run.ledger.totals.CostSamples {
+func (ledger *Ledger) sampleCosts(report *pb.CallReport, latency time.Duration) {
+	for name, sample := range ledger.totals.CostSamples {
 		switch amount, isReported := report.GetUsage()[name]; {
 		case amount > 0:
 			if sample.ResponseCount > 0 { // before that, no latency identified the free steps
@@ -72,7 +75,7 @@ func (run *Run) sampleCosts(report *pb.CallReport, latency time.Duration) {
 }
 
 // selectCostSamples leaves exactly one sample for each of names, except pb.CallsUsage.
-func (ledger *ledger) selectCostSamples(names []string) {
+func (ledger *Ledger) selectCostSamples(names []string) {
 	selected := map[string]*pb.CostSample{}
 	for _, name := range names {
 		if name != pb.CallsUsage {
@@ -82,19 +85,32 @@ func (ledger *ledger) selectCostSamples(names []string) {
 	ledger.totals.CostSamples = selected
 }
 
-// recordAbandonedResult records the cost of a response for which the dispatcher no longer waits. Its worker
-// may save it all the same, and the record has its usage too. So one such usage a step waits for settleCalls.
-func (run *Run) recordAbandonedResult(call *call) {
-	mayBeSaved := !call.kind.isSpeculative() && (run.board == nil || call.Step > run.board.GetClock(call.Agent))
-	if pending := run.ledger.pendingUsage; mayBeSaved && call.usage != nil && pending[call.AgentStep] == nil {
-		pending[call.AgentStep] = call.usage
+// AddAbandonedUsage records the usage of a response for which the dispatcher no longer waits. If its worker
+// may save it all the same, the record has the usage too. So one such usage a step waits for ResolveAbandonedUsage.
+func (ledger *Ledger) AddAbandonedUsage(step world.AgentStep, usage map[string]float64, mayBeSaved bool) {
+	if mayBeSaved && usage != nil && ledger.pendingUsage[step] == nil {
+		ledger.pendingUsage[step] = usage
 	} else {
-		run.ledger.addUnsavedUsage(call.usage)
+		ledger.addUnsavedUsage(usage)
 	}
 }
 
+// ResolveAbandonedUsage follows the save of a step. It reports whether an abandoned response is presumed to be
+// the record, which it is unless hasOtherResult says that another call of the step has reported a result.
+func (ledger *Ledger) ResolveAbandonedUsage(saved world.AgentStep, hasOtherResult bool) (isRecord bool) {
+	usage := ledger.pendingUsage[saved]
+	if usage == nil {
+		return false
+	}
+	delete(ledger.pendingUsage, saved)
+	if hasOtherResult {
+		ledger.addUnsavedUsage(usage)
+	}
+	return !hasOtherResult
+}
+
 // addUnsavedUsage records the cost of a call that produced no record, unless it is unknown.
-func (ledger *ledger) addUnsavedUsage(usage map[string]float64) {
+func (ledger *Ledger) addUnsavedUsage(usage map[string]float64) {
 	if usage == nil {
 		return
 	}

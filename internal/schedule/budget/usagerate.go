@@ -1,4 +1,4 @@
-package dispatch
+package budget
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 )
 
 const (
@@ -26,20 +27,20 @@ type usagePacer struct {
 	name          string
 	rate          float64
 	nextStartTime time.Duration
-	expectedCost  runningMean
+	expectedCost  numeric.RunningMean
 	// chargedTotal is the sum of the charges of chargedCount calls in flight.
 	chargedTotal, chargedCount float64
 	responseCount              int
 }
 
 // selectUsagePacers keeps the pacers whose rate is unchanged.
-func (run *Run) selectUsagePacers() {
-	rates, previous := run.model.GetMaxUsagePerSecond(), run.usagePacers
-	run.usagePacers = nil
+func (limiter *RateLimiter) selectUsagePacers() {
+	rates, previous := limiter.model.GetMaxUsagePerSecond(), limiter.usagePacers
+	limiter.usagePacers = nil
 	for _, name := range slices.Sorted(maps.Keys(rates)) {
 		pacer := &usagePacer{name: name, rate: rates[name]}
 		if name == pb.CallsUsage {
-			pacer.expectedCost.addSample(1, usageCostWindow)
+			pacer.expectedCost.AddSample(1, usageCostWindow)
 		}
 		for _, existing := range previous {
 			if existing.name == name && existing.rate == pacer.rate {
@@ -47,13 +48,13 @@ func (run *Run) selectUsagePacers() {
 			}
 		}
 		if pacer.rate > 0 {
-			run.usagePacers = append(run.usagePacers, pacer)
+			limiter.usagePacers = append(limiter.usagePacers, pacer)
 		}
 	}
 }
 
 func (pacer *usagePacer) admitsCall(runningCount int) bool {
-	return pacer.expectedCost.sampleCount > 0 || runningCount <= pacer.responseCount/responsesPerTrialCall
+	return pacer.expectedCost.SampleCount > 0 || runningCount <= pacer.responseCount/responsesPerTrialCall
 }
 
 // chargeCall processes a start that runningCount includes.
@@ -61,9 +62,9 @@ func (pacer *usagePacer) chargeCall(now time.Duration, runningCount int) {
 	if count := float64(runningCount - 1); pacer.chargedCount > count { // lost calls keep their charge
 		pacer.chargedTotal, pacer.chargedCount = pacer.chargedTotal*count/pacer.chargedCount, count
 	}
-	interval := convertSeconds(pacer.expectedCost.value / pacer.rate)
+	interval := numeric.ConvertSeconds(pacer.expectedCost.Value / pacer.rate)
 	pacer.nextStartTime = max(pacer.nextStartTime, now-max(usageBurst, interval)) + interval
-	pacer.chargedTotal += pacer.expectedCost.value
+	pacer.chargedTotal += pacer.expectedCost.Value
 	pacer.chargedCount++
 }
 
@@ -81,27 +82,29 @@ func (pacer *usagePacer) settleCall(report *pb.CallReport) {
 	case pacer.name == pb.CallsUsage, report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED && cost == 0:
 		return
 	case cost > 0:
-		pacer.expectedCost.addSample(cost, usageCostWindow)
+		pacer.expectedCost.AddSample(cost, usageCostWindow)
 	default:
 		pacer.responseCount++
 	}
-	correction := convertSeconds(max((cost-charge)/pacer.rate, -1e9))
+	correction := numeric.ConvertSeconds(max((cost-charge)/pacer.rate, -1e9))
 	pacer.nextStartTime = min(pacer.nextStartTime+correction, 1<<61)
 }
 
-func (run *Run) settleUsage(report *pb.CallReport) {
-	for _, pacer := range run.usagePacers {
+// ObserveReport returns true when the report makes a limit unusable; see DescribeUnusableLimit.
+func (limiter *RateLimiter) ObserveReport(report *pb.CallReport) (becameUnusable bool) {
+	for _, pacer := range limiter.usagePacers {
 		pacer.settleCall(report)
-		if pacer.expectedCost.sampleCount == 0 && pacer.responseCount == maxTrialCalls {
-			run.statistics.LastError = run.DescribeUnusableLimit()
+		if pacer.expectedCost.SampleCount == 0 && pacer.responseCount == maxTrialCalls {
+			becameUnusable = true
 		}
 	}
+	return becameUnusable
 }
 
 // DescribeUnusableLimit returns "" unless Model.MaxUsagePerSecond has a name that no response reports.
-func (run *Run) DescribeUnusableLimit() string {
-	for _, pacer := range run.usagePacers {
-		if pacer.expectedCost.sampleCount == 0 && pacer.responseCount >= maxTrialCalls {
+func (limiter *RateLimiter) DescribeUnusableLimit() string {
+	for _, pacer := range limiter.usagePacers {
+		if pacer.expectedCost.SampleCount == 0 && pacer.responseCount >= maxTrialCalls {
 			return fmt.Sprintf("model.max_usage_per_second cannot limit %q: "+
 				"none of %d responses reported it in its usage", pacer.name, maxTrialCalls)
 		}

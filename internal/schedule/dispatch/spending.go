@@ -1,0 +1,186 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/budget"
+	"outstep/internal/world"
+)
+
+// This file connects a run to package budget.
+
+// hasStartableStep reports whether a call may start once limiter.GetNextStartTime is reached.
+func (run *Run) hasStartableStep() bool { return run.ready.count > 0 && run.hasCapacity() }
+
+func (run *Run) hasCapacity() bool {
+	return run.isRunning() && run.ledger.CountReservedCalls() != 0 && run.isWithinLimits()
+}
+
+func (run *Run) countCallsInFlight() int { return run.callCounts.running + run.callCounts.saving }
+
+// isWithinLimits covers the user's limits and budgets, apart from the time of the next start.
+func (run *Run) isWithinLimits() bool {
+	return run.limiter.AdmitsCall(run.callCounts.running) && run.ledger.AdmitsCall(run.countCallsInFlight())
+}
+
+// SetProgress reports the sum of the shards' progress: before Start, and then whenever it changes.
+func (run *Run) SetProgress(progress *pb.Progress) { run.ledger.SetProgress(progress) }
+
+// SetReruns replaces the part of the budgets that verification has taken.
+func (run *Run) SetReruns(reruns *pb.Reruns) { run.ledger.SetReruns(reruns) }
+
+func (run *Run) recordStart(now time.Duration, started *call) {
+	run.lastCallID = started.id
+	run.statistics.StartedCallCount++
+	run.ledger.ObserveStart(uint64(started.worker.id))
+	run.limiter.ObserveStart(now, run.callCounts.running)
+}
+
+// recordCost processes the report of a call whose state does not reflect it yet.
+func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport) {
+	if call.isAdopted && report.MayBeBilled() {
+		run.ledger.DeductBilledCall(uint64(call.worker.id))
+	}
+	call.usage = run.ledger.ObserveReport(uint64(call.worker.id), report, now-call.startTime, call.usage)
+	if report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED && call.state == callCanceled {
+		run.recordAbandonedResult(call)
+	}
+	becameUnusable := run.limiter.ObserveReport(report)
+	if becameUnusable {
+		run.statistics.LastError = run.DescribeUnusableLimit()
+	}
+}
+
+// DescribeUnusableLimit returns "" unless Model.MaxUsagePerSecond has a name that no response reports.
+func (run *Run) DescribeUnusableLimit() string { return run.limiter.DescribeUnusableLimit() }
+
+// recordAbandonedResult records the cost of a response for which the dispatcher no longer waits.
+func (run *Run) recordAbandonedResult(call *call) {
+	mayBeSaved := !call.kind.isSpeculative() && (run.board == nil || call.Step > run.board.GetClock(call.Agent))
+	run.ledger.AddAbandonedUsage(call.AgentStep, call.usage, mayBeSaved)
+}
+
+// enforceBudgets pauses an unfinished run that a budget blocks for good.
+func (run *Run) enforceBudgets() {
+	// Without a call in flight or waiting, the remaining steps may all be idle.
+	if len(run.model.GetBudget()) == 0 || !run.isRunning() || run.getRemainingStepCount() == 0 ||
+		run.countCallsInFlight()+run.ready.count+len(run.delayedAgents) == 0 {
+		return
+	}
+	decided := run.ledger.DecidePause(run.countCallsInFlight(), run.isSettled())
+	if decided == nil {
+		return
+	}
+	pause := Pause{Cause: decided.Cause}
+	if decided.IsCausedByFailures && run.lastBilledFailure.Step != nil {
+		pause = run.lastBilledFailure
+		pause.Cause += "; " + decided.Cause
+	}
+	run.requestPause(pause)
+}
+
+// hasBudgetSurplus reports whether the budgets cover one call besides those of the remaining steps.
+// A step in flight is charged twice, since several of the calls in flight may belong to one step.
+func (run *Run) hasBudgetSurplus() bool {
+	return run.ledger.CoversCalls(run.estimateCallShare()*float64(run.getRemainingStepCount()) + 1)
+}
+
+// estimateLastAffordableStep returns the step that all agents can reach within the budgets.
+func (run *Run) estimateLastAffordableStep() world.Step {
+	startedStepCount := float64(run.savedStepCount+int64(run.countCallsInFlight())) / float64(len(run.agents))
+	stepCount := min(float64(run.lastStep-run.firstStep), run.ledger.EstimateAffordableSteps(startedStepCount))
+	return run.firstStep + world.Step(stepCount)
+}
+
+func (run *Run) getDemand() budget.Demand {
+	if !run.isRunning() {
+		return budget.Demand{}
+	}
+	slotCount := min(run.dispatcher.statistics.SlotCount, len(run.agents))
+	return budget.Demand{SlotCount: int64(slotCount), RemainingStepCount: run.getRemainingStepCount()}
+}
+
+func (run *Run) renewReservation(now time.Duration) {
+	isRequested := run.ledger.RequestSaveIfDue(now, run.getDemand())
+	if isRequested {
+		run.dispatcher.pending.LedgerSaves = append(run.dispatcher.pending.LedgerSaves, run.uid)
+	}
+}
+
+// PrepareLedger returns the next version of the ledger. The caller writes every version to the
+// run's catalog entry, in order, and then calls HandleLedgerSaved. A paused run reserves nothing.
+func (run *Run) PrepareLedger() *pb.Ledger {
+	run.activate()
+	next := run.ledger.PrepareVersion(run.getDemand())
+	next.EndpointLimits = run.inheritedLimits
+	if run.started {
+		next.EndpointLimits = run.exportLimits()
+	}
+	return next
+}
+
+// HandleLedgerSaved reports that a version from PrepareLedger is durable. It ignores nil and old versions.
+func (run *Run) HandleLedgerSaved(saved *pb.Ledger) {
+	run.ledger.HandleSaved(saved.GetVersion())
+	run.releaseWaiters(run.ledger.GetSavedVersion())
+}
+
+func (run *Run) reconcileAccount(session *worker, announcedCalls []*pb.AnnouncedCall) {
+	var unreportedCount int64
+	for _, announced := range announcedCalls {
+		if announced.GetRunUid() == uint64(run.uid) && !announced.GetFinished() {
+			unreportedCount++
+		}
+	}
+	callCount := session.callCounts[run.uid]
+	run.ledger.ReconcileAccount(uint64(session.id), session.sessionNumber, session, callCount, unreportedCount)
+}
+
+// GetAccountStatus implements budget.Session.
+func (worker *worker) GetAccountStatus() budget.AccountStatus {
+	return budget.AccountStatus{
+		AcceptsTasks:       worker.state == sessionActive,
+		HasUnreportedCalls: worker.busySlotCount > 0 || worker.state == sessionDisconnected,
+		HasEnded:           worker.state == sessionEnded,
+		EndTime:            worker.endTime,
+	}
+}
+
+// ledgerWaiter is a session that may neither get tasks nor end before version is saved.
+type ledgerWaiter struct {
+	session *worker
+	version uint64
+}
+
+// requireLedgerSaves holds back a session whose accounts have opened or closed until that is saved.
+func (dispatcher *Dispatcher) requireLedgerSaves(session *worker) {
+	for _, run := range dispatcher.runs {
+		version := run.requireLedgerSave()
+		if version > 0 {
+			run.ledgerWaiters = append(run.ledgerWaiters, ledgerWaiter{session, version})
+			session.unsavedLedgerCount++
+		}
+	}
+}
+
+// requireLedgerSave returns the version that will list the current accounts, or 0 if none is needed.
+func (run *Run) requireLedgerSave() (version uint64) {
+	version = run.ledger.RequireSave()
+	if version > 0 {
+		run.activate()
+	}
+	return version
+}
+
+func (run *Run) releaseWaiters(savedVersion uint64) {
+	run.ledgerWaiters = slices.DeleteFunc(run.ledgerWaiters, func(waiter ledgerWaiter) bool {
+		if waiter.version > savedVersion {
+			return false
+		}
+		waiter.session.unsavedLedgerCount--
+		run.dispatcher.offerWorker(waiter.session)
+		return true
+	})
+}
