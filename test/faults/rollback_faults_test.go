@@ -22,8 +22,8 @@ const rewindAdvice = "outstep rewind"
 var (
 	// windowRemoval is for a case that needs progress while the model holds a call of nearly every agent. The
 	// window of admission control depends on measured latencies, and is at times so small that those calls fill it.
-	windowRemoval = replaceCode("schedule/dispatch", "admission.go",
-		"return float64(endpoint.runningCount) < endpoint.window.limit &&", "return true &&")
+	windowRemoval = replaceCode("schedule/admission", "adaptive.go",
+		"MaxRunningCount: window.limit,", "MaxRunningCount: math.Inf(1),")
 	noWindowBinary = &binary{
 		name: "outstep-no-window", mainPackage: productPackage, substitutions: []substitution{windowRemoval},
 	}

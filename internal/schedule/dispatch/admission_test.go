@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/numeric"
 )
 
@@ -31,7 +32,7 @@ type service struct {
 // newService has one run with an agent for each slot, and endpoints about which nothing is known.
 func newService(t *testing.T, model *pb.Model, slotCounts ...int32) *service {
 	fixture := newFixture(t, slotCounts...)
-	setWindows(fixture.addRun(int32(fixture.statistics.SlotCount), 200, model), initialWindow)
+	setWindows(fixture.addRun(int32(fixture.statistics.SlotCount), 200, model), admission.InitialWindow)
 	return &service{fixture: fixture, open: map[CallID]Start{}, respond: respondInASecond}
 }
 
@@ -116,79 +117,21 @@ func TestRetryAfterDoesNotPauseAnotherModelAtTheSameURL(t *testing.T) {
 	require.Len(t, fixture.takeStarts(time.Second), 5)
 }
 
-func TestAQueueIsFoundWhateverCallOfTheFirstBurstArrivesFirst(t *testing.T) {
-	const interval = 200 * time.Millisecond
-	for seed := range uint64(10) {
-		service := newService(t, nil, initialWindow)
-		arrivalIndexes := rand.New(rand.NewPCG(seed, 1)).Perm(initialWindow)
-		freeTime := service.now + initialWindow*interval
-		service.respond = func(Start) (latency time.Duration, _ *pb.CallReport) {
-			if len(arrivalIndexes) > 0 {
-				latency, arrivalIndexes = time.Duration(arrivalIndexes[0]+1)*interval, arrivalIndexes[1:]
-				return latency, &pb.CallReport{}
-			}
-			freeTime = max(freeTime, service.now) + interval
-			return freeTime - service.now, &pb.CallReport{}
-		}
-		service.serveCalls(3 * initialWindow * interval)
-		assert.Equal(t, initialWindow, service.serveCalls(initialWindow*interval), "seed %d", seed)
-		assert.LessOrEqual(t, service.maxOpenCount, 4, "seed %d", seed)
-	}
-}
-
 func TestALoopbackURLIsAnEndpointOnEachMachine(t *testing.T) {
 	for url, expectedCount := range map[string]int{
-		"http://localhost:1": 2 * initialWindow, "http://[::1]:1": 2 * initialWindow, "http://a.invalid": initialWindow,
+		"http://localhost:1": 2 * admission.InitialWindow, "http://[::1]:1": 2 * admission.InitialWindow, "http://a.invalid": admission.InitialWindow,
 	} {
 		fixture := newFixture(t)
 		run := fixture.addIsolatedAgents(300, &pb.Model{Urls: []string{url}})
 		for id, machine := range []string{"a", "a", "b"} {
 			fixture.AddWorker(fixture.now, &pb.Announcement{WorkerId: uint64(id), SlotCount: 100, Machine: machine})
 		}
-		setWindows(run, initialWindow)
+		setWindows(run, admission.InitialWindow)
 		require.Len(t, fixture.takeStarts(0), expectedCount, url)
 		fixture.RemoveWorker(fixture.now, 2)
 		fixture.takeStarts(machineRetention)
 		require.Len(t, fixture.endpoints, 1)
 	}
-}
-
-func TestRejectionsThatDoNotDependOnLoadCostLittle(t *testing.T) {
-	for _, share := range []float64{0.005, 0.02, 0.03, 0.05, 0.1, 0.3} {
-		service, random := newService(t, nil, 200), rand.New(rand.NewPCG(1, 1))
-		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-			if random.Float64() < share {
-				return rejectCall(0)
-			}
-			return respondInASecond(start)
-		}
-		service.serveCalls(time.Minute)
-		assert.Greater(t, service.serveCalls(time.Minute), 200*60*9/10, share)
-	}
-}
-
-func TestCallsThatHangAmongFastOnesDoNotShrinkTheWindow(t *testing.T) {
-	service, callCount := newService(t, &pb.Model{Timeout: durationpb.New(2 * time.Second)}, 100), 0
-	service.respond = func(Start) (time.Duration, *pb.CallReport) {
-		if callCount++; callCount%10 == 0 {
-			return 2 * time.Second, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FAILED}
-		}
-		return time.Millisecond, &pb.CallReport{}
-	}
-	service.serveCalls(10 * time.Second)
-	service.serveCalls(10 * time.Second)
-	require.Equal(t, 100, service.maxOpenCount)
-}
-
-func TestAnOutageIsPolledAndThenForgotten(t *testing.T) {
-	service := newService(t, nil, 500)
-	service.serveCalls(10 * time.Second)
-	service.respond = func(Start) (time.Duration, *pb.CallReport) { return rejectCall(0) }
-	service.serveCalls(time.Minute)
-	require.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], 200)
-	service.respond = respondInASecond
-	service.serveCalls(3 * time.Second)
-	require.Greater(t, service.serveCalls(10*time.Second), 4900)
 }
 
 func TestFailoverKeepsTheWindowAndTheRate(t *testing.T) {
@@ -207,7 +150,7 @@ func TestFailoverKeepsTheWindowAndTheRate(t *testing.T) {
 		}
 		service.serveCalls(2 * time.Minute)
 		expectedCount := service.serveCalls(3 * time.Second)
-		setWindows(service.failOver(), initialWindow)
+		setWindows(service.failOver(), admission.InitialWindow)
 		var running []Start
 		for _, id := range slices.Sorted(maps.Keys(service.open)) {
 			running = append(running, service.open[id])
@@ -358,11 +301,35 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 			for _, route := range service.runs[0].routes {
 				require.Equal(property, callCounts[route.urlIndex], route.callCount)
 				require.True(property, 0 <= route.runningCount && route.runningCount <= route.callCount)
-				require.GreaterOrEqual(property, route.window.limit, 1.0)
+				require.GreaterOrEqual(property, route.limits.MaxRunningCount, 1.0)
 			}
 		}
 		clear(faultShares[:])
 		service.serveCalls(maxWorkerSuspension + time.Minute)
 		require.Greater(property, service.serveCalls(100*time.Second), 85*service.statistics.SlotCount)
 	})
+}
+
+func TestAFailoverStartsNoBatchSearchOnAKnownEndpoint(t *testing.T) {
+	service := newService(t, nil, 500)
+	service.respond = timeOutCall
+	service.serveCalls(10 * defaultTimeout)
+	service.saveLedger(service.runs[0])
+	setWindows(service.failOver(), admission.InitialWindow)
+	service.addWorker(1, 500)
+	service.serveCalls(defaultTimeout)
+	require.Less(t, service.maxOpenCount, admission.InitialWindow)
+}
+
+func TestASilentEndpointGetsAllSlotsAtMostOnce(t *testing.T) {
+	for kind, expectedCount := range map[pb.ModelKind]int{
+		pb.ModelKind_MODEL_KIND_HTTP: 500, pb.ModelKind_MODEL_KIND_OPENAI: admission.InitialWindow,
+	} {
+		service := newService(t, &pb.Model{Kind: kind}, 500)
+		service.respond = timeOutCall
+		service.serveCalls(2 * defaultTimeout)
+		require.Equal(t, expectedCount, service.maxOpenCount)
+		service.serveCalls(5 * defaultTimeout)
+		require.Equal(t, 2, service.maxOpenCount)
+	}
 }

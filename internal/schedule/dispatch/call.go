@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
 	"outstep/internal/world"
 )
 
@@ -64,7 +65,9 @@ type call struct {
 	// endpoint is nil for an announced call whose URL is unknown.
 	endpoint  *endpoint
 	startTime time.Duration
-	admission admission
+	snapshot  admission.Snapshot
+	// isStartTimeKnown is set if startTime is when the call was sent to its endpoint.
+	isStartTimeKnown bool
 	// isWaiting is set while the call is in worker.waiting.
 	isWaiting bool
 	// Only setCallState and promoteCall change these two, since counters depend on them.
@@ -220,7 +223,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		// Its report has overtaken that of the call whose slot it took, so its latency is unknown.
 		startTime := call.startTime
 		dispatcher.endWait(now, call)
-		call.startTime, call.admission.isKnown = startTime, false
+		call.startTime, call.isStartTimeKnown = startTime, false
 	}
 	if call.endpoint != nil && !call.isWaiting {
 		call.run.updateEndpoint(now, call, report)

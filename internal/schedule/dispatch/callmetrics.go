@@ -39,15 +39,8 @@ func (run *Run) BuildCallMetrics() *pb.CallMetrics {
 		RetryCount: counters.retryCount, LostCount: counters.lostCount,
 	}
 	for _, route := range run.routes {
-		concurrencyLimit, rateLimit := route.window.limit, math.Inf(1)
-		switch route.throttle.mode {
-		case throttleConcurrency:
-			concurrencyLimit = min(concurrencyLimit, route.throttle.getConcurrencyLimit())
-		case throttleSlowStart, throttleRate:
-			rateLimit = route.throttle.getRate()
-		}
-		metrics.ConcurrencyLimit += math.Ceil(concurrencyLimit)
-		metrics.RateLimit += rateLimit
+		metrics.ConcurrencyLimit += math.Ceil(route.limits.MaxRunningCount)
+		metrics.RateLimit += route.limits.CallsPerSecond
 		// A run's last endpoints are never conditionDown, even if they fail.
 		if route.condition == conditionDown || route.consecutiveFailureCount >= endpointFailureThreshold {
 			metrics.FailingEndpointCount++

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"outstep/internal/schedule/admission"
 	"outstep/internal/world"
 )
 
@@ -76,12 +77,13 @@ type Dispatcher struct {
 	workers          map[WorkerID]*worker
 	machines         map[string]*machine
 	// endpoints has those of all runs.
-	endpoints map[endpointKey]*endpoint
-	pool      workerPool
-	heldCalls callIndex
-	freeCalls []*call
-	timers    timerHeap
-	random    *rand.Rand
+	endpoints     map[endpointKey]*endpoint
+	newController func() admission.Controller
+	pool          workerPool
+	heldCalls     callIndex
+	freeCalls     []*call
+	timers        timerHeap
+	random        *rand.Rand
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue        []*call
 	nextUnsavedScanTime time.Duration
@@ -112,10 +114,15 @@ type Statistics struct {
 // variants, count up from one of 2^63 origins, so two dispatchers that each issue n
 // of them share one with probability n / 2^62.
 func New(seed uint64) *Dispatcher {
+	return NewWithControllers(seed, func() admission.Controller { return admission.NewAdaptive() })
+}
+
+// NewWithControllers is New with another admission controller. It calls newController for each endpoint.
+func NewWithControllers(seed uint64, newController func() admission.Controller) *Dispatcher {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &Dispatcher{
 		workers: map[WorkerID]*worker{}, machines: map[string]*machine{}, endpoints: map[endpointKey]*endpoint{},
-		random: random, lastCallID: CallID(random.Int64()),
+		newController: newController, random: random, lastCallID: CallID(random.Int64()),
 	}
 }
 

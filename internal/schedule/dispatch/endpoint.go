@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
 	"outstep/internal/world"
 )
 
@@ -25,12 +27,69 @@ type endpoint struct {
 	pool *workerPool
 	// callCount counts the calls that occupy a slot. runningCount leaves out those that wait at their worker.
 	callCount, runningCount int
-	// burstSize counts the calls that have started since the latest report.
-	burstSize int32
 
-	window   window
-	throttle throttle
+	controller admission.Controller
+	// limits is the controller's latest result.
+	limits admission.Limits
 	health
+}
+
+// updateController passes an event to the controller.
+func (endpoint *endpoint) updateController(sendEvent func(admission.Controller)) {
+	sendEvent(endpoint.controller)
+	endpoint.limits = endpoint.controller.GetLimits()
+}
+
+// observeStart precedes the moment at which a call is counted as running.
+func (endpoint *endpoint) observeStart(now time.Duration, start admission.Start) admission.Snapshot {
+	endpoint.silence.observeStart(now, start.RunningCount)
+	snapshot := endpoint.controller.ObserveStart(now, start)
+	endpoint.limits = endpoint.controller.GetLimits()
+	return snapshot
+}
+
+// observeEnd processes the report of a call that is still counted as running. Call ids increase with time.
+func (endpoint *endpoint) observeEnd(
+	now time.Duration, end *admission.End, callID uint64, modelLatency time.Duration,
+) (needsHealthCheck bool) {
+	endpoint.controller.ObserveEnd(now, *end)
+	endpoint.limits = endpoint.controller.GetLimits()
+	return endpoint.observeOutcome(now, end, callID, modelLatency)
+}
+
+// exportLimits is admission.Controller.Export.
+func (endpoint *endpoint) exportLimits(now time.Duration) *pb.EndpointLimits {
+	return endpoint.controller.Export(now)
+}
+
+// importLimits is admission.Controller.Import.
+func (endpoint *endpoint) importLimits(now time.Duration, state *pb.EndpointLimits, timeout time.Duration) bool {
+	isAdopted := endpoint.controller.Import(now, state, timeout)
+	endpoint.limits = endpoint.controller.GetLimits()
+	return isAdopted
+}
+
+// canStartCall reports whether the limits admit a call now, and a worker can take it.
+func (endpoint *endpoint) canStartCall(now time.Duration, isPrefetch bool) bool {
+	limits := &endpoint.limits
+	if !limits.AdmitsCall(now, endpoint.runningCount) {
+		return false
+	}
+	if isPrefetch {
+		return limits.MaxAssignedCount > 0 && endpoint.pool.peekFull() != nil &&
+			float64(endpoint.callCount) < limits.MaxAssignedCount
+	}
+	return endpoint.pool.peek() != nil
+}
+
+// isSaturated reports whether a further call would probably delay another.
+func (endpoint *endpoint) isSaturated() bool {
+	return float64(endpoint.runningCount) >= endpoint.limits.SaturatingCount
+}
+
+// hasSpareCapacity reports whether a speculative call would take nothing from ordinary ones.
+func (endpoint *endpoint) hasSpareCapacity() bool {
+	return float64(endpoint.runningCount) < endpoint.limits.SpareCount
 }
 
 // route is one of a run's endpoints.
@@ -122,13 +181,13 @@ func (run *Run) addRoutes(host *machine) {
 		if dispatcher.endpoints[key] == nil {
 			hash := world.ComputeDigest([]byte(key.machine + " " + key.url))
 			dispatcher.endpoints[key] = &endpoint{
-				endpointKey: key, hash: hash, pool: pool, window: window{limit: initialWindow},
+				endpointKey: key, hash: hash, pool: pool, controller: dispatcher.newController(),
 			}
 		}
-		if added := dispatcher.endpoints[key]; !added.hasLimits() {
-			// A user who limits the concurrency has stated what the service can take.
-			added.window.limit = max(added.window.limit, float64(run.model.GetMaxConcurrentCalls())/float64(len(urls)))
-		}
+		// A user who limits the concurrency has stated what the service can take.
+		dispatcher.endpoints[key].updateController(func(controller admission.Controller) {
+			controller.AssumeCapacity(float64(run.model.GetMaxConcurrentCalls()) / float64(len(urls)))
+		})
 		run.routes = append(run.routes, route{dispatcher.endpoints[key], run, int32(index)})
 		run.routeVersion++
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
@@ -118,7 +119,9 @@ func startRun(dispatcher *Dispatcher, spec *pb.RunSpec, board *scoreboard.Scoreb
 // setWindows lets tests of other subjects begin with endpoints of proven capacity.
 func setWindows(run *Run, limit float64) {
 	for _, route := range run.routes {
-		route.window.limit = limit
+		route.updateController(func(controller admission.Controller) {
+			controller.(*admission.Adaptive).SetWindow(limit)
+		})
 	}
 }
 

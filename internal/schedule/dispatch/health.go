@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/numeric"
 )
 
@@ -52,24 +53,26 @@ type health struct {
 	meanModelLatency numeric.RunningMean
 	fastModelTime    time.Duration
 	// lastAnsweredID is that of the newest call that succeeded.
-	lastAnsweredID CallID
+	lastAnsweredID uint64
 }
 
 // observeOutcome reports whether the endpoint's condition may have changed.
-func (health *health) observeOutcome(now time.Duration, call *call, report *pb.CallReport, hasTimedOut bool) bool {
-	switch report.GetOutcome() {
+func (health *health) observeOutcome(
+	now time.Duration, end *admission.End, callID uint64, modelLatency time.Duration,
+) bool {
+	switch end.Outcome {
 	case pb.Outcome_OUTCOME_CANCELED, pb.Outcome_OUTCOME_INPUT_UNAVAILABLE:
 		return false
 	case pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_FAILED:
-		if hasTimedOut {
+		if end.HasTimedOut {
 			health.silence.abandonedCount++
 		}
 		health.consecutiveFailureCount++
 		return health.consecutiveFailureCount == endpointFailureThreshold
 	case pb.Outcome_OUTCOME_SUCCEEDED:
-		if call.admission.isKnown {
-			health.lastAnsweredID = max(health.lastAnsweredID, call.id)
-			health.addLatency(now-call.startTime, report.GetModelLatency())
+		if end.IsStartTimeKnown {
+			health.lastAnsweredID = max(health.lastAnsweredID, callID)
+			health.addLatency(now-end.StartTime, modelLatency)
 		}
 	}
 	health.silence, health.consecutiveFailureCount = silence{startTime: now}, 0

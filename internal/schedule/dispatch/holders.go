@@ -44,7 +44,7 @@ func (pacer *movePacer) observeReport(now time.Duration, ended *call, report *pb
 		return
 	}
 	pacer.modelLatency.AddSample(float64(latency), latencyWindow)
-	if !ended.admission.isKnown {
+	if !ended.isStartTimeKnown {
 		return // Its startTime is not when it took the slot.
 	}
 	if overhead := float64(now - ended.startTime - latency); ended.isMove {

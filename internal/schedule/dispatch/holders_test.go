@@ -70,11 +70,11 @@ func TestHolders_PaceMovesOnlyIfFetchesAreSlow(t *testing.T) {
 func TestMovePacer_ExcludesTheRoundTripFromTheFetchTime(t *testing.T) {
 	const latency, roundTripTime = 100 * time.Millisecond, 50 * time.Millisecond
 	var pacer movePacer
-	report, known := &pb.CallReport{LatencyMicroseconds: latency.Microseconds()}, admission{isKnown: true}
-	pacer.observeReport(latency+roundTripTime, &call{admission: known}, report)
-	pacer.observeReport(latency+roundTripTime+time.Millisecond, &call{admission: known, isMove: true}, report)
+	report := &pb.CallReport{LatencyMicroseconds: latency.Microseconds()}
+	pacer.observeReport(latency+roundTripTime, &call{isStartTimeKnown: true}, report)
+	pacer.observeReport(latency+roundTripTime+time.Millisecond, &call{isStartTimeKnown: true, isMove: true}, report)
 	require.False(t, pacer.areCallsShort())
-	pacer.observeReport(2*latency+roundTripTime, &call{admission: known, isMove: true}, report)
+	pacer.observeReport(2*latency+roundTripTime, &call{isStartTimeKnown: true, isMove: true}, report)
 	require.True(t, pacer.areCallsShort())
 }
 

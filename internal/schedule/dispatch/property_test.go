@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
 	"outstep/internal/world"
 )
 
@@ -213,7 +214,7 @@ func TestSpeculationAndFaultsPreserveLockstepInputs(t *testing.T) {
 	var total RunStatistics
 	rapid.Check(t, func(t *rapid.T) {
 		cluster, failureShare := drawCluster(t), rapid.SampledFrom([]float64{0, 0.1}).Draw(t, "failure_share")
-		cluster.initialWindow = rapid.SampledFrom([]float64{1e6, initialWindow, 2}).Draw(t, "initial_window")
+		cluster.initialWindow = rapid.SampledFrom([]float64{1e6, admission.InitialWindow, 2}).Draw(t, "initial_window")
 		random, stepCount := cluster.random, int(cluster.spec.Steps*cluster.spec.AgentCount)
 		cluster.failOver()
 		for ; len(cluster.saved) < stepCount || len(cluster.calls) > 0; cluster.now += 10 * time.Millisecond {

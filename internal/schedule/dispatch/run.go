@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -18,6 +19,7 @@ type Run struct {
 	dispatcher          *Dispatcher
 	uid                 world.RunUID
 	model               *pb.Model
+	timeout             time.Duration // of one call
 	rules               world.Rules
 	agentCount          int32
 	firstStep, lastStep world.Step
@@ -152,6 +154,7 @@ func (run *Run) SetModel(model *pb.Model) {
 	hasNewEndpoints := run.routeVersion == 0 || !slices.Equal(model.GetUrls(), run.model.GetUrls()) ||
 		model.GetOpenai().GetModel() != run.model.GetOpenai().GetModel()
 	run.model = model
+	run.timeout = cmp.Or(model.GetTimeout().AsDuration(), defaultTimeout)
 	if hasNewEndpoints {
 		run.rebuildRoutes()
 	}
@@ -172,7 +175,7 @@ func (run *Run) Resume() {
 	}
 	run.paused, run.lastBilledFailure = false, Pause{}
 	run.activate()
-	run.endPauses()
+	run.cancelRetryAfter()
 	run.ledger.Resume()
 	for retry := range run.retries {
 		retry.failureCount, retry.billedFailureCount, retry.invalidCount = 0, 0, 0

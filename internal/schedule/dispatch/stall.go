@@ -66,7 +66,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	calls, endpointCount, workerCount := run.listOverdueCalls(now, silentLatencies*typicalLatency, unusualAge)
 	for _, call := range calls {
 		endpoint, worker := call.endpoint, call.worker
-		mayBeQueued := endpoint.lastAnsweredID < call.id || endpoint.window.hasQueue()
+		mayBeQueued := endpoint.lastAnsweredID < uint64(call.id) || endpoint.limits.HasQueue
 		if endpoint.silence.exceeds(now, endpoint.runningCount, endpointThreshold) && len(run.routes) > 1 &&
 			(endpoint.silence.isStalled || 2*endpointCount <= len(run.routes)) && run.hasHealthyRoute {
 			endpoint.silence.isStalled = true

@@ -1,4 +1,4 @@
-package dispatch
+package admission
 
 import (
 	"cmp"
@@ -10,8 +10,8 @@ import (
 
 // journal/admission-control.md has the measurements behind these constants.
 const (
-	// initialWindow calls end within the default timeout on a server that answers one call in 2 s.
-	initialWindow = 32
+	// InitialWindow calls end within the default timeout on a server that answers one call in 2 s.
+	InitialWindow = 32
 	// The horizon is this share of model.timeout. A growing window holds what the endpoint answers in a horizon.
 	horizonShare = 0.25
 	// A queue is harmless while latency is below both of these.
@@ -139,24 +139,24 @@ func (window *window) advanceTime(now time.Duration, callCount int) {
 	window.updateTime = now
 }
 
-// observeSuccess processes a call that callCount still includes.
-func (window *window) observeSuccess(now time.Duration, call *call, callCount int) {
-	latency, negligibleLatency := (now - call.startTime).Seconds(), window.getNegligibleLatency()
+func (window *window) observeSuccess(now time.Duration, call *End) {
+	callCount := call.RunningCount
+	latency, negligibleLatency := (now - call.StartTime).Seconds(), window.getNegligibleLatency()
 	weight := min(1, latency/negligibleLatency)
 	window.delivery.successCount++
 	window.delivery.weightedCount += weight * weight
 	window.batch.observeSuccess(now, window.delivery.successCount, window.timeout)
-	if !call.admission.isKnown {
+	if !call.IsStartTimeKnown {
 		window.current.modelCallCount++
 		return
 	}
 	if latency < window.getHorizon() {
-		window.fastSuccessTime, window.fastSuccessConcurrency = now, call.admission.concurrency
+		window.fastSuccessTime, window.fastSuccessConcurrency = now, call.Snapshot.concurrency
 	} else {
 		window.slowSuccessTime = now
 	}
 	if window.phase == phaseGrowing {
-		count := window.delivery.weightedCount - call.admission.delivery.weightedCount
+		count := window.delivery.weightedCount - call.Snapshot.delivery.weightedCount
 		window.limit = max(window.limit, count/max(latency, negligibleLatency)*window.getHorizon())
 		window.limit = window.recovery.raiseLimit(window.limit, latency, weight*weight)
 	}
@@ -164,7 +164,7 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 		window.current.idleStepCount++
 		window.current.idleTime += latency
 	} else {
-		window.updateBaseLatency(latency, &call.admission, float64(callCount))
+		window.updateBaseLatency(latency, &call.Snapshot, float64(callCount))
 		window.current.addModelCall(latency)
 		window.detectQueue(now, latency)
 		window.monitorSlowCalls(latency, false)
@@ -194,32 +194,32 @@ func (window *window) observeSuccess(now time.Duration, call *call, callCount in
 // observeTimeout shrinks the window to half of what the endpoint answered during the call, or to what it answers in
 // the unloaded latency if that is more. So a call that hangs among many that succeed changes
 // nothing, unless its step keeps timing out and all calls are slow enough to explain that.
-func (window *window) observeTimeout(call *call, callCount, previousFailureCount int) {
-	isOutage := window.recovery.observeTimeout(&call.admission, window.delivery.successCount)
-	successCount := window.delivery.successCount - call.admission.delivery.successCount
-	concurrency := float64(call.admission.concurrency)
+func (window *window) observeTimeout(call *End) {
+	isOutage := window.recovery.observeTimeout(&call.Snapshot, window.delivery.successCount)
+	successCount := window.delivery.successCount - call.Snapshot.delivery.successCount
+	concurrency := float64(call.Snapshot.concurrency)
 	window.batch.observeTimeout(successCount)
 	window.monitorSlowCalls(window.timeout, true)
 	if window.slowCalls.isUnloaded && successCount > 0.75*concurrency {
 		return
 	}
 	// Load makes calls slow before it makes them time out. Calls that hang among fast ones only fill the window.
-	if window.slowSuccessTime <= call.startTime && window.fastSuccessConcurrency > call.admission.concurrency/2 &&
-		window.fastSuccessTime >= call.startTime-numeric.ConvertSeconds(window.getHorizon()) {
+	if window.slowSuccessTime <= call.StartTime && window.fastSuccessConcurrency > call.Snapshot.concurrency/2 &&
+		window.fastSuccessTime >= call.StartTime-numeric.ConvertSeconds(window.getHorizon()) {
 		if window.phase == phaseGrowing {
-			window.limit = max(window.limit, 2*float64(min(call.admission.concurrency, window.fastSuccessConcurrency)))
+			window.limit = max(window.limit, 2*float64(min(call.Snapshot.concurrency, window.fastSuccessConcurrency)))
 		}
 		return
 	}
 	window.current.maxLatency = window.timeout
 	keptShare := max(0.5, min(0.9, 1.1*window.slowCalls.getUnloadedLatency()/window.timeout))
-	if limit := max(2, keptShare*successCount); limit < min(window.limit, float64(callCount)) {
+	if limit := max(2, keptShare*successCount); limit < min(window.limit, float64(call.RunningCount)) {
 		window.setLimit(phaseGrowing, limit)
 		window.nextDecreaseTime = 0
 		if !window.lacksQueue() {
 			window.slowFirstRound = nil // The endpoint may have been overloaded in that round too.
 		}
-	} else if previousFailureCount >= 2 && successCount < 16*concurrency && !window.lacksQueue() && !isOutage {
+	} else if call.StepFailureCount >= 2 && successCount < 16*concurrency && !window.lacksQueue() && !isOutage {
 		window.setLimit(phaseHolding, min(window.limit, max(2, concurrency/2)))
 	}
 }
@@ -236,7 +236,7 @@ func (window *window) monitorSlowCalls(latency float64, hasTimedOut bool) {
 // A latency within baseLatencyTolerance of the base latency includes no queue.
 const baseLatencyTolerance = 1.3
 
-func (window *window) updateBaseLatency(latency float64, start *admission, endConcurrency float64) {
+func (window *window) updateBaseLatency(latency float64, start *Snapshot, endConcurrency float64) {
 	startConcurrency := float64(start.concurrency)
 	concurrency := min(startConcurrency, endConcurrency)
 	window.firstLatency = cmp.Or(window.firstLatency, latency)
@@ -321,8 +321,8 @@ func (window *window) hasSimilarLatencies(round *round) bool {
 // recordSlowFirstRound precedes finishRound.
 func (window *window) recordSlowFirstRound() {
 	first := window.current
-	isFirst := window.reference.activeTime == 0 && window.limit >= initialWindow
-	if isFirst && first.getConcurrency() < 2*initialWindow && first.maxLatency < window.timeout &&
+	isFirst := window.reference.activeTime == 0 && window.limit >= InitialWindow
+	if isFirst && first.getConcurrency() < 2*InitialWindow && first.maxLatency < window.timeout &&
 		first.minLatency > max(window.getHorizon(), first.getLatency())/4 {
 		window.slowFirstRound = &first
 	}
@@ -528,7 +528,7 @@ func (window *window) tryIncrease(now time.Duration) {
 	}
 	// A window that grew during a period of idle steps would overload the endpoint when they end.
 	isIdlePeriod := 16*latency < min(window.heldLatency, 4*window.getNegligibleLatency())
-	if growth < 1.25 || isIdlePeriod && window.limit >= initialWindow {
+	if growth < 1.25 || isIdlePeriod && window.limit >= InitialWindow {
 		window.setLimit(phaseHolding, window.limit)
 		return
 	}

@@ -1,4 +1,4 @@
-package dispatch
+package admission
 
 const (
 	spanCycleCount = 8

@@ -1,4 +1,4 @@
-package dispatch
+package admission
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ const (
 	batchSilenceShare, batchDoublingShare = 0.5, 1.0 / 32
 )
 
-// batchSearch finds a service that answers only once it has more open calls than initialWindow.
+// batchSearch finds a service that answers only once it has more open calls than InitialWindow.
 //
 // Until it answers, it looks like a slow server, on which further calls would time out. So the search begins
 // late, when such a server would fail its first calls anyway, and the first response or timeout ends it.
@@ -31,28 +31,26 @@ type batchSearch struct {
 	size float64
 }
 
-// scheduleBatchSearch precedes the moment at which a call is counted as running. Only a user's own service can
-// wait for a batch, since a chat completion server must answer a single client.
-func (run *Run) scheduleBatchSearch(now time.Duration, endpoint *endpoint) {
-	window, search, timeout := &endpoint.window, &endpoint.window.batch, run.getTimeout().Seconds()
-	if search.isOver || search.deadline != 0 || float64(endpoint.runningCount+1) < window.limit ||
-		run.model.GetKind() != pb.ModelKind_MODEL_KIND_HTTP {
+// scheduleBatchSearch processes the start of a call that callCount includes. timeout is in seconds.
+func (window *window) scheduleBatchSearch(now time.Duration, callCount int, timeout float64) {
+	search := &window.batch
+	if search.deadline != 0 || float64(callCount) < window.limit {
 		return
 	}
-	deadline, timers := now+numeric.ConvertSeconds(batchSilenceShare*timeout), &run.dispatcher.timers
+	search.deadline = now + numeric.ConvertSeconds(batchSilenceShare*timeout)
 	if search.initialLimit > 0 {
-		deadline = now + numeric.ConvertSeconds(batchDoublingShare*timeout)
+		search.deadline = now + numeric.ConvertSeconds(batchDoublingShare*timeout)
 	}
-	search.deadline = deadline
-	timers.schedule(deadline, func() {
-		if search.isOver || search.deadline != deadline {
-			return
-		}
-		if search.deadline = 0; search.initialLimit == 0 {
-			search.initialLimit = window.limit
-		}
-		window.limit *= 2
-	})
+}
+
+func (window *window) continueBatchSearch(deadline time.Duration) {
+	search := &window.batch
+	if search.isOver || search.deadline != deadline {
+		return
+	}
+	search.deadline = 0
+	search.initialLimit = cmp.Or(search.initialLimit, window.limit)
+	window.limit *= 2
 }
 
 // endBatchSearch processes a report whose call callCount still includes.
@@ -61,7 +59,7 @@ func (window *window) endBatchSearch(now time.Duration, callCount int, outcome p
 	if outcome == pb.Outcome_OUTCOME_UNREACHABLE || outcome == pb.Outcome_OUTCOME_CANCELED ||
 		outcome == pb.Outcome_OUTCOME_INPUT_UNAVAILABLE || outcome == pb.Outcome_OUTCOME_REJECTED {
 		// A service that does not hold its calls may be starting, so the time until now does not count as silence.
-		if callCount <= initialWindow/2 {
+		if callCount <= InitialWindow/2 {
 			window.limit, *search = cmp.Or(search.initialLimit, window.limit), batchSearch{}
 		}
 		return

@@ -1,4 +1,4 @@
-package dispatch
+package admission
 
 import (
 	"math"
@@ -115,11 +115,6 @@ func (limits *throttleLimits) getConcurrencyLimit() float64 {
 	return limits.level * (1 + limits.getProbeShare())
 }
 
-func (throttle *throttle) admitsCall(now time.Duration, callCount int) bool {
-	return now >= throttle.nextStartTime &&
-		(throttle.mode != throttleConcurrency || float64(callCount) < throttle.getConcurrencyLimit())
-}
-
 func (throttle *throttle) getCycleSeconds(rate float64) float64 {
 	return max(min(cycleCallCount/rate, maxCycleTermSeconds), minCycleSeconds,
 		pausesPerCycle*min(throttle.pauseSeconds, maxCycleTermSeconds),
@@ -168,7 +163,8 @@ func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 }
 
 // observeRejection processes a call that was rejected while the endpoint's goodput was as given.
-func (throttle *throttle) observeRejection(now time.Duration, call *call, retryAfter time.Duration, goodput float64) {
+func (throttle *throttle) observeRejection(now time.Duration, call *End, goodput float64) {
+	retryAfter := call.RetryAfter
 	throttle.nextStartTime = max(throttle.nextStartTime, now+retryAfter)
 	throttle.lastActiveTime = now + retryAfter
 	throttle.quota.acceptedCount = max(0, throttle.quota.acceptedCount-1)
@@ -178,12 +174,12 @@ func (throttle *throttle) observeRejection(now time.Duration, call *call, retryA
 		return
 	}
 	throttle.trend.span.rejectionCount++
-	if call.admission.cycleNumber == throttle.cycleNumber {
+	if call.Snapshot.cycleNumber == throttle.cycleNumber {
 		throttle.pauseSeconds = retryAfter.Seconds()
-		throttle.beginCycle(now, float64(call.admission.concurrency-1), goodput)
+		throttle.beginCycle(now, float64(call.Snapshot.concurrency-1), goodput)
 	}
 	previous := &throttle.previous
-	if call.admission.cycleNumber+1 != throttle.cycleNumber {
+	if call.Snapshot.cycleNumber+1 != throttle.cycleNumber {
 		return
 	}
 	if previous.rejectionCount++; previous.rejectionCount == previous.callCount {

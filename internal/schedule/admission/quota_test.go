@@ -1,4 +1,4 @@
-package dispatch
+package admission
 
 import (
 	"math/rand/v2"
@@ -20,10 +20,10 @@ type quotaCase struct {
 	countsTokens  bool
 }
 
-func (test quotaCase) startService(t *testing.T) *service {
-	service, random := newService(t, nil, 200), rand.New(rand.NewPCG(1, 1))
+func (test quotaCase) startService() *service {
+	service, random := newService(200), rand.New(rand.NewPCG(1, 1))
 	used, resetTime := 0.0, service.now-time.Duration(random.Int64N(int64(test.interval)))
-	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
 		for resetTime <= service.now {
 			used, resetTime = 0, resetTime+test.interval
 		}
@@ -33,7 +33,7 @@ func (test quotaCase) startService(t *testing.T) *service {
 		if used++; test.countsTokens {
 			used += 0.4 * (random.ExpFloat64() - 1)
 		}
-		return respondInASecond(start)
+		return respondInASecond(started)
 	}
 	return service
 }
@@ -48,7 +48,7 @@ func (test quotaCase) measureRun(service *service) (share, rejections float64) {
 
 func TestAQuotaForEachIntervalIsUsedWithFewRejections(t *testing.T) {
 	for _, test := range []quotaCase{{600, time.Minute, 0, false}, {100, 10 * time.Second, time.Second, true}} {
-		share, rejections := test.measureRun(test.startService(t))
+		share, rejections := test.measureRun(test.startService())
 		assert.Greater(t, share, 0.92, "%+v", test)
 		assert.Less(t, rejections, 0.05, "%+v", test)
 	}
@@ -56,13 +56,13 @@ func TestAQuotaForEachIntervalIsUsedWithFewRejections(t *testing.T) {
 
 func TestPeriodicOutagesAreNotMistakenForAQuota(t *testing.T) {
 	for _, outage := range []time.Duration{2 * time.Second, 10 * time.Second, 30 * time.Second} {
-		service := newService(t, nil, 10)
-		service.addIsolatedAgents(100, nil)
-		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		service := newService(10)
+		service.addAgents(100)
+		service.respond = func(started *call) (time.Duration, *pb.CallReport) {
 			if service.now%time.Minute < outage {
 				return rejectCall(0)
 			}
-			return respondInASecond(start)
+			return respondInASecond(started)
 		}
 		share := float64(service.serveCalls(time.Hour)) / 10 / 60 / (time.Minute - outage).Seconds()
 		assert.Greater(t, share, 0.9, outage)
@@ -70,9 +70,9 @@ func TestPeriodicOutagesAreNotMistakenForAQuota(t *testing.T) {
 }
 
 func TestTheRateRecoversAfterAQuotaIsLifted(t *testing.T) {
-	service := quotaCase{size: 1000, interval: 10 * time.Second}.startService(t)
+	service := quotaCase{size: 1000, interval: 10 * time.Second}.startService()
 	service.serveCalls(2 * time.Minute)
-	require.InDelta(t, 100, service.runs[0].routes[0].throttle.quota.rate, 10)
+	require.InDelta(t, 100, service.controller.throttle.quota.rate, 10)
 	service.respond = respondInASecond
 	service.serveCalls(3 * time.Minute)
 	require.Greater(t, service.serveCalls(10*time.Second), 1900)

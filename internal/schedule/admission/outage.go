@@ -1,4 +1,4 @@
-package dispatch
+package admission
 
 // outageRecovery restores a window that an outage has shrunk. Experiments would take
 // hours for that, since their rounds need many responses and the window has two calls.
@@ -24,7 +24,7 @@ func (recovery *outageRecovery) observeRound(last *round, limit, timeout float64
 }
 
 // observeTimeout reports whether an outage, in which hardly any call succeeds, explains the timeout.
-func (recovery *outageRecovery) observeTimeout(start *admission, successCount float64) bool {
+func (recovery *outageRecovery) observeTimeout(start *Snapshot, successCount float64) bool {
 	if successCount-start.delivery.successCount+1 <= float64(start.concurrency)/minRoundSize {
 		recovery.isActive, recovery.successCount = recovery.target.modelCallCount > 0, successCount
 	}

@@ -1,4 +1,4 @@
-package dispatch
+package admission
 
 import (
 	"math"
@@ -24,13 +24,13 @@ var slowLatencies = map[string]func(*rand.Rand) float64{
 
 // measureSlowServer returns the share of the attainable goodput, and the timeouts per
 // success, from 20 to 40 minutes after the start on a FIFO server that runs capacity calls at once.
-func measureSlowServer(t *testing.T, name string, capacity int) (share, timeoutShare float64) {
+func measureSlowServer(name string, capacity int) (share, timeoutShare float64) {
 	const slotCount, duration = 400, 20 * time.Minute
-	service, random := newService(t, &pb.Model{Kind: pb.ModelKind_MODEL_KIND_OPENAI}, slotCount),
-		rand.New(rand.NewPCG(1, 1))
+	service, random := newService(slotCount), rand.New(rand.NewPCG(1, 1))
+	service.mayAwaitBatch = false
 	freeTimes := make([]time.Duration, capacity)
 	var unloadedTime, unloadedSuccessCount time.Duration
-	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
 		latency := numeric.ConvertSeconds(slowLatencies[name](random))
 		if unloadedTime += min(latency, defaultTimeout); latency < defaultTimeout {
 			unloadedSuccessCount++
@@ -38,7 +38,7 @@ func measureSlowServer(t *testing.T, name string, capacity int) (share, timeoutS
 		freeTime := &freeTimes[slices.Index(freeTimes, slices.Min(freeTimes))]
 		latency += max(0, *freeTime-service.now)
 		if *freeTime = service.now + min(latency, defaultTimeout); latency >= defaultTimeout {
-			return timeOutCall(start)
+			return timeOutCall(started)
 		}
 		return latency, &pb.CallReport{}
 	}
@@ -50,14 +50,14 @@ func measureSlowServer(t *testing.T, name string, capacity int) (share, timeoutS
 
 func TestCallsNearTheTimeoutFillAllSlotsOfAnUnlimitedBackend(t *testing.T) {
 	for name := range slowLatencies {
-		share, _ := measureSlowServer(t, name, 400)
+		share, _ := measureSlowServer(name, 400)
 		assert.Greater(t, share, 0.9, name)
 	}
 }
 
 func TestCallsNearTheTimeoutUseMostOfAFiniteBackend(t *testing.T) {
 	for _, capacity := range []int{16, 100} {
-		share, timeoutShare := measureSlowServer(t, "lognormal, mean 30", capacity)
+		share, timeoutShare := measureSlowServer("lognormal, mean 30", capacity)
 		assert.Greater(t, share, 0.85, capacity)
 		assert.Less(t, timeoutShare, 0.1, "3%% time out without load; capacity %d", capacity)
 	}

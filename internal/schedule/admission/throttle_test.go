@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"outstep/internal/pb"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRejectionsThatDoNotDependOnLoadCostLittle(t *testing.T) {
+	for _, share := range []float64{0.005, 0.02, 0.03, 0.05, 0.1, 0.3} {
+		service, random := newService(200), rand.New(rand.NewPCG(1, 1))
+		service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+			if random.Float64() < share {
+				return rejectCall(0)
+			}
+			return respondInASecond(started)
+		}
+		service.serveCalls(time.Minute)
+		assert.Greater(t, service.serveCalls(time.Minute), 200*60*9/10, share)
+	}
+}
+
+func TestAnOutageIsPolledAndThenForgotten(t *testing.T) {
+	service := newService(500)
+	service.serveCalls(10 * time.Second)
+	service.respond = func(*call) (time.Duration, *pb.CallReport) { return rejectCall(0) }
+	service.serveCalls(time.Minute)
+	require.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], 200)
+	service.respond = respondInASecond
+	service.serveCalls(3 * time.Second)
+	require.Greater(t, service.serveCalls(10*time.Second), 4900)
+}
+
+func TestAThrottleEndsAlthoughCallsStartInBatches(t *testing.T) {
+	service := newService(500)
+	respondInBatches := func(started *call) (time.Duration, *pb.CallReport) {
+		latency, report := respondInASecond(started)
+		return (service.now + latency).Truncate(2*time.Millisecond) - service.now, report
+	}
+	service.respond = func(*call) (time.Duration, *pb.CallReport) {
+		service.respond = respondInBatches
+		return rejectCall(time.Millisecond)
+	}
+	throttle := &service.controller.throttle
+	service.serveCalls(time.Second)
+	require.NotEqual(t, throttleOff, throttle.mode)
+	service.serveCalls(2 * time.Minute)
+	require.Equal(t, throttleOff, throttle.mode, "a throttle disables prefetching and speculation")
+}
+
+func TestTheRateRecoversSoonAfterMostCallsWereRejectedForAnHour(t *testing.T) {
+	service, random := newService(50), rand.New(rand.NewPCG(1, 1))
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+		if random.Float64() < 0.7 {
+			return rejectCall(0)
+		}
+		return respondInASecond(started)
+	}
+	service.serveCalls(time.Hour)
+	service.respond = respondInASecond
+	service.serveCalls(5 * time.Minute)
+	require.Greater(t, service.serveCalls(time.Minute), 50*55)
+}
+
+func TestARaisedLimitIsFoundWithinHoursOfALongRetryAfter(t *testing.T) {
+	service, freeTime, retryAfter := newService(4), time.Duration(0), time.Duration(0)
+	service.addAgents(100)
+	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
+		if service.now < freeTime {
+			return rejectCall(retryAfter)
+		}
+		freeTime = service.now + time.Second
+		return time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(5 * time.Minute)
+	retryAfter = time.Hour
+	service.serveCalls(time.Hour)
+	service.respond = respondInASecond
+	service.serveCalls(2 * time.Hour)
+	require.Greater(t, service.serveCalls(time.Minute), 4*55)
+}

@@ -1,0 +1,71 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"outstep/internal/pb"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAQueueIsFoundWhateverCallOfTheFirstBurstArrivesFirst(t *testing.T) {
+	const interval = 200 * time.Millisecond
+	for seed := range uint64(10) {
+		service := newService(InitialWindow)
+		arrivalIndexes := rand.New(rand.NewPCG(seed, 1)).Perm(InitialWindow)
+		freeTime := service.now + InitialWindow*interval
+		service.respond = func(*call) (latency time.Duration, _ *pb.CallReport) {
+			if len(arrivalIndexes) > 0 {
+				latency, arrivalIndexes = time.Duration(arrivalIndexes[0]+1)*interval, arrivalIndexes[1:]
+				return latency, &pb.CallReport{}
+			}
+			freeTime = max(freeTime, service.now) + interval
+			return freeTime - service.now, &pb.CallReport{}
+		}
+		service.serveCalls(3 * InitialWindow * interval)
+		assert.Equal(t, InitialWindow, service.serveCalls(InitialWindow*interval), "seed %d", seed)
+		assert.LessOrEqual(t, service.maxOpenCount, 4, "seed %d", seed)
+	}
+}
+
+func TestCallsThatHangAmongFastOnesDoNotShrinkTheWindow(t *testing.T) {
+	service, callCount := newService(100), 0
+	service.timeout = 2 * time.Second
+	service.respond = func(*call) (time.Duration, *pb.CallReport) {
+		if callCount++; callCount%10 == 0 {
+			return 2 * time.Second, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FAILED}
+		}
+		return time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(10 * time.Second)
+	service.serveCalls(10 * time.Second)
+	require.Equal(t, 100, service.maxOpenCount)
+}
+
+func TestSlowCallsFillAllSlotsOfAnUnlimitedBackendBeforeAndAfterAnOutage(t *testing.T) {
+	const slotCount = 500
+	for _, latency := range []time.Duration{10 * time.Second, 20 * time.Second, 30 * time.Second, 45 * time.Second} {
+		service := newService(slotCount)
+		for _, period := range []string{"before", "after"} {
+			service.respond = respondAfter(latency)
+			service.serveCalls(defaultTimeout + 12*latency)
+			assert.Greater(t, service.serveCalls(20*latency), 19*slotCount, "%v, %s the outage", latency, period)
+			service.respond = timeOutCall
+			service.serveCalls(5 * time.Minute)
+		}
+	}
+}
+
+func TestFastCallsFillAllSlotsSoonAfterAnOutage(t *testing.T) {
+	service := newService(100)
+	service.respond = respondAfter(200 * time.Millisecond)
+	service.serveCalls(40 * time.Second)
+	service.respond = timeOutCall
+	service.serveCalls(3 * defaultTimeout)
+	service.respond = respondAfter(200 * time.Millisecond)
+	service.serveCalls(5 * time.Second)
+	require.Greater(t, service.serveCalls(10*time.Second), 4750)
+}
