@@ -5,6 +5,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/routing"
 )
 
 // Slots are only a ceiling. A call starts when the admission.Controller of its endpoint admits it. This file
@@ -19,30 +20,30 @@ const (
 
 // admitCall precedes the moment at which a call is counted as running.
 func (dispatcher *Dispatcher) admitCall(now time.Duration, call *call) {
-	call.worker.silence.observeStart(now, call.worker.busySlotCount)
+	call.worker.ResponseGap.ObserveStart(now, call.worker.BusySlotCount)
 	endpoint := call.endpoint
 	if endpoint == nil {
 		return
 	}
-	previousDeadline := endpoint.limits.TimerDeadline
+	previousDeadline := endpoint.GetLimits().TimerDeadline
 	call.isStartTimeKnown = call.kind != kindAnnounced
-	call.snapshot = endpoint.observeStart(now, admission.Start{
-		RunningCount: endpoint.runningCount, Timeout: call.run.timeout, IsAdopted: !call.isStartTimeKnown,
+	call.snapshot = endpoint.ObserveStart(now, admission.Start{
+		RunningCount: endpoint.RunningCount, Timeout: call.run.timeout, IsAdopted: !call.isStartTimeKnown,
 		// A chat completion server must answer a single client.
 		MayAwaitBatch: call.run.model.GetKind() == pb.ModelKind_MODEL_KIND_HTTP,
 	})
 	dispatcher.scheduleControllerTimer(endpoint, previousDeadline)
 	if call.isStartTimeKnown {
-		dispatcher.scheduleDecision(now, endpoint.limits.NextStartTime)
+		dispatcher.scheduleDecision(now, endpoint.GetLimits().NextStartTime)
 	}
 }
 
 // scheduleControllerTimer follows an event before which the endpoint's TimerDeadline was previousDeadline.
-func (dispatcher *Dispatcher) scheduleControllerTimer(endpoint *endpoint, previousDeadline time.Duration) {
-	if deadline := endpoint.limits.TimerDeadline; deadline != previousDeadline && deadline != 0 {
+func (dispatcher *Dispatcher) scheduleControllerTimer(endpoint *routing.Endpoint, previousDeadline time.Duration) {
+	if deadline := endpoint.GetLimits().TimerDeadline; deadline != previousDeadline && deadline != 0 {
 		dispatcher.timers.schedule(deadline, func() {
-			currentDeadline := endpoint.limits.TimerDeadline
-			endpoint.updateController(func(controller admission.Controller) { controller.ObserveTimer(deadline) })
+			currentDeadline := endpoint.GetLimits().TimerDeadline
+			endpoint.UpdateController(func(controller admission.Controller) { controller.ObserveTimer(deadline) })
 			dispatcher.scheduleControllerTimer(endpoint, currentDeadline)
 		})
 	}
@@ -59,7 +60,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	endpoint := call.endpoint
 	end := admission.End{
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
-		RunningCount: endpoint.runningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
+		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
 		HasPrefixCache: run.reliesOnCache(),
 	}
 	// The start of a prefetched call is known only to within the delay of a report.
@@ -72,11 +73,11 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		end.RetryAfter = report.GetRetryAfter().AsDuration()
 	}
 
-	previousDeadline := endpoint.limits.TimerDeadline
-	needsHealthCheck := endpoint.observeEnd(now, &end, uint64(call.id), report.GetModelLatency())
+	previousDeadline := endpoint.GetLimits().TimerDeadline
+	needsHealthCheck := endpoint.ObserveEnd(now, &end, uint64(call.id), report.GetModelLatency())
 	run.dispatcher.scheduleControllerTimer(endpoint, previousDeadline)
 	if isRejected {
-		run.dispatcher.scheduleDecision(now, endpoint.limits.NextStartTime)
+		run.dispatcher.scheduleDecision(now, endpoint.GetLimits().NextStartTime)
 	}
 	if needsHealthCheck {
 		run.dispatcher.nextHealthCheckTime = now
@@ -85,17 +86,17 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 
 // cancelRetryAfter lets an operator who has raised a quota override a long Retry-After.
 func (run *Run) cancelRetryAfter() {
-	for _, route := range run.routes {
-		route.updateController(admission.Controller.CancelRetryAfter)
+	for _, route := range run.routes.List() {
+		route.UpdateController(admission.Controller.CancelRetryAfter)
 	}
 }
 
 // exportLimits returns the states of the controllers by endpoint hash.
 func (run *Run) exportLimits() map[uint64]*pb.EndpointLimits {
 	exported := map[uint64]*pb.EndpointLimits{}
-	for _, route := range run.routes {
-		if state := route.exportLimits(run.dispatcher.decisionTime); state != nil {
-			exported[route.hash] = state
+	for _, route := range run.routes.List() {
+		if state := route.ExportLimits(run.dispatcher.decisionTime); state != nil {
+			exported[route.Hash] = state
 		}
 	}
 	return exported
@@ -107,10 +108,10 @@ func (run *Run) inheritLimits(now time.Duration, worker *worker) {
 	if len(run.inheritedLimits) == 0 || worker.callCounts[run.uid] == 0 {
 		return
 	}
-	for _, route := range run.routes {
-		isAdopted := route.importLimits(now, run.inheritedLimits[route.hash], run.timeout)
+	for _, route := range run.routes.List() {
+		isAdopted := route.ImportLimits(now, run.inheritedLimits[route.Hash], run.timeout)
 		if isAdopted {
-			run.dispatcher.scheduleDecision(now, route.limits.NextStartTime)
+			run.dispatcher.scheduleDecision(now, route.GetLimits().NextStartTime)
 		}
 	}
 }

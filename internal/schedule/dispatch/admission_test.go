@@ -130,7 +130,7 @@ func TestALoopbackURLIsAnEndpointOnEachMachine(t *testing.T) {
 		require.Len(t, fixture.takeStarts(0), expectedCount, url)
 		fixture.RemoveWorker(fixture.now, 2)
 		fixture.takeStarts(machineRetention)
-		require.Len(t, fixture.endpoints, 1)
+		require.Len(t, run.routes.List(), 1)
 	}
 }
 
@@ -298,10 +298,10 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 			for _, start := range service.open {
 				callCounts[start.URLIndex]++
 			}
-			for _, route := range service.runs[0].routes {
-				require.Equal(property, callCounts[route.urlIndex], route.callCount)
-				require.True(property, 0 <= route.runningCount && route.runningCount <= route.callCount)
-				require.GreaterOrEqual(property, route.limits.MaxRunningCount, 1.0)
+			for _, route := range service.runs[0].routes.List() {
+				require.Equal(property, callCounts[route.URLIndex], route.CallCount)
+				require.True(property, 0 <= route.RunningCount && route.RunningCount <= route.CallCount)
+				require.GreaterOrEqual(property, route.GetLimits().MaxRunningCount, 1.0)
 			}
 		}
 		clear(faultShares[:])

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
 )
 
 // Bottleneck is the reason why a run has no more calls in flight.
@@ -73,12 +74,12 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 		return BottleneckBackend
 	case run.ready.count == 0:
 		return BottleneckDependencies
-	case run.dispatcher.pool.peek() == nil:
+	case !run.dispatcher.cluster.HasFreeSlot():
 		return BottleneckSlots
 	case run.limiter.GetNextStartTime() > now || !run.isWithinLimits():
 		return BottleneckLimit
 	case run.dispatcher.truncated || run.ledger.CountReservedCalls() == 0 ||
-		now < run.movePacer.nextMoveTime && run.hasOpenRoute(now, false):
+		now < run.movePacer.nextMoveTime && run.routes.HasOpenRoute(now, false):
 		return BottleneckOutstep
 	default:
 		return BottleneckBackend
@@ -90,8 +91,8 @@ func (run *Run) GetBottleneck(now time.Duration) Bottleneck {
 	meter := run.bottleneckMeter
 	meter.setBottleneck(now+1, meter.latest)
 	bottleneck := Bottleneck(slices.Index(meter.durations[:], slices.Max(meter.durations[:])))
-	isUnsaturated := func(route route) bool {
-		return !route.isSaturated() && route.consecutiveFailureCount < endpointFailureThreshold
+	isUnsaturated := func(route routing.Route) bool {
+		return !route.IsSaturated() && !route.IsFailing()
 	}
 	// More slots help only if they would be spent on calls that the endpoints can serve.
 	switch isBusy := bottleneck == BottleneckSlots || bottleneck == BottleneckBackend; {
@@ -99,7 +100,7 @@ func (run *Run) GetBottleneck(now time.Duration) Bottleneck {
 		return BottleneckNone
 	case isBusy && meter.isMostlyOverhead():
 		return BottleneckOutstep
-	case isBusy && run.dispatcher.statistics.SlotCount > 0 && !slices.ContainsFunc(run.routes, isUnsaturated):
+	case isBusy && run.dispatcher.statistics.SlotCount > 0 && !slices.ContainsFunc(run.routes.List(), isUnsaturated):
 		return BottleneckBackend
 	default:
 		return bottleneck

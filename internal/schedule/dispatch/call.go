@@ -5,6 +5,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -63,7 +64,7 @@ type call struct {
 	world.AgentStep
 	worker *worker
 	// endpoint is nil for an announced call whose URL is unknown.
-	endpoint  *endpoint
+	endpoint  *routing.Endpoint
 	startTime time.Duration
 	snapshot  admission.Snapshot
 	// isStartTimeKnown is set if startTime is when the call was sent to its endpoint.
@@ -94,28 +95,30 @@ type call struct {
 	next *call
 }
 
-func (call *call) getAssignment() Assignment { return Assignment{call.worker.id, call.id} }
+func (call *call) getAssignment() Assignment { return Assignment{WorkerID(call.worker.ID), call.id} }
 
 // startCall returns the call and its Start, which is valid until the next one is added.
-func (run *Run) startCall(now time.Duration, step world.AgentStep, kind callKind, target placement) (*call, *Start) {
-	dispatcher, worker := run.dispatcher, target.worker
+func (run *Run) startCall(
+	now time.Duration, step world.AgentStep, kind callKind, target routing.Placement,
+) (*call, *Start) {
+	dispatcher, worker := run.dispatcher, target.Worker.Session.(*worker)
 	dispatcher.lastCallID++
 	started := dispatcher.allocateCall()
 	*started = call{
 		id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind,
-		worker: worker, endpoint: target.endpoint, isReusable: kind == kindOrdinary,
+		worker: worker, endpoint: target.Endpoint, isReusable: kind == kindOrdinary,
 	}
-	if worker.busySlotCount >= worker.slotCount {
-		worker.waiting, started.isWaiting = appendToQueue(worker.waiting, started), true
+	if worker.BusySlotCount >= worker.SlotCount {
+		worker.waiting, started.isWaiting = routing.AppendToQueue(worker.waiting, started), true
 	} else {
 		dispatcher.admitCall(now, started)
 	}
-	started.pair = run.pairCall(started, target.route)
+	started.pair = run.pairCall(started, target.Route)
 	dispatcher.setCallState(started, callRunning)
 	dispatcher.offerWorker(worker)
 	run.recordStart(now, started)
 
-	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.urlIndex}
+	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.URLIndex}
 	if retry := run.agents[step.Agent].retry; retry != nil {
 		start.KeyVariant, start.PreviousError = retry.keyVariant, retry.previousError
 	}
@@ -153,12 +156,12 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 // countCall adds delta to each counter that includes the call.
 func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 	if worker := call.worker; call.state.occupiesSlot() {
-		dispatcher.statistics.BusySlotCount -= min(worker.busySlotCount, worker.announcedSlotCount)
-		worker.busySlotCount += delta
-		dispatcher.statistics.BusySlotCount += min(worker.busySlotCount, worker.announcedSlotCount)
+		dispatcher.statistics.BusySlotCount -= min(worker.BusySlotCount, worker.announcedSlotCount)
+		worker.BusySlotCount += delta
+		dispatcher.statistics.BusySlotCount += min(worker.BusySlotCount, worker.announcedSlotCount)
 		if call.endpoint != nil {
-			if call.endpoint.callCount += delta; !call.isWaiting {
-				call.endpoint.runningCount += delta
+			if call.endpoint.CallCount += delta; !call.isWaiting {
+				call.endpoint.RunningCount += delta
 			}
 		}
 	}
@@ -237,7 +240,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.speculation.observeReport(now, call, report)
 		run.sampler.observeOutcome(now, call, report)
 		run.movePacer.observeReport(now, call, report)
-		call.worker.needsDeepPrefetch = run.needsDeepPrefetch()
+		call.worker.NeedsDeepPrefetch = run.needsDeepPrefetch()
 	}
 	switch isAttached := call.state.isAttached(); {
 	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:

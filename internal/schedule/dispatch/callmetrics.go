@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
 )
 
 // latencyBucketCount gives the last finite bucket a bound of 524 s.
@@ -35,14 +36,14 @@ func (run *Run) BuildCallMetrics() *pb.CallMetrics {
 	counters := &run.callCounters
 	metrics := &pb.CallMetrics{
 		OutcomeCounts: slices.Clone(counters.outcomeCounts[:]), LatencyCounts: slices.Clone(counters.latencyCounts[:]),
-		LatencyMicroseconds: counters.latencyMicroseconds, EndpointCount: int32(len(run.routes)),
+		LatencyMicroseconds: counters.latencyMicroseconds, EndpointCount: int32(len(run.routes.List())),
 		RetryCount: counters.retryCount, LostCount: counters.lostCount,
 	}
-	for _, route := range run.routes {
-		metrics.ConcurrencyLimit += math.Ceil(route.limits.MaxRunningCount)
-		metrics.RateLimit += route.limits.CallsPerSecond
-		// A run's last endpoints are never conditionDown, even if they fail.
-		if route.condition == conditionDown || route.consecutiveFailureCount >= endpointFailureThreshold {
+	for _, route := range run.routes.List() {
+		metrics.ConcurrencyLimit += math.Ceil(route.GetLimits().MaxRunningCount)
+		metrics.RateLimit += route.GetLimits().CallsPerSecond
+		// A run's last endpoints are never routing.ConditionDown, even if they fail.
+		if route.GetCondition() == routing.ConditionDown || route.IsFailing() {
 			metrics.FailingEndpointCount++
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -75,15 +76,11 @@ const maxStartsPerDecision = 256
 type Dispatcher struct {
 	runs, activeRuns []*Run
 	workers          map[WorkerID]*worker
-	machines         map[string]*machine
-	// endpoints has those of all runs.
-	endpoints     map[endpointKey]*endpoint
-	newController func() admission.Controller
-	pool          workerPool
-	heldCalls     callIndex
-	freeCalls     []*call
-	timers        timerHeap
-	random        *rand.Rand
+	cluster          *routing.Cluster
+	heldCalls        callIndex
+	freeCalls        []*call
+	timers           timerHeap
+	random           *rand.Rand
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
 	recheckQueue        []*call
 	nextUnsavedScanTime time.Duration
@@ -121,8 +118,8 @@ func New(seed uint64) *Dispatcher {
 func NewWithControllers(seed uint64, newController func() admission.Controller) *Dispatcher {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &Dispatcher{
-		workers: map[WorkerID]*worker{}, machines: map[string]*machine{}, endpoints: map[endpointKey]*endpoint{},
-		newController: newController, random: random, lastCallID: CallID(random.Int64()),
+		workers: map[WorkerID]*worker{}, cluster: routing.NewCluster(newController),
+		random: random, lastCallID: CallID(random.Int64()),
 	}
 }
 
@@ -178,7 +175,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 			deadline, ok = candidate, true
 		}
 	}
-	hasFreeSlot := dispatcher.pool.peek() != nil
+	hasFreeSlot := dispatcher.cluster.HasFreeSlot()
 	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
 		addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
@@ -205,7 +202,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			return
 		}
 		step, target := run.placeStep(now, isPrefetch)
-		isMove := run.countMove(now, &run.agents[step.Agent], target.worker)
+		isMove := run.countMove(now, &run.agents[step.Agent], target.Worker)
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		started.isMove = isMove
 	}
@@ -218,7 +215,7 @@ func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run
 	var best *Run
 	for _, run := range dispatcher.activeRuns {
 		if run.ready.count == 0 || run.limiter.GetNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
-			!run.hasOpenRoute(now, isPrefetch) && run.findProbe(now, isPrefetch) < 0 || !run.hasCapacity() {
+			!run.routes.HasOpenRoute(now, isPrefetch) && !run.routes.HasDueProbe(now, isPrefetch) || !run.hasCapacity() {
 			continue
 		}
 		if held, allowsMove := run.selectHolder(now, isPrefetch); held == nil && !allowsMove {

@@ -118,8 +118,8 @@ func startRun(dispatcher *Dispatcher, spec *pb.RunSpec, board *scoreboard.Scoreb
 
 // setWindows lets tests of other subjects begin with endpoints of proven capacity.
 func setWindows(run *Run, limit float64) {
-	for _, route := range run.routes {
-		route.updateController(func(controller admission.Controller) {
+	for _, route := range run.routes.List() {
+		route.UpdateController(func(controller admission.Controller) {
 			controller.(*admission.Adaptive).SetWindow(limit)
 		})
 	}

@@ -126,10 +126,9 @@ func (hedger *hedger) startCall(now time.Duration, agent world.AgentIndex) {
 	if hedger.credit < 1 {
 		return
 	}
-	if next, _ := run.findOpenRoute(now, false); next.pool.peek() == run.findLeaseHolder(agent).worker {
-		// The worker may be why the call is slow, so any other is preferred.
-		next.pool.add(next.pool.take(false))
-	}
+	// The worker may be why the call is slow, so any other is preferred.
+	next, _ := run.routes.FindOpenRoute(now, false)
+	next.SkipWorker(&run.findLeaseHolder(agent).worker.Worker)
 	run.speculation.startCall(now, agent, kindHedge)
 	hedger.credit--
 	run.statistics.HedgeCount++

@@ -2,11 +2,11 @@ package dispatch
 
 import (
 	"container/heap"
-	"slices"
 	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/numeric"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -61,21 +61,14 @@ func (pacer *movePacer) areCallsShort() bool {
 }
 
 // countMove precedes the start of an ordinary call. The loss of a holder is not counted, since no wait avoids it.
-func (run *Run) countMove(now time.Duration, state *agentState, target *worker) (isMove bool) {
+func (run *Run) countMove(now time.Duration, state *agentState, target *routing.Worker) (isMove bool) {
 	pacer, holder := &run.movePacer, state.affinity.workers[0]
 	isMove = state.fetchesPrivate && holder != target
-	if isMove && pacer.areCallsShort() && run.canKeepAgents(holder) {
+	if isMove && pacer.areCallsShort() && run.routes.CanCallFrom(holder) {
 		// Moves that the pacer could not prevent leave no debt.
 		pacer.nextMoveTime = min(max(pacer.nextMoveTime, now-maxMoveBurst*moveInterval), now) + moveInterval
 	}
 	return isMove
-}
-
-// canKeepAgents is false for a lost holder: one that has left or is failing, or whose endpoints are all down.
-func (run *Run) canKeepAgents(holder *worker) bool {
-	return holder.isReliable() && slices.ContainsFunc(run.routes, func(route route) bool {
-		return route.isReachableFrom(holder) && (route.condition != conditionDown || !run.hasHealthyRoute)
-	})
 }
 
 // selectHolder reports whether the next step may start on any worker. If not, selected
@@ -95,7 +88,7 @@ func (run *Run) selectHolder(now time.Duration, isPrefetch bool) (selected *work
 		}
 		queues.cursor++
 	}
-	return nil, !isPrefetch && len(first.steps[0]) > maxHeldStepsPerSlot*first.worker.slotCount
+	return nil, !isPrefetch && len(first.steps[0]) > maxHeldStepsPerSlot*first.worker.SlotCount
 }
 
 // findFirstHolder returns the queue of the worker that holds the first step in order, or nil.
@@ -108,7 +101,7 @@ func (run *Run) findFirstHolder() *workerQueue {
 	first, ok := queue.buckets.findFirstStep(run.board.GetLowestClock(), run.lastStep, run.isQueued)
 	state := &run.agents[first.Agent]
 	held := queue.byWorker.byHolder[state.affinity.workers[0]]
-	if !ok || !state.fetchesPrivate || held == nil || !run.canKeepAgents(held.worker) {
+	if !ok || !state.fetchesPrivate || held == nil || !run.routes.CanCallFrom(held.worker) {
 		return nil
 	}
 	// The holder may have become known after the step was queued.
@@ -119,37 +112,26 @@ func (run *Run) findFirstHolder() *workerQueue {
 }
 
 func (run *Run) canStartHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) bool {
-	if len(held.steps[0]) == 0 || !held.worker.hasRoom(isPrefetch) {
+	if len(held.steps[0]) == 0 || !held.worker.CanTakeTask(isPrefetch) {
 		return false
 	}
 	if run.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 {
 		return false
 	}
-	_, hasRoute := run.findRouteFrom(now, held.worker, isPrefetch)
+	_, hasRoute := run.routes.FindRouteFrom(now, held.worker, isPrefetch)
 	return hasRoute
 }
 
-// findRouteFrom returns the least loaded usable route that holder can reach.
-func (run *Run) findRouteFrom(now time.Duration, holder *worker, isPrefetch bool) (best route, ok bool) {
-	for _, candidate := range run.routes {
-		if candidate.canUseWorker(holder) && (!ok || candidate.callCount < best.callCount) &&
-			candidate.isUsable(now, isPrefetch) {
-			best, ok = candidate, true
-		}
-	}
-	return best, ok
-}
-
 // placeHeldStep dequeues the lowest step of a result of selectHolder.
-func (run *Run) placeHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) (world.AgentStep, placement) {
-	step, target := held.steps[0][0], placement{worker: held.worker}
+func (run *Run) placeHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) (world.AgentStep, routing.Placement) {
+	step, target := held.steps[0][0], routing.Placement{Worker: held.worker}
 	heap.Pop(&held.steps[0])
 	run.dequeueStep(step.Agent)
 	run.ready.byWorker.cursor++
-	target.route, _ = run.findRouteFrom(now, held.worker, isPrefetch)
-	if home := run.routes[run.getAffinity(step.Agent).homeIndex]; run.prefersHomes() &&
-		home.isReachableFrom(held.worker) && home.canReplace(now, target.route, isPrefetch) {
-		target.route = home
+	target.Route, _ = run.routes.FindRouteFrom(now, held.worker, isPrefetch)
+	if home := run.routes.List()[run.getAffinity(step.Agent).homeIndex]; run.prefersHomes() &&
+		home.IsReachableFrom(held.worker) && home.CanReplace(now, target.Route, isPrefetch) {
+		target.Route = home
 	}
 	return step, target
 }

@@ -48,7 +48,7 @@ func TestHolders_LeaveNoSlotIdleWhileCallsAreLong(t *testing.T) {
 	cluster := newFetchingCluster(t, 3000, 8, time.Second)
 	cluster.addMachines(300, 4)
 	cluster.runUntil(func() bool {
-		require.False(t, cluster.run.ready.count > 0 && cluster.run.hasOpenRoute(cluster.now, false))
+		require.False(t, cluster.run.ready.count > 0 && cluster.run.routes.HasOpenRoute(cluster.now, false))
 		return false
 	})
 }
@@ -60,7 +60,7 @@ func TestHolders_PaceMovesOnlyIfFetchesAreSlow(t *testing.T) {
 		cluster.addMachines(100, 4)
 		hasIdledSlot := false
 		cluster.runUntil(func() bool {
-			hasIdledSlot = cluster.run.ready.count > 0 && cluster.run.hasOpenRoute(cluster.now, false)
+			hasIdledSlot = cluster.run.ready.count > 0 && cluster.run.routes.HasOpenRoute(cluster.now, false)
 			return hasIdledSlot
 		})
 		require.Equal(t, expected, hasIdledSlot, "fetchTime %v", fetchTime)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -113,7 +114,7 @@ func TestAffinity_GivesEachAgentAHomeThatSurvivesAFailoverAndOtherEndpoints(t *t
 		spec, board := buildRow(1000, 1000, &pb.Model{Urls: urls})
 		run := startRun(New(seed), spec, board)
 		for agent := range world.AgentIndex(1000) {
-			homes = append(homes, run.routes[run.getAffinity(agent).homeIndex].url)
+			homes = append(homes, urls[run.routes.List()[run.getAffinity(agent).homeIndex].URLIndex])
 		}
 		return homes
 	}
@@ -135,7 +136,7 @@ func TestAffinity_IsLearnedFromAnnouncedCalls(t *testing.T) {
 	announced := announceCall(Start{Assignment: Assignment{Call: 1}, Run: run.uid}, false)
 	announced.Step, announced.UrlIndex = 1, (run.getAffinity(0).homeIndex+1)%5
 	fixture.AddWorker(fixture.now, &pb.Announcement{WorkerId: 3, SlotCount: 4, Calls: []*pb.AnnouncedCall{announced}})
-	require.Equal(t, announced.UrlIndex, run.routes[run.getAffinity(0).lastIndex].urlIndex)
+	require.Equal(t, announced.UrlIndex, run.routes.List()[run.getAffinity(0).lastIndex].URLIndex)
 	fixture.saveSteps(Start{Assignment: Assignment{3, 1}, Run: run.uid})
 	require.EqualValues(t, 3, fixture.takeOneStart(0).Worker)
 }
@@ -160,7 +161,7 @@ func (cluster *cachingCluster) checkQueue() {
 	require.LessOrEqual(cluster.t, cluster.getSkew(), run.rules.MaxSkew)
 	require.Nil(cluster.t, cluster.selectRun(cluster.now, false))
 	for _, worker := range cluster.workers {
-		require.LessOrEqual(cluster.t, len(worker.waiting), 1+worker.slotCount/slotsPerWaitingTask)
+		require.LessOrEqual(cluster.t, len(worker.waiting), 1+worker.SlotCount/routing.SlotsPerPrefetchedTask)
 	}
 }
 

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"iter"
 
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -16,8 +17,8 @@ type parkedStep struct {
 
 // resource is what a step waits for. One field is set.
 type resource struct {
-	endpoint *endpoint
-	worker   *worker
+	endpoint *routing.Endpoint
+	worker   *routing.Worker
 }
 
 // parkedSteps holds steps in arrival order, both in all and for each resource.

@@ -3,14 +3,14 @@ package dispatch
 import (
 	"slices"
 	"time"
+
+	"outstep/internal/schedule/routing"
 )
 
 // A slot that is refilled only after its report arrives is idle for one round
 // trip per call. So a full worker is sent further tasks, which wait there in
 // order and start the moment a call ends. journal/prefetch.md has the gains.
 const (
-	// A worker holds one waiting task, and one more for each slotsPerWaitingTask slots.
-	slotsPerWaitingTask = 16
 	// A waiting task cannot move to a worker that becomes free sooner. That costs nothing
 	// while the queue outlasts the slowest call, taken as this many mean latencies.
 	minReadyStepsPerSlot = 8
@@ -22,18 +22,8 @@ const (
 	// minLargeSlotCount slots they wait for half a mean latency whatever the tail, so a shorter queue suffices.
 	maxShortLatency           = 50 * time.Millisecond
 	minLargeSlotCount         = 64
-	slotsPerShortWaitingTask  = 2
 	minShortReadyStepsPerSlot = 2
 )
-
-func (worker *worker) canPrefetch() bool {
-	waitingCount, maxWaitingCount := worker.busySlotCount-worker.slotCount, worker.slotCount/slotsPerWaitingTask
-	if worker.needsDeepPrefetch {
-		maxWaitingCount = worker.slotCount / slotsPerShortWaitingTask
-	}
-	return worker.acceptsTasks() && worker.consecutiveFailureCount == 0 &&
-		0 <= waitingCount && waitingCount <= maxWaitingCount
-}
 
 func (run *Run) needsDeepPrefetch() bool {
 	cluster, latency := &run.dispatcher.statistics, run.speculation.meanLatency.Value
@@ -48,7 +38,7 @@ func (run *Run) canPrefetch() bool {
 		return false
 	}
 	cluster := &run.dispatcher.statistics
-	if run.reliesOnCache() && (cluster.SlotCount < slotsPerWaitingTask*cluster.WorkerCount ||
+	if run.reliesOnCache() && (cluster.SlotCount < routing.SlotsPerPrefetchedTask*cluster.WorkerCount ||
 		run.speculation.meanLatency.Value > float64(maxCachedPrefetchLatency)) {
 		return false
 	}
@@ -57,7 +47,7 @@ func (run *Run) canPrefetch() bool {
 		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
 	}
 	return run.ready.count >= minReadyCount &&
-		!run.limiter.HasLimit() && !run.hasSaturatedRoute &&
+		!run.limiter.HasLimit() && !run.routes.HasSaturatedRoute() &&
 		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
 }
 
@@ -78,5 +68,5 @@ func (worker *worker) removeWaitingCall(removed *call) {
 func (dispatcher *Dispatcher) endWait(now time.Duration, started *call) {
 	dispatcher.admitCall(now, started)
 	started.startTime, started.isWaiting = now, false
-	started.endpoint.runningCount++
+	started.endpoint.RunningCount++
 }

@@ -12,6 +12,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -163,7 +164,7 @@ func (cluster *faultyCluster) executeDecisions() {
 	waitingCount := 0
 	for worker, freeCount := range freeCounts {
 		waitingCount += int(max(0, -freeCount))
-		freeCounts[worker] += 1 + cluster.slotCounts[worker]/slotsPerWaitingTask
+		freeCounts[worker] += 1 + cluster.slotCounts[worker]/routing.SlotsPerPrefetchedTask
 	}
 	if slices.Min(freeCounts) < 0 || runningCount > limit ||
 		runningCount-waitingCount != cluster.dispatcher.GetStatistics().BusySlotCount {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"outstep/internal/schedule/locality"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -28,7 +29,7 @@ type readyQueue struct {
 }
 
 func newReadyQueue(agentCount int) readyQueue {
-	byWorker := workerQueues{byHolder: map[*worker]*workerQueue{}}
+	byWorker := workerQueues{byHolder: map[*routing.Worker]*workerQueue{}}
 	return readyQueue{buckets: newBucketQueue(agentCount), byWorker: byWorker}
 }
 

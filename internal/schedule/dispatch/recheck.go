@@ -21,7 +21,7 @@ func (dispatcher *Dispatcher) adoptCall(now time.Duration, worker *worker, annou
 	run := dispatcher.findRun(world.RunUID(announced.GetRunUid()))
 	if run != nil && run.acceptAnnouncedAgent(adopted.Agent) {
 		run.activate()
-		adopted.run, adopted.endpoint = run, run.findEndpoint(announced.GetUrlIndex(), worker)
+		adopted.run, adopted.endpoint = run, run.routes.FindEndpoint(announced.GetUrlIndex(), &worker.Worker)
 	}
 	if !announced.GetFinished() {
 		dispatcher.admitCall(now, adopted)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
 )
 
 const (
@@ -98,33 +99,33 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, report *pb.CallReport) {
 	worker, outcome := call.worker, report.GetOutcome()
 	if outcome != pb.Outcome_OUTCOME_CANCELED {
-		worker.silence = silence{startTime: now}
+		worker.ResponseGap = routing.ResponseGap{StartTime: now}
 	}
 	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {
-		worker.consecutiveFailureCount, worker.lastSuccessTime, dispatcher.lastSuccessTime = 0, now, now
+		worker.ConsecutiveFailureCount, worker.lastSuccessTime, dispatcher.lastSuccessTime = 0, now, now
 	}
 	// The failure of a speculative call must not take a worker from ordinary calls.
 	if call.kind.isSpeculative() || outcome != pb.Outcome_OUTCOME_UNREACHABLE && outcome != pb.Outcome_OUTCOME_FAILED {
 		return
 	}
 	if endpoint := call.endpoint; endpoint != nil {
-		if endpoint.condition == conditionDown && call.run.hasHealthyRoute {
+		if endpoint.GetCondition() == routing.ConditionDown && call.run.routes.HasHealthyRoute() {
 			return
 		}
 		// Other workers reach the endpoint, and each further attempt would stall a step for seconds.
-		if report.GetIsPathLost() && endpoint.silence.startTime > now-recentResponseAge &&
+		if report.GetIsPathLost() && endpoint.ResponseGap.StartTime > now-recentResponseAge &&
 			worker.lastSuccessTime < now-recentResponseAge {
 			dispatcher.suspendWorker(now, worker, getSuspensionAfter(min(now-call.startTime, minStallDuration)))
 		}
 	}
-	worker.consecutiveFailureCount++
+	worker.ConsecutiveFailureCount++
 	// A step that has failed before is a likelier cause than the worker.
 	isFirstFailure := call.state.isAttached() && call.run.agents[call.Agent].retry == nil
-	if worker.suspended || worker.consecutiveFailureCount < workerFailureThreshold ||
+	if worker.IsSuspended || worker.ConsecutiveFailureCount < workerFailureThreshold ||
 		outcome == pb.Outcome_OUTCOME_FAILED && !isFirstFailure {
 		return
 	}
-	suspension := dispatcher.drawBackoff(1 + worker.consecutiveFailureCount/max(1, worker.slotCount))
+	suspension := dispatcher.drawBackoff(1 + worker.ConsecutiveFailureCount/max(1, worker.SlotCount))
 	if dispatcher.lastSuccessTime > call.startTime && worker.lastSuccessTime < call.startTime {
 		// Only other workers succeeded meanwhile.
 		suspension += getSuspensionAfter(now - call.startTime)
@@ -138,12 +139,12 @@ func getSuspensionAfter(duration time.Duration) time.Duration {
 }
 
 func (dispatcher *Dispatcher) suspendWorker(now time.Duration, worker *worker, suspension time.Duration) {
-	if worker.suspended {
+	if worker.IsSuspended {
 		return
 	}
-	worker.suspended = true
+	worker.IsSuspended = true
 	dispatcher.timers.schedule(now+suspension, func() {
-		worker.suspended = false
+		worker.IsSuspended = false
 		dispatcher.offerWorker(worker)
 	})
 }

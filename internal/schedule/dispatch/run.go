@@ -9,6 +9,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/budget"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
@@ -47,12 +48,7 @@ type Run struct {
 	idleBuffer       []world.AgentStep
 	nextIdleSaveTime time.Duration
 
-	// routes lists the run's endpoints. routeVersion increases whenever it changes.
-	routes                    []route
-	routeVersion, routeCursor int
-	// These are the result of the latest checkRoutes.
-	hasHealthyRoute, hasSaturatedRoute bool
-	dueProbes                          []route
+	routes *routing.Table
 	// inheritedLimits is from the ledger of an earlier dispatcher.
 	inheritedLimits map[uint64]*pb.EndpointLimits
 
@@ -89,6 +85,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		retries: map[*retryState]struct{}{}, disconnectedCalls: map[*call]struct{}{},
 		ready:           newReadyQueue(int(spec.GetAgentCount())),
 		delayedAgents:   map[world.AgentIndex]bool{},
+		routes:          dispatcher.cluster.AddTable(),
 		ledger:          budget.NewLedger(entry),
 		inheritedLimits: entry.GetLedger().GetEndpointLimits(),
 	}
@@ -120,7 +117,7 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 	isRemoved := func(other *Run) bool { return other == run }
 	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, isRemoved)
 	dispatcher.activeRuns, run.isActive = slices.DeleteFunc(dispatcher.activeRuns, isRemoved), true
-	dispatcher.deleteUnusedEndpoints()
+	dispatcher.cluster.RemoveTable(run.routes)
 }
 
 func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run {
@@ -151,13 +148,9 @@ func (run *Run) getRemainingStepCount() int64 {
 
 // SetModel replaces the run's limits, timeouts and budgets.
 func (run *Run) SetModel(model *pb.Model) {
-	hasNewEndpoints := run.routeVersion == 0 || !slices.Equal(model.GetUrls(), run.model.GetUrls()) ||
-		model.GetOpenai().GetModel() != run.model.GetOpenai().GetModel()
 	run.model = model
 	run.timeout = cmp.Or(model.GetTimeout().AsDuration(), defaultTimeout)
-	if hasNewEndpoints {
-		run.rebuildRoutes()
-	}
+	run.routes.SetModel(model)
 	run.limiter.SetModel(model)
 	run.ledger.SetModel(model)
 }

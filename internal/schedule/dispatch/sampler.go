@@ -6,6 +6,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/locality"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -85,12 +86,12 @@ func (run *Run) selectSample(step world.AgentStep) bool {
 func (run *Run) isSampleDue() bool { return run.getTick() >= run.sampler.dueTick }
 
 // pairCall returns the pair of a call that is not attached yet, or nil.
-func (run *Run) pairCall(started *call, target route) *callPair {
+func (run *Run) pairCall(started *call, target routing.Route) *callPair {
 	step := started.AgentStep
-	if started.kind != kindOrdinary || run.agents[step.Agent].attempted || !target.isHealthy() {
+	if started.kind != kindOrdinary || run.agents[step.Agent].attempted || !target.IsHealthy() {
 		return nil
 	}
-	keepsEndpoint := target.endpoint == run.routes[run.getAffinity(step.Agent).lastIndex].endpoint
+	keepsEndpoint := target.Endpoint == run.routes.List()[run.getAffinity(step.Agent).lastIndex].Endpoint
 	sampler, tick, lastUseTick := &run.sampler, run.getTick(), run.agents[step.Agent].affinity.lastUseTick
 	pair, latencyTicks := sampler.unmatched, int64(run.callCounts.running+1)
 	if isCold := !keepsEndpoint || lastUseTick == 0 || tick-lastUseTick > int64(len(run.agents)/2); isCold {

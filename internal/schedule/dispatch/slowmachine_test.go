@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"outstep/internal/schedule/routing"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -15,8 +17,8 @@ func TestSlowFetchesDoNotKeepAMachineFromItsOwnAgents(t *testing.T) {
 	cluster.runUntil(func() bool {
 		if cluster.now < cluster.run.movePacer.nextMoveTime {
 			pacedCount++
-			for _, route := range cluster.run.routes {
-				require.NotEqual(t, conditionSlow, route.condition)
+			for _, route := range cluster.run.routes.List() {
+				require.NotEqual(t, routing.ConditionSlow, route.GetCondition())
 			}
 		}
 		return false
@@ -29,19 +31,19 @@ const degradedStepCount = 60
 // newDegradedCluster adds latency to the model on the first machine, once moves have been paced.
 func newDegradedCluster(
 	t *testing.T, machineCount int, agentCount, slotCount int32, latency time.Duration,
-) (*cachingCluster, *endpoint) {
+) (*cachingCluster, *routing.Endpoint) {
 	cluster := newFetchingCluster(t, agentCount, degradedStepCount, 2*time.Millisecond)
 	cluster.addMachines(machineCount, slotCount)
 	cluster.runUntil(func() bool { return cluster.run.GetLowestClock() >= 2 })
 	require.NotZero(t, cluster.run.movePacer.nextMoveTime, "moves were never paced")
 	cluster.addedLatencies = map[WorkerID]time.Duration{0: latency}
-	return cluster, cluster.run.findEndpoint(0, cluster.workers[0])
+	return cluster, cluster.run.routes.FindEndpoint(0, &cluster.workers[0].Worker)
 }
 
 func TestAgentsLeaveAMachineAtOnceWhenItsEndpointIsDown(t *testing.T) {
 	cluster, hung := newDegradedCluster(t, 3, 1800, 256, time.Hour)
-	cluster.runUntil(func() bool { return hung.condition == conditionDown })
-	require.Equal(t, conditionDown, hung.condition)
+	cluster.runUntil(func() bool { return hung.GetCondition() == routing.ConditionDown })
+	require.Equal(t, routing.ConditionDown, hung.GetCondition())
 	downTime := cluster.now
 	cluster.runUntil(func() bool { return cluster.run.ready.count == 0 })
 	require.Less(t, cluster.now-downTime, 200*time.Millisecond)
@@ -59,7 +61,7 @@ func TestABriefSlowdownOfItsModelDoesNotKeepAMachineFromItsOwnAgents(t *testing.
 	cluster, slowed := newDegradedCluster(t, 6, 600, 64, 100*time.Millisecond)
 	cluster.events.schedule(cluster.now+time.Second, func() { clear(cluster.addedLatencies) })
 	cluster.runUntil(func() bool {
-		require.Equal(t, conditionHealthy, slowed.condition)
+		require.Equal(t, routing.ConditionHealthy, slowed.GetCondition())
 		return false
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/numeric"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -175,8 +176,8 @@ func (speculation *speculation) startCalls(now time.Duration) {
 // rate limits and a part of the usage budgets that ordinary calls do not need.
 func (speculation *speculation) hasSpareCapacity(now time.Duration) bool {
 	run := speculation.run
-	next, isOpen := run.findOpenRoute(now, false)
-	return isOpen && next.hasSpareCapacity() && run.hasCapacity() && run.hasBudgetSurplus() &&
+	next, isOpen := run.routes.FindOpenRoute(now, false)
+	return isOpen && next.HasSpareCapacity() && run.hasCapacity() && run.hasBudgetSurplus() &&
 		run.limiter.HasSpareRate(now)
 }
 
@@ -184,7 +185,8 @@ func (speculation *speculation) hasSpareCapacity(now time.Duration) bool {
 func (speculation *speculation) startCall(now time.Duration, agent world.AgentIndex, kind callKind) (*call, *Start) {
 	run := speculation.run
 	step := world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}
-	started, start := run.startCall(now, step, kind, run.placeInRotation(now, false))
+	route := run.routes.TakeOpenRoute(now, false)
+	started, start := run.startCall(now, step, kind, routing.Placement{Route: route, Worker: route.TakeWorker(false)})
 	speculation.calls = append(speculation.calls, started)
 	start.KeyVariant = uint64(started.id)
 	return started, start
@@ -225,7 +227,7 @@ func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 		}
 		shortage += demand - counts.canceled
 	}
-	isWaiting := func(run *Run) bool { return run.ready.count > 0 && !run.hasOpenRoute(now, false) }
+	isWaiting := func(run *Run) bool { return run.ready.count > 0 && !run.routes.HasOpenRoute(now, false) }
 	if slices.ContainsFunc(dispatcher.activeRuns, func(run *Run) bool { return run.callCounts.speculative > 0 }) &&
 		slices.ContainsFunc(dispatcher.activeRuns, isWaiting) {
 		for _, run := range dispatcher.activeRuns {

@@ -34,16 +34,16 @@ func (run *Run) SetReruns(reruns *pb.Reruns) { run.ledger.SetReruns(reruns) }
 func (run *Run) recordStart(now time.Duration, started *call) {
 	run.lastCallID = started.id
 	run.statistics.StartedCallCount++
-	run.ledger.ObserveStart(uint64(started.worker.id))
+	run.ledger.ObserveStart(started.worker.ID)
 	run.limiter.ObserveStart(now, run.callCounts.running)
 }
 
 // recordCost processes the report of a call whose state does not reflect it yet.
 func (run *Run) recordCost(now time.Duration, call *call, report *pb.CallReport) {
 	if call.isAdopted && report.MayBeBilled() {
-		run.ledger.DeductBilledCall(uint64(call.worker.id))
+		run.ledger.DeductBilledCall(call.worker.ID)
 	}
-	call.usage = run.ledger.ObserveReport(uint64(call.worker.id), report, now-call.startTime, call.usage)
+	call.usage = run.ledger.ObserveReport(call.worker.ID, report, now-call.startTime, call.usage)
 	if report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED && call.state == callCanceled {
 		run.recordAbandonedResult(call)
 	}
@@ -135,14 +135,14 @@ func (run *Run) reconcileAccount(session *worker, announcedCalls []*pb.Announced
 		}
 	}
 	callCount := session.callCounts[run.uid]
-	run.ledger.ReconcileAccount(uint64(session.id), session.sessionNumber, session, callCount, unreportedCount)
+	run.ledger.ReconcileAccount(session.ID, session.sessionNumber, session, callCount, unreportedCount)
 }
 
 // GetAccountStatus implements budget.Session.
 func (worker *worker) GetAccountStatus() budget.AccountStatus {
 	return budget.AccountStatus{
 		AcceptsTasks:       worker.state == sessionActive,
-		HasUnreportedCalls: worker.busySlotCount > 0 || worker.state == sessionDisconnected,
+		HasUnreportedCalls: worker.BusySlotCount > 0 || worker.state == sessionDisconnected,
 		HasEnded:           worker.state == sessionEnded,
 		EndTime:            worker.endTime,
 	}
@@ -160,7 +160,7 @@ func (dispatcher *Dispatcher) requireLedgerSaves(session *worker) {
 		version := run.requireLedgerSave()
 		if version > 0 {
 			run.ledgerWaiters = append(run.ledgerWaiters, ledgerWaiter{session, version})
-			session.unsavedLedgerCount++
+			session.HoldCount++
 		}
 	}
 }
@@ -179,7 +179,7 @@ func (run *Run) releaseWaiters(savedVersion uint64) {
 		if waiter.version > savedVersion {
 			return false
 		}
-		waiter.session.unsavedLedgerCount--
+		waiter.session.HoldCount--
 		run.dispatcher.offerWorker(waiter.session)
 		return true
 	})

@@ -3,78 +3,52 @@ package dispatch
 import (
 	"slices"
 	"time"
+
+	"outstep/internal/schedule/routing"
 )
 
 // A worker notices a lost network path by itself. It cannot tell a hung server or proxy from a slow call, but the
 // dispatcher can: slow calls are spread over all endpoints and workers, and are mixed with fast ones. So a call is
-// stalled only if its endpoint or worker has answered none of minStalledCallCount calls, for longer than any recent
+// stalled only if its endpoint or worker has answered none of several calls, for longer than any recent
 // call took, while most endpoints or workers have no such call.
 // It is then canceled, and its step is repeated with the same idempotency key.
 const (
-	minStalledCallCount = 6
+	healthCheckInterval = 100 * time.Millisecond
 	minStallDuration    = 8 * time.Second
 	// An endpoint may be this many times slower than the typical one, even before its first response.
 	maxSlowLatencyRatio = 6
 )
 
-// silence is the time since an endpoint or worker last answered, without the time in which it had nothing to answer.
-type silence struct {
-	startTime time.Duration
-	// abandonedCount counts the calls that have since timed out or stalled.
-	abandonedCount int
-	isStalled      bool
-}
-
-// observeStart precedes a call that joins callCount others.
-func (silence *silence) observeStart(now time.Duration, callCount int) {
-	if callCount+silence.abandonedCount == 0 {
-		silence.startTime = now
-	}
-}
-
-// measure returns the duration of the silence and the number of unanswered calls, of which callCount are in flight.
-func (silence *silence) measure(now time.Duration, callCount int) (time.Duration, int) {
-	if callCount += silence.abandonedCount; callCount == 0 {
-		return 0, 0
-	}
-	return now - silence.startTime, callCount
-}
-
-func (silence *silence) exceeds(now time.Duration, callCount int, threshold time.Duration) bool {
-	duration, unansweredCount := silence.measure(now, callCount)
-	return callCount > 0 && unansweredCount >= minStalledCallCount && duration > threshold
-}
-
 func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	var longestLatency time.Duration
-	for _, route := range run.routes {
-		longestLatency = max(longestLatency, route.longestLatency)
+	for _, route := range run.routes.List() {
+		longestLatency = max(longestLatency, route.GetLongestLatency())
 	}
 	threshold, hasSilentPath := max(minStallDuration, longestLatency+longestLatency/8), false
 	endpointThreshold := max(threshold, maxSlowLatencyRatio*typicalLatency)
-	for _, route := range run.routes {
-		hasSilentPath = hasSilentPath || route.silence.exceeds(now, route.runningCount, endpointThreshold)
+	for _, route := range run.routes.List() {
+		hasSilentPath = hasSilentPath || route.ResponseGap.Exceeds(now, route.RunningCount, endpointThreshold)
 	}
 	for _, worker := range run.dispatcher.workers {
-		hasSilentPath = hasSilentPath || worker.silence.exceeds(now, worker.busySlotCount, threshold)
+		hasSilentPath = hasSilentPath || worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold)
 	}
 	if !hasSilentPath || typicalLatency == 0 {
 		return
 	}
 	// An age below the threshold also counts the holders of slow calls that began a little later.
 	unusualAge := max(threshold/2, longestLatency+longestLatency/16)
-	calls, endpointCount, workerCount := run.listOverdueCalls(now, silentLatencies*typicalLatency, unusualAge)
+	calls, endpointCount, workerCount := run.listOverdueCalls(now, routing.OverdueLatencyCount*typicalLatency, unusualAge)
 	for _, call := range calls {
 		endpoint, worker := call.endpoint, call.worker
-		mayBeQueued := endpoint.lastAnsweredID < uint64(call.id) || endpoint.limits.HasQueue
-		if endpoint.silence.exceeds(now, endpoint.runningCount, endpointThreshold) && len(run.routes) > 1 &&
-			(endpoint.silence.isStalled || 2*endpointCount <= len(run.routes)) && run.hasHealthyRoute {
-			endpoint.silence.isStalled = true
-			endpoint.silence.abandonedCount++
+		mayBeQueued := !endpoint.HasAnsweredFrom(uint64(call.id)) || endpoint.GetLimits().HasQueue
+		if endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) && len(run.routes.List()) > 1 &&
+			(endpoint.ResponseGap.IsStalled || 2*endpointCount <= len(run.routes.List())) && run.routes.HasHealthyRoute() {
+			endpoint.ResponseGap.IsStalled = true
+			endpoint.ResponseGap.AbandonedCount++
 			run.repeatCall(now, call)
-		} else if worker.silence.exceeds(now, worker.busySlotCount, threshold) &&
-			(worker.silence.isStalled || 2*workerCount <= len(run.dispatcher.workers) && !mayBeQueued) {
-			worker.silence.isStalled = true
+		} else if worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold) &&
+			(worker.ResponseGap.IsStalled || 2*workerCount <= len(run.dispatcher.workers) && !mayBeQueued) {
+			worker.ResponseGap.IsStalled = true
 			run.dispatcher.suspendWorker(now, worker, getSuspensionAfter(threshold))
 			run.repeatCall(now, call)
 		}
@@ -84,15 +58,15 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 // listOverdueCalls returns the running calls that hold a lease and are older than minAge. It
 // also counts the endpoints and the workers that have a call that has run for longer than threshold.
 func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []*call, endpointCount, workerCount int) {
-	endpoints, workers := map[*endpoint]bool{}, map[*worker]bool{}
+	endpoints, workers := map[*routing.Endpoint]bool{}, map[*worker]bool{}
 	for _, worker := range run.dispatcher.workers {
 		for _, call := range worker.calls {
 			age := now - call.startTime
-			if call.run != run || call.endpoint == nil || call.state != callRunning || age < max(minAge, minSilence) {
+			if call.run != run || call.endpoint == nil || call.state != callRunning || age < max(minAge, routing.MinOverdueTime) {
 				continue
 			}
 			// A probe must have time to succeed at the latency of its own endpoint.
-			if call.kind == kindOrdinary && float64(age) >= silentLatencies*call.endpoint.meanLatency.Value {
+			if call.kind == kindOrdinary && float64(age) >= routing.OverdueLatencyCount*call.endpoint.GetMeanLatency() {
 				calls = append(calls, call)
 			}
 			if age > threshold && !call.isWaiting {
@@ -109,4 +83,25 @@ func (run *Run) repeatCall(now time.Duration, stalled *call) {
 	run.statistics.LastError = "a model URL or a worker has stopped answering; its calls are being repeated elsewhere"
 	run.recordFailure(now, stalled, run.statistics.LastError)
 	run.enqueueStep(stalled.Agent)
+}
+
+// checkEndpoints updates the conditions of all endpoints, and repeats stalled calls.
+func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
+	if now < dispatcher.nextHealthCheckTime {
+		return
+	}
+	dispatcher.nextHealthCheckTime = now + healthCheckInterval
+	for _, run := range dispatcher.activeRuns {
+		if run.isRunning() {
+			typicalLatency := run.routes.GetTypicalLatency()
+			run.routes.CheckHealth(now, typicalLatency, run.movePacer.nextMoveTime)
+			run.repeatStalledCalls(now, typicalLatency)
+		}
+	}
+}
+
+// needsHealthCheck reports whether nextHealthCheckTime is a deadline.
+func (run *Run) needsHealthCheck() bool {
+	return run.isRunning() && (len(run.routes.List()) > 1 && run.ready.count > 0 ||
+		run.callCounts.running > 0 && max(len(run.routes.List()), len(run.dispatcher.workers)) > 1)
 }

@@ -65,7 +65,7 @@ func (dispatcher *Dispatcher) CountDrainingWorkers() (workerCount, busySlotCount
 	for _, worker := range dispatcher.workers {
 		if worker.state == sessionDraining {
 			workerCount++
-			busySlotCount += min(worker.busySlotCount, worker.announcedSlotCount)
+			busySlotCount += min(worker.BusySlotCount, worker.announcedSlotCount)
 		}
 	}
 	return workerCount, busySlotCount

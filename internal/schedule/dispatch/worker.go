@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -20,6 +21,9 @@ const (
 	commitTimeout = 25 * time.Millisecond
 )
 
+// machineRetention is how long the endpoints of a machine without workers are kept.
+const machineRetention = time.Minute
+
 type sessionState uint8
 
 const (
@@ -32,40 +36,35 @@ const (
 
 // worker is one session of a worker process.
 type worker struct {
-	id            WorkerID
+	// Worker.HoldCount is the number of ledgerWaiters for this session.
+	routing.Worker
 	name          string
-	machine       *machine
 	sessionNumber uint64
 	state         sessionState
 	endTime       time.Duration
 	roundTripTime time.Duration
 
-	// busySlotCount counts unreported calls. It includes waiting, the prefetched ones.
-	busySlotCount int
-	waiting       []*call
-	// needsDeepPrefetch is that of the run of the latest report.
-	needsDeepPrefetch bool
-	// slotCount is announcedSlotCount while the session is active, and then 0.
-	slotCount, announcedSlotCount int
+	// waiting has the prefetched calls, in the order in which they will start.
+	waiting []*call
+	// announcedSlotCount is SlotCount until the session drains.
+	announcedSlotCount int
 	// calls has those whose state isHeld.
 	calls []*call
 	// cachedValues has the announced values of the runs that are not added.
 	cachedValues []*pb.CachedValues
 
 	// callCounts has the worker's count for each run that is not added. An added run's is in its ledger.
-	callCounts map[world.RunUID]int64
-	// unsavedLedgerCount is the number of ledgerWaiters for this session.
-	unsavedLedgerCount int
-
-	silence                 silence
-	consecutiveFailureCount int
-	lastSuccessTime         time.Duration
-	suspended               bool
-	pooled, pooledAsFull    [scopeCount]bool
+	callCounts      map[world.RunUID]int64
+	lastSuccessTime time.Duration
 }
 
 func (worker *worker) listCalls() []*call {
 	return slices.SortedFunc(slices.Values(worker.calls), compareCallIDs)
+}
+
+// offerWorker follows any change that may let the worker take a task.
+func (dispatcher *Dispatcher) offerWorker(worker *worker) {
+	dispatcher.cluster.OfferWorker(&worker.Worker)
 }
 
 // AddWorker begins a worker's session, replacing an earlier one, and adopts the calls that it announces.
@@ -81,12 +80,14 @@ func (dispatcher *Dispatcher) AddWorker(now time.Duration, announcement *pb.Anno
 	dispatcher.pending.Cancels = slices.DeleteFunc(dispatcher.pending.Cancels, isForWorker)
 	slotCount := int(announcement.GetSlotCount())
 	added := &worker{
-		id: id, name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
-		slotCount: slotCount, announcedSlotCount: slotCount, machine: dispatcher.joinMachine(announcement.GetMachine()),
-		roundTripTime: announcement.GetRoundTripTime().AsDuration(),
-		callCounts:    map[world.RunUID]int64{},
-		cachedValues:  slices.Clone(announcement.GetCachedValues()),
+		name: announcement.GetName(), sessionNumber: announcement.GetSessionNumber(),
+		announcedSlotCount: slotCount,
+		roundTripTime:      announcement.GetRoundTripTime().AsDuration(),
+		callCounts:         map[world.RunUID]int64{},
+		cachedValues:       slices.Clone(announcement.GetCachedValues()),
 	}
+	added.Worker = routing.Worker{ID: uint64(id), Session: added, SlotCount: slotCount}
+	dispatcher.cluster.AddWorker(&added.Worker, announcement.GetMachine())
 	for uid, callCount := range announcement.GetCallCounts() {
 		added.callCounts[world.RunUID(uid)] = callCount
 	}
@@ -115,8 +116,8 @@ func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 	if drained == nil || drained.state != sessionActive {
 		return
 	}
-	dispatcher.statistics.SlotCount -= drained.slotCount
-	drained.state, drained.slotCount = sessionDraining, 0
+	dispatcher.statistics.SlotCount -= drained.SlotCount
+	drained.state, drained.SlotCount = sessionDraining, 0
 	for _, call := range drained.listCalls() {
 		if call.isSpeculating() {
 			call.run.cancelCall(call)
@@ -127,7 +128,7 @@ func (dispatcher *Dispatcher) DrainWorker(id WorkerID) {
 
 // closeAccountsIfDrained saves the final counts of a worker that no later coordinator will hear from.
 func (dispatcher *Dispatcher) closeAccountsIfDrained(worker *worker) {
-	if worker.state == sessionDraining && worker.busySlotCount == 0 {
+	if worker.state == sessionDraining && worker.BusySlotCount == 0 {
 		dispatcher.requireLedgerSaves(worker)
 	}
 }
@@ -135,7 +136,7 @@ func (dispatcher *Dispatcher) closeAccountsIfDrained(worker *worker) {
 // IsWorkerIdle reports whether a worker holds no call, no result that can be saved and no count that a ledger needs.
 func (dispatcher *Dispatcher) IsWorkerIdle(id WorkerID) bool {
 	worker, needsWorker := dispatcher.workers[id], func(held *call) bool { return !held.isBlockedResult() }
-	return worker == nil || worker.unsavedLedgerCount == 0 && !slices.ContainsFunc(worker.calls, needsWorker)
+	return worker == nil || worker.HoldCount == 0 && !slices.ContainsFunc(worker.calls, needsWorker)
 }
 
 // HoldsCalls reports whether a worker has an unreported call or an unsaved result.
@@ -178,12 +179,15 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 	}
 	dispatcher.DrainWorker(id)
 	delete(dispatcher.workers, id)
-	dispatcher.pool.remove(ended)
-	ended.machine.pool.remove(ended)
-	dispatcher.leaveMachine(now, ended.machine)
+	isMachineEmpty := dispatcher.cluster.RemoveWorker(&ended.Worker)
+	if isMachineEmpty {
+		dispatcher.timers.schedule(now+machineRetention, func() {
+			dispatcher.cluster.RemoveMachineIfEmpty(&ended.Worker)
+		})
+	}
 	dispatcher.statistics.WorkerCount--
 	ended.state, ended.endTime = sessionEnded, now
-	if ended.busySlotCount > 0 {
+	if ended.BusySlotCount > 0 {
 		ended.state = sessionDisconnected
 	}
 	calls := ended.listCalls()
@@ -206,7 +210,7 @@ func (dispatcher *Dispatcher) reportLostCalls(ended *worker, calls []*call) {
 			lost.run.reportLostCall(lost)
 		}
 	}
-	if dispatcher.workers[ended.id] == nil {
+	if dispatcher.workers[WorkerID(ended.ID)] == nil {
 		// The worker's open accounts would keep the next coordinator from releasing a reservation.
 		for _, run := range dispatcher.runs {
 			run.requireLedgerSave()

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"slices"
 
+	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
@@ -17,26 +18,26 @@ const (
 
 // workerQueues has a further entry for each step in the buckets whose private value a worker has cached.
 type workerQueues struct {
-	byHolder map[*worker]*workerQueue
+	byHolder map[*routing.Worker]*workerQueue
 	// list has the same queues in a deterministic order. selectHolder continues at cursor.
 	list   []*workerQueue
 	cursor int
 }
 
 type workerQueue struct {
-	worker *worker
+	worker *routing.Worker
 	// steps is indexed like affinity.workers.
 	steps [holderCount]stepHeap
 }
 
 // addQueue also removes the queues of ended sessions, once they are as many as the workerCount others.
-func (queues *workerQueues) addQueue(holder *worker, workerCount int) {
+func (queues *workerQueues) addQueue(holder *routing.Worker, workerCount int) {
 	if len(queues.list) >= 2*workerCount {
 		queues.list = slices.DeleteFunc(queues.list, func(other *workerQueue) bool {
-			if other.worker.slotCount == 0 {
+			if other.worker.SlotCount == 0 {
 				delete(queues.byHolder, other.worker)
 			}
-			return other.worker.slotCount == 0
+			return other.worker.SlotCount == 0
 		})
 	}
 	added := &workerQueue{worker: holder}
@@ -50,7 +51,7 @@ func (run *Run) pushForHolders(step world.AgentStep) {
 		return
 	}
 	for rank, holder := range affinity.workers {
-		if holder == nil || holder.slotCount == 0 {
+		if holder == nil || holder.SlotCount == 0 {
 			continue
 		}
 		if queues.byHolder[holder] == nil {
@@ -64,7 +65,7 @@ func (run *Run) pushForHolders(step world.AgentStep) {
 }
 
 // popForWorker removes a queued step whose private value free has cached, unless a much lower one waits.
-func (run *Run) popForWorker(free *worker) (step world.AgentStep, ok bool) {
+func (run *Run) popForWorker(free *routing.Worker) (step world.AgentStep, ok bool) {
 	queue := &run.ready
 	held := queue.byWorker.byHolder[free]
 	if held == nil || !run.usesWorkerQueues() {

@@ -1,14 +1,6 @@
-package dispatch
+package routing
 
 import "slices"
-
-func (worker *worker) acceptsTasks() bool {
-	return !worker.suspended && worker.unsavedLedgerCount == 0 && worker.slotCount > 0
-}
-
-func (worker *worker) isAvailable() bool {
-	return worker.acceptsTasks() && worker.busySlotCount < worker.slotCount
-}
 
 // poolScope distinguishes the two pools that a worker is in.
 type poolScope uint8
@@ -24,48 +16,33 @@ const (
 // so a call may also start on a worker that was not taken from the pool.
 type workerPool struct {
 	scope            poolScope
-	healthy, failing []*worker
+	healthy, failing []*Worker
 	// full lists the workers that can take a waiting task.
-	full []*worker
+	full []*Worker
 }
 
-// offerWorker follows any change that may let the worker take a task.
-func (dispatcher *Dispatcher) offerWorker(worker *worker) {
-	dispatcher.pool.add(worker)
-	worker.machine.pool.add(worker)
-}
-
-func (pool *workerPool) add(worker *worker) {
+func (pool *workerPool) add(worker *Worker) {
 	if !worker.pooled[pool.scope] && worker.isAvailable() {
 		worker.pooled[pool.scope] = true
-		pool.healthy = appendToQueue(pool.healthy, worker)
+		pool.healthy = AppendToQueue(pool.healthy, worker)
 	}
 	if !worker.pooledAsFull[pool.scope] && worker.canPrefetch() {
 		worker.pooledAsFull[pool.scope] = true
-		pool.full = appendToQueue(pool.full, worker)
+		pool.full = AppendToQueue(pool.full, worker)
 	}
-}
-
-// appendToQueue is append for a slice that is consumed from the front. A short one would be reallocated at each use.
-func appendToQueue[Item any](queue []Item, item Item) []Item {
-	const minGrowth = 64
-	if len(queue) == cap(queue) {
-		queue = slices.Grow(queue, minGrowth)
-	}
-	return append(queue, item)
 }
 
 // remove frees an ended session, which a list that is never read would keep.
-func (pool *workerPool) remove(ended *worker) {
-	for _, list := range []*[]*worker{&pool.healthy, &pool.failing, &pool.full} {
-		*list = slices.DeleteFunc(*list, func(other *worker) bool { return other == ended })
+func (pool *workerPool) remove(ended *Worker) {
+	for _, list := range []*[]*Worker{&pool.healthy, &pool.failing, &pool.full} {
+		*list = slices.DeleteFunc(*list, func(other *Worker) bool { return other == ended })
 	}
 }
 
-func (pool *workerPool) peek() *worker {
+func (pool *workerPool) peek() *Worker {
 	for len(pool.healthy) > 0 {
 		first := pool.healthy[0]
-		if first.isAvailable() && first.consecutiveFailureCount == 0 {
+		if first.isAvailable() && first.ConsecutiveFailureCount == 0 {
 			return first
 		}
 		pool.healthy = pool.healthy[1:]
@@ -83,7 +60,7 @@ func (pool *workerPool) peek() *worker {
 }
 
 // peekFull returns a worker that can take a waiting task, or nil.
-func (pool *workerPool) peekFull() *worker {
+func (pool *workerPool) peekFull() *Worker {
 	for ; len(pool.full) > 0; pool.full = pool.full[1:] {
 		if pool.full[0].canPrefetch() {
 			return pool.full[0]
@@ -94,7 +71,7 @@ func (pool *workerPool) peekFull() *worker {
 }
 
 // take removes the worker that peek returns, or with isPrefetch peekFull. It must exist.
-func (pool *workerPool) take(isPrefetch bool) *worker {
+func (pool *workerPool) take(isPrefetch bool) *Worker {
 	if isPrefetch {
 		first := pool.peekFull()
 		pool.full, first.pooledAsFull[pool.scope] = pool.full[1:], false
@@ -108,4 +85,21 @@ func (pool *workerPool) take(isPrefetch bool) *worker {
 	}
 	first.pooled[pool.scope] = false
 	return first
+}
+
+// peekNext returns the worker that take would remove, or nil.
+func (pool *workerPool) peekNext(isPrefetch bool) *Worker {
+	if isPrefetch {
+		return pool.peekFull()
+	}
+	return pool.peek()
+}
+
+// AppendToQueue is append for a slice that is consumed from the front. A short one would be reallocated at each use.
+func AppendToQueue[Item any](queue []Item, item Item) []Item {
+	const minGrowth = 64
+	if len(queue) == cap(queue) {
+		queue = slices.Grow(queue, minGrowth)
+	}
+	return append(queue, item)
 }

@@ -1,0 +1,61 @@
+package routing
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Route is one of a table's endpoints.
+type Route struct {
+	*Endpoint
+	table *Table
+	// URLIndex is an index of Model.Urls.
+	URLIndex int32
+}
+
+// Placement says where a call runs.
+type Placement struct {
+	Route
+	Worker *Worker
+}
+
+// IsHealthy is false while the endpoint's agents should move to other endpoints, instead of waiting for it.
+func (route Route) IsHealthy() bool {
+	return route.condition == ConditionHealthy || !route.table.hasHealthyRoute
+}
+
+// IsOpen reports whether a call can start now on a free slot, or with isPrefetch, as a waiting task.
+func (route Route) IsOpen(now time.Duration, isPrefetch bool) bool {
+	return route.canStartCall(now, isPrefetch) &&
+		(route.IsHealthy() || route.condition == ConditionSlow && !isPrefetch && !route.hasBetterRoute(now))
+}
+
+func (slow Route) hasBetterRoute(now time.Duration) bool {
+	return slices.ContainsFunc(slow.table.routes, func(other Route) bool {
+		return other.condition == ConditionHealthy && other.canStartCall(now, false) &&
+			(!other.IsSaturated() || other.CallCount <= slow.CallCount)
+	})
+}
+
+// IsUsable reports whether the route is both healthy and open.
+func (route Route) IsUsable(now time.Duration, isPrefetch bool) bool {
+	return route.IsHealthy() && route.IsOpen(now, isPrefetch)
+}
+
+// CanReplace reports whether the route is usable and not much more loaded than alternative.
+func (route Route) CanReplace(now time.Duration, alternative Route, isPrefetch bool) bool {
+	return route.IsUsable(now, isPrefetch) && IsLoadBounded(route.CallCount, alternative.CallCount)
+}
+
+// CanUseWorker reports whether worker, which may be nil, is reliable and reaches the endpoint.
+func (route Route) CanUseWorker(worker *Worker) bool {
+	return worker.IsReliable() && route.IsReachableFrom(worker)
+}
+
+// IsLoadBounded reports whether chance explains the excess of a preferred server's calls over an alternative's.
+// Under hashing each count is Poisson, so 4 roots are 2.8 deviations of the difference. An idle alternative wins.
+func IsLoadBounded(preferredCount, alternativeCount int) bool {
+	return float64(preferredCount-alternativeCount) <=
+		min(float64(alternativeCount), 4*math.Sqrt(float64(alternativeCount)))
+}

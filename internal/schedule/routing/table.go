@@ -1,0 +1,146 @@
+package routing
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/admission"
+	"outstep/internal/world"
+)
+
+// Table has the routes of one run: one for each URL, and for a loopback URL one on each machine.
+type Table struct {
+	cluster *Cluster
+	model   *pb.Model
+	routes  []Route
+	version int32
+	// cursor is the index of the route whose turn is next.
+	cursor int
+	// These are the result of the latest CheckHealth.
+	hasHealthyRoute, hasSaturatedRoute bool
+	dueProbes                          []Route
+}
+
+// List returns a read-only list, whose indexes are valid until GetVersion changes.
+func (table *Table) List() []Route { return table.routes }
+
+// GetVersion increases whenever the routes change. It is 0 before the first.
+func (table *Table) GetVersion() int32 { return table.version }
+
+// CountWorkers counts those of the whole cluster.
+func (table *Table) CountWorkers() int { return table.cluster.workerCount }
+
+// HasHealthyRoute is a result of CheckHealth. It is false with a single route, which has no alternative.
+func (table *Table) HasHealthyRoute() bool { return table.hasHealthyRoute }
+
+// HasSaturatedRoute is a result of CheckHealth.
+func (table *Table) HasSaturatedRoute() bool { return table.hasSaturatedRoute }
+
+// SetModel rebuilds the routes if the URLs or the model's name have changed.
+func (table *Table) SetModel(model *pb.Model) {
+	hasNewEndpoints := table.version == 0 || !slices.Equal(model.GetUrls(), table.model.GetUrls()) ||
+		model.GetOpenai().GetModel() != table.model.GetOpenai().GetModel()
+	table.model = model
+	if !hasNewEndpoints {
+		return
+	}
+	table.routes, table.dueProbes, table.hasHealthyRoute = nil, nil, false
+	table.addRoutes(nil)
+	for _, name := range slices.Sorted(maps.Keys(table.cluster.machines)) {
+		table.addRoutes(table.cluster.machines[name])
+	}
+	table.cluster.deleteUnusedEndpoints()
+}
+
+// addRoutes adds the loopback URLs on a machine, or the other URLs if host is nil.
+func (table *Table) addRoutes(host *machine) {
+	cluster, urls := table.cluster, table.model.GetUrls()
+	if len(urls) == 0 {
+		urls = []string{""} // a planned run has no URL
+	}
+	for index, address := range urls {
+		if isLoopbackURL(address) != (host != nil) || slices.Index(urls, address) < index {
+			continue
+		}
+		key, pool := endpointKey{url: address, modelName: table.model.GetOpenai().GetModel()}, &cluster.pool
+		if host != nil {
+			key.machine, pool = host.name, &host.pool
+		}
+		if cluster.endpoints[key] == nil {
+			cluster.endpoints[key] = &Endpoint{
+				endpointKey: key, Hash: world.ComputeDigest([]byte(key.machine + " " + key.url)),
+				pool: pool, controller: cluster.newController(),
+			}
+		}
+		// A user who limits the concurrency has stated what the service can take.
+		cluster.endpoints[key].UpdateController(func(controller admission.Controller) {
+			controller.AssumeCapacity(float64(table.model.GetMaxConcurrentCalls()) / float64(len(urls)))
+		})
+		table.routes = append(table.routes, Route{cluster.endpoints[key], table, int32(index)})
+		table.version++
+	}
+}
+
+// FindEndpoint returns the endpoint that the worker calls for an index of Model.Urls, or nil.
+func (table *Table) FindEndpoint(urlIndex int32, worker *Worker) *Endpoint {
+	for _, candidate := range table.routes {
+		if candidate.URLIndex == urlIndex && candidate.IsReachableFrom(worker) {
+			return candidate.Endpoint
+		}
+	}
+	return nil
+}
+
+// FindOpenRoute moves the cursor to an open route, and returns it. It skips a route whose successor is open and
+// less loaded, since strict rotation would gather all slots at the slowest endpoint.
+func (table *Table) FindOpenRoute(now time.Duration, isPrefetch bool) (Route, bool) {
+	if pool := &table.cluster.pool; isPrefetch && pool.peekFull() == nil || !isPrefetch && pool.peek() == nil {
+		return Route{}, false
+	}
+	for range table.routes {
+		if table.cursor >= len(table.routes) {
+			table.cursor = 0
+		}
+		if candidate := table.routes[table.cursor]; candidate.IsOpen(now, isPrefetch) {
+			next := table.routes[(table.cursor+1)%len(table.routes)]
+			if next.CallCount >= candidate.CallCount || !next.IsOpen(now, isPrefetch) {
+				return candidate, true
+			}
+		}
+		table.cursor++
+	}
+	return Route{}, false
+}
+
+// HasOpenRoute reports whether FindOpenRoute finds one.
+func (table *Table) HasOpenRoute(now time.Duration, isPrefetch bool) bool {
+	_, ok := table.FindOpenRoute(now, isPrefetch)
+	return ok
+}
+
+// TakeOpenRoute is FindOpenRoute for a call that will start, so it passes the turn on. An open route must exist.
+func (table *Table) TakeOpenRoute(now time.Duration, isPrefetch bool) Route {
+	selected, _ := table.FindOpenRoute(now, isPrefetch)
+	table.cursor++
+	return selected
+}
+
+// FindRouteFrom returns the least loaded usable route that worker can reach.
+func (table *Table) FindRouteFrom(now time.Duration, worker *Worker, isPrefetch bool) (best Route, ok bool) {
+	for _, candidate := range table.routes {
+		if candidate.CanUseWorker(worker) && (!ok || candidate.CallCount < best.CallCount) &&
+			candidate.IsUsable(now, isPrefetch) {
+			best, ok = candidate, true
+		}
+	}
+	return best, ok
+}
+
+// CanCallFrom is false for a worker that is nil, has left or is failing, or whose endpoints are all down.
+func (table *Table) CanCallFrom(worker *Worker) bool {
+	return worker.IsReliable() && slices.ContainsFunc(table.routes, func(route Route) bool {
+		return route.IsReachableFrom(worker) && (route.condition != ConditionDown || !table.hasHealthyRoute)
+	})
+}
