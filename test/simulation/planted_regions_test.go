@@ -24,11 +24,11 @@ var plantedRegionBugs = []struct{ name, file, original, replacement, testPackage
 		"scoreboard", "TestRegionsReleaseWhatThePairwiseRuleDoes",
 	},
 	{
-		"repeated release of a released step", "dispatch/step.go", ":= run.agents[agent].released || ", ":= ",
+		"repeated release of a released step", "dispatch/step.go", ":= run.agents[agent].IsReleased || ", ":= ",
 		"coordinator", "TestRepeatedReleaseCausesNoSecondLookup",
 	},
 	{
-		"repeated release of a withheld step", "dispatch/step.go", ".released || run.isWithheld(agent)", ".released",
+		"repeated release of a withheld step", "dispatch/step.go", ".IsReleased || run.isWithheld(agent)", ".IsReleased",
 		"coordinator", "TestRepeatedReleaseCausesNoSecondLookup",
 	},
 }

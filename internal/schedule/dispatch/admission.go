@@ -61,7 +61,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	end := admission.End{
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
-		HasPrefixCache: run.reliesOnCache(),
+		HasPrefixCache: run.ready.ReliesOnCache(),
 	}
 	// The start of a prefetched call is known only to within the delay of a report.
 	end.HasTimedOut = end.Outcome == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= run.timeout-run.timeout/16

@@ -67,19 +67,19 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 	switch counts := &run.callCounts; {
 	case run.paused:
 		return BottleneckNone
-	case !run.started || run.ready.count == 0 && counts.saving > counts.running,
-		run.ready.count+counts.running+len(run.delayedAgents) == 0 && run.reuse.covers(run.board.GetLowestClock()+1):
+	case !run.started || run.ready.Len() == 0 && counts.saving > counts.running,
+		run.ready.Len()+counts.running+len(run.delayedAgents) == 0 && run.reuse.covers(run.board.GetLowestClock()+1):
 		return BottleneckOutstep
-	case run.ready.count == 0 && len(run.delayedAgents) > counts.running:
+	case run.ready.Len() == 0 && len(run.delayedAgents) > counts.running:
 		return BottleneckBackend
-	case run.ready.count == 0:
+	case run.ready.Len() == 0:
 		return BottleneckDependencies
 	case !run.dispatcher.cluster.HasFreeSlot():
 		return BottleneckSlots
 	case run.limiter.GetNextStartTime() > now || !run.isWithinLimits():
 		return BottleneckLimit
 	case run.dispatcher.truncated || run.ledger.CountReservedCalls() == 0 ||
-		now < run.movePacer.nextMoveTime && run.routes.HasOpenRoute(now, false):
+		now < run.ready.GetNextMoveTime() && run.routes.HasOpenRoute(now, false):
 		return BottleneckOutstep
 	default:
 		return BottleneckBackend

@@ -5,6 +5,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/order"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
@@ -78,8 +79,6 @@ type call struct {
 	isAdopted bool
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
-	// isMove is the result of movePacer.countMove.
-	isMove bool
 	// isReusable is set if the call began as kindOrdinary. See freeCall.
 	isReusable bool
 	// These two belong to callIndex.
@@ -88,9 +87,8 @@ type call struct {
 	// prediction is set while kind is kindPrediction.
 	prediction *prediction
 	// usage is nil while the call's cost is unknown.
-	usage map[string]float64
-	// pair is set if the gainSampler measures the call.
-	pair *callPair
+	usage       map[string]float64
+	measurement order.Measurement
 	// next links the attached calls of one agent.
 	next *call
 }
@@ -113,7 +111,6 @@ func (run *Run) startCall(
 	} else {
 		dispatcher.admitCall(now, started)
 	}
-	started.pair = run.pairCall(started, target.Route)
 	dispatcher.setCallState(started, callRunning)
 	dispatcher.offerWorker(worker)
 	run.recordStart(now, started)
@@ -132,6 +129,9 @@ func (dispatcher *Dispatcher) setCallState(call *call, state callState) {
 	dispatcher.countCall(call, -1)
 	call.state = state
 	dispatcher.countCall(call, 1)
+	if call.run != nil {
+		call.run.ready.SetRunningCount(call.run.callCounts.running)
+	}
 
 	if previous.occupiesSlot() && !state.occupiesSlot() {
 		dispatcher.offerWorker(call.worker)
@@ -187,7 +187,7 @@ func (run *Run) promoteCall(call *call) {
 	run.dispatcher.countCall(call, -1)
 	call.kind, call.prediction = kindOrdinary, nil
 	run.dispatcher.countCall(call, 1)
-	run.dequeueStep(call.Agent)
+	run.ready.Remove(&run.agents[call.Agent].Agent)
 }
 
 // cancelCall ends an attached call whose result is not expected to be saved.
@@ -238,8 +238,8 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.callCounters.observeReport(report)
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
-		run.sampler.observeOutcome(now, call, report)
-		run.movePacer.observeReport(now, call, report)
+		run.ready.SetMostlyOverhead(run.bottleneckMeter.isMostlyOverhead())
+		run.ready.ObserveReport(call.AgentStep, call.measurement, report, now-call.startTime, call.isStartTimeKnown)
 		call.worker.NeedsDeepPrefetch = run.needsDeepPrefetch()
 	}
 	switch isAttached := call.state.isAttached(); {

@@ -151,6 +151,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	for _, run := range dispatcher.activeRuns {
 		run.renewReservation(now)
 		run.bottleneckMeter.setBottleneck(now, run.findBottleneck(now))
+		run.ready.SetMostlyOverhead(run.bottleneckMeter.isMostlyOverhead())
 	}
 	dispatcher.deactivateDormantRuns()
 
@@ -183,7 +184,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
 		startTime := run.limiter.GetNextStartTime()
 		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
-		moveTime := run.movePacer.nextMoveTime
+		moveTime := run.ready.GetNextMoveTime()
 		addDeadline(moveTime, moveTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
 		addDeadline(dispatcher.nextHealthCheckTime, run.needsHealthCheck())
 		addDeadline(run.speculation.nextScanTime, hasFreeSlot && run.speculation.needsScan())
@@ -201,10 +202,9 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		if run == nil {
 			return
 		}
-		step, target := run.placeStep(now, isPrefetch)
-		isMove := run.countMove(now, &run.agents[step.Agent], target.Worker)
+		step, target, measurement := run.ready.Take(now, isPrefetch)
 		started, _ := run.startCall(now, step, kindOrdinary, target)
-		started.isMove = isMove
+		started.measurement = measurement
 	}
 	dispatcher.truncated = true
 }
@@ -214,11 +214,11 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
 	var best *Run
 	for _, run := range dispatcher.activeRuns {
-		if run.ready.count == 0 || run.limiter.GetNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
+		if run.ready.Len() == 0 || run.limiter.GetNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
 			!run.routes.HasOpenRoute(now, isPrefetch) && !run.routes.HasDueProbe(now, isPrefetch) || !run.hasCapacity() {
 			continue
 		}
-		if held, allowsMove := run.selectHolder(now, isPrefetch); held == nil && !allowsMove {
+		if !run.ready.CanTake(now, isPrefetch) {
 			continue
 		}
 		if best == nil || run.callCounts.running < best.callCounts.running ||

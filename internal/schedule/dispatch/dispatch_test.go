@@ -123,6 +123,7 @@ func TestBlockingStepsIncludeBackoffsAndQueuedSteps(t *testing.T) {
 }
 
 func TestLargeRunStartsEveryStepCellByCell(t *testing.T) {
+	const minGridAgentCount = 50_000 // of package order
 	fixture := newFixture(t, minGridAgentCount)
 	states := make([]world.State, minGridAgentCount)
 	for agent := range int32(len(states)) {

@@ -84,7 +84,7 @@ func (hedger *hedger) appendCandidates(now time.Duration, candidates []candidate
 	threshold := run.speculation.getThreshold(run.model.GetHedgeBudget(), hedger.credit)
 	for index := range run.agents {
 		agent, state := world.AgentIndex(index), &run.agents[index]
-		if state.calls == nil || !state.released || state.retry != nil {
+		if state.calls == nil || !state.IsReleased || state.retry != nil {
 			continue
 		}
 		waiterCount := run.board.CountWaiters(agent)

@@ -41,14 +41,14 @@ func TestHolders_PaceMovesWhileCallsAreShort(t *testing.T) {
 	cluster.addMachines(6, 64)
 	cluster.runToEnd()
 	require.Less(t, cluster.moveCount, len(cluster.starts)/100)
-	require.Zero(t, cluster.run.sampler.estimator.GetGain())
+	require.Zero(t, cluster.run.ready.GetStatistics().CacheGain)
 }
 
 func TestHolders_LeaveNoSlotIdleWhileCallsAreLong(t *testing.T) {
 	cluster := newFetchingCluster(t, 3000, 8, time.Second)
 	cluster.addMachines(300, 4)
 	cluster.runUntil(func() bool {
-		require.False(t, cluster.run.ready.count > 0 && cluster.run.routes.HasOpenRoute(cluster.now, false))
+		require.False(t, cluster.run.ready.Len() > 0 && cluster.run.routes.HasOpenRoute(cluster.now, false))
 		return false
 	})
 }
@@ -60,22 +60,11 @@ func TestHolders_PaceMovesOnlyIfFetchesAreSlow(t *testing.T) {
 		cluster.addMachines(100, 4)
 		hasIdledSlot := false
 		cluster.runUntil(func() bool {
-			hasIdledSlot = cluster.run.ready.count > 0 && cluster.run.routes.HasOpenRoute(cluster.now, false)
+			hasIdledSlot = cluster.run.ready.Len() > 0 && cluster.run.routes.HasOpenRoute(cluster.now, false)
 			return hasIdledSlot
 		})
 		require.Equal(t, expected, hasIdledSlot, "fetchTime %v", fetchTime)
 	}
-}
-
-func TestMovePacer_ExcludesTheRoundTripFromTheFetchTime(t *testing.T) {
-	const latency, roundTripTime = 100 * time.Millisecond, 50 * time.Millisecond
-	var pacer movePacer
-	report := &pb.CallReport{LatencyMicroseconds: latency.Microseconds()}
-	pacer.observeReport(latency+roundTripTime, &call{isStartTimeKnown: true}, report)
-	pacer.observeReport(latency+roundTripTime+time.Millisecond, &call{isStartTimeKnown: true, isMove: true}, report)
-	require.False(t, pacer.areCallsShort())
-	pacer.observeReport(2*latency+roundTripTime, &call{isStartTimeKnown: true, isMove: true}, report)
-	require.True(t, pacer.areCallsShort())
 }
 
 func TestHolders_MoveAgentsToNewWorkers(t *testing.T) {
@@ -96,7 +85,7 @@ func TestHolders_DoNotStallWhenCallsFailAndAHolderLeaves(t *testing.T) {
 		cluster := newFetchingCluster(t, 600, 30, 2*time.Millisecond)
 		cluster.failureShare = 0.002
 		cluster.addMachines(int(256/slotCount), slotCount)
-		cluster.runUntil(func() bool { return cluster.now < cluster.run.movePacer.nextMoveTime })
+		cluster.runUntil(func() bool { return cluster.now < cluster.run.ready.GetNextMoveTime() })
 		require.Less(t, cluster.run.GetLowestClock(), cluster.run.lastStep, "moves were never paced")
 		cluster.RemoveWorker(cluster.now, 0)
 		cluster.DrainWorker(1)

@@ -12,7 +12,7 @@ func (run *Run) GetLastStep() world.Step { return run.lastStep }
 func (run *Run) FindHighestStartedStep() world.Step {
 	highest := max(run.board.GetHighestClock(), run.reuse.highestTakenStep)
 	for agent := range world.AgentIndex(len(run.agents)) {
-		if run.agents[agent].attempted {
+		if run.agents[agent].WasAttempted() {
 			highest = max(highest, run.getNextStep(agent))
 		}
 		for call := range run.listCalls(agent) {
@@ -28,9 +28,9 @@ func (run *Run) SetLastStep(step world.Step) {
 	run.board.SetLastStep(step)
 	run.reuse.forgetStepsAbove(step)
 	for agent := range world.AgentIndex(len(run.agents)) {
-		if run.agents[agent].released && run.getNextStep(agent) > step {
-			run.dequeueStep(agent)
-			run.agents[agent].released = false
+		if run.agents[agent].IsReleased && run.getNextStep(agent) > step {
+			run.ready.Remove(&run.agents[agent].Agent)
+			run.agents[agent].IsReleased = false
 		}
 	}
 	run.lastStep = step

@@ -21,7 +21,7 @@ func PrepareLoad(spec *pb.RunSpec, board *scoreboard.Scoreboard) PreparedLoad {
 	prepared := PreparedLoad{board: board, agents: make([]agentState, spec.GetAgentCount())}
 	for agent := range world.AgentIndex(spec.GetAgentCount()) {
 		prepared.savedStepCount += int64(board.GetSavedClock(agent)) - int64(spec.GetFirstStep())
-		prepared.agents[agent].released = false // takes the page faults
+		prepared.agents[agent].IsReleased = false // takes the page faults
 	}
 	return prepared
 }
@@ -36,6 +36,7 @@ func (run *Run) FinishLoad(prepared PreparedLoad) {
 	run.activate()
 	run.board, run.rules, run.savedStepCount = prepared.board, prepared.board.GetRules(), prepared.savedStepCount
 	run.lastStep = run.board.GetLastStep()
+	run.ready.SetBoard(run.board)
 	if run.agents == nil {
 		run.agents = prepared.agents
 	}

@@ -95,7 +95,7 @@ func (predictor *predictor) appendCandidates(_ time.Duration, candidates []candi
 	threshold := run.speculation.getThreshold(run.model.GetPredictionBudget(), predictor.credit)
 	for index := range run.agents {
 		agent, state := world.AgentIndex(index), &run.agents[index]
-		if state.released || state.calls != nil || run.getNextStep(agent) > run.lastStep || run.board.IsIdle(agent) ||
+		if state.IsReleased || state.calls != nil || run.getNextStep(agent) > run.lastStep || run.board.IsIdle(agent) ||
 			run.reuse.covers(run.getNextStep(agent)) || run.isWithheld(agent) {
 			continue
 		}

@@ -28,7 +28,7 @@ const (
 func (run *Run) needsDeepPrefetch() bool {
 	cluster, latency := &run.dispatcher.statistics, run.speculation.meanLatency.Value
 	return cluster.SlotCount >= minLargeSlotCount*cluster.WorkerCount &&
-		0 < latency && latency < float64(maxShortLatency) && !run.reliesOnCache()
+		0 < latency && latency < float64(maxShortLatency) && !run.ready.ReliesOnCache()
 }
 
 // canPrefetch is false if a limit or another run depends on when calls start. Budgets
@@ -38,7 +38,7 @@ func (run *Run) canPrefetch() bool {
 		return false
 	}
 	cluster := &run.dispatcher.statistics
-	if run.reliesOnCache() && (cluster.SlotCount < routing.SlotsPerPrefetchedTask*cluster.WorkerCount ||
+	if run.ready.ReliesOnCache() && (cluster.SlotCount < routing.SlotsPerPrefetchedTask*cluster.WorkerCount ||
 		run.speculation.meanLatency.Value > float64(maxCachedPrefetchLatency)) {
 		return false
 	}
@@ -46,7 +46,7 @@ func (run *Run) canPrefetch() bool {
 	if run.needsDeepPrefetch() {
 		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
 	}
-	return run.ready.count >= minReadyCount &&
+	return run.ready.Len() >= minReadyCount &&
 		!run.limiter.HasLimit() && !run.routes.HasSaturatedRoute() &&
 		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
 }

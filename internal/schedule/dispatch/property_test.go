@@ -172,8 +172,8 @@ func (cluster *faultyCluster) executeDecisions() {
 			runningCount, freeCounts, cluster.dispatcher.GetStatistics())
 	}
 	if run := cluster.run; !run.paused && run.ledger.CountReservedCalls() > 0 && run.callCounts.speculative > 0 &&
-		run.ready.count > run.callCounts.canceled {
-		cluster.t.Fatalf("%d ready steps wait behind %d speculative calls", run.ready.count, run.callCounts.speculative)
+		run.ready.Len() > run.callCounts.canceled {
+		cluster.t.Fatalf("%d ready steps wait behind %d speculative calls", run.ready.Len(), run.callCounts.speculative)
 	}
 	for range decisions.LedgerSaves {
 		cluster.run.HandleLedgerSaved(cluster.run.PrepareLedger())
@@ -236,7 +236,7 @@ func TestSpeculationAndFaultsPreserveLockstepInputs(t *testing.T) {
 		}
 		run := cluster.run
 		require.Zero(t, run.callCounts)
-		require.Zero(t, run.ready.count)
+		require.Zero(t, run.ready.Len())
 		statistics := run.GetStatistics()
 		missCount := statistics.PredictionCount - statistics.PredictionHitCount
 		require.LessOrEqual(t, float64(max(statistics.HedgeCount, missCount)), 0.3*float64(stepCount))

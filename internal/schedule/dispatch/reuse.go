@@ -39,7 +39,7 @@ func (queue *reuseQueue) forgetStepsAbove(lastStep world.Step) {
 // isWithheld reports whether the agent's next step waits for a lookup, or for the save of the origin's response.
 func (run *Run) isWithheld(agent world.AgentIndex) bool {
 	steps := run.reuse.withheldSteps
-	return steps != nil && steps[agent] == run.getNextStep(agent) && !run.agents[agent].released
+	return steps != nil && steps[agent] == run.getNextStep(agent) && !run.agents[agent].IsReleased
 }
 
 // SetReusableSteps sets the inclusive range of steps that need a lookup before a call.

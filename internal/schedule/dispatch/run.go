@@ -9,6 +9,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/budget"
+	"outstep/internal/schedule/order"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
@@ -33,10 +34,8 @@ type Run struct {
 
 	// agents is nil until Load, or until a worker announces one of them.
 	agents      []agentState
-	ready       readyQueue
+	ready       *order.Queue
 	readyBuffer []world.AgentIndex
-	sampler     gainSampler
-	movePacer   movePacer
 	// delayedAgents holds the agents whose next step is in a backoff.
 	delayedAgents map[world.AgentIndex]bool
 	// retries holds each agentState.retry that is not nil.
@@ -83,12 +82,15 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()), agentCount: spec.GetAgentCount(),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
 		retries: map[*retryState]struct{}{}, disconnectedCalls: map[*call]struct{}{},
-		ready:           newReadyQueue(int(spec.GetAgentCount())),
 		delayedAgents:   map[world.AgentIndex]bool{},
 		routes:          dispatcher.cluster.AddTable(),
 		ledger:          budget.NewLedger(entry),
 		inheritedLimits: entry.GetLedger().GetEndpointLimits(),
 	}
+	run.ready = order.NewQueue(order.Config{
+		AgentCount: int(run.agentCount), Routes: run.routes, EstimateLastStep: run.estimateLastAffordableStep,
+		GetAgent: func(agent world.AgentIndex) *order.Agent { return &run.agents[agent].Agent },
+	})
 	run.speculation = newSpeculation(run)
 	dispatcher.runs = append(dispatcher.runs, run)
 	run.activate()
@@ -151,6 +153,7 @@ func (run *Run) SetModel(model *pb.Model) {
 	run.model = model
 	run.timeout = cmp.Or(model.GetTimeout().AsDuration(), defaultTimeout)
 	run.routes.SetModel(model)
+	run.ready.SetDispatchOrder(model.GetDispatchOrder())
 	run.limiter.SetModel(model)
 	run.ledger.SetModel(model)
 }
@@ -186,7 +189,6 @@ func (run *Run) requestPause(pause Pause) {
 // Advance reports that the agent's next step was saved with the given state.
 func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 	run.activate()
-	run.dequeueStep(agent)
 	if !run.isWithheld(agent) { // Only a call earns credit for extra calls.
 		run.speculation.observeStep(agent, state)
 	}
@@ -196,12 +198,8 @@ func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 	if previous.retry != nil {
 		delete(run.delayedAgents, agent)
 		delete(run.retries, previous.retry)
+		previous.retry = nil
 	}
-	if previous.calls != nil {
-		previous.affinity.lastUseTick = run.getTick()
-	}
-	run.agents[agent] = agentState{
-		calls: previous.calls, fetchesPrivate: previous.fetchesPrivate, affinity: previous.affinity,
-	}
+	run.ready.ObserveSave(&previous.Agent, previous.calls != nil)
 	run.settleCalls(agent)
 }

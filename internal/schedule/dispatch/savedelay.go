@@ -25,9 +25,9 @@ func (dispatcher *Dispatcher) GetSaveDelay() time.Duration {
 func (run *Run) getSaveDelay() time.Duration {
 	// Under a cache, the step that a commit releases is worth more than the queued ones.
 	runningCount := max(run.callCounts.running, 1)
-	if run.ready.count <= runningCount || run.reliesOnCache() {
+	if run.ready.Len() <= runningCount || run.ready.ReliesOnCache() {
 		return 0
 	}
-	backlog := float64(run.ready.count-runningCount) / float64(runningCount) * run.speculation.meanLatency.Value
+	backlog := float64(run.ready.Len()-runningCount) / float64(runningCount) * run.speculation.meanLatency.Value
 	return time.Duration(min(backlog/saveDelaysPerBacklog, float64(maxSaveDelay)))
 }

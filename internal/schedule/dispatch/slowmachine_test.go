@@ -15,7 +15,7 @@ func TestSlowFetchesDoNotKeepAMachineFromItsOwnAgents(t *testing.T) {
 	cluster.addMachines(6, 64)
 	pacedCount := 0
 	cluster.runUntil(func() bool {
-		if cluster.now < cluster.run.movePacer.nextMoveTime {
+		if cluster.now < cluster.run.ready.GetNextMoveTime() {
 			pacedCount++
 			for _, route := range cluster.run.routes.List() {
 				require.NotEqual(t, routing.ConditionSlow, route.GetCondition())
@@ -35,7 +35,7 @@ func newDegradedCluster(
 	cluster := newFetchingCluster(t, agentCount, degradedStepCount, 2*time.Millisecond)
 	cluster.addMachines(machineCount, slotCount)
 	cluster.runUntil(func() bool { return cluster.run.GetLowestClock() >= 2 })
-	require.NotZero(t, cluster.run.movePacer.nextMoveTime, "moves were never paced")
+	require.NotZero(t, cluster.run.ready.GetNextMoveTime(), "moves were never paced")
 	cluster.addedLatencies = map[WorkerID]time.Duration{0: latency}
 	return cluster, cluster.run.routes.FindEndpoint(0, &cluster.workers[0].Worker)
 }
@@ -45,7 +45,7 @@ func TestAgentsLeaveAMachineAtOnceWhenItsEndpointIsDown(t *testing.T) {
 	cluster.runUntil(func() bool { return hung.GetCondition() == routing.ConditionDown })
 	require.Equal(t, routing.ConditionDown, hung.GetCondition())
 	downTime := cluster.now
-	cluster.runUntil(func() bool { return cluster.run.ready.count == 0 })
+	cluster.runUntil(func() bool { return cluster.run.ready.Len() == 0 })
 	require.Less(t, cluster.now-downTime, 200*time.Millisecond)
 }
 

@@ -140,7 +140,7 @@ func (speculation *speculation) getSlotThreshold() float64 {
 func (speculation *speculation) needsScan() bool {
 	run := speculation.run
 	return (run.model.GetHedgeBudget() > 0 || run.model.GetPredictionBudget() > 0) &&
-		run.isRunning() && run.callCounts.running > 0 && run.ready.count == 0 && speculation.meanLatency.Value > 0
+		run.isRunning() && run.callCounts.running > 0 && run.ready.Len() == 0 && speculation.meanLatency.Value > 0
 }
 
 // startCalls runs after every ordinary call that can start has started.
@@ -217,7 +217,7 @@ func (speculation *speculation) preemptCalls(count int) int {
 func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 	shortage := 0
 	for _, run := range dispatcher.activeRuns {
-		demand, counts := run.ready.count, &run.callCounts
+		demand, counts := run.ready.Len(), &run.callCounts
 		if !run.isRunning() || run.limiter.GetNextStartTime() > now {
 			demand = 0
 		}
@@ -227,7 +227,7 @@ func (dispatcher *Dispatcher) reclaimSlots(now time.Duration) {
 		}
 		shortage += demand - counts.canceled
 	}
-	isWaiting := func(run *Run) bool { return run.ready.count > 0 && !run.routes.HasOpenRoute(now, false) }
+	isWaiting := func(run *Run) bool { return run.ready.Len() > 0 && !run.routes.HasOpenRoute(now, false) }
 	if slices.ContainsFunc(dispatcher.activeRuns, func(run *Run) bool { return run.callCounts.speculative > 0 }) &&
 		slices.ContainsFunc(dispatcher.activeRuns, isWaiting) {
 		for _, run := range dispatcher.activeRuns {

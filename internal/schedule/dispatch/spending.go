@@ -12,7 +12,7 @@ import (
 // This file connects a run to package budget.
 
 // hasStartableStep reports whether a call may start once limiter.GetNextStartTime is reached.
-func (run *Run) hasStartableStep() bool { return run.ready.count > 0 && run.hasCapacity() }
+func (run *Run) hasStartableStep() bool { return run.ready.Len() > 0 && run.hasCapacity() }
 
 func (run *Run) hasCapacity() bool {
 	return run.isRunning() && run.ledger.CountReservedCalls() != 0 && run.isWithinLimits()
@@ -34,6 +34,7 @@ func (run *Run) SetReruns(reruns *pb.Reruns) { run.ledger.SetReruns(reruns) }
 func (run *Run) recordStart(now time.Duration, started *call) {
 	run.lastCallID = started.id
 	run.statistics.StartedCallCount++
+	run.ready.CountStart()
 	run.ledger.ObserveStart(started.worker.ID)
 	run.limiter.ObserveStart(now, run.callCounts.running)
 }
@@ -66,7 +67,7 @@ func (run *Run) recordAbandonedResult(call *call) {
 func (run *Run) enforceBudgets() {
 	// Without a call in flight or waiting, the remaining steps may all be idle.
 	if len(run.model.GetBudget()) == 0 || !run.isRunning() || run.getRemainingStepCount() == 0 ||
-		run.countCallsInFlight()+run.ready.count+len(run.delayedAgents) == 0 {
+		run.countCallsInFlight()+run.ready.Len()+len(run.delayedAgents) == 0 {
 		return
 	}
 	decided := run.ledger.DecidePause(run.countCallsInFlight(), run.isSettled())

@@ -94,7 +94,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() {
 			typicalLatency := run.routes.GetTypicalLatency()
-			run.routes.CheckHealth(now, typicalLatency, run.movePacer.nextMoveTime)
+			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
 			run.repeatStalledCalls(now, typicalLatency)
 		}
 	}
@@ -102,6 +102,6 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 
 // needsHealthCheck reports whether nextHealthCheckTime is a deadline.
 func (run *Run) needsHealthCheck() bool {
-	return run.isRunning() && (len(run.routes.List()) > 1 && run.ready.count > 0 ||
+	return run.isRunning() && (len(run.routes.List()) > 1 && run.ready.Len() > 0 ||
 		run.callCounts.running > 0 && max(len(run.routes.List()), len(run.dispatcher.workers)) > 1)
 }

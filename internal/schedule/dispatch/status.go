@@ -55,7 +55,7 @@ func (run *Run) GetStatistics() RunStatistics {
 	statistics := run.statistics
 	// The run's own count includes prefetched tasks.
 	statistics.RunningCallCount = min(run.callCounts.running, run.dispatcher.statistics.BusySlotCount)
-	statistics.ReadyStepCount = run.ready.count
+	statistics.ReadyStepCount = run.ready.Len()
 	statistics.CallCount, statistics.LedgerVersion = run.ledger.CountCalls(), run.ledger.GetSavedVersion()
 	return statistics
 }
@@ -90,7 +90,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 		}
 	case run.delayedAgents[agent]:
 		status.Phase = PhaseBackoff
-	case !state.released:
+	case !state.IsReleased:
 		status.Phase = PhaseSaving // idle steps that it waits for
 		if blocker, throttled, ok := run.board.GetBlocker(agent); ok {
 			status.Phase, status.Blocker = PhaseBlocked, blocker
@@ -133,7 +133,7 @@ func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 		}
 	}
 	queuedCount := 0
-	for step := range run.listReadySteps() {
+	for step := range run.ready.ListSteps() {
 		// A step in a backoff says more about a stall than one that only lacks a slot.
 		addRank(stepRank{step, now + 1})
 		if queuedCount++; queuedCount == limit {

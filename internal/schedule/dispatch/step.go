@@ -2,33 +2,50 @@ package dispatch
 
 import (
 	"iter"
+	"slices"
 
+	"outstep/internal/pb"
+	"outstep/internal/schedule/order"
 	"outstep/internal/world"
 )
 
 // agentState describes an agent's next step.
 //
-// Invariant: queued == released && not in Run.delayedAgents && no call holds the step's lease.
+// Invariant: IsQueued == IsReleased && the step is in no backoff && no call holds its lease.
+//
+// The struct fills exactly one CPU cache line.
 type agentState struct {
+	order.Agent
 	// calls lists the attached calls, newest first. All are above the agent's clock.
 	calls *call
 	// retry is nil until an attempt at the step fails.
-	retry     *retryState
-	released  bool // by the scoreboard, and by the reuseQueue
-	queued    bool
-	attempted bool
+	retry *retryState
+}
 
-	// The other fields outlast the step. They are here because all of them fill one CPU cache line.
+// adoptCachedValues learns from an announcement what an earlier coordinator knew.
+func (run *Run) adoptCachedValues(holder *worker) {
+	holder.cachedValues = slices.DeleteFunc(holder.cachedValues, func(values *pb.CachedValues) bool {
+		if world.RunUID(values.GetRunUid()) != run.uid {
+			return false
+		}
+		for index, agent := range values.GetAgents() {
+			if run.acceptAnnouncedAgent(world.AgentIndex(agent)) && index < len(values.GetSteps()) {
+				run.agents[agent].AddHolder(&holder.Worker, world.Step(values.GetSteps()[index]))
+			}
+		}
+		return true
+	})
+}
 
-	// fetchesPrivate is set if a worker that lacks the agent's private value must read it from a shard.
-	fetchesPrivate bool
-	affinity       affinity
+// SetFetchesPrivate says whether the agent's tasks carry only a reference to its private value.
+func (run *Run) SetFetchesPrivate(agent world.AgentIndex, fetchesPrivate bool) {
+	run.agents[agent].FetchesPrivate = fetchesPrivate
 }
 
 func (run *Run) getNextStep(agent world.AgentIndex) world.Step { return run.board.GetClock(agent) + 1 }
 
 func (run *Run) isReleased(step world.AgentStep) bool {
-	return run.agents[step.Agent].released && step.Step == run.getNextStep(step.Agent)
+	return run.agents[step.Agent].IsReleased && step.Step == run.getNextStep(step.Agent)
 }
 
 func (run *Run) collectReadySteps() {
@@ -38,7 +55,7 @@ func (run *Run) collectReadySteps() {
 	run.readyBuffer = run.board.DrainReady(run.readyBuffer[:0])
 	for index, agent := range run.readyBuffer {
 		run.preloadAgents(run.readyBuffer, index)
-		isRepeated := run.agents[agent].released || run.isWithheld(agent)
+		isRepeated := run.agents[agent].IsReleased || run.isWithheld(agent)
 		if !isRepeated && (run.reuse.lastStep == 0 || !run.withholdStep(agent)) {
 			run.releaseStep(agent)
 		}
@@ -46,12 +63,22 @@ func (run *Run) collectReadySteps() {
 }
 
 func (run *Run) releaseStep(agent world.AgentIndex) {
-	run.agents[agent].released = true
+	run.agents[agent].IsReleased = true
 	for call := range run.listCalls(agent) {
 		run.speculation.resolveCall(call)
 		run.enqueueRecheck(call)
 	}
 	run.enqueueStep(agent)
+}
+
+// enqueueStep restores the invariant of agentState after a change that may have
+// made the agent's next step startable.
+func (run *Run) enqueueStep(agent world.AgentIndex) {
+	state := &run.agents[agent]
+	isInBackoff := state.retry != nil && run.delayedAgents[agent]
+	if !state.IsQueued() && state.IsReleased && !isInBackoff && run.findLeaseHolder(agent) == nil {
+		run.ready.Push(agent)
+	}
 }
 
 // listCalls yields the agent's attached calls. The loop body may detach the current one.
@@ -80,12 +107,12 @@ func (run *Run) findLeaseHolder(agent world.AgentIndex) (oldest *call) {
 func (run *Run) attachCall(call *call) {
 	state := &run.agents[call.Agent]
 	call.next, state.calls = state.calls, call
-	state.attempted = true
 	run.attachedCallCount++
-	run.updateAffinity(call)
-	if state.queued && call.Step == run.getNextStep(call.Agent) {
-		run.dequeueStep(call.Agent)
+	endpoint := call.endpoint
+	if call.kind == kindHedge { // The agent stays with the original call's endpoint and worker.
+		endpoint = nil
 	}
+	run.ready.ObserveAttempt(call.AgentStep, endpoint, &call.worker.Worker)
 }
 
 func (run *Run) detachCall(call *call) {

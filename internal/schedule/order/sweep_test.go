@@ -1,4 +1,4 @@
-package locality
+package order
 
 import (
 	"testing"
@@ -9,8 +9,8 @@ import (
 	"outstep/internal/world"
 )
 
-func buildSweep(rules world.Rules, positions []world.Position) *Sweep {
-	return NewSweep(rules, maxDepth, len(positions), func(agent world.AgentIndex) world.State {
+func buildSweep(rules world.Rules, positions []world.Position) *sweep {
+	return newSweep(rules, maxDepth, len(positions), func(agent world.AgentIndex) world.State {
 		return world.State{Position: positions[agent]}
 	})
 }

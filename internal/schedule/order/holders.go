@@ -1,4 +1,4 @@
-package dispatch
+package order
 
 import (
 	"container/heap"
@@ -25,6 +25,8 @@ const (
 	minFetchTime = time.Millisecond
 	// moveWindow paced moves take about a second.
 	moveWindow = 256
+	// latencyWindow is the number of calls that the other means cover.
+	latencyWindow = 4096
 	// A holder with more queued steps for each slot has too many agents, for example because other workers are new.
 	maxHeldStepsPerSlot = 8
 )
@@ -38,16 +40,16 @@ type movePacer struct {
 	nextMoveTime                time.Duration
 }
 
-func (pacer *movePacer) observeReport(now time.Duration, ended *call, report *pb.CallReport) {
+func (pacer *movePacer) observeReport(report *pb.CallReport, slotTime time.Duration, isSlotTimeExact, isMove bool) {
 	latency := report.GetModelLatency()
 	if latency <= 0 || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		return
 	}
 	pacer.modelLatency.AddSample(float64(latency), latencyWindow)
-	if !ended.isStartTimeKnown {
-		return // Its startTime is not when it took the slot.
+	if !isSlotTimeExact {
+		return
 	}
-	if overhead := float64(now - ended.startTime - latency); ended.isMove {
+	if overhead := float64(slotTime - latency); isMove {
 		pacer.moveOverhead.AddSample(overhead, moveWindow)
 	} else {
 		pacer.otherOverhead.AddSample(overhead, latencyWindow)
@@ -60,30 +62,31 @@ func (pacer *movePacer) areCallsShort() bool {
 	return 0 < latency && latency < min(maxPacedFetchTimes*fetchTime, float64(maxPacedLatency))
 }
 
-// countMove precedes the start of an ordinary call. The loss of a holder is not counted, since no wait avoids it.
-func (run *Run) countMove(now time.Duration, state *agentState, target *routing.Worker) (isMove bool) {
-	pacer, holder := &run.movePacer, state.affinity.workers[0]
-	isMove = state.fetchesPrivate && holder != target
-	if isMove && pacer.areCallsShort() && run.routes.CanCallFrom(holder) {
+// countMove paces a move away from holder. The loss of a holder is not counted, since no wait avoids that move.
+func (queue *Queue) countMove(now time.Duration, holder *routing.Worker) {
+	pacer := &queue.movePacer
+	if pacer.areCallsShort() && queue.config.Routes.CanCallFrom(holder) {
 		// Moves that the pacer could not prevent leave no debt.
 		pacer.nextMoveTime = min(max(pacer.nextMoveTime, now-maxMoveBurst*moveInterval), now) + moveInterval
 	}
-	return isMove
 }
+
+// GetNextMoveTime returns the time from which CanTake is true, or 0 if it always has been.
+func (queue *Queue) GetNextMoveTime() time.Duration { return queue.movePacer.nextMoveTime }
 
 // selectHolder reports whether the next step may start on any worker. If not, selected
 // has a step that can start on its holder, or is nil, and then the run waits for a report or nextMoveTime.
-func (run *Run) selectHolder(now time.Duration, isPrefetch bool) (selected *workerQueue, allowsMove bool) {
-	if now >= run.movePacer.nextMoveTime {
+func (queue *Queue) selectHolder(now time.Duration, isPrefetch bool) (selected *workerQueue, allowsMove bool) {
+	if now >= queue.movePacer.nextMoveTime {
 		return nil, true
 	}
-	first, queues := run.findFirstHolder(), &run.ready.byWorker
-	if first == nil || run.canStartHeldStep(now, first, isPrefetch) {
+	first, queues := queue.findFirstHolder(), &queue.byWorker
+	if first == nil || queue.canStartHeldStep(now, first, isPrefetch) {
 		return first, first == nil
 	}
 	for range queues.list {
 		queues.cursor %= len(queues.list)
-		if selected = queues.list[queues.cursor]; run.canStartHeldStep(now, selected, isPrefetch) {
+		if selected = queues.list[queues.cursor]; queue.canStartHeldStep(now, selected, isPrefetch) {
 			return selected, false
 		}
 		queues.cursor++
@@ -92,46 +95,47 @@ func (run *Run) selectHolder(now time.Duration, isPrefetch bool) (selected *work
 }
 
 // findFirstHolder returns the queue of the worker that holds the first step in order, or nil.
-// It ignores parked steps, which start at the latest when the next move is allowed.
-func (run *Run) findFirstHolder() *workerQueue {
-	queue := &run.ready
-	if len(queue.repeats) > 0 || !run.usesWorkerQueues() {
+// It ignores waiting steps, which start at the latest when the next move is allowed.
+func (queue *Queue) findFirstHolder() *workerQueue {
+	if len(queue.repeats) > 0 || !queue.usesWorkerQueues() {
 		return nil
 	}
-	first, ok := queue.buckets.findFirstStep(run.board.GetLowestClock(), run.lastStep, run.isQueued)
-	state := &run.agents[first.Agent]
+	first, ok := queue.buckets.findFirstStep(queue.board.GetLowestClock(), queue.board.GetLastStep(), queue.isQueued)
+	state := queue.config.GetAgent(first.Agent)
 	held := queue.byWorker.byHolder[state.affinity.workers[0]]
-	if !ok || !state.fetchesPrivate || held == nil || !run.routes.CanCallFrom(held.worker) {
+	if !ok || !state.FetchesPrivate || held == nil || !queue.config.Routes.CanCallFrom(held.worker) {
 		return nil
 	}
 	// The holder may have become known after the step was queued.
-	if run.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 || held.steps[0][0].Step > first.Step {
+	if queue.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 || held.steps[0][0].Step > first.Step {
 		return nil
 	}
 	return held
 }
 
-func (run *Run) canStartHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) bool {
+func (queue *Queue) canStartHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) bool {
 	if len(held.steps[0]) == 0 || !held.worker.CanTakeTask(isPrefetch) {
 		return false
 	}
-	if run.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 {
+	if queue.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 {
 		return false
 	}
-	_, hasRoute := run.routes.FindRouteFrom(now, held.worker, isPrefetch)
+	_, hasRoute := queue.config.Routes.FindRouteFrom(now, held.worker, isPrefetch)
 	return hasRoute
 }
 
 // placeHeldStep dequeues the lowest step of a result of selectHolder.
-func (run *Run) placeHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) (world.AgentStep, routing.Placement) {
+func (queue *Queue) placeHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) (world.AgentStep, routing.Placement) {
 	step, target := held.steps[0][0], routing.Placement{Worker: held.worker}
 	heap.Pop(&held.steps[0])
-	run.dequeueStep(step.Agent)
-	run.ready.byWorker.cursor++
-	target.Route, _ = run.routes.FindRouteFrom(now, held.worker, isPrefetch)
-	if home := run.routes.List()[run.getAffinity(step.Agent).homeIndex]; run.prefersHomes() &&
-		home.IsReachableFrom(held.worker) && home.CanReplace(now, target.Route, isPrefetch) {
-		target.Route = home
+	queue.Remove(queue.config.GetAgent(step.Agent))
+	queue.byWorker.cursor++
+	target.Route, _ = queue.config.Routes.FindRouteFrom(now, held.worker, isPrefetch)
+	affinity := queue.getAffinity(step.Agent, queue.config.GetAgent(step.Agent))
+	hashed := queue.config.Routes.List()[affinity.hashedIndex]
+	if queue.usesHashedRoutes() &&
+		hashed.IsReachableFrom(held.worker) && hashed.CanReplace(now, target.Route, isPrefetch) {
+		target.Route = hashed
 	}
 	return step, target
 }

@@ -1,4 +1,4 @@
-package locality
+package order
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 	"outstep/internal/world"
 )
 
-func TestQueue_MatchesASortedList(t *testing.T) {
+func TestBlockQueue_MatchesASortedList(t *testing.T) {
 	type queuedStep struct {
 		world.AgentStep
 		position    world.Position
@@ -21,7 +21,7 @@ func TestQueue_MatchesASortedList(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		var (
-			queue       Queue
+			queue       blockQueue
 			expected    []queuedStep
 			blocks      [][2]world.Step
 			lowestClock world.Step

@@ -1,10 +1,4 @@
-// Package locality orders ready steps so that each agent's calls follow one another closely, which keeps its
-// prompt prefix in a model server's cache. It is pure, and knows no cache size.
-//
-// The technique is temporal blocking, as in stencil codes. Steps are grouped into blocks, and a sweep along a
-// space-filling curve takes each area through a whole block before it enters the next area.
-// journal/temporal-blocking.md compares the alternatives.
-package locality
+package order
 
 import (
 	"iter"
@@ -23,29 +17,34 @@ type entry struct {
 
 type block struct {
 	firstStep, lastStep world.Step
-	sweep               *Sweep
+	sweep               *sweep
 }
 
-// Queue orders steps by block. Within a block, the warm steps go first: those of agents that the sweep has
-// reached. Of these the most recently used agent goes first, since under LRU it is cached if any is. A cold
+// blockQueue orders steps so that each agent's calls follow one another closely, which keeps its prompt prefix in a
+// model server's cache, whatever its size. The technique is temporal blocking, as in stencil codes. Steps are grouped
+// into blocks, and a sweep along a space-filling curve takes each area through a whole block before it enters
+// the next area. journal/temporal-blocking.md compares the alternatives.
+//
+// Within a block, the warm steps go first: those of agents that the sweep has reached.
+// Of these the most recently used agent goes first, since under LRU it is cached if any is. A cold
 // step starts only if no warm one is ready, so no more agents are active than the slots need.
 //
 // A block has finitely many steps, and those of later blocks never precede them. So no step starves, and an
 // area that falls behind gets every slot that it can use. The zero value has no block.
-type Queue struct {
+type blockQueue struct {
 	blocks  []block // ascending
 	entries entryHeap
 }
 
 // AddBlock begins the sweep of the steps from firstStep to lastStep, which exceed GetLastStep.
 // It forgets the blocks that end at or below lowestClock.
-func (queue *Queue) AddBlock(firstStep, lastStep, lowestClock world.Step, sweep *Sweep) {
+func (queue *blockQueue) AddBlock(firstStep, lastStep, lowestClock world.Step, sweep *sweep) {
 	queue.blocks = slices.DeleteFunc(queue.blocks, func(old block) bool { return old.lastStep <= lowestClock })
 	queue.blocks = append(queue.blocks, block{firstStep, lastStep, sweep})
 }
 
 // GetLastStep returns the last step of the latest block, or 0.
-func (queue *Queue) GetLastStep() world.Step {
+func (queue *blockQueue) GetLastStep() world.Step {
 	if len(queue.blocks) == 0 {
 		return 0
 	}
@@ -54,7 +53,7 @@ func (queue *Queue) GetLastStep() world.Step {
 
 // Push adds a step that is at most GetLastStep. One that precedes a block belongs to it.
 // lastUse grows with the time of the agent's latest call, and is 0 if none is known.
-func (queue *Queue) Push(step world.AgentStep, position world.Position, lastUse int64) {
+func (queue *blockQueue) Push(step world.AgentStep, position world.Position, lastUse int64) {
 	owner := queue.blocks[slices.IndexFunc(queue.blocks, func(other block) bool { return other.lastStep >= step.Step })]
 	rank := -lastUse
 	if step.Step <= owner.firstStep || lastUse == 0 {
@@ -64,20 +63,20 @@ func (queue *Queue) Push(step world.AgentStep, position world.Position, lastUse 
 }
 
 // IsEmpty reports whether the queue has no step.
-func (queue *Queue) IsEmpty() bool { return len(queue.entries) == 0 }
+func (queue *blockQueue) IsEmpty() bool { return len(queue.entries) == 0 }
 
 // Peek returns the first step, which must exist.
-func (queue *Queue) Peek() world.AgentStep { return queue.entries[0].AgentStep }
+func (queue *blockQueue) Peek() world.AgentStep { return queue.entries[0].AgentStep }
 
 // Pop removes the first step, which must exist.
-func (queue *Queue) Pop() (step world.AgentStep, isWarm bool) {
+func (queue *blockQueue) Pop() (step world.AgentStep, isWarm bool) {
 	first := queue.entries[0]
 	queue.entries.removeFirst()
 	return first.AgentStep, first.rank < 0
 }
 
 // ListSteps yields the steps in no particular order.
-func (queue *Queue) ListSteps() iter.Seq[world.AgentStep] {
+func (queue *blockQueue) ListSteps() iter.Seq[world.AgentStep] {
 	return func(yield func(world.AgentStep) bool) {
 		for _, queued := range queue.entries {
 			if !yield(queued.AgentStep) {

@@ -1,4 +1,4 @@
-package locality
+package order
 
 import (
 	"math"
@@ -17,21 +17,21 @@ const (
 // Crowds are found from at most maxSampleSize agents, which takes a few milliseconds.
 const maxSampleSize = 1 << 17
 
-// Sweep is the order in which agents enter a block: the crowds, largest first, and then the rest along a curve.
+// sweep is the order in which agents enter a block: the crowds, largest first, and then the rest along a curve.
 //
 // A crowd waits for its slowest call at each step, so it is the critical path and needs the most time for a
 // block. It advances only as far as the agents around it allow, so those go with it.
-type Sweep struct {
+type sweep struct {
 	worldSide, cellSide, columnCount int64
 	// crowdLevels has, for each cell, the bit length of the size of the largest crowd in it or next to it, or 0.
 	crowdLevels []uint8
 }
 
-// NewSweep plans a block of depth steps. agentCount must be positive.
-func NewSweep(
+// newSweep plans a block of depth steps. agentCount must be positive.
+func newSweep(
 	rules world.Rules, depth world.Step, agentCount int, getState func(world.AgentIndex) world.State,
-) *Sweep {
-	sweep := &Sweep{worldSide: max(rules.Width, rules.Height)}
+) *sweep {
+	sweep := &sweep{worldSide: max(rules.Width, rules.Height)}
 	// The second term keeps the number of cells proportional to agentCount.
 	sweep.cellSide = max(rules.GetReach(depth), sweep.worldSide/int64(2*math.Sqrt(float64(agentCount)))+1)
 	// A margin of empty cells gives every nonempty cell eight neighbors.
@@ -60,12 +60,12 @@ func NewSweep(
 	return sweep
 }
 
-func (sweep *Sweep) getCell(position world.Position) int64 {
+func (sweep *sweep) getCell(position world.Position) int64 {
 	return (int64(position.Y)/sweep.cellSide+1)*sweep.columnCount + int64(position.X)/sweep.cellSide + 1
 }
 
 // getRank returns a positive number that is lower for positions that the sweep reaches earlier.
-func (sweep *Sweep) getRank(position world.Position) int64 {
+func (sweep *sweep) getRank(position world.Position) int64 {
 	return int64(math.MaxUint8-sweep.crowdLevels[sweep.getCell(position)])<<(2*curveOrder) |
 		int64(computeCurveIndex(position, sweep.worldSide))
 }

@@ -1,4 +1,4 @@
-package locality
+package order
 
 import "outstep/internal/world"
 

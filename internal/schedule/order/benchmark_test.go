@@ -1,4 +1,4 @@
-package locality
+package order
 
 import (
 	"math/rand/v2"
@@ -7,10 +7,10 @@ import (
 	"outstep/internal/world"
 )
 
-// BenchmarkQueue times one Pop and one Push with a million steps queued.
-func BenchmarkQueue(b *testing.B) {
+// BenchmarkBlockQueue times one Pop and one Push with a million steps queued.
+func BenchmarkBlockQueue(b *testing.B) {
 	const agentCount = 1_000_000
-	queue, random, lastUse := Queue{}, rand.New(rand.NewPCG(1, 1)), int64(1<<60)
+	queue, random, lastUse := blockQueue{}, rand.New(rand.NewPCG(1, 1)), int64(1<<60)
 	queue.AddBlock(1, 2, 0, nil)
 	pushStep := func() {
 		lastUse--

@@ -1,11 +1,10 @@
-package dispatch
+package order
 
 import (
 	"cmp"
 	"time"
 
 	"outstep/internal/pb"
-	"outstep/internal/schedule/locality"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
@@ -25,13 +24,13 @@ const (
 // warm call, so now and then a step that is ready right after its agent's previous call starts out of
 // turn. Such a sample is an ordinary call, and costs nothing. Within blocks, warm calls abound.
 type gainSampler struct {
-	estimator locality.GainEstimator
+	estimator gainEstimator
 	// unmatched has a recent cold call that no warm call has joined, or is nil.
 	unmatched      *callPair
 	lastSampleTick int64
 	// The queued samples start from dueTick on.
 	dueTick int64
-	// hasFoundCache outlasts the gain, which returns to 0 if the homes together cache the whole town.
+	// hasFoundCache outlasts the gain, which returns to 0 if the endpoints together cache the whole town.
 	hasFoundCache bool
 }
 
@@ -55,51 +54,47 @@ func (result pairedResult) getCachedShare() float64 {
 	return min(1, result.cachedTokenCount/result.promptTokenCount)
 }
 
-// getTick returns the number of calls started, plus 1. It is the clock by which an LRU cache ages.
-// A mean latency lasts as many ticks as there are calls in flight.
-func (run *Run) getTick() int64 { return run.statistics.StartedCallCount + 1 }
-
 // isRecentlyUsed reports whether the agent is still in any cache that is large enough to be of use.
-func (run *Run) isRecentlyUsed(agent world.AgentIndex) bool {
-	lastUseTick := run.agents[agent].affinity.lastUseTick
-	return lastUseTick > 0 && run.getTick()-lastUseTick <= int64(min(run.callCounts.running/2+1, len(run.agents)/8))
+func (queue *Queue) isRecentlyUsed(agent world.AgentIndex) bool {
+	lastUseTick := queue.config.GetAgent(agent).affinity.lastUseTick
+	return lastUseTick > 0 && queue.tick-lastUseTick <= int64(min(queue.runningCount/2+1, queue.config.AgentCount/8))
 }
 
-// selectSample reports whether a step that has just become ready overtakes those of the previous step number.
-func (run *Run) selectSample(step world.AgentStep) bool {
-	sampler, queue := &run.sampler, &run.ready
-	if run.getTick()-sampler.lastSampleTick < int64(sampler.estimator.CountPairs()/pairsPerIntervalTick) ||
-		queue.count == 0 || step.Step != queue.buckets.lowestStep+1 || step.Step <= queue.blocks.GetLastStep() ||
-		!run.allowsBlocks() || !run.isRecentlyUsed(step.Agent) {
-		return false
-	}
-	sampler.lastSampleTick = run.getTick()
+// needsSample reports whether a step that has just become ready should overtake those of the previous step number.
+func (queue *Queue) needsSample(step world.AgentStep) bool {
+	sampler := &queue.sampler
+	return queue.tick-sampler.lastSampleTick >= int64(sampler.estimator.CountPairs()/pairsPerIntervalTick) &&
+		queue.count > 0 && step.Step == queue.buckets.lowestStep+1 && step.Step > queue.blocks.GetLastStep() &&
+		queue.allowsBlocks && queue.isRecentlyUsed(step.Agent)
+}
+
+func (queue *Queue) pushSample(step world.AgentStep) {
+	queue.sampler.lastSampleTick = queue.tick
 	if len(queue.samples) == 0 {
 		// Calls start in batches, and the first of a batch is the fastest even without a cache. A sample
 		// that started at once would always be first, whereas a multiple of period is at any index.
-		period := int64(min(run.callCounts.running, len(run.agents)/4)/sampleDelaysPerLatency + 1)
-		sampler.dueTick = (run.getTick() + period - 1) / period * period
+		period := int64(min(queue.runningCount, queue.config.AgentCount/4)/sampleDelaysPerLatency + 1)
+		queue.sampler.dueTick = (queue.tick + period - 1) / period * period
 	}
-	return true
+	queue.samples = append(queue.samples, step)
 }
 
-func (run *Run) isSampleDue() bool { return run.getTick() >= run.sampler.dueTick }
+func (queue *Queue) isSampleDue() bool { return queue.tick >= queue.sampler.dueTick }
 
-// pairCall returns the pair of a call that is not attached yet, or nil.
-func (run *Run) pairCall(started *call, target routing.Route) *callPair {
-	step := started.AgentStep
-	if started.kind != kindOrdinary || run.agents[step.Agent].attempted || !target.IsHealthy() {
+// pairCall returns the pair that a call joins before ObserveAttempt, or nil.
+func (queue *Queue) pairCall(step world.AgentStep, state *Agent, target routing.Route) *callPair {
+	if state.wasAttempted || !target.IsHealthy() {
 		return nil
 	}
-	keepsEndpoint := target.Endpoint == run.routes.List()[run.getAffinity(step.Agent).lastIndex].Endpoint
-	sampler, tick, lastUseTick := &run.sampler, run.getTick(), run.agents[step.Agent].affinity.lastUseTick
-	pair, latencyTicks := sampler.unmatched, int64(run.callCounts.running+1)
-	if isCold := !keepsEndpoint || lastUseTick == 0 || tick-lastUseTick > int64(len(run.agents)/2); isCold {
+	keepsEndpoint := target.Endpoint == queue.config.Routes.List()[queue.getAffinity(step.Agent, state).lastIndex].Endpoint
+	sampler, tick, lastUseTick := &queue.sampler, queue.tick, state.affinity.lastUseTick
+	pair, latencyTicks := sampler.unmatched, int64(queue.runningCount+1)
+	if isCold := !keepsEndpoint || lastUseTick == 0 || tick-lastUseTick > int64(queue.config.AgentCount/2); isCold {
 		if pair == nil || tick-pair.startTick > latencyTicks/maxPairsPerLatency {
 			sampler.unmatched = &callPair{cold: step, startTick: tick}
 			return sampler.unmatched
 		}
-	} else if pair != nil && tick-pair.startTick <= latencyTicks && run.isRecentlyUsed(step.Agent) &&
+	} else if pair != nil && tick-pair.startTick <= latencyTicks && queue.isRecentlyUsed(step.Agent) &&
 		max(step.Step-pair.cold.Step, pair.cold.Step-step.Step) <= 1 {
 		pair.warm, sampler.unmatched = step, nil
 		return pair
@@ -107,15 +102,16 @@ func (run *Run) pairCall(started *call, target routing.Route) *callPair {
 	return nil
 }
 
-func (sampler *gainSampler) observeOutcome(now time.Duration, ended *call, report *pb.CallReport) {
-	pair := ended.pair
+func (sampler *gainSampler) observeReport(
+	step world.AgentStep, pair *callPair, report *pb.CallReport, slotTime time.Duration,
+) {
 	if pair == nil || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		return
 	}
 	// The time in the slot includes fetches, so a worker's cache of private values would pass for one of the model.
-	usage, latency := report.GetUsage(), cmp.Or(report.GetModelLatency(), now-ended.startTime)
+	usage, latency := report.GetUsage(), cmp.Or(report.GetModelLatency(), slotTime)
 	result := pairedResult{latency, usage["prompt_tokens"], usage["cached_tokens"]}
-	if ended.AgentStep == pair.warm {
+	if step == pair.warm {
 		pair.warmResult = result
 	} else {
 		pair.coldResult = result

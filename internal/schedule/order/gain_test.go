@@ -1,4 +1,4 @@
-package locality
+package order
 
 import (
 	"math"
@@ -10,7 +10,7 @@ import (
 )
 
 // addPairs draws heavy-tailed latencies under a load that varies 100-fold between pairs.
-func addPairs(estimator *GainEstimator, random *rand.Rand, count int, hitRatio float64) {
+func addPairs(estimator *gainEstimator, random *rand.Rand, count int, hitRatio float64) {
 	for range count {
 		load := float64(time.Second) * (1 + 99*random.Float64())
 		drawLatency := func() float64 { return load * (0.3 + math.Exp(1.1*random.NormFloat64()-0.95)) }
@@ -19,7 +19,7 @@ func addPairs(estimator *GainEstimator, random *rand.Rand, count int, hitRatio f
 }
 
 func TestGainEstimator_RarelyMistakesNoiseForACache(t *testing.T) {
-	var estimator GainEstimator
+	var estimator gainEstimator
 	random, mistakeCount := rand.New(rand.NewPCG(1, 1)), 0
 	for range 1_000_000 {
 		if addPairs(&estimator, random, 1, 1); estimator.GetGain() > 0 {
@@ -31,7 +31,7 @@ func TestGainEstimator_RarelyMistakesNoiseForACache(t *testing.T) {
 
 func TestGainEstimator_FollowsACacheThatComesAndGoes(t *testing.T) {
 	for seed := range uint64(20) {
-		var estimator GainEstimator
+		var estimator gainEstimator
 		random := rand.New(rand.NewPCG(seed, 0))
 		addPairs(&estimator, random, 50, 0.35)
 		require.InDelta(t, 0.43, estimator.GetGain(), 0.15)
@@ -43,7 +43,7 @@ func TestGainEstimator_FollowsACacheThatComesAndGoes(t *testing.T) {
 }
 
 func TestGainEstimator_TrustsReportedCachedTokensAfterTwoPairs(t *testing.T) {
-	var estimator GainEstimator
+	var estimator gainEstimator
 	for range 2 {
 		require.Zero(t, estimator.GetGain())
 		estimator.AddCachedShares(0, 0.9)
@@ -56,7 +56,7 @@ func TestGainEstimator_TrustsReportedCachedTokensAfterTwoPairs(t *testing.T) {
 }
 
 func TestGainEstimator_IgnoresAPrefixThatAllAgentsShare(t *testing.T) {
-	var estimator GainEstimator
+	var estimator gainEstimator
 	for range 10_000 {
 		estimator.AddCachedShares(0.5, 0.6)
 	}

@@ -1,4 +1,4 @@
-package dispatch
+package order
 
 import (
 	"container/heap"
@@ -45,9 +45,9 @@ func (queues *workerQueues) addQueue(holder *routing.Worker, workerCount int) {
 }
 
 // pushForHolders lets the workers that hold the agent's private value start step out of turn.
-func (run *Run) pushForHolders(step world.AgentStep) {
-	affinity, queues := &run.agents[step.Agent].affinity, &run.ready.byWorker
-	if !run.agents[step.Agent].fetchesPrivate {
+func (queue *Queue) pushForHolders(step world.AgentStep, state *Agent) {
+	affinity, queues := &state.affinity, &queue.byWorker
+	if !state.FetchesPrivate {
 		return
 	}
 	for rank, holder := range affinity.workers {
@@ -55,26 +55,25 @@ func (run *Run) pushForHolders(step world.AgentStep) {
 			continue
 		}
 		if queues.byHolder[holder] == nil {
-			queues.addQueue(holder, len(run.dispatcher.workers))
+			queues.addQueue(holder, queue.config.Routes.CountWorkers())
 		}
 		steps := &queues.byHolder[holder].steps[rank]
-		run.removeStaleSteps(steps)
+		queue.removeStaleSteps(steps)
 		*steps = append(*steps, step)
 		heap.Fix(steps, len(*steps)-1)
 	}
 }
 
 // popForWorker removes a queued step whose private value free has cached, unless a much lower one waits.
-func (run *Run) popForWorker(free *routing.Worker) (step world.AgentStep, ok bool) {
-	queue := &run.ready
+func (queue *Queue) popForWorker(free *routing.Worker) (step world.AgentStep, ok bool) {
 	held := queue.byWorker.byHolder[free]
-	if held == nil || !run.usesWorkerQueues() {
+	if held == nil || !queue.usesWorkerQueues() {
 		return step, false
 	}
-	first, _ := queue.buckets.findFirstStep(run.board.GetLowestClock(), run.lastStep, run.isQueued)
+	first, _ := queue.buckets.findFirstStep(queue.board.GetLowestClock(), queue.board.GetLastStep(), queue.isQueued)
 	for rank := range held.steps {
 		steps := &held.steps[rank]
-		if run.removeStaleSteps(steps); len(*steps) > 0 && run.mayOvertake((*steps)[0].Step, first.Step) {
+		if queue.removeStaleSteps(steps); len(*steps) > 0 && queue.mayOvertake((*steps)[0].Step, first.Step) {
 			step = (*steps)[0]
 			heap.Pop(steps)
 			return step, true
@@ -84,18 +83,18 @@ func (run *Run) popForWorker(free *routing.Worker) (step world.AgentStep, ok boo
 }
 
 // usesWorkerQueues is false while the order serves or measures a cache of the model.
-func (run *Run) usesWorkerQueues() bool {
-	return run.ready.blocks.IsEmpty() && !run.reliesOnCache() && (len(run.ready.samples) == 0 || !run.isSampleDue())
+func (queue *Queue) usesWorkerQueues() bool {
+	return queue.blocks.IsEmpty() && !queue.ReliesOnCache() && (len(queue.samples) == 0 || !queue.isSampleDue())
 }
 
-func (run *Run) mayOvertake(step, lowestStep world.Step) bool {
+func (queue *Queue) mayOvertake(step, lowestStep world.Step) bool {
 	lead := step - lowestStep
-	return lead <= 0 || run.allowsBlocks() && lead <= maxLeadStepCount &&
-		lead*leadDivisor <= min(run.rules.MaxSkew, run.estimateLastAffordableStep()-lowestStep)
+	return lead <= 0 || queue.allowsBlocks && lead <= maxLeadStepCount &&
+		lead*leadDivisor <= min(queue.rules.MaxSkew, queue.config.EstimateLastStep()-lowestStep)
 }
 
-func (run *Run) removeStaleSteps(steps *stepHeap) {
-	for len(*steps) > 0 && !run.isQueued((*steps)[0]) {
+func (queue *Queue) removeStaleSteps(steps *stepHeap) {
+	for len(*steps) > 0 && !queue.isQueued((*steps)[0]) {
 		heap.Pop(steps)
 	}
 }

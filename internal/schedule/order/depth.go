@@ -1,4 +1,4 @@
-package locality
+package order
 
 import (
 	"math"
@@ -17,9 +17,9 @@ const (
 	idleShare = 0.25
 )
 
-// Conditions holds what the depth of a block depends on.
-type Conditions struct {
-	// Gain is the result of GainEstimator.GetGain.
+// depthConditions holds what the depth of a block depends on.
+type depthConditions struct {
+	// Gain is the result of gainEstimator.GetGain.
 	Gain    float64
 	MaxSkew world.Step
 	// RemainingStepCount is the number of steps from the start of the block until the run ends or pauses.
@@ -27,8 +27,8 @@ type Conditions struct {
 	AgentCount, ConcurrentCallCount int
 }
 
-// ChooseDepth returns the number of steps in the next block. At 1, blocking is pointless.
-func ChooseDepth(conditions Conditions) world.Step {
+// chooseDepth returns the number of steps in the next block. At 1, blocking is pointless.
+func chooseDepth(conditions depthConditions) world.Step {
 	// Both are in mean latencies. One step of the town takes townTime at full concurrency. One step of
 	// a group takes chainTime even with free slots, because each agent waits for its slowest neighbor.
 	townTime := float64(conditions.AgentCount) / float64(max(1, conditions.ConcurrentCallCount))

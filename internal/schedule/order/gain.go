@@ -1,4 +1,4 @@
-package locality
+package order
 
 import (
 	"math"
@@ -19,12 +19,12 @@ const (
 	minTokenGainSum, minTokenGain = 0.5, 0.05
 )
 
-// GainEstimator measures whether a call is faster if its agent was called recently. It compares pairs of a
+// gainEstimator measures whether a call is faster if its agent was called recently. It compares pairs of a
 // warm and a cold call that started together, so the load on the service cancels out. Without a
 // cache the two are exchangeable, so each sample is symmetric about 0 under any latency distribution, and a
 // sum of such samples exceeds startScore times their norm with probability below exp(-startScore^2 / 2).
 // That bounds one test, and each pair repeats it, so a long run has a few brief periods with a small false gain.
-type GainEstimator struct {
+type gainEstimator struct {
 	// Weighted sums. squareSum has the squares of the weighted samples.
 	weight, sum, squareSum float64
 	isSignificant          bool
@@ -36,14 +36,14 @@ const pairDecay = 1 - 1.0/pairWindow
 
 // AddCachedShares records the share of each prompt of a pair that the server reports as cached.
 // Unlike a latency, it shows a hit even if the call spent most of its time in the server's queue.
-func (estimator *GainEstimator) AddCachedShares(cold, warm float64) {
+func (estimator *gainEstimator) AddCachedShares(cold, warm float64) {
 	coldCost, warmCost := 1-(1-cachedTokenCost)*cold, 1-(1-cachedTokenCost)*warm
 	estimator.tokenWeight = pairDecay*estimator.tokenWeight + 1
 	estimator.tokenSum = pairDecay*estimator.tokenSum + (coldCost-warmCost)/(coldCost+warmCost)
 }
 
 // AddPair records the latencies of two successful calls.
-func (estimator *GainEstimator) AddPair(cold, warm time.Duration) {
+func (estimator *gainEstimator) AddPair(cold, warm time.Duration) {
 	sample := float64(cold-warm) / float64(max(cold+warm, 1))
 	estimator.weight = pairDecay*estimator.weight + 1
 	estimator.sum = pairDecay*estimator.sum + sample
@@ -57,7 +57,7 @@ func (estimator *GainEstimator) AddPair(cold, warm time.Duration) {
 
 // GetGain returns the mean of (cold - warm) / (cold + warm), or 0 unless that is significantly positive.
 // It takes the larger of the gains in latency and in the cost of prompt tokens.
-func (estimator *GainEstimator) GetGain() (gain float64) {
+func (estimator *gainEstimator) GetGain() (gain float64) {
 	if estimator.isSignificant {
 		gain = estimator.sum / estimator.weight
 	}
@@ -68,4 +68,4 @@ func (estimator *GainEstimator) GetGain() (gain float64) {
 }
 
 // CountPairs returns the number of pairs that the estimate rests on.
-func (estimator *GainEstimator) CountPairs() int { return int(estimator.weight) }
+func (estimator *gainEstimator) CountPairs() int { return int(estimator.weight) }

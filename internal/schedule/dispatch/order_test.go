@@ -39,8 +39,8 @@ func TestOrder_DoesNotMistakeFasterLaterStepsForACache(t *testing.T) {
 	cluster.cacheSize, cluster.latencyDecay = 0, 0.1
 	cluster.runToEnd()
 	// One step's decay looks like a gain of 0.05. Blocks must not multiply it by their depth.
-	require.Less(t, cluster.run.sampler.estimator.GetGain(), 0.08)
-	require.False(t, cluster.run.sampler.hasFoundCache)
+	require.Less(t, cluster.run.ready.GetStatistics().CacheGain, 0.08)
+	require.False(t, cluster.run.ready.GetStatistics().HasFoundCache)
 }
 
 func TestOrder_DoesNotMistakeFasterIsolatedAgentsForACache(t *testing.T) {
@@ -49,8 +49,8 @@ func TestOrder_DoesNotMistakeFasterIsolatedAgentsForACache(t *testing.T) {
 	cluster.cacheSize = 0
 	cluster.runToEnd()
 	// Isolated agents are ready sooner, so more warm calls than cold ones are theirs. Blocks must not amplify that.
-	require.Less(t, cluster.run.sampler.estimator.GetGain(), minCacheGain/2)
-	require.False(t, cluster.run.sampler.hasFoundCache)
+	require.Less(t, cluster.run.ready.GetStatistics().CacheGain, 0.05)
+	require.False(t, cluster.run.ready.GetStatistics().HasFoundCache)
 }
 
 func TestOrder_DoesNotMistakeTheFirstCallsOfABatchForACache(t *testing.T) {
@@ -64,9 +64,9 @@ func TestOrder_DoesNotMistakeTheFirstCallsOfABatchForACache(t *testing.T) {
 			fixture.saveSteps(start)
 		}
 		running = append(running[batchSize:], fixture.takeStarts(0)...)
-		require.Zero(t, run.sampler.estimator.GetGain())
+		require.Zero(t, run.ready.GetStatistics().CacheGain)
 	}
-	require.Greater(t, run.sampler.estimator.CountPairs(), 100)
+	require.Greater(t, run.ready.GetStatistics().PairCount, 100)
 }
 
 func TestOrder_ReturnsToLowestStepWithinABlock(t *testing.T) {
@@ -109,34 +109,12 @@ func TestOrder_StartsEveryRepeatedStepFirst(t *testing.T) {
 	require.Equal(t, getSteps(lost), getSteps(fixture.takeStarts(0)))
 }
 
-func TestAffinity_GivesEachAgentAHomeThatSurvivesAFailoverAndOtherEndpoints(t *testing.T) {
-	getHomes := func(seed uint64, urls []string) (homes []string) {
-		spec, board := buildRow(1000, 1000, &pb.Model{Urls: urls})
-		run := startRun(New(seed), spec, board)
-		for agent := range world.AgentIndex(1000) {
-			homes = append(homes, urls[run.routes.List()[run.getAffinity(agent).homeIndex].URLIndex])
-		}
-		return homes
-	}
-	urls := buildURLs(5)
-	before := getHomes(1, urls)
-	after, movedCount := getHomes(2, []string{urls[3], urls[2], urls[1], urls[0]}), 0
-	for agent, home := range before {
-		if after[agent] != home {
-			require.Equal(t, urls[4], home)
-			movedCount++
-		}
-	}
-	require.InDelta(t, 200, movedCount, 40)
-}
-
 func TestAffinity_IsLearnedFromAnnouncedCalls(t *testing.T) {
 	fixture := newFixture(t, 4, 4)
 	run := fixture.addIsolatedAgents(1, &pb.Model{Urls: buildURLs(5)})
 	announced := announceCall(Start{Assignment: Assignment{Call: 1}, Run: run.uid}, false)
-	announced.Step, announced.UrlIndex = 1, (run.getAffinity(0).homeIndex+1)%5
+	announced.Step, announced.UrlIndex = 1, 2
 	fixture.AddWorker(fixture.now, &pb.Announcement{WorkerId: 3, SlotCount: 4, Calls: []*pb.AnnouncedCall{announced}})
-	require.Equal(t, announced.UrlIndex, run.routes.List()[run.getAffinity(0).lastIndex].URLIndex)
 	fixture.saveSteps(Start{Assignment: Assignment{3, 1}, Run: run.uid})
 	require.EqualValues(t, 3, fixture.takeOneStart(0).Worker)
 }
@@ -154,10 +132,10 @@ func TestAffinity_FindsCachesThatHoldTheTownOnlyTogether(t *testing.T) {
 func (cluster *cachingCluster) checkQueue() {
 	run := cluster.run
 	listed := map[world.AgentStep]bool{}
-	for step := range run.listReadySteps() {
+	for step := range run.ready.ListSteps() {
 		listed[step] = true
 	}
-	require.Len(cluster.t, listed, run.ready.count)
+	require.Len(cluster.t, listed, run.ready.Len())
 	require.LessOrEqual(cluster.t, cluster.getSkew(), run.rules.MaxSkew)
 	require.Nil(cluster.t, cluster.selectRun(cluster.now, false))
 	for _, worker := range cluster.workers {
@@ -179,8 +157,8 @@ func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
 			if random.IntN(8) == 0 {
 				cluster.checkQueue()
 			}
-			blockCount += int(run.ready.blocks.GetLastStep())
-			parkedCount += len(run.ready.parked.all)
+			blockCount += int(run.ready.GetStatistics().LastBlockStep)
+			parkedCount += run.ready.GetStatistics().WaitListLength
 			run.SetFetchesPrivate(world.AgentIndex(random.Int32N(agentCount)), true)
 			if random.IntN(500) == 0 {
 				run.SetModel(&pb.Model{Urls: urls[random.IntN(4):], DispatchOrder: pb.DispatchOrder(random.IntN(2))})
@@ -188,7 +166,7 @@ func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
 			return false
 		})
 		require.EqualValues(t, 24, run.GetLowestClock())
-		require.Zero(t, run.ready.count)
+		require.Zero(t, run.ready.Len())
 		if cluster.failureShare == 0 {
 			require.Len(t, cluster.starts, int(24*agentCount))
 		}
@@ -197,10 +175,10 @@ func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
 }
 
 func TestOrder_FillsALargeBlockGradually(t *testing.T) {
-	const agentCount, stepCount = initialFillCount + 4000, 4
+	const agentCount, stepCount = 1<<15 + 4000, 4 // A new block takes 1<<15 steps at once.
 	cluster := newCachingCluster(t, agentCount, 150, stepCount, nil, 1024)
-	cluster.runUntil(func() bool { return cluster.run.ready.isFillingBlock })
-	require.True(t, cluster.run.ready.isFillingBlock)
+	cluster.runUntil(func() bool { return cluster.run.ready.GetStatistics().IsFillingBlock })
+	require.True(t, cluster.run.ready.GetStatistics().IsFillingBlock)
 	cluster.runToEnd()
 	require.Len(t, cluster.starts, agentCount*stepCount)
 	require.Greater(t, cluster.getHitShare(), 0.4)

@@ -1,0 +1,68 @@
+package order
+
+import (
+	"outstep/internal/world"
+)
+
+// From minCacheGain, where a hit takes 0.8 of a miss, a cache is worth giving up other optimizations for.
+const minCacheGain = 0.1
+
+// From minCostlyBlockAgentCount agents on, the queue of a block exceeds the CPU caches, and slows the coordinator.
+const minCostlyBlockAgentCount = 100_000
+
+// getUsableGain ignores the gain of a large run whose calls spend most of their time in outstep.
+func (queue *Queue) getUsableGain() float64 {
+	if queue.config.AgentCount >= minCostlyBlockAgentCount && queue.isMostlyOverhead {
+		return 0
+	}
+	return queue.sampler.estimator.GetGain()
+}
+
+// ReliesOnCache reports whether the order serves a prefix cache. A task that waits at a worker or an
+// endpoint then does harm, because the agents that depend on it are evicted meanwhile.
+func (queue *Queue) ReliesOnCache() bool {
+	return queue.allowsBlocks && queue.getUsableGain() >= minCacheGain
+}
+
+// chooseBlockDepth returns the number of steps of a block that begins at firstStep, or 1 if it would gain nothing.
+func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
+	gain := queue.getUsableGain()
+	if gain == 0 || !queue.allowsBlocks {
+		return 1
+	}
+	return chooseDepth(depthConditions{
+		Gain: gain, MaxSkew: queue.rules.MaxSkew, RemainingStepCount: queue.config.EstimateLastStep() - firstStep + 1,
+		AgentCount: queue.config.AgentCount, ConcurrentCallCount: queue.runningCount,
+	})
+}
+
+// startBlock begins a block with first, which was the lowest step in the buckets.
+func (queue *Queue) startBlock(first world.AgentStep, depth world.Step) {
+	sweep := newSweep(queue.rules, depth, queue.config.AgentCount, queue.board.GetState)
+	queue.blocks.AddBlock(first.Step, first.Step+depth-1, queue.board.GetLowestClock(), sweep)
+	queue.pushInOrder(first)
+	queue.fillBlock(initialFillCount)
+}
+
+// A new block takes initialFillCount steps from the buckets, and fillCountPerStart more before each
+// start. Moving a million at once would stop all runs for a second. Until all have moved, the order is approximate.
+const initialFillCount, fillCountPerStart = 1 << 15, 32
+
+func (queue *Queue) fillBlock(maxCount int) {
+	for range maxCount {
+		step, ok := queue.buckets.pop(queue.board.GetLowestClock(), queue.blocks.GetLastStep())
+		if queue.isFillingBlock = ok; !ok {
+			return
+		}
+		queue.pushInOrder(step)
+	}
+}
+
+// removeBlocks returns to lowest step first at once.
+func (queue *Queue) removeBlocks() {
+	removed := queue.blocks
+	queue.blocks = blockQueue{}
+	for step := range removed.ListSteps() {
+		queue.pushInOrder(step)
+	}
+}

@@ -1,0 +1,149 @@
+package order
+
+import (
+	"math"
+	"time"
+
+	"outstep/internal/schedule/routing"
+	"outstep/internal/world"
+)
+
+const (
+	// A waiting step waits for at most maxWaitLatencies mean latencies, and then runs anywhere.
+	maxWaitLatencies = 4
+	// One step may wait for each slotsPerWaitingStep slots of a worker, so it waits a fraction of a latency.
+	slotsPerWaitingStep = 8
+	// Reading a chain of deltas takes about as long as a worker's part of callsPerFetch calls.
+	callsPerFetch = 32
+)
+
+// placeStep implements Take. Of all affinities, only selectHolder can leave a slot idle.
+func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, routing.Placement) {
+	if target, isProbe := queue.config.Routes.TakeProbe(now, isPrefetch); isProbe {
+		step, _ := queue.takeStep(now, target.Route, isPrefetch)
+		return step, target
+	}
+	if held, _ := queue.selectHolder(now, isPrefetch); held != nil {
+		return queue.placeHeldStep(now, held, isPrefetch)
+	}
+	next := queue.config.Routes.TakeOpenRoute(now, isPrefetch)
+	step, isWarm := queue.takeStep(now, next, isPrefetch)
+	state, routes := queue.config.GetAgent(step.Agent), queue.config.Routes.List()
+	affinity, target := queue.getAffinity(step.Agent, state), routing.Placement{Route: next}
+	// The endpoint or the worker of a repeated step may be why it is repeated.
+	if !state.wasAttempted {
+		last, hashed := routes[affinity.lastIndex], routes[affinity.hashedIndex]
+		if isWarm && last.IsUsable(now, isPrefetch) {
+			target.Route = last
+		} else if local, ok := queue.findHolderRoute(now, state, next, isPrefetch); ok {
+			target.Route = local
+		} else if queue.usesHashedRoutes() && hashed.CanReplace(now, next, isPrefetch) {
+			target.Route = hashed
+		}
+		target.Worker = state.selectWorker(target.Route, isPrefetch)
+	}
+	if target.Worker == nil {
+		target.Worker = target.TakeWorker(isPrefetch)
+	}
+	return step, target
+}
+
+// findHolderRoute keeps an agent that fetches its private value on its holder's machine, if the URLs are loopback.
+func (queue *Queue) findHolderRoute(
+	now time.Duration, state *Agent, next routing.Route, isPrefetch bool,
+) (local routing.Route, ok bool) {
+	holder := state.affinity.workers[0]
+	if !state.FetchesPrivate || !next.IsLoopback() || !holder.IsReliable() || !holder.CanTakeTask(isPrefetch) {
+		return routing.Route{}, false
+	}
+	if local, ok = queue.config.Routes.List()[state.affinity.lastIndex], true; !local.IsReachableFrom(holder) {
+		local, ok = queue.config.Routes.FindRouteFrom(now, holder, isPrefetch)
+	}
+	return local, ok && local.CanReplace(now, next, isPrefetch)
+}
+
+// selectWorker returns a worker that can take a task and has recently run the agent, or nil.
+func (state *Agent) selectWorker(target routing.Route, isPrefetch bool) *routing.Worker {
+	other := target.PeekWorker(isPrefetch)
+	for _, holder := range state.affinity.workers {
+		if target.CanUseWorker(holder) && holder.CanTakeTask(isPrefetch) {
+			busySlotCount := holder.BusySlotCount
+			if state.FetchesPrivate {
+				busySlotCount -= callsPerFetch
+			}
+			if routing.IsLoadBounded(busySlotCount, other.BusySlotCount*holder.SlotCount/other.SlotCount) {
+				return holder
+			}
+		}
+		if !state.FetchesPrivate {
+			break
+		}
+	}
+	return nil
+}
+
+// usesHashedRoutes is false without a cache, because hashing balances less evenly than rotation.
+// Lowest step first takes no samples, so it assumes a cache.
+func (queue *Queue) usesHashedRoutes() bool {
+	return !queue.allowsBlocks || queue.sampler.hasFoundCache || queue.sampler.estimator.GetGain() > 0
+}
+
+// takeStep dequeues the step to start at a moment when next is open. A step must be queued.
+func (queue *Queue) takeStep(now time.Duration, next routing.Route, isPrefetch bool) (_ world.AgentStep, isWarm bool) {
+	for {
+		step, isWarm, canWait := queue.popEntry(next, isPrefetch)
+		if !queue.isQueued(step) {
+			continue
+		}
+		if canWait {
+			if busy, ok := queue.findBusyResource(now, step.Agent, isPrefetch); ok {
+				queue.waiting.add(step, queue.tick, busy)
+				continue
+			}
+		}
+		queue.Remove(queue.config.GetAgent(step.Agent))
+		return step, isWarm
+	}
+}
+
+// findBusyResource returns the endpoint or the worker of a warm agent, if that is busy and worth waiting for.
+func (queue *Queue) findBusyResource(now time.Duration, agent world.AgentIndex, isPrefetch bool) (resource, bool) {
+	state := queue.config.GetAgent(agent)
+	affinity := queue.getAffinity(agent, state)
+	switch last, previous := queue.config.Routes.List()[affinity.lastIndex], affinity.workers[0]; {
+	case !last.IsHealthy():
+		return resource{}, false
+	case !last.IsOpen(now, isPrefetch):
+		return resource{endpoint: last.Endpoint}, true
+	case state.FetchesPrivate && last.CanUseWorker(previous) && !previous.CanTakeTask(isPrefetch) &&
+		queue.waiting.countFor(resource{worker: previous}) < previous.SlotCount/slotsPerWaitingStep:
+		return resource{worker: previous}, true
+	default:
+		return resource{}, false
+	}
+}
+
+// popEntry removes the first entry of the ready queue that next can serve, which may be stale.
+func (queue *Queue) popEntry(next routing.Route, isPrefetch bool) (step world.AgentStep, isWarm, canWait bool) {
+	if len(queue.repeats) > 0 {
+		step, queue.repeats = queue.repeats[0], queue.repeats[1:]
+		return step, false, false
+	}
+	if step, ok := queue.waiting.popOldest(queue.tick - maxWaitLatencies*int64(queue.runningCount)); ok {
+		return step, true, false
+	}
+	if step, ok := queue.waiting.popFor(resource{endpoint: next.Endpoint}); ok {
+		return step, true, false
+	}
+	if step, ok := queue.waiting.popFor(resource{worker: next.PeekWorker(isPrefetch)}); ok {
+		return step, true, true // it may now wait for its endpoint, but not for this worker
+	}
+	if step, ok := queue.popForWorker(next.PeekWorker(isPrefetch)); ok {
+		return step, false, false
+	}
+	if step, isWarm, ok := queue.popInOrder(); ok {
+		return step, isWarm, isWarm
+	}
+	step, _ = queue.waiting.popOldest(math.MaxInt64)
+	return step, true, false
+}
