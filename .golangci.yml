@@ -42,6 +42,33 @@ linters:
           files: ["**/internal/schedule/**", "!$test"]
           allow: [outstep/internal/world, outstep/internal/pb, outstep/internal/cpucache, outstep/internal/schedule]
           deny: *other-layers
+        # The dispatcher's parts never import it: dispatch -> order -> routing -> admission, and dispatch -> budget.
+        admission-and-budget:
+          list-mode: lax
+          files: ["**/internal/schedule/{admission,budget,numeric}/**"]
+          allow: [outstep/internal/schedule/numeric]
+          deny: &other-parts [{pkg: outstep/internal/schedule, desc: not a dependency of this part of the scheduler}]
+        routing:
+          list-mode: lax
+          files: ["**/internal/schedule/routing/**"]
+          allow: [outstep/internal/schedule/admission, outstep/internal/schedule/numeric]
+          deny: *other-parts
+        order:
+          list-mode: lax
+          files: ["**/internal/schedule/order/**", "!$test"]
+          allow:
+            - outstep/internal/schedule/numeric
+            - outstep/internal/schedule/routing
+            - outstep/internal/schedule/scoreboard
+          deny: *other-parts
+        above-dispatch:
+          files:
+            - "**/internal/**"
+            - "!**/internal/schedule/{budget,dispatch,order,routing}/**"
+          deny:
+            - {pkg: outstep/internal/schedule/budget, desc: &dispatch-only only the dispatcher drives its parts}
+            - {pkg: outstep/internal/schedule/order, desc: *dispatch-only}
+            - {pkg: outstep/internal/schedule/routing, desc: *dispatch-only}
         utilities:
           files:
             - "**/internal/contexts/**"
