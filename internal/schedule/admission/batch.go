@@ -11,7 +11,7 @@ import (
 const (
 	// A search begins after this share of model.timeout without a response, and then doubles
 	// the window at each batchDoublingShare. So it reaches 2^20 calls before the first one times out.
-	batchSilenceShare, batchDoublingShare = 0.5, 1.0 / 32
+	batchDelayShare, batchDoublingShare = 0.5, 1.0 / 32
 )
 
 // batchSearch finds a service that answers only once it has more open calls than InitialWindow.
@@ -37,7 +37,7 @@ func (window *window) scheduleBatchSearch(now time.Duration, callCount int, time
 	if search.deadline != 0 || float64(callCount) < window.limit {
 		return
 	}
-	search.deadline = now + numeric.ConvertSeconds(batchSilenceShare*timeout)
+	search.deadline = now + numeric.ConvertSeconds(batchDelayShare*timeout)
 	if search.initialLimit > 0 {
 		search.deadline = now + numeric.ConvertSeconds(batchDoublingShare*timeout)
 	}
@@ -58,13 +58,14 @@ func (window *window) endBatchSearch(now time.Duration, callCount int, outcome p
 	search := &window.batch
 	if outcome == pb.Outcome_OUTCOME_UNREACHABLE || outcome == pb.Outcome_OUTCOME_CANCELED ||
 		outcome == pb.Outcome_OUTCOME_INPUT_UNAVAILABLE || outcome == pb.Outcome_OUTCOME_REJECTED {
-		// A service that does not hold its calls may be starting, so the time until now does not count as silence.
+		// A service that does not hold its calls may be starting, so the wait for a first response begins again.
 		if callCount <= InitialWindow/2 {
 			window.limit, *search = cmp.Or(search.initialLimit, window.limit), batchSearch{}
 		}
 		return
 	}
-	if search.isOver = true; search.initialLimit == 0 {
+	search.isOver = true
+	if search.initialLimit == 0 {
 		return
 	}
 	if outcome == pb.Outcome_OUTCOME_SUCCEEDED {

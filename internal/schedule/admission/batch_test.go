@@ -17,7 +17,8 @@ func TestAServiceThatWaitsForABatchGetsIt(t *testing.T) {
 		service := newService(test.slotCount)
 		var batch []*call
 		service.respond = func(started *call) (time.Duration, *pb.CallReport) {
-			if batch = append(batch, started); len(batch) == test.batchSize {
+			batch = append(batch, started)
+			if len(batch) == test.batchSize {
 				for _, member := range batch {
 					service.scheduleReport(member, test.latency, &pb.CallReport{})
 				}
@@ -49,7 +50,7 @@ func TestAServerThatStartsSlowlyIsNotHeldAtABatchSize(t *testing.T) {
 	}
 }
 
-func TestAServiceThatWasDownIsNotTakenForASilentOne(t *testing.T) {
+func TestAServiceThatWasDownIsNotTakenForAnUnresponsiveOne(t *testing.T) {
 	for _, outcome := range []pb.Outcome{pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED} {
 		for _, downtime := range []time.Duration{25 * time.Second, 45 * time.Second} {
 			service := newService(500)

@@ -53,7 +53,8 @@ func (quota *quotaDetector) beginOutage(now time.Duration) {
 // extendOutage reports whether it has updated the rate, which is right if the call at nextStartTime is accepted.
 func (quota *quotaDetector) extendOutage(nextStartTime time.Duration) (hasNewRate bool) {
 	// A resume ends an outage before the time that was recorded for it.
-	if quota.outageEndTime = nextStartTime; quota.matchCount == 0 || nextStartTime <= quota.matchStartTime {
+	quota.outageEndTime = nextStartTime
+	if quota.matchCount == 0 || nextStartTime <= quota.matchStartTime {
 		quota.matchStartTime, quota.matchCount, quota.matchedCallCount = nextStartTime, 0, 0
 	}
 	if quota.matchCount < 1<<min(quota.refutedCount, 6) {

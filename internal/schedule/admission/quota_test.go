@@ -30,7 +30,8 @@ func (test quotaCase) startService() *service {
 		if used >= test.size {
 			return rejectCall(min(test.maxRetryAfter, (resetTime - service.now + time.Second).Truncate(time.Second)))
 		}
-		if used++; test.countsTokens {
+		used++
+		if test.countsTokens {
 			used += 0.4 * (random.ExpFloat64() - 1)
 		}
 		return respondInASecond(started)

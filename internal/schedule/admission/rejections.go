@@ -35,7 +35,8 @@ func (trend *rejectionTrend) addCycle(callCount, seconds float64, hasPause bool)
 	span := &trend.span
 	span.callCount += callCount
 	span.seconds += seconds
-	if span.cycleCount++; span.cycleCount < spanCycleCount {
+	span.cycleCount++
+	if span.cycleCount < spanCycleCount {
 		return 0, false
 	}
 	share = min(1, span.rejectionCount/span.callCount)

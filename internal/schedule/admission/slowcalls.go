@@ -112,7 +112,7 @@ func (monitor *slowCallMonitor) getUnloadedLatency() float64 {
 
 // addPeriod reports whether the period had slow calls and the unloaded latency.
 func (monitor *slowCallMonitor) addPeriod(ended period, timeout float64) (isUnloaded bool) {
-	if ended.getEndedLatency() < horizonShare*timeout {
+	if ended.getEndedLatency() < targetLatencyShare*timeout {
 		*monitor = slowCallMonitor{}
 		return false
 	}
@@ -130,7 +130,8 @@ func (monitor *slowCallMonitor) addPeriod(ended period, timeout float64) (isUnlo
 	monitor.periods = slices.Delete(monitor.periods, 0, max(0, len(monitor.periods)-maxPeriodCount))
 	if monitor.unloaded.modelCallCount > 0 {
 		logRatio, noise := ended.compareLatency(&monitor.unloaded)
-		if isUnloaded = logRatio <= noise; isUnloaded && ended.endedSlotTime < 0.95*ended.slotTime {
+		isUnloaded = logRatio <= noise
+		if isUnloaded && ended.endedSlotTime < 0.95*ended.slotTime {
 			return true // While concurrency grows, the calls that end are the faster ones.
 		}
 		if logRatio < -noise {

@@ -32,12 +32,14 @@ func measureSlowServer(name string, capacity int) (share, timeoutShare float64) 
 	var unloadedTime, unloadedSuccessCount time.Duration
 	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
 		latency := numeric.ConvertSeconds(slowLatencies[name](random))
-		if unloadedTime += min(latency, defaultTimeout); latency < defaultTimeout {
+		unloadedTime += min(latency, defaultTimeout)
+		if latency < defaultTimeout {
 			unloadedSuccessCount++
 		}
 		freeTime := &freeTimes[slices.Index(freeTimes, slices.Min(freeTimes))]
 		latency += max(0, *freeTime-service.now)
-		if *freeTime = service.now + min(latency, defaultTimeout); latency >= defaultTimeout {
+		*freeTime = service.now + min(latency, defaultTimeout)
+		if latency >= defaultTimeout {
 			return timeOutCall(started)
 		}
 		return latency, &pb.CallReport{}

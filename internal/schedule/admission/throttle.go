@@ -182,11 +182,13 @@ func (throttle *throttle) observeRejection(now time.Duration, call *End, goodput
 	if call.Snapshot.cycleNumber+1 != throttle.cycleNumber {
 		return
 	}
-	if previous.rejectionCount++; previous.rejectionCount == previous.callCount {
+	previous.rejectionCount++
+	if previous.rejectionCount == previous.callCount {
 		throttle.throttleLimits = throttle.previousLimits
 		backoff := min(maxOutageBackoff, rateBurst<<min(throttle.outageCount, 16))
 		throttle.nextStartTime = max(throttle.nextStartTime, now+backoff)
-		if throttle.outageCount++; throttle.outageCount >= spanCycleCount/2 {
+		throttle.outageCount++
+		if throttle.outageCount >= spanCycleCount/2 {
 			throttle.trend = rejectionTrend{guessCount: throttle.trend.guessCount}
 		}
 		throttle.updateQuota(now)
@@ -253,7 +255,8 @@ func (limits *throttleLimits) detectConcurrencyLimit(level float64, maxConcurren
 	case math.Abs(level-limits.level) > tolerance*level:
 		limits.equalLevelCount = 1
 	default:
-		if limits.equalLevelCount++; limits.equalLevelCount >= minEqualLevelCount+min(limits.refutedCount, 3) {
+		limits.equalLevelCount++
+		if limits.equalLevelCount >= minEqualLevelCount+min(limits.refutedCount, 3) {
 			limits.mode, limits.lowerLevelCount = throttleConcurrency, 0
 		}
 	}
@@ -261,7 +264,8 @@ func (limits *throttleLimits) detectConcurrencyLimit(level float64, maxConcurren
 
 // checkConcurrencyLimit returns to pacing if calls are rejected below the presumed limit, or pacing was faster.
 func (limits *throttleLimits) checkConcurrencyLimit(level float64, isSlower bool) {
-	if limits.lowerLevelCount++; level >= limits.level {
+	limits.lowerLevelCount++
+	if level >= limits.level {
 		limits.lowerLevelCount = 0
 	}
 	if isSlower { // Under a true concurrency limit, this makes the rate converge.

@@ -12,10 +12,11 @@ import (
 const (
 	// InitialWindow calls end within the default timeout on a server that answers one call in 2 s.
 	InitialWindow = 32
-	// The horizon is this share of model.timeout. A growing window holds what the endpoint answers in a horizon.
-	horizonShare = 0.25
+	// The target latency is this share of model.timeout. A growing window holds
+	// as many calls as the endpoint answers in that time.
+	targetLatencyShare = 0.25
 	// A queue is harmless while latency is below both of these.
-	maxNegligibleSeconds, negligibleHorizonShare = 0.25, 1.0 / 60
+	maxNegligibleSeconds, negligibleTargetShare = 0.25, 1.0 / 60
 
 	// A round has minRoundSize to fullRoundSize responses.
 	minRoundSize, fullRoundSize = 16, 512
@@ -76,7 +77,7 @@ type window struct {
 	delayed round
 
 	delivery deliveryCounts
-	// A success is fast if it takes less than the horizon. These describe the latest of each kind.
+	// A success is fast if it takes less than the target latency. These describe the latest of each kind.
 	fastSuccessTime, slowSuccessTime time.Duration
 	fastSuccessConcurrency           int32
 	// baseLatency is about the lowest latency. It was first seen at firstBaseConcurrency, and up to maxBaseConcurrency.
@@ -85,7 +86,7 @@ type window struct {
 	provenBaseConcurrency float64
 	// firstLatency is that of the first model call, which was no cache hit.
 	firstLatency float64
-	// slowFirstRound is the first round, if its calls were too slow for the horizon to enlarge the window.
+	// slowFirstRound is the first round, if its calls were too slow for the window to grow with each success.
 	slowFirstRound *round
 
 	// fallbackLimit applies if the experiment fails. A decrease ends at minLimit.
@@ -122,10 +123,10 @@ func (window *window) getSteps() windowSteps {
 	return coarseSteps
 }
 
-func (window *window) getHorizon() float64 { return horizonShare * window.timeout }
+func (window *window) getTargetLatency() float64 { return targetLatencyShare * window.timeout }
 
 func (window *window) getNegligibleLatency() float64 {
-	return min(maxNegligibleSeconds, negligibleHorizonShare*window.getHorizon())
+	return min(maxNegligibleSeconds, negligibleTargetShare*window.getTargetLatency())
 }
 
 // advanceTime precedes every change of callCount.
@@ -150,14 +151,14 @@ func (window *window) observeSuccess(now time.Duration, call *End) {
 		window.current.modelCallCount++
 		return
 	}
-	if latency < window.getHorizon() {
+	if latency < window.getTargetLatency() {
 		window.fastSuccessTime, window.fastSuccessConcurrency = now, call.Snapshot.concurrency
 	} else {
 		window.slowSuccessTime = now
 	}
 	if window.phase == phaseGrowing {
 		count := window.delivery.weightedCount - call.Snapshot.delivery.weightedCount
-		window.limit = max(window.limit, count/max(latency, negligibleLatency)*window.getHorizon())
+		window.limit = max(window.limit, count/max(latency, negligibleLatency)*window.getTargetLatency())
 		window.limit = window.recovery.raiseLimit(window.limit, latency, weight*weight)
 	}
 	if latency < negligibleLatency/4 {
@@ -205,7 +206,7 @@ func (window *window) observeTimeout(call *End) {
 	}
 	// Load makes calls slow before it makes them time out. Calls that hang among fast ones only fill the window.
 	if window.slowSuccessTime <= call.StartTime && window.fastSuccessConcurrency > call.Snapshot.concurrency/2 &&
-		window.fastSuccessTime >= call.StartTime-numeric.ConvertSeconds(window.getHorizon()) {
+		window.fastSuccessTime >= call.StartTime-numeric.ConvertSeconds(window.getTargetLatency()) {
 		if window.phase == phaseGrowing {
 			window.limit = max(window.limit, 2*float64(min(call.Snapshot.concurrency, window.fastSuccessConcurrency)))
 		}
@@ -225,7 +226,8 @@ func (window *window) observeTimeout(call *End) {
 }
 
 func (window *window) monitorSlowCalls(latency float64, hasTimedOut bool) {
-	if limit := window.slowCalls.addCall(latency, window.timeout, hasTimedOut); limit > window.limit {
+	limit := window.slowCalls.addCall(latency, window.timeout, hasTimedOut)
+	if limit > window.limit {
 		if window.phase != phaseGrowing {
 			window.setLimit(phaseGrowing, limit)
 		}
@@ -301,7 +303,8 @@ func (window *window) endGrowth() {
 	}
 }
 
-// lacksQueue is the opposite evidence. Often there is neither.
+// lacksQueue reports whether latency has stayed at its lowest while concurrency at least doubled.
+// Without enough evidence, both lacksQueue and hasQueue are false.
 func (window *window) lacksQueue() bool {
 	last := &window.reference
 	if window.hasFirstLatency() && last.isStationary() &&
@@ -323,7 +326,7 @@ func (window *window) recordSlowFirstRound() {
 	first := window.current
 	isFirst := window.reference.activeTime == 0 && window.limit >= InitialWindow
 	if isFirst && first.getConcurrency() < 2*InitialWindow && first.maxLatency < window.timeout &&
-		first.minLatency > max(window.getHorizon(), first.getLatency())/4 {
+		first.minLatency > max(window.getTargetLatency(), first.getLatency())/4 {
 		window.slowFirstRound = &first
 	}
 }
@@ -350,7 +353,8 @@ func (window *window) getSafeGrowth() float64 {
 func (window *window) setLimit(phase windowPhase, limit float64) {
 	limit = max(limit, window.batch.size)
 	window.phase, window.limit, window.current, window.settlingCount = phase, limit, round{}, limit
-	if window.isJump = false; phase == phaseGrowing {
+	window.isJump = false
+	if phase == phaseGrowing {
 		window.settlingCount, window.heldLatency = 0, 0
 	} else {
 		window.recovery.isActive = false
@@ -364,14 +368,14 @@ func (window *window) hasMinimalRound() bool {
 		minCount /= 4 // settling has replaced the calls in flight
 	}
 	return current.countResponses() >= minRoundSize && current.activeTime >= minRoundSeconds &&
-		(current.countResponses() >= minCount || current.activeTime >= window.getHorizon())
+		(current.countResponses() >= minCount || current.activeTime >= window.getTargetLatency())
 }
 
 // hasFullRound trades accuracy for time on a slow endpoint.
 func (window *window) hasFullRound() bool {
 	current := &window.current
 	return current.countResponses() >= fullRoundSize && current.activeTime >= window.getNegligibleLatency() ||
-		current.countResponses() >= fullRoundSize/8 && current.activeTime >= window.getHorizon()
+		current.countResponses() >= fullRoundSize/8 && current.activeTime >= window.getTargetLatency()
 }
 
 // finishRound reports whether goodput has grown by more than noise.
@@ -383,7 +387,7 @@ func (window *window) finishRound() (hasGrown bool) {
 }
 
 func (window *window) continueGrowing(now time.Duration) {
-	maxRoundSeconds := window.getHorizon()
+	maxRoundSeconds := window.getTargetLatency()
 	if window.hasSimilarLatencies(&window.current) { // A round that ended within a burst would understate goodput.
 		maxRoundSeconds = max(maxRoundSeconds, 3*window.baseLatency)
 	}
@@ -395,7 +399,8 @@ func (window *window) continueGrowing(now time.Duration) {
 	wasRecovering := window.recovery.isActive
 	hasGrown, last := window.finishRound(), &window.reference
 	isNegligible := last.getLatency() < window.getNegligibleLatency()
-	isNearTimeout := last.maxLatency > 0.9*window.timeout || last.wasFull && last.getLatency() > window.getHorizon()/2
+	isNearTimeout := last.maxLatency > 0.9*window.timeout ||
+		last.wasFull && last.getLatency() > window.getTargetLatency()/2
 	if window.hasFirstLatency() {
 		isNearTimeout = last.maxLatency >= window.timeout
 	}

@@ -35,7 +35,8 @@ func TestCallsThatHangAmongFastOnesDoNotShrinkTheWindow(t *testing.T) {
 	service, callCount := newService(100), 0
 	service.timeout = 2 * time.Second
 	service.respond = func(*call) (time.Duration, *pb.CallReport) {
-		if callCount++; callCount%10 == 0 {
+		callCount++
+		if callCount%10 == 0 {
 			return 2 * time.Second, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FAILED}
 		}
 		return time.Millisecond, &pb.CallReport{}

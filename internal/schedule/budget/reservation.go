@@ -10,10 +10,10 @@ import (
 // other half. A larger one absorbs slower saves and needs fewer, but is overcounted if the coordinator
 // and a worker crash together. journal/budgets.md has the measurements behind these constants.
 const (
-	// A reservation covers the starts of a horizon, which is savesPerHorizon times the latency of a save.
-	minHorizon      = 200 * time.Millisecond
-	maxHorizon      = 2 * time.Second
-	savesPerHorizon = 4
+	// A reservation covers the starts of a period, which is savesPerPeriod times the latency of a save.
+	minPeriod      = 200 * time.Millisecond
+	maxPeriod      = 2 * time.Second
+	savesPerPeriod = 4
 	// For bursts, it also covers one call for each slotsPerReservedCall usable slots, or minBurstSize slots.
 	slotsPerReservedCall = 4
 	minBurstSize         = 16
@@ -39,7 +39,7 @@ type Demand struct {
 
 // renewal decides when a run's ledger is saved, and how many calls it reserves.
 type renewal struct {
-	// size is the number of starts expected in a horizon.
+	// size is the number of starts expected in a period.
 	size float64
 	// saveLatency is a decaying maximum.
 	saveLatency time.Duration
@@ -98,15 +98,15 @@ func (ledger *Ledger) RequestSaveIfDue(now time.Duration, demand Demand) (isRequ
 	elapsed := now - renewal.requestTime
 	if renewal.requestedVersion > 0 && ledger.saved.version >= renewal.requestedVersion {
 		renewal.requestedVersion = 0
-		renewal.saveLatency = min(max(elapsed, renewal.saveLatency*15/16), maxHorizon/savesPerHorizon)
+		renewal.saveLatency = min(max(elapsed, renewal.saveLatency*15/16), maxPeriod/savesPerPeriod)
 	}
 	if deadline, ok := ledger.GetSaveDeadline(demand); !ok || deadline > now {
 		return false
 	}
 	startCount := float64(ledger.startCount - renewal.requestStartCount)
-	horizon := max(minHorizon, savesPerHorizon*renewal.saveLatency)
-	// The rate within a burst says little about a whole horizon, so the size at most doubles.
-	expectedCount := startCount * float64(horizon) / float64(max(elapsed, 1))
+	period := max(minPeriod, savesPerPeriod*renewal.saveLatency)
+	// The rate within a burst says little about a whole period, so the size at most doubles.
+	expectedCount := startCount * float64(period) / float64(max(elapsed, 1))
 	renewal.size = max(renewal.size/2, min(expectedCount, 2*max(renewal.size, startCount)))
 
 	renewal.requestedVersion, renewal.requestTime = ledger.totals.Version+1, now

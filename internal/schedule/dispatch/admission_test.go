@@ -119,7 +119,8 @@ func TestRetryAfterDoesNotPauseAnotherModelAtTheSameURL(t *testing.T) {
 
 func TestALoopbackURLIsAnEndpointOnEachMachine(t *testing.T) {
 	for url, expectedCount := range map[string]int{
-		"http://localhost:1": 2 * admission.InitialWindow, "http://[::1]:1": 2 * admission.InitialWindow, "http://a.invalid": admission.InitialWindow,
+		"http://localhost:1": 2 * admission.InitialWindow, "http://[::1]:1": 2 * admission.InitialWindow,
+		"http://a.invalid": admission.InitialWindow,
 	} {
 		fixture := newFixture(t)
 		run := fixture.addIsolatedAgents(300, &pb.Model{Urls: []string{url}})
@@ -162,11 +163,12 @@ func TestFailoverKeepsTheWindowAndTheRate(t *testing.T) {
 	}
 }
 
-func TestTheCallsOfASilentWorkerAreRepeatedWithTheSameKey(t *testing.T) {
+func TestTheCallsOfAnUnresponsiveWorkerAreRepeatedWithTheSameKey(t *testing.T) {
 	service := newService(t, nil, 16, 16, 16, 16)
 	service.serveCalls(10 * time.Second)
 	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-		if require.Zero(t, start.KeyVariant); start.Worker == 4 {
+		require.Zero(t, start.KeyVariant)
+		if start.Worker == 4 {
 			return time.Minute, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_FAILED}
 		}
 		return respondInASecond(start)
@@ -321,7 +323,7 @@ func TestAFailoverStartsNoBatchSearchOnAKnownEndpoint(t *testing.T) {
 	require.Less(t, service.maxOpenCount, admission.InitialWindow)
 }
 
-func TestASilentEndpointGetsAllSlotsAtMostOnce(t *testing.T) {
+func TestAnUnresponsiveEndpointGetsAllSlotsAtMostOnce(t *testing.T) {
 	for kind, expectedCount := range map[pb.ModelKind]int{
 		pb.ModelKind_MODEL_KIND_HTTP: 500, pb.ModelKind_MODEL_KIND_OPENAI: admission.InitialWindow,
 	} {

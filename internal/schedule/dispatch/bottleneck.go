@@ -68,9 +68,10 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 	case run.paused:
 		return BottleneckNone
 	case !run.started || run.ready.Len() == 0 && counts.saving > counts.running,
-		run.ready.Len()+counts.running+len(run.delayedAgents) == 0 && run.reuse.covers(run.board.GetLowestClock()+1):
+		run.ready.Len()+counts.running+len(run.retries.delayedAgents) == 0 &&
+			run.reuse.covers(run.board.GetLowestClock()+1):
 		return BottleneckOutstep
-	case run.ready.Len() == 0 && len(run.delayedAgents) > counts.running:
+	case run.ready.Len() == 0 && len(run.retries.delayedAgents) > counts.running:
 		return BottleneckBackend
 	case run.ready.Len() == 0:
 		return BottleneckDependencies

@@ -10,7 +10,7 @@ import (
 	"outstep/internal/world"
 )
 
-// callState is the position of a call in its life cycle. It determines the call's three ties:
+// callState is the position of a call in its life cycle. It determines three properties:
 //
 //	             occupies a slot   held by its worker   attached to its step
 //	running            yes                yes                  yes
@@ -160,7 +160,8 @@ func (dispatcher *Dispatcher) countCall(call *call, delta int) {
 		worker.BusySlotCount += delta
 		dispatcher.statistics.BusySlotCount += min(worker.BusySlotCount, worker.announcedSlotCount)
 		if call.endpoint != nil {
-			if call.endpoint.CallCount += delta; !call.isWaiting {
+			call.endpoint.CallCount += delta
+			if !call.isWaiting {
 				call.endpoint.RunningCount += delta
 			}
 		}
@@ -257,7 +258,8 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	} else {
 		dispatcher.startWaitingCall(now, call.worker)
 	}
-	if dispatcher.closeAccountsIfDrained(call.worker); wasSaved {
+	dispatcher.closeAccountsIfDrained(call.worker)
+	if wasSaved {
 		dispatcher.freeCall(call)
 	}
 }
@@ -281,7 +283,8 @@ func (run *Run) settleCalls(agent world.AgentIndex) {
 	for call := range run.listCalls(agent) {
 		if call == winner || call.Step < clock {
 			wasReported := call.state == callSucceeded
-			if run.dispatcher.abortCall(call, callSaved); wasReported {
+			run.dispatcher.abortCall(call, callSaved)
+			if wasReported {
 				run.dispatcher.freeCall(call)
 			}
 		} else if call.Step == clock {

@@ -27,7 +27,8 @@ func (index *callIndex) findCall(holder *worker, id CallID) *call {
 }
 
 func (index *callIndex) addCall(added *call) {
-	if index.count++; 2*index.count > len(index.buckets) {
+	index.count++
+	if 2*index.count > len(index.buckets) {
 		index.doubleBuckets()
 	}
 	index.linkCall(added)

@@ -86,6 +86,7 @@ func TestReportedResultExplainsARecordBeforeADisconnectedCallDoes(t *testing.T) 
 		fixture.takeStarts(0)
 		fixture.RemoveWorker(fixture.now, starts[1-savedIndex].Worker)
 		fixture.saveStepsWithUsage(usageMap{"tokens": 7}, starts[savedIndex])
-		require.Equal(t, usageMap{pb.CallsUsage: 2, "tokens": 7}, run.ledger.GetEntry().ComputeUsage(run.ledger.GetProgress()))
+		require.Equal(t, usageMap{pb.CallsUsage: 2, "tokens": 7},
+			run.ledger.GetEntry().ComputeUsage(run.ledger.GetProgress()))
 	}
 }

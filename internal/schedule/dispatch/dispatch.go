@@ -1,5 +1,12 @@
-// Package dispatch decides which worker makes which model call, and when. It
-// owns leases, retries, limits, budgets and the fair sharing of slots between runs.
+// Package dispatch decides which worker makes which model call, and when. It owns the
+// life cycle of calls: leases, retries, speculation and the fair sharing of slots between runs.
+//
+// A step that the scoreboard releases starts once four other packages agree:
+//
+//	budget     the run may spend another call
+//	admission  an endpoint can take another call
+//	routing    that endpoint is healthy, and a worker that reaches it has a slot
+//	order      the step is the best of the ready ones for that slot
 //
 // A Dispatcher is soft state and pure: the caller reports events, supplies the
 // time as an offset from any fixed instant, and carries out what Decide returns.
@@ -153,7 +160,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 		run.bottleneckMeter.setBottleneck(now, run.findBottleneck(now))
 		run.ready.SetMostlyOverhead(run.bottleneckMeter.isMostlyOverhead())
 	}
-	dispatcher.deactivateDormantRuns()
+	dispatcher.pruneActiveRuns()
 
 	spare := dispatcher.returned
 	dispatcher.returned = dispatcher.pending
@@ -180,7 +187,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
 		addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
-		addDeadline(run.nextIdleSaveTime, run.hasDeferredIdleSteps())
+		addDeadline(run.idleSaves.nextTime, run.hasDeferredIdleSteps())
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)
 		startTime := run.limiter.GetNextStartTime()
 		addDeadline(startTime, startTime > dispatcher.decisionTime && hasFreeSlot && run.hasStartableStep())
@@ -215,10 +222,8 @@ func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run
 	var best *Run
 	for _, run := range dispatcher.activeRuns {
 		if run.ready.Len() == 0 || run.limiter.GetNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
-			!run.routes.HasOpenRoute(now, isPrefetch) && !run.routes.HasDueProbe(now, isPrefetch) || !run.hasCapacity() {
-			continue
-		}
-		if !run.ready.CanTake(now, isPrefetch) {
+			!run.routes.HasOpenRoute(now, isPrefetch) && !run.routes.HasDueProbe(now, isPrefetch) ||
+			!run.hasCapacity() || !run.ready.CanTake(now, isPrefetch) {
 			continue
 		}
 		if best == nil || run.callCounts.running < best.callCounts.running ||

@@ -152,7 +152,8 @@ func (fixture *fixture) takeStarts(duration time.Duration) (starts []Start) {
 		fixture.Cancels = append(fixture.Cancels, decisions.Cancels...)
 		fixture.Pauses = append(fixture.Pauses, decisions.Pauses...)
 		fixture.LedgerSaves = append(fixture.LedgerSaves, decisions.LedgerSaves...)
-		if requeueLostCalls(fixture.Dispatcher, decisions); len(decisions.LostCalls) > 0 {
+		requeueLostCalls(fixture.Dispatcher, decisions)
+		if len(decisions.LostCalls) > 0 {
 			continue
 		}
 		if len(fixture.LedgerSaves) > 0 && !fixture.isCatalogStalled {
@@ -185,7 +186,8 @@ func (fixture *fixture) reportOutcome(start Start, outcome pb.Outcome) {
 }
 
 func (fixture *fixture) sendReport(start Start, report *pb.CallReport) {
-	if report.CallId = uint64(start.Call); !report.MayBeBilled() {
+	report.CallId = uint64(start.Call)
+	if !report.MayBeBilled() {
 		fixture.getCallCounts(start.Worker)[uint64(start.Run)]--
 	}
 	fixture.FinishCall(fixture.now, start.Worker, report)

@@ -10,7 +10,7 @@ import (
 
 const (
 	// The win rate is measured over periods of at least minPeriodSamples samples and
-	// minPeriodLatencies mean latencies. After a burst of hedges the losses come first.
+	// minPeriodLatencies mean latencies. A shorter one would be biased, since losses are known sooner than wins.
 	minPeriodSamples   = 128
 	minPeriodLatencies = 16
 	// Below minWinRate, hedging only probes, with probeShare of its budget.
@@ -45,7 +45,7 @@ func (hedger *hedger) observeStep(world.AgentIndex, world.State) {
 
 func (hedger *hedger) observeOutcome(now time.Duration, ended *call, outcome pb.Outcome) {
 	run, hasSucceeded := hedger.run, outcome == pb.Outcome_OUTCOME_SUCCEEDED
-	// The count saves a cache miss.
+	// Without a speculative call, reading the agent's calls would only cost a CPU cache miss.
 	if run.callCounts.speculative == 0 || !hasSucceeded && ended.kind != kindHedge {
 		return
 	}
@@ -62,7 +62,8 @@ func (hedger *hedger) observeOutcome(now time.Duration, ended *call, outcome pb.
 }
 
 func (hedger *hedger) addSample(now time.Duration, isWin bool) {
-	if hedger.sampleCount++; hedger.sampleCount == 1 {
+	hedger.sampleCount++
+	if hedger.sampleCount == 1 {
 		hedger.periodStartTime = now
 	}
 	if isWin {

@@ -18,6 +18,14 @@ type IdleSave struct {
 	Steps []world.AgentStep
 }
 
+// idleSaves is the state of requestIdleSave.
+type idleSaves struct {
+	// steps is the buffer of the latest IdleSave.
+	steps []world.AgentStep
+	// nextTime is the earliest save of the steps that nothing waits for.
+	nextTime time.Duration
+}
+
 // SetIdlePeriod declares the idle steps that follow the agent's clock. It must directly follow Advance.
 func (run *Run) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
 	run.board.SetIdlePeriod(agent, period)
@@ -69,11 +77,13 @@ func (run *Run) requestIdleSave(now time.Duration) {
 	if !run.savesIdleSteps() {
 		return
 	}
-	if run.board.HasDeferredSteps() && now >= run.nextIdleSaveTime {
+	if run.board.HasDeferredSteps() && now >= run.idleSaves.nextTime {
 		run.board.RequestDeferredSteps()
-		run.nextIdleSaveTime = now + max(minIdleSaveInterval, time.Duration(len(run.agents))*idleSaveIntervalPerAgent)
+		run.idleSaves.nextTime = now + max(minIdleSaveInterval, time.Duration(len(run.agents))*idleSaveIntervalPerAgent)
 	}
-	if run.idleBuffer = run.board.DrainIdleSteps(run.idleBuffer[:0]); len(run.idleBuffer) > 0 {
-		run.dispatcher.pending.IdleSaves = append(run.dispatcher.pending.IdleSaves, IdleSave{run.uid, run.idleBuffer})
+	run.idleSaves.steps = run.board.DrainIdleSteps(run.idleSaves.steps[:0])
+	if len(run.idleSaves.steps) > 0 {
+		run.dispatcher.pending.IdleSaves = append(run.dispatcher.pending.IdleSaves,
+			IdleSave{run.uid, run.idleSaves.steps})
 	}
 }

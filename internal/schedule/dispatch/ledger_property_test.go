@@ -242,7 +242,8 @@ func (cluster *billingCluster) stepWorker(index int) {
 			cluster.endSession(worker)
 		}
 	} else if worker.isDraining {
-		if session.coordinator.DrainWorker(worker.getID()); session.coordinator.IsWorkerIdle(worker.getID()) {
+		session.coordinator.DrainWorker(worker.getID())
+		if session.coordinator.IsWorkerIdle(worker.getID()) {
 			cluster.replaceWorker(index)
 		}
 	}
@@ -339,7 +340,7 @@ func (cluster *billingCluster) step() {
 
 func (cluster *billingCluster) checkBounds() error {
 	if slices.ContainsFunc(cluster.getLeader().runs, needsActivation) {
-		return errors.New("a run that is not dormant is missing from activeRuns")
+		return errors.New("a run that needs decisions is missing from activeRuns")
 	}
 	limit := cmp.Or(cluster.budget[pb.CallsUsage], math.Inf(1))
 	if tokens := cluster.budget["tokens"]; tokens > 0 {
@@ -382,7 +383,8 @@ func checkBilling(testCase billingCase) error {
 		cluster.replaceWorker(index)
 	}
 	for eventCount := 0; !cluster.isQuiescent(); eventCount++ {
-		if cluster.step(); eventCount > 1_000_000 {
+		cluster.step()
+		if eventCount > 1_000_000 {
 			return fmt.Errorf("stalled after %d steps", len(cluster.savedSteps))
 		}
 		if err := cluster.checkBounds(); err != nil {

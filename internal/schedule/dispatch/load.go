@@ -21,7 +21,7 @@ func PrepareLoad(spec *pb.RunSpec, board *scoreboard.Scoreboard) PreparedLoad {
 	prepared := PreparedLoad{board: board, agents: make([]agentState, spec.GetAgentCount())}
 	for agent := range world.AgentIndex(spec.GetAgentCount()) {
 		prepared.savedStepCount += int64(board.GetSavedClock(agent)) - int64(spec.GetFirstStep())
-		prepared.agents[agent].IsReleased = false // takes the page faults
+		prepared.agents[agent].IsReleased = false // so that the page faults occur outside the dispatcher
 	}
 	return prepared
 }
@@ -55,7 +55,7 @@ func (run *Run) acceptAnnouncedAgent(agent world.AgentIndex) bool {
 
 // listAgentsWithCalls returns, in order, the agents that have an attached call.
 func (run *Run) listAgentsWithCalls() (agents []world.AgentIndex) {
-	if run.attachedCallCount == 0 {
+	if run.callCounts.attached == 0 {
 		return nil
 	}
 	for call := range run.disconnectedCalls {

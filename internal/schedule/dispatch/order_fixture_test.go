@@ -78,7 +78,8 @@ func (cluster *cachingCluster) isolateAgents(count world.AgentIndex) {
 	spec.Steps = int32(run.lastStep)
 	states := make([]world.State, len(run.agents))
 	for agent := range world.AgentIndex(len(states)) {
-		if states[agent] = run.GetState(agent); agent < count {
+		states[agent] = run.GetState(agent)
+		if agent < count {
 			states[agent].Position.X = (spec.AgentCount - 1 - int32(agent)) * 1000
 		}
 	}

@@ -144,7 +144,7 @@ func (cluster *cachingCluster) checkQueue() {
 }
 
 func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
-	var blockCount, parkedCount int
+	var blockCount, waitingCount int
 	rapid.Check(t, func(t *rapid.T) {
 		agentCount, urls := rapid.Int32Range(1, 120).Draw(t, "agent_count"), buildURLs(4)
 		model := &pb.Model{Urls: urls[:rapid.IntRange(1, 4).Draw(t, "url_count")]}
@@ -158,7 +158,7 @@ func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
 				cluster.checkQueue()
 			}
 			blockCount += int(run.ready.GetStatistics().LastBlockStep)
-			parkedCount += run.ready.GetStatistics().WaitListLength
+			waitingCount += run.ready.GetStatistics().WaitListLength
 			run.SetFetchesPrivate(world.AgentIndex(random.Int32N(agentCount)), true)
 			if random.IntN(500) == 0 {
 				run.SetModel(&pb.Model{Urls: urls[random.IntN(4):], DispatchOrder: pb.DispatchOrder(random.IntN(2))})
@@ -171,7 +171,7 @@ func TestReadyQueue_StartsEveryStepUnderAnyClusterAndOrder(t *testing.T) {
 			require.Len(t, cluster.starts, int(24*agentCount))
 		}
 	})
-	require.Positive(t, min(blockCount, parkedCount))
+	require.Positive(t, min(blockCount, waitingCount))
 }
 
 func TestOrder_FillsALargeBlockGradually(t *testing.T) {

@@ -44,5 +44,5 @@ func TestDecideVisitsAPausedRunOnlyUntilItsCallsAndLedgerAreSaved(t *testing.T) 
 	require.Len(t, fixture.takeStarts(time.Second), 2)
 }
 
-// needsActivation reports a breach of the invariant in dormancy.go.
-func needsActivation(run *Run) bool { return !run.isActive && !run.isDormant() }
+// needsActivation reports a breach of the invariant in activeruns.go.
+func needsActivation(run *Run) bool { return !run.isActive && run.needsDecisions() }

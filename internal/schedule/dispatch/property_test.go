@@ -59,7 +59,8 @@ func drawCluster(t *rapid.T) *faultyCluster {
 			},
 		},
 	}
-	if cluster.hasStraggler = rapid.Bool().Draw(t, "has_straggler"); cluster.hasStraggler {
+	cluster.hasStraggler = rapid.Bool().Draw(t, "has_straggler")
+	if cluster.hasStraggler {
 		// Without movement, distant agents reach the skew limit.
 		cluster.spec.Steps, cluster.spec.MaxSpeed = 100, 0
 	}

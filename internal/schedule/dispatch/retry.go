@@ -6,6 +6,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/routing"
+	"outstep/internal/world"
 )
 
 const (
@@ -31,6 +32,34 @@ type retryState struct {
 	previousError string
 }
 
+// retryTable indexes the unsaved steps of a run that have failed.
+type retryTable struct {
+	// states holds each agentState.retry that is not nil.
+	states map[*retryState]struct{}
+	// delayedAgents holds the agents whose next step is in a backoff.
+	delayedAgents map[world.AgentIndex]bool
+	// lastBilledFailure explains a pause that calls of unknown cost cause.
+	lastBilledFailure Pause
+}
+
+func newRetryTable() retryTable {
+	return retryTable{states: map[*retryState]struct{}{}, delayedAgents: map[world.AgentIndex]bool{}}
+}
+
+// remove forgets a step that has been saved.
+func (table *retryTable) remove(agent world.AgentIndex, retry *retryState) {
+	delete(table.delayedAgents, agent)
+	delete(table.states, retry)
+}
+
+// resetFailures gives every step its full number of attempts again.
+func (table *retryTable) resetFailures() {
+	table.lastBilledFailure = Pause{}
+	for retry := range table.states {
+		retry.failureCount, retry.billedFailureCount, retry.invalidCount = 0, 0, 0
+	}
+}
+
 // drawBackoff returns a delay in the upper half of the capped exponential for failureCount >= 1.
 func (dispatcher *Dispatcher) drawBackoff(failureCount int) time.Duration {
 	limit := min(maxBackoff, initialBackoff<<min(failureCount-1, 16))
@@ -51,16 +80,16 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	state := &run.agents[failed.Agent]
 	if state.retry == nil {
 		state.retry = &retryState{}
-		run.retries[state.retry] = struct{}{}
+		run.retries.states[state.retry] = struct{}{}
 	}
 	retry := state.retry
 	run.countFailure(now, retry, failed, report)
 
-	run.delayedAgents[failed.Agent] = true
+	run.retries.delayedAgents[failed.Agent] = true
 	delay := report.GetRetryAfter().AsDuration() + run.dispatcher.drawBackoff(retry.failureCount)
 	run.dispatcher.timers.schedule(now+delay, func() {
 		if state.retry == retry {
-			delete(run.delayedAgents, failed.Agent)
+			delete(run.retries.delayedAgents, failed.Agent)
 			run.enqueueStep(failed.Agent)
 		}
 	})
@@ -70,11 +99,12 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 	retry.failureCount++
 	pause := Pause{Step: &failed.AgentStep, Cause: report.GetError(), Response: report.GetResponse()}
 	if report.MayBeBilled() {
-		run.lastBilledFailure = pause
+		run.retries.lastBilledFailure = pause
 	}
 	switch report.GetOutcome() {
 	case pb.Outcome_OUTCOME_FAILED:
-		if retry.billedFailureCount++; retry.billedFailureCount == 1 {
+		retry.billedFailureCount++
+		if retry.billedFailureCount == 1 {
 			retry.firstBilledFailureTime = now
 		}
 		elapsed := now - retry.firstBilledFailureTime
@@ -85,7 +115,8 @@ func (run *Run) countFailure(now time.Duration, retry *retryState, failed *call,
 		}
 	case pb.Outcome_OUTCOME_INVALID:
 		retry.keyVariant, retry.previousError = uint64(failed.id), report.GetError()
-		if retry.invalidCount++; retry.invalidCount >= maxInvalidCount {
+		retry.invalidCount++
+		if retry.invalidCount >= maxInvalidCount {
 			pause.Cause = fmt.Sprintf("%d invalid responses, the last with: %s", retry.invalidCount, pause.Cause)
 			run.requestPause(pause)
 		}
@@ -133,7 +164,8 @@ func (dispatcher *Dispatcher) updateWorkerHealth(now time.Duration, call *call, 
 	dispatcher.suspendWorker(now, worker, suspension)
 }
 
-// getSuspensionAfter returns the suspension with which failures that take duration cost a tenth of the time at most.
+// getSuspensionAfter returns how long a worker is suspended after a failed call that took duration.
+// A worker that keeps failing then holds steps for at most a tenth of the time.
 func getSuspensionAfter(duration time.Duration) time.Duration {
 	return min(maxWorkerSuspension, 9*duration)
 }

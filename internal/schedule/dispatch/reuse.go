@@ -73,19 +73,19 @@ func (run *Run) withholdStep(agent world.AgentIndex) bool {
 // TakeLookups passes withheld steps up to lastStep to take, lowest first, until that returns false. It follows Decide.
 // The caller saves each step, or passes it to ReleaseWithheldStep or RequeueLookup.
 // A paused run yields only the steps of announced calls, which need their recheck.
-func (run *Run) TakeLookups(lastStep world.Step, take func(world.AgentStep) (hasRoom bool)) {
-	queue, hasRoom := &run.reuse, true
-	if len(queue.agentsByStep) == 0 || run.paused && run.attachedCallCount == 0 {
+func (run *Run) TakeLookups(lastStep world.Step, take func(world.AgentStep) (acceptsMore bool)) {
+	queue, acceptsMore := &run.reuse, true
+	if len(queue.agentsByStep) == 0 || run.paused && run.callCounts.attached == 0 {
 		return
 	}
 	for _, step := range slices.Sorted(maps.Keys(queue.agentsByStep)) {
-		if step > lastStep || !hasRoom {
+		if step > lastStep || !acceptsMore {
 			return
 		}
 		queue.agentsByStep[step] = slices.DeleteFunc(queue.agentsByStep[step], func(agent world.AgentIndex) bool {
-			isTaken := hasRoom && (!run.paused || run.agents[agent].calls != nil)
+			isTaken := acceptsMore && (!run.paused || run.agents[agent].calls != nil)
 			if isTaken {
-				hasRoom = take(world.AgentStep{Agent: agent, Step: step})
+				acceptsMore = take(world.AgentStep{Agent: agent, Step: step})
 				queue.highestTakenStep = max(queue.highestTakenStep, step)
 			}
 			return isTaken

@@ -34,36 +34,28 @@ type Run struct {
 
 	// agents is nil until Load, or until a worker announces one of them.
 	agents      []agentState
-	ready       *order.Queue
 	readyBuffer []world.AgentIndex
-	// delayedAgents holds the agents whose next step is in a backoff.
-	delayedAgents map[world.AgentIndex]bool
-	// retries holds each agentState.retry that is not nil.
-	retries           map[*retryState]struct{}
-	attachedCallCount int
+	callCounts  callCounts
+	lastCallID  CallID
 	// disconnectedCalls holds the attached calls that no worker holds.
 	disconnectedCalls map[*call]struct{}
 
-	idleBuffer       []world.AgentStep
-	nextIdleSaveTime time.Duration
-
+	ready  *order.Queue
 	routes *routing.Table
 	// inheritedLimits is from the ledger of an earlier dispatcher.
 	inheritedLimits map[uint64]*pb.EndpointLimits
+	ledger          *budget.Ledger
+	ledgerWaiters   []ledgerWaiter
+	limiter         budget.RateLimiter
 
-	callCounts callCounts
-	lastCallID CallID
+	retries     retryTable
+	speculation speculation
+	reuse       reuseQueue
+	idleSaves   idleSaves
 
-	ledger        *budget.Ledger
-	ledgerWaiters []ledgerWaiter
-	limiter       budget.RateLimiter
-	// lastBilledFailure explains a pause that calls of unknown cost cause.
-	lastBilledFailure Pause
-
-	speculation     speculation
-	bottleneckMeter bottleneckMeter
+	// These serve the run's status and metrics.
 	statistics      RunStatistics
-	reuse           reuseQueue
+	bottleneckMeter bottleneckMeter
 	callCounters    callCounters
 	failures        failureLog
 }
@@ -73,6 +65,8 @@ type callCounts struct {
 	running, canceled, speculative int
 	// saving counts the other calls that end without a further call, by a save or a timeout.
 	saving int
+	// attached counts the calls whose state isAttached.
+	attached int
 }
 
 // AddRun registers the run of a catalog entry, so that announced calls of it are adopted.
@@ -81,8 +75,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 	run := &Run{
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()), agentCount: spec.GetAgentCount(),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
-		retries: map[*retryState]struct{}{}, disconnectedCalls: map[*call]struct{}{},
-		delayedAgents:   map[world.AgentIndex]bool{},
+		retries: newRetryTable(), disconnectedCalls: map[*call]struct{}{},
 		routes:          dispatcher.cluster.AddTable(),
 		ledger:          budget.NewLedger(entry),
 		inheritedLimits: entry.GetLedger().GetEndpointLimits(),
@@ -169,13 +162,11 @@ func (run *Run) Resume() {
 	if !run.paused {
 		return
 	}
-	run.paused, run.lastBilledFailure = false, Pause{}
+	run.paused = false
 	run.activate()
 	run.cancelRetryAfter()
 	run.ledger.Resume()
-	for retry := range run.retries {
-		retry.failureCount, retry.billedFailureCount, retry.invalidCount = 0, 0, 0
-	}
+	run.retries.resetFailures()
 }
 
 func (run *Run) requestPause(pause Pause) {
@@ -196,8 +187,7 @@ func (run *Run) Advance(agent world.AgentIndex, state world.State) {
 	run.savedStepCount++
 	previous := &run.agents[agent]
 	if previous.retry != nil {
-		delete(run.delayedAgents, agent)
-		delete(run.retries, previous.retry)
+		run.retries.remove(agent, previous.retry)
 		previous.retry = nil
 	}
 	run.ready.ObserveSave(&previous.Agent, previous.calls != nil)

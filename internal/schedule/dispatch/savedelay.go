@@ -23,7 +23,7 @@ func (dispatcher *Dispatcher) GetSaveDelay() time.Duration {
 }
 
 func (run *Run) getSaveDelay() time.Duration {
-	// Under a cache, the step that a commit releases is worth more than the queued ones.
+	// With a prefix cache, the step that a commit releases should start first, while its agent is cached.
 	runningCount := max(run.callCounts.running, 1)
 	if run.ready.Len() <= runningCount || run.ready.ReliesOnCache() {
 		return 0

@@ -67,7 +67,7 @@ func (run *Run) recordAbandonedResult(call *call) {
 func (run *Run) enforceBudgets() {
 	// Without a call in flight or waiting, the remaining steps may all be idle.
 	if len(run.model.GetBudget()) == 0 || !run.isRunning() || run.getRemainingStepCount() == 0 ||
-		run.countCallsInFlight()+run.ready.Len()+len(run.delayedAgents) == 0 {
+		run.countCallsInFlight()+run.ready.Len()+len(run.retries.delayedAgents) == 0 {
 		return
 	}
 	decided := run.ledger.DecidePause(run.countCallsInFlight(), run.isSettled())
@@ -75,8 +75,8 @@ func (run *Run) enforceBudgets() {
 		return
 	}
 	pause := Pause{Cause: decided.Cause}
-	if decided.IsCausedByFailures && run.lastBilledFailure.Step != nil {
-		pause = run.lastBilledFailure
+	if decided.IsCausedByFailures && run.retries.lastBilledFailure.Step != nil {
+		pause = run.retries.lastBilledFailure
 		pause.Cause += "; " + decided.Cause
 	}
 	run.requestPause(pause)

@@ -24,25 +24,27 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	for _, route := range run.routes.List() {
 		longestLatency = max(longestLatency, route.GetLongestLatency())
 	}
-	threshold, hasSilentPath := max(minStallDuration, longestLatency+longestLatency/8), false
+	threshold, hasLongGap := max(minStallDuration, longestLatency+longestLatency/8), false
 	endpointThreshold := max(threshold, maxSlowLatencyRatio*typicalLatency)
 	for _, route := range run.routes.List() {
-		hasSilentPath = hasSilentPath || route.ResponseGap.Exceeds(now, route.RunningCount, endpointThreshold)
+		hasLongGap = hasLongGap || route.ResponseGap.Exceeds(now, route.RunningCount, endpointThreshold)
 	}
 	for _, worker := range run.dispatcher.workers {
-		hasSilentPath = hasSilentPath || worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold)
+		hasLongGap = hasLongGap || worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold)
 	}
-	if !hasSilentPath || typicalLatency == 0 {
+	if !hasLongGap || typicalLatency == 0 {
 		return
 	}
-	// An age below the threshold also counts the holders of slow calls that began a little later.
+	// unusualAge is below threshold, so that slow calls that began a little later count as evidence too.
 	unusualAge := max(threshold/2, longestLatency+longestLatency/16)
-	calls, endpointCount, workerCount := run.listOverdueCalls(now, routing.OverdueLatencyCount*typicalLatency, unusualAge)
+	minAge := max(routing.OverdueLatencyCount*typicalLatency, routing.MinOverdueTime)
+	calls, endpointCount, workerCount := run.listOverdueCalls(now, minAge, unusualAge)
+	routeCount := len(run.routes.List())
 	for _, call := range calls {
 		endpoint, worker := call.endpoint, call.worker
 		mayBeQueued := !endpoint.HasAnsweredFrom(uint64(call.id)) || endpoint.GetLimits().HasQueue
-		if endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) && len(run.routes.List()) > 1 &&
-			(endpoint.ResponseGap.IsStalled || 2*endpointCount <= len(run.routes.List())) && run.routes.HasHealthyRoute() {
+		if endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) && routeCount > 1 &&
+			(endpoint.ResponseGap.IsStalled || 2*endpointCount <= routeCount) && run.routes.HasHealthyRoute() {
 			endpoint.ResponseGap.IsStalled = true
 			endpoint.ResponseGap.AbandonedCount++
 			run.repeatCall(now, call)
@@ -62,7 +64,7 @@ func (run *Run) listOverdueCalls(now, minAge, threshold time.Duration) (calls []
 	for _, worker := range run.dispatcher.workers {
 		for _, call := range worker.calls {
 			age := now - call.startTime
-			if call.run != run || call.endpoint == nil || call.state != callRunning || age < max(minAge, routing.MinOverdueTime) {
+			if call.run != run || call.endpoint == nil || call.state != callRunning || age < minAge {
 				continue
 			}
 			// A probe must have time to succeed at the latency of its own endpoint.

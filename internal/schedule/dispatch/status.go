@@ -88,7 +88,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 		if call.state == callSucceeded {
 			status.Phase = PhaseSaving
 		}
-	case run.delayedAgents[agent]:
+	case run.retries.delayedAgents[agent]:
 		status.Phase = PhaseBackoff
 	case !state.IsReleased:
 		status.Phase = PhaseSaving // idle steps that it waits for
@@ -126,7 +126,7 @@ func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 			}
 		}
 	}
-	for agent := range run.delayedAgents {
+	for agent := range run.retries.delayedAgents {
 		if run.findLeaseHolder(agent) == nil {
 			step := world.AgentStep{Agent: agent, Step: run.getNextStep(agent)}
 			addRank(stepRank{step, run.getFirstStartTime(step, now)})
@@ -136,7 +136,8 @@ func (run *Run) ListBlockingSteps(now time.Duration, limit int) []StepStatus {
 	for step := range run.ready.ListSteps() {
 		// A step in a backoff says more about a stall than one that only lacks a slot.
 		addRank(stepRank{step, now + 1})
-		if queuedCount++; queuedCount == limit {
+		queuedCount++
+		if queuedCount == limit {
 			break
 		}
 	}

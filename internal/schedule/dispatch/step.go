@@ -75,7 +75,7 @@ func (run *Run) releaseStep(agent world.AgentIndex) {
 // made the agent's next step startable.
 func (run *Run) enqueueStep(agent world.AgentIndex) {
 	state := &run.agents[agent]
-	isInBackoff := state.retry != nil && run.delayedAgents[agent]
+	isInBackoff := state.retry != nil && run.retries.delayedAgents[agent]
 	if !state.IsQueued() && state.IsReleased && !isInBackoff && run.findLeaseHolder(agent) == nil {
 		run.ready.Push(agent)
 	}
@@ -107,7 +107,7 @@ func (run *Run) findLeaseHolder(agent world.AgentIndex) (oldest *call) {
 func (run *Run) attachCall(call *call) {
 	state := &run.agents[call.Agent]
 	call.next, state.calls = state.calls, call
-	run.attachedCallCount++
+	run.callCounts.attached++
 	endpoint := call.endpoint
 	if call.kind == kindHedge { // The agent stays with the original call's endpoint and worker.
 		endpoint = nil
@@ -121,5 +121,5 @@ func (run *Run) detachCall(call *call) {
 		link = &(*link).next
 	}
 	*link, call.next = call.next, nil
-	run.attachedCallCount--
+	run.callCounts.attached--
 }

@@ -17,7 +17,7 @@ const (
 	MaxReconnectTimeout = 500 * time.Millisecond
 	// roundTripsPerReconnection covers the handshakes of TCP, TLS and HTTP/2, and the announcement.
 	roundTripsPerReconnection = 5
-	// commitTimeout is the same for an expired session. In that time a result that was already sent commits.
+	// commitTimeout replaces the reconnect timeout for an expired session. It lets a result that was sent commit.
 	commitTimeout = 25 * time.Millisecond
 )
 
@@ -148,7 +148,8 @@ func (dispatcher *Dispatcher) HoldsCalls(id WorkerID) bool {
 // RemoveWorker ends a session whose stream has closed. Its steps are requeued after
 // the reconnect timeout, unless they are saved or announced again by then.
 func (dispatcher *Dispatcher) RemoveWorker(now time.Duration, id WorkerID) {
-	if ended, calls := dispatcher.endSession(now, id); len(calls) > 0 {
+	ended, calls := dispatcher.endSession(now, id)
+	if len(calls) > 0 {
 		timeout := min(minReconnectTimeout+roundTripsPerReconnection*ended.roundTripTime, MaxReconnectTimeout)
 		dispatcher.awaitReconnection(now+timeout, ended, calls)
 	}
@@ -166,7 +167,8 @@ func (dispatcher *Dispatcher) awaitReconnection(deadline time.Duration, ended *w
 
 // ExpireWorker ends a session that has timed out. The worker has had its time to reconnect.
 func (dispatcher *Dispatcher) ExpireWorker(now time.Duration, id WorkerID) {
-	if ended, calls := dispatcher.endSession(now, id); len(calls) > 0 {
+	ended, calls := dispatcher.endSession(now, id)
+	if len(calls) > 0 {
 		dispatcher.timers.schedule(now+commitTimeout, func() { dispatcher.reportLostCalls(ended, calls) })
 	}
 }

@@ -51,7 +51,8 @@ const initialFillCount, fillCountPerStart = 1 << 15, 32
 func (queue *Queue) fillBlock(maxCount int) {
 	for range maxCount {
 		step, ok := queue.buckets.pop(queue.board.GetLowestClock(), queue.blocks.GetLastStep())
-		if queue.isFillingBlock = ok; !ok {
+		queue.isFillingBlock = ok
+		if !ok {
 			return
 		}
 		queue.pushInOrder(step)

@@ -70,10 +70,12 @@ func (queue *bucketQueue) peek(lowestClock, maxStep world.Step) (first world.Age
 
 // pop removes the entry that peek returns.
 func (queue *bucketQueue) pop(lowestClock, maxStep world.Step) (first world.AgentStep, ok bool) {
-	if first, ok = queue.peek(lowestClock, maxStep); ok {
+	first, ok = queue.peek(lowestClock, maxStep)
+	if ok {
 		bucket := &queue.buckets[first.Step%world.MaxSkew]
 		agents := &bucket.agents[bucket.cells[0]]
-		if bucket.poppedCount++; bucket.poppedCount == len(*agents) {
+		bucket.poppedCount++
+		if bucket.poppedCount == len(*agents) {
 			*agents, bucket.cells, bucket.poppedCount = nil, bucket.cells[1:], 0
 		}
 	}
@@ -94,7 +96,8 @@ func (queue *bucketQueue) findFirstStep(
 	lowestClock, maxStep world.Step, isValid func(world.AgentStep) bool,
 ) (first world.AgentStep, ok bool) {
 	for {
-		if first, ok = queue.peek(lowestClock, maxStep); !ok || isValid(first) {
+		first, ok = queue.peek(lowestClock, maxStep)
+		if !ok || isValid(first) {
 			return first, ok
 		}
 		queue.pop(lowestClock, maxStep)

@@ -22,7 +22,8 @@ func TestGainEstimator_RarelyMistakesNoiseForACache(t *testing.T) {
 	var estimator gainEstimator
 	random, mistakeCount := rand.New(rand.NewPCG(1, 1)), 0
 	for range 1_000_000 {
-		if addPairs(&estimator, random, 1, 1); estimator.GetGain() > 0 {
+		addPairs(&estimator, random, 1, 1)
+		if estimator.GetGain() > 0 {
 			mistakeCount++
 		}
 	}

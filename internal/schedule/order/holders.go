@@ -35,7 +35,7 @@ const (
 type movePacer struct {
 	// modelLatency excludes fetches, which would make short calls look long.
 	modelLatency numeric.RunningMean
-	// These are the rest of a call's time in its slot, with and without a move. Their difference is a fetch.
+	// An overhead is a call's time in its slot less modelLatency. A move adds the time of a fetch to it.
 	moveOverhead, otherOverhead numeric.RunningMean
 	nextMoveTime                time.Duration
 }
@@ -66,7 +66,7 @@ func (pacer *movePacer) areCallsShort() bool {
 func (queue *Queue) countMove(now time.Duration, holder *routing.Worker) {
 	pacer := &queue.movePacer
 	if pacer.areCallsShort() && queue.config.Routes.CanCallFrom(holder) {
-		// Moves that the pacer could not prevent leave no debt.
+		// A move before nextMoveTime, such as a probe, delays the next one by one interval only.
 		pacer.nextMoveTime = min(max(pacer.nextMoveTime, now-maxMoveBurst*moveInterval), now) + moveInterval
 	}
 }
@@ -86,7 +86,8 @@ func (queue *Queue) selectHolder(now time.Duration, isPrefetch bool) (selected *
 	}
 	for range queues.list {
 		queues.cursor %= len(queues.list)
-		if selected = queues.list[queues.cursor]; queue.canStartHeldStep(now, selected, isPrefetch) {
+		selected = queues.list[queues.cursor]
+		if queue.canStartHeldStep(now, selected, isPrefetch) {
 			return selected, false
 		}
 		queues.cursor++
@@ -95,7 +96,7 @@ func (queue *Queue) selectHolder(now time.Duration, isPrefetch bool) (selected *
 }
 
 // findFirstHolder returns the queue of the worker that holds the first step in order, or nil.
-// It ignores waiting steps, which start at the latest when the next move is allowed.
+// It ignores the waitList, whose steps start at the latest when the next move is allowed.
 func (queue *Queue) findFirstHolder() *workerQueue {
 	if len(queue.repeats) > 0 || !queue.usesWorkerQueues() {
 		return nil
@@ -107,7 +108,8 @@ func (queue *Queue) findFirstHolder() *workerQueue {
 		return nil
 	}
 	// The holder may have become known after the step was queued.
-	if queue.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 || held.steps[0][0].Step > first.Step {
+	queue.removeStaleSteps(&held.steps[0])
+	if len(held.steps[0]) == 0 || held.steps[0][0].Step > first.Step {
 		return nil
 	}
 	return held
@@ -117,7 +119,8 @@ func (queue *Queue) canStartHeldStep(now time.Duration, held *workerQueue, isPre
 	if len(held.steps[0]) == 0 || !held.worker.CanTakeTask(isPrefetch) {
 		return false
 	}
-	if queue.removeStaleSteps(&held.steps[0]); len(held.steps[0]) == 0 {
+	queue.removeStaleSteps(&held.steps[0])
+	if len(held.steps[0]) == 0 {
 		return false
 	}
 	_, hasRoute := queue.config.Routes.FindRouteFrom(now, held.worker, isPrefetch)
@@ -125,7 +128,9 @@ func (queue *Queue) canStartHeldStep(now time.Duration, held *workerQueue, isPre
 }
 
 // placeHeldStep dequeues the lowest step of a result of selectHolder.
-func (queue *Queue) placeHeldStep(now time.Duration, held *workerQueue, isPrefetch bool) (world.AgentStep, routing.Placement) {
+func (queue *Queue) placeHeldStep(
+	now time.Duration, held *workerQueue, isPrefetch bool,
+) (world.AgentStep, routing.Placement) {
 	step, target := held.steps[0][0], routing.Placement{Worker: held.worker}
 	heap.Pop(&held.steps[0])
 	queue.Remove(queue.config.GetAgent(step.Agent))

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A waiting step waits for at most maxWaitLatencies mean latencies, and then runs anywhere.
+	// A step stays in the waitList for at most maxWaitLatencies mean latencies, and then runs anywhere.
 	maxWaitLatencies = 4
 	// One step may wait for each slotsPerWaitingStep slots of a worker, so it waits a fraction of a latency.
 	slotsPerWaitingStep = 8
@@ -17,13 +17,16 @@ const (
 	callsPerFetch = 32
 )
 
-// placeStep implements Take. Of all affinities, only selectHolder can leave a slot idle.
+// placeStep implements Take. In order of preference, an agent gets its latest endpoint if it is warm,
+// one on its holder's machine, its hashed one, or the next in rotation.
 func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, routing.Placement) {
-	if target, isProbe := queue.config.Routes.TakeProbe(now, isPrefetch); isProbe {
+	target, isProbe := queue.config.Routes.TakeProbe(now, isPrefetch)
+	if isProbe {
 		step, _ := queue.takeStep(now, target.Route, isPrefetch)
 		return step, target
 	}
-	if held, _ := queue.selectHolder(now, isPrefetch); held != nil {
+	held, _ := queue.selectHolder(now, isPrefetch)
+	if held != nil {
 		return queue.placeHeldStep(now, held, isPrefetch)
 	}
 	next := queue.config.Routes.TakeOpenRoute(now, isPrefetch)
@@ -56,7 +59,8 @@ func (queue *Queue) findHolderRoute(
 	if !state.FetchesPrivate || !next.IsLoopback() || !holder.IsReliable() || !holder.CanTakeTask(isPrefetch) {
 		return routing.Route{}, false
 	}
-	if local, ok = queue.config.Routes.List()[state.affinity.lastIndex], true; !local.IsReachableFrom(holder) {
+	local, ok = queue.config.Routes.List()[state.affinity.lastIndex], true
+	if !local.IsReachableFrom(holder) {
 		local, ok = queue.config.Routes.FindRouteFrom(now, holder, isPrefetch)
 	}
 	return local, ok && local.CanReplace(now, next, isPrefetch)
@@ -82,8 +86,9 @@ func (state *Agent) selectWorker(target routing.Route, isPrefetch bool) *routing
 	return nil
 }
 
-// usesHashedRoutes is false without a cache, because hashing balances less evenly than rotation.
-// Lowest step first takes no samples, so it assumes a cache.
+// usesHashedRoutes reports whether an agent prefers the endpoint that rendezvous hashing assigns to it. That pays
+// only with a cache, because it balances less evenly than rotation. Lowest step first cannot measure a cache,
+// since it takes no samples, so it assumes one.
 func (queue *Queue) usesHashedRoutes() bool {
 	return !queue.allowsBlocks || queue.sampler.hasFoundCache || queue.sampler.estimator.GetGain() > 0
 }
@@ -129,19 +134,24 @@ func (queue *Queue) popEntry(next routing.Route, isPrefetch bool) (step world.Ag
 		step, queue.repeats = queue.repeats[0], queue.repeats[1:]
 		return step, false, false
 	}
-	if step, ok := queue.waiting.popOldest(queue.tick - maxWaitLatencies*int64(queue.runningCount)); ok {
+	step, ok := queue.waiting.popOldest(queue.tick - maxWaitLatencies*int64(queue.runningCount))
+	if !ok {
+		step, ok = queue.waiting.popFor(resource{endpoint: next.Endpoint})
+	}
+	if ok {
 		return step, true, false
 	}
-	if step, ok := queue.waiting.popFor(resource{endpoint: next.Endpoint}); ok {
-		return step, true, false
-	}
-	if step, ok := queue.waiting.popFor(resource{worker: next.PeekWorker(isPrefetch)}); ok {
+	worker := next.PeekWorker(isPrefetch)
+	step, ok = queue.waiting.popFor(resource{worker: worker})
+	if ok {
 		return step, true, true // it may now wait for its endpoint, but not for this worker
 	}
-	if step, ok := queue.popForWorker(next.PeekWorker(isPrefetch)); ok {
+	step, ok = queue.popForWorker(worker)
+	if ok {
 		return step, false, false
 	}
-	if step, isWarm, ok := queue.popInOrder(); ok {
+	step, isWarm, ok = queue.popInOrder()
+	if ok {
 		return step, isWarm, isWarm
 	}
 	step, _ = queue.waiting.popOldest(math.MaxInt64)

@@ -26,7 +26,8 @@ func (queue *Queue) isQueued(step world.AgentStep) bool {
 // isWarm says that the agent is probably still cached where it last ran.
 func (queue *Queue) popInOrder() (step world.AgentStep, isWarm, ok bool) {
 	if len(queue.samples) == 0 || !queue.isSampleDue() {
-		if step, isWarm, ok = queue.popUnsampled(); ok || len(queue.samples) == 0 {
+		step, isWarm, ok = queue.popUnsampled()
+		if ok || len(queue.samples) == 0 {
 			return step, isWarm, ok
 		}
 	}
@@ -54,7 +55,8 @@ func (queue *Queue) popUnsampled() (step world.AgentStep, isWarm, ok bool) {
 		}
 		queue.startBlock(step, depth)
 	}
-	if step, isWarm = queue.blocks.Pop(); !queue.blocks.IsEmpty() {
+	step, isWarm = queue.blocks.Pop()
+	if !queue.blocks.IsEmpty() {
 		queue.preloadAgent(queue.blocks.Peek().Agent)
 	}
 	return step, isWarm, true

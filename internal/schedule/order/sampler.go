@@ -20,9 +20,10 @@ const (
 	conclusivePairCount = 256
 )
 
-// gainSampler finds out whether anything on the path of a call caches agents. Lowest step first makes no
-// warm call, so now and then a step that is ready right after its agent's previous call starts out of
-// turn. Such a sample is an ordinary call, and costs nothing. Within blocks, warm calls abound.
+// gainSampler measures whether the model caches prompts. It compares warm calls, which closely follow the agent's
+// previous call, with cold ones. Lowest step first makes no warm call, so occasionally a step that is ready right after
+// its agent's previous call starts out of turn. Such a sample is an ordinary call, and costs nothing.
+// Blocks make enough warm calls without samples.
 type gainSampler struct {
 	estimator gainEstimator
 	// unmatched has a recent cold call that no warm call has joined, or is nil.
@@ -30,7 +31,7 @@ type gainSampler struct {
 	lastSampleTick int64
 	// The queued samples start from dueTick on.
 	dueTick int64
-	// hasFoundCache outlasts the gain, which returns to 0 if the endpoints together cache the whole town.
+	// hasFoundCache stays set when the gain returns to 0, as it does if the endpoints together cache all agents.
 	hasFoundCache bool
 }
 
@@ -86,7 +87,8 @@ func (queue *Queue) pairCall(step world.AgentStep, state *Agent, target routing.
 	if state.wasAttempted || !target.IsHealthy() {
 		return nil
 	}
-	keepsEndpoint := target.Endpoint == queue.config.Routes.List()[queue.getAffinity(step.Agent, state).lastIndex].Endpoint
+	lastRoute := queue.config.Routes.List()[queue.getAffinity(step.Agent, state).lastIndex]
+	keepsEndpoint := target.Endpoint == lastRoute.Endpoint
 	sampler, tick, lastUseTick := &queue.sampler, queue.tick, state.affinity.lastUseTick
 	pair, latencyTicks := sampler.unmatched, int64(queue.runningCount+1)
 	if isCold := !keepsEndpoint || lastUseTick == 0 || tick-lastUseTick > int64(queue.config.AgentCount/2); isCold {

@@ -73,7 +73,8 @@ func (queue *Queue) popForWorker(free *routing.Worker) (step world.AgentStep, ok
 	first, _ := queue.buckets.findFirstStep(queue.board.GetLowestClock(), queue.board.GetLastStep(), queue.isQueued)
 	for rank := range held.steps {
 		steps := &held.steps[rank]
-		if queue.removeStaleSteps(steps); len(*steps) > 0 && queue.mayOvertake((*steps)[0].Step, first.Step) {
+		queue.removeStaleSteps(steps)
+		if len(*steps) > 0 && queue.mayOvertake((*steps)[0].Step, first.Step) {
 			step = (*steps)[0]
 			heap.Pop(steps)
 			return step, true

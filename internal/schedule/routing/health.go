@@ -36,7 +36,7 @@ const (
 	ConditionHealthy Condition = iota
 	// ConditionSlow gets the calls that no healthy endpoint can take.
 	ConditionSlow
-	// ConditionDown, which is failing or silent, gets only probes.
+	// ConditionDown, which is failing or unresponsive, gets only probes.
 	ConditionDown
 )
 

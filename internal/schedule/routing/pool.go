@@ -46,7 +46,8 @@ func (pool *workerPool) peek() *Worker {
 			return first
 		}
 		pool.healthy = pool.healthy[1:]
-		if first.pooled[pool.scope] = first.isAvailable(); first.isAvailable() {
+		first.pooled[pool.scope] = first.isAvailable()
+		if first.isAvailable() {
 			pool.failing = append(pool.failing, first)
 		}
 	}
