@@ -67,6 +67,9 @@ func (ledger *Ledger) getReservationSize(demand Demand) int64 {
 	}
 	size := max(int64(ledger.renewal.size), slotCount/slotsPerReservedCall, min(slotCount, minBurstSize))
 	size = min(size, demand.RemainingStepCount)
+	if len(ledger.names) == 0 { // This runs twice for each decision.
+		return size
+	}
 	if spending := ledger.entry.ComputeSpending(pb.CallsUsage, ledger.progress); spending.Limit > 0 {
 		return int64(min(float64(size), max(0, spending.Limit-spending.EstimateTotal())))
 	}
