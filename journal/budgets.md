@@ -20,7 +20,7 @@ All but the last were rejected on paper.
 | Blocks, and ask the workers of the roster for their counts | A worker can take calls, crash and leave the roster between two saves. The two lists would have to be saved in order. |
 | **Blocks, each with the workers that may use it and their counts** | About 12 bytes a worker in each save, and one commit before a new session gets tasks. |
 
-The comment on `ledger` in `internal/schedule/dispatch` derives the invariant. Three counterexamples shaped it:
+The comment on `Ledger` in `internal/schedule/budget` derives the invariant. Three counterexamples shaped it:
 
 - A deposed coordinator and its successor can both learn of one refused call, and both spend the refund. So a reservation
   limits starts, not the net count, and a refund is usable only after the next save.
