@@ -29,7 +29,9 @@ type ContentCursor struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// If key is within a run's records, the run's highest step when their first range was read. Later steps are left to
 	// the next pass, so a pass ends even if the run grows faster than it is read.
-	LastStep      int32 `protobuf:"varint,2,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	LastStep int32 `protobuf:"varint,2,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	// Ends a range of records early, if it lies within that range.
+	SplitKey      []byte `protobuf:"bytes,3,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +80,13 @@ func (x *ContentCursor) GetLastStep() int32 {
 	return 0
 }
 
+func (x *ContentCursor) GetSplitKey() []byte {
+	if x != nil {
+		return x.SplitKey
+	}
+	return nil
+}
+
 // ContentChecksum covers the keys and values of one range.
 type ContentChecksum struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -92,7 +101,9 @@ type ContentChecksum struct {
 	// The run's, on this shard.
 	SavedSteps int64 `protobuf:"varint,6,opt,name=saved_steps,json=savedSteps,proto3" json:"saved_steps,omitempty"`
 	// Every agent has saved every step of the range.
-	IsFinal       bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,7,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// If only the first part of the range is final, the key at which that part ends.
+	FinalEndKey   []byte `protobuf:"bytes,8,opt,name=final_end_key,json=finalEndKey,proto3" json:"final_end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +185,13 @@ func (x *ContentChecksum) GetIsFinal() bool {
 		return x.IsFinal
 	}
 	return false
+}
+
+func (x *ContentChecksum) GetFinalEndKey() []byte {
+	if x != nil {
+		return x.FinalEndKey
+	}
+	return nil
 }
 
 type ChecksumRequest struct {
@@ -654,10 +672,11 @@ var File_outstep_v1_scrub_proto protoreflect.FileDescriptor
 const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/scrub.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\">\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"[\n" +
 	"\rContentCursor\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
-	"\tlast_step\x18\x02 \x01(\x05R\blastStep\"\xfb\x01\n" +
+	"\tlast_step\x18\x02 \x01(\x05R\blastStep\x12\x1b\n" +
+	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\"\x9f\x02\n" +
 	"\x0fContentChecksum\x12\x1a\n" +
 	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12-\n" +
 	"\x04next\x18\x02 \x01(\v2\x19.outstep.v1.ContentCursorR\x04next\x12\x1d\n" +
@@ -668,7 +687,8 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"history_id\x18\x05 \x01(\fR\thistoryId\x12\x1f\n" +
 	"\vsaved_steps\x18\x06 \x01(\x03R\n" +
 	"savedSteps\x12\x19\n" +
-	"\bis_final\x18\a \x01(\bR\aisFinal\"w\n" +
+	"\bis_final\x18\a \x01(\bR\aisFinal\x12\"\n" +
+	"\rfinal_end_key\x18\b \x01(\fR\vfinalEndKey\"w\n" +
 	"\x0fChecksumRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.outstep.v1.ContentCursorR\x06cursor\x12\x1b\n" +

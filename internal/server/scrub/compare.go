@@ -64,9 +64,14 @@ func (step *comparison) getMajority() int { return len(step.voterIDs)/2 + 1 }
 // A disagreement counts only if two consecutive attempts find it. Within one, a rollback of the cluster could
 // separate the answers, and equal indexes would then belong to different histories.
 func (step *comparison) reachVerdict(ctx context.Context) (result verdict, absentIDs []uint64) {
+	cursor := step.pass.GetContentCursor()
 	for range maxAttemptCount {
-		checksums, previous := step.fetchChecksums(ctx), result
+		checksums, previous := step.fetchChecksums(ctx, cursor), result
 		result = judgeRange(checksums, step.getMajority())
+		// After its next quorum check, every replica has the steps that are final on one of them now.
+		if key := result.shortest.GetFinalEndKey(); len(key) > 0 {
+			cursor = &pb.ContentCursor{Key: cursor.GetKey(), LastStep: cursor.GetLastStep(), SplitKey: key}
+		}
 		absentIDs = slices.DeleteFunc(slices.Clone(step.voterIDs), func(nodeID uint64) bool {
 			return checksums[nodeID] != nil || slices.Contains(step.pass.GetAbsentNodeIds(), nodeID)
 		})
@@ -78,12 +83,10 @@ func (step *comparison) reachVerdict(ctx context.Context) (result verdict, absen
 	return verdict{outcome: changing, shortest: result.shortest}, absentIDs
 }
 
-func (step *comparison) fetchChecksums(ctx context.Context) map[uint64]*pb.ContentChecksum {
+func (step *comparison) fetchChecksums(ctx context.Context, cursor *pb.ContentCursor) map[uint64]*pb.ContentChecksum {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := &pb.ChecksumRequest{
-		Shard: step.shard, Cursor: step.pass.GetContentCursor(), MaxBytes: comparedBytesPerStep,
-	}
+	request := &pb.ChecksumRequest{Shard: step.shard, Cursor: cursor, MaxBytes: comparedBytesPerStep}
 	responses, failures := callNodes(step.voterIDs, func(nodeID uint64) (*pb.ChecksumResponse, error) {
 		return step.config.GetClient(nodeID).ComputeChecksum(ctx, request)
 	})

@@ -109,9 +109,21 @@ func (hasher *rangeHasher) hashRecords(start []byte, cursor *pb.ContentCursor) e
 		result.Next.LastStep = cursor.GetLastStep()
 		end = makeRangeAbove(prefix, uid, world.Step(cursor.GetLastStep())).Start
 	}
+	if isBetween(cursor.GetSplitKey(), start, end) {
+		end, result.Next.Key = cursor.GetSplitKey(), cursor.GetSplitKey()
+	}
 	end, err := hasher.hashKeys(start, end)
-	result.IsFinal = bytes.Compare(end, makeRangeAbove(prefix, uid, world.Step(progress.GetMinStep())).Start) <= 0
+	finalEnd := makeRangeAbove(prefix, uid, world.Step(progress.GetMinStep())).Start
+	result.IsFinal = bytes.Compare(end, finalEnd) <= 0
+	if isBetween(finalEnd, start, end) {
+		result.FinalEndKey = finalEnd
+	}
 	return err
+}
+
+// isBetween excludes both bounds.
+func isBetween(key, start, end []byte) bool {
+	return bytes.Compare(start, key) < 0 && bytes.Compare(key, end) < 0
 }
 
 // hashKeys covers the keys in [start, actualEnd). If maxBytes ends that before end, the next range starts there.

@@ -23,6 +23,10 @@ func countMismatches(t testingT, first, second *Store, maxBytes uint64) (count i
 		if AreComparable(expected, actual) && expected.GetChecksum() != actual.GetChecksum() {
 			count++
 		}
+		if !AreComparable(expected, actual) && len(actual.GetFinalEndKey()) > 0 && len(cursor.GetSplitKey()) == 0 {
+			cursor.SplitKey = actual.GetFinalEndKey()
+			continue
+		}
 		if expected.GetNext() != nil {
 			require.Positive(t, bytes.Compare(expected.GetNext().GetKey(), cursor.GetKey()))
 		}
@@ -93,7 +97,9 @@ func TestChecksumsRevealEveryChangedOrMissingKey(t *testing.T) {
 	applyCommands(t, intact, makeFencedSave(testUID, 1, makeRecord(0, 4, 2000)))
 	key := appendRecordKey(nil, prefixRecord, testUID, world.AgentStep{Step: 1})
 	require.NoError(t, damaged.database.Set(key, encodeRecords(makeRecord(0, 1, 1999)), pebble.NoSync))
-	require.Positive(t, countMismatches(t, intact, damaged, 5000), "a lagging replica with a changed record")
+	for _, maxBytes := range []uint64{5000, 1 << 20} {
+		require.Positive(t, countMismatches(t, intact, damaged, maxBytes), "a lagging replica with a changed record")
+	}
 }
 
 func TestChecksumPassEndsWhileARunGrowsFaster(t *testing.T) {
