@@ -36,4 +36,5 @@
 //   - No successful call is repeated. Reported calls cover the billed ones, which never exceed the budget.
 //   - No region refuses an update or leaves an agent at the lowest clock without work.
 //   - Once the faults end, every request is answered, every run completes, and all servers have one cluster map.
+//     The replicas of each shard then have equal content checksums.
 package simulation

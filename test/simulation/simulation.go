@@ -109,6 +109,7 @@ func runScript(seed uint64, log io.Writer, script func(*Simulation)) (result Res
 	s.heal()
 	s.haveFaultsEnded = true
 	s.waitForRecovery()
+	s.checkEqualContent()
 	for _, t := range s.towns {
 		if s.history[0].catalog[t.uid] != nil {
 			s.checkFinalState(t)
