@@ -16,6 +16,8 @@ type Demand struct {
 	MeanLatency time.Duration
 	// LatencyFactor is the mean effect of the time scale and of cache hits.
 	LatencyFactor float64
+	// With Settings.GPU, MeanLatency and MeanGPUTime are the means of the results of GPU.ComputeMinTimes.
+	MeanGPUTime time.Duration
 }
 
 // Capacity is the highest rate of calls of mean size over time. Only a client that
@@ -35,7 +37,7 @@ func ComputeCapacity(settings Settings, demand Demand) (capacity Capacity) {
 		capacity.burst = 1
 	}
 	for _, endpoint := range endpoints {
-		if rate := endpoint.getRateLimit(meanTokenCount); !math.IsInf(rate, 1) {
+		if rate := endpoint.getRateLimit(time.Second); !math.IsInf(rate, 1) {
 			capacity.burst += endpoint.getBurst(rate)
 		}
 	}
@@ -109,12 +111,16 @@ func (endpoint *Endpoint) getRate(demand Demand, openCount int) float64 {
 	// More calls than the concurrency add nothing, whether they wait or share.
 	runningCount := min(float64(openCount), endpoint.scaleCount(endpoint.settings.Concurrency),
 		endpoint.scaleCount(endpoint.settings.Limits.ConcurrentCallCount))
+	if demand.MeanGPUTime > 0 {
+		runningCount = min(runningCount, float64(demand.MeanLatency)/float64(demand.MeanGPUTime))
+	}
 	return min(runningCount*endpoint.getSpeed(int(runningCount))/demand.getMeanSeconds(),
-		endpoint.getRateLimit(countTokens(demand.MeanLatency)))
+		endpoint.getRateLimit(demand.MeanLatency))
 }
 
-// getRateLimit returns the calls per second that the limits allow if each call has tokenCount tokens.
-func (endpoint *Endpoint) getRateLimit(tokenCount float64) float64 {
+// getRateLimit returns the calls per second that the limits allow for calls of meanLatency.
+func (endpoint *Endpoint) getRateLimit(meanLatency time.Duration) float64 {
+	tokenCount := endpoint.getMeanTokenCount(meanLatency)
 	limits, unlimited := endpoint.settings.Limits, math.Inf(1)
 	return endpoint.condition.CapacityFactor *
 		min(cmp.Or(limits.CallsPerSecond, unlimited), cmp.Or(limits.TokensPerSecond, unlimited)/tokenCount)

@@ -13,8 +13,12 @@ import (
 type Counters struct {
 	RejectionCount int64 `json:"rejected_calls"`
 	// A call counts as a hit or a miss when it starts to run on an endpoint that has a cache.
+	// A prefix that is partly cached is a miss.
 	HitCount  int64 `json:"cache_hits"`
 	MissCount int64 `json:"cache_misses"`
+	// PromptTokenCount includes CachedTokenCount. Both are 0 without Settings.GPU.
+	PromptTokenCount int64 `json:"prompt_tokens,omitzero"`
+	CachedTokenCount int64 `json:"cached_tokens,omitzero"`
 }
 
 // Add adds other to counters.
@@ -22,6 +26,23 @@ func (counters *Counters) Add(other Counters) {
 	counters.RejectionCount += other.RejectionCount
 	counters.HitCount += other.HitCount
 	counters.MissCount += other.MissCount
+	counters.PromptTokenCount += other.PromptTokenCount
+	counters.CachedTokenCount += other.CachedTokenCount
+}
+
+func (counters *Counters) countStartedCall(call *Call) {
+	if call.isHit {
+		counters.HitCount++
+	} else {
+		counters.MissCount++
+	}
+	counters.PromptTokenCount += int64(call.promptTokenCount)
+	counters.CachedTokenCount += int64(call.cachedTokenCount)
+}
+
+// GetCachedShare returns the share of prompt tokens that were cached, or 0 without Settings.GPU.
+func (counters *Counters) GetCachedShare() float64 {
+	return float64(counters.CachedTokenCount) / float64(max(1, counters.PromptTokenCount))
 }
 
 // GetHitShare returns 0 without a cache.
@@ -33,6 +54,7 @@ func (counters *Counters) GetHitShare() float64 {
 //
 // All running calls advance at the same speed, which changes only at an event. So one integral of the speed,
 // progress, serves all of them: a call ends when progress has grown by its latency, and an event costs O(log n).
+// With Settings.GPU, progress measures the duration of iterations instead.
 type Endpoint struct {
 	Counters
 	settings     Settings
@@ -48,11 +70,11 @@ type Endpoint struct {
 	// usedCalls and usedTokens are what the token buckets lack to be full.
 	usedCalls, usedTokens float64
 
+	queue   callQueue
 	running callHeap
-	// queue also holds ended calls, which queuedCount excludes.
-	queue       []*Call
-	queuedCount int
-	cache       *simplelru.LRU[uint64, struct{}] // nil without Settings.Cache
+	cache   *simplelru.LRU[uint64, struct{}] // nil without Settings.Cache
+	// gpu replaces running and cache. It is nil without Settings.GPU.
+	gpu *gpuEngine
 }
 
 func newEndpoint(settings Settings, timeScale float64, index int) *Endpoint {
@@ -69,11 +91,14 @@ func newEndpoint(settings Settings, timeScale float64, index int) *Endpoint {
 	if settings.Cache.AgentCount > 0 {
 		endpoint.cache, _ = simplelru.NewLRU[uint64, struct{}](settings.Cache.AgentCount, nil) // the size is valid
 	}
+	if settings.HasGPU() {
+		endpoint.gpu = newGPUEngine(settings.GPU, timeScale)
+	}
 	endpoint.AdvanceTime(0, nil)
 	return endpoint
 }
 
-// GetDeadline returns the time of the next response or change, or Never.
+// GetDeadline returns the time of the next event, or Never. No response precedes it.
 func (endpoint *Endpoint) GetDeadline() time.Duration { return endpoint.deadline }
 
 // AdvanceTime sets the time of later operations to now, which never decreases and is below Never. It passes each
@@ -84,6 +109,8 @@ func (endpoint *Endpoint) AdvanceTime(now time.Duration, respond func(*Call)) {
 		endpoint.integrateRates()
 		if endpoint.getChangeTime() == endpoint.now {
 			endpoint.condition, endpoint.pendingChanges = endpoint.pendingChanges[0], endpoint.pendingChanges[1:]
+		} else if endpoint.gpu != nil {
+			endpoint.gpu.finishSpan(respond)
 		} else if len(endpoint.running) > 0 {
 			call := heap.Pop(&endpoint.running).(*Call)
 			call.state = callEnded
@@ -108,24 +135,32 @@ func (endpoint *Endpoint) SubmitCall(call *Call) (isAccepted bool) {
 		return false
 	}
 	endpoint.usedCalls++
-	endpoint.usedTokens += countTokens(call.Latency)
-	call.state, endpoint.queue = callQueued, append(endpoint.queue, call)
-	endpoint.queuedCount++
+	if endpoint.gpu != nil {
+		endpoint.gpu.initializeCall(call)
+		endpoint.usedTokens += float64(call.promptTokenCount + call.OutputTokenCount)
+	} else {
+		endpoint.usedTokens += countTokens(call.Latency)
+	}
+	endpoint.queue.addCall(call)
 	endpoint.scheduleCalls()
 	return true
 }
 
 // AbandonCall records that the client has disconnected. It ignores a call that has ended or was not accepted.
 func (endpoint *Endpoint) AbandonCall(call *Call) {
+	wasAbandoned := call.isAbandoned
 	call.isAbandoned = true
-	if call.state == callEnded || endpoint.settings.FinishAbandoned {
+	if wasAbandoned || call.state == callEnded || endpoint.settings.FinishAbandoned {
 		return
 	}
 	endpoint.integrateRates()
-	if call.state == callRunning {
+	switch {
+	case call.state == callQueued:
+		endpoint.queue.waitingCount--
+	case endpoint.gpu != nil:
+		endpoint.gpu.aborted = append(endpoint.gpu.aborted, call)
+	default:
 		heap.Remove(&endpoint.running, call.heapIndex)
-	} else {
-		endpoint.queuedCount--
 	}
 	call.state = callEnded
 	endpoint.scheduleCalls()
@@ -135,6 +170,13 @@ func (endpoint *Endpoint) AbandonCall(call *Call) {
 func (endpoint *Endpoint) GetUsage(call *Call) map[string]float64 {
 	if !endpoint.reportsUsage {
 		return nil
+	}
+	if endpoint.gpu != nil {
+		return map[string]float64{
+			"prompt_tokens": float64(call.promptTokenCount), "completion_tokens": float64(call.OutputTokenCount),
+			"total_tokens":  float64(call.promptTokenCount + call.OutputTokenCount),
+			"cached_tokens": float64(call.cachedTokenCount),
+		}
 	}
 	tokenCount := math.Round(countTokens(call.Latency))
 	usage := map[string]float64{
@@ -154,9 +196,25 @@ func (endpoint *Endpoint) isAtLimit() bool {
 	isExhausted := func(usedCalls, callsPerSecond float64) bool {
 		return callsPerSecond > 0 && usedCalls+1 > endpoint.getBurst(callsPerSecond*endpoint.condition.CapacityFactor)
 	}
+	tokenCount := endpoint.getMeanTokenCount(time.Second)
 	return isExhausted(endpoint.usedCalls, limits.CallsPerSecond) ||
-		isExhausted(endpoint.usedTokens/meanTokenCount, limits.TokensPerSecond/meanTokenCount) ||
-		float64(len(endpoint.running)+endpoint.queuedCount) >= endpoint.scaleCount(limits.ConcurrentCallCount)
+		isExhausted(endpoint.usedTokens/tokenCount, limits.TokensPerSecond/tokenCount) ||
+		float64(endpoint.countOpenCalls()) >= endpoint.scaleCount(limits.ConcurrentCallCount)
+}
+
+func (endpoint *Endpoint) countOpenCalls() int {
+	if endpoint.gpu != nil {
+		return endpoint.queue.waitingCount + endpoint.gpu.countSequences()
+	}
+	return endpoint.queue.waitingCount + len(endpoint.running)
+}
+
+// getMeanTokenCount returns the mean size of calls whose mean Call.Latency is meanLatency.
+func (endpoint *Endpoint) getMeanTokenCount(meanLatency time.Duration) float64 {
+	if endpoint.gpu != nil {
+		return meanGPUTokenCount
+	}
+	return countTokens(meanLatency)
 }
 
 // getBurst returns the size of a token bucket that refills at callsPerSecond.
@@ -184,38 +242,58 @@ func (endpoint *Endpoint) integrateRates() {
 
 // scheduleCalls must follow every change to the calls or the condition.
 func (endpoint *Endpoint) scheduleCalls() {
+	var finalProgress float64
+	if endpoint.gpu != nil {
+		endpoint.speed, finalProgress = endpoint.scheduleIterations()
+	} else {
+		endpoint.speed, finalProgress = endpoint.startQueuedCalls()
+	}
+	endpoint.deadline = endpoint.getChangeTime()
+	if endpoint.speed > 0 {
+		delay := math.Ceil(max(0, finalProgress-endpoint.progress) / endpoint.speed)
+		endpoint.deadline = min(endpoint.deadline, endpoint.now+time.Duration(min(delay, float64(Never))))
+	}
+}
+
+// scheduleIterations returns the speed, and the progress at which the GPU's span ends.
+func (endpoint *Endpoint) scheduleIterations() (speed, finalProgress float64) {
+	gpu := endpoint.gpu
+	if gpu.spanLength > 0 {
+		gpu.truncateSpan(endpoint.progress)
+	} else {
+		gpu.startSpan(endpoint.progress, &endpoint.queue, &endpoint.Counters)
+	}
+	// A GPU runs one iteration at a time.
+	return endpoint.getSpeed(min(1, gpu.spanLength)), gpu.getProgressAfter(gpu.spanLength)
+}
+
+// startQueuedCalls returns the speed, and the progress at which the next call ends.
+func (endpoint *Endpoint) startQueuedCalls() (speed, finalProgress float64) {
 	maxRunningCount := math.Inf(1)
 	if endpoint.settings.Overload != OverloadShare {
 		maxRunningCount = endpoint.scaleCount(endpoint.settings.Concurrency)
 	}
-	for ; len(endpoint.queue) > 0; endpoint.queue = endpoint.queue[1:] {
-		if call := endpoint.queue[0]; call.state == callQueued {
-			if float64(len(endpoint.running)) >= maxRunningCount {
-				break
-			}
-			endpoint.startCall(call)
-		}
+	for endpoint.queue.getFirst() != nil && float64(len(endpoint.running)) < maxRunningCount {
+		endpoint.startCall(endpoint.queue.getFirst())
 	}
-	endpoint.speed, endpoint.deadline = endpoint.getSpeed(len(endpoint.running)), endpoint.getChangeTime()
-	if endpoint.speed > 0 {
-		delay := math.Ceil(max(0, endpoint.running[0].finalProgress-endpoint.progress) / endpoint.speed)
-		endpoint.deadline = min(endpoint.deadline, endpoint.now+time.Duration(min(delay, float64(Never))))
+	if len(endpoint.running) == 0 {
+		return 0, 0
 	}
+	return endpoint.getSpeed(len(endpoint.running)), endpoint.running[0].finalProgress
 }
 
 func (endpoint *Endpoint) startCall(call *Call) {
 	latency := float64(call.Latency) * endpoint.timeScale
 	if endpoint.cache != nil {
-		if _, call.isHit = endpoint.cache.Get(call.PrefixKey); call.isHit {
-			endpoint.HitCount++
+		call.isHit = endpoint.cache.Contains(call.PrefixKey)
+		endpoint.cache.Add(call.PrefixKey, struct{}{})
+		endpoint.countStartedCall(call)
+		if call.isHit {
 			latency *= endpoint.settings.Cache.HitLatencyRatio
-		} else {
-			endpoint.MissCount++
-			endpoint.cache.Add(call.PrefixKey, struct{}{})
 		}
 	}
-	endpoint.queuedCount--
-	call.state, call.finalProgress = callRunning, endpoint.progress+math.Floor(latency)
+	endpoint.queue.startCall(call)
+	call.finalProgress = endpoint.progress + math.Floor(latency)
 	heap.Push(&endpoint.running, call)
 }
 

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -21,6 +22,8 @@ const (
 	maxCallCount     = 1e9
 	maxFactor        = 1000
 	maxSeconds       = 1e7
+	// minPoolTokenCount holds the longest prompt and output.
+	minPoolTokenCount = 8192
 )
 
 // Settings holds the keys of a scenario's model.stub.backend section. Every count and rate applies to each
@@ -40,6 +43,7 @@ type Settings struct {
 	FinishAbandoned bool   `json:"finish_abandoned,omitzero"`
 	Limits          Limits `json:"limits,omitzero"`
 	Cache           Cache  `json:"cache,omitzero"`
+	GPU             GPU    `json:"gpu,omitzero"`
 	// OmitUsage leaves the token counts out of responses.
 	OmitUsage bool `json:"omit_usage,omitzero"`
 	// Changes is in time order.
@@ -65,6 +69,24 @@ type Cache struct {
 	HitLatencyRatio float64 `json:"hit_latency_ratio,omitzero"`
 }
 
+// DefaultPoolTokenCount is the KV memory of the modeled H200.
+const DefaultPoolTokenCount = 900_000
+
+// GPU describes a continuous-batching server, on which the tokens of all running calls determine their
+// latency. It is a roofline estimate, and was not measured on a GPU; see journal/gpu-model.md.
+type GPU struct {
+	// PoolTokenCount is the KV memory that running calls and cached prefixes share.
+	PoolTokenCount int `json:"pool_tokens,omitzero"`
+	// MaxBatchTokenCount and MaxSequenceCount limit one iteration. They default to 2,048 and 256.
+	MaxBatchTokenCount int `json:"max_batch_tokens,omitzero"`
+	MaxSequenceCount   int `json:"max_sequences,omitzero"`
+}
+
+// GetMaxSequenceCount applies the default.
+func (settings GPU) GetMaxSequenceCount() int {
+	return cmp.Or(settings.MaxSequenceCount, defaultMaxSequenceCount)
+}
+
 // Change replaces an endpoint's condition, so one with only a time restores the normal condition.
 type Change struct {
 	// AtSeconds counts from the first call to any endpoint.
@@ -80,6 +102,9 @@ type Change struct {
 
 // IsZero reports whether no key is set.
 func (settings Settings) IsZero() bool { return reflect.ValueOf(settings).IsZero() }
+
+// HasGPU reports whether the endpoints are continuous-batching servers.
+func (settings Settings) HasGPU() bool { return settings.GPU != GPU{} }
 
 // CountEndpoints returns at least 1.
 func (settings Settings) CountEndpoints() int { return max(1, settings.EndpointCount) }
@@ -102,6 +127,9 @@ func (settings Settings) Validate() (key string, err error) {
 		{"limits.retry_after_seconds", float64(limits.RetryAfterSeconds), 1, maxSeconds},
 		{"cache.agents", float64(settings.Cache.AgentCount), 1, maxCallCount},
 		{"cache.hit_latency_ratio", settings.Cache.HitLatencyRatio, 1.0 / maxFactor, 1},
+		{"gpu.pool_tokens", float64(settings.GPU.PoolTokenCount), minPoolTokenCount, maxCallCount},
+		{"gpu.max_batch_tokens", float64(settings.GPU.MaxBatchTokenCount), freeTokenCount, maxCallCount},
+		{"gpu.max_sequences", float64(settings.GPU.MaxSequenceCount), 1, maxCallCount},
 	}
 	previousSeconds := 0.0
 	for _, change := range settings.Changes {
@@ -134,6 +162,10 @@ func (settings Settings) validateCombination() (key string, err error) {
 		return change.CapacityFactor > 0
 	})
 	switch {
+	case settings.HasGPU() && settings.GPU.PoolTokenCount == 0:
+		return "gpu", errors.New("needs pool_tokens, such as 900000")
+	case settings.HasGPU() && (settings.Concurrency > 0 || settings.Cache != Cache{}):
+		return "gpu", errors.New("excludes concurrency and cache; set gpu.max_sequences and gpu.pool_tokens")
 	case limits.Burst > 0 && !hasRateLimit:
 		return "limits.burst", errors.New("needs calls_per_second or tokens_per_second")
 	case changesCapacity && !hasCapacity:

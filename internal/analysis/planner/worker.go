@@ -35,10 +35,13 @@ func (simulation *simulation) assignCall(start *dispatch.Start) {
 		endpointIndex: int(start.URLIndex),
 		worker:        &simulation.workers[start.Worker], arrivalTime: simulation.now + simulation.CallOverhead,
 	}
-	call.request = backend.Call{
-		PrefixKey: uint64(start.Agent), Owner: call,
-		Latency: simulation.GetLatency(start.AgentStep, start.KeyVariant, simulation.RedrawShare),
+	if simulation.Backend.HasGPU() {
+		call.request = simulation.trace.BuildGPUCall(start.AgentStep, start.KeyVariant, simulation.RedrawShare)
+	} else {
+		call.request.PrefixKey = uint64(start.Agent)
+		call.request.Latency = simulation.GetLatency(start.AgentStep, start.KeyVariant, simulation.RedrawShare)
 	}
+	call.request.Owner = call
 	simulation.calls[call.Call] = call
 	call.worker.waiting = append(call.worker.waiting, call)
 	simulation.startWaitingCall(call.worker)

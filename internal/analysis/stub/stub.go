@@ -128,7 +128,7 @@ func (handler *Handler) serveCall(writer http.ResponseWriter, request *http.Requ
 	defer handler.openCount.Add(-1)
 
 	body := *responseBuffer
-	usage, err := handler.waitForResponse(request.Context(), call.agentID, arrivalTime, call.latency)
+	usage, err := handler.waitForResponse(request.Context(), call, arrivalTime)
 	switch {
 	case errors.Is(err, errRejected):
 		if seconds := handler.options.Backend.Limits.RetryAfterSeconds; seconds > 0 {
@@ -158,6 +158,8 @@ type modelCall struct {
 	agentID string
 	step    world.Step
 	latency time.Duration // at time scale 1
+	// These are 0 without a GPU backend.
+	neighborCount, outputTokenCount int
 }
 
 // computeCall overwrites response with the response body. It releases the request body
@@ -184,9 +186,15 @@ func (handler *Handler) computeCall(
 	if err != nil {
 		return modelCall{}, err
 	}
+	attempt, redrawShare := getKeyVariant(request), handler.options.RedrawShare
+	call := modelCall{agentID: input.AgentID, step: input.Step}
+	call.latency = simulatedTown.GetLatency(input.Resident, input.Step, attempt, redrawShare)
+	if handler.options.Backend.HasGPU() {
+		call.neighborCount = input.CountNeighbors()
+		call.outputTokenCount = simulatedTown.CountOutputTokens(input.Resident, input.Step, attempt, redrawShare)
+	}
 	*response = simulatedTown.ComputeResponse(input).AppendJSON((*response)[:0])
-	latency := simulatedTown.GetLatency(input.Resident, input.Step, getKeyVariant(request), handler.options.RedrawShare)
-	return modelCall{input.AgentID, input.Step, latency}, nil
+	return call, nil
 }
 
 // getKeyVariant returns the last field of a worker's Idempotency-Key, which is
@@ -199,13 +207,15 @@ func getKeyVariant(request *http.Request) uint64 {
 
 // waitForResponse has the results of timedEndpoint.executeCall.
 func (handler *Handler) waitForResponse(
-	ctx context.Context, agentID string, arrivalTime time.Time, latency time.Duration,
+	ctx context.Context, call modelCall, arrivalTime time.Time,
 ) (usage map[string]float64, err error) {
 	if handler.endpoint != nil {
-		call := &backend.Call{PrefixKey: xxhash.Sum64String(agentID), Latency: latency}
-		return handler.endpoint.executeCall(ctx, call)
+		return handler.endpoint.executeCall(ctx, &backend.Call{
+			PrefixKey: xxhash.Sum64String(call.agentID), Latency: call.latency,
+			NeighborCount: call.neighborCount, OutputTokenCount: call.outputTokenCount,
+		})
 	}
-	delay := time.Duration(float64(latency)*handler.options.TimeScale) - time.Since(arrivalTime)
+	delay := time.Duration(float64(call.latency)*handler.options.TimeScale) - time.Since(arrivalTime)
 	if delay > 0 && !contexts.Sleep(ctx, delay) {
 		return nil, ctx.Err()
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"outstep/internal/world"
@@ -74,6 +75,9 @@ type Trace struct {
 
 	// generator is nil unless the trace comes from the stub town.
 	generator *Generator
+	// sizes is computed at its first use, since only a GPU backend needs it.
+	sizes     requestSizes
+	sizesOnce sync.Once
 }
 
 // GetFrame returns the frame of a step from FirstStep to LastStep.

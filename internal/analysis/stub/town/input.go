@@ -27,12 +27,21 @@ type Input struct {
 // neighborsPrefix separates the agent from its neighbors in a worker's request.
 const neighborsPrefix = `},"neighbors":[`
 
+// neighborPrefix begins each neighbor.
+const neighborPrefix = `{"id":`
+
+// CountNeighbors must precede Town.ComputeResponse, which may overwrite the request body.
+func (input *Input) CountNeighbors() int {
+	_, neighbors, _ := bytes.Cut(input.states, []byte(neighborsPrefix))
+	return bytes.Count(neighbors, []byte(neighborPrefix))
+}
+
 // readStates fills in the fields that only a Routine needs. It searches for the exact bytes that a worker
 // and formatPublic write. They cannot occur within a JSON string, where every quote is escaped.
 func (input *Input) readStates() {
 	memory, remaining := findMemory(input.states)
 	_, neighbors, _ := bytes.Cut(remaining, []byte(neighborsPrefix))
-	input.memory, input.NeighborCount = memory, bytes.Count(neighbors, []byte(`{"id":`))
+	input.memory, input.NeighborCount = memory, bytes.Count(neighbors, []byte(neighborPrefix))
 	before, _, isFound := bytes.Cut(neighbors, appendSpeechSuffix(make([]byte, 0, 32), input.Step-1))
 	if start := len(before) - speechBytes; isFound && start >= 0 &&
 		bytes.HasSuffix(before[:start], []byte(speechPrefix)) && !bytes.ContainsAny(before[start:], `"\]`) {

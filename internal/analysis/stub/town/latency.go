@@ -22,6 +22,8 @@ const (
 	slownessHours   = 4
 )
 
+const meanOutputTokenCount = 50
+
 // IdleLatency is the duration, at time scale 1, of the calls that Settings.IdleShare selects.
 const IdleLatency = time.Millisecond
 
@@ -34,6 +36,23 @@ func (town *Town) GetLatency(resident Resident, step world.Step, attempt uint64,
 	if town.isIdle(resident, step) {
 		return IdleLatency
 	}
+	deviate := town.drawDeviate(resident, step, attempt, redrawShare)
+	seconds := min(maxSeconds, baseSeconds+math.Exp(logMean+logDeviation*deviate))
+	return time.Duration(seconds*1e6) * time.Microsecond
+}
+
+// CountOutputTokens returns the length of a response on a GPU backend, which is
+// lognormal with sigma 1 and mean meanOutputTokenCount. It has the deviate of GetLatency.
+func (town *Town) CountOutputTokens(resident Resident, step world.Step, attempt uint64, redrawShare float64) int {
+	if town.isIdle(resident, step) {
+		return 1
+	}
+	deviate := town.drawDeviate(resident, step, attempt, redrawShare)
+	return max(1, int(math.Round(meanOutputTokenCount*math.Exp(deviate-0.5))))
+}
+
+// drawDeviate returns the standard normal deviate that determines the duration of an attempt.
+func (town *Town) drawDeviate(resident Resident, step world.Step, attempt uint64, redrawShare float64) float64 {
 	key := resident.key.derive(labelLatency).derive(int64(step))
 	deviate := key.drawNormal()
 	if town.HasRoutine() {
@@ -44,8 +63,7 @@ func (town *Town) GetLatency(resident Resident, step world.Step, attempt uint64,
 		shared := (1-redrawShare)*deviate + math.Sqrt(redrawShare*(1-redrawShare))*key.derive(0).drawNormal()
 		deviate = shared + math.Sqrt(redrawShare)*key.derive(int64(attempt)).drawNormal()
 	}
-	seconds := min(maxSeconds, baseSeconds+math.Exp(logMean+logDeviation*deviate))
-	return time.Duration(seconds*1e6) * time.Microsecond
+	return deviate
 }
 
 func (town *Town) drawSlowness(resident Resident, step world.Step) float64 {

@@ -1,0 +1,58 @@
+package workload
+
+import (
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"outstep/internal/analysis/backend"
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/analysis/stub/town"
+	"outstep/internal/world"
+)
+
+// requestSizes holds what determines the tokens of each call, at one byte per agent step.
+type requestSizes struct {
+	town       *town.Town
+	residents  []town.Resident
+	prefixKeys []uint64
+	// neighborCounts[i][agent] describes the input of step FirstStep + i + 1.
+	neighborCounts [][]uint8
+}
+
+// BuildGPUCall returns the call that the stub submits to a GPU backend for one attempt at a step. Saved
+// records contribute only their neighbor counts: prefixes and outputs have the sizes of the stub town.
+func (trace *Trace) BuildGPUCall(call world.AgentStep, attempt uint64, redrawShare float64) backend.Call {
+	trace.sizesOnce.Do(trace.computeRequestSizes)
+	sizes := &trace.sizes
+	return backend.Call{
+		PrefixKey:        sizes.prefixKeys[call.Agent],
+		NeighborCount:    int(sizes.neighborCounts[call.Step-trace.FirstStep-1][call.Agent]),
+		OutputTokenCount: sizes.town.CountOutputTokens(sizes.residents[call.Agent], call.Step, attempt, redrawShare),
+	}
+}
+
+func (trace *Trace) computeRequestSizes() {
+	sizes := &trace.sizes
+	if generator := trace.generator; generator != nil {
+		sizes.town, sizes.residents = generator.town, generator.residents
+		for _, agent := range generator.agents {
+			sizes.prefixKeys = append(sizes.prefixKeys, xxhash.Sum64String(agent.ID))
+		}
+	} else {
+		sizes.town = town.New(trace.Rules, town.NewSettings())
+		for agent := range trace.AgentCount {
+			sizes.residents = append(sizes.residents, town.NewResident(0, strconv.Itoa(agent)))
+			sizes.prefixKeys = append(sizes.prefixKeys, uint64(agent))
+		}
+	}
+	for _, frame := range trace.Frames[:len(trace.Frames)-1] {
+		grid, counts := lockstep.NewGrid(trace.Rules, frame.Positions), make([]uint8, trace.AgentCount)
+		_ = lockstep.ForEachAgent(len(counts), 0, func(neighbors *[]world.AgentIndex, agent world.AgentIndex) error {
+			*neighbors = grid.FindNeighbors(*neighbors, agent)
+			counts[agent] = uint8(min(len(*neighbors), backend.MaxPromptNeighborCount))
+			return nil
+		})
+		sizes.neighborCounts = append(sizes.neighborCounts, counts)
+	}
+}
