@@ -47,8 +47,10 @@ type Config struct {
 	FoundingDelay time.Duration
 	Security      transport.Security
 	// FS defaults to the operating system's file system.
-	FS     vfs.FS
-	Tuning Tuning
+	FS vfs.FS
+	// leftClusterID is as in placement.Config.
+	leftClusterID uint64
+	Tuning        Tuning
 }
 
 // Run serves until ctx is canceled, and then hands over its leaderships. It
@@ -56,14 +58,27 @@ type Config struct {
 func Run(ctx context.Context, config Config) error {
 	syscall.Umask(0o077) // Pebble creates its files with mode 0666.
 	getHeapBallast()
+	for {
+		err := runNode(ctx, config)
+		rejoin, isRejoining := errors.AsType[replica.RejoinError](err)
+		if !isRejoining {
+			return err
+		}
+		slog.Warn("restarting as an empty server, to join the cluster that lists this one", "id", config.NodeID)
+		config.leftClusterID = rejoin.LeftClusterID
+	}
+}
 
+func runNode(ctx context.Context, config Config) error {
 	listener, err := transport.ListenWithConfig(config.ListenConfig, config.Listen, config.Security)
 	if err != nil {
 		return err
 	}
 	defer listener.HTTP.Close()
 	defer listener.GRPC.Close()
-	peers, err := transport.NewPeers(config.Peers, config.Security)
+	var host *replica.Host[*store.Store] // No call precedes the assignment.
+	peers, err := transport.NewPeers(config.Peers, config.Security,
+		func() uint64 { return host.GetIdentity().ClusterID })
 	if err != nil {
 		return err
 	}
@@ -73,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	nodeCtx, stopNode := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopNode(nil)
 	storeCtx, failStore := context.WithCancelCause(context.Background()) // A store can fail before host exists.
-	host, err := openHost(config, peers, &resourceBudget{limit: filelimit.Get(), listener: listener}, failStore)
+	host, err = openHost(config, peers, &resourceBudget{limit: filelimit.Get(), listener: listener}, failStore)
 	if err != nil {
 		return err
 	}
@@ -92,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 	cluster.SetLocalService(shardService)
 	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster, config.Tuning.Coordinator)
 
-	grpcServer := transport.NewServer(config.Security, router.GetRelayOptions()...)
+	grpcServer := transport.NewServer(config.Security, host.GetIdentity, router.GetRelayOptions()...)
 	defer grpcServer.Stop()
 	host.Register(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
@@ -103,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	httpServer := &http.Server{
 		Handler: limitConnections(httpapi.NewHandler(httpapi.Config{
 			Cluster: cluster, Security: config.Security, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
+			GetIdentity: host.GetIdentity,
 		})),
 		ConnContext:       transport.WithSocket,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
@@ -137,11 +153,19 @@ func openHost(
 			NodeID: config.NodeID, Addresses: config.Peers, Zone: config.Zone,
 			ShardCount: config.ShardCount, ReplicaCount: config.ReplicaCount,
 			HealingDelay: config.HealingDelay, FoundingDelay: config.FoundingDelay,
-			LoopbackID: transport.GetLoopbackID(),
+			LoopbackID: transport.GetLoopbackID(), LeftClusterID: config.leftClusterID,
 		},
 		SetAddresses: peers.SetAddresses, Resize: budget.resize, LoadClusterMap: (*store.Store).GetClusterMap,
 		Directory: config.DataDirectory, FS: config.FS, Tuning: config.Tuning.Replica,
 		GetConnection: func(nodeID uint64) replica.Connection { return peers.GetConnection(nodeID) },
+		DialRemovedServer: func(ctx context.Context, nodeID uint64, address string) (replica.Connection, error) {
+			connection, err := transport.DialRemovedServer(address, config.Security, nodeID)
+			if err == nil {
+				context.AfterFunc(ctx, connection.Close)
+			}
+			return connection, err
+		},
+		MayHaveRuns: (*store.Store).MayHaveRuns,
 		OpenStateMachine: func(shard int, directory string) (*store.Store, error) {
 			return store.Open(store.Config{
 				Directory: directory, FS: config.FS, Shard: shard, ShardCount: config.ShardCount,

@@ -99,7 +99,7 @@ func startFakeCluster(t testing.TB) *fakeCluster {
 	for nodeID, listener := range peerListeners {
 		peerAddresses[nodeID] = listener.Addr().String()
 	}
-	peers, err := transport.NewPeers(peerAddresses, transport.Security{})
+	peers, err := transport.NewPeers(peerAddresses, transport.Security{}, func() uint64 { return 0 })
 	require.NoError(t, err)
 	t.Cleanup(func() { peers.Close() })
 	for nodeID := uint64(1); nodeID <= 3; nodeID++ {
@@ -109,7 +109,8 @@ func startFakeCluster(t testing.TB) *fakeCluster {
 			return &pb.Routing{Shards: make([]*pb.ShardRoute, 2)}, nil
 		})
 		t.Cleanup(router.Close)
-		server := transport.NewServer(transport.Security{}, router.GetRelayOptions()...)
+		server := transport.NewServer(transport.Security{},
+			func() transport.Identity { return transport.Identity{} }, router.GetRelayOptions()...)
 		rpc.RegisterShardServiceServer(server, node)
 		rpc.RegisterCoordinatorServiceServer(server, node)
 		for _, listener := range []net.Listener{node, peerListeners[nodeID]} {

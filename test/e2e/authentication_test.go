@@ -43,7 +43,8 @@ func TestEveryPeerAndWorkerMethodRequiresTheToken(t *testing.T) {
 	relayed := metadata.AppendToOutgoingContext(t.Context(), "outstep-target-node", "2")
 	for _, token := range []string{"", testToken[1:]} {
 		security := transport.Security{Token: token}
-		connection, err := transport.Dial(servers.GetServerAddresses()[0], security, transport.PeerProtocol)
+		connection, err := transport.Dial(servers.GetServerAddresses()[0], security, transport.PeerProtocol,
+			func() uint64 { return 0 })
 		require.NoError(t, err)
 		defer connection.Close()
 		for _, method := range methods {

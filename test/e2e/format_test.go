@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"archive/zip"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/cli/localcluster"
 )
 
 // extractArchive returns a copy of a data directory that a released version wrote. An archive is never regenerated.
@@ -58,4 +61,31 @@ func TestReleasedUnfinishedRunResumes(t *testing.T) {
 			require.Equal(t, map[string]float64{"calls": float64(callCount)}, status.Usage)
 		})
 	}
+}
+
+// The second release wrote this archive. Every process was killed after 34 of 60 steps.
+func TestReleasedClusterKeepsItsIDAndItsSteps(t *testing.T) {
+	t.Parallel()
+	directory := extractArchive(t, "format-3.zip")
+	expected, err := os.ReadFile("testdata/format-3.jsonl")
+	require.NoError(t, err)
+	started, err := localcluster.Start(t.Context(), localcluster.Config{Directory: directory})
+	require.NoError(t, err)
+	defer started.Kill()
+	servers := started.GetServerAddresses()
+
+	require.Equal(t, string(expected), runOutstep(t, "export", "released", "--servers", servers[0]))
+	for _, server := range servers {
+		for clusterID, expectedText := range map[string]string{
+			"1005296224923696080": `"saved_steps":34`, "7": "belongs to cluster 1005296224923696080",
+		} {
+			_, body := fetchURL(t, http.DefaultTransport, "http://"+server+"/v1/runs/released",
+				http.Header{"Outstep-Cluster": {clusterID}})
+			require.Contains(t, body, expectedText)
+		}
+	}
+	started.Kill()
+	scenarioPath := filepath.Join(directory, "released.yaml")
+	startOutstep(t, "run", scenarioPath, "--data-dir", directory).requireExit(0, "resuming")
+	runOutstep(t, "verify", "released", "--data-dir", directory)
 }

@@ -3,10 +3,7 @@
 package faults
 
 import (
-	"slices"
 	"strconv"
-
-	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
 )
@@ -38,10 +35,10 @@ func growAndRetire(h *harness) {
 	replaceDisks(h, h.findLeader())
 }
 
-// returnRetiredServers starts two retired servers, each on a disk from its time as a voter. They know
-// no current member that could tell them of their removal, and the workers and readers still have their addresses.
+// returnRetiredServers starts each retired server on a disk from its time as a voter, and then on an empty one.
+// Neither that disk nor its command line names a current member.
 func returnRetiredServers(h *harness) {
-	retired := h.Servers[:2]
+	retired := h.Servers[:h.serverCount]
 	for _, server := range retired {
 		server.Terminate()
 		server.BackUpDisk()
@@ -53,12 +50,10 @@ func returnRetiredServers(h *harness) {
 	replaceAllServers(h)
 	for _, server := range retired {
 		server.RestoreDisk()
-		server.Start()
+		h.requireRefusedReturn(server)
+		server.EraseDisk()
+		h.requireRefusedReturn(server)
 	}
-	sleepThroughTimeouts()
-	h.requireProgress()
-	require.False(h.t, slices.ContainsFunc(retired, (*cluster.Process).IsReady), "a retired server is ready")
-	cluster.Kill(retired...)
 }
 
 // decommissionDeadServer leaves a disk that is no copy and knows nothing of its removal.

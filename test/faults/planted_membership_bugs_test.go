@@ -44,6 +44,20 @@ var membershipBugs = []membershipBug{
 			replaceCode("storage/placement", "core.go", "layout := &pb.ClusterLayout{", "_ = &pb.ClusterLayout{")),
 		"upgrade_stopped", fiveOnFive, "none has to move",
 	},
+	{
+		plantBug("unchecked_cluster_id", replaceCode("rpc/transport", "cluster.go",
+			"expectedID == FormatClusterID(identity.ClusterID)", "true")),
+		"emptied_founders_of_seven", threeOnThree, `does not exist|not_found|404`,
+	},
+	{
+		plantBug("workers_follow_any_cluster", replaceCode("rpc/discovery", "cluster.go",
+			"return isOlder(other, directory.newest) ||", "return true ||")),
+		"emptied_retired_servers", oneOnThree, stallPattern,
+	},
+	{
+		plantBug("rejoin_with_a_run", replaceCode("storage/store", "presence.go", "iterator.First()", "false")),
+		"emptied_founders_with_a_run", oneOnThree, "left a cluster with a run",
+	},
 }
 
 func TestPlantedPlacementBugsAreCaught(t *testing.T) {

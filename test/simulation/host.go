@@ -34,10 +34,13 @@ type host struct {
 	isProbing  bool
 	// proposer has an unfinished proposal of a map, or is nil.
 	proposer *replica
+	// holdsRun is set by a script, for a server of a second cluster.
+	holdsRun bool
 }
 
 func (s *Simulation) startHost(server *server) {
 	h := &host{process: &process{Simulation: s, node: server.id}, server: server, updateTime: s.now}
+	server.config.NewClusterID = uint64(s.now) + 1 // A random draw would change the faults of every seed.
 	var err error
 	if h.core, err = placement.New(server.config, server.disk.record); err != nil {
 		h.exit(err)
@@ -58,7 +61,27 @@ func (s *Simulation) startHost(server *server) {
 	})
 }
 
+// rejoin restarts the server on an empty disk.
+func (h *host) rejoin() {
+	h.counts["rejoined server"]++
+	h.crashServer(h.server, true)
+	h.server.disk, h.server.config.LeftClusterID = h.newDisk(), h.core.GetMap().ClusterId
+	h.startServer(h.server)
+	h.server.config.LeftClusterID = 0
+}
+
+// isInSecondCluster holds on emptied servers that have created another cluster. Only its placement is simulated,
+// because the oracles follow one history of each shard.
+func (h *host) isInSecondCluster() bool {
+	own, first := h.core.GetMap(), h.history[0].clusterMap
+	return own != nil && first != nil && own.ClusterId != first.ClusterId
+}
+
 func (h *host) exit(cause error) {
+	if errors.Is(cause, placement.ErrRejoin) {
+		h.rejoin()
+		return
+	}
 	isRemoval := errors.Is(cause, placement.ErrDecommissioned) || errors.Is(cause, placement.ErrRemoved)
 	if !isRemoval || !h.server.wasDecommissioned {
 		fail("node %d stopped: %w", h.node, cause)
@@ -70,6 +93,13 @@ func (h *host) exit(cause error) {
 // knowsPeer reports whether a running server has a node's address and accepts its streams.
 func (server *server) knowsPeer(id uint64) bool {
 	return server.host == nil || placement.IsMember(server.host.state.Report.Map, id)
+}
+
+func (server *server) getClusterID() uint64 {
+	if server.host == nil {
+		return 0
+	}
+	return server.host.state.Report.Map.GetClusterId()
 }
 
 func (h *host) tick() {
@@ -97,7 +127,7 @@ func (h *host) update() {
 	input := placement.Input{
 		Elapsed: h.now - h.updateTime, Replicas: map[int]placement.Replica{},
 		FreeDiskBytes: diskBytes, TotalDiskBytes: diskBytes, MaxReplicaCount: h.shardCount,
-		DiskDelays: h.diskTimer.GetDelays(),
+		DiskDelays: h.diskTimer.GetDelays(), HoldsRun: h.holdsRun,
 	}
 	for _, r := range h.server.listReplicas() {
 		input.Replicas[r.shard] = placement.Replica{Status: r.status}
@@ -123,6 +153,7 @@ func (h *host) saveAndApplyState(state *placement.State) {
 		h.whenRunning(func() {
 			h.server.disk.record = &pb.NodeRecord{
 				NodeId: h.node, Map: report.Map, BootstrappedShards: report.BootstrappedShards,
+				IsFounder: report.IsFounder,
 			}
 			h.isSaving = false
 			h.applyState(state)
@@ -137,7 +168,7 @@ func (h *host) applyState(state *placement.State) {
 		return
 	}
 	for _, shard := range state.RequiredShards {
-		if h.server.replicas[shard] == nil {
+		if h.server.replicas[shard] == nil && !h.isInSecondCluster() {
 			h.logger.Info("creating a replica", "node", h.node, "shard", shard)
 			h.startReplica(h.server, shard)
 			h.scheduleUpdate()
@@ -192,6 +223,9 @@ func (h *host) handleReport(sender *host, report *pb.NodeReport) {
 		if h.isConnected(h.node, sender.node) {
 			sender.runLater(h.drawNetworkDelay(), func() { sender.adoptMap(clusterMap) })
 		}
+	case errors.Is(err, placement.ErrOtherCluster),
+		clusterMap != nil && report.Map != nil && clusterMap.ClusterId != report.Map.ClusterId:
+		h.counts["report from another cluster"]++
 	case clusterMap != nil || report.Map != nil: // Empty servers with different command lines refuse each other.
 		check(err)
 	}

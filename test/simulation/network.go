@@ -54,6 +54,7 @@ func (s *Simulation) sendMessage(shard int, message *pb.ReplicaMessage) {
 	if !s.getServer(message.From).knowsPeer(message.To) {
 		return
 	}
+	clusterID := s.getServer(message.From).getClusterID()
 	for isSent := false; !isSent || s.drawBool(s.faultRate); isSent = true {
 		delay := s.drawNetworkDelay()
 		if s.drawBool(s.faultRate) {
@@ -61,6 +62,9 @@ func (s *Simulation) sendMessage(shard int, message *pb.ReplicaMessage) {
 		}
 		s.schedule(delay, func() {
 			recipient := s.getServer(message.To)
+			if recipient.getClusterID() != clusterID {
+				return
+			}
 			if replica := recipient.getReplica(shard); replica != nil && recipient.knowsPeer(message.From) {
 				replica.handle(func() { replica.core.HandleMessage(message) })
 			}

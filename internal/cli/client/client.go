@@ -14,6 +14,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -53,6 +54,8 @@ type Client struct {
 	servers atomic.Pointer[[]string]
 	// lastServer is the server that answered last.
 	lastServer atomic.Pointer[string]
+	// follower is nil without FollowServers.
+	follower *serverFollower
 }
 
 // New returns a client for one or more HOST:PORT addresses.
@@ -191,6 +194,9 @@ func (client *Client) sendAttempt(
 	httpRequest.Header.Set("Prefer", "processing") // asks for the interim responses
 	if authorization := client.security.GetAuthorization(); authorization != "" {
 		httpRequest.Header.Set("Authorization", authorization)
+	}
+	if client.follower != nil && !strings.HasPrefix(request.path, serverListPath) {
+		httpRequest.Header.Set(transport.ClusterKey, transport.FormatClusterID(client.follower.waitForClusterID(ctx)))
 	}
 	if request.acceptsCompression && !transport.IsLoopback(server) {
 		httpRequest.Header.Set("Accept-Encoding", "zstd")

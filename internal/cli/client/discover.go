@@ -7,12 +7,17 @@ import (
 	"sync"
 	"time"
 
+	"outstep/internal/contexts"
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/discovery"
 	"outstep/internal/rpc/routing"
 )
 
 const (
+	serverListPath = "/v1/cluster/servers"
+	// clusterChoiceDelay is how long after the first answer a request waits for the other given addresses, which may
+	// belong to an older cluster.
+	clusterChoiceDelay = 250 * time.Millisecond
 	// listWait is how long a server holds a request for an unchanged list. It is below singleAttemptTimeout.
 	listWait          = time.Second
 	minListRetryDelay = 50 * time.Millisecond
@@ -21,23 +26,35 @@ const (
 // serverFollower long-polls the server list of each known address.
 type serverFollower struct {
 	client *Client
+	// choice ends once requests may use the directory's cluster.
+	choice    context.Context
+	endChoice context.CancelFunc
 
 	mutex     sync.Mutex
 	directory *discovery.Directory
-	// isUsable has an entry for each address that is being polled.
-	isUsable map[string]bool
+	isPolled  map[string]bool
 }
 
-// FollowServers keeps the client's servers current in the background, until ctx ends.
-// Without it, only the given addresses are used.
+// FollowServers keeps the client's servers current in the background, until ctx ends, and restricts its requests to
+// one cluster. It must precede the first request. Without it, only the given addresses are used.
 func (client *Client) FollowServers(ctx context.Context) {
 	follower := &serverFollower{
 		client: client, directory: discovery.NewDirectory(client.givenServers, client.security),
-		isUsable: map[string]bool{},
+		isPolled: map[string]bool{},
 	}
+	follower.choice, follower.endChoice = context.WithCancel(ctx)
+	client.follower = follower
 	follower.mutex.Lock()
 	defer follower.mutex.Unlock()
 	follower.updateServers(ctx)
+}
+
+// waitForClusterID returns 0 if no server has named a cluster. Servers refuse that value, and the request is repeated.
+func (follower *serverFollower) waitForClusterID(ctx context.Context) uint64 {
+	contexts.Receive(ctx, follower.choice.Done())
+	follower.mutex.Lock()
+	defer follower.mutex.Unlock()
+	return follower.directory.GetClusterID()
 }
 
 func (follower *serverFollower) listAddresses() []string {
@@ -49,12 +66,11 @@ func (follower *serverFollower) listAddresses() []string {
 func (follower *serverFollower) updateServers(ctx context.Context) {
 	var usable, silent []string
 	for index, address := range follower.listAddresses() {
-		isUsable, isPolled := follower.isUsable[address]
-		if !isPolled {
-			follower.isUsable[address] = false
+		if !follower.isPolled[address] {
+			follower.isPolled[address] = true
 			go follower.pollServer(ctx, address)
 		}
-		if isUsable {
+		if follower.directory.IsUsable(address) {
 			usable = append(usable, address)
 		} else if index < len(follower.client.givenServers) {
 			silent = append(silent, address)
@@ -65,11 +81,12 @@ func (follower *serverFollower) updateServers(ctx context.Context) {
 
 func (follower *serverFollower) pollServer(ctx context.Context, address string) {
 	for backoff, query := routing.NewBackoff(minListRetryDelay, listWait), ""; ctx.Err() == nil; backoff.Wait(ctx) {
-		list := fetchOnce[api.ServerList](ctx, follower.client, address, "/v1/cluster/servers"+query)
+		list := fetchOnce[api.ServerList](ctx, follower.client, address, serverListPath+query)
 		if !follower.recordAnswer(ctx, address, list) {
 			return
 		}
-		if query = ""; list != nil {
+		query = ""
+		if list != nil && list.ClusterID != 0 { // A server can join a new cluster without a change of the version.
 			query = fmt.Sprintf("?wait=%v&known_version=%d", listWait, list.MapVersion)
 		}
 	}
@@ -79,13 +96,19 @@ func (follower *serverFollower) pollServer(ctx context.Context, address string) 
 func (follower *serverFollower) recordAnswer(ctx context.Context, address string, list *api.ServerList) (isKnown bool) {
 	follower.mutex.Lock()
 	defer follower.mutex.Unlock()
-	if list == nil {
+	previousID := follower.directory.GetClusterID()
+	isKnown = slices.Contains(follower.listAddresses(), address)
+	if list != nil && isKnown {
+		follower.directory.AddList(address, list)
+	} else {
 		follower.directory.RecordFailure(address)
 	}
-	follower.isUsable[address] = list != nil && follower.directory.AddList(address, list)
+	follower.isPolled[address] = isKnown
 	follower.updateServers(ctx)
-	if isKnown = slices.Contains(follower.listAddresses(), address); !isKnown {
-		delete(follower.isUsable, address)
+	if follower.directory.HasTriedAll() {
+		follower.endChoice()
+	} else if previousID == 0 && follower.directory.GetClusterID() != 0 {
+		time.AfterFunc(clusterChoiceDelay, follower.endChoice)
 	}
 	return isKnown
 }

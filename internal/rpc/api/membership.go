@@ -33,6 +33,8 @@ type ServerList struct {
 	LoopbackID uint64 `json:"loopback_id,string"`
 	// Servers omits the removed ones.
 	Servers []ServerAddress `json:"servers"`
+	// FormerAddresses has the addresses of the removed servers.
+	FormerAddresses []string `json:"former_addresses"`
 }
 
 // MembershipChange is the body of POST /v1/cluster/membership.

@@ -1,4 +1,5 @@
-// Package discovery decides which addresses a worker or client dials besides those that its user gave.
+// Package discovery decides which cluster a worker or client works for, and which addresses it dials besides those
+// that its user gave.
 //
 // A given address may be a proxy, a NAT mapping or the only name on a certificate, so it wins for the server that it
 // reaches. Every other server is dialed at the address in the cluster map, which is then a learned address.
@@ -22,14 +23,13 @@ type Directory struct {
 	// given maps each given address to the server that last answered there, with the address that this server listed
 	// for itself. The entry is nil until the first answer or failure.
 	given map[string]*api.ServerAddress
-	// isRetired has the given addresses whose servers were removed. Restarted on empty disks, those servers create a
-	// new cluster, which must not take the workers of the one that they left.
-	isRetired map[string]bool
+	// lists has the latest answer from each address, unless a later attempt has failed.
+	lists map[string]*api.ServerList
 
-	// The other fields describe the cluster that a given address has named last.
+	// The other fields describe the chosen cluster.
 	clusterID uint64
-	// version is the highest seen.
-	version   uint64
+	// newest is the list with the highest map version.
+	newest    *api.ServerList
 	addresses map[uint64]string
 	// isPermitted has every address that was ever listed, with the verdict of security.
 	isPermitted map[string]bool
@@ -39,7 +39,9 @@ type Directory struct {
 
 // NewDirectory returns a directory that has learned nothing.
 func NewDirectory(givenAddresses []string, security transport.Security) *Directory {
-	directory := &Directory{security: security, given: map[string]*api.ServerAddress{}, isRetired: map[string]bool{}}
+	directory := &Directory{
+		security: security, given: map[string]*api.ServerAddress{}, lists: map[string]*api.ServerList{},
+	}
 	for _, address := range givenAddresses {
 		directory.given[address] = nil
 	}
@@ -50,7 +52,7 @@ func NewDirectory(givenAddresses []string, security transport.Security) *Directo
 func BuildServerList(table *pb.Routing) *api.ServerList {
 	list := &api.ServerList{
 		ServerID: table.GetNodeId(), ClusterID: table.GetClusterId(), MapVersion: table.GetMapVersion(),
-		LoopbackID: table.GetLoopbackId(),
+		LoopbackID: table.GetLoopbackId(), FormerAddresses: table.GetFormerAddresses(),
 	}
 	for _, server := range table.GetServers() {
 		list.Servers = append(list.Servers, api.ServerAddress{ID: server.GetId(), Address: server.GetAddress()})
@@ -58,79 +60,59 @@ func BuildServerList(table *pb.Routing) *api.ServerList {
 	return list
 }
 
-// RecordFailure notes that address did not answer.
+// RecordFailure notes that address did not answer, or is no longer dialed.
 func (directory *Directory) RecordFailure(address string) {
+	isInitial := !directory.HasTriedAll()
+	delete(directory.lists, address)
 	if server, isGiven := directory.given[address]; isGiven && server == nil {
 		directory.given[address] = &api.ServerAddress{}
 	}
+	directory.chooseCluster(isInitial)
 }
 
-// AddList takes in the list that arrived from address. It returns false if that server must not be used: a learned
-// address may lead to another cluster, for example from a network that has the same private addresses.
-func (directory *Directory) AddList(address string, list *api.ServerList) (isUsable bool) {
-	if directory.isRetired[address] && list.ClusterID != directory.clusterID {
-		return false
+// AddList takes in the list that arrived from address.
+func (directory *Directory) AddList(address string, list *api.ServerList) {
+	isInitial := !directory.HasTriedAll()
+	directory.lists[address] = list
+	if _, isGiven := directory.given[address]; isGiven {
+		directory.given[address] = &api.ServerAddress{ID: list.ServerID, Address: findAddress(list, list.ServerID)}
 	}
-	_, isGiven := directory.given[address]
-	if isGiven {
-		directory.identifyGiven(address, list)
+	directory.chooseCluster(isInitial)
+	directory.mergeList(address)
+}
+
+// mergeList adds the servers that address has listed, if they are those of the chosen cluster.
+func (directory *Directory) mergeList(address string) {
+	list := directory.lists[address]
+	if list.ClusterID == 0 || list.ClusterID != directory.clusterID || len(list.Servers) == 0 {
+		return
 	}
-	if list.ClusterID == 0 || list.ClusterID != directory.clusterID {
-		return isGiven
+	// Through a tunnel, the cluster's loopback addresses would name unrelated processes, which would get the token.
+	// A user who goes through a local proxy, at another port, does not expect direct connections either.
+	isSameInterface := list.LoopbackID != 0 && list.LoopbackID == transport.GetLoopbackID()
+	port := getLocalPort(address)
+	if isSameInterface && port != "" && port == getLocalPort(findAddress(list, list.ServerID)) {
+		directory.sharesLoopback = true
 	}
 	// An older list comes from a server that lags or from a restored cluster. It must neither remove a new server nor
-	// revive a removed one, but a restored cluster may have added servers. So it contributes only unseen addresses.
-	isNewest := list.MapVersion >= directory.version
+	// add a removed one, but a restored cluster may have added servers. So it contributes only unseen addresses.
+	isNewest := list.MapVersion >= directory.newest.MapVersion
 	if isNewest {
-		directory.version = list.MapVersion
-		directory.updateRetired(list)
+		directory.newest = list
 		clear(directory.addresses)
 	}
 	for _, server := range list.Servers {
 		_, wasSeen := directory.isPermitted[server.Address]
 		if !wasSeen {
 			_, err := directory.security.GetClientTLS(server.Address)
-			if directory.isPermitted[server.Address] = err == nil; err != nil {
+			directory.isPermitted[server.Address] = err == nil
+			if err != nil {
 				slog.Debug("ignoring the address of a server", "id", server.ID, "reason", err)
 			}
 		}
 		if isNewest || !wasSeen {
 			directory.addresses[server.ID] = server.Address
 		}
-	}
-	return true
-}
-
-// updateRetired compares the newest list with the addresses of the previous one.
-func (directory *Directory) updateRetired(list *api.ServerList) {
-	for address, server := range directory.given {
-		switch {
-		case server == nil:
-		case slices.ContainsFunc(list.Servers, func(listed api.ServerAddress) bool { return listed.ID == server.ID }):
-			delete(directory.isRetired, address)
-		case directory.addresses[server.ID] != "":
-			directory.isRetired[address] = true
-		}
-	}
-}
-
-func (directory *Directory) identifyGiven(address string, list *api.ServerList) {
-	if list.ClusterID != 0 && list.ClusterID != directory.clusterID {
-		directory.clusterID, directory.version, directory.sharesLoopback = list.ClusterID, 0, false
-		directory.addresses, directory.isPermitted = map[uint64]string{}, map[string]bool{}
-	}
-	sender := api.ServerAddress{ID: list.ServerID}
-	for _, server := range list.Servers {
-		if server.ID == sender.ID {
-			sender = server
-		}
-	}
-	directory.given[address] = &sender
-	// Through a tunnel, the cluster's loopback addresses would name unrelated processes, which would get the token.
-	// A user who goes through a local proxy, at another port, does not expect direct connections either.
-	isSameInterface := list.LoopbackID != 0 && list.LoopbackID == transport.GetLoopbackID()
-	if port := getLocalPort(address); isSameInterface && port != "" && port == getLocalPort(sender.Address) {
-		directory.sharesLoopback = true
 	}
 }
 

@@ -49,36 +49,6 @@ func TestAnOlderListOnlyAddsUnseenAddresses(t *testing.T) {
 	require.Equal(t, []string{"c:1", "d:1"}, directory.ListLearned())
 }
 
-func TestOnlyAGivenAddressLeadsToAnotherCluster(t *testing.T) {
-	directory := NewDirectory([]string{"a:1"}, transport.Security{})
-	directory.AddList("a:1", buildList(1, 5, "a:1", "b:1"))
-	foreign := buildList(1, 1, "a:1", "", "foreign:1")
-	foreign.ClusterID++
-	require.False(t, directory.AddList("b:1", foreign))
-	require.False(t, directory.AddList("b:1", &api.ServerList{ServerID: 2}))
-	require.True(t, directory.AddList("a:1", &api.ServerList{ServerID: 1}))
-	require.Equal(t, []string{"b:1"}, directory.ListLearned())
-
-	require.True(t, directory.AddList("a:1", foreign))
-	require.Equal(t, []string{"foreign:1"}, directory.ListLearned())
-}
-
-func TestTheAddressOfARemovedServerLeadsToNoOtherCluster(t *testing.T) {
-	directory := NewDirectory([]string{"a:1"}, transport.Security{})
-	directory.AddList("a:1", buildList(1, 1, "a:1", "b:1"))
-	directory.AddList("b:1", buildList(2, 2, "", "b:1"))
-	foreign := buildList(1, 1, "a:1")
-	foreign.ClusterID++
-	require.False(t, directory.AddList("a:1", &api.ServerList{ServerID: 1}))
-	require.False(t, directory.AddList("a:1", foreign))
-	require.Equal(t, []string{"b:1"}, directory.ListLearned())
-
-	require.True(t, directory.AddList("a:1", buildList(1, 1, "a:1", "b:1")), "the cluster was restored")
-	require.False(t, directory.AddList("a:1", foreign))
-	require.True(t, directory.AddList("a:1", buildList(3, 3, "", "b:1", "a:1")), "the machine was added again")
-	require.True(t, directory.AddList("a:1", foreign))
-}
-
 func TestTheTokenGoesToNoUnsafeAddress(t *testing.T) {
 	token := transport.Security{Token: "secret"}
 	plaintext := transport.Security{Token: "secret", AllowPlaintext: true}
@@ -108,7 +78,8 @@ func TestATunnelThatKeepsThePortLeadsToNoLoopbackAddress(t *testing.T) {
 		directory := NewDirectory([]string{"127.0.0.1:1"}, transport.Security{Token: "secret"})
 		list := buildList(1, 1, "127.0.0.1:1", "127.0.0.1:2")
 		list.LoopbackID = loopbackID
-		require.True(t, directory.AddList("127.0.0.1:1", list))
+		directory.AddList("127.0.0.1:1", list)
+		require.True(t, directory.IsUsable("127.0.0.1:1"))
 		require.Empty(t, directory.ListLearned())
 	}
 }

@@ -119,11 +119,13 @@ func startCluster(t testing.TB, nodeCount uint64) *testCluster {
 		for target := range cluster.nodes {
 			addresses[target] = cluster.getProxy(id, target).Address
 		}
-		peers, err := transport.NewPeers(addresses, transport.Security{})
+		peers, err := transport.NewPeers(addresses, transport.Security{}, node.getClusterID)
 		require.NoError(t, err)
 		node.router = NewServerRouter(id, peers, node.getTable)
 		t.Cleanup(node.router.Close)
-		server := transport.NewServer(transport.Security{}, node.router.GetRelayOptions()...)
+		server := transport.NewServer(transport.Security{},
+			func() transport.Identity { return transport.Identity{NodeID: id, ClusterID: node.getClusterID()} },
+			node.router.GetRelayOptions()...)
 		rpc.RegisterShardServiceServer(server, node)
 		go func() { _ = server.Serve(listeners[id]) }()
 		t.Cleanup(server.Stop)
@@ -182,4 +184,9 @@ func receiveLink(t testing.TB, links <-chan *Link, expectedNodeID uint64, isRela
 		require.FailNow(t, "no link was opened")
 		return nil
 	}
+}
+
+func (node *testNode) getClusterID() uint64 {
+	table, _ := node.getTable()
+	return table.GetClusterId()
 }

@@ -51,10 +51,33 @@ func TestFollowLeader_IgnoresAnotherClusterAtALearnedAddress(t *testing.T) {
 	require.NoError(t, link.Context().Err())
 }
 
+func TestFollowLeader_LeavesAGivenServerThatJoinsAnotherCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2)
+	cluster.listServers([]uint64{1, 2}, 7, 1, 1, 1, 2)
+	links := cluster.startWorker(1)
+	link := receiveLink(t, links, 1, false)
+	cluster.listServers([]uint64{1}, 8, 5, 1, 1)
+	require.Eventually(t, func() bool { return link.Context().Err() != nil }, time.Minute, time.Millisecond)
+	cluster.listServers([]uint64{2}, 7, 2, 2, 1, 2)
+	receiveLink(t, links, 2, false)
+}
+
+func TestNodeConnection_IsRefusedByAnotherCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2)
+	cluster.listServers([]uint64{1}, 7, 1, 1, 1, 2)
+	cluster.listServers([]uint64{2}, 8, 1, 2, 2)
+	client := rpc.NewShardServiceClient(cluster.nodes[1].router.GetNodeConnection(2))
+	_, err := client.GetNodeStatus(t.Context(), &emptypb.Empty{})
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.ErrorContains(t, err, "server 2 belongs to cluster 8")
+}
+
 func TestNodeConnection_FollowsTheChangesOfPeers(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 2)
-	peers, err := transport.NewPeers(nil, transport.Security{})
+	peers, err := transport.NewPeers(nil, transport.Security{}, func() uint64 { return 0 })
 	require.NoError(t, err)
 	router := NewServerRouter(1, peers, cluster.nodes[1].getTable)
 	defer router.Close()

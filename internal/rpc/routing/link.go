@@ -18,6 +18,7 @@ const responseDelayBeforeProbe = 750 * time.Millisecond
 
 var (
 	errLeaderChanged = status.Error(codes.Unavailable, "the shard has a new leader")
+	errOtherCluster  = status.Error(codes.Unavailable, "the server does not serve this worker's cluster")
 	errSilent        = status.Error(codes.Unavailable, "the server does not answer")
 )
 
@@ -44,6 +45,10 @@ func (router *Router) openLink(ctx context.Context, path path) *Link {
 	link := &Link{NodeID: path.nodeID, ShardCount: path.shardCount, router: router, path: path}
 	link.ctx, link.cancel = context.WithCancelCause(router.addTarget(ctx, path.nodeID))
 	link.probeTimer = silence.NewTimer(responseDelayBeforeProbe, link.handleDelay)
+	if router.selfID == 0 { // Only a worker can lose a server to another cluster while its connection lasts.
+		path.server.links.Store(link, nil)
+		context.AfterFunc(link.ctx, func() { path.server.links.Delete(link) })
+	}
 	return link
 }
 

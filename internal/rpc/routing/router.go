@@ -46,6 +46,14 @@ type server struct {
 	nodeID atomic.Uint64
 	// roundTripTime is the time.Duration of the fastest probe, or 0. Of concurrent probes, either may be kept.
 	roundTripTime atomic.Int64
+	// links has each open *Link through this server as a key.
+	links sync.Map
+}
+
+func (server *server) failLinks(cause error) {
+	for link := range server.links.Range {
+		link.(*Link).Fail(cause)
+	}
 }
 
 // routeSource knows the leaders of the shards.

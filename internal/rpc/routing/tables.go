@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,14 +29,16 @@ const (
 	maxWatchDelay = time.Second
 )
 
-// watchedTables is the routeSource of a worker. It merges the tables that the servers are streaming now and
-// remembers no route, so it follows a cluster that was restored to lower terms or replaced.
+// watchedTables is the routeSource of a worker. It merges the tables that the servers of its cluster are streaming
+// now and remembers no route, so it follows a cluster that was restored to lower terms.
 type watchedTables struct {
 	router        *Router
 	security      transport.Security
 	revalidations rate.Sometimes
 	// unrejectedCount is the number of given servers, less those that had no token before their first table.
 	unrejectedCount atomic.Int64
+	// clusterID is the directory's choice. It is written under the mutex.
+	clusterID atomic.Uint64
 
 	mutex     sync.Mutex
 	watches   []*tableWatch
@@ -56,6 +59,8 @@ type tableWatch struct {
 	table *pb.Routing
 	// endStream is set whenever table is not nil.
 	endStream context.CancelFunc
+	// loggedClusterID is the last other cluster that was found at this address.
+	loggedClusterID uint64
 }
 
 func watchTables(router *Router, addresses []string, security transport.Security) (*watchedTables, error) {
@@ -90,6 +95,9 @@ func (tables *watchedTables) getVoters(shard int) []uint64 {
 // findNewestRoute requires the mutex. It returns nil if no table names a leader.
 func (tables *watchedTables) findNewestRoute(shard int) (newest *pb.ShardRoute) {
 	for _, watch := range tables.watches {
+		if watch.table.GetClusterId() != tables.clusterID.Load() {
+			continue
+		}
 		if route := getRoute(watch.table, shard); route.GetLeader() != 0 && route.GetTerm() >= newest.GetTerm() {
 			newest = route
 		}
@@ -150,7 +158,7 @@ func (tables *watchedTables) receiveTables(
 	if tables.hasTable(watch) {
 		expiry.Reset()
 	}
-	stream, table, err := openTableStream(ctx, watch.server, option)
+	stream, table, err := openTableStream(transport.WithAnyCluster(ctx), watch.server, option)
 	expiry.Stop()
 	for ; err == nil; table, err = stream.Recv() {
 		hasAnswered = true
@@ -171,17 +179,17 @@ func (tables *watchedTables) hasTable(watch *tableWatch) bool {
 func (tables *watchedTables) setTable(watch *tableWatch, table *pb.Routing, endStream context.CancelFunc) {
 	tables.mutex.Lock()
 	defer tables.mutex.Unlock()
-	switch address := watch.server.address; {
-	case table == nil:
-		tables.directory.RecordFailure(address)
-	case tables.directory.AddList(address, discovery.BuildServerList(table)):
-		watch.server.nodeID.Store(table.GetNodeId())
-	default:
-		table = nil
-		watch.server.nodeID.Store(0) // No path leads through a server without an id.
+	if !slices.Contains(tables.watches, watch) {
+		return
+	}
+	if table == nil {
+		tables.directory.RecordFailure(watch.server.address)
+	} else {
+		tables.directory.AddList(watch.server.address, discovery.BuildServerList(table))
 	}
 	watch.table, watch.endStream = table, endStream
 	tables.updateLearned()
+	tables.applyClusterChoice()
 	close(tables.changed)
 	tables.changed = make(chan struct{})
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"net"
 	"strconv"
 	"time"
@@ -35,8 +36,8 @@ var connectParameters = grpc.ConnectParams{
 	MinConnectTimeout: 3 * time.Second,
 }
 
-// Dial validates address and security. It opens no socket.
-func Dial(address string, security Security, protocol Protocol) (*Connection, error) {
+// Dial validates address and security. It opens no socket. Each call names the cluster that getClusterID returns.
+func Dial(address string, security Security, protocol Protocol, getClusterID func() uint64) (*Connection, error) {
 	tlsConfig, err := security.GetClientTLS(address)
 	if err != nil {
 		return nil, err
@@ -51,7 +52,7 @@ func Dial(address string, security Security, protocol Protocol) (*Connection, er
 	}
 	connection, clientID := &Connection{}, rand.Text()
 	for class := range socketCount {
-		headers := requestHeaders{protocolKey: string(protocol), clientKey: clientID, classKey: strconv.Itoa(class)}
+		headers := map[string]string{protocolKey: string(protocol), clientKey: clientID, classKey: strconv.Itoa(class)}
 		if security.Token != "" {
 			headers[authorizationKey] = security.GetAuthorization()
 		}
@@ -59,7 +60,7 @@ func Dial(address string, security Security, protocol Protocol) (*Connection, er
 		if security.RequireServerToken || protocol == PeerProtocol && security.Token != "" {
 			headers[requireTokenKey] = "true"
 		}
-		channel, err := newChannel(address, encryption, headers)
+		channel, err := newChannel(address, encryption, requestHeaders{headers, getClusterID})
 		if err != nil {
 			connection.Close()
 			return nil, err
@@ -97,10 +98,18 @@ func newChannel(
 	return created, err
 }
 
-type requestHeaders map[string]string
+// requestHeaders implements credentials.PerRPCCredentials.
+type requestHeaders struct {
+	constants    map[string]string
+	getClusterID func() uint64
+}
 
-func (headers requestHeaders) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return headers, nil
+func (headers requestHeaders) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	values := maps.Clone(headers.constants)
+	if ctx.Value(anyClusterKey{}) == nil {
+		values[ClusterKey] = FormatClusterID(headers.getClusterID())
+	}
+	return values, nil
 }
 
 // RequireTransportSecurity is false because GetClientTLS has made that decision.

@@ -10,8 +10,9 @@ import (
 
 // Peers holds one connection to each server of a cluster. It is safe for concurrent use.
 type Peers struct {
-	security Security
-	current  atomic.Pointer[peerSet]
+	security     Security
+	getClusterID func() uint64
+	current      atomic.Pointer[peerSet]
 
 	// mutex serializes updates and guards the fields below.
 	mutex     sync.Mutex
@@ -25,9 +26,9 @@ type peerSet struct {
 	connections map[uint64]*Connection
 }
 
-// NewPeers dials each address; the keys are node ids.
-func NewPeers(addresses map[uint64]string, security Security) (*Peers, error) {
-	peers := &Peers{security: security}
+// NewPeers dials each address; the keys are node ids. getClusterID is as in Dial.
+func NewPeers(addresses map[uint64]string, security Security, getClusterID func() uint64) (*Peers, error) {
+	peers := &Peers{security: security, getClusterID: getClusterID}
 	peers.current.Store(&peerSet{})
 	if err := peers.SetAddresses(addresses); err != nil {
 		peers.Close()
@@ -53,7 +54,8 @@ func (peers *Peers) SetAddresses(addresses map[uint64]string) error {
 		connection, exists := previous.connections[nodeID]
 		if !exists || previous.addresses[nodeID] != address {
 			var err error
-			if connection, err = Dial(address, peers.security, PeerProtocol); err != nil {
+			connection, err = Dial(address, peers.security, PeerProtocol, peers.getClusterID)
+			if err != nil {
 				refusals = append(refusals, fmt.Errorf("peer %d: %w", nodeID, err))
 				connection = newClosedConnection(err.Error())
 			}

@@ -1,5 +1,5 @@
 // Package transport connects servers, workers and clients: one port for gRPC and
-// HTTP, authentication, encryption, protocol versions and limits on connections.
+// HTTP, authentication, encryption, protocol versions, cluster ids and limits on connections.
 package transport
 
 import (

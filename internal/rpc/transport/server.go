@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"outstep/internal/rpc"
 )
 
 // refusalLogInterval separates the log lines about one kind of refusal, which every client repeats.
@@ -22,10 +24,12 @@ const refusalLogInterval = 10 * time.Second
 var ErrServerWithoutToken = status.Error(codes.Unauthenticated,
 	"the server has no token and accepts any client; start it with the same OUTSTEP_TOKEN or --token-file")
 
-// NewServer returns a server that checks the token, the protocol version and the limit on sockets
+// NewServer returns a server that checks the token, the protocol version, the limit on sockets and the cluster id
 // before every call, and before any chained interceptor of options.
-func NewServer(security Security, options ...grpc.ServerOption) *grpc.Server {
-	checker := &requestChecker{security: security, mismatchLog: rate.Sometimes{Interval: refusalLogInterval}}
+func NewServer(security Security, getIdentity func() Identity, options ...grpc.ServerOption) *grpc.Server {
+	checker := &requestChecker{
+		security: security, getIdentity: getIdentity, mismatchLog: rate.Sometimes{Interval: refusalLogInterval},
+	}
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.UnaryInterceptor(checker.interceptUnary),
 		grpc.StreamInterceptor(checker.interceptStream),
@@ -40,6 +44,7 @@ func NewServer(security Security, options ...grpc.ServerOption) *grpc.Server {
 
 type requestChecker struct {
 	security    Security
+	getIdentity func() Identity
 	mismatchLog rate.Sometimes
 }
 
@@ -65,11 +70,15 @@ func (checker *requestChecker) interceptStream(
 }
 
 func (checker *requestChecker) checkRequest(ctx context.Context, method string) error {
-	if !checker.security.IsAuthorized(getHeader(ctx, authorizationKey)) {
+	identity, security := checker.getIdentity(), checker.security
+	if method == rpc.ReplicationService_AnnounceRemoval_FullMethodName {
+		security = security.restrictToRemoval(identity.NodeID)
+	}
+	if !security.IsAuthorized(getHeader(ctx, authorizationKey)) {
 		return status.Error(codes.Unauthenticated,
 			"the token is missing or wrong: set OUTSTEP_TOKEN or pass --token-file")
 	}
-	if checker.security.Token == "" && getHeader(ctx, requireTokenKey) != "" {
+	if security.Token == "" && getHeader(ctx, requireTokenKey) != "" {
 		return ErrServerWithoutToken
 	}
 	client, _ := peer.FromContext(ctx) // always present on a server
@@ -90,6 +99,10 @@ func (checker *requestChecker) checkRequest(ctx context.Context, method string) 
 		if err := address.socket.admitWorker(getHeader(ctx, clientKey), getHeader(ctx, classKey)); err != nil {
 			return status.Error(codes.ResourceExhausted, err.Error())
 		}
+	}
+	expectedID := getHeader(ctx, ClusterKey)
+	if err := identity.CheckCluster(expectedID); err != nil && expectedID != "" {
+		return status.Error(codes.Unavailable, err.Error())
 	}
 	return nil
 }

@@ -65,7 +65,8 @@ func TestPolicy_LoopbackNeedsNothing(t *testing.T) {
 
 func TestDial_RefusesAMalformedAddress(t *testing.T) {
 	for _, address := range []string{"", "127.0.0.1", "127.0.0.1:", "http://127.0.0.1", "http://127.0.0.1:1"} {
-		_, err := Dial(address, Security{}, WorkerProtocol)
+		_, err := Dial(address, Security{}, WorkerProtocol,
+			func() uint64 { return 0 })
 		require.ErrorContains(t, err, "HOST:PORT", address)
 	}
 }
@@ -90,7 +91,8 @@ func (testNode) Propose(context.Context, *pb.ProposeRequest) (*emptypb.Empty, er
 func startNode(t *testing.T, security Security, limits SocketLimits) string {
 	listener, err := Listen("127.0.0.1:0", security)
 	require.NoError(t, err)
-	server := NewServer(security)
+	server := NewServer(security,
+		func() Identity { return Identity{} })
 	rpc.RegisterShardServiceServer(server, testNode{})
 	listener.SetLimits(limits)
 	go listener.AcceptConnections()
@@ -101,7 +103,8 @@ func startNode(t *testing.T, security Security, limits SocketLimits) string {
 }
 
 func dialNode(t *testing.T, address string, security Security, protocol Protocol) *Connection {
-	connection, err := Dial(address, security, protocol)
+	connection, err := Dial(address, security, protocol,
+		func() uint64 { return 0 })
 	require.NoError(t, err)
 	t.Cleanup(connection.Close)
 	return connection
@@ -174,12 +177,33 @@ func TestServer_WithoutATokenRefusesClientsThatRequireOne(t *testing.T) {
 func TestServer_RefusesOtherProtocolVersions(t *testing.T) {
 	address := startNode(t, Security{}, ampleLimits)
 	for protocol, expected := range map[Protocol]string{
-		"": "announces no version", "worker/3": `speaks "worker/3"`, "peer/1": `speaks "peer/1"`,
+		"": "announces no version", "worker/4": `speaks "worker/4"`, "peer/2": `speaks "peer/2"`,
 	} {
 		for _, err := range callNode(t, dialNode(t, address, Security{}, protocol)) {
 			require.Equal(t, codes.Unimplemented, status.Code(err))
 			require.ErrorContains(t, err, expected)
 			require.ErrorContains(t, err, string(WorkerProtocol))
+		}
+	}
+}
+
+func TestDialRemovedServer_SendsATokenThatPermitsOnlyThatNotice(t *testing.T) {
+	security := Security{Token: "secret"}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := NewServer(security, func() Identity { return Identity{NodeID: 1} })
+	rpc.RegisterShardServiceServer(server, testNode{})
+	rpc.RegisterReplicationServiceServer(server, rpc.UnimplementedReplicationServiceServer{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	for nodeID, expected := range map[uint64]codes.Code{1: codes.Unimplemented, 2: codes.Unauthenticated} {
+		connection, err := DialRemovedServer(listener.Addr().String(), security, nodeID)
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = rpc.NewReplicationServiceClient(connection).AnnounceRemoval(t.Context(), &pb.DeliverRequest{})
+		require.Equal(t, expected, status.Code(err))
+		for _, err := range callNode(t, connection) {
+			require.Equal(t, codes.Unauthenticated, status.Code(err))
 		}
 	}
 }

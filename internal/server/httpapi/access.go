@@ -30,6 +30,21 @@ func (handler *handler) checkAccess(request *http.Request) error {
 	return nil
 }
 
+// checkCluster refuses an API request that names another cluster, and otherwise names this one in the response.
+func (handler *handler) checkCluster(writer http.ResponseWriter, request *http.Request) error {
+	if !strings.HasPrefix(request.URL.Path, "/v1/") {
+		return nil
+	}
+	identity := handler.GetIdentity()
+	if err := identity.CheckCluster(request.Header.Get(transport.ClusterKey)); err != nil {
+		return newError(api.CodeUnavailable, "%v", err)
+	}
+	if identity.ClusterID != 0 {
+		writer.Header().Set(transport.ClusterKey, transport.FormatClusterID(identity.ClusterID))
+	}
+	return nil
+}
+
 // isOwnHost excludes DNS rebinding, in which a page's own name resolves to a loopback address.
 func (handler *handler) isOwnHost(hostname string) bool {
 	if transport.IsLoopback(hostname) {

@@ -15,9 +15,10 @@ import (
 
 // Config holds the dependencies of the handler.
 type Config struct {
-	Cluster  *query.Cluster
-	Security transport.Security
-	IsReady  func() bool
+	Cluster     *query.Cluster
+	Security    transport.Security
+	IsReady     func() bool
+	GetIdentity func() transport.Identity
 	// Dashboard, unless nil, serves static files at every other path, without authentication.
 	Dashboard http.Handler
 }
@@ -111,6 +112,9 @@ func (handler *handler) routeRequest(writer http.ResponseWriter, request *http.R
 			if err := handler.checkAccess(request); err == nil {
 				handler.viewers.observeRequest(request)
 			} else if !isProbe {
+				return err
+			}
+			if err := handler.checkCluster(writer, request); err != nil {
 				return err
 			}
 			return route.serve(writer, request)

@@ -29,10 +29,12 @@ import (
 	"outstep/test/fixtures/fakeshards"
 )
 
+func getTestIdentity() transport.Identity { return transport.Identity{NodeID: 1, ClusterID: 7} }
+
 // newTestHandler returns a handler that serves only routes which read no shard. Package e2e tests the others.
 func newTestHandler(t *testing.T, token string) *handler {
 	t.Helper()
-	peers, err := transport.NewPeers(nil, transport.Security{})
+	peers, err := transport.NewPeers(nil, transport.Security{}, func() uint64 { return 0 })
 	require.NoError(t, err)
 	router := routing.NewServerRouter(1, peers, func() (*pb.Routing, <-chan struct{}) { return nil, nil })
 	t.Cleanup(router.Close)
@@ -40,7 +42,8 @@ func newTestHandler(t *testing.T, token string) *handler {
 		Cluster: query.New(query.Config{
 			GetRouting: fakeshards.NewRouting(0, 1), GetAddresses: peers.GetAddresses, Router: router,
 		}),
-		Security: transport.Security{Token: token}, IsReady: func() bool {
+		GetIdentity: getTestIdentity,
+		Security:    transport.Security{Token: token}, IsReady: func() bool {
 			return false
 		},
 	}).(*handler)

@@ -32,7 +32,7 @@ func newReadingHandler(agentCount int32) (http.Handler, *fakeshards.Node) {
 	node.State.SetClocks(5)
 	cluster := query.New(query.Config{NodeID: 1, GetRouting: fakeshards.NewRouting(0, 1)})
 	cluster.SetLocalService(node)
-	return NewHandler(Config{Cluster: cluster}), node
+	return NewHandler(Config{Cluster: cluster, GetIdentity: getTestIdentity}), node
 }
 
 func newGetRequest(path string) *http.Request {

@@ -284,7 +284,7 @@ func TestRemoteStreamsReportTheirEndAndTheirFailure(t *testing.T) {
 		t.Cleanup(server.Stop)
 		addresses[nodeID] = listener.Addr().String()
 	}
-	peers, err := transport.NewPeers(addresses, transport.Security{})
+	peers, err := transport.NewPeers(addresses, transport.Security{}, func() uint64 { return 0 })
 	require.NoError(t, err)
 	getRouting := fakeshards.NewRouting(3, 2, 3)
 	router := routing.NewServerRouter(1, peers, func() (*pb.Routing, <-chan struct{}) { return getRouting(), nil })

@@ -9,6 +9,7 @@
 //	shard-K/state-N/        the state machine; N + 1 receives a checkpoint
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
 //	deleted-ID/             a removed replica, while its files are being deleted
+//	superseded-shard-K-ID/  a replica of an abandoned cluster or branch, kept for the operator
 package datadir
 
 import (
@@ -28,7 +29,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	// minFormatVersion needs no conversion: its logs only lack some commands, and its stores migrate themselves.
 	minFormatVersion = 2
 	formatLine       = "outstep data directory, format %d\n"

@@ -18,17 +18,17 @@ func openDirectory(t *testing.T, fs vfs.FS, path string) *Directory {
 }
 
 func TestOpen_DurablyUpgradesThePreviousFormatAndRefusesOthers(t *testing.T) {
-	for version := 1; version <= 4; version++ {
+	for version := 1; version <= 5; version++ {
 		disk := vfs.NewCrashableMem()
 		require.NoError(t, CreateDirectory(disk, "/data"))
 		expected := fmt.Sprintf("outstep data directory, format %d\n", version)
 		require.NoError(t, (&Directory{fs: disk, path: "/data"}).writeFile("FORMAT", []byte(expected)))
-		if directory, err := Open(disk, "/data"); version == 2 || version == 3 {
+		if directory, err := Open(disk, "/data"); version >= 2 && version <= 4 {
 			require.NoError(t, err)
 			require.NoError(t, directory.UpgradeFormat())
-			expected = "outstep data directory, format 3\n"
+			expected = "outstep data directory, format 4\n"
 		} else {
-			require.ErrorContains(t, err, "opens only 2 to 3")
+			require.ErrorContains(t, err, "opens only 2 to 4")
 			require.NotErrorIs(t, err, ErrCorrupt, "that would advise discarding the directory")
 		}
 		content, err := (&Directory{fs: disk.CrashClone(vfs.CrashCloneCfg{}), path: "/data"}).readFile("FORMAT")

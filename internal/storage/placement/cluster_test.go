@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 )
 
 const testHealingDelay = 10 * time.Second
+
+var lastClusterID atomic.Uint64
 
 // testCluster runs Cores in virtual time, over a model of each shard's Raft group.
 type testCluster struct {
@@ -92,6 +95,7 @@ func (c *testCluster) createNode(id uint64) *testNode {
 
 func (c *testCluster) startNodes(ids ...uint64) {
 	for _, id := range ids {
+		c.nodes[id].config.NewClusterID = lastClusterID.Add(1)
 		core, err := New(c.nodes[id].config, c.nodes[id].record)
 		require.NoError(c.t, err)
 		c.nodes[id].core, c.nodes[id].state = core, core.Update(Input{})
@@ -159,7 +163,9 @@ func (c *testCluster) updateNode(id uint64, ids []uint64) {
 	}
 	node.state = node.core.Update(input)
 	report := node.state.Report
-	node.record = &pb.NodeRecord{NodeId: id, Map: report.Map, BootstrappedShards: report.BootstrappedShards}
+	node.record = &pb.NodeRecord{
+		NodeId: id, Map: report.Map, BootstrappedShards: report.BootstrappedShards, IsFounder: report.IsFounder,
+	}
 }
 
 func (group *testGroup) getStatus(id uint64) consensus.Status {

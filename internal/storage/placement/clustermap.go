@@ -128,6 +128,15 @@ func listMembers(clusterMap *pb.ClusterMap) []*pb.Server {
 	return slices.DeleteFunc(slices.Clone(clusterMap.GetServers()), isRemoved)
 }
 
+func listFormerAddresses(clusterMap *pb.ClusterMap) (addresses []string) {
+	for _, server := range clusterMap.GetServers() {
+		if isRemoved(server) {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	return addresses
+}
+
 func countActiveServers(clusterMap *pb.ClusterMap) (count int) {
 	for _, server := range clusterMap.GetServers() {
 		if isActive(server) {

@@ -46,6 +46,11 @@ type Config struct {
 	// FoundingDelay is how long an empty server waits before it creates a cluster. Meanwhile the members of an
 	// existing one that are not in Addresses can reach it.
 	FoundingDelay time.Duration
+	// NewClusterID is random, not 0, and new at each start. It becomes the id of a cluster that this server creates.
+	NewClusterID uint64
+	// LeftClusterID, unless 0, is the cluster that this process has left with ErrRejoin. It neither joins that cluster
+	// again, through a server that has yet to leave, nor creates another.
+	LeftClusterID uint64
 	// LoopbackID is as in pb.Routing.
 	LoopbackID uint64
 }
@@ -60,6 +65,8 @@ type Input struct {
 	DiskDelays                    DiskDelays
 	// MaxReplicaCount is the number of replicas for which the server has file descriptors.
 	MaxReplicaCount int
+	// HoldsRun tells whether a local replica stores a run. It is needed only while State.Refusal is set.
+	HoldsRun bool
 }
 
 // Replica describes a local replica.
@@ -70,12 +77,16 @@ type Replica struct {
 
 // State is what a server should store, run and announce. It is immutable.
 type State struct {
-	// Report goes to every other node in Addresses. Its Map and BootstrappedShards belong in the NodeRecord, and
-	// must be durable before RequiredShards and Placements take effect.
+	// Report goes to every other node in Addresses. Its Map, BootstrappedShards and IsFounder belong in the
+	// NodeRecord, and must be durable before RequiredShards and Placements take effect.
 	Report  *pb.NodeReport
 	Routing *pb.Routing
 	// Addresses has every server of the cluster, by node id.
 	Addresses map[uint64]string
+	// RemovedAddresses has the removed servers to which this one sends its report, for their HandleRemovalNotice.
+	RemovedAddresses map[uint64]string
+	// Refusal, unless nil, is the answer to every request, because an older cluster supersedes this one.
+	Refusal error
 	// RequiredShards lists the replicas to create, unless they exist. A replica is deleted only when its own status
 	// has IsRemoved, never on the word of the map.
 	RequiredShards []int
@@ -97,6 +108,9 @@ type Core struct {
 	clusterMap         *pb.ClusterMap
 	bootstrappedShards []int32
 	stopCause          error
+	// isFounder is as in pb.NodeRecord.
+	isFounder    bool
+	supersession supersession
 
 	// reports has the valid report of each peer, and this server's own as of the last Update.
 	reports map[uint64]*pb.NodeReport
@@ -114,7 +128,7 @@ func New(config Config, record *pb.NodeRecord) (*Core, error) {
 			ShardCount: int32(config.ShardCount), ReplicaCount: int32(config.ReplicaCount),
 		},
 		clusterMap: record.GetMap(), bootstrappedShards: record.GetBootstrappedShards(),
-		reports: map[uint64]*pb.NodeReport{},
+		isFounder: record.GetIsFounder(), reports: map[uint64]*pb.NodeReport{},
 	}
 	if c.clusterMap == nil && record.GetLayout() != nil {
 		c.clusterMap = c.migrateLayout(record.Layout)
@@ -153,6 +167,8 @@ func (c *Core) Update(input Input) *State {
 	state.Placements, state.RequiredShards = c.assignReplicas(input.Replicas)
 	state.DiskState = classifyDisk(own.Server.IsDiskHung, input.DiskDelays)
 	state.ExpectedReplicaCount = max(len(state.Placements), c.getEvenShare())
+	state.RemovedAddresses = c.listRemovedAddresses()
+	c.updateSupersession(state, input.HoldsRun, elapsed)
 	return state
 }
 

@@ -25,6 +25,12 @@ func newRemovalError(id uint64) error {
 // HandleReport records a peer's report until ForgetReport, or returns the reason to refuse the peer.
 func (c *Core) HandleReport(peerID uint64, report *pb.NodeReport) error {
 	c.ForgetReport(peerID)
+	if c.isFromOtherCluster(report) {
+		return c.handleOtherCluster(peerID, report)
+	}
+	if c.clusterMap == nil && (report.GetOlderCluster() != nil || c.hasLeftCluster(report.GetMap())) {
+		return c.newOtherClusterError(peerID) // This server waits for the older cluster.
+	}
 	if err := c.checkSettings(peerID, report); err != nil {
 		return err
 	}
@@ -54,10 +60,13 @@ func (c *Core) GetMap() *pb.ClusterMap { return c.clusterMap }
 func (c *Core) AdoptMap(candidate *pb.ClusterMap) {
 	previous, self := c.clusterMap, findServer(candidate, c.config.NodeID)
 	if self == nil || CompareMaps(candidate, previous) <= 0 || len(candidate.Shards) != c.config.ShardCount ||
-		previous != nil && !isSameCluster(previous, candidate) {
+		previous != nil && !isSameCluster(previous, candidate) || c.hasLeftCluster(candidate) {
 		return
 	}
 	c.clusterMap = candidate
+	if previous == nil {
+		c.isFounder = candidate.Version == 0 && candidate.ClusterId != 0
+	}
 	switch {
 	case !isRemoved(self) || c.stopCause != nil:
 	case previous != nil && previous.RecoveryCount == candidate.RecoveryCount:
@@ -65,13 +74,6 @@ func (c *Core) AdoptMap(candidate *pb.ClusterMap) {
 	default:
 		c.stopCause = newRemovalError(self.Id)
 	}
-}
-
-// MayShareCluster reports whether two cluster ids can be those of one cluster. 0 is an unknown id.
-func MayShareCluster(a, b uint64) bool { return a == 0 || b == 0 || a == b }
-
-func isSameCluster(a, b *pb.ClusterMap) bool {
-	return MayShareCluster(a.ClusterId, b.ClusterId) && proto.Equal(a.InitialLayout, b.InitialLayout)
 }
 
 // checkSettings compares command lines only until there is a map, since --peers does not follow later changes.
@@ -86,9 +88,6 @@ func (c *Core) checkSettings(peerID uint64, report *pb.NodeReport) error {
 		return checkLayout(peerMap, c.config.NodeID, c.layout)
 	case peerMap == nil:
 		return checkLayout(ownMap, peerID, report.GetLayout())
-	case !isSameCluster(ownMap, peerMap):
-		return fmt.Errorf("the data directory of node %d belongs to a different cluster than that of node %d; "+
-			"check --data-dir and --peers", peerID, c.config.NodeID)
 	}
 	return nil
 }
@@ -115,7 +114,8 @@ func checkLayout(clusterMap *pb.ClusterMap, nodeID uint64, layout *pb.ClusterLay
 // tryFoundCluster creates the first map once every initial peer reports that it has none either. Only the lowest
 // node id does, so there is one such map.
 func (c *Core) tryFoundCluster() {
-	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay {
+	if c.clusterMap != nil || c.config.NodeID != c.layout.NodeIds[0] || c.uptime < c.config.FoundingDelay ||
+		c.config.LeftClusterID != 0 {
 		return
 	}
 	for _, id := range c.layout.NodeIds {
@@ -124,4 +124,5 @@ func (c *Core) tryFoundCluster() {
 		}
 	}
 	c.clusterMap = newInitialMap(resolveLayout(c.layout), c.getServerReport)
+	c.clusterMap.ClusterId, c.isFounder = c.config.NewClusterID, true
 }

@@ -26,6 +26,10 @@ func TestCore_MigratedClusterKeepsItsPlacementAlsoOnAnEmptyDisk(t *testing.T) {
 	c.startNodes(listNodeIDs(5)...)
 	c.advanceTime(time.Minute)
 	require.EqualValues(t, 3, c.nodes[2].record.Map.ReplicaCount)
+	for id, node := range c.nodes {
+		require.Equal(t, c.groups[0].getStatus(id).GroupID, node.record.Map.ClusterId)
+		require.False(t, node.record.IsFounder)
+	}
 	for shard, expected := range [][]uint64{{1, 2, 3}, {4, 5, 1}, {2, 3, 4}, {5, 1, 2}} {
 		require.Equal(t, expected, c.stored.Shards[shard].NodeIds)
 	}

@@ -98,11 +98,12 @@ func (c *Core) getServerReport(id uint64) *pb.ServerReport { return c.reports[id
 func (c *Core) buildRouting() *pb.Routing {
 	routing := &pb.Routing{
 		NodeId: c.config.NodeID, MapVersion: c.clusterMap.GetVersion(), LoopbackId: c.config.LoopbackID,
+		ClusterId: c.clusterMap.GetClusterId(),
 	}
 	// After a copy or a move of all servers, the map's addresses lead to the original cluster or to other processes.
 	reported := findServer(c.clusterMap, c.config.NodeID).GetReportedAddress()
 	if reported == "" || reported == c.config.Addresses[c.config.NodeID] {
-		routing.Servers, routing.ClusterId = listMembers(c.clusterMap), c.clusterMap.GetClusterId()
+		routing.Servers, routing.FormerAddresses = listMembers(c.clusterMap), listFormerAddresses(c.clusterMap)
 	}
 	for shard := range c.config.ShardCount {
 		route := c.getRoute(shard)

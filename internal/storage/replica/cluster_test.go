@@ -273,6 +273,10 @@ func (c *testCluster) tryStart(id uint64) error {
 		}
 		return connections[id]
 	}
+	config.DialRemovedServer = func(_ context.Context, id uint64, _ string) (Connection, error) {
+		return config.GetConnection(id), nil
+	}
+	config.MayHaveRuns = func(*digestMachine) bool { return false }
 	config.OpenStateMachine = func(_ int, directory string) (*digestMachine, error) {
 		return openDigestMachine(config.FS, directory)
 	}

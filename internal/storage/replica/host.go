@@ -2,10 +2,12 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -49,12 +51,16 @@ type Config[M statemachine.StateMachine] struct {
 	SetAddresses func(addresses map[uint64]string) error
 	// GetConnection accepts any node id.
 	GetConnection func(nodeID uint64) Connection
+	// DialRemovedServer returns a connection for AnnounceRemoval, which closes when ctx ends.
+	DialRemovedServer func(ctx context.Context, nodeID uint64, address string) (Connection, error)
 	// Resize is called before the number of servers or local replicas changes, and returns the most replicas that the
 	// server can have. It must not block. Its first call precedes OpenStateMachine, and only that one may fail.
 	Resize           func(serverCount, replicaCount int) (maxReplicaCount int, err error)
 	OpenStateMachine func(shard int, directory string) (M, error)
 	// LoadClusterMap returns the map of the last pb.Command with put_cluster_map that machine has applied, or nil.
 	LoadClusterMap func(machine M) (*pb.ClusterMap, error)
+	// MayHaveRuns returns false if machine is known to store no run.
+	MayHaveRuns func(machine M) bool
 	// Limits applies to each local replica. By default they share a fixed budget.
 	Limits consensus.Limits
 	Tuning Tuning
@@ -109,6 +115,7 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
+	config.NewClusterID = max(rand.Uint64(), 1)
 	h := &Host[M]{config: config, transferLimiter: newTransferLimiter(config.Tuning.TransferBytesPerSecond)}
 	h.links = &peerLinks{
 		nodeID: config.NodeID, getConnection: config.GetConnection, getState: h.getState,
@@ -189,16 +196,23 @@ func (h *Host[M]) Register(server *grpc.Server) {
 // Run runs the replicas until ctx ends, the server is decommissioned, or a fatal error
 // occurs, which it returns. It closes the state machines and releases the data directory.
 // After a fatal error it waits at most failureStopTimeout for that, so the process must then exit.
+//
+// A RejoinError is not fatal.
 func (h *Host[M]) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.failure, cancel)()
 
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context) error{h.reporter.run, h.groups.run, h.controller.run} {
+	isRejoining := false
+	for _, run := range []func(context.Context) error{
+		h.reporter.run, h.groups.run, h.controller.run, h.announceRemovals,
+	} {
 		goroutines.Go(func() {
 			defer cancel()
-			if err := run(ctx); err != nil {
+			if err := run(ctx); errors.Is(err, placement.ErrRejoin) {
+				isRejoining = true
+			} else if err != nil {
 				h.Fail(err)
 			}
 		})
@@ -209,7 +223,12 @@ func (h *Host[M]) Run(ctx context.Context) error {
 	go func() {
 		goroutines.Wait()
 		h.groups.goroutines.stopAll()
-		closed <- h.closeStorage()
+		if isRejoining {
+			err := errors.Join(h.leaveCluster(), h.directory.Close())
+			closed <- cmp.Or[error](err, RejoinError{h.GetIdentity().ClusterID})
+		} else {
+			closed <- h.closeStorage()
+		}
 	}()
 	return h.awaitResult(closed)
 }
@@ -261,7 +280,8 @@ func (h *Host[M]) getLimits() consensus.Limits {
 // IsReady reports whether the server has joined its cluster, its disk responds, and each replica
 // that is not moving in or out is caught up, voting and in a quorum.
 func (h *Host[M]) IsReady() bool {
-	return placement.IsServerReady(h.getState().Report, h.config.NodeID, func(shard int) bool {
+	state := h.getState()
+	return state.Refusal == nil && placement.IsServerReady(state.Report, h.config.NodeID, func(shard int) bool {
 		group := h.GetGroup(shard)
 		return group != nil && group.view.Load().IsReady
 	})

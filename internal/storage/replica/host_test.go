@@ -143,7 +143,7 @@ func TestOpen_UpgradesTheFormatOnlyAfterItAcceptsTheDirectory(t *testing.T) {
 	require.Equal(t, previousFormat, readFormat())
 	config.ShardCount = 1
 	c.start(1)
-	require.Contains(t, readFormat(), "format 3\n")
+	require.Contains(t, readFormat(), "format 4\n")
 }
 
 func TestHost_LeaderReplacesADeadSocketForEntriesWithinItsTerm(t *testing.T) {

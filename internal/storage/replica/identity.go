@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/raftlog"
@@ -68,4 +69,36 @@ func (h *Host[M]) replaceMarker(record *pb.NodeRecord) (err error) {
 		return err
 	}
 	return h.directory.RemoveOtherMarkers(record.MarkerName)
+}
+
+// GetIdentity returns the cluster for which the server accepts requests.
+func (h *Host[M]) GetIdentity() transport.Identity {
+	state := h.getState()
+	return transport.Identity{
+		NodeID: h.config.NodeID, ClusterID: state.Report.Map.GetClusterId(), Refusal: state.Refusal,
+	}
+}
+
+// RejoinError ends Run once the data directory has left its cluster. The caller should open it again.
+type RejoinError struct {
+	// LeftClusterID is the value for placement.Config.
+	LeftClusterID uint64
+}
+
+func (err RejoinError) Error() string {
+	return fmt.Sprintf("the server has left cluster %d", err.LeftClusterID)
+}
+
+// leaveCluster requires that the groups have stopped. Their files are kept, although they hold no run. The record is
+// reset last, so after a crash the server is still in its cluster and leaves it again.
+func (h *Host[M]) leaveCluster() error {
+	for shard, group := range h.groups.getCurrent() {
+		if err := group.close(); err != nil {
+			return err
+		}
+		if _, err := h.directory.SetAsideShard(shard); err != nil {
+			return err
+		}
+	}
+	return h.directory.SaveNodeRecord(&pb.NodeRecord{})
 }

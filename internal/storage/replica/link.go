@@ -17,6 +17,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/storage/placement"
 )
 
@@ -85,6 +86,9 @@ type streamSource func(ctx context.Context, send sendFunc) error
 func (l *peerLinks) maintainStream(
 	ctx context.Context, peerID uint64, shard int, method deliverMethod, source streamSource,
 ) error {
+	if shard == reportShard {
+		ctx = transport.WithAnyCluster(ctx)
+	}
 	runStream := func() error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -100,7 +104,6 @@ func (l *peerLinks) maintainStream(
 		}()
 		header := &pb.StreamHeader{
 			ProtocolVersion: streamHeaderVersion, From: l.nodeID, To: peerID, Shard: int32(shard),
-			ClusterId: l.getState().Report.Map.GetClusterId(),
 		}
 		if stream.Send(&pb.DeliverRequest{Header: header}) == nil {
 			_ = source(ctx, stream.Send) // A failed send ends the stream, whose status has the cause.
@@ -132,8 +135,8 @@ func (l *peerLinks) handleFailure(ctx context.Context, peerID uint64, failure *s
 	return nil
 }
 
-// recordDenial handles the answer that this node has not been added yet, or has been removed. No peer sends reports
-// to a removed node, so the answer carries the map.
+// recordDenial handles the answer that this node has not been added yet, has been removed, or is in another
+// cluster. No peer sends reports to a removed node, so that answer carries the map.
 func (l *peerLinks) recordDenial(denial *status.Status) {
 	for _, detail := range denial.Details() {
 		if clusterMap, ok := detail.(*pb.ClusterMap); ok {
@@ -144,6 +147,8 @@ func (l *peerLinks) recordDenial(denial *status.Status) {
 	defer l.mutex.Unlock()
 	if !isRecent(l.deniedAt) && l.getState().Report.Map == nil {
 		slog.Warn("the cluster does not accept this server", "reason", denial.Message())
+	} else if !isRecent(l.deniedAt) && len(denial.Details()) == 0 {
+		slog.Warn("a peer counts as down, and its log has the details", "reason", denial.Message())
 	}
 	l.deniedAt = time.Now()
 }
@@ -158,15 +163,18 @@ func (l *peerLinks) awaitsAddition() bool {
 // recordRefusal returns an error once a majority of the nodes refuses this one. So a misconfigured server stops, and
 // cannot stop the others. Pending nodes do not count, since one command can add a misconfigured majority.
 //
-// New servers may have different --peers, and refuse each other until the cluster reaches them. So on a server that has
-// not joined, only a repeated refusal counts, and none while it waits to be added.
+// A server that knows a leader of shard 0 is in a working cluster and never stops, even if most nodes have lost their
+// disks and their settings. Nor does a superseded one, which has to keep explaining its state. Only a repeated refusal
+// counts, which leaves time to learn either. None counts on an empty server that waits to be added, because new servers
+// may have different --peers and refuse each other until the cluster reaches them.
 func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state, previous := l.getState(), l.refusals[peerID]
-	isRepeated, awaitsAddition := isRecent(previous.receivedAt), isRecent(l.deniedAt)
-	current := refusal{receivedAt: time.Now(), isConfirmed: state.Report.Map != nil || isRepeated && !awaitsAddition}
-	if l.refusals[peerID] = current; current.isInForce() && !previous.isInForce() {
+	awaitsAddition := state.Report.Map == nil && isRecent(l.deniedAt)
+	current := refusal{receivedAt: time.Now(), isConfirmed: isRecent(previous.receivedAt) && !awaitsAddition}
+	l.refusals[peerID] = current
+	if current.isInForce() && !previous.isInForce() {
 		slog.Error("a peer refuses this server", "peer", peerID, "reason", reason)
 	}
 	nodeCount, refusalCount := 0, 0
@@ -174,11 +182,12 @@ func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 		if placement.IsPending(state.Report.Map, id) {
 			continue
 		}
-		if nodeCount++; l.refusals[id].isInForce() {
+		nodeCount++
+		if l.refusals[id].isInForce() {
 			refusalCount++
 		}
 	}
-	if refusalCount > nodeCount/2 {
+	if refusalCount > nodeCount/2 && state.Routing.Shards[0].Leader == 0 && state.Refusal == nil {
 		return fmt.Errorf("%w: %s", errRefusedByMajority, reason)
 	}
 	return nil
@@ -194,8 +203,7 @@ func (l *peerLinks) checkHeader(header *pb.StreamHeader) error {
 	case header.From == l.nodeID:
 		return status.Errorf(codes.FailedPrecondition, "two servers have --id %d", l.nodeID)
 	case header.Shard == reportShard:
-	case !placement.IsMember(clusterMap, header.From),
-		!placement.MayShareCluster(clusterMap.GetClusterId(), header.ClusterId):
+	case !placement.IsMember(clusterMap, header.From):
 		return status.Errorf(codes.Unavailable, "node %d is not a peer of node %d", header.From, l.nodeID)
 	}
 	return nil

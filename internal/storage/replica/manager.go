@@ -69,6 +69,7 @@ func (m *groupManager[M]) load(identity identity) error {
 func (m *groupManager[M]) updateRecord(report *pb.NodeReport) bool {
 	hasChanged := m.record.Map != report.Map || !slices.Equal(m.record.BootstrappedShards, report.BootstrappedShards)
 	m.record.Layout, m.record.Map, m.record.BootstrappedShards = nil, report.Map, report.BootstrappedShards
+	m.record.IsFounder = report.IsFounder // It changes only together with the map.
 	return hasChanged
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"sync"
@@ -108,6 +109,9 @@ func (r *reporter[M]) gatherInput() placement.Input {
 		input.Replicas[shard] = placement.Replica{
 			Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard],
 		}
+		if r.state.Load().Refusal != nil && r.host.config.MayHaveRuns(group.machines.getCurrent()) {
+			input.HoldsRun = true
+		}
 	}
 	return input
 }
@@ -126,6 +130,9 @@ func (r *reporter[M]) publishState(state *placement.State) (err error) {
 		}
 	}
 	logDiskChange(previous.Report.GetServer(), state.Report.Server)
+	if state.Refusal != nil && fmt.Sprint(previous.Refusal) != state.Refusal.Error() {
+		slog.Error(state.Refusal.Error())
+	}
 	r.state.Store(state)
 	storeIfChanged(r.outgoing, state.Report)
 	storeIfChanged(r.table, state.Routing)
@@ -214,6 +221,8 @@ func (r *reporter[M]) handleReport(peerID uint64, report *pb.NodeReport) error {
 			return err
 		}
 		return refusal.Err()
+	case errors.Is(err, placement.ErrOtherCluster):
+		return status.Error(codes.PermissionDenied, err.Error())
 	case r.core.GetMap() == nil && r.host.links.awaitsAddition():
 		// This server will not create a cluster, so the peer's command line need not match its own.
 		return status.Error(codes.Unavailable, err.Error())

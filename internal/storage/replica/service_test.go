@@ -35,7 +35,6 @@ func checkClosedEntryStreams(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, stream.Send(&pb.DeliverRequest{Header: &pb.StreamHeader{
 				ProtocolVersion: streamHeaderVersion, From: leader, To: id,
-				ClusterId: host.links.getState().Report.Map.GetClusterId(),
 			}}))
 			require.NoError(t, stream.CloseSend())
 			require.ErrorContains(t, stream.RecvMsg(&emptypb.Empty{}), "EOF", "the follower must accept the header")

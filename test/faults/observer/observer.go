@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"outstep/test/faults/history"
@@ -50,6 +51,9 @@ type Config struct {
 
 // Observer observes one run.
 type Observer struct {
+	// clusterID holds the string of SetClusterID.
+	clusterID atomic.Value
+
 	config      Config
 	recorder    *history.Recorder
 	start       history.Time

@@ -29,12 +29,29 @@ var httpClient = &http.Client{Timeout: 5 * time.Second,
 
 // FetchPath returns the complete response to a GET request. It sends OUTSTEP_TOKEN, if that is set.
 func FetchPath(ctx context.Context, server, path string) (statusCode int, body []byte, err error) {
+	return fetchPathFromCluster(ctx, server, path, "")
+}
+
+// SetClusterID makes the readers name a cluster in each request. By default, and after "", they name none.
+func (observer *Observer) SetClusterID(clusterID string) { observer.clusterID.Store(clusterID) }
+
+func (observer *Observer) fetchRunPath(ctx context.Context, server, suffix string) (int, []byte, error) {
+	clusterID, _ := observer.clusterID.Load().(string)
+	return fetchPathFromCluster(ctx, server, "/v1/runs/"+observer.config.RunID+suffix, clusterID)
+}
+
+func fetchPathFromCluster(
+	ctx context.Context, server, path, clusterID string,
+) (statusCode int, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+server+path, nil)
 	if err != nil {
 		return 0, nil, err
 	}
 	if token := os.Getenv("OUTSTEP_TOKEN"); token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if clusterID != "" {
+		request.Header.Set("Outstep-Cluster", clusterID)
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
@@ -74,7 +91,7 @@ func (observer *Observer) startReaders(ctx context.Context, serverIndex int) {
 
 func (observer *Observer) fetchStatus(ctx context.Context, server string) (status history.Status, isServed bool) {
 	status = history.Status{Server: server, Start: observer.recorder.GetTime()}
-	statusCode, body, err := FetchPath(ctx, server, "/v1/runs/"+observer.config.RunID)
+	statusCode, body, err := observer.fetchRunPath(ctx, server, "")
 	isServed = err == nil && statusCode == http.StatusOK && history.DecodeJSON(body, &status) == nil
 	return status, isServed
 }
@@ -145,7 +162,7 @@ func (observer *Observer) recordRead(ctx context.Context, server string, key his
 		path = fmt.Sprintf("agents/%s/steps/%d%s", url.PathEscape(key.Agent), key.Step, query)
 	}
 	start := observer.recorder.GetTime()
-	statusCode, body, err := FetchPath(ctx, server, "/v1/runs/"+observer.config.RunID+"/"+path)
+	statusCode, body, err := observer.fetchRunPath(ctx, server, "/"+path)
 	if err != nil {
 		return
 	}

@@ -26,6 +26,9 @@ export function createUnreachableError(cause) {
   return Object.assign(new Error(`${location.host} does not answer`, { cause }), { code: "unreachable" });
 }
 
+// The cluster of the first response. Later requests name it, so that no other cluster at this address answers them.
+let clusterId = null;
+
 /** Returns a response body. A failure is thrown as an Error that has the API's error code, or "unreachable". */
 export async function fetchText(path) {
   const token = sessionStorage.getItem("token");
@@ -33,9 +36,14 @@ export async function fetchText(path) {
   try {
     response = await fetch(`v1/${path}`, {
       // Outstep-Dashboard makes outstep run keep its servers up until this page has read the final status.
-      headers: { "Outstep-Dashboard": "1", ...(token && { Authorization: `Bearer ${token}` }) },
+      headers: {
+        "Outstep-Dashboard": "1",
+        ...(clusterId && { "Outstep-Cluster": clusterId }),
+        ...(token && { Authorization: `Bearer ${token}` }),
+      },
       signal: AbortSignal.timeout(requestTimeoutMilliseconds),
     });
+    clusterId ??= response.headers.get("Outstep-Cluster");
     body = await (response.ok ? response.text() : response.json());
   } catch (cause) {
     throw createUnreachableError(cause);

@@ -1,0 +1,106 @@
+package discovery
+
+import (
+	"maps"
+	"slices"
+
+	"outstep/internal/rpc/api"
+)
+
+// GetClusterID returns the cluster that the process works for, or 0 until a given address has named one.
+func (directory *Directory) GetClusterID() uint64 { return directory.clusterID }
+
+// IsUsable reports whether the latest attempt at address was answered by a server of the chosen cluster.
+func (directory *Directory) IsUsable(address string) bool {
+	list := directory.lists[address]
+	return list != nil && list.ClusterID == directory.clusterID
+}
+
+// HasTriedAll reports whether each given address has answered or failed.
+func (directory *Directory) HasTriedAll() bool {
+	return !slices.Contains(slices.Collect(maps.Values(directory.given)), nil)
+}
+
+// chooseCluster adopts the cluster at a given address if it has to replace the chosen one. isInitial tells whether a
+// given address had yet to answer or fail before the latest result.
+func (directory *Directory) chooseCluster(isInitial bool) {
+	givenLists := directory.listGivenAnswers()
+	for _, list := range givenLists {
+		if list.ClusterID == 0 || list.ClusterID == directory.clusterID {
+			continue
+		}
+		if directory.clusterID == 0 || directory.isReplacedBy(list) || isInitial && directory.isOutnumberedBy(list) {
+			directory.adoptCluster(list.ClusterID)
+		}
+	}
+}
+
+func (directory *Directory) adoptCluster(clusterID uint64) {
+	directory.clusterID, directory.newest, directory.sharesLoopback = clusterID, &api.ServerList{}, false
+	directory.addresses, directory.isPermitted = map[uint64]string{}, map[string]bool{}
+	for _, address := range slices.Sorted(maps.Keys(directory.lists)) {
+		directory.mergeList(address)
+	}
+}
+
+func (directory *Directory) listGivenAnswers() (lists []*api.ServerList) {
+	for _, address := range slices.Sorted(maps.Keys(directory.given)) {
+		if list := directory.lists[address]; list != nil {
+			lists = append(lists, list)
+		}
+	}
+	return lists
+}
+
+func (directory *Directory) countAnswers(clusterID uint64) (count int) {
+	for _, list := range directory.lists {
+		if list.ClusterID == clusterID {
+			count++
+		}
+	}
+	return count
+}
+
+// isReplacedBy holds in two cases, and in both the other cluster has had every address of the chosen one. Either the
+// chosen cluster is gone, because all of its servers were emptied, or it consists of emptied servers of the other.
+//
+// A cluster that has only some of those addresses never replaces the chosen one, however long that is unreachable. It
+// would refuse the results that a worker holds, and tell a command that its run does not exist.
+func (directory *Directory) isReplacedBy(other *api.ServerList) bool {
+	return isOlder(other, directory.newest) ||
+		directory.countAnswers(directory.clusterID) == 0 && hasAllAddresses(other, directory.newest)
+}
+
+// isOutnumberedBy corrects a first answer that came from a server with the wrong data directory.
+func (directory *Directory) isOutnumberedBy(other *api.ServerList) bool {
+	return directory.countAnswers(other.ClusterID) > directory.countAnswers(directory.clusterID) &&
+		!slices.ContainsFunc(directory.listGivenAnswers(), func(list *api.ServerList) bool {
+			return list.ClusterID == directory.clusterID && isOlder(list, other)
+		})
+}
+
+// isOlder reports whether the cluster of older has had every server of newer, and still runs on another.
+func isOlder(older, newer *api.ServerList) bool {
+	return len(newer.Servers) > 0 && hasAllAddresses(older, newer) && findAddress(newer, older.ServerID) == ""
+}
+
+// hasAllAddresses reports whether the address of each server of other is a current or former address of list.
+func hasAllAddresses(list, other *api.ServerList) bool {
+	addresses := slices.Clone(list.FormerAddresses)
+	for _, server := range list.Servers {
+		addresses = append(addresses, server.Address)
+	}
+	return !slices.ContainsFunc(other.Servers, func(server api.ServerAddress) bool {
+		return !slices.Contains(addresses, server.Address)
+	})
+}
+
+// findAddress returns "" unless list has the server.
+func findAddress(list *api.ServerList, serverID uint64) string {
+	for _, server := range list.Servers {
+		if server.ID == serverID {
+			return server.Address
+		}
+	}
+	return ""
+}

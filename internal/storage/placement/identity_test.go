@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+// startGrownCluster returns a cluster that nodes 1 to 3 have created, and to which addedID was added.
+func startGrownCluster(t *testing.T, addedID uint64) *testCluster {
+	c := startCluster(t, 3, 1, 0)
+	c.addNodes(addedID)
+	c.advanceTime(2 * time.Second)
+	return c
+}
+
+// receiveReport passes the report of a node of another cluster to a node of c.
+func (c *testCluster) receiveReport(id uint64, other *testCluster, senderID uint64) error {
+	defer c.advanceTime(UpdateInterval)
+	return c.nodes[id].core.HandleReport(senderID, other.nodes[senderID].state.Report)
+}
+
+func TestCore_OnlyTheNewerClusterStopsAndOnlyWhileItIsContacted(t *testing.T) {
+	older, newer := startGrownCluster(t, 4), startGrownCluster(t, 5)
+	newer.nodes[5].input.HoldsRun = true
+	require.ErrorIs(t, newer.receiveReport(1, older, 4), ErrOtherCluster)
+	newer.advanceTime(olderClusterLifetime / 2)
+	for _, node := range newer.nodes {
+		require.ErrorContains(t, node.state.Refusal, "stop servers [4]")
+		require.Zero(t, node.state.Routing.ClusterId)
+		require.NoError(t, node.state.Err)
+	}
+	newer.advanceTime(olderClusterLifetime)
+	require.NoError(t, newer.nodes[5].state.Refusal)
+
+	// Node 1 returns to the older cluster. Node 5 of the newer one still lists it.
+	older.createNode(1)
+	older.startNodes(1)
+	older.advanceTime(time.Second)
+	require.ErrorIs(t, older.receiveReport(1, newer, 5), ErrOtherCluster)
+	require.NoError(t, older.nodes[1].state.Refusal)
+}
+
+func TestCore_NeitherAMemberNorAMisdirectedServerSupersedesACluster(t *testing.T) {
+	older, newer := startGrownCluster(t, 4), startCluster(t, 3, 1, 0)
+	older.isCut = func(_, _ uint64) bool { return true }
+	older.advanceTime(time.Second)
+	require.ErrorContains(t, newer.receiveReport(1, older, 3), "check --data-dir")
+	findServer(older.nodes[4].state.Report.Map, 1).ReportedAddress = "elsewhere:7000"
+	require.ErrorIs(t, newer.receiveReport(1, older, 4), ErrOtherCluster)
+	require.NoError(t, newer.nodes[1].state.Refusal)
+}
+
+func TestCore_AServerDropsAMapThatItsCreatorLostBeforeAnyShardExisted(t *testing.T) {
+	c := startCluster(t, 3, 1, 0)
+	lostMap := newInitialMap(c.stored.InitialLayout, c.nodes[1].core.getServerReport)
+	lostMap.ClusterId = c.stored.ClusterId + 1
+	for expected, bootstrappedShards := range map[error][]int32{ErrRejoin: nil, nil: {0}} {
+		core, err := New(c.nodes[2].config,
+			&pb.NodeRecord{NodeId: 2, Map: lostMap, IsFounder: true, BootstrappedShards: bootstrappedShards})
+		require.NoError(t, err)
+		require.Error(t, core.HandleReport(1, c.nodes[1].state.Report))
+		require.Equal(t, expected, core.Update(Input{}).Err)
+	}
+}

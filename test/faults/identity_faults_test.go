@@ -1,0 +1,150 @@
+//go:build linux
+
+package faults
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/faults/cluster"
+	"outstep/test/faults/history"
+)
+
+// withFoundersInOneZone leaves each shard with one replica on the first three servers, once others are added.
+var withFoundersInOneZone = options{
+	hasMoves: true, hasDirectWorkers: true, zones: []string{"a", "a", "a", "b", "c", "b", "c"},
+}
+
+var identityCases = []targetedFault{
+	{buildFounderFault("emptied_founders_of_five", 5, rejoinOlderCluster), listPlazas(varyingModel, threeOnThree)},
+	{buildFounderFault("emptied_founders_of_seven", 7, rejoinOlderCluster), listPlazas(varyingModel, threeOnThree)},
+	{buildFounderFault("emptied_founders_with_a_run", 5, keepNewerRun), listPlazas(varyingModel, oneOnThree)},
+	{fault{"emptied_retired_servers", emptyRetiredServers, withGrowth}, listPlazas(varyingModel, oneOnThree)},
+}
+
+// buildFounderFault grows the cluster to serverCount, and lets its first three servers create a second one.
+func buildFounderFault(name string, serverCount int, resolve func(h *harness, founders []*cluster.Process)) fault {
+	return fault{name, func(h *harness) {
+		h.growCluster(serverCount - 3)
+		h.WaitUntil("each shard has one voter among the founders", func() bool {
+			return !slices.ContainsFunc(h.WaitUntilSettled().Shards,
+				func(shard cluster.ShardHealth) bool { return shard.Voters[1] <= 3 })
+		})
+		founders := h.Servers[:3]
+		cluster.Kill(founders...)
+		createSecondCluster(h, founders)
+		resolve(h, founders)
+	}, withFoundersInOneZone}
+}
+
+// createSecondCluster starts stopped servers on empty disks, while workers and clients reach them but no other server
+// does. Nothing can tell them yet that they are wrong, so the readers name their cluster, as commands do.
+func createSecondCluster(h *harness, founders []*cluster.Process) {
+	others := h.Servers[len(founders):]
+	clusterID := fetchClusterID(others[0])
+	h.observer.SetClusterID(clusterID)
+	for _, founder := range founders {
+		for _, other := range others {
+			cluster.BlockConnections(other, founder)
+		}
+	}
+	eraseDisks(founders...)
+	startProcesses(founders...)
+	for _, founder := range founders {
+		h.WaitUntil(founder.Name+" serves a second cluster", founder.IsReady)
+		require.NotEqual(h.t, clusterID, fetchClusterID(founder))
+	}
+	sleepThroughTimeouts()
+	h.requireProgress()
+	h.controlRun("status") // A new command, whose first addresses are those of the second cluster.
+}
+
+// fetchClusterID returns "" if the server refuses the request.
+func fetchClusterID(server *cluster.Process) string {
+	var list struct {
+		ClusterID string `json:"cluster_id"`
+	}
+	_, body := server.FetchPath("/v1/cluster/servers")
+	_ = history.DecodeJSON(body, &list)
+	return list.ClusterID
+}
+
+// reconnectClusters requires that the second cluster stops answering, also for readers that name no cluster.
+func reconnectClusters(h *harness, founders []*cluster.Process) {
+	secondID := fetchClusterID(founders[0])
+	h.HealNetwork()
+	h.WaitUntil("the second cluster has stopped serving", func() bool {
+		h.RequireAllRunning()
+		return !slices.ContainsFunc(founders, func(founder *cluster.Process) bool {
+			return fetchClusterID(founder) == secondID
+		})
+	})
+	h.observer.SetClusterID("")
+}
+
+// rejoinOlderCluster also starts a worker, which is given only the addresses of the second cluster.
+func rejoinOlderCluster(h *harness, founders []*cluster.Process) {
+	h.StartWorkers(1)
+	h.WaitUntil("the new worker is the only one of the second cluster", func() bool {
+		var description cluster.Description
+		_, body := founders[0].FetchPath("/v1/cluster")
+		return history.DecodeJSON(body, &description) == nil && description.WorkerCount == 1
+	})
+	reconnectClusters(h, founders)
+	h.WaitUntilSettled()
+	killServers(h, h.Servers[3])
+}
+
+func keepNewerRun(h *harness, founders []*cluster.Process) {
+	scenarioPath := filepath.Join(h.directory, "newer.yaml")
+	require.NoError(h.t, os.WriteFile(scenarioPath, stubScenario, 0o600))
+	output, err := exec.Command(h.binary.getPath(h.t), "submit", scenarioPath, "--run-id", "newer",
+		"--set", "model.url="+cluster.ModelURL, "--servers", founders[0].GetAddress()).CombinedOutput()
+	require.NoError(h.t, err, "%s", output)
+
+	reconnectClusters(h, founders)
+	time.Sleep(4 * time.Second) // Without a run, the servers would have left by now.
+	for _, founder := range founders {
+		statusCode, body := founder.FetchPath("/v1/runs/newer")
+		require.Equal(h.t, http.StatusServiceUnavailable, statusCode, "%s left a cluster with a run", founder.Name)
+		require.Contains(h.t, string(body), "stop servers [4 5]")
+		require.False(h.t, founder.IsReady())
+	}
+	h.requireProgress()
+
+	// Both instructions of that message must work.
+	h.allowOneDuplicatePerAgent()
+	h.observer.SetClusterID(fetchClusterID(h.Servers[3]))
+	h.recordOutageUntilProgress(func() {
+		cluster.Kill(h.Servers[3:]...)
+		h.WaitUntil("the second cluster serves its run again", func() bool {
+			statusCode, body := founders[0].FetchPath("/v1/runs/newer/snapshots/0")
+			return statusCode == http.StatusOK && strings.Contains(string(body), "public")
+		})
+		startProcesses(h.Servers[3:]...)
+	})
+	for _, founder := range founders {
+		replaceDisks(h, founder)
+		h.WaitUntil(founder.Name+" is ready", founder.IsReady)
+	}
+	h.observer.SetClusterID("")
+}
+
+func emptyRetiredServers(h *harness) {
+	retired := h.Servers[:h.serverCount]
+	replaceAllServers(h)
+	createSecondCluster(h, retired)
+	logLength := len(retired[0].ReadLog())
+	reconnectClusters(h, retired)
+	for _, server := range retired {
+		server.WaitForExit()
+	}
+	require.Regexp(h.t, removalPattern, retired[0].ReadLog()[logLength:])
+}
