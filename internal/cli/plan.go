@@ -20,6 +20,7 @@ func newPlanCommand() *cobra.Command {
 		Use:   "plan SCENARIO",
 		Short: "Predict a run's wall time, calls, cost and size, without calling the model",
 		Example: `  outstep plan examples/festival.yaml --slots 1000,4000,20000
+  outstep plan examples/festival.yaml --gpus 8,12,32 --slots 4000
   outstep plan town.yaml --run-id pilot --slots 50,200
   outstep plan town.yaml --run-id pilot --price prompt_tokens=0.15/1M --price completion_tokens=0.60/1M`,
 		GroupID: groupSimulate,
@@ -38,6 +39,9 @@ func newPlanCommand() *cobra.Command {
 	runID := flags.String("run-id", "", "take positions, latencies and record sizes from the saved run `ID`")
 	prices := flags.StringArray("price", nil,
 		"price a usage total or calls with `NAME=PRICE[/UNITS]`, such as tokens=0.15/1M (repeatable)")
+	gpuCounts := flags.IntSlice("gpus", nil,
+		"compare these numbers `N,...` of GPUs, by a roofline estimate that was not measured on a GPU")
+	command.MarkFlagsMutuallyExclusive("gpus", "price")
 	redrawShare := flags.String("redraw-share", "",
 		"share `F` of the log-latency variance that an extra call draws again")
 	flags.BoolVar(&options.IncludeTrials, "trials", true, "also try hedging and prediction at the highest slot count")
@@ -65,6 +69,9 @@ func newPlanCommand() *cobra.Command {
 		if options.Prices, err = parsePrices(*prices); err != nil {
 			return err
 		}
+		if err := applyGPUCounts(command, &options, *gpuCounts); err != nil {
+			return err
+		}
 		var trace *workload.Trace
 		if *runID == "" {
 			trace, err = generateTrace(command, loaded)
@@ -89,14 +96,19 @@ func newPlanCommand() *cobra.Command {
 		}
 		command.PrintErrf("Simulating %s agent steps for each row...\n",
 			formatCount(trace.AgentCount*(len(trace.Frames)-1)))
-		plan, err := buildPlanUntilCanceled(command.Context(), trace, options)
+		if len(*gpuCounts) > 0 {
+			return planGPUs(command, trace, options, slices.Compact(slices.Sorted(slices.Values(*gpuCounts))), *asJSON)
+		}
+		plan, err := buildUntilCanceled(command.Context(), func() (*planner.Plan, error) {
+			return planner.BuildPlan(command.Context(), trace, options)
+		})
 		if err != nil {
 			return err
 		}
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), plan)
 		}
-		return printPlan(command.OutOrStdout(), plan, !loaded.Backend.IsZero())
+		return printPlan(command.OutOrStdout(), plan, loaded.Backend)
 	}
 	return command
 }
@@ -117,16 +129,14 @@ func checkPlanOptions(options planner.Options) error {
 	return nil
 }
 
-// buildPlanUntilCanceled does not wait for the baselines, which cannot be interrupted and end with the process.
-func buildPlanUntilCanceled(
-	ctx context.Context, trace *workload.Trace, options planner.Options,
-) (*planner.Plan, error) {
-	var plan *planner.Plan
+// buildUntilCanceled does not wait for the baselines, which cannot be interrupted and end with the process.
+func buildUntilCanceled[Plan any](ctx context.Context, buildPlan func() (*Plan, error)) (*Plan, error) {
+	var plan *Plan
 	var err error
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		plan, err = planner.BuildPlan(ctx, trace, options)
+		plan, err = buildPlan()
 	}()
 	select {
 	case <-done:

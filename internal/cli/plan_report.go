@@ -6,40 +6,25 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/planner"
 )
 
-func printPlan(writer io.Writer, plan *planner.Plan, hasBackend bool) error {
+func printPlan(writer io.Writer, plan *planner.Plan, settings backend.Settings) error {
 	fmt.Fprintf(writer, "%s agents, %s steps, %s of records on each replica before compression\n\n",
 		formatCount(plan.AgentCount), formatCount(plan.StepCount), humanize.Bytes(uint64(plan.StoredBytes)))
 	if plan.IdleStepCount > 0 {
 		fmt.Fprintf(writer, "%.1f%% of the steps are idle and need no call, in the baselines too.\n\n",
 			100*float64(plan.IdleStepCount)/float64(plan.AgentCount*plan.StepCount))
 	}
-	if plan.SimulatedStepCount < plan.StepCount {
-		fmt.Fprintf(writer, "All totals are extrapolated from the first %s steps.\n\n",
-			formatCount(plan.SimulatedStepCount))
+	printExtrapolation(writer, plan.SimulatedStepCount, plan.StepCount)
+	if plan.Notice != "" {
+		fmt.Fprintf(writer, "%s\n\n", plan.Notice)
 	}
-	rows := [][]string{{
-		"SLOTS", "WALL TIME", "SLOT USE", "CALLS", "LOWER BOUND", "PINNED LOCKSTEP", "SHARED LOCKSTEP", "CLUSTER RULE",
-	}}
-	for _, forecast := range plan.Forecasts {
-		row := []string{
-			formatCount(forecast.SlotCount), formatSeconds(forecast.WallSeconds),
-			fmt.Sprintf("%.0f%%", 100*forecast.SlotUse),
-			formatCount(forecast.CallCount), formatSeconds(forecast.LowerBoundSeconds),
-		}
-		for _, seconds := range []float64{
-			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds, forecast.ClusterRuleSeconds,
-		} {
-			row = append(row, formatBaseline(seconds, forecast))
-		}
-		rows = append(rows, row)
-	}
-	if err := printTable(writer, rows); err != nil {
+	if err := printForecasts(writer, plan, settings); err != nil {
 		return err
 	}
-	if hasBackend {
+	if !settings.IsZero() {
 		if err := printBackendForecasts(writer, plan); err != nil {
 			return err
 		}
@@ -65,6 +50,35 @@ func printPlan(writer io.Writer, plan *planner.Plan, hasBackend bool) error {
 	return printUsageAndCost(writer, plan)
 }
 
+func printExtrapolation(writer io.Writer, simulatedStepCount, stepCount int) {
+	if simulatedStepCount < stepCount {
+		fmt.Fprintf(writer, "All totals are extrapolated from the first %s steps.\n\n", formatCount(simulatedStepCount))
+	}
+}
+
+func printForecasts(writer io.Writer, plan *planner.Plan, settings backend.Settings) error {
+	header := []string{"SLOTS", "WALL TIME", "SLOT USE", "CALLS", "LOWER BOUND", "BEST LOCKSTEP"}
+	if !settings.HasGPU() {
+		header = append(header, "PINNED LOCKSTEP", "SHARED LOCKSTEP", "CLUSTER RULE")
+	}
+	rows := [][]string{header}
+	for _, forecast := range plan.Forecasts {
+		row := []string{
+			formatCount(forecast.SlotCount), formatSeconds(forecast.WallSeconds),
+			fmt.Sprintf("%.0f%%", 100*forecast.SlotUse),
+			formatCount(forecast.CallCount), formatSeconds(forecast.LowerBoundSeconds),
+		}
+		for _, seconds := range []float64{
+			forecast.BestLockstepSeconds,
+			forecast.PinnedLockstepSeconds, forecast.SharedLockstepSeconds, forecast.ClusterRuleSeconds,
+		} {
+			row = append(row, formatBaseline(seconds, forecast.WallSeconds))
+		}
+		rows = append(rows, row[:len(header)])
+	}
+	return printTable(writer, rows)
+}
+
 // computeExtraCallPercent allows for a run whose steps are all idle.
 func computeExtraCallPercent(callCount, baseCallCount int64) float64 {
 	return 100 * float64(callCount-baseCallCount) / float64(max(1, baseCallCount))
@@ -72,7 +86,7 @@ func computeExtraCallPercent(callCount, baseCallCount int64) float64 {
 
 func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
 	rows := [][]string{{
-		"SLOTS", "OF ATTAINABLE", "REPEATED", "429s PER CALL", "CACHE HITS", "SNAPSHOT LAG", "REVERSING LOCKSTEP",
+		"SLOTS", "OF ATTAINABLE", "REPEATED", "429s PER CALL", "CACHE HITS", "SNAPSHOT LAG",
 	}}
 	for _, forecast := range plan.Forecasts {
 		rows = append(rows, []string{
@@ -80,7 +94,6 @@ func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
 			fmt.Sprintf("%.2f%%", computeExtraCallPercent(forecast.CallCount, plan.CountNeededCalls())),
 			fmt.Sprintf("%.3f", float64(forecast.RejectionCount)/float64(max(1, forecast.CallCount))),
 			fmt.Sprintf("%.1f%%", 100*forecast.GetHitShare()), fmt.Sprintf("%.1f steps", forecast.MeanSnapshotLag),
-			formatBaseline(forecast.ReversingLockstepSeconds, forecast),
 		})
 	}
 	fmt.Fprintln(writer)
@@ -94,6 +107,6 @@ func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
 	return nil
 }
 
-func formatBaseline(seconds float64, forecast planner.Forecast) string {
-	return fmt.Sprintf("%s (%.2fx)", formatSeconds(seconds), seconds/max(forecast.WallSeconds, 1e-9))
+func formatBaseline(seconds, wallSeconds float64) string {
+	return fmt.Sprintf("%s (%.2fx)", formatSeconds(seconds), seconds/max(wallSeconds, 1e-9))
 }

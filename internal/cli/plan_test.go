@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/planner"
 )
 
@@ -39,9 +40,30 @@ func TestPlanPrintsOneForecastForEachSlotCount(t *testing.T) {
 	require.Contains(t, string(output), "At 5 slots, model.hedging with budget 0.1 is not recommended")
 }
 
+func TestPlanComparesGPUCountsAtTimeScaleOne(t *testing.T) {
+	arguments := []string{"--gpus", "2,1", "--slots", "100", "--set", "steps=10"}
+	output, err := executePlan(t, append(arguments, "--json")...)
+	require.NoError(t, err)
+	var plan planner.GPUPlan
+	require.NoError(t, json.Unmarshal(output, &plan))
+	require.Len(t, plan.Forecasts, 2)
+	one, two := plan.Forecasts[0], plan.Forecasts[1]
+	require.IsIncreasing(t, []float64{5, two.LowerBoundSeconds, two.WallSeconds, one.WallSeconds})
+	require.InEpsilon(t, 2*10*two.SecondsPerStep/3600, two.GPUHours, 1e-9)
+	require.InDelta(t, 0.86, one.CachedShare, 0.03)
+
+	output, err = executePlan(t, arguments...)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)not measured on a GPU.*GPU-HOURS.*\n1 +100 .*\n2 +100 `, string(output))
+
+	_, err = executePlan(t, "--gpus", "2", "--set", "model.stub.backend.concurrency=4")
+	require.ErrorContains(t, err, "with --gpus 2, model.stub.backend.gpu excludes concurrency")
+}
+
 func TestPlanRefusesBadInput(t *testing.T) {
 	for argument, expected := range map[string]string{
 		"--slots=0":                  "--slots must be between",
+		"--gpus=2,0":                 "--gpus must be between",
 		"--commit-delay=-1s":         "--commit-delay must be between",
 		"--redraw-share=2":           "redraw_share",
 		"--set=model.budget.calls=5": "does not use model.budget",
@@ -63,7 +85,7 @@ func TestAPlanWithoutCallsPrintsOnlyFiniteNumbers(t *testing.T) {
 		Forecasts: []planner.Forecast{{Outcome: outcome}}, Trials: []planner.Trial{{Outcome: outcome}},
 	}
 	var output bytes.Buffer
-	require.NoError(t, printPlan(&output, plan, true))
+	require.NoError(t, printPlan(&output, plan, backend.Settings{Concurrency: 1}))
 	require.NotRegexp(t, "NaN|Inf", output.String())
 	require.Contains(t, output.String(), "for +0.0% calls")
 }

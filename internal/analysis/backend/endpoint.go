@@ -166,6 +166,12 @@ func (endpoint *Endpoint) AbandonCall(call *Call) {
 	endpoint.scheduleCalls()
 }
 
+// HasGPUPrefix reports whether the pool has a block of the prefix. It requires Settings.GPU.
+func (endpoint *Endpoint) HasGPUPrefix(prefixKey uint64) bool {
+	prefix := endpoint.gpu.pool.prefixes[prefixKey]
+	return prefix != nil && prefix.computedBlockCount > 0
+}
+
 // GetUsage returns what the response to call reports, or nil.
 func (endpoint *Endpoint) GetUsage(call *Call) map[string]float64 {
 	if !endpoint.reportsUsage {

@@ -196,7 +196,7 @@ func (engine *gpuEngine) removeSequence(call *Call) {
 func (settings GPU) ComputeMinTimes(call *Call, isHit bool) (latency, gpuTime time.Duration) {
 	promptCount, computedCount := call.countPromptTokens(), sharedTokenCount
 	if isHit {
-		computedCount += countPrefixTokens(call.PrefixKey) / blockTokenCount * blockTokenCount
+		computedCount += CountPrefixTokens(call.PrefixKey) / blockTokenCount * blockTokenCount
 	}
 	decodeCount := call.countOutputTokens() - 1
 	total := batch{

@@ -93,7 +93,7 @@ func (gpu *referenceGPU) executeIteration(settings GPU, admitNext func() bool) t
 			break
 		}
 		sequence := gpu.running[index]
-		promptCount, prefixCount := sequence.countPromptTokens(), countPrefixTokens(sequence.PrefixKey)
+		promptCount, prefixCount := sequence.countPromptTokens(), CountPrefixTokens(sequence.PrefixKey)
 		if sequence.generatedCount > 0 {
 			sequence.computedCount++
 			tokenCount++
@@ -206,7 +206,7 @@ func TestGPUMatchesPerIterationReference(t *testing.T) {
 		require.Equal(t, simulateReference(settings, script), results, "seed %d", seed)
 		for index, result := range results {
 			count := result.cachedTokenCount - sharedTokenCount
-			if count > 0 && count+blockTokenCount <= countPrefixTokens(script[index].PrefixKey) {
+			if count > 0 && count+blockTokenCount <= CountPrefixTokens(script[index].PrefixKey) {
 				partialHitCount++
 			}
 		}

@@ -20,14 +20,15 @@ const (
 	meanGPUTokenCount   = 2550
 )
 
-// countPrefixTokens is constant for an agent. Over all agents, its density rises linearly, with a mean of 2,211.
-func countPrefixTokens(prefixKey uint64) int {
+// CountPrefixTokens returns the length of an agent's stable prefix.
+// Over all agents, its probability density rises linearly, with a mean of 2,211.
+func CountPrefixTokens(prefixKey uint64) int {
 	fraction := float64(rand.NewPCG(prefixKey, prefixKey).Uint64()>>11) / (1 << 53)
 	return minPrefixTokenCount + int((maxPrefixTokenCount-minPrefixTokenCount+1)*math.Sqrt(fraction))
 }
 
 func (call *Call) countPromptTokens() int {
-	return sharedTokenCount + countPrefixTokens(call.PrefixKey) + changingTokenCount +
+	return sharedTokenCount + CountPrefixTokens(call.PrefixKey) + changingTokenCount +
 		neighborTokenCount*min(call.NeighborCount, MaxPromptNeighborCount)
 }
 

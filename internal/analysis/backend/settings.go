@@ -16,12 +16,14 @@ const (
 	OverloadShare = "share"
 )
 
+// MaxEndpointCount bounds Settings.EndpointCount.
+const MaxEndpointCount = 256
+
 const (
-	maxEndpointCount = 256
-	maxChangeCount   = 1000
-	maxCallCount     = 1e9
-	maxFactor        = 1000
-	maxSeconds       = 1e7
+	maxChangeCount = 1000
+	maxCallCount   = 1e9
+	maxFactor      = 1000
+	maxSeconds     = 1e7
 	// minPoolTokenCount holds the longest prompt and output.
 	minPoolTokenCount = 8192
 )
@@ -117,7 +119,7 @@ func (settings Settings) Validate() (key string, err error) {
 	}
 	limits := settings.Limits
 	fields := []field{
-		{"endpoints", float64(settings.EndpointCount), 1, maxEndpointCount},
+		{"endpoints", float64(settings.EndpointCount), 1, MaxEndpointCount},
 		{"concurrency", float64(settings.Concurrency), 1, maxCallCount},
 		{"batch_slowdown", settings.BatchSlowdown, 1, maxFactor},
 		{"limits.calls_per_second", limits.CallsPerSecond, 1.0 / maxFactor, maxCallCount},

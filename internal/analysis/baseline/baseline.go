@@ -1,5 +1,5 @@
 // Package baseline computes the wall times that a scheduler is compared with:
-// the lower bound, three forms of lockstep and the cluster rule. All of them
+// the lower bound, several forms of lockstep and the cluster rule. All of them
 // assume that only model calls take time, so an idle step takes neither time nor a slot.
 package baseline
 
@@ -31,8 +31,11 @@ type Times struct {
 	PinnedLockstep time.Duration
 	// SharedLockstep has a barrier after each step, and one queue in id order for all slots.
 	SharedLockstep time.Duration
-	// ReversingLockstep is SharedLockstep with a queue that reverses at each step, which is the best order for a cache.
+	// ReversingLockstep is SharedLockstep with a queue that reverses at each step, which has the most cache hits.
 	ReversingLockstep time.Duration
+	// LongestFirstLockstep reorders the calls of ReversingLockstep by sortLongestFirst. It keeps every hit, although
+	// a real lockstep can do so only by sending the misses to other endpoints.
+	LongestFirstLockstep time.Duration
 
 	hitCounts hitCounts
 }
@@ -49,6 +52,7 @@ func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache bac
 	var totalLatency, minTotalLatency time.Duration
 	var previous *workload.Frame
 	var finishTimes []time.Duration
+	var history durationHistory
 	callCount, unlimitedCache := 0, cache
 	unlimitedCache.AgentCount = min(cache.AgentCount, 1) * world.MaxAgentCount
 	plain, reversing, ideal := newSweep(cache, false), newSweep(cache, true), newSweep(unlimitedCache, false)
@@ -71,6 +75,11 @@ func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache bac
 			calls := reversing.executeStep(frame)
 			for index, slotCount := range slotCounts {
 				group.Go(func() { results[index].ReversingLockstep += computeSharedStep(calls, slotCount) })
+			}
+			sorted := slices.Clone(calls)
+			sortLongestFirst(sorted, frame, &history)
+			for index, slotCount := range slotCounts {
+				group.Go(func() { results[index].LongestFirstLockstep += computeSharedStep(sorted, slotCount) })
 			}
 		})
 		finishTimes = computeStartTimes(lockstep.NewGrid(rules, previous.Positions), finishTimes, frame)

@@ -32,9 +32,12 @@ func TestComputeTimesMatchesWorkedExample(t *testing.T) {
 	const unit = time.Microsecond
 	trace := newStationaryTrace(0, 10, 500)
 	require.Equal(t, []Times{
-		{1, 3, 9, 33 * unit, 19 * unit, 33 * unit, 33 * unit, 33 * unit, 33 * unit, hitCounts{}},
-		{2, 3, 9, 33 * unit, 19 * unit, 19 * unit, (10 + 9 + 10) * unit, (9 + 9 + 10) * unit, 28 * unit, hitCounts{}},
-		{5, 3, 9, 33 * unit, 19 * unit, 19 * unit, 27 * unit, 27 * unit, 27 * unit, hitCounts{}},
+		{1, 3, 9, 33 * unit, 19 * unit, 33 * unit, 33 * unit, 33 * unit, 33 * unit, 33 * unit, hitCounts{}},
+		{
+			2, 3, 9, 33 * unit, 19 * unit, 19 * unit, (10 + 9 + 10) * unit, (9 + 9 + 10) * unit, 28 * unit,
+			(9 + 10 + 10) * unit, hitCounts{},
+		},
+		{5, 3, 9, 33 * unit, 19 * unit, 19 * unit, 27 * unit, 27 * unit, 27 * unit, 27 * unit, hitCounts{}},
 	}, ComputeTimes(trace.Rules, slices.Values(trace.Frames), backend.Cache{}, 1, 2, 5))
 }
 
@@ -47,7 +50,9 @@ func TestOnlyAnIdleStepThatCanWakeDependsOnItsNeighbors(t *testing.T) {
 	} {
 		trace.Frames[2].Kinds[1], trace.Frames[2].LatencyMicroseconds[1] = kind, 0
 		require.Equal(t,
-			[]Times{{3, 3, 8, 24 * unit, expectedPath, expectedPath, 19 * unit, 19 * unit, 19 * unit, hitCounts{}}},
+			[]Times{{
+				3, 3, 8, 24 * unit, expectedPath, expectedPath, 19 * unit, 19 * unit, 19 * unit, 19 * unit, hitCounts{},
+			}},
 			ComputeTimes(trace.Rules, slices.Values(trace.Frames), backend.Cache{}, 3))
 		require.Equal(t, 19*unit, SimulateClusterRule(trace, 3))
 	}

@@ -1,6 +1,7 @@
 package baseline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ type sweep struct {
 type sweepCall struct {
 	agent   world.AgentIndex
 	latency time.Duration
+	isHit   bool
+	// estimate is a result of durationHistory.estimateLogDuration.
+	estimate float64
 }
 
 func newSweep(cache backend.Cache, isReversing bool) *sweep {
@@ -39,7 +43,7 @@ func (sweep *sweep) executeStep(frame *workload.Frame) []sweepCall {
 	sweep.calls = sweep.calls[:0]
 	for index, kind := range frame.Kinds {
 		if agent := world.AgentIndex(index); !kind.IsIdle() {
-			sweep.calls = append(sweep.calls, sweepCall{agent, frame.GetLatency(agent)})
+			sweep.calls = append(sweep.calls, sweepCall{agent: agent, latency: frame.GetLatency(agent)})
 		}
 	}
 	if sweep.isReversing && frame.Step%2 == 0 {
@@ -54,11 +58,34 @@ func (sweep *sweep) executeStep(frame *workload.Frame) []sweepCall {
 	for index, call := range sweep.calls {
 		if sweep.cachedAgents.Contains(call.agent) {
 			sweep.calls[index].latency = time.Duration(float64(call.latency) * sweep.hitLatencyRatio)
+			sweep.calls[index].isHit = true
 			sweep.hitCount++
 		}
 		sweep.cachedAgents.Add(call.agent, struct{}{})
 	}
 	return sweep.calls
+}
+
+// sortLongestFirst puts the misses before the hits, and in each group the agents that have been slow before the
+// others, so that few slots idle at the barrier. It then adds the calls to history.
+func sortLongestFirst(calls []sweepCall, frame *workload.Frame, history *durationHistory) {
+	history.startStep(len(frame.Kinds))
+	for index, call := range calls {
+		calls[index].estimate = history.estimateLogDuration(call.agent)
+	}
+	slices.SortFunc(calls, func(a, b sweepCall) int {
+		switch {
+		case a.isHit == b.isHit:
+			return cmp.Compare(b.estimate, a.estimate)
+		case a.isHit:
+			return 1
+		default:
+			return -1
+		}
+	})
+	for _, call := range calls {
+		history.addSample(call.agent, float64(frame.GetLatency(call.agent)))
+	}
 }
 
 // moveCachedAgentsFirst keeps the property of isReversing when idle steps change which agents call.

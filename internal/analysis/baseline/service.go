@@ -2,9 +2,11 @@ package baseline
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"outstep/internal/analysis/backend"
+	"outstep/internal/analysis/workload"
 	"outstep/internal/pb"
 )
 
@@ -32,8 +34,12 @@ func (service Service) GetTotalCache() backend.Cache {
 // Each is the larger of the time on an unlimited service and the time that the service's capacity requires. So a
 // baseline is never rejected, never times out and knows every endpoint's condition: no real one would be as fast.
 type Comparison struct {
-	LowerBound, CriticalPath                          float64
+	LowerBound, CriticalPath float64
+	// These three are 0 on a GPU backend.
 	PinnedLockstep, SharedLockstep, ReversingLockstep float64
+	// BestLockstep is the shortest time of any lockstep in this package. On a GPU backend, GPULockstep describes it.
+	BestLockstep float64
+	GPULockstep  GPULockstep
 	// Capacity, like LowerBound, assumes that with a cache of any size only an agent's first call misses.
 	Capacity backend.Capacity
 
@@ -41,7 +47,23 @@ type Comparison struct {
 	sweepLatencyFactor, minSweepSeconds float64
 }
 
-// CompareTimes takes times that were computed with CountUsableSlots and GetTotalCache.
+// CompareTrace returns a comparison for each of slotCounts, on any backend.
+func (service Service) CompareTrace(trace *workload.Trace, slotCounts ...int) (comparisons []Comparison) {
+	var usableCounts []int
+	for _, slotCount := range slotCounts {
+		usableCounts = append(usableCounts, service.CountUsableSlots(slotCount))
+	}
+	if service.Backend.HasGPU() {
+		return service.compareOnGPUs(trace, usableCounts)
+	}
+	frames := slices.Values(trace.Frames)
+	for _, times := range ComputeTimes(trace.Rules, frames, service.GetTotalCache(), usableCounts...) {
+		comparisons = append(comparisons, service.CompareTimes(times))
+	}
+	return comparisons
+}
+
+// CompareTimes takes times that were computed with CountUsableSlots and GetTotalCache, for a backend without a GPU.
 func (service Service) CompareTimes(times Times) Comparison {
 	callCount, hitRatio := float64(max(1, times.CallCount)), cmp.Or(service.Backend.Cache.HitLatencyRatio, 1)
 	getLatencyFactor := func(hitCount int) float64 {
@@ -59,11 +81,13 @@ func (service Service) CompareTimes(times Times) Comparison {
 	}
 	hits := times.hitCounts
 	return Comparison{
-		LowerBound:         getSeconds(times.LowerBound, hits.lowerBound),
-		CriticalPath:       times.CriticalPath.Seconds() * service.TimeScale,
-		PinnedLockstep:     getSeconds(times.PinnedLockstep, hits.lockstep),
-		SharedLockstep:     getSeconds(times.SharedLockstep, hits.lockstep),
-		ReversingLockstep:  getSeconds(times.ReversingLockstep, hits.reversingLockstep),
+		LowerBound:        getSeconds(times.LowerBound, hits.lowerBound),
+		CriticalPath:      times.CriticalPath.Seconds() * service.TimeScale,
+		PinnedLockstep:    getSeconds(times.PinnedLockstep, hits.lockstep),
+		SharedLockstep:    getSeconds(times.SharedLockstep, hits.lockstep),
+		ReversingLockstep: getSeconds(times.ReversingLockstep, hits.reversingLockstep),
+		BestLockstep: min(getSeconds(min(times.PinnedLockstep, times.SharedLockstep), hits.lockstep),
+			getSeconds(min(times.ReversingLockstep, times.LongestFirstLockstep), hits.reversingLockstep)),
 		Capacity:           computeCapacity(hits.lowerBound),
 		sweepLatencyFactor: getLatencyFactor(hits.lockstep), minSweepSeconds: getSeconds(0, hits.lockstep),
 	}

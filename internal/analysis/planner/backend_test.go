@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/cli/scenario"
 )
 
 func TestLowerBoundAccountsForTheBackend(t *testing.T) {
@@ -47,4 +49,15 @@ func TestSimulationReportsAPause(t *testing.T) {
 
 func TestSufficientSlotCountExcludesCallsThatWaitInTheBackend(t *testing.T) {
 	require.InDelta(t, 8, planTown(t, []int{100}, "model.stub.backend.concurrency=8").SufficientSlotCount, 2)
+}
+
+func TestSufficientSlotCountIsNearTheFastestForecast(t *testing.T) {
+	// Running calls evict the prefixes from this pool, so unlimited slots need not be the fastest.
+	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "model.stub.backend.gpu.pool_tokens=900000")
+	require.NoError(t, err)
+	trace, config := buildConfig(t, loaded)
+	plan, err := BuildPlan(t.Context(), trace, Options{Config: config, SlotCounts: []int{50}})
+	require.NoError(t, err)
+	config.SlotCount = plan.SufficientSlotCount
+	require.Less(t, simulateTrace(t, trace, config).WallSeconds, sufficientSlowdown*plan.Forecasts[0].WallSeconds)
 }

@@ -79,6 +79,9 @@ func CheckPilotTrace(trace *workload.Trace, pilotRules world.Rules, initialAgent
 
 // CheckTimeout returns an error if a call of trace would time out even on an idle endpoint.
 func CheckTimeout(trace *workload.Trace, config Config) error {
+	if config.Backend.HasGPU() {
+		return nil // the latencies of trace do not apply
+	}
 	timeout := config.Model.GetTimeout().AsDuration()
 	for _, frame := range trace.Frames {
 		seconds := float64(slices.Max(frame.LatencyMicroseconds)) / 1e6 * config.TimeScale

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -11,8 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/baseline"
 	"outstep/internal/analysis/workload"
+	"outstep/internal/world"
 )
 
 const (
@@ -28,6 +31,8 @@ const (
 	// trialBudget is the budget with which each speculation technique is tried.
 	trialBudget = 0.1
 )
+
+var errNoCompleteStep = errors.New("a plan needs at least one step that every agent has completed")
 
 // Options describes a plan. Config.SlotCount and Config.GetLatency are ignored.
 type Options struct {
@@ -47,9 +52,11 @@ type Options struct {
 
 // Plan is the forecast for one scenario.
 type Plan struct {
-	AgentCount         int `json:"agent_count"`
-	StepCount          int `json:"step_count"`
-	SimulatedStepCount int `json:"simulated_step_count"`
+	// Notice is backend.GPUNotice on a GPU backend.
+	Notice             string `json:"notice,omitzero"`
+	AgentCount         int    `json:"agent_count"`
+	StepCount          int    `json:"step_count"`
+	SimulatedStepCount int    `json:"simulated_step_count"`
 	// IdleStepCount counts the agent steps that need no call.
 	IdleStepCount int64 `json:"idle_steps"`
 	// StoredBytes is the size of one copy of all records, before compression.
@@ -59,15 +66,18 @@ type Plan struct {
 	// MeanParallelism the mean number of concurrent calls in that case.
 	UnlimitedSeconds float64 `json:"unlimited_slots_seconds"`
 	MeanParallelism  int     `json:"mean_parallelism"`
-	// SufficientSlotCount is the lowest count tried whose wall time is within 5% of UnlimitedSeconds.
+	// SufficientSlotCount is the lowest count tried whose wall time, sufficientSeconds, is within 5% of the shortest,
+	// which is UnlimitedSeconds unless too many calls slow the backend.
 	SufficientSlotCount int     `json:"sufficient_slots"`
 	Trials              []Trial `json:"trials"`
 	// Usage begins with the calls.
 	Usage []Usage `json:"usage"`
+
+	sufficientSeconds float64
 }
 
 // Forecast holds the simulated run and the computed baselines at one slot count.
-// The baselines have no overhead and make no extra calls.
+// The baselines have no overhead and make no extra calls. On a GPU backend, all but the best lockstep are 0.
 type Forecast struct {
 	SlotCount int `json:"slots"`
 	Outcome
@@ -75,6 +85,7 @@ type Forecast struct {
 	PinnedLockstepSeconds    float64 `json:"pinned_lockstep_seconds"`
 	SharedLockstepSeconds    float64 `json:"shared_lockstep_seconds"`
 	ReversingLockstepSeconds float64 `json:"reversing_lockstep_seconds"`
+	BestLockstepSeconds      float64 `json:"best_lockstep_seconds"`
 	ClusterRuleSeconds       float64 `json:"cluster_rule_seconds"`
 	// Cost includes the extra calls. It is nil without prices.
 	Cost *Cost `json:"cost"`
@@ -93,7 +104,7 @@ type Trial struct {
 // BuildPlan runs its simulations in parallel.
 func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Plan, error) {
 	if trace.LastStep <= trace.FirstStep {
-		return nil, errors.New("a plan needs at least one step that every agent has completed")
+		return nil, errNoCompleteStep
 	}
 	options.GetLatency = trace.GetLatency
 	if options.IsRecorded {
@@ -105,17 +116,20 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 		StoredBytes:   int64(trace.MeanRecordBytes * float64(trace.AgentCount*len(trace.Frames))),
 		Forecasts:     make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	if options.Backend.HasGPU() {
+		plan.Notice = backend.GPUNotice
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	startSimulation := func(config Config, slotCount int, outcome *Outcome) {
 		config.SlotCount = slotCount
 		group.Go(func() (err error) {
-			*outcome, err = Simulate(ctx, trace, config)
+			*outcome, err = Simulate(groupCtx, trace, config)
 			return err
 		})
 	}
 
-	group.Go(func() error { return plan.findSufficientSlotCount(ctx, trace, options.Config) })
+	group.Go(func() error { return plan.findSufficientSlotCount(groupCtx, trace, options.Config) })
 	for index, trial := range plan.Trials {
 		startSimulation(trial.applyTo(options.Config), slices.Max(options.SlotCounts), &plan.Trials[index].Outcome)
 	}
@@ -129,6 +143,12 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 
 	addBaselines()
+	for _, forecast := range plan.Forecasts {
+		err := plan.raiseSufficientSlotCount(ctx, trace, options.Config, forecast.SlotCount, forecast.WallSeconds)
+		if err != nil {
+			return nil, err
+		}
+	}
 	largest := plan.Forecasts[len(plan.Forecasts)-1]
 	for index, trial := range plan.Trials {
 		plan.Trials[index].IsRecommended = trial.WallSeconds < (1-minRecommendedGain)*largest.WallSeconds
@@ -144,14 +164,15 @@ func (plan *Plan) extrapolateTotals(stepCount int) {
 	scaleOutcome := func(outcome *Outcome) {
 		outcome.WallSeconds *= factor
 		scaleValues(factor, &outcome.CallCount, &outcome.HedgeCount, &outcome.HedgeWinCount, &outcome.PredictionCount,
-			&outcome.PredictionHitCount, &outcome.RejectionCount, &outcome.HitCount, &outcome.MissCount)
+			&outcome.PredictionHitCount, &outcome.RejectionCount, &outcome.HitCount, &outcome.MissCount,
+			&outcome.PromptTokenCount, &outcome.CachedTokenCount)
 	}
 	plan.UnlimitedSeconds *= factor
 	scaleValues(factor, &plan.StoredBytes, &plan.IdleStepCount)
 	for index := range plan.Forecasts {
 		forecast := &plan.Forecasts[index]
 		scaleOutcome(&forecast.Outcome)
-		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds,
+		scaleValues(factor, &forecast.LowerBoundSeconds, &forecast.PinnedLockstepSeconds, &forecast.BestLockstepSeconds,
 			&forecast.SharedLockstepSeconds, &forecast.ReversingLockstepSeconds, &forecast.ClusterRuleSeconds)
 	}
 	for index := range plan.Trials {
@@ -177,61 +198,77 @@ func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.T
 	}
 	plan.UnlimitedSeconds = unlimited.WallSeconds
 	plan.MeanParallelism = int(unlimited.SlotUse*float64(unlimitedSlotCount) + 0.5)
-	config.SlotCount = plan.MeanParallelism
+	plan.SufficientSlotCount, plan.sufficientSeconds = plan.MeanParallelism, math.Inf(1)
 	if !config.Backend.IsZero() {
 		// MeanParallelism includes the calls that wait in the backend, which need no slot.
-		config.SlotCount = int(sumMinLatencySeconds(trace, config) / max(unlimited.WallSeconds, 1e-9))
+		plan.SufficientSlotCount = int(sumMinLatencySeconds(trace, config) / max(unlimited.WallSeconds, 1e-9))
 	}
-	for {
-		config.SlotCount = min(unlimitedSlotCount, config.SlotCount+config.SlotCount/5+1)
-		plan.SufficientSlotCount = config.SlotCount
+	return plan.raiseSufficientSlotCount(ctx, trace, config, unlimitedSlotCount, unlimited.WallSeconds)
+}
+
+// raiseSufficientSlotCount adds slots until the wall time is near targetSeconds, which targetSlotCount attains.
+func (plan *Plan) raiseSufficientSlotCount(
+	ctx context.Context, trace *workload.Trace, config Config, targetSlotCount int, targetSeconds float64,
+) error {
+	for plan.sufficientSeconds > sufficientSlowdown*targetSeconds {
+		config.SlotCount = min(targetSlotCount, plan.SufficientSlotCount+plan.SufficientSlotCount/5+1)
 		outcome, err := Simulate(ctx, trace, config)
-		if err != nil || outcome.WallSeconds <= sufficientSlowdown*unlimited.WallSeconds {
+		if err != nil {
 			return err
 		}
+		plan.SufficientSlotCount, plan.sufficientSeconds = config.SlotCount, outcome.WallSeconds
 	}
+	return nil
 }
 
 // sumMinLatencySeconds returns the total latency if every call hits the cache of an idle endpoint.
 func sumMinLatencySeconds(trace *workload.Trace, config Config) (seconds float64) {
 	for _, frame := range trace.Frames[1:] {
-		for _, microseconds := range frame.LatencyMicroseconds {
-			seconds += float64(microseconds) / 1e6
+		for agent := range world.AgentIndex(trace.AgentCount) {
+			latency := frame.GetLatency(agent)
+			if config.Backend.HasGPU() && !frame.Kinds[agent].IsIdle() {
+				call := trace.BuildGPUCall(world.AgentStep{Agent: agent, Step: frame.Step}, 0, 0)
+				latency, _ = config.Backend.GPU.ComputeMinTimes(&call, true)
+			}
+			seconds += latency.Seconds()
 		}
 	}
 	return seconds * config.TimeScale * cmp.Or(config.Backend.Cache.HitLatencyRatio, 1)
 }
 
+func (config Config) getService() baseline.Service {
+	return baseline.Service{Model: config.Model, Backend: config.Backend, TimeScale: config.TimeScale}
+}
+
 // startBaselines returns a function that completes the plan once group has finished.
 func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, options Options) (addBaselines func()) {
-	service := baseline.Service{Model: options.Model, Backend: options.Backend, TimeScale: options.TimeScale}
-	slotCounts, clusterRuleTimes := make([]int, len(plan.Forecasts)), make([]time.Duration, len(plan.Forecasts))
-	for index, slotCount := range options.SlotCounts {
-		slotCounts[index] = service.CountUsableSlots(slotCount)
-		group.Go(func() error {
-			clusterRuleTimes[index] = baseline.SimulateClusterRule(trace, slotCounts[index])
-			return nil
-		})
+	service, clusterRuleTimes := options.getService(), make([]time.Duration, len(plan.Forecasts))
+	if !service.Backend.HasGPU() {
+		for index, slotCount := range options.SlotCounts {
+			group.Go(func() error {
+				clusterRuleTimes[index] = baseline.SimulateClusterRule(trace, service.CountUsableSlots(slotCount))
+				return nil
+			})
+		}
 	}
-	var times []baseline.Times
+	var comparisons []baseline.Comparison
 	group.Go(func() error {
-		times = baseline.ComputeTimes(trace.Rules, slices.Values(trace.Frames), service.GetTotalCache(), slotCounts...)
+		comparisons = service.CompareTrace(trace, options.SlotCounts...)
 		return nil
 	})
 	return func() {
-		var comparison baseline.Comparison
-		for index := range plan.Forecasts {
-			comparison = service.CompareTimes(times[index])
+		for index, comparison := range comparisons {
 			forecast := &plan.Forecasts[index]
 			forecast.LowerBoundSeconds = comparison.LowerBound
 			forecast.PinnedLockstepSeconds = comparison.PinnedLockstep
 			forecast.SharedLockstepSeconds = comparison.SharedLockstep
 			forecast.ReversingLockstepSeconds = comparison.ReversingLockstep
+			forecast.BestLockstepSeconds = comparison.BestLockstep
 			forecast.ClusterRuleSeconds = comparison.ConvertClusterRule(clusterRuleTimes[index])
 			forecast.Progress = forecast.tracker.ComputeProgress(comparison.Capacity)
 		}
 		for index, trial := range plan.Trials {
-			plan.Trials[index].Progress = trial.tracker.ComputeProgress(comparison.Capacity)
+			plan.Trials[index].Progress = trial.tracker.ComputeProgress(comparisons[len(comparisons)-1].Capacity)
 		}
 	}
 }

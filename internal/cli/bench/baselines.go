@@ -2,9 +2,7 @@ package bench
 
 import (
 	"context"
-	"iter"
 	"log/slog"
-	"slices"
 	"sync"
 
 	"outstep/internal/analysis/baseline"
@@ -22,28 +20,34 @@ func compareBaselines(ctx context.Context, config Config, report *Report) error 
 	if err != nil {
 		return err
 	}
-	if report.AgentCount*report.StepCount > planner.MaxAgentStepCount {
-		compareComputedTimes(config, generator.GenerateFrames(), report)
+	spec := config.Scenario.Spec
+	service := baseline.Service{Model: spec.Model, Backend: report.Backend, TimeScale: report.TimeScale}
+	if !report.canHoldTrace() {
+		report.addComparison(service.CompareTimes(baseline.ComputeTimes(spec.GetRules(), generator.GenerateFrames(),
+			service.GetTotalCache(), service.CountUsableSlots(config.SlotCount))[0]))
 		return nil
 	}
 	trace := generator.GenerateTrace()
 	var group sync.WaitGroup
-	group.Go(func() { compareComputedTimes(config, slices.Values(trace.Frames), report) })
+	group.Go(func() { report.addComparison(service.CompareTrace(trace, config.SlotCount)[0]) })
 	compareSimulation(ctx, config, trace, report)
 	group.Wait()
 	return ctx.Err()
 }
 
-func compareComputedTimes(config Config, frames iter.Seq[*workload.Frame], report *Report) {
-	spec := config.Scenario.Spec
-	service := baseline.Service{Model: spec.Model, Backend: report.Backend, TimeScale: report.TimeScale}
-	comparison := service.CompareTimes(baseline.ComputeTimes(spec.GetRules(), frames,
-		service.GetTotalCache(), service.CountUsableSlots(config.SlotCount))[0])
+// canHoldTrace reports whether all frames of the run fit in memory.
+func (report *Report) canHoldTrace() bool {
+	return report.AgentCount*report.StepCount <= planner.MaxAgentStepCount
+}
+
+func (report *Report) addComparison(comparison baseline.Comparison) {
 	report.Progress = report.progressTracker.ComputeProgress(comparison.Capacity)
 	report.LowerBoundSeconds, report.CriticalPathSeconds = comparison.LowerBound, comparison.CriticalPath
 	report.PinnedLockstepSeconds, report.SharedLockstepSeconds = comparison.PinnedLockstep, comparison.SharedLockstep
 	report.ReversingLockstepSeconds = comparison.ReversingLockstep
 	report.ReversingSpeedup = report.ReversingLockstepSeconds / report.WallSeconds
+	report.BestLockstepSeconds, report.GPULockstep = comparison.BestLockstep, comparison.GPULockstep
+	report.BestSpeedup = report.BestLockstepSeconds / report.WallSeconds
 	report.Efficiency = report.LowerBoundSeconds / report.WallSeconds
 	report.PinnedSpeedup = report.PinnedLockstepSeconds / report.WallSeconds
 	report.SharedSpeedup = report.SharedLockstepSeconds / report.WallSeconds

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"reflect"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/baseline"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/scenario"
@@ -63,6 +64,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		WorkerCount: config.WorkerCount, SlotCount: config.SlotCount,
 		progressTracker: baseline.NewProgressTracker(int(spec.AgentCount)),
 	}
+	if report.Backend.HasGPU() {
+		report.Notice = backend.GPUNotice
+	}
 	if config.MeasureDispatch {
 		if _, err := swapStubTimings(ctx, config.StubURLs, getLastTimedStep(spec)); err != nil {
 			return nil, err
@@ -79,6 +83,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	report.RejectionCount = after.RejectionCount - before.RejectionCount
 	report.HitCount, report.MissCount = after.HitCount-before.HitCount, after.MissCount-before.MissCount
+	report.PromptTokenCount = after.PromptTokenCount - before.PromptTokenCount
+	report.CachedTokenCount = after.CachedTokenCount - before.CachedTokenCount
 	report.CallCount = after.CallCount - before.CallCount - report.RejectionCount
 	report.CanceledCallCount = after.CanceledCount - before.CanceledCount
 	report.DuplicateCallCount = report.CallCount - report.countRequiredCalls()
@@ -102,8 +108,8 @@ func checkBackend(statistics stub.Statistics, urlCount int) error {
 	if count := settings.CountEndpoints(); !settings.IsZero() && count != urlCount {
 		return fmt.Errorf("the stub's backend has %d endpoints, but %d are listed", count, urlCount)
 	}
-	if statistics.CallCount > 0 && (settings.Cache.AgentCount > 0 || len(settings.Changes) > 0) {
-		return fmt.Errorf("the stub has already received %d calls, but backend.cache must start empty "+
+	if statistics.CallCount > 0 && (settings.Cache.AgentCount > 0 || settings.HasGPU() || len(settings.Changes) > 0) {
+		return fmt.Errorf("the stub has already received %d calls, but the backend's cache must start empty "+
 			"and backend.changes count from the first call; restart the stub", statistics.CallCount)
 	}
 	return nil

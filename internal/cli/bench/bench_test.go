@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 
 	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/lockstep"
+	"outstep/internal/analysis/planner"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
@@ -102,11 +105,39 @@ func TestRunReportsCallsAndBaselines(t *testing.T) {
 	require.Contains(t, text.String(), "all 120 records equal lockstep")
 }
 
+func TestStubAndPlannerSubmitEqualPromptsToAGPU(t *testing.T) {
+	settings := backend.Settings{GPU: backend.GPU{PoolTokenCount: backend.DefaultPoolTokenCount}}
+	handler, seenBodies := stub.NewHandlers(stub.Options{TimeScale: 0.001, Backend: settings})[0], sync.Map{}
+	report, err := runOnStub(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		_, isDuplicate := seenBodies.LoadOrStore(string(body), true)
+		if !isDuplicate || request.Method != http.MethodPost {
+			handler.ServeHTTP(writer, request)
+		}
+	}), slices.Clone)
+	require.NoError(t, err)
+	require.IsIncreasing(t, []float64{0, report.LowerBoundSeconds, report.NoOverheadSeconds})
+	var text strings.Builder
+	require.NoError(t, report.WriteText(&text))
+	require.Regexp(t, `(?s)not measured on a GPU.*cached prompt tokens +7.*best lockstep`, text.String())
+
+	loaded, err := scenario.Load("../../../examples/quickstart.yaml", "steps=5", "agents.generate.count=20")
+	require.NoError(t, err)
+	trace, err := workload.GenerateTrace(loaded.Spec, loaded.Agents)
+	require.NoError(t, err)
+	outcome, err := planner.Simulate(t.Context(), trace,
+		planner.Config{SlotCount: 4, WorkerSlotCount: 4, Model: loaded.Spec.Model, Backend: settings, TimeScale: 1})
+	require.NoError(t, err)
+	require.Equal(t, outcome.Counters, report.Counters)
+}
+
 func TestRunRefusesABackendThatRetainsStateFromAnEarlierRun(t *testing.T) {
 	keepRecords := func(records []world.Record) []world.Record { return records }
 	for _, settings := range []backend.Settings{
 		{Cache: backend.Cache{AgentCount: 20, HitLatencyRatio: 0.35}},
 		{Changes: []backend.Change{{Slowdown: 2}}},
+		{GPU: backend.GPU{PoolTokenCount: backend.DefaultPoolTokenCount}},
 	} {
 		service := stub.NewHandlers(stub.Options{TimeScale: 0.0001, Backend: settings})[0]
 		_, err := runOnStub(t, service, keepRecords)

@@ -23,6 +23,8 @@ type Report struct {
 	SlotCount  int `json:"slots"`
 	MaxSkew    int `json:"max_skew"`
 	stub.Options
+	// Notice is backend.GPUNotice on a GPU backend.
+	Notice           string  `json:"notice,omitzero"`
 	HedgeBudget      float64 `json:"hedging_budget"`
 	PredictionBudget float64 `json:"prediction_budget"`
 	ServerCount      int     `json:"servers"`
@@ -47,6 +49,11 @@ type Report struct {
 
 	ReversingLockstepSeconds float64 `json:"computed_reversing_lockstep_seconds"`
 	ReversingSpeedup         float64 `json:"speedup_over_reversing_lockstep"`
+
+	// A GPU backend has no other lockstep than the best, which GPULockstep describes.
+	BestLockstepSeconds float64              `json:"computed_best_lockstep_seconds"`
+	BestSpeedup         float64              `json:"speedup_over_best_lockstep"`
+	GPULockstep         baseline.GPULockstep `json:"best_lockstep,omitzero"`
 
 	// NoOverheadSeconds is the wall time of the same scoreboard and dispatcher in virtual time, where only calls
 	// take time, or 0 if that was not simulated. OverheadShare is WallSeconds / NoOverheadSeconds - 1.
@@ -82,8 +89,13 @@ func (report *Report) countRequiredCalls() int64 {
 	return int64(report.AgentCount*report.StepCount) - report.IdleStepCount
 }
 
-// hasBaselines is false if nothing but outstep takes time.
-func (report *Report) hasBaselines() bool { return report.TimeScale > 0 || !report.Backend.IsZero() }
+// hasBaselines is false if nothing but outstep takes time, or if the baselines need a trace that is too large.
+func (report *Report) hasBaselines() bool {
+	if report.Backend.HasGPU() {
+		return report.canHoldTrace()
+	}
+	return report.TimeScale > 0 || !report.Backend.IsZero()
+}
 
 // Distribution summarizes latency samples by nearest-rank percentiles.
 type Distribution struct {
@@ -134,6 +146,10 @@ func (report *Report) WriteText(output io.Writer) error {
 		}
 		writeRow("backend", "%s", encoded)
 	}
+	if report.Backend.HasGPU() {
+		writeRow("notice", "%s", report.Notice)
+		writeRow("cached prompt tokens", "%.1f%%", 100*report.GetCachedShare())
+	}
 	writeRow("cluster", "servers %d, shards %d, replicas %d, workers %d, slots %d",
 		report.ServerCount, report.ShardCount, report.ReplicaCount, report.WorkerCount, report.SlotCount)
 	writeRow("wall time", "%.2f s, after %.2f s to submit", report.WallSeconds, report.SubmitSeconds)
@@ -146,10 +162,15 @@ func (report *Report) WriteText(output io.Writer) error {
 			writeRow("without overhead (computed)", "%.2f s; measured %+.1f%%",
 				report.NoOverheadSeconds, 100*report.OverheadShare)
 		}
-		writeRow("pinned lockstep (computed)", "%.2f s; speedup %.2fx",
-			report.PinnedLockstepSeconds, report.PinnedSpeedup)
-		writeRow("shared lockstep (computed)", "%.2f s; speedup %.2fx",
-			report.SharedLockstepSeconds, report.SharedSpeedup)
+		writeRow("best lockstep (computed)", "%.2f s; speedup %.2fx", report.BestLockstepSeconds, report.BestSpeedup)
+		if report.Backend.HasGPU() {
+			writeRow("settings of that lockstep", "%s", report.GPULockstep)
+		} else {
+			writeRow("pinned lockstep (computed)", "%.2f s; speedup %.2fx",
+				report.PinnedLockstepSeconds, report.PinnedSpeedup)
+			writeRow("shared lockstep (computed)", "%.2f s; speedup %.2fx",
+				report.SharedLockstepSeconds, report.SharedSpeedup)
+		}
 		if report.Backend.Cache.AgentCount > 0 {
 			writeRow("reversing lockstep (computed)", "%.2f s; speedup %.2fx",
 				report.ReversingLockstepSeconds, report.ReversingSpeedup)
