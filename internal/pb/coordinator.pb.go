@@ -1365,6 +1365,104 @@ func (x *LiveMap) GetClocks() []int32 {
 	return nil
 }
 
+type FindWorkersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WorkerIds     []uint64               `protobuf:"fixed64,1,rep,packed,name=worker_ids,json=workerIds,proto3" json:"worker_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindWorkersRequest) Reset() {
+	*x = FindWorkersRequest{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindWorkersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindWorkersRequest) ProtoMessage() {}
+
+func (x *FindWorkersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindWorkersRequest.ProtoReflect.Descriptor instead.
+func (*FindWorkersRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindWorkersRequest) GetWorkerIds() []uint64 {
+	if x != nil {
+		return x.WorkerIds
+	}
+	return nil
+}
+
+// WorkerPresence omits the workers of which the server has no record.
+type WorkerPresence struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ConnectedIds []uint64               `protobuf:"fixed64,1,rep,packed,name=connected_ids,json=connectedIds,proto3" json:"connected_ids,omitempty"`
+	// Their streams to the server have ended, and they have had time to reconnect.
+	DisconnectedIds []uint64 `protobuf:"fixed64,2,rep,packed,name=disconnected_ids,json=disconnectedIds,proto3" json:"disconnected_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *WorkerPresence) Reset() {
+	*x = WorkerPresence{}
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerPresence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerPresence) ProtoMessage() {}
+
+func (x *WorkerPresence) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_coordinator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerPresence.ProtoReflect.Descriptor instead.
+func (*WorkerPresence) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_coordinator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WorkerPresence) GetConnectedIds() []uint64 {
+	if x != nil {
+		return x.ConnectedIds
+	}
+	return nil
+}
+
+func (x *WorkerPresence) GetDisconnectedIds() []uint64 {
+	if x != nil {
+		return x.DisconnectedIds
+	}
+	return nil
+}
+
 var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
@@ -1484,7 +1582,13 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\aLiveMap\x12\f\n" +
 	"\x01x\x18\x01 \x03(\x05R\x01x\x12\f\n" +
 	"\x01y\x18\x02 \x03(\x05R\x01y\x12\x16\n" +
-	"\x06clocks\x18\x03 \x03(\x05R\x06clocks*\xa1\x01\n" +
+	"\x06clocks\x18\x03 \x03(\x05R\x06clocks\"3\n" +
+	"\x12FindWorkersRequest\x12\x1d\n" +
+	"\n" +
+	"worker_ids\x18\x01 \x03(\x06R\tworkerIds\"`\n" +
+	"\x0eWorkerPresence\x12#\n" +
+	"\rconnected_ids\x18\x01 \x03(\x06R\fconnectedIds\x12)\n" +
+	"\x10disconnected_ids\x18\x02 \x03(\x06R\x0fdisconnectedIds*\xa1\x01\n" +
 	"\tRunAction\x12\x1a\n" +
 	"\x16RUN_ACTION_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10RUN_ACTION_PAUSE\x10\x01\x12\x15\n" +
@@ -1506,7 +1610,7 @@ func file_outstep_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_outstep_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(RunAction)(0),              // 0: outstep.v1.RunAction
 	(*SubmitRequest)(nil),       // 1: outstep.v1.SubmitRequest
@@ -1526,23 +1630,25 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*Explanation)(nil),         // 15: outstep.v1.Explanation
 	(*GetLiveMapRequest)(nil),   // 16: outstep.v1.GetLiveMapRequest
 	(*LiveMap)(nil),             // 17: outstep.v1.LiveMap
-	nil,                         // 18: outstep.v1.SettleRerunRequest.UsageEntry
-	(*RunSpec)(nil),             // 19: outstep.v1.RunSpec
-	(*Run)(nil),                 // 20: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 21: google.protobuf.Duration
+	(*FindWorkersRequest)(nil),  // 18: outstep.v1.FindWorkersRequest
+	(*WorkerPresence)(nil),      // 19: outstep.v1.WorkerPresence
+	nil,                         // 20: outstep.v1.SettleRerunRequest.UsageEntry
+	(*RunSpec)(nil),             // 21: outstep.v1.RunSpec
+	(*Run)(nil),                 // 22: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
-	19, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
+	21, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	20, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	18, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	22, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	20, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
 	0,  // 4: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
 	12, // 5: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
-	21, // 6: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	23, // 6: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
 	13, // 7: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
 	11, // 8: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	21, // 9: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
-	21, // 10: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	23, // 9: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	23, // 10: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
 	13, // 11: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
@@ -1563,7 +1669,7 @@ func file_outstep_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_coordinator_proto_rawDesc), len(file_outstep_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

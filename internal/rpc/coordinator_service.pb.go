@@ -27,7 +27,7 @@ var File_outstep_v1_coordinator_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_service_proto_rawDesc = "" +
 	"\n" +
 	"$outstep/v1/coordinator_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17outstep/v1/backup.proto\x1a\x1coutstep/v1/coordinator.proto\x1a\x14outstep/v1/run.proto\x1a\x15outstep/v1/work.proto2\xcf\x05\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17outstep/v1/backup.proto\x1a\x1coutstep/v1/coordinator.proto\x1a\x14outstep/v1/run.proto\x1a\x15outstep/v1/work.proto2\x9a\x06\n" +
 	"\x12CoordinatorService\x12I\n" +
 	"\bSchedule\x12\x19.outstep.v1.WorkerMessage\x1a\x1e.outstep.v1.CoordinatorMessage(\x010\x01\x12A\n" +
 	"\x06Submit\x12\x19.outstep.v1.SubmitRequest\x1a\x1a.outstep.v1.SubmitResponse(\x01\x12C\n" +
@@ -40,7 +40,8 @@ const file_outstep_v1_coordinator_service_proto_rawDesc = "" +
 	"\vGetActivity\x12\x1e.outstep.v1.GetActivityRequest\x1a\x14.outstep.v1.Activity\x12H\n" +
 	"\fExplainAgent\x12\x1f.outstep.v1.ExplainAgentRequest\x1a\x17.outstep.v1.Explanation\x12@\n" +
 	"\n" +
-	"GetLiveMap\x12\x1d.outstep.v1.GetLiveMapRequest\x1a\x13.outstep.v1.LiveMapB\x16Z\x14outstep/internal/rpcb\x06proto3"
+	"GetLiveMap\x12\x1d.outstep.v1.GetLiveMapRequest\x1a\x13.outstep.v1.LiveMap\x12I\n" +
+	"\vFindWorkers\x12\x1e.outstep.v1.FindWorkersRequest\x1a\x1a.outstep.v1.WorkerPresenceB\x16Z\x14outstep/internal/rpcb\x06proto3"
 
 var file_outstep_v1_coordinator_service_proto_goTypes = []any{
 	(*pb.WorkerMessage)(nil),       // 0: outstep.v1.WorkerMessage
@@ -53,14 +54,16 @@ var file_outstep_v1_coordinator_service_proto_goTypes = []any{
 	(*pb.GetActivityRequest)(nil),  // 7: outstep.v1.GetActivityRequest
 	(*pb.ExplainAgentRequest)(nil), // 8: outstep.v1.ExplainAgentRequest
 	(*pb.GetLiveMapRequest)(nil),   // 9: outstep.v1.GetLiveMapRequest
-	(*pb.CoordinatorMessage)(nil),  // 10: outstep.v1.CoordinatorMessage
-	(*pb.SubmitResponse)(nil),      // 11: outstep.v1.SubmitResponse
-	(*emptypb.Empty)(nil),          // 12: google.protobuf.Empty
-	(*pb.RewindResponse)(nil),      // 13: outstep.v1.RewindResponse
-	(*pb.Reservation)(nil),         // 14: outstep.v1.Reservation
-	(*pb.Activity)(nil),            // 15: outstep.v1.Activity
-	(*pb.Explanation)(nil),         // 16: outstep.v1.Explanation
-	(*pb.LiveMap)(nil),             // 17: outstep.v1.LiveMap
+	(*pb.FindWorkersRequest)(nil),  // 10: outstep.v1.FindWorkersRequest
+	(*pb.CoordinatorMessage)(nil),  // 11: outstep.v1.CoordinatorMessage
+	(*pb.SubmitResponse)(nil),      // 12: outstep.v1.SubmitResponse
+	(*emptypb.Empty)(nil),          // 13: google.protobuf.Empty
+	(*pb.RewindResponse)(nil),      // 14: outstep.v1.RewindResponse
+	(*pb.Reservation)(nil),         // 15: outstep.v1.Reservation
+	(*pb.Activity)(nil),            // 16: outstep.v1.Activity
+	(*pb.Explanation)(nil),         // 17: outstep.v1.Explanation
+	(*pb.LiveMap)(nil),             // 18: outstep.v1.LiveMap
+	(*pb.WorkerPresence)(nil),      // 19: outstep.v1.WorkerPresence
 }
 var file_outstep_v1_coordinator_service_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.CoordinatorService.Schedule:input_type -> outstep.v1.WorkerMessage
@@ -73,18 +76,20 @@ var file_outstep_v1_coordinator_service_proto_depIdxs = []int32{
 	7,  // 7: outstep.v1.CoordinatorService.GetActivity:input_type -> outstep.v1.GetActivityRequest
 	8,  // 8: outstep.v1.CoordinatorService.ExplainAgent:input_type -> outstep.v1.ExplainAgentRequest
 	9,  // 9: outstep.v1.CoordinatorService.GetLiveMap:input_type -> outstep.v1.GetLiveMapRequest
-	10, // 10: outstep.v1.CoordinatorService.Schedule:output_type -> outstep.v1.CoordinatorMessage
-	11, // 11: outstep.v1.CoordinatorService.Submit:output_type -> outstep.v1.SubmitResponse
-	11, // 12: outstep.v1.CoordinatorService.Restore:output_type -> outstep.v1.SubmitResponse
-	12, // 13: outstep.v1.CoordinatorService.ControlRun:output_type -> google.protobuf.Empty
-	13, // 14: outstep.v1.CoordinatorService.Rewind:output_type -> outstep.v1.RewindResponse
-	14, // 15: outstep.v1.CoordinatorService.ReserveRerun:output_type -> outstep.v1.Reservation
-	12, // 16: outstep.v1.CoordinatorService.SettleRerun:output_type -> google.protobuf.Empty
-	15, // 17: outstep.v1.CoordinatorService.GetActivity:output_type -> outstep.v1.Activity
-	16, // 18: outstep.v1.CoordinatorService.ExplainAgent:output_type -> outstep.v1.Explanation
-	17, // 19: outstep.v1.CoordinatorService.GetLiveMap:output_type -> outstep.v1.LiveMap
-	10, // [10:20] is the sub-list for method output_type
-	0,  // [0:10] is the sub-list for method input_type
+	10, // 10: outstep.v1.CoordinatorService.FindWorkers:input_type -> outstep.v1.FindWorkersRequest
+	11, // 11: outstep.v1.CoordinatorService.Schedule:output_type -> outstep.v1.CoordinatorMessage
+	12, // 12: outstep.v1.CoordinatorService.Submit:output_type -> outstep.v1.SubmitResponse
+	12, // 13: outstep.v1.CoordinatorService.Restore:output_type -> outstep.v1.SubmitResponse
+	13, // 14: outstep.v1.CoordinatorService.ControlRun:output_type -> google.protobuf.Empty
+	14, // 15: outstep.v1.CoordinatorService.Rewind:output_type -> outstep.v1.RewindResponse
+	15, // 16: outstep.v1.CoordinatorService.ReserveRerun:output_type -> outstep.v1.Reservation
+	13, // 17: outstep.v1.CoordinatorService.SettleRerun:output_type -> google.protobuf.Empty
+	16, // 18: outstep.v1.CoordinatorService.GetActivity:output_type -> outstep.v1.Activity
+	17, // 19: outstep.v1.CoordinatorService.ExplainAgent:output_type -> outstep.v1.Explanation
+	18, // 20: outstep.v1.CoordinatorService.GetLiveMap:output_type -> outstep.v1.LiveMap
+	19, // 21: outstep.v1.CoordinatorService.FindWorkers:output_type -> outstep.v1.WorkerPresence
+	11, // [11:22] is the sub-list for method output_type
+	0,  // [0:11] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

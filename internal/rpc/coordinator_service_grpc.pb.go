@@ -31,6 +31,7 @@ const (
 	CoordinatorService_GetActivity_FullMethodName  = "/outstep.v1.CoordinatorService/GetActivity"
 	CoordinatorService_ExplainAgent_FullMethodName = "/outstep.v1.CoordinatorService/ExplainAgent"
 	CoordinatorService_GetLiveMap_FullMethodName   = "/outstep.v1.CoordinatorService/GetLiveMap"
+	CoordinatorService_FindWorkers_FullMethodName  = "/outstep.v1.CoordinatorService/FindWorkers"
 )
 
 // CoordinatorServiceClient is the client API for CoordinatorService service.
@@ -55,6 +56,8 @@ type CoordinatorServiceClient interface {
 	GetActivity(ctx context.Context, in *pb.GetActivityRequest, opts ...grpc.CallOption) (*pb.Activity, error)
 	ExplainAgent(ctx context.Context, in *pb.ExplainAgentRequest, opts ...grpc.CallOption) (*pb.Explanation, error)
 	GetLiveMap(ctx context.Context, in *pb.GetLiveMapRequest, opts ...grpc.CallOption) (*pb.LiveMap, error)
+	// Every server answers this one, about its own connections.
+	FindWorkers(ctx context.Context, in *pb.FindWorkersRequest, opts ...grpc.CallOption) (*pb.WorkerPresence, error)
 }
 
 type coordinatorServiceClient struct {
@@ -174,6 +177,16 @@ func (c *coordinatorServiceClient) GetLiveMap(ctx context.Context, in *pb.GetLiv
 	return out, nil
 }
 
+func (c *coordinatorServiceClient) FindWorkers(ctx context.Context, in *pb.FindWorkersRequest, opts ...grpc.CallOption) (*pb.WorkerPresence, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.WorkerPresence)
+	err := c.cc.Invoke(ctx, CoordinatorService_FindWorkers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorServiceServer is the server API for CoordinatorService service.
 // All implementations must embed UnimplementedCoordinatorServiceServer
 // for forward compatibility.
@@ -196,6 +209,8 @@ type CoordinatorServiceServer interface {
 	GetActivity(context.Context, *pb.GetActivityRequest) (*pb.Activity, error)
 	ExplainAgent(context.Context, *pb.ExplainAgentRequest) (*pb.Explanation, error)
 	GetLiveMap(context.Context, *pb.GetLiveMapRequest) (*pb.LiveMap, error)
+	// Every server answers this one, about its own connections.
+	FindWorkers(context.Context, *pb.FindWorkersRequest) (*pb.WorkerPresence, error)
 	mustEmbedUnimplementedCoordinatorServiceServer()
 }
 
@@ -235,6 +250,9 @@ func (UnimplementedCoordinatorServiceServer) ExplainAgent(context.Context, *pb.E
 }
 func (UnimplementedCoordinatorServiceServer) GetLiveMap(context.Context, *pb.GetLiveMapRequest) (*pb.LiveMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetLiveMap not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) FindWorkers(context.Context, *pb.FindWorkersRequest) (*pb.WorkerPresence, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindWorkers not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) mustEmbedUnimplementedCoordinatorServiceServer() {}
 func (UnimplementedCoordinatorServiceServer) testEmbeddedByValue()                            {}
@@ -404,6 +422,24 @@ func _CoordinatorService_GetLiveMap_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CoordinatorService_FindWorkers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.FindWorkersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServiceServer).FindWorkers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CoordinatorService_FindWorkers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServiceServer).FindWorkers(ctx, req.(*pb.FindWorkersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // CoordinatorService_ServiceDesc is the grpc.ServiceDesc for CoordinatorService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -438,6 +474,10 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetLiveMap",
 			Handler:    _CoordinatorService_GetLiveMap_Handler,
+		},
+		{
+			MethodName: "FindWorkers",
+			Handler:    _CoordinatorService_FindWorkers_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 
 	"outstep/internal/filelimit"
 	"outstep/internal/pb"
@@ -107,7 +108,8 @@ func runNode(ctx context.Context, config Config) error {
 	cluster.SetLocalService(shardService)
 	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster, config.Tuning.Coordinator)
 
-	grpcServer := transport.NewServer(config.Security, host.GetIdentity, router.GetRelayOptions()...)
+	grpcServer := transport.NewServer(config.Security, host.GetIdentity, append(router.GetRelayOptions(),
+		grpc.ChainStreamInterceptor(coordinatorService.TrackWorkerStream))...)
 	defer grpcServer.Stop()
 	host.Register(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)

@@ -110,14 +110,15 @@ func Run(ctx context.Context, config Config) error {
 
 // runWorker drains once drainRequested is closed, and abandons its calls if ctx ends.
 func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Config, limits calltable.Limits) error {
-	router, err := routing.NewWorkerRouter(config.Servers, config.Security)
+	id := rand.Uint64() | 1
+	router, err := routing.NewWorkerRouter(id, config.Servers, config.Security)
 	if err != nil {
 		return err
 	}
 	defer router.Close()
 
 	worker := &worker{
-		config: config, id: rand.Uint64() | 1, router: router,
+		config: config, id: id, router: router,
 		messageReady: contexts.NewSignal(), table: calltable.New(limits),
 		privateValues: newPrivateCache(getPrivateCacheBytes(config.SlotCount)),
 	}

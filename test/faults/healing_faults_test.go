@@ -14,17 +14,13 @@ const shortHealingDelay = 2 * time.Second
 
 var (
 	withHealing = options{healingDelay: shortHealingDelay, hasMoves: true}
-	// Random faults stop majorities and kill workers, and their declared outages end before the recovery from that.
-	withConstantHealing = options{
-		serverBinary: faultyServerBinary, healingDelay: 500 * time.Millisecond, hasMoves: true,
-		maxSavingPause: maxStall,
-	}
 	// Without regard to these zones, every shard of sixOnSix would have two replicas in one of them.
 	withZones = options{healingDelay: shortHealingDelay, hasMoves: true, zones: []string{"a", "a", "b", "b", "c", "c"}}
 )
 
 var healingCases = []targetedFault{
-	{fault{"random_overlapping_with_healing", injectRandomFaults, withConstantHealing},
+	{fault{"random_overlapping_with_healing", injectRandomFaults,
+		options{serverBinary: faultyServerBinary, healingDelay: 500 * time.Millisecond, hasMoves: true}},
 		listPlazas(varyingModel, fiveOnFive, topology{3, 6, 5})},
 	{fault{"three_servers_crash_for_good", func(h *harness) { loseThreeServers(h, syscall.SIGKILL) }, withHealing},
 		listPlazas(varyingModel, sixOnSix)},
@@ -35,6 +31,16 @@ var healingCases = []targetedFault{
 	{fault{"zone_outages", loseZones, withZones}, listPlazas(varyingModel, sixOnSix)},
 	{fault{"brief_outages", interruptServersBriefly, options{healingDelay: 5 * outageDuration}},
 		listPlazas(varyingModel, sixOnSix)},
+}
+
+var jointCrashCases = []targetedFault{
+	{fault{"coordinator_and_worker_crash", crashCoordinatorAndWorker, options{}}, listPlazas(varyingModel, oneOnThree)},
+}
+
+// crashCoordinatorAndWorker leaves no coordinator that has seen the worker's session end.
+func crashCoordinatorAndWorker(h *harness) {
+	h.allowOneDuplicatePerAgent()
+	killServers(h, h.findLeader(), h.Workers[0])
 }
 
 // loseCoordinator sends signal to the coordinator, and returns it once its replicas have been rebuilt elsewhere.

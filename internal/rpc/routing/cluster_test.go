@@ -153,7 +153,7 @@ func (cluster *testCluster) startWorker(serverIDs ...uint64) <-chan *Link {
 	for _, id := range serverIDs {
 		addresses = append(addresses, cluster.getProxy(workerID, id).Address)
 	}
-	router, err := NewWorkerRouter(addresses, transport.Security{})
+	router, err := NewWorkerRouter(1, addresses, transport.Security{})
 	require.NoError(cluster.t, err)
 	cluster.t.Cleanup(router.Close)
 	links := make(chan *Link, 100)

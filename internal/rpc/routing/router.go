@@ -134,9 +134,9 @@ func (router *Router) getServers() []*server {
 }
 
 // NewWorkerRouter returns a router that dials addresses, and learns the routes and the other servers from them.
-func NewWorkerRouter(addresses []string, security transport.Security) (*Router, error) {
+func NewWorkerRouter(workerID uint64, addresses []string, security transport.Security) (*Router, error) {
 	router := &Router{rejected: make(chan struct{})}
-	router.ctx, router.cancel = context.WithCancel(context.Background())
+	router.ctx, router.cancel = context.WithCancel(addWorkerID(context.Background(), workerID))
 	var err error
 	if router.routes, err = watchTables(router, addresses, security); err != nil {
 		router.Close()

@@ -38,6 +38,7 @@ var trafficClasses = map[string]trafficClass{
 	rpc.ReplicationService_Deliver_FullMethodName:        controlClass,
 	rpc.ShardService_WatchRouting_FullMethodName:         controlClass,
 	rpc.ShardService_GetNodeStatus_FullMethodName:        controlClass,
+	rpc.CoordinatorService_FindWorkers_FullMethodName:    controlClass,
 	rpc.CoordinatorService_Schedule_FullMethodName:       schedulingClass,
 	rpc.RegionService_UpdateRegion_FullMethodName:        schedulingClass,
 	rpc.ShardService_Follow_FullMethodName:               schedulingClass,

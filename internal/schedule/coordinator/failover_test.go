@@ -64,6 +64,19 @@ func TestNoCallStartsUntilEveryListedWorkerHasAnnounced(t *testing.T) {
 	require.Equal(t, []world.AgentStep{{Agent: 1, Step: 1}}, f.listCalledSteps())
 }
 
+func TestCrashedWorkerDelaysNoCall(t *testing.T) {
+	f := newFixture(t)
+	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2}}
+	f.startCore()
+	f.openSession(1)
+	require.Equal(t, []uint64{2}, f.core.ListAwaitedWorkers())
+
+	f.handleEvents(WorkersCrashed{IDs: []uint64{1, 2}}) // Worker 1 has returned since the servers were asked.
+	f.advanceTime(0)
+	require.ElementsMatch(t, listBothSteps(1), f.listCalledSteps())
+	require.Equal(t, []uint64{1}, f.roster.WorkerIds)
+}
+
 func TestAbsentWorkerDelaysCallsButNotRechecks(t *testing.T) {
 	f := newFixture(t)
 	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2}}

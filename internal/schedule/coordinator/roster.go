@@ -19,7 +19,8 @@ import (
 //     stays listed until it is drained or counts as crashed.
 //  2. So the roster that a new coordinator reads lists every worker that had a session.
 //  3. The new coordinator starts no call until each of them has announced its calls, or
-//     has been absent for SessionTimeout, by which time it counts as crashed.
+//     counts as crashed: it has closed its connections to all servers, or has been
+//     absent for SessionTimeout.
 //
 // A result that is in no announcement was acknowledged, and so is saved. load.go covers those.
 
@@ -73,6 +74,27 @@ func (state *rosterState) markAbsent(id dispatch.WorkerID, expiry time.Duration)
 		expiry = max(expiry, SessionTimeout)
 	}
 	state.absentWorkers[id], state.nextExpiry = expiry, min(state.nextExpiry, expiry)
+}
+
+// ListAwaitedWorkers returns the workers of the previous coordinator that still delay all calls, in ascending order.
+func (core *Core) ListAwaitedWorkers() (ids []uint64) {
+	for id := range core.awaitedWorkers {
+		ids = append(ids, uint64(id))
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// WorkersCrashed names workers that have had no connection to any server for dispatch.MaxReconnectTimeout.
+type WorkersCrashed struct{ IDs []uint64 }
+
+func (event WorkersCrashed) applyTo(core *Core) {
+	for _, number := range event.IDs {
+		id := dispatch.WorkerID(number)
+		if _, isAbsent := core.absentWorkers[id]; isAbsent {
+			core.absentWorkers[id], core.nextExpiry = core.now, min(core.nextExpiry, core.now)
+		}
+	}
 }
 
 func (core *Core) expireAbsentWorkers() {

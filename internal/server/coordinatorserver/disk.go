@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
-	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
 )
 
@@ -14,27 +13,29 @@ const diskPollInterval = 500 * time.Millisecond
 
 func (driver *driver) monitorDisks() {
 	for contexts.Sleep(driver.ctx, diskPollInterval) {
-		statuses := driver.readNodeStatuses()
+		statuses := queryAllNodes(driver, diskPollInterval, driver.cluster.GetNodeStatus)
 		driver.postEvent(coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses})
 	}
 }
 
-// readNodeStatuses omits the nodes that do not answer.
-func (driver *driver) readNodeStatuses() map[uint64]*pb.NodeStatus {
-	ctx, cancel := context.WithTimeout(driver.ctx, diskPollInterval)
+// queryAllNodes omits the nodes that do not answer within timeout.
+func queryAllNodes[Answer any](
+	driver *driver, timeout time.Duration, query func(ctx context.Context, node uint64) (Answer, error),
+) map[uint64]Answer {
+	ctx, cancel := context.WithTimeout(driver.ctx, timeout)
 	defer cancel()
-	statuses := map[uint64]*pb.NodeStatus{}
+	answers := map[uint64]Answer{}
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
 	for node := range driver.cluster.GetAddresses() {
 		requests.Go(func() {
-			if status, err := driver.cluster.GetNodeStatus(ctx, node); err == nil {
+			if answer, err := query(ctx, node); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				statuses[node] = status
+				answers[node] = answer
 			}
 		})
 	}
 	requests.Wait()
-	return statuses
+	return answers
 }

@@ -34,6 +34,7 @@ type Service struct {
 	cluster  *query.Cluster
 	uploads  submission.Admission
 	standbys *standbySet
+	presence *presenceTable
 	tuning   Tuning
 
 	mutex   sync.Mutex
@@ -52,6 +53,7 @@ func New(group *replica.Handle[*store.Store], cluster *query.Cluster, tuning Tun
 	return &Service{
 		group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{}),
 		standbys: &standbySet{group: group, cluster: cluster}, tuning: tuning,
+		presence: newPresenceTable(),
 	}
 }
 
@@ -88,6 +90,7 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 	service.setDriver(driver)
 	defer service.setDriver(nil)
 	go driver.monitorDisks()
+	go driver.detectCrashedWorkers()
 	return driver.runLoop()
 }
 

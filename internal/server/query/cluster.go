@@ -95,6 +95,12 @@ func (cluster *Cluster) GetNodeStatus(ctx context.Context, nodeID uint64) (*pb.N
 	return cluster.getClient(nodeID).GetNodeStatus(ctx, &emptypb.Empty{})
 }
 
+// FindWorkers asks one node which of the workers are connected to it.
+func (cluster *Cluster) FindWorkers(ctx context.Context, nodeID uint64, ids []uint64) (*pb.WorkerPresence, error) {
+	client := rpc.NewCoordinatorServiceClient(cluster.config.Router.GetNodeConnection(nodeID))
+	return client.FindWorkers(ctx, &pb.FindWorkersRequest{WorkerIds: ids})
+}
+
 // UpdateRegion makes one attempt.
 func (cluster *Cluster) UpdateRegion(
 	ctx context.Context, nodeID uint64, update *pb.RegionUpdate,

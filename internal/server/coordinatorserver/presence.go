@@ -1,0 +1,140 @@
+package coordinatorserver
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"google.golang.org/grpc"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc/routing"
+	"outstep/internal/schedule/coordinator"
+	"outstep/internal/schedule/dispatch"
+)
+
+// A coordinator sees a worker's crash as a closed session. If the worker crashes while there is no coordinator, the
+// next one has no session to observe, and would start no call until the worker times out. But a worker also keeps a
+// stream to every server, for its routing table. So each server records the end of those streams, and a new
+// coordinator asks all servers about the workers that have not come back.
+
+const (
+	// maxDepartureCount exceeds the number of workers of the largest cluster.
+	maxDepartureCount    = 1 << 15
+	presencePollInterval = 50 * time.Millisecond
+	// A server that does not answer within presenceTimeout is taken to be unable to relay a worker's session.
+	presenceTimeout = 200 * time.Millisecond
+)
+
+// presenceTable records which workers have streams to this server. It is safe for concurrent use.
+type presenceTable struct {
+	mutex        sync.Mutex
+	streamCounts map[uint64]int
+	// departureTimes has the time at which each worker last had a stream.
+	departureTimes *simplelru.LRU[uint64, time.Time]
+}
+
+func newPresenceTable() *presenceTable {
+	departureTimes, _ := simplelru.NewLRU[uint64, time.Time](maxDepartureCount, nil) // Fails only for a size below 1.
+	return &presenceTable{streamCounts: map[uint64]int{}, departureTimes: departureTimes}
+}
+
+func (table *presenceTable) addStream(workerID uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.streamCounts[workerID]++
+}
+
+func (table *presenceTable) removeStream(workerID uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.streamCounts[workerID]--
+	if table.streamCounts[workerID] == 0 {
+		delete(table.streamCounts, workerID)
+		table.departureTimes.Add(workerID, time.Now())
+	}
+}
+
+// findWorkers counts a worker as connected while it may be reopening a connection that was reset.
+func (table *presenceTable) findWorkers(workerIDs []uint64) *pb.WorkerPresence {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	presence := &pb.WorkerPresence{}
+	for _, id := range workerIDs {
+		switch departureTime, hasDeparted := table.departureTimes.Peek(id); {
+		case table.streamCounts[id] > 0 || hasDeparted && time.Since(departureTime) < dispatch.MaxReconnectTimeout:
+			presence.ConnectedIds = append(presence.ConnectedIds, id)
+		case hasDeparted:
+			presence.DisconnectedIds = append(presence.DisconnectedIds, id)
+		}
+	}
+	return presence
+}
+
+// TrackWorkerStream is a grpc.StreamServerInterceptor for all services of the server.
+func (service *Service) TrackWorkerStream(
+	server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
+	if workerID, ok := routing.GetWorkerID(stream.Context()); ok {
+		service.presence.addStream(workerID)
+		defer service.presence.removeStream(workerID)
+	}
+	return handle(server, stream)
+}
+
+// FindWorkers implements rpc.CoordinatorServiceServer on any server.
+func (service *Service) FindWorkers(_ context.Context, request *pb.FindWorkersRequest) (*pb.WorkerPresence, error) {
+	return service.presence.findWorkers(request.GetWorkerIds()), nil
+}
+
+// detectCrashedWorkers runs until the core awaits no worker. It reports none while others keep arriving, because after
+// an outage of the network the live workers have lost their connections too.
+func (driver *driver) detectCrashedWorkers() {
+	previousCount, timeSinceArrival := 0, time.Duration(0)
+	for contexts.Sleep(driver.ctx, presencePollInterval) {
+		awaitedIDs := driver.listAwaitedWorkers()
+		timeSinceArrival += presencePollInterval
+		switch {
+		case len(awaitedIDs) == 0:
+			return
+		case len(awaitedIDs) != previousCount:
+			previousCount, timeSinceArrival = len(awaitedIDs), 0
+		case timeSinceArrival >= dispatch.MaxReconnectTimeout:
+			driver.postEvent(coordinator.WorkersCrashed{IDs: listCrashedWorkers(driver.queryPresence(awaitedIDs))})
+		}
+	}
+}
+
+func (driver *driver) listAwaitedWorkers() []uint64 {
+	result := make(chan []uint64, 1)
+	_ = sendValue(driver.ctx, driver.actions, func() { result <- driver.core.ListAwaitedWorkers() })
+	select {
+	case workerIDs := <-result:
+		return workerIDs
+	case <-driver.ctx.Done():
+		return nil
+	}
+}
+
+func (driver *driver) queryPresence(workerIDs []uint64) map[uint64]*pb.WorkerPresence {
+	return queryAllNodes(driver, presenceTimeout, func(ctx context.Context, node uint64) (*pb.WorkerPresence, error) {
+		return driver.cluster.FindWorkers(ctx, node, workerIDs)
+	})
+}
+
+// listCrashedWorkers returns the workers that have left a server and are connected to none. A server that has restarted
+// has no record of a worker, which shows nothing.
+func listCrashedWorkers(answers map[uint64]*pb.WorkerPresence) (workerIDs []uint64) {
+	isConnected := map[uint64]bool{}
+	for _, answer := range answers {
+		workerIDs = append(workerIDs, answer.GetDisconnectedIds()...)
+		for _, id := range answer.GetConnectedIds() {
+			isConnected[id] = true
+		}
+	}
+	slices.Sort(workerIDs)
+	return slices.DeleteFunc(slices.Compact(workerIDs), func(id uint64) bool { return isConnected[id] })
+}
