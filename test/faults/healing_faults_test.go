@@ -34,7 +34,8 @@ var healingCases = []targetedFault{
 }
 
 var jointCrashCases = []targetedFault{
-	{fault{"coordinator_and_worker_crash", crashCoordinatorAndWorker, options{}}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"coordinator_and_worker_crash", crashCoordinatorAndWorker, options{maxSavingPause: maxSavingPause}},
+		listPlazas(varyingModel, oneOnThree)},
 }
 
 // crashCoordinatorAndWorker leaves no coordinator that has seen the worker's session end.

@@ -58,6 +58,21 @@ var membershipBugs = []membershipBug{
 		plantBug("rejoin_with_a_run", replaceCode("storage/store", "presence.go", "iterator.First()", "false")),
 		"emptied_founders_with_a_run", oneOnThree, "left a cluster with a run",
 	},
+	{
+		&binary{name: "no_suspension", mainPackage: faultyServerPackage, substitutions: []substitution{
+			replaceCode("storage/consensus", "core.go", "c.updateSuspension()", "")}},
+		"hung_leaders_in_turn", oneOnThree, stallPattern,
+	},
+	{
+		&binary{name: "unbuffered_log", mainPackage: faultyServerPackage, substitutions: []substitution{
+			replaceCode("logbuffer", "logbuffer.go", "log.SetOutput(buffer)", "")}},
+		"hung_disk_is_healed", fiveOnFive, stallPattern + "|none has to move",
+	},
+	{
+		plantBug("wait_for_crashed_workers",
+			replaceCode("server/coordinatorserver", "service.go", "go driver.detectCrashedWorkers()", "")),
+		"coordinator_and_worker_crash", oneOnThree, "saved_steps stayed at",
+	},
 }
 
 func TestPlantedPlacementBugsAreCaught(t *testing.T) {

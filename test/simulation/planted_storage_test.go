@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// plantedStorageBugs need an order of events that only a scripted test produces. file is relative to internal/storage/.
+var plantedStorageBugs = []struct{ name, file, original, replacement, testPackage, testName string }{
+	{
+		"founding that ignores the peers' terms", "consensus/founding.go",
+		"max(term, peer.status.Term)", "max(term, 0*peer.status.Term)",
+		"outstep/internal/storage/consensus", "TestFoundingEntryHasATermAboveThoseOfAllParticipants",
+	},
+	{
+		"no suspension", "consensus/core.go", "c.updateSuspension()", "",
+		".", "TestHungDisk_EachOfSeveralLeadersInTurnIsReplaced",
+	},
+	{
+		"suspension without a quorum of others", "consensus/suspension.go",
+		" && hasQuorum(c.roster.newest, c.isHealthyPeer)", "",
+		".", "TestHungDisk_VerySlowDiskKeepsVotingWhileTheQuorumNeedsIt",
+	},
+	{
+		"fetch that waits for a hung source", "consensus/core.go", "c.cancelBlockedFetch()", "",
+		".", "TestHungDisk_LearnerLeavesAHungCheckpointSource",
+	},
+	{
+		"hung disk that counts as up", "placement/liveness.go", " && !c.hasHungDisk(server.Id)", "",
+		".", "TestHungDisk_MoveCompletesWithoutAnyServerFromAnyStage",
+	},
+	{
+		"removal that waits for a hung disk", "placement/planner.go", " && !report.GetIsDiskHung()", "",
+		".", "TestHungDisk_LearnerLeavesAHungCheckpointSource",
+	},
+	{
+		"downtime without a quorum of disks", "placement/liveness.go", "hungCount++", "",
+		".", "TestHungDisk_CommonDelayCausesNoElectionAndNoMove",
+	},
+}
+
+func TestPlantedStorageBugsAreCaught(t *testing.T) {
+	for _, bug := range plantedStorageBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlayPath := plantBug(t, "storage/"+bug.file, bug.original, bug.replacement)
+			output, _ := exec.Command(
+				"go", "test", "-vet=off", "-overlay", overlayPath, bug.testPackage, "-run", bug.testName).CombinedOutput()
+			require.Contains(t, string(output), "--- FAIL: "+bug.testName)
+		})
+	}
+}
