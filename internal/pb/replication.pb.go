@@ -586,10 +586,11 @@ type ReplicaStatus struct {
 	Term                uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	IsLeader            bool   `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The last entry, durable or not.
-	LastTerm     uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex    uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	CommitTerm   uint64 `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
-	CommitIndex  uint64 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	LastTerm    uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CommitTerm  uint64 `protobuf:"varint,9,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// 0 while the sender has no usable state machine.
 	AppliedIndex uint64 `protobuf:"varint,24,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Identifies the shard of one cluster, or is 0 while unknown.
 	GroupId uint64 `protobuf:"fixed64,11,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -618,7 +619,9 @@ type ReplicaStatus struct {
 	// As in ServerReport.
 	IsDiskHung bool `protobuf:"varint,30,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
 	// The sender has stopped Raft until its disk responds again.
-	IsSuspended   bool `protobuf:"varint,31,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	IsSuspended bool `protobuf:"varint,31,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The sender has corrupt data that is not repaired yet.
+	IsDamaged     bool `protobuf:"varint,40,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +841,13 @@ func (x *ReplicaStatus) GetIsDiskHung() bool {
 func (x *ReplicaStatus) GetIsSuspended() bool {
 	if x != nil {
 		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsDamaged() bool {
+	if x != nil {
+		return x.IsDamaged
 	}
 	return false
 }
@@ -1121,7 +1131,9 @@ type LogMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ReplicaState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Present if it changed, and in the first frame of a segment.
-	History       *LogHistory `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	History *LogHistory `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	// The serial of the latest frame, this one included, that changed the history. 0 before data directory 4.
+	HistorySerial uint64 `protobuf:"varint,3,opt,name=history_serial,json=historySerial,proto3" json:"history_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1180,13 @@ func (x *LogMetadata) GetHistory() *LogHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *LogMetadata) GetHistorySerial() uint64 {
+	if x != nil {
+		return x.HistorySerial
+	}
+	return 0
 }
 
 type CheckpointRequest struct {
@@ -1493,7 +1512,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd1\a\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf0\a\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1527,7 +1546,9 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\fmay_campaign\x18\x19 \x01(\bR\vmayCampaign\x12 \n" +
 	"\fis_disk_hung\x18\x1e \x01(\bR\n" +
 	"isDiskHung\x12!\n" +
-	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\"\xc7\x03\n" +
+	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\x12\x1d\n" +
+	"\n" +
+	"is_damaged\x18( \x01(\bR\tisDamaged\"\xc7\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1554,10 +1575,11 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12#\n" +
 	"\rfirst_indexes\x18\x02 \x03(\x04R\ffirstIndexes\x12F\n" +
 	"\x0econfigurations\x18\x03 \x03(\v2\x1e.outstep.v1.ShardConfigurationR\x0econfigurations\x12.\n" +
-	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"o\n" +
+	"\x06epochs\x18\x04 \x03(\v2\x16.outstep.v1.ShardEpochR\x06epochs\"\x96\x01\n" +
 	"\vLogMetadata\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.outstep.v1.ReplicaStateR\x05state\x120\n" +
-	"\ahistory\x18\x02 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\"\xb7\x01\n" +
+	"\ahistory\x18\x02 \x01(\v2\x16.outstep.v1.LogHistoryR\ahistory\x12%\n" +
+	"\x0ehistory_serial\x18\x03 \x01(\x04R\rhistorySerial\"\xb7\x01\n" +
 	"\x11CheckpointRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12#\n" +
 	"\rrate_exponent\x18\x05 \x01(\rR\frateExponent\x12\x1d\n" +

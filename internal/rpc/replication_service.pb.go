@@ -27,30 +27,40 @@ var File_outstep_v1_replication_service_proto protoreflect.FileDescriptor
 const file_outstep_v1_replication_service_proto_rawDesc = "" +
 	"\n" +
 	"$outstep/v1/replication_service.proto\x12\n" +
-	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1coutstep/v1/replication.proto2\xba\x02\n" +
+	"outstep.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x17outstep/v1/repair.proto\x1a\x1coutstep/v1/replication.proto2\xb4\x03\n" +
 	"\x12ReplicationService\x12?\n" +
 	"\aDeliver\x12\x1a.outstep.v1.DeliverRequest\x1a\x16.google.protobuf.Empty(\x01\x12F\n" +
 	"\x0eDeliverEntries\x12\x1a.outstep.v1.DeliverRequest\x1a\x16.google.protobuf.Empty(\x01\x12E\n" +
 	"\x0fAnnounceRemoval\x12\x1a.outstep.v1.DeliverRequest\x1a\x16.google.protobuf.Empty\x12T\n" +
-	"\x0fFetchCheckpoint\x12\x1d.outstep.v1.CheckpointRequest\x1a\x1e.outstep.v1.CheckpointResponse(\x010\x01B\x16Z\x14outstep/internal/rpcb\x06proto3"
+	"\x0fFetchCheckpoint\x12\x1d.outstep.v1.CheckpointRequest\x1a\x1e.outstep.v1.CheckpointResponse(\x010\x01\x125\n" +
+	"\bReadPage\x12\x17.outstep.v1.PageRequest\x1a\x10.outstep.v1.Page\x12A\n" +
+	"\fReadLogEntry\x12\x1b.outstep.v1.LogEntryRequest\x1a\x14.outstep.v1.LogEntryB\x16Z\x14outstep/internal/rpcb\x06proto3"
 
 var file_outstep_v1_replication_service_proto_goTypes = []any{
 	(*pb.DeliverRequest)(nil),     // 0: outstep.v1.DeliverRequest
 	(*pb.CheckpointRequest)(nil),  // 1: outstep.v1.CheckpointRequest
-	(*emptypb.Empty)(nil),         // 2: google.protobuf.Empty
-	(*pb.CheckpointResponse)(nil), // 3: outstep.v1.CheckpointResponse
+	(*pb.PageRequest)(nil),        // 2: outstep.v1.PageRequest
+	(*pb.LogEntryRequest)(nil),    // 3: outstep.v1.LogEntryRequest
+	(*emptypb.Empty)(nil),         // 4: google.protobuf.Empty
+	(*pb.CheckpointResponse)(nil), // 5: outstep.v1.CheckpointResponse
+	(*pb.Page)(nil),               // 6: outstep.v1.Page
+	(*pb.LogEntry)(nil),           // 7: outstep.v1.LogEntry
 }
 var file_outstep_v1_replication_service_proto_depIdxs = []int32{
 	0, // 0: outstep.v1.ReplicationService.Deliver:input_type -> outstep.v1.DeliverRequest
 	0, // 1: outstep.v1.ReplicationService.DeliverEntries:input_type -> outstep.v1.DeliverRequest
 	0, // 2: outstep.v1.ReplicationService.AnnounceRemoval:input_type -> outstep.v1.DeliverRequest
 	1, // 3: outstep.v1.ReplicationService.FetchCheckpoint:input_type -> outstep.v1.CheckpointRequest
-	2, // 4: outstep.v1.ReplicationService.Deliver:output_type -> google.protobuf.Empty
-	2, // 5: outstep.v1.ReplicationService.DeliverEntries:output_type -> google.protobuf.Empty
-	2, // 6: outstep.v1.ReplicationService.AnnounceRemoval:output_type -> google.protobuf.Empty
-	3, // 7: outstep.v1.ReplicationService.FetchCheckpoint:output_type -> outstep.v1.CheckpointResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	2, // 4: outstep.v1.ReplicationService.ReadPage:input_type -> outstep.v1.PageRequest
+	3, // 5: outstep.v1.ReplicationService.ReadLogEntry:input_type -> outstep.v1.LogEntryRequest
+	4, // 6: outstep.v1.ReplicationService.Deliver:output_type -> google.protobuf.Empty
+	4, // 7: outstep.v1.ReplicationService.DeliverEntries:output_type -> google.protobuf.Empty
+	4, // 8: outstep.v1.ReplicationService.AnnounceRemoval:output_type -> google.protobuf.Empty
+	5, // 9: outstep.v1.ReplicationService.FetchCheckpoint:output_type -> outstep.v1.CheckpointResponse
+	6, // 10: outstep.v1.ReplicationService.ReadPage:output_type -> outstep.v1.Page
+	7, // 11: outstep.v1.ReplicationService.ReadLogEntry:output_type -> outstep.v1.LogEntry
+	6, // [6:12] is the sub-list for method output_type
+	0, // [0:6] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

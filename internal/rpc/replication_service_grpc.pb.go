@@ -25,6 +25,8 @@ const (
 	ReplicationService_DeliverEntries_FullMethodName  = "/outstep.v1.ReplicationService/DeliverEntries"
 	ReplicationService_AnnounceRemoval_FullMethodName = "/outstep.v1.ReplicationService/AnnounceRemoval"
 	ReplicationService_FetchCheckpoint_FullMethodName = "/outstep.v1.ReplicationService/FetchCheckpoint"
+	ReplicationService_ReadPage_FullMethodName        = "/outstep.v1.ReplicationService/ReadPage"
+	ReplicationService_ReadLogEntry_FullMethodName    = "/outstep.v1.ReplicationService/ReadLogEntry"
 )
 
 // ReplicationServiceClient is the client API for ReplicationService service.
@@ -44,6 +46,9 @@ type ReplicationServiceClient interface {
 	// Creates a checkpoint that lasts as long as the stream. The first request
 	// is answered with the manifest, and each later one with the chunks of a file.
 	FetchCheckpoint(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.CheckpointRequest, pb.CheckpointResponse], error)
+	// These supply what a corrupt replica cannot read. Any replica answers, even without a quorum.
+	ReadPage(ctx context.Context, in *pb.PageRequest, opts ...grpc.CallOption) (*pb.Page, error)
+	ReadLogEntry(ctx context.Context, in *pb.LogEntryRequest, opts ...grpc.CallOption) (*pb.LogEntry, error)
 }
 
 type replicationServiceClient struct {
@@ -103,6 +108,26 @@ func (c *replicationServiceClient) FetchCheckpoint(ctx context.Context, opts ...
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicationService_FetchCheckpointClient = grpc.BidiStreamingClient[pb.CheckpointRequest, pb.CheckpointResponse]
 
+func (c *replicationServiceClient) ReadPage(ctx context.Context, in *pb.PageRequest, opts ...grpc.CallOption) (*pb.Page, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.Page)
+	err := c.cc.Invoke(ctx, ReplicationService_ReadPage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicationServiceClient) ReadLogEntry(ctx context.Context, in *pb.LogEntryRequest, opts ...grpc.CallOption) (*pb.LogEntry, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.LogEntry)
+	err := c.cc.Invoke(ctx, ReplicationService_ReadLogEntry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicationServiceServer is the server API for ReplicationService service.
 // All implementations must embed UnimplementedReplicationServiceServer
 // for forward compatibility.
@@ -120,6 +145,9 @@ type ReplicationServiceServer interface {
 	// Creates a checkpoint that lasts as long as the stream. The first request
 	// is answered with the manifest, and each later one with the chunks of a file.
 	FetchCheckpoint(grpc.BidiStreamingServer[pb.CheckpointRequest, pb.CheckpointResponse]) error
+	// These supply what a corrupt replica cannot read. Any replica answers, even without a quorum.
+	ReadPage(context.Context, *pb.PageRequest) (*pb.Page, error)
+	ReadLogEntry(context.Context, *pb.LogEntryRequest) (*pb.LogEntry, error)
 	mustEmbedUnimplementedReplicationServiceServer()
 }
 
@@ -141,6 +169,12 @@ func (UnimplementedReplicationServiceServer) AnnounceRemoval(context.Context, *p
 }
 func (UnimplementedReplicationServiceServer) FetchCheckpoint(grpc.BidiStreamingServer[pb.CheckpointRequest, pb.CheckpointResponse]) error {
 	return status.Error(codes.Unimplemented, "method FetchCheckpoint not implemented")
+}
+func (UnimplementedReplicationServiceServer) ReadPage(context.Context, *pb.PageRequest) (*pb.Page, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadPage not implemented")
+}
+func (UnimplementedReplicationServiceServer) ReadLogEntry(context.Context, *pb.LogEntryRequest) (*pb.LogEntry, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLogEntry not implemented")
 }
 func (UnimplementedReplicationServiceServer) mustEmbedUnimplementedReplicationServiceServer() {}
 func (UnimplementedReplicationServiceServer) testEmbeddedByValue()                            {}
@@ -202,6 +236,42 @@ func _ReplicationService_FetchCheckpoint_Handler(srv interface{}, stream grpc.Se
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ReplicationService_FetchCheckpointServer = grpc.BidiStreamingServer[pb.CheckpointRequest, pb.CheckpointResponse]
 
+func _ReplicationService_ReadPage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.PageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServiceServer).ReadPage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReplicationService_ReadPage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServiceServer).ReadPage(ctx, req.(*pb.PageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ReplicationService_ReadLogEntry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.LogEntryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServiceServer).ReadLogEntry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReplicationService_ReadLogEntry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServiceServer).ReadLogEntry(ctx, req.(*pb.LogEntryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ReplicationService_ServiceDesc is the grpc.ServiceDesc for ReplicationService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -212,6 +282,14 @@ var ReplicationService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AnnounceRemoval",
 			Handler:    _ReplicationService_AnnounceRemoval_Handler,
+		},
+		{
+			MethodName: "ReadPage",
+			Handler:    _ReplicationService_ReadPage_Handler,
+		},
+		{
+			MethodName: "ReadLogEntry",
+			Handler:    _ReplicationService_ReadLogEntry_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

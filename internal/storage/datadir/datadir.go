@@ -2,17 +2,19 @@
 //
 //	FORMAT                  the version of this layout and of the Raft log
 //	LOCK                    held while a server runs
-//	NODE                    a pb.NodeRecord, then its XXH64
 //	PROBE                   overwritten to time the disk, and never read
+//	NODE, NODE.copy         a pb.NodeRecord, then its XXH64
 //	marker-ID, identity-ID/ empty; their metadata reveals a copy
 //	shard-K/log/            the Raft log
 //	shard-K/state-N/        the state machine; N + 1 receives a checkpoint
 //	shard-K/outgoing-ID/    a checkpoint that a peer is fetching
+//	shard-K/damaged/        corrupt files that a repair has replaced
 //	deleted-ID/             a removed replica, while its files are being deleted
 //	superseded-shard-K-ID/  a replica of an abandoned cluster or branch, kept for the operator
 package datadir
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -20,6 +22,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,6 +52,13 @@ type Directory struct {
 	lock io.Closer
 	// version is that of the FORMAT file, or 0 if there is none.
 	version int
+
+	// mutex is held while FORMAT or NODE is written or verified.
+	mutex sync.Mutex
+	// contents has what each of those files must hold, by name.
+	contents map[string][]byte
+	// unreportedDamage was found at the start.
+	unreportedDamage error
 }
 
 // Open creates the directory if necessary, locks it and checks its format.
@@ -59,7 +70,7 @@ func Open(fileSystem vfs.FS, path string) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock it; another server may be using it: %w", err)
 	}
-	directory := &Directory{fs: fileSystem, path: path, lock: lock}
+	directory := &Directory{fs: fileSystem, path: path, lock: lock, contents: map[string][]byte{}}
 	if err := directory.checkFormat(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -76,10 +87,26 @@ func (d *Directory) checkFormat() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.UpgradeFormat()
 	}
-	if err == nil {
-		d.version, err = parseFormat(string(content))
+	if err != nil {
+		return err
+	}
+	d.version, err = parseFormat(string(content))
+	_, recordErr := d.fs.Stat(d.fs.PathJoin(d.path, "NODE"))
+	switch {
+	case string(content) == describeFormat():
+		d.contents["FORMAT"] = content
+	// Logs and stores have versions of their own, so nothing is misread if the file is simply written again.
+	case strings.Contains(string(content), fmt.Sprintf(formatLine, formatVersion)),
+		errors.Is(err, ErrCorrupt) && recordErr == nil:
+		d.version, d.unreportedDamage = 0, fmt.Errorf("its FORMAT file %w", ErrCorrupt)
+		return nil
 	}
 	return err
+}
+
+// describeFormat states the version twice, so that a damaged digit does not look like another version.
+func describeFormat() string {
+	return fmt.Sprintf(formatLine+formatHint+formatLine, formatVersion, formatVersion)
 }
 
 // UpgradeFormat makes an older binary refuse the directory. That is irreversible, so it must follow every
@@ -88,7 +115,7 @@ func (d *Directory) UpgradeFormat() error {
 	if d.version == formatVersion {
 		return nil
 	}
-	if err := d.writeFile("FORMAT", fmt.Appendf(nil, formatLine+formatHint, formatVersion)); err != nil {
+	if err := d.writeFile("FORMAT", []byte(describeFormat())); err != nil {
 		return err
 	}
 	d.version = formatVersion
@@ -116,23 +143,42 @@ func (d *Directory) readFile(name string) ([]byte, error) {
 }
 
 func (d *Directory) writeFile(name string, content []byte) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.contents[name] = content
 	return ReplaceFile(d.fs, d.fs.PathJoin(d.path, name), content)
 }
 
-// LoadNodeRecord returns an empty record if none has been saved.
+// LoadNodeRecord returns an empty record if none has been saved, and ErrCorrupt if neither copy is intact.
 func (d *Directory) LoadNodeRecord() (*pb.NodeRecord, error) {
-	record := &pb.NodeRecord{}
-	content, err := d.readFile("NODE")
-	if errors.Is(err, fs.ErrNotExist) {
-		return record, nil
+	record, err := d.readNodeRecord("NODE")
+	copied, copyErr := d.readNodeRecord("NODE" + CopySuffix)
+	for _, cause := range []error{err, copyErr} {
+		if errors.Is(cause, ErrCorrupt) {
+			d.unreportedDamage = cause
+		} else if cause != nil && !errors.Is(cause, fs.ErrNotExist) {
+			return nil, cause
+		}
 	}
+	if errors.Is(err, fs.ErrNotExist) && errors.Is(copyErr, fs.ErrNotExist) {
+		return &pb.NodeRecord{}, nil
+	}
+	if record == nil && copied == nil {
+		return nil, d.unreportedDamage
+	}
+	return cmp.Or(record, copied), nil
+}
+
+func (d *Directory) readNodeRecord(name string) (*pb.NodeRecord, error) {
+	content, err := d.readFile(name)
 	if err != nil {
 		return nil, err
 	}
 	size := len(content) - 8
 	if size < 0 || binary.LittleEndian.Uint64(content[size:]) != xxhash.Sum64(content[:size]) {
-		return nil, fmt.Errorf("its NODE file %w: checksum mismatch", ErrCorrupt)
+		return nil, fmt.Errorf("its %s file %w: checksum mismatch", name, ErrCorrupt)
 	}
+	record := &pb.NodeRecord{}
 	return record, proto.Unmarshal(content[:size], record)
 }
 
@@ -142,7 +188,12 @@ func (d *Directory) SaveNodeRecord(record *pb.NodeRecord) error {
 	if err != nil {
 		return err
 	}
-	return d.writeFile("NODE", binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content)))
+	content = binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content))
+	// The copy comes first, so it is never the older one.
+	if err := d.writeFile("NODE"+CopySuffix, content); err != nil {
+		return err
+	}
+	return d.writeFile("NODE", content)
 }
 
 // GetLogPath returns the directory of a shard's Raft log.
@@ -165,11 +216,11 @@ func (d *Directory) ChooseOutgoingPath(shard int) string {
 }
 
 // CleanShard deletes everything from a shard's directory but the log, the given
-// state machine and a partly fetched next one.
+// state machine, a partly fetched next one and the damaged files.
 func (d *Directory) CleanShard(shard int, stateNumber uint64) error {
 	path := d.getShardPath(shard)
 	kept := []string{d.GetLogPath(shard), d.GetStatePath(shard, stateNumber), d.GetStatePath(shard, stateNumber+1)}
 	return RemoveMatching(d.fs, path, func(name string) bool {
-		return !slices.Contains(kept, d.fs.PathJoin(path, name))
+		return name != damagedName && !slices.Contains(kept, d.fs.PathJoin(path, name))
 	})
 }

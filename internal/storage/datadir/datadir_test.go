@@ -22,7 +22,7 @@ func TestOpen_DurablyUpgradesThePreviousFormatAndRefusesOthers(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		require.NoError(t, CreateDirectory(disk, "/data"))
 		expected := fmt.Sprintf("outstep data directory, format %d\n", version)
-		require.NoError(t, (&Directory{fs: disk, path: "/data"}).writeFile("FORMAT", []byte(expected)))
+		require.NoError(t, ReplaceFile(disk, "/data/FORMAT", []byte(expected)))
 		if directory, err := Open(disk, "/data"); version >= 2 && version <= 4 {
 			require.NoError(t, err)
 			require.NoError(t, directory.UpgradeFormat())

@@ -54,8 +54,8 @@ func (c *Core) buildRoute(shard int, replica Replica) *pb.ShardRoute {
 		Leader: replica.Leader, Term: replica.Term, IsFromLeader: replica.IsLeading,
 		Voters: replica.Voters, Replicas: replica.Members,
 	}
-	if desired := c.clusterMap.Shards[shard]; hasExactNodes(route, desired.NodeIds) {
-		route.ReachedVersion = desired.Version
+	if c.clusterMap != nil && hasExactNodes(route, c.clusterMap.Shards[shard].NodeIds) {
+		route.ReachedVersion = c.clusterMap.Shards[shard].Version
 	}
 	return route
 }

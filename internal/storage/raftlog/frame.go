@@ -20,6 +20,9 @@ import (
 //
 // Checksums are XXH64. The header's is XORed with the frame's offset in its file.
 // dataSize includes confChangeFlag if the entry changes the configuration.
+//
+// A sync mark follows the last frame once that is durable. It is a header with the next serial and no valid body, which
+// the next frame overwrites.
 const (
 	headerSize      = 32
 	entryHeaderSize = 12
@@ -32,7 +35,7 @@ var magic = []byte{0xff, 'l', 'o', 'g'}
 var littleEndian = binary.LittleEndian
 
 type frame struct {
-	serial uint64
+	serial, historySerial uint64
 	// offset is that of the header in its file.
 	offset    int64
 	state     *pb.ReplicaState
@@ -42,6 +45,7 @@ type frame struct {
 
 // location covers an entry with its header.
 type location struct {
+	// segment is nil if the entry was lost to corruption.
 	segment      *segment
 	offset, size uint32
 	checksum     uint64
@@ -52,9 +56,9 @@ func locateEntry(segment *segment, offset int64, entry []byte) location {
 }
 
 // encodeFrame fills the empty buffer with a frame for the end of segment.
-func encodeFrame(buffer []byte, segment *segment, serial uint64, write Write) ([]byte, frame, error) {
+func encodeFrame(buffer []byte, segment *segment, serial, historySerial uint64, write Write) ([]byte, frame, error) {
 	buffer = append(buffer, make([]byte, headerSize+4)...)
-	metadata := &pb.LogMetadata{State: write.State, History: write.History}
+	metadata := &pb.LogMetadata{State: write.State, History: write.History, HistorySerial: historySerial}
 	buffer, err := proto.MarshalOptions{}.MarshalAppend(buffer, metadata)
 	if err != nil {
 		return nil, frame{}, err
@@ -70,14 +74,19 @@ func encodeFrame(buffer []byte, segment *segment, serial uint64, write Write) ([
 		buffer = append(littleEndian.AppendUint64(buffer, entry.GetTerm()), entry.Data...)
 		locations[i] = locateEntry(segment, segment.size+int64(start), buffer[start:])
 	}
-	copy(buffer, magic)
-	littleEndian.PutUint32(buffer[4:], uint32(len(buffer)-headerSize))
-	littleEndian.PutUint64(buffer[8:], serial)
-	littleEndian.PutUint64(buffer[16:], xxhash.Sum64(buffer[headerSize:]))
-	littleEndian.PutUint64(buffer[24:], xxhash.Sum64(buffer[:24])^uint64(segment.size))
+	encodeHeader(buffer, segment.size, serial, len(buffer)-headerSize, xxhash.Sum64(buffer[headerSize:]))
 	return buffer, frame{
-		serial: serial, offset: segment.size, state: write.State, history: write.History, locations: locations,
+		serial: serial, historySerial: historySerial, offset: segment.size,
+		state: write.State, history: write.History, locations: locations,
 	}, nil
+}
+
+func encodeHeader(header []byte, offset int64, serial uint64, bodySize int, bodyChecksum uint64) {
+	copy(header, magic)
+	littleEndian.PutUint32(header[4:], uint32(bodySize))
+	littleEndian.PutUint64(header[8:], serial)
+	littleEndian.PutUint64(header[16:], bodyChecksum)
+	littleEndian.PutUint64(header[24:], xxhash.Sum64(header[:24])^uint64(offset))
 }
 
 // decodeSerial returns 0 unless file has a valid header at offset.
@@ -89,7 +98,7 @@ func decodeSerial(file []byte, offset int) uint64 {
 	return littleEndian.Uint64(header[8:])
 }
 
-// decodeFrames returns the frames at the start of file that are complete and
+// decodeFrames returns the frames from segment.size on that are complete and
 // consecutive, and sets segment.size to their end.
 func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 	for {
@@ -105,7 +114,10 @@ func decodeFrames(file []byte, segment *segment) (frames []frame, err error) {
 		if err := proto.Unmarshal(rest[headerSize+4:start], metadata); err != nil {
 			return nil, err
 		}
-		decoded := frame{serial: serial, offset: segment.size, state: metadata.State, history: metadata.History}
+		decoded := frame{
+			serial: serial, historySerial: metadata.HistorySerial, offset: segment.size,
+			state: metadata.State, history: metadata.History,
+		}
 		for start < size {
 			end := start + entryHeaderSize + int(littleEndian.Uint32(rest[start:])&^confChangeFlag)
 			location := locateEntry(segment, segment.size+int64(start), rest[start:end])

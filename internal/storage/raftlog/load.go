@@ -16,8 +16,8 @@ var errCorrupt = fmt.Errorf("the Raft log %w", datadir.ErrCorrupt)
 
 // load replays every intact frame. A crash can damage only the frame that was
 // being written and the obsolete data that it replaces. Since each frame is
-// synced before the next begins, a header beyond that frame proves corruption.
-// Damage to the last frame alone looks like a crash; the peers detect that loss.
+// synced before the next or its sync mark begins, a header beyond that frame proves corruption.
+// Damage to a last frame whose mark was lost with the power looks like a crash; the peers detect that loss.
 func (l *Log) load() error {
 	if err := datadir.CreateDirectory(l.fs, l.directory); err != nil {
 		return err
@@ -65,12 +65,11 @@ func (l *Log) load() error {
 		}
 	}
 	if maxSerial > l.lastSerial+1 {
-		return fmt.Errorf("%w: checksum mismatch in write %d of %d in %s",
-			errCorrupt, l.lastSerial+1, maxSerial, l.directory)
+		return l.salvage(fmt.Errorf("%w: checksum mismatch in write %d in %s", errCorrupt, l.lastSerial+1, l.directory))
 	}
 	if missingIndex := l.state.LastIndex - uint64(len(l.locations)); missingIndex > l.state.TruncatedIndex {
-		return fmt.Errorf("%w: checksum mismatch or missing file near entry %d in %s",
-			errCorrupt, missingIndex, l.directory)
+		return l.salvage(fmt.Errorf("%w: checksum mismatch or missing file near entry %d in %s",
+			errCorrupt, missingIndex, l.directory))
 	}
 	if len(l.segments) == 0 {
 		return nil
@@ -96,5 +95,9 @@ func (l *Log) rewriteLastFrame(segment *segment, frames []frame) error {
 	if err := l.readSegment(segment, buffer, offset); err != nil {
 		return err
 	}
-	return datadir.WrapIOError("rewriting "+segment.path, l.writeDurably(buffer, offset))
+	err := l.writeDurably(buffer, offset)
+	if err == nil {
+		err = l.writeSyncMark(segment)
+	}
+	return datadir.WrapIOError("rewriting "+segment.path, err)
 }

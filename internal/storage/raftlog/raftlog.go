@@ -56,31 +56,35 @@ type Log struct {
 	directory    string
 	segmentBytes int64
 
-	// segments is in the order of their frames. The last one is being written, through activeFile.
-	segments   []*segment
 	activeFile vfs.File
 	// activeFileBytes is the length of activeFile.
 	activeFileBytes int64
-	lastSerial      uint64
-	buffer          []byte
+	// historySerial is that of the last frame that changed the history, or 0 if that is unknown.
+	lastSerial, historySerial uint64
+	buffer                    []byte
 
 	// mutex guards the fields below against the writer. It is never held during I/O.
-	mutex   sync.Mutex
-	state   *pb.ReplicaState
-	history *pb.LogHistory
+	mutex sync.Mutex
+	// segments is in the order of their frames. The last one is being written, through activeFile.
+	segments []*segment
+	state    *pb.ReplicaState
+	history  *pb.LogHistory
 	// locations ends with that of entry state.LastIndex.
 	locations []location
 }
 
+// segment is one use of a file. Log.mutex guards its fields.
 type segment struct {
 	path string
 	// size is the end of the valid frames. The file may be longer.
 	size int64
 	// maxIndex is the highest index of any entry in the segment.
 	maxIndex uint64
+	// damage, unless nil, keeps the file from being written again.
+	damage error
 }
 
-// Open loads or creates the log in directory, and verifies every checksum.
+// Open loads or creates the log in directory, and verifies every checksum. It salvages a corrupt log.
 // A segment is full once it has segmentBytes.
 func Open(fs vfs.FS, directory string, segmentBytes int64) (*Log, error) {
 	l := &Log{
@@ -102,6 +106,13 @@ func (l *Log) Close() error {
 	return file.Close()
 }
 
+// GetState returns the immutable Contents.State.
+func (l *Log) GetState() *pb.ReplicaState {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state
+}
+
 // GetContents returns the state after the latest Save.
 func (l *Log) GetContents() Contents {
 	l.mutex.Lock()
@@ -115,7 +126,11 @@ func (l *Log) GetContents() Contents {
 
 // Save applies one or more writes atomically and returns once they are durable.
 func (l *Log) Save(writes ...Write) error {
-	return datadir.WrapIOError("writing the Raft log", l.appendFrame(mergeWrites(writes)))
+	err := l.appendFrame(mergeWrites(writes))
+	if err == nil {
+		err = l.removeDamagedSegments()
+	}
+	return datadir.WrapIOError("writing the Raft log", err)
 }
 
 // RetireRaftID makes the replica join its shard as a new member. It keeps the entries.
@@ -143,22 +158,26 @@ func mergeWrites(writes []Write) (merged Write) {
 }
 
 func (l *Log) appendFrame(write Write) error {
-	if len(l.segments) == 0 || l.segments[len(l.segments)-1].size >= l.segmentBytes {
+	if l.needsSegment() {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
 	}
 	active := l.segments[len(l.segments)-1]
-	if active.size == 0 && write.History == nil {
+	if write.History != nil {
+		l.historySerial = l.lastSerial + 1
+	} else if l.historySerial == 0 {
+		write.History, l.historySerial = l.history, l.lastSerial+1
+	} else if active.size == 0 {
 		write.History = l.history // No segment depends on an earlier one.
 	}
-	buffer, frame, err := encodeFrame(l.buffer[:0], active, l.lastSerial+1, write)
+	buffer, frame, err := encodeFrame(l.buffer[:0], active, l.lastSerial+1, l.historySerial, write)
 	if err != nil {
 		return err
 	}
 	// A write that ended within an evicted page would first have to read that page.
 	end := active.size + int64(len(buffer))
-	buffer = append(buffer, make([]byte, -end&(pageSize-1))...)
+	buffer = append(buffer, make([]byte, headerSize+(-(end+headerSize)&(pageSize-1)))...)
 	if int64(cap(buffer)) <= 2*l.segmentBytes+pageSize {
 		l.buffer = buffer
 	}
@@ -168,9 +187,27 @@ func (l *Log) appendFrame(write Write) error {
 	if err := l.writeDurably(buffer, active.size); err != nil {
 		return err
 	}
+	l.mutex.Lock()
 	active.size = end
 	l.applyFrame(active, frame)
-	return nil
+	l.mutex.Unlock()
+	return l.writeSyncMark(active)
+}
+
+func (l *Log) needsSegment() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := len(l.segments)
+	return count == 0 || l.segments[count-1].size >= l.segmentBytes || l.segments[count-1].damage != nil
+}
+
+// writeSyncMark lets load tell damage to the last frame from a crash during its write. The mark needs no sync.
+func (l *Log) writeSyncMark(active *segment) error {
+	var mark [headerSize]byte
+	encodeHeader(mark[:], active.size, l.lastSerial+1, 0, 0)
+	_, err := l.activeFile.WriteAt(mark[:], active.size)
+	l.activeFileBytes = max(l.activeFileBytes, active.size+headerSize)
+	return err
 }
 
 // growFile precedes a write that ends at a page boundary. If that is small and extends the file, zeros follow it.
@@ -192,8 +229,6 @@ func (l *Log) growFile(offset, size int64) error {
 }
 
 func (l *Log) applyFrame(segment *segment, frame frame) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	keptIndex := frame.state.LastIndex - uint64(len(frame.locations))
 	if frame.serial != l.lastSerial+1 || keptIndex > l.state.LastIndex {
 		l.locations = nil
@@ -202,7 +237,7 @@ func (l *Log) applyFrame(segment *segment, frame frame) {
 	}
 	l.locations = append(l.locations, frame.locations...)
 	l.locations = l.locations[max(0, len(l.locations)-int(frame.state.LastIndex-frame.state.TruncatedIndex)):]
-	l.lastSerial, l.state = frame.serial, frame.state
+	l.lastSerial, l.historySerial, l.state = frame.serial, frame.historySerial, frame.state
 	if frame.history != nil {
 		l.history = frame.history
 	}
@@ -213,20 +248,25 @@ func (l *Log) applyFrame(segment *segment, frame frame) {
 
 func (l *Log) startSegment() error {
 	// The last segment holds the current state, so it is never obsolete.
-	obsoleteCount := 0
-	for obsoleteCount < len(l.segments)-1 && l.segments[obsoleteCount].maxIndex <= l.state.TruncatedIndex {
-		obsoleteCount++
+	l.mutex.Lock()
+	obsolete := l.segments[:max(len(l.segments)-1, 0)]
+	isNeeded := func(segment *segment) bool { return segment.maxIndex > l.state.TruncatedIndex || segment.damage != nil }
+	if index := slices.IndexFunc(obsolete, isNeeded); index >= 0 {
+		obsolete = obsolete[:index]
 	}
-	if obsoleteCount == 0 {
+	deletedCount := min(max(len(obsolete)-maxSpareCount, 0), 1)
+	if len(obsolete) > 0 {
+		l.segments = append(l.segments[deletedCount+1:], &segment{path: obsolete[deletedCount].path})
+	}
+	l.mutex.Unlock()
+	if len(obsolete) == 0 {
 		return l.createSegment()
 	}
-	if obsoleteCount > maxSpareCount {
-		if err := l.fs.Remove(l.segments[0].path); err != nil {
+	if deletedCount > 0 {
+		if err := l.fs.Remove(obsolete[0].path); err != nil {
 			return err
 		}
-		l.segments = l.segments[1:]
 	}
-	l.segments = append(l.segments[1:], &segment{path: l.segments[0].path})
 	return l.openLastSegment()
 }
 
@@ -234,7 +274,9 @@ func (l *Log) createSegment() error {
 	for number := 0; ; number++ {
 		path := l.fs.PathJoin(l.directory, fmt.Sprintf("%04d%s", number, segmentSuffix))
 		if !slices.ContainsFunc(l.segments, func(segment *segment) bool { return segment.path == path }) {
+			l.mutex.Lock()
 			l.segments = append(l.segments, &segment{path: path})
+			l.mutex.Unlock()
 			return errors.Join(l.openLastSegment(), datadir.SyncDirectory(l.fs, l.directory))
 		}
 	}
@@ -294,7 +336,7 @@ func (l *Log) readSegment(segment *segment, buffer []byte, offset int64) error {
 }
 
 // ReadEntries returns the entries that were in [low, high) at the call, or none unless the log held
-// them all. It may also return none if a concurrent Save truncates them.
+// them all. It may also return none if a concurrent Save truncates them. A damaged entry causes datadir.ErrCorrupt.
 func (l *Log) ReadEntries(low, high uint64) ([]*raftpb.Entry, error) {
 	entries, err := l.readLocations(low, l.copyLocations(low, high))
 	// A segment is reused or deleted only after all its entries are truncated, and so entry low too.
@@ -321,14 +363,17 @@ func (l *Log) readLocations(low uint64, locations []location) ([]*raftpb.Entry, 
 		for count < len(locations) && locations[count].segment == first.segment {
 			count++
 		}
+		if first.segment == nil {
+			return nil, fmt.Errorf("%w: entry %d is lost", errCorrupt, low+uint64(len(entries)))
+		}
 		span := make([]byte, locations[count-1].offset+locations[count-1].size-first.offset)
 		if err := l.readSegment(first.segment, span, int64(first.offset)); err != nil {
-			return nil, err
+			return nil, l.checkDamage(first.segment, err)
 		}
 		for _, location := range locations[:count] {
 			entry, err := decodeEntry(span[location.offset-first.offset:], location, low+uint64(len(entries)))
 			if err != nil {
-				return nil, err
+				return nil, l.checkDamage(first.segment, err)
 			}
 			entries = append(entries, entry)
 		}

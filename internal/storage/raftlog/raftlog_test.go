@@ -130,33 +130,6 @@ func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) {
 	require.NoError(t, err)
 }
 
-func TestOpen_DetectsDamageToAnyWriteButTheLast(t *testing.T) {
-	detectedCount := 0
-	for seed := range uint64(400) {
-		random, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
-		log, previous, saved := openLog(t, disk), emptyModel, emptyModel
-		for range 1 + random.IntN(60) {
-			var write Write
-			previous = saved
-			saved, write = saved.drawWrite(random)
-			require.NoError(t, log.Save(write))
-		}
-		if index := random.IntN(len(log.segments)); index < len(log.segments)-1 && random.IntN(4) == 0 {
-			require.NoError(t, disk.Remove(log.segments[index].path))
-		} else {
-			flipBit(t, disk, log.segments[index].path, random.Int64N(log.segments[index].size))
-		}
-		reopened, err := Open(disk, "/log", testSegmentBytes)
-		if err == nil {
-			require.True(t, saved.matches(t, reopened) || previous.matches(t, reopened), "seed %d", seed)
-			continue
-		}
-		require.ErrorIs(t, err, errCorrupt)
-		detectedCount++
-	}
-	require.Positive(t, detectedCount)
-}
-
 func makeWrite(index, truncatedIndex uint64) Write {
 	return Write{
 		Entries: []*raftpb.Entry{{Index: &index, Data: make([]byte, pageSize)}},

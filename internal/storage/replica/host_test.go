@@ -103,20 +103,13 @@ func TestOpen_RefusesMismatchedDirectory(t *testing.T) {
 			config.Addresses = listAddresses(1, 2)
 		}, "at least 3 nodes"},
 		"format": {func(config *Config[*digestMachine]) {
-			require.NoError(t, os.WriteFile(filepath.Join(config.Directory, "FORMAT"), []byte("format 9"), 0o600))
-		}, `FORMAT file has "format 9"`},
+			const content = "outstep data directory, format 9\n"
+			require.NoError(t, os.WriteFile(filepath.Join(config.Directory, "FORMAT"), []byte(content), 0o600))
+		}, "it has format 9"},
 		"missing node record": {func(config *Config[*digestMachine]) {
-			require.NoError(t, os.RemoveAll(filepath.Join(config.Directory, "NODE")))
+			path := filepath.Join(config.Directory, "NODE")
+			require.NoError(t, errors.Join(os.Remove(path), os.Remove(path+".copy")))
 		}, "no NODE file"},
-		"corrupt node record": {func(config *Config[*digestMachine]) {
-			require.NoError(t, os.Truncate(filepath.Join(config.Directory, "NODE"), 20))
-		}, "NODE file is corrupt"},
-		"corrupt log": {func(config *Config[*digestMachine]) {
-			file, err := os.OpenFile(filepath.Join(config.Directory, "shard-1/log/0000.segment"), os.O_WRONLY, 0)
-			require.NoError(t, err)
-			_, err = file.WriteString("damage")
-			require.NoError(t, errors.Join(err, file.Close()))
-		}, "shard 1: open Raft log: the Raft log is corrupt"},
 	} {
 		node.config = original
 		node.config.Directory = c.copyDirectory(1)

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/raftlog"
 )
@@ -26,17 +28,25 @@ type identity struct {
 // loadIdentity checks that the directory is this node's. One that has never joined a
 // cluster suits any command line, so that a mistyped first start is easy to correct.
 func (h *Host[M]) loadIdentity() (loaded identity, err error) {
-	if loaded.record, err = h.directory.LoadNodeRecord(); err != nil {
-		return loaded, err
-	}
-	if loaded.core, err = placement.New(h.config.Config, loaded.record); err != nil {
+	loaded.record, err = h.directory.LoadNodeRecord()
+	if errors.Is(err, datadir.ErrCorrupt) {
+		slog.Error("the server will take the cluster map from its peers", "cause", err)
+		loaded.record = &pb.NodeRecord{NodeId: h.config.NodeID}
+	} else if err != nil {
 		return loaded, err
 	}
 	if loaded.shards, err = h.directory.ListShards(); err != nil {
 		return loaded, err
 	}
+	config := h.config.Config
+	if len(loaded.shards) > 0 {
+		config.FoundingDelay = math.MaxInt64 // The replicas belong to a cluster, even if its map is lost.
+	}
+	if loaded.core, err = placement.New(config, loaded.record); err != nil {
+		return loaded, err
+	}
 	for _, shard := range loaded.shards {
-		if shard >= len(loaded.core.GetMap().GetShards()) {
+		if loaded.record.NodeId == 0 || shard >= config.ShardCount {
 			return loaded, fmt.Errorf("it stores shard %d but has no NODE file that lists it; %s",
 				shard, consensus.RebuildAdvice)
 		}

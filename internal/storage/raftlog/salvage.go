@@ -1,0 +1,96 @@
+package raftlog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
+)
+
+// A corrupt log keeps everything that is intact, on either side of the damage. Each frame has the whole state, so the
+// last one has the vote and the end of the log, and the history has the term of every entry. With both, only the data
+// of some entries is lost. The replica still votes as it has promised, and reads those entries from its peers: an index
+// and a term identify an entry. Without one of the two it has forgotten a promise, so it retires its Raft id.
+
+// entryID identifies an entry among all that a log has ever held.
+type entryID struct{ index, term uint64 }
+
+// salvage replaces what load has read, and writes the result to a new segment. All others count as damaged.
+func (l *Log) salvage(cause error) error {
+	var frames []frame
+	var maxSerial uint64
+	locations := map[entryID]location{}
+	for _, segment := range l.segments {
+		file, err := datadir.ReadUncached(l.fs, segment.path)
+		if err != nil {
+			return err
+		}
+		found, err := findFrames(file, segment)
+		if err != nil {
+			return err
+		}
+		for _, frame := range found {
+			firstIndex := frame.state.LastIndex + 1 - uint64(len(frame.locations))
+			for offset, location := range frame.locations {
+				term := littleEndian.Uint64(file[location.offset+4:])
+				locations[entryID{firstIndex + uint64(offset), term}] = location
+			}
+		}
+		frames, maxSerial = append(frames, found...), max(maxSerial, findMaxSerial(file, 0))
+	}
+	slices.SortFunc(frames, func(a, b frame) int { return cmp.Compare(a.serial, b.serial) })
+	l.state, l.history = recoverState(frames, maxSerial)
+	l.lastSerial, l.locations = maxSerial, nil
+	for index := l.state.TruncatedIndex + 1; index <= l.state.LastIndex; index++ {
+		found := locations[entryID{index, l.history.FindTerm(index)}]
+		l.locations = append(l.locations, cmp.Or(found, location{size: entryHeaderSize}))
+	}
+	for _, segment := range l.segments {
+		segment.damage, segment.maxIndex = cause, l.state.LastIndex
+	}
+	l.lastSerial++ // After this gap, load takes no entry from an earlier frame.
+	return l.Save(Write{State: l.state, History: l.history})
+}
+
+// findFrames returns the intact frames anywhere in file, those of its earlier uses included.
+func findFrames(file []byte, segment *segment) (frames []frame, err error) {
+	for segment.size = 0; ; {
+		distance := bytes.Index(file[segment.size:], magic)
+		if distance < 0 {
+			return frames, nil
+		}
+		segment.size += int64(distance)
+		found, err := decodeFrames(file, segment)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) == 0 {
+			segment.size += int64(len(magic))
+		}
+		frames = append(frames, found...)
+	}
+}
+
+// recoverState returns the latest state whose history is known. frames is in order of serial.
+func recoverState(frames []frame, maxSerial uint64) (*pb.ReplicaState, *pb.LogHistory) {
+	// known is the last frame with a known history.
+	known := frame{state: &pb.ReplicaState{}}
+	last, history := known, &pb.LogHistory{}
+	for _, last = range frames {
+		isUnchanged := last.serial == known.serial+1 || last.historySerial != 0 && last.historySerial <= known.serial
+		if last.history != nil || isUnchanged {
+			known, history = last, cmp.Or(last.history, history)
+		}
+	}
+	if known.serial == last.serial && maxSerial <= last.serial+1 {
+		return last.state, history
+	}
+	state := proto.CloneOf(known.state)
+	state.RaftId, state.LegacyIsVoter, state.Vote = 0, false, 0
+	state.Term, state.StateNumber, state.Watermarks = last.state.Term, last.state.StateNumber, last.state.Watermarks
+	return state, history
+}

@@ -1,0 +1,111 @@
+package raftlog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+)
+
+// fillLog saves random writes whose history describes their entries. Replacing an entry begins a new term.
+func fillLog(t *testing.T, log *Log, random *rand.Rand) model {
+	saved, highestIndex := emptyModel, uint64(0)
+	for range 1 + random.IntN(60) {
+		history := saved.history
+		next, write := saved.drawWrite(random)
+		saved, write.History = next, nil
+		firstIndex := write.State.LastIndex + 1 - uint64(len(write.Entries))
+		if firstIndex <= highestIndex || len(history.Terms) == 0 {
+			count := history.CountTerms(firstIndex - 1)
+			history = &pb.LogHistory{
+				Terms:        append(slices.Clone(history.Terms[:count]), write.State.Sequence),
+				FirstIndexes: append(slices.Clone(history.FirstIndexes[:count]), firstIndex),
+			}
+			write.History = history
+		}
+		for _, entry := range write.Entries {
+			entry.Term = new(history.FindTerm(entry.GetIndex()))
+		}
+		saved.history, highestIndex, write.State.RaftId = history, write.State.LastIndex, 7
+		require.NoError(t, log.Save(write))
+	}
+	return saved
+}
+
+func verifyLog(log *Log) (damage error) {
+	for cursor := ""; ; {
+		cursor, _, damage = log.VerifySegment(cursor)
+		if cursor == "" || damage != nil {
+			return damage
+		}
+	}
+}
+
+func requireRepairByTruncation(t *testing.T, log *Log) {
+	state := proto.CloneOf(log.GetState())
+	index, _ := log.GetDamage()
+	state.TruncatedIndex = max(state.TruncatedIndex, index)
+	require.NoError(t, log.Save(Write{State: state}))
+	for _, log := range []*Log{log, openLog(t, log.fs)} {
+		_, damage := log.GetDamage()
+		require.NoError(t, damage)
+		require.NoError(t, verifyLog(log))
+		require.True(t, proto.Equal(state, log.GetState()))
+	}
+}
+
+func TestOpen_KeepsEveryPromiseOrRetiresTheRaftID(t *testing.T) {
+	retiredCount, lostEntryCount := 0, 0
+	for seed := range uint64(400) {
+		random, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
+		log := openLog(t, disk)
+		saved, maxLostCount := fillLog(t, log, random), 3
+		if index := random.IntN(len(log.segments)); index < len(log.segments)-1 && random.IntN(4) == 0 {
+			require.NoError(t, disk.Remove(log.segments[index].path))
+			maxLostCount = len(saved.entries)
+		} else {
+			flipBit(t, disk, log.segments[index].path, random.Int64N(log.segments[index].size))
+		}
+		for range 1 + random.IntN(2) {
+			log = openLog(t, disk)
+		}
+		if log.GetState().RaftId == 0 {
+			retiredCount++
+			saved.entries = nil
+		} else {
+			require.True(t, proto.Equal(saved.state, log.state) && proto.Equal(saved.history, log.history), seed)
+		}
+		for _, expected := range saved.entries {
+			entries, err := log.ReadEntries(expected.GetIndex(), expected.GetIndex()+1)
+			if err == nil {
+				require.True(t, proto.Equal(expected, entries[0]), seed)
+				continue
+			}
+			require.ErrorIs(t, err, errCorrupt)
+			require.Positive(t, maxLostCount, "seed %d has lost more than one write", seed)
+			maxLostCount--
+			lostEntryCount++
+		}
+		requireRepairByTruncation(t, log)
+	}
+	require.Positive(t, lostEntryCount)
+	require.Positive(t, retiredCount)
+	require.Less(t, retiredCount, 100)
+}
+
+func TestVerifySegment_FindsAnyFlipInAnOpenLog(t *testing.T) {
+	for seed := range uint64(200) {
+		random, log := rand.New(rand.NewPCG(seed, 0)), openLog(t, vfs.NewMem())
+		fillLog(t, log, random)
+		require.NoError(t, verifyLog(log))
+		segment := log.segments[random.IntN(len(log.segments))]
+		flipBit(t, log.fs, segment.path, random.Int64N(segment.size))
+		require.ErrorIs(t, verifyLog(log), errCorrupt)
+		requireRepairByTruncation(t, log)
+	}
+}
