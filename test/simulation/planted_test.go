@@ -164,7 +164,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"membership: promotion of a lagging learner", "storage/consensus/reconfigure.go",
-		"case member.health == memberCurrent:", "default:", "early promotion",
+		"case member.health == memberCurrent && !member.isDamaged:", "default:", "early promotion",
 	},
 	{
 		"membership: removal without a replacement", "storage/consensus/reconfigure.go",

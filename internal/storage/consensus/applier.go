@@ -20,6 +20,7 @@ type applier struct {
 type pendingTask struct {
 	issuedAt  time.Duration
 	lastIndex uint64
+	kind      TaskKind
 	readsLog  bool
 	responses []*raftpb.Message
 }
@@ -53,7 +54,8 @@ func (a *applier) issueTask(task Task, lastIndex uint64, responses []*raftpb.Mes
 	a.issuedIndex = lastIndex
 	a.self.output.Tasks = append(a.self.output.Tasks, task)
 	a.tasks = append(a.tasks, pendingTask{
-		issuedAt: a.self.now, lastIndex: lastIndex, readsLog: countPlaceholders(task.Entries) > 0, responses: responses,
+		issuedAt: a.self.now, lastIndex: lastIndex, kind: task.Kind,
+		readsLog: countPlaceholders(task.Entries) > 0, responses: responses,
 	})
 }
 
@@ -66,6 +68,9 @@ func (a *applier) dropResponses() {
 func (a *applier) completeTasks(taskCount int, durableIndex uint64) {
 	for _, task := range a.tasks[:taskCount] {
 		a.appliedIndex = task.lastIndex
+		if task.kind == InstallCheckpoint {
+			a.self.isStateLost = false
+		}
 		for _, response := range task.responses {
 			a.self.step(response)
 		}
@@ -75,7 +80,13 @@ func (a *applier) completeTasks(taskCount int, durableIndex uint64) {
 }
 
 func (a *applier) flushIfDue() {
-	if !a.isFlushing && a.self.log.getSize(a.flushedIndex, a.appliedIndex) > a.self.limits.UnflushedBytes {
+	if a.self.log.getSize(a.flushedIndex, a.appliedIndex) > a.self.limits.UnflushedBytes {
+		a.requestFlush()
+	}
+}
+
+func (a *applier) requestFlush() {
+	if !a.isFlushing && !a.self.isStateLost {
 		a.isFlushing, a.self.output.Flush = true, true
 	}
 }
@@ -86,5 +97,7 @@ func (a *applier) completeFlush(durableIndex uint64) {
 }
 
 func (a *applier) observeDurableIndex(durableIndex uint64) {
-	a.flushedIndex = max(a.flushedIndex, min(durableIndex, a.appliedIndex))
+	if !a.self.isStateLost {
+		a.flushedIndex = max(a.flushedIndex, min(durableIndex, a.appliedIndex))
+	}
 }

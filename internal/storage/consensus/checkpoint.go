@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"cmp"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
@@ -9,7 +12,8 @@ import (
 // Fetch asks the driver to copy a peer's state machine durably into the
 // directory of StateNumber. The current state machine stays in use.
 type Fetch struct {
-	// Source is a node id.
+	// Source is a node id. It is 0 if no peer can replace a lost state machine. The driver may replace that with a
+	// repaired checkpoint of itself in any case.
 	Source      uint64
 	StateNumber uint64
 	// IsUrgent holds for a voter, without which the shard may have no quorum.
@@ -65,6 +69,7 @@ func (c *Core) handleSnapshotNotice(leader *peer, notice *raftpb.Message) {
 	case fetched == nil:
 		c.reads.stopServing()
 		c.fetcher.requestFetch(leader, notice.GetIndex())
+	case c.self.isStateLost && c.fetcher.isWithinLog(): // See replaceLostStateMachine.
 	// Any leader from the source's term on holds the entries that the checkpoint covers. The checkpoint must not
 	// truncate entries that a task has yet to read.
 	case notice.GetTerm() >= fetched.SourceTerm && !c.applier.isReadingLog():
@@ -92,6 +97,55 @@ func (f *checkpointFetcher) requestFetch(leader *peer, truncatedIndex uint64) {
 	}
 }
 
+// replaceLostStateMachine fetches a checkpoint, and installs it once the log has reached it. Unlike a snapshot, that
+// keeps the log, whose entries the replica has acknowledged. Raft restarts, and applies them from the checkpoint on.
+func (c *Core) replaceLostStateMachine() {
+	if !c.self.isStateLost {
+		return
+	}
+	c.drainReady()
+	switch fetched := c.fetcher.fetched; {
+	case fetched == nil:
+		c.fetcher.requestReplacement()
+	case fetched.AppliedIndex < max(c.self.log.truncatedIndex, 1):
+		c.fetcher.discard()
+	case c.fetcher.isWithinLog() && !c.applier.isFlushing:
+		c.stopRaft()
+		c.fetcher.takeHistory()
+		c.self.commit = max(c.self.commit, fetched.AppliedIndex)
+		c.applier.flushedIndex = min(c.applier.flushedIndex, fetched.AppliedIndex)
+		c.writer.switchStateMachine(fetched.AppliedIndex)
+	}
+}
+
+// isWithinLog reports whether the log has reached the last entry of the fetched checkpoint, which is committed.
+func (f *checkpointFetcher) isWithinLog() bool {
+	index := f.fetched.AppliedIndex
+	return index <= f.self.log.lastIndex && f.self.log.getTerm(index) == f.fetched.History.FindTerm(index)
+}
+
+func (f *checkpointFetcher) requestReplacement() {
+	isSwitch := func(write pendingWrite) bool { return write.checkpointIndex != 0 }
+	usesCheckpoint := func(task pendingTask) bool { return task.kind != ApplyEntries }
+	if f.isFetching || slices.ContainsFunc(f.writer.writes, isSwitch) ||
+		slices.ContainsFunc(f.applier.tasks, usesCheckpoint) {
+		return
+	}
+	sources := slices.DeleteFunc(slices.Clone(f.sessions.peers), func(peer *peer) bool {
+		return !f.sessions.isLive(peer) || peer.status.AppliedIndex < max(f.self.log.truncatedIndex, 1)
+	})
+	fetch := &Fetch{StateNumber: f.writer.stateNumber + 1, IsUrgent: f.self.isVoter()}
+	// A damaged peer refuses, unless the damage is in its log.
+	if !slices.Contains(sources, f.source) || f.source.status.IsDamaged {
+		f.source = nil
+	}
+	if len(sources) > 0 {
+		f.source = cmp.Or(f.source, sources[f.self.random.IntN(len(sources))])
+		fetch.Source = f.source.nodeID
+	}
+	f.isFetching, f.self.output.Fetch = true, fetch
+}
+
 // takeHistory ends the fetch, once Raft has accepted the checkpoint.
 func (f *checkpointFetcher) takeHistory() *pb.LogHistory {
 	history := f.fetched.History
@@ -101,7 +155,7 @@ func (f *checkpointFetcher) takeHistory() *pb.LogHistory {
 
 // discardIfObsolete covers a fetch that no notice follows, because a new leader still has the entries.
 func (f *checkpointFetcher) discardIfObsolete() {
-	if f.fetched != nil && f.fetched.AppliedIndex <= f.self.commit {
+	if f.fetched != nil && f.fetched.AppliedIndex <= f.self.commit && !f.self.isStateLost {
 		f.discard()
 	}
 }

@@ -64,9 +64,8 @@ func New(config Config) (*Core, error) {
 	contents := migrateLog(config.Log, config.NodeID)
 	state := contents.State
 	if config.AppliedIndex < state.TruncatedIndex || config.AppliedIndex > state.LastIndex {
-		return nil, fmt.Errorf("the store is at index %d but the Raft log covers %d to %d, "+
-			"so the data directory is corrupt, was copied while in use, or was restored over newer files; %s",
-			config.AppliedIndex, state.TruncatedIndex, state.LastIndex, RebuildAdvice)
+		return nil, fmt.Errorf("the applied index %d is outside the Raft log, which covers %d to %d",
+			config.AppliedIndex, state.TruncatedIndex, state.LastIndex)
 	}
 	self := &localReplica{
 		nodeID: config.NodeID, bootID: config.BootID, limits: config.Limits, logger: config.Logger,
@@ -197,6 +196,7 @@ func (c *Core) Tick() {
 	c.founding.logObstacle()
 	c.handover.observeDelays(c.writer.getDelay(), c.applier.getDelay())
 	c.tickRaft()
+	c.replaceLostStateMachine()
 }
 
 // TakeOutput acts on the events since the previous call. Calling it once for

@@ -71,7 +71,7 @@ func (e *electionTimer) mayVoteFor(last position) bool {
 }
 
 func (e *electionTimer) mayCampaign() bool {
-	return e.self.isVoter() && !e.self.isDraining && e.mayVoteFor(e.self.log.getPosition())
+	return e.self.isVoter() && !e.self.isDraining && !e.self.isStateLost && e.mayVoteFor(e.self.log.getPosition())
 }
 
 func (e *electionTimer) forgetLeader() {

@@ -53,7 +53,7 @@ func (h *handoverPolicy) isDrained() bool {
 // canLead requires that the peer has applied the configuration. The library ignores a handover to a follower with an
 // unapplied change, and the leader then accepts no proposal for an election timeout.
 func (h *handoverPolicy) canLead(peer *peer) bool {
-	return h.sessions.isLive(peer) && peer.status.MayCampaign &&
+	return h.sessions.isLive(peer) && peer.status.MayCampaign && (!peer.status.IsDamaged || h.self.isDraining) &&
 		peer.status.AppliedIndex >= h.self.configuration.Index &&
 		findMember(h.self.configuration, peer.raftID).GetIsVoter()
 }
@@ -142,6 +142,8 @@ func (h *handoverPolicy) considerHandover() {
 	case len(successors) == 0 || h.isTransferring() || h.self.log.getLastConfiguration() != h.self.configuration:
 	case h.self.isDraining:
 		h.transferLeadership(successors[0], "the server is stopping")
+	case h.self.isDamaged:
+		h.transferLeadership(successors[0], "the replica is corrupt")
 	case h.slowTicks >= slowTimeoutTicks:
 		h.slowUntilTick = h.self.tick + slowPenaltyTicks
 		h.transferLeadership(successors[0], "storage is slow")

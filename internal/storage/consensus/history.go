@@ -8,12 +8,6 @@ import (
 	"outstep/internal/pb"
 )
 
-// countTerms returns the number of terms that begin at or before index.
-func countTerms(history *pb.LogHistory, index uint64) int {
-	count, _ := slices.BinarySearch(history.FirstIndexes, index+1)
-	return count
-}
-
 // countUpTo returns the number of items at or before index. It searches from the end, where most lookups stop.
 func countUpTo[T interface{ GetIndex() uint64 }](items []T, index uint64) int {
 	count := len(items)
@@ -31,17 +25,13 @@ func getLast[T any](items []T) (last T) {
 	return last
 }
 
-func findTerm(history *pb.LogHistory, index uint64) uint64 {
-	return getLast(history.Terms[:countTerms(history, index)])
-}
-
 func findConfiguration(history *pb.LogHistory, index uint64) *pb.ShardConfiguration {
 	return getLast(history.Configurations[:countUpTo(history.Configurations, index)])
 }
 
 // copyHistory returns the history of the entries up to and including lastIndex.
 func copyHistory(history *pb.LogHistory, lastIndex uint64) *pb.LogHistory {
-	count := countTerms(history, lastIndex)
+	count := history.CountTerms(lastIndex)
 	return &pb.LogHistory{
 		Terms: slices.Clone(history.Terms[:count]), FirstIndexes: slices.Clone(history.FirstIndexes[:count]),
 		Configurations: slices.Clone(history.Configurations[:countUpTo(history.Configurations, lastIndex)]),
@@ -51,7 +41,7 @@ func copyHistory(history *pb.LogHistory, lastIndex uint64) *pb.LogHistory {
 
 func makeSnapshot(history *pb.LogHistory, index uint64) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		ConfState: makeConfState(findConfiguration(history, index)), Index: &index, Term: new(findTerm(history, index)),
+		ConfState: makeConfState(findConfiguration(history, index)), Index: &index, Term: new(history.FindTerm(index)),
 	}}
 }
 
@@ -59,7 +49,7 @@ func makeSnapshot(history *pb.LogHistory, index uint64) *raftpb.Snapshot {
 // of data directory 2 has no such epoch, but its first term is random.
 func getGroupID(history *pb.LogHistory, commit uint64) uint64 {
 	if countUpTo(history.Epochs, 1) == 0 {
-		return findTerm(history, min(commit, 1))
+		return history.FindTerm(min(commit, 1))
 	}
 	if commit > 1 {
 		return history.Epochs[0].Id
@@ -82,5 +72,5 @@ func hasDiverged(history *pb.LogHistory, commit uint64, peer *pb.ReplicaStatus) 
 	case count < len(epochs) && (peer.CommitIndex >= epochs[count].Index || peer.LastTerm >= epochs[count].Term):
 		return true
 	}
-	return peer.CommitIndex <= commit && peer.CommitTerm != findTerm(history, peer.CommitIndex)
+	return peer.CommitIndex <= commit && peer.CommitTerm != history.FindTerm(peer.CommitIndex)
 }

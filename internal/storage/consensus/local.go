@@ -28,6 +28,8 @@ type localReplica struct {
 	// See suspension.go.
 	diskState   DiskState
 	isSuspended bool
+	// isStateLost holds from HandleStateMachineLoss until the applier has installed a checkpoint.
+	isDamaged, isStateLost bool
 
 	// raftID names this disk for as long as it has kept all its promises.
 	raftID uint64

@@ -64,7 +64,7 @@ func (v *logView) appendOffset(dataSize int) {
 
 // getTerm accepts any index up to lastIndex, truncated or not.
 func (v *logView) getTerm(index uint64) uint64 {
-	return findTerm(v.history, index)
+	return v.history.FindTerm(index)
 }
 
 func (v *logView) getPosition() position {

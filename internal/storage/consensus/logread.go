@@ -61,12 +61,15 @@ func (task *Task) LoadEntries(read func(low, high uint64) ([]*raftpb.Entry, erro
 	}
 	low := task.Entries[0].GetIndex()
 	entries, err := read(low, low+uint64(count))
-	if err == nil && len(entries) != count {
+	if err != nil {
+		return err
+	}
+	if len(entries) != count {
 		return fmt.Errorf("entry %d was truncated from the Raft log before it was applied", low)
 	}
 	// Raft shares the original slice, and measures it again when the task is done.
 	task.Entries = slices.Concat(entries, task.Entries[count:])
-	return err
+	return nil
 }
 
 // GetCommand returns the data that the state machine receives for an entry. A configuration change has none.

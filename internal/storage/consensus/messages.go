@@ -45,6 +45,10 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 		WasSlow:                 c.handover.wasSlow(), IsDraining: self.isDraining,
 		MayCampaign: c.election.mayCampaign(),
 		IsDiskHung:  self.diskState != DiskHealthy, IsSuspended: self.isSuspended,
+		IsDamaged: self.isDamaged || self.isStateLost,
+	}
+	if self.isStateLost {
+		status.AppliedIndex = 0
 	}
 	c.founding.describeState(status)
 	return status

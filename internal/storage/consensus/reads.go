@@ -41,7 +41,7 @@ type pendingRead struct {
 }
 
 func (q *readQueue) add(done func(error)) {
-	if !q.self.isVoter() || q.isLeaderless() {
+	if !q.self.isVoter() || q.self.isStateLost || q.isLeaderless() {
 		done(ErrUnavailable)
 		return
 	}

@@ -30,6 +30,8 @@ type memberState struct {
 	health memberHealth
 	// isSurplus holds if the node is not desired or the disk is retired.
 	isSurplus bool
+	// isDamaged holds while the member may need any other's data for a repair.
+	isDamaged bool
 }
 
 // memberChange has one non-nil field, or none if nothing can change now.
@@ -60,14 +62,15 @@ func planChange(members []memberState, joiners []*pb.ShardMember, desiredCount i
 			}
 		case member.isSurplus:
 			return memberChange{removed: member.ShardMember}
-		case member.health == memberCurrent:
+		case member.health == memberCurrent && !member.isDamaged:
 			incoming = member.ShardMember
 		}
 	}
 	if len(joiners) > 0 {
 		return memberChange{added: joiners[0]}
 	}
-	if outgoing != nil {
+	needsRepair := func(member memberState) bool { return member.isDamaged && !member.isSurplus }
+	if outgoing != nil && (outgoing.health == memberDown || !slices.ContainsFunc(members, needsRepair)) {
 		if outgoing.health >= memberCurrent {
 			currentCount--
 		}
@@ -124,9 +127,11 @@ func (r *reconfigurer) assessMembers() (members []memberState) {
 	currentPeers := r.handover.listCurrentPeers()
 	for _, member := range r.self.configuration.Members {
 		state := memberState{ShardMember: member, isSurplus: r.isSurplus(member)}
-		switch peer := r.sessions.findByRaftID(member.RaftId); {
+		peer := r.sessions.findByRaftID(member.RaftId)
+		state.isDamaged = r.sessions.isLive(peer) && peer.status.IsDamaged
+		switch {
 		case member.RaftId == r.self.raftID:
-			state.health = memberLeading
+			state.health, state.isDamaged = memberLeading, r.self.isDamaged
 		case !r.sessions.isLive(peer) || peer.status.IsDraining:
 			state.health = memberDown
 		case slices.Contains(currentPeers, peer):

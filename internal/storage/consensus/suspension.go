@@ -51,7 +51,8 @@ func (c *Core) isHealthyPeer(voter *pb.ShardMember) bool {
 
 // cancelBlockedFetch ends a transfer from or to a suspended replica. Its connection works, so it would not fail.
 func (c *Core) cancelBlockedFetch() {
-	if c.fetcher.isFetching && (c.self.isSuspended || c.fetcher.source.status.IsSuspended) {
+	source := c.fetcher.source
+	if c.fetcher.isFetching && (c.self.isSuspended || source != nil && source.status.IsSuspended) {
 		c.self.output.CancelFetch = true
 	}
 }

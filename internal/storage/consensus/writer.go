@@ -61,6 +61,11 @@ func (w *logWriter) handleAppend(request *raftpb.Message) {
 
 func (w *logWriter) switchToCheckpoint(index uint64, history *pb.LogHistory) {
 	w.self.log.reset(index, history)
+	w.switchStateMachine(index)
+}
+
+// switchStateMachine makes the fetched checkpoint at index the current state machine.
+func (w *logWriter) switchStateMachine(index uint64) {
 	w.stateNumber++
 	w.savePromise(nil)
 	w.writes[len(w.writes)-1].checkpointIndex = index

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/raftlog"
 	"outstep/internal/storage/statemachine"
 )
@@ -46,7 +48,10 @@ func (g *Group[M]) run(ctx context.Context) {
 	}
 	start(func(ctx context.Context) error { return g.runCore(ctx, start) })
 	start(func(ctx context.Context) error { return g.writes.consume(ctx, g.saveWrites) })
-	start(func(ctx context.Context) error { return g.tasks.consume(ctx, g.runTasks) })
+	start(func(ctx context.Context) error {
+		return g.tasks.consume(ctx, func(tasks []consensus.Task) error { return g.runTasks(ctx, tasks) })
+	})
+	start(g.runRepairs)
 	goroutines.Wait()
 }
 
@@ -101,7 +106,7 @@ func (g *Group[M]) dispatchOutput(output consensus.Output, start startFunc) {
 	g.writes.push(output.Writes...)
 	g.tasks.push(output.Tasks...)
 	for _, read := range output.LogReads {
-		start(func(context.Context) error { return g.readLog(read) })
+		start(func(ctx context.Context) error { return g.readLog(ctx, read) })
 	}
 	if output.Flush {
 		start(g.flushStateMachine)
@@ -148,15 +153,20 @@ func (g *Group[M]) saveWrites(writes []raftlog.Write) error {
 	return nil
 }
 
-func (g *Group[M]) readLog(read consensus.LogRead) error {
-	entries, err := g.log.ReadEntries(read.Low, read.High)
+func (g *Group[M]) readLog(ctx context.Context, read consensus.LogRead) error {
+	entries, err := g.readEntries(ctx, read.Low, read.High)
+	if errors.Is(err, datadir.ErrCorrupt) {
+		// Another leader either has the entry, or replaces it because it was never committed.
+		g.events.push((*consensus.Core).Resign)
+		err = nil
+	}
 	if err == nil {
 		g.events.push(func(core *consensus.Core) { core.HandleLogRead(read, entries) })
 	}
 	return err
 }
 
-func (g *Group[M]) runTasks(tasks []consensus.Task) error {
+func (g *Group[M]) runTasks(ctx context.Context, tasks []consensus.Task) error {
 	startTime, taskCount := time.Now(), len(tasks)
 	var entries []statemachine.Entry
 	for i, task := range tasks {
@@ -167,8 +177,8 @@ func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 		case consensus.DiscardCheckpoint:
 			err = g.machines.discardFetched()
 		case consensus.ApplyEntries:
-			if err := task.LoadEntries(g.log.ReadEntries); err != nil {
-				return err
+			if err = g.loadTask(ctx, &task); err != nil {
+				break
 			}
 			for _, entry := range task.Entries {
 				entries = append(entries, statemachine.Entry{
@@ -179,7 +189,10 @@ func (g *Group[M]) runTasks(tasks []consensus.Task) error {
 				err, entries = g.machines.getCurrent().Apply(entries), nil
 			}
 		}
-		if err != nil {
+		if task.Kind == consensus.ApplyEntries && errors.Is(err, statemachine.ErrHalted) {
+			entries = nil
+			g.reportLoss(g.machines.current.Load())
+		} else if err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,13 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 
 	"outstep/internal/rpc/routing"
 	"outstep/internal/storage/consensus"
@@ -42,6 +45,10 @@ type Group[M statemachine.StateMachine] struct {
 	// fetchBackoff belongs to fetchCheckpoint, of which the core requests one at a time.
 	fetchBackoff *routing.Backoff
 
+	// repairMutex is held while a state machine is being repaired.
+	repairMutex      sync.Mutex
+	repairFailureLog rate.Sometimes
+
 	barrierMutex sync.Mutex
 	// nextBarrier, unless nil, has not reached the core, so more readers may join it.
 	nextBarrier *readBarrier
@@ -68,7 +75,8 @@ func newGroup[M statemachine.StateMachine](host *Host[M], shard int) *Group[M] {
 		streams:        map[uint64]*peerStreams{},
 		controlStreams: controlStreamCounts{},
 
-		fetchBackoff: routing.NewBackoff(minFetchDelay, maxFetchDelay),
+		fetchBackoff:     routing.NewBackoff(minFetchDelay, maxFetchDelay),
+		repairFailureLog: rate.Sometimes{Interval: failureLogInterval},
 	}
 	g.view.Store(&groupView{replaced: make(chan struct{}), leadershipChanged: make(chan struct{})})
 	return g
@@ -79,15 +87,23 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 	if g.log, err = g.host.openLog(g.shard); err != nil {
 		return err
 	}
-	if isCopy {
+	state := g.log.GetState()
+	if g.machines, err = openMachineSet(g.host, g.shard, state.StateNumber); err != nil {
+		return err
+	}
+	appliedIndex := g.machines.getCurrent().GetAppliedIndex()
+	// Only durable entries are applied, so a log that ends before the applied index has lost writes.
+	if isCopy || appliedIndex > state.LastIndex {
 		if err := g.log.RetireRaftID(); err != nil {
 			return err
 		}
 	}
-	contents := g.log.GetContents()
-	if g.machines, err = openMachineSet(g.host, g.shard, contents.State.StateNumber); err != nil {
-		return err
+	if appliedIndex < state.TruncatedIndex || appliedIndex > state.LastIndex {
+		g.ReplaceStateMachine(fmt.Errorf("it is at index %d but the Raft log covers %d to %d, so files were damaged, "+
+			"copied while in use, or restored over newer ones", appliedIndex, state.TruncatedIndex, state.LastIndex))
+		appliedIndex = state.TruncatedIndex
 	}
+	contents := g.log.GetContents()
 	g.core, err = consensus.New(consensus.Config{
 		NodeID: g.host.config.NodeID,
 		// Moving the leader of shard 0 would move the coordinator.
@@ -96,7 +112,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		Limits:       g.host.getLimits(),
 		Logger:       g.logger,
 		Log:          contents,
-		AppliedIndex: g.machines.getCurrent().GetAppliedIndex(),
+		AppliedIndex: appliedIndex,
 	})
 	// Without a log the state number is unknown, and any state machine may be the last copy.
 	if err != nil || contents.State.Term == 0 {

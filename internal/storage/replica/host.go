@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -101,6 +102,8 @@ type Host[M statemachine.StateMachine] struct {
 
 	transferLimiter *transferLimiter
 	diskMonitor     diskMonitor
+
+	foundDamageCount, repairedDamageCount atomic.Uint64
 
 	// failure ends with the first fatal error as its cause.
 	failure context.Context

@@ -14,7 +14,11 @@ type machine[M statemachine.StateMachine] struct {
 	directory string
 	// instanceID is new each time a state machine is opened.
 	instanceID string
+	// isRepaired is set if the state machine has halted, and its files are intact again.
+	isRepaired atomic.Bool
 }
+
+func (m *machine[M]) isHalted() bool { return errors.Is(m.state.GetDamage(), statemachine.ErrHalted) }
 
 // machineSet holds a replica's state machine and, briefly, its fetched replacement.
 type machineSet[M statemachine.StateMachine] struct {
@@ -64,7 +68,11 @@ func (s *machineSet[M]) useCurrent(use func(*machine[M]) error) error {
 func (s *machineSet[M]) installFetched() error {
 	s.usage.Lock()
 	defer s.usage.Unlock()
-	return s.destroy(s.current.Swap(s.fetched.Swap(nil)))
+	replaced := s.current.Swap(s.fetched.Swap(nil))
+	if replaced.state.GetDamage() == nil || replaced.isRepaired.Load() {
+		return s.destroy(replaced)
+	}
+	return errors.Join(replaced.state.Close(), s.host.directory.KeepDamagedState(s.shard, replaced.directory))
 }
 
 func (s *machineSet[M]) discardFetched() error {

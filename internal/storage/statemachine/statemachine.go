@@ -1,6 +1,24 @@
 // Package statemachine defines what a Raft group requires of the state that it replicates.
 package statemachine
 
+import (
+	"context"
+	"errors"
+
+	"outstep/internal/pb"
+)
+
+var (
+	// ErrHalted reports that corruption has ended a state machine's applying and serving. It can still be flushed,
+	// verified, repaired and checkpointed, and can help to repair other replicas.
+	ErrHalted = errors.New("has halted")
+	// ErrInvalid is a cause of a halt that no repair removes. No other replica may use such a state machine's data.
+	ErrInvalid = errors.New("its content is invalid")
+)
+
+// PageReader calls ReadPage of another replica.
+type PageReader func(*pb.PageRequest) (*pb.Page, error)
+
 // Entry is a committed log entry. Empty Data only advances the applied index.
 // Data is immutable and may be retained.
 type Entry struct {
@@ -14,7 +32,7 @@ type Entry struct {
 // applies: after a crash, the entries above GetAppliedIndex are applied again.
 type StateMachine interface {
 	// Apply applies consecutive entries, the first at GetAppliedIndex() + 1.
-	// An error stops the server.
+	// Any error but ErrHalted stops the server.
 	Apply(entries []Entry) error
 	GetAppliedIndex() uint64
 	// GetDurableIndex returns the highest applied index that survives power loss.
@@ -25,4 +43,20 @@ type StateMachine interface {
 	// opens with an applied index of at least index. It may run concurrently with Apply.
 	Checkpoint(directory string) (index uint64, err error)
 	Close() error
+
+	// GetDamage returns nil, or a datadir.ErrCorrupt that any operation has found and no repair has removed.
+	GetDamage() error
+	// VerifyFiles checks files from the disk, until it has read maxBytes. A pass begins and ends with an empty cursor.
+	VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error)
+	// VerifyCheckpointFile checks a file of a checkpoint of any replica. A failure is not recorded as damage.
+	VerifyCheckpointFile(path string) error
+	// ReportDamagedFile records that the named file of one of its own checkpoints is corrupt.
+	ReportDamagedFile(name string, cause error)
+	// ReadPage returns as much of the start of a range as it can read.
+	ReadPage(*pb.PageRequest) (*pb.Page, error)
+	// Repair replaces the damaged files without changing the state, or returns an error. It may delay Apply.
+	// A halted state machine stays halted, but its checkpoints are then intact.
+	Repair(ctx context.Context, peers []PageReader) error
+	// Halt makes Apply and GetDamage return ErrHalted.
+	Halt(cause error)
 }

@@ -16,11 +16,14 @@ import (
 // Apply applies consecutive entries without syncing. Commands must have passed ValidateCommand.
 func (store *Store) Apply(entries []statemachine.Entry) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
+	store.applyMutex.Lock()
+	defer store.applyMutex.Unlock()
 	return store.useDatabase(func(*pebble.DB) (err error) {
-		store.applyMutex.Lock()
-		defer store.applyMutex.Unlock()
 		for len(entries) > 0 && err == nil {
 			entries, err = store.applyBatch(entries)
+		}
+		if isUnreadable(err) { // The failed batch has written nothing, but has modified runs in memory.
+			store.Halt(err)
 		}
 		return err
 	})
@@ -102,7 +105,7 @@ func (update *update) createRun(definition *pb.CreateRun) error {
 		return err
 	}
 	run := newRun(update.store.config, &pb.StoredRun{Definition: definition}, nil)
-	run.clocksOnce.Do(func() { run.setClocks(newClockTable(run.layout, run.firstStep-1)) })
+	run.setClocks(newClockTable(run.layout, run.firstStep-1))
 	// A shard without agents begins at the last step. publishBatch must not count up to it.
 	run.published.progress = run.buildStoredRun().GetProgress()
 	found.run, found.isModified = run, true

@@ -21,6 +21,9 @@ func (store *Store) getFileBoundary(firstKey []byte) (policy pebble.SpanPolicy, 
 	if prefix < prefixIDs {
 		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, []byte{prefixIDs}, nil
 	}
+	if prefix == prefixLedger || prefix == prefixMap { // Blob files have no second copy.
+		policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
+	}
 	limit = []byte{prefix + 1}
 	for _, uid := range store.recentlyModified.Keys() {
 		for _, boundary := range [...][]byte{appendRunKey(nil, prefix, uid), makeRunLimit(prefix, uid)} {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 	"outstep/test/disktest"
 )
@@ -115,42 +115,16 @@ func flipBit(t *testing.T, fs vfs.FS, path string, offset int64) {
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-func TestCorruptionIsFatalAndNeverServed(t *testing.T) {
-	original := vfs.NewCrashableMem()
-	require.NoError(t, openRun(t, makeConfig(original)).Close())
-	expected := encodeRecords(makeSteps(testAgentCount, 0, 9, 3000)...)
-	sizes, _ := listDataFiles(t, makeConfig(original))
-	fatalCount := 0
-	for path, size := range sizes {
-		for offset := int64(0); offset < size; offset += size / 23 {
-			config, fatal := makeConfig(original.CrashClone(vfs.CrashCloneCfg{})), make(chan error, 1)
-			config.OnFatal = func(err error) { fatal <- err }
-			flipBit(t, config.FS, path, offset)
-			store, err := Open(config)
-			if err != nil {
-				continue
-			}
-			scanned, err := scanRecords(store, testUID, 0, 9)
-			require.True(t, bytes.HasPrefix(expected, scanned), "%s at offset %d", path, offset)
-			if len(scanned) < len(expected) {
-				require.Error(t, err)
-				require.Equal(t, err, <-fatal)
-				require.Equal(t, err, tryCommands(store, nil))
-				fatalCount++
-			}
-			_ = store.Close()
-		}
-	}
-	require.Positive(t, fatalCount)
-}
-
-func TestMissingRecordIsFatal(t *testing.T) {
+func TestMissingRecordHaltsTheStoreAsInvalid(t *testing.T) {
 	for _, missing := range []world.AgentStep{{}, {Agent: 50, Step: 4}, {Agent: testAgentCount - 1, Step: 9}} {
 		store := openRun(t, makeConfig(vfs.NewMem()))
 		require.NoError(t, store.database.Delete(appendRecordKey(nil, prefixRecord, testUID, missing), pebble.NoSync))
 		_, err := scanRecords(store, testUID, 0, 9)
 		require.ErrorContains(t, err, "missing")
-		require.Equal(t, err, store.Flush())
+		require.ErrorIs(t, tryCommands(store, nil), statemachine.ErrHalted)
+		require.ErrorIs(t, store.Repair(t.Context(), nil), statemachine.ErrInvalid)
+		_, err = store.ReadPage(&pb.PageRequest{Start: []byte{prefixRecord}, End: []byte{prefixSummary}})
+		require.ErrorIs(t, err, statemachine.ErrInvalid)
 	}
 }
 

@@ -71,7 +71,12 @@ func (store *Store) reclaimDisk(database *pebble.DB) error {
 				return err
 			}
 		}
-		err = database.Delete(queue[0], pebble.NoSync)
+		if len(queue) == 1 {
+			err = store.rewriteSparseFiles(database)
+		}
+		if err == nil && store.getStopCause() == nil {
+			err = database.Delete(queue[0], pebble.NoSync)
+		}
 	}
 	return err
 }

@@ -17,6 +17,6 @@ func (update *update) extendRun(replaced *run, lastStep world.Step) {
 	stored.Definition = proto.CloneOf(stored.GetDefinition())
 	stored.Definition.LastStep = int32(lastStep)
 	run := newRun(update.store.config, stored, replaced.pending.lineage)
-	run.clocksOnce.Do(func() { run.setClocks(*table) })
+	run.setClocks(*table)
 	update.runs[run.uid].run = run
 }

@@ -3,14 +3,16 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
 )
 
-// This file turns each way in which Pebble signals a disk failure into one call of OnFatal.
+// This file turns each way in which Pebble signals an error into recorded damage or one call of OnFatal.
 
 func (store *Store) reportFailure(err error) {
 	err = fmt.Errorf("record store of shard %d in %s failed: %w", store.config.Shard, store.config.Directory, err)
@@ -28,36 +30,41 @@ func (store *Store) blockOnError(err error) error {
 	return nil
 }
 
+// handleError records corruption, and stops the store after any other error.
+func (store *Store) handleError(err error) error {
+	switch {
+	case err == nil, errors.Is(err, errRepairedDuringRead):
+	case errors.Is(err, datadir.ErrCorrupt): // That is recorded where it is created.
+	case pebble.IsCorruptionError(err):
+		if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+			return store.reportDamage(info.Path, info.Details)
+		}
+		return store.reportDamage(store.config.Directory, err)
+	case errors.Is(err, statemachine.ErrInvalid):
+		store.Halt(err)
+	default:
+		store.reportFailure(err)
+	}
+	return err
+}
+
 func (store *Store) installFailureHandlers(options *pebble.Options) *pebble.Options {
-	options.FS = blobGuardFS{store.config.FS, store}
+	options.FS = guardedFS{store.config.FS, store}
 	options.Logger = pebbleLogger{store}
+	options.DisableConsistencyCheck = true // A missing or truncated table is repaired like any damaged one.
 	options.EventListener = &pebble.EventListener{
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { writeStalls.Inc() },
 		BackgroundError: func(err error) {
-			// Removing the files of a dropped run cancels their compactions.
-			if !errors.Is(err, pebble.ErrCancelledCompaction) {
-				store.reportFailure(err)
+			switch {
+			case errors.Is(err, pebble.ErrCancelledCompaction): // Removing files cancels their compactions.
+			case errors.Is(err, fs.ErrNotExist) && !store.isOpen.Load(): // See createMissingFiles.
+			default:
+				_ = store.handleError(err)
 			}
 		},
-		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			store.reportFailure(fmt.Errorf("corrupt file %s: %w", info.Path, info.Details))
-		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = store.reportFailedRead(info.Path, info.Details) },
 	}
 	return options
-}
-
-func (store *Store) executeOperation(operation func(*pebble.DB) error) {
-	defer func() {
-		// Pebble v2.1.7 panics while it reports a blob file that is missing or has a corrupt footer.
-		if cause := recover(); cause == "unknown metadata type: <nil>" {
-			store.reportFailure(errors.New("missing or corrupt blob file"))
-		} else if cause != nil {
-			panic(cause)
-		}
-	}()
-	if err := operation(store.database); err != nil {
-		store.reportFailure(err)
-	}
 }
 
 type pebbleLogger struct{ store *Store }
@@ -72,37 +79,3 @@ func (pebbleLogger) Errorf(format string, arguments ...any) {
 func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
 	_ = logger.store.blockOnError(fmt.Errorf(format, arguments...))
 }
-
-// blobGuardFS intercepts write errors on blob files. Pebble v2.1.7 dereferences
-// nil in a background goroutine if it cannot finish one, which hides the cause.
-type blobGuardFS struct {
-	vfs.FS
-	store *Store
-}
-
-func (fs blobGuardFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".blob") {
-		return file, err
-	}
-	return blobFile{file, fs.store}, nil
-}
-
-type blobFile struct {
-	vfs.File
-	store *Store
-}
-
-func (file blobFile) Write(data []byte) (int, error) {
-	size, err := file.File.Write(data)
-	return size, file.store.blockOnError(err)
-}
-
-func (file blobFile) SyncTo(length int64) (bool, error) {
-	isFullSync, err := file.File.SyncTo(length)
-	return isFullSync, file.store.blockOnError(err)
-}
-
-func (file blobFile) Sync() error     { return file.store.blockOnError(file.File.Sync()) }
-func (file blobFile) SyncData() error { return file.store.blockOnError(file.File.SyncData()) }
-func (file blobFile) Close() error    { return file.store.blockOnError(file.File.Close()) }

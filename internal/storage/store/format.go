@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -131,7 +130,7 @@ func hasKey(database *pebble.DB, key []byte) (exists bool, err error) {
 
 // readKey calls visit if key exists.
 func readKey(database *pebble.DB, key []byte, visit func(*pebble.Iterator) error) error {
-	keys := pebble.KeyRange{Start: key, End: append(slices.Clip(key), 0)}
+	keys := pebble.KeyRange{Start: key, End: makeNextKey(key)}
 	return useIterator(database, keys, func(iterator *pebble.Iterator) error {
 		if !iterator.First() {
 			return nil

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,7 +40,8 @@ func newLookup(index int, key world.AgentStep) lookup {
 	return lookup{target: key.Step, key: key, index: int32(index)}
 }
 
-// useReader calls read with a reader of the keys below limit. Its error is fatal, unless it describes the request.
+// useReader calls read with a reader of the keys below limit. An error that describes the request does not
+// reach handleError.
 func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, read func(*recordReader) error) error {
 	reader := &recordReader{uid: run.uid}
 	var requestErr error
@@ -76,7 +76,7 @@ func (reader *recordReader) findEncoded(key world.AgentStep) ([]byte, error) {
 }
 
 func (reader *recordReader) newMissingError(agent world.AgentIndex, step world.Step) error {
-	return fmt.Errorf("step %d of agent %d in run %s is missing or unreadable", step, agent, reader.uid)
+	return newContentError("step %d of agent %d in run %s is missing or unreadable", step, agent, reader.uid)
 }
 
 // visitRecords passes the record of each lookup to visit, which returns a lower step to continue with, or noStep.

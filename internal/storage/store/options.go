@@ -76,11 +76,12 @@ func (store *Store) makeOptions() *pebble.Options {
 	options.Levels[0].BlockSize = 32 << 10
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		// Records are immutable, so only a dropped or rewound run causes a blob file to be rewritten.
+		// This ratio disables Pebble's rewriting of blob files, which panics at any failed read. See rewriteSparseFiles.
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 0.05,
+			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 1,
 		}
 	}
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // That needs the write-ahead log.
 	options.Experimental.SpanPolicyFunc = store.getFileBoundary
 	return options
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -48,7 +47,7 @@ func (scan *scan) sendChunks(send func([]byte) error) error {
 	// A segment cannot tell a missing key from a step that an earlier segment's span covers.
 	return scan.store.readRun(scan.run, noSteps, func(*pebble.DB) error {
 		if count := scan.countSteps() - sender.sentStepCount; count != 0 {
-			return fmt.Errorf("%d of steps %d to %d in run %s are missing",
+			return newContentError("%d of steps %d to %d in run %s are missing",
 				count, scan.FirstStep, scan.LastStep, scan.run.uid)
 		}
 		return nil

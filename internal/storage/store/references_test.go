@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
 )
@@ -155,7 +156,7 @@ func TestBatchesStayBoundedWhenSmallRecordsResolveToLargeOnes(t *testing.T) {
 	require.Equal(t, 50*agentCount, recordCount)
 }
 
-func TestAMissingSpanIsFatal(t *testing.T) {
+func TestAMissingSpanMakesTheStoreInvalid(t *testing.T) {
 	for _, asStored := range []bool{false, true} {
 		store, lost := openStore(t, makeConfig(vfs.NewMem())), makeSpan(0, 0, 4, 6)
 		applyCommands(t, store, makeCreate(testUID, 1, 0, 9),
@@ -165,6 +166,6 @@ func TestAMissingSpanIsFatal(t *testing.T) {
 		require.NoError(t, store.database.Delete(key, pebble.NoSync))
 		_, err := scanRequest(store, testUID, ScanRequest{LastStep: 9, AsStored: asStored})
 		require.ErrorContains(t, err, "missing")
-		require.Error(t, store.Close())
+		require.ErrorIs(t, store.GetDamage(), statemachine.ErrInvalid)
 	}
 }

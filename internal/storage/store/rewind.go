@@ -35,7 +35,7 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		table.rewindClocks(keptStep)
 
 		run := newRun(update.store.config, stored, appendGeneration(abandoned.pending.lineage, generation))
-		run.clocksOnce.Do(func() { run.setClocks(*table) })
+		run.setClocks(*table)
 		update.runs[run.uid].run = run
 
 		return update.deleteRanges(run.uid,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"sync"
 	"unicode/utf8"
 
 	"outstep/internal/pb"
@@ -31,8 +30,8 @@ type run struct {
 	// is deleted. A read is valid only if lifetime has not ended after it.
 	lifetime   context.Context
 	invalidate context.CancelCauseFunc
-	// clocksOnce initializes pending.table and published.clocks.
-	clocksOnce sync.Once
+	// clocksLoad initializes pending.table and published.clocks.
+	clocksLoad lazyLoad
 
 	// pending includes the unpublished batch. Store.applyMutex guards it.
 	pending struct {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,10 +27,29 @@ import (
 // evictionInterval is the shortest time for which an unfinished run's clocks are kept after their last use.
 const evictionInterval = 5 * time.Minute
 
+// lazyLoad is a sync.Once for a load that can fail, and then succeed after a repair.
+type lazyLoad struct {
+	mutex  sync.Mutex
+	isDone atomic.Bool
+}
+
+func (lazy *lazyLoad) ensureLoaded(load func() error) (err error) {
+	if lazy.isDone.Load() {
+		return nil
+	}
+	lazy.mutex.Lock()
+	defer lazy.mutex.Unlock()
+	if !lazy.isDone.Load() {
+		err = load()
+		lazy.isDone.Store(err == nil)
+	}
+	return err
+}
+
 // runEntry is an element of Store.runs.
 type runEntry struct {
-	uid      world.RunUID
-	loadOnce sync.Once
+	uid     world.RunUID
+	runLoad lazyLoad
 
 	// Store.mutex guards the fields below. run is nil if the run does not exist.
 	run            *run
@@ -49,9 +68,12 @@ func (store *Store) pinRun(uid world.RunUID) (*runEntry, *run, error) {
 	entry.pinCount++
 	store.mutex.Unlock()
 
-	entry.loadOnce.Do(func() {
-		_ = store.useDatabase(func(database *pebble.DB) error { return store.loadEntry(database, entry) })
+	err := entry.runLoad.ensureLoaded(func() error {
+		return store.useDatabase(func(database *pebble.DB) error { return store.loadEntry(database, entry) })
 	})
+	if err != nil {
+		return entry, nil, err
+	}
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	return entry, entry.run, store.getStopCause()
@@ -123,29 +145,39 @@ func (store *Store) inspectRun(uid world.RunUID, inspect func(*run) error) error
 	return store.useRun(uid, func(run *run) error { return store.callLocked(func() error { return inspect(run) }) })
 }
 
-// loadClocks reads the keys of the steps above the lowest clock, and none of their values.
 func (store *Store) loadClocks(run *run) error {
-	run.clocksOnce.Do(func() {
-		// No batch has modified the run, since that would have loaded its clocks.
-		lowest := world.Step(run.published.progress.GetMinStep())
-		table := newClockTable(run.layout, lowest)
-		advanceClock := func(iterator *pebble.Iterator) error {
-			step := decodeRecordKey(iterator.Key())
-			last := step.Step + max(decodeSpanLength(iterator.Key())-1, 0)
-			if last <= lowest || run.hasAgent(step.Agent) &&
-				table.advanceClock(run.getLocalIndex(step.Agent), max(step.Step, lowest+1), last) {
-				return nil
-			}
-			return fmt.Errorf("corrupt run %s: step %d of agent %d has no predecessor", run.uid, step.Step, step.Agent)
-		}
-		_ = store.readRun(run, allSteps, func(database *pebble.DB) error {
-			return iterateRange(database, run.makeCoveringRange(lowest+1, run.published.progress), advanceClock)
+	err := run.clocksLoad.ensureLoaded(func() error {
+		var table clockTable
+		err := store.readRun(run, allSteps, func(database *pebble.DB) (err error) {
+			table, err = run.readClocks(database)
+			return err
 		})
-		store.mutex.Lock()
-		defer store.mutex.Unlock()
-		run.setClocks(table)
+		if err == nil {
+			store.mutex.Lock()
+			defer store.mutex.Unlock()
+			run.setClocks(table)
+		}
+		return err
 	})
-	return cmp.Or(store.getStopCause(), context.Cause(run.lifetime))
+	return cmp.Or(err, store.getStopCause(), context.Cause(run.lifetime))
+}
+
+// readClocks reads the keys of the steps above the lowest clock, and none of their values.
+func (run *run) readClocks(database *pebble.DB) (clockTable, error) {
+	// No batch has modified the run, since that would have loaded its clocks.
+	progress := run.published.progress
+	lowest := world.Step(progress.GetMinStep())
+	table := newClockTable(run.layout, lowest)
+	err := iterateRange(database, run.makeCoveringRange(lowest+1, progress), func(iterator *pebble.Iterator) error {
+		step := decodeRecordKey(iterator.Key())
+		last := step.Step + max(decodeSpanLength(iterator.Key())-1, 0)
+		if last <= lowest || run.hasAgent(step.Agent) &&
+			table.advanceClock(run.getLocalIndex(step.Agent), max(step.Step, lowest+1), last) {
+			return nil
+		}
+		return newContentError("step %d of agent %d in run %s has no predecessor", step.Step, step.Agent, run.uid)
+	})
+	return table, err
 }
 
 // makeCoveringRange returns a range with the keys of all records that cover step or a later one.
@@ -158,4 +190,5 @@ func (run *run) makeCoveringRange(step world.Step, progress *pb.Progress) pebble
 
 func (run *run) setClocks(table clockTable) {
 	run.pending.table, run.published.clocks = table, slices.Clone(table.clocks)
+	run.clocksLoad.isDone.Store(true)
 }

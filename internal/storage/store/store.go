@@ -7,6 +7,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
+	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
 
@@ -36,6 +38,8 @@ var (
 	// ErrUnresolvable reports a delta or span that contradicts the records before it. Every replica has
 	// the same one, and no other record is affected.
 	ErrUnresolvable = errors.New("saved record cannot be resolved")
+
+	errRepairedDuringRead = errors.New("a repair replaced files of the record store during the read")
 )
 
 // Config describes one store.
@@ -45,8 +49,8 @@ type Config struct {
 	FS                vfs.FS
 	Shard, ShardCount int
 	Resources         *Resources
-	// OnFatal receives the first I/O error or corruption, after which every
-	// method returns that error. It must neither block nor call the store.
+	// OnFatal receives the first I/O error, after which every method returns that error.
+	// It must neither block nor call the store. Corruption is not fatal: see GetDamage.
 	OnFatal func(error)
 }
 
@@ -60,11 +64,6 @@ type Store struct {
 	// reclaimMutex is held throughout ReclaimDisk.
 	reclaimMutex sync.Mutex
 
-	// databaseMutex is held for reading while database is in use, and never while
-	// waiting for a consumer, so a slow reader cannot delay Close.
-	databaseMutex sync.RWMutex
-	database      *pebble.DB
-
 	// applyMutex is held from the first command of a batch until it is published.
 	// It guards batch and writes.
 	applyMutex sync.Mutex
@@ -72,7 +71,21 @@ type Store struct {
 	batch  *pebble.Batch
 	writes writeQueue
 
+	// databaseMutex is held for reading while database is in use, and never while
+	// waiting for a consumer, so a slow reader cannot delay Close.
+	databaseMutex sync.RWMutex
+	// database is nil if corruption kept it from opening.
+	database *pebble.DB
+	isOpen   atomic.Bool
+	// ingestSequence is odd while a repair replaces tables.
+	ingestSequence atomic.Uint64
+
 	buffer writeBuffer
+
+	// These are held while a file and its second copy are compared or updated.
+	manifestCopyMutex, tableCopyMutex sync.Mutex
+
+	damage damageSet
 
 	// mutex guards the fields below and each run's published state. It is never held during I/O.
 	mutex sync.Mutex
@@ -89,14 +102,13 @@ type Store struct {
 	recentlyModified *lru.Cache[world.RunUID, struct{}]
 	hasGarbage       contexts.Signal
 
-	// lifetime ends with the first failure or with ErrClosed.
-	lifetime  context.Context
-	stop      context.CancelCauseFunc
-	stopOnce  sync.Once
-	closeOnce sync.Once
+	// storageLifetime ends with the first I/O error or with ErrClosed. lifetime also ends with a halt.
+	storageLifetime, lifetime context.Context
+	stop, halt                context.CancelCauseFunc
+	stopOnce, closeOnce       sync.Once
 }
 
-// Open opens or creates the store in config.Directory.
+// Open opens or creates the store in config.Directory. One that is too corrupt for that is returned halted.
 func Open(config Config) (*Store, error) {
 	if config.FS == nil {
 		config.FS = vfs.Default
@@ -110,12 +122,16 @@ func Open(config Config) (*Store, error) {
 		runs: map[world.RunUID]*runEntry{}, recentlyModified: recentlyModified, hasGarbage: contexts.NewSignal(),
 		buffer: writeBuffer{runs: map[world.RunUID]*pb.StoredRun{}}, bufferedSteps: map[world.RunUID]world.Step{},
 	}
-	store.lifetime, store.stop = context.WithCancelCause(context.Background())
+	store.storageLifetime, store.stop = context.WithCancelCause(context.Background())
+	store.lifetime, store.halt = context.WithCancelCause(store.storageLifetime)
 	opened := make(chan error, 1)
 	go func() { opened <- store.openDatabase() }()
 	select {
 	case err := <-opened:
-		if err != nil {
+		if isDamagedDatabase(err) {
+			store.Halt(fmt.Errorf("%w: it cannot be opened: %w", statemachine.ErrInvalid, err))
+			store.stopOperations(store.getStopCause())
+		} else if err != nil {
 			return nil, fmt.Errorf("open record store %s: %w", config.Directory, err)
 		}
 	case <-store.lifetime.Done(): // See blockOnError.
@@ -130,16 +146,28 @@ func (store *Store) openDatabase() (err error) {
 	if err := store.config.FS.MkdirAll(store.config.Directory, 0o700); err != nil {
 		return err
 	}
+	if err := store.reconcileDirectory(); err != nil {
+		return err
+	}
 	options := store.installFailureHandlers(store.makeOptions())
 	if store.database, err = pebble.Open(store.config.Directory, options); err != nil {
 		return err
 	}
 	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(options.MemTableSize / 4)))
 	store.buffer.maxBytes = min(int(options.MemTableSize/writeBuffersPerMemtable), maxWriteBufferBytes)
-	if err := store.recoverState(); err != nil {
-		return errors.Join(err, store.database.Close())
+	missingCount, err := store.createMissingFiles()
+	if err == nil && missingCount == 0 {
+		if err = store.recoverState(); err == nil {
+			store.isOpen.Store(true)
+			return nil
+		}
 	}
-	return nil
+	err = errors.Join(err, store.database.Close())
+	store.database = nil
+	if err != nil {
+		return err
+	}
+	return store.openDatabase()
 }
 
 func (store *Store) runMaintenance() {
@@ -148,9 +176,10 @@ func (store *Store) runMaintenance() {
 	for {
 		select {
 		case <-store.hasGarbage:
-			_ = store.ReclaimDisk() // An error goes to OnFatal.
+			_ = store.ReclaimDisk() // An error goes to OnFatal or GetDamage.
 		case <-ticker.C:
 			store.evictIdleRuns()
+			store.updateTableCopies()
 		case <-store.lifetime.Done():
 			return
 		}
@@ -167,7 +196,7 @@ func (store *Store) GetDurableIndex() uint64 { return store.durableIndex.Load() 
 func (store *Store) Flush() error {
 	index := store.GetAppliedIndex()
 	var flushed <-chan struct{}
-	err := store.useDatabase(func(database *pebble.DB) (err error) {
+	err := store.useStorage(func(database *pebble.DB) (err error) {
 		if err = store.commitBuffer(); err == nil {
 			flushed, err = database.AsyncFlush()
 		}
@@ -178,12 +207,13 @@ func (store *Store) Flush() error {
 	}
 	select {
 	case <-flushed:
+		store.updateTableCopies()
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
 		store.durableIndex.Store(max(index, store.GetDurableIndex()))
 		return nil
-	case <-store.lifetime.Done(): // Pebble retries a failed flush without limit.
-		return store.getStopCause()
+	case <-store.storageLifetime.Done(): // Pebble retries a failed flush without limit.
+		return context.Cause(store.storageLifetime)
 	}
 }
 
@@ -194,12 +224,15 @@ func (store *Store) Checkpoint(directory string) (index uint64, err error) {
 		return 0, err
 	}
 	index = store.GetDurableIndex()
-	return index, store.useDatabase(func(database *pebble.DB) error { return database.Checkpoint(directory) })
+	return index, store.useStorage(func(database *pebble.DB) error { return database.Checkpoint(directory) })
 }
 
 // Close flushes the store and ends every wait, scan and subscription with ErrClosed.
 func (store *Store) Close() (err error) {
 	store.closeOnce.Do(func() {
+		if store.database == nil {
+			return
+		}
 		if err = store.Flush(); err != nil {
 			// After a disk failure, calls into Pebble may never return.
 			go func() { _ = store.closeDatabase() }()
@@ -217,17 +250,39 @@ func (store *Store) closeDatabase() error {
 	return store.database.Close()
 }
 
-// useDatabase calls operation unless the store has stopped. Any error of operation is fatal.
+// useDatabase calls operation unless the store has halted or stopped. handleError classifies its error.
 func (store *Store) useDatabase(operation func(*pebble.DB) error) error {
+	err := store.getStopCause()
+	if err == nil {
+		err = store.useStorage(func(database *pebble.DB) error {
+			return store.checkNoIngest(func() error { return operation(database) })
+		})
+	}
+	return cmp.Or(store.getStopCause(), err)
+}
+
+// checkNoIngest fails a read that overlaps a repair's ingestion. Pebble removes the excised keys shortly before it
+// publishes the ingested ones, so the read may have found neither.
+func (store *Store) checkNoIngest(read func() error) error {
+	sequence := store.ingestSequence.Load()
+	if sequence%2 == 0 {
+		if err := read(); sequence == store.ingestSequence.Load() {
+			return err
+		}
+	}
+	return errRepairedDuringRead
+}
+
+// useStorage is useDatabase for the operations that a halted store still performs.
+func (store *Store) useStorage(operation func(*pebble.DB) error) (err error) {
 	// TryRLock fails only once closeDatabase has begun, and then the store has stopped.
-	if !store.databaseMutex.TryRLock() {
-		return store.getStopCause()
+	if store.databaseMutex.TryRLock() {
+		defer store.databaseMutex.RUnlock()
+		if store.storageLifetime.Err() == nil {
+			err = store.handleError(operation(store.database))
+		}
 	}
-	defer store.databaseMutex.RUnlock()
-	if store.getStopCause() == nil {
-		store.executeOperation(operation)
-	}
-	return store.getStopCause()
+	return cmp.Or(context.Cause(store.storageLifetime), err)
 }
 
 func (store *Store) callLocked(operation func() error) error {

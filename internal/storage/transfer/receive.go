@@ -28,6 +28,7 @@ type ReceiverStream interface {
 type Receiver struct {
 	fs        vfs.FS
 	directory string
+	verify    Verifier
 	// complete has the files that are durable and verified, by name.
 	complete map[string]*pb.CheckpointFile
 }
@@ -50,8 +51,8 @@ func wrapDiskError(err error) error {
 
 // NewReceiver returns a receiver that reuses the files in directory, as far as
 // their checksums match the source's.
-func NewReceiver(fileSystem vfs.FS, directory string) *Receiver {
-	return &Receiver{fs: fileSystem, directory: directory, complete: map[string]*pb.CheckpointFile{}}
+func NewReceiver(fileSystem vfs.FS, directory string, verify Verifier) *Receiver {
+	return &Receiver{fs: fileSystem, directory: directory, verify: verify, complete: map[string]*pb.CheckpointFile{}}
 }
 
 // download is a requested file, of which digest covers the first offset bytes.
@@ -61,7 +62,7 @@ type download struct {
 	digest *xxhash.Digest
 }
 
-// Receive makes the directory a durable copy of the source's.
+// Receive makes the directory a durable, verified copy of the source's.
 func (r *Receiver) Receive(stream ReceiverStream) (*pb.CheckpointManifest, error) {
 	response, err := stream.Recv()
 	if err != nil {
@@ -90,7 +91,10 @@ func (r *Receiver) Receive(stream ReceiverStream) (*pb.CheckpointManifest, error
 	var syncs errgroup.Group
 	syncs.SetLimit(pipelineDepth)
 	err = r.downloadFiles(stream, files, &syncs)
-	err = errors.Join(err, wrapDiskError(syncs.Wait()))
+	if syncErr := syncs.Wait(); syncErr != nil {
+		clear(r.complete)
+		err = errors.Join(err, syncErr)
+	}
 	return response.Manifest, errors.Join(err, wrapDiskError(datadir.SyncDirectory(r.fs, r.directory)))
 }
 
@@ -154,7 +158,7 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 	if err != nil {
 		return wrapDiskError(err)
 	}
-	defer syncs.Go(func() error { return r.syncOrRemove(file, path) })
+	defer syncs.Go(func() error { return r.finishFile(file, path, progress.offset >= progress.file.Size) })
 	for {
 		_, _ = progress.digest.Write(chunk.Data)
 		if chunk.Offset != progress.offset || chunk.Checksum != progress.digest.Sum64() {
@@ -173,11 +177,15 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 	}
 }
 
-// syncOrRemove closes file. After a failed sync Linux keeps the data readable but
-// never writes it, so a later attempt would take the file for durable.
-func (r *Receiver) syncOrRemove(file vfs.File, path string) error {
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, r.fs.Remove(path))
+// finishFile closes file, and removes it if that fails or it is corrupt. After a failed sync Linux keeps
+// the data readable but never writes it, so a later attempt would take the file for durable.
+func (r *Receiver) finishFile(file vfs.File, path string, isComplete bool) error {
+	err := wrapDiskError(errors.Join(file.Sync(), file.Close()))
+	if err == nil && isComplete {
+		err = r.verify(path)
+	}
+	if err != nil {
+		return errors.Join(err, wrapDiskError(r.fs.Remove(path)))
 	}
 	return nil
 }

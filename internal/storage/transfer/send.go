@@ -16,6 +16,10 @@ import (
 
 const chunkSize = 512 << 10
 
+// Verifier checks a complete file against the checksums of its own format. Those of a transfer cover only the
+// network, so both ends call it: the sender before it reads a file, and the receiver after it has synced one.
+type Verifier func(path string) error
+
 // SenderStream is the source's end of a copy.
 type SenderStream interface {
 	Send(*pb.CheckpointResponse) error
@@ -43,7 +47,7 @@ func ListFiles(fs vfs.FS, directory, sourceID string) ([]*pb.CheckpointFile, err
 }
 
 // Send sends manifest, and then each of its files that the receiver requests.
-func Send(stream SenderStream, fs vfs.FS, directory string, manifest *pb.CheckpointManifest) error {
+func Send(stream SenderStream, fs vfs.FS, directory string, manifest *pb.CheckpointManifest, verify Verifier) error {
 	if err := stream.Send(&pb.CheckpointResponse{Manifest: manifest}); err != nil {
 		return err
 	}
@@ -60,7 +64,11 @@ func Send(stream SenderStream, fs vfs.FS, directory string, manifest *pb.Checkpo
 				request.FileIndex, len(manifest.Files))
 		}
 		file := manifest.Files[request.FileIndex]
-		if err := sendFile(stream, fs, fs.PathJoin(directory, file.Name), file.Size, request); err != nil {
+		path := fs.PathJoin(directory, file.Name)
+		if err := verify(path); err != nil {
+			return err
+		}
+		if err := sendFile(stream, fs, path, file.Size, request); err != nil {
 			return fmt.Errorf("send %s: %w", file.Name, err)
 		}
 	}

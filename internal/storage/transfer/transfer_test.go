@@ -60,7 +60,7 @@ func copyDirectory(
 		end := pipeEnd[*pb.CheckpointResponse, *pb.CheckpointRequest]{
 			sent: responses, received: requests, closed: closed,
 		}
-		sendResult <- Send(end, vfs.Default, source, &pb.CheckpointManifest{Files: files})
+		sendResult <- Send(end, vfs.Default, source, &pb.CheckpointManifest{Files: files}, acceptFile)
 	}()
 	_, err = receiver.Receive(pipeEnd[*pb.CheckpointRequest, *pb.CheckpointResponse]{
 		sent: requests, received: responses, closed: closed,
@@ -103,7 +103,7 @@ func TestReceive_MirrorsDurablyAndCopiesOnlyChanges(t *testing.T) {
 	for i := range 3 * pipelineDepth {
 		writeRandomFile(t, source, fmt.Sprint(i), i*100, 1)
 	}
-	receiver := NewReceiver(disk, "/copy")
+	receiver := NewReceiver(disk, "/copy", acceptFile)
 	_, err := copyDirectory(t, source, receiver, nil)
 	require.NoError(t, err)
 
@@ -121,7 +121,7 @@ func TestReceive_ResumesWithinFileAndReplacesDifferentContent(t *testing.T) {
 	writeRandomFile(t, source, "a", 3*chunkSize, 1)
 	writeRandomFile(t, source, "b", 100, 2)
 	writeRandomFile(t, destination, "b", 100, 3)
-	interrupted := NewReceiver(vfs.Default, destination)
+	interrupted := NewReceiver(vfs.Default, destination, acceptFile)
 	_, err := copyDirectory(t, source, interrupted, func(_ *pb.CheckpointResponse, byteCount int) error {
 		if byteCount == 2*chunkSize {
 			return io.ErrClosedPipe
@@ -131,7 +131,7 @@ func TestReceive_ResumesWithinFileAndReplacesDifferentContent(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrClosedPipe)
 	require.NotErrorAs(t, err, &DiskError{})
 
-	byteCount, err := copyDirectory(t, source, NewReceiver(vfs.Default, destination), nil)
+	byteCount, err := copyDirectory(t, source, NewReceiver(vfs.Default, destination, acceptFile), nil)
 	require.NoError(t, err)
 	require.Equal(t, chunkSize+100, byteCount)
 	require.Equal(t, readFiles(t, vfs.Default, source), readFiles(t, vfs.Default, destination))
@@ -140,7 +140,7 @@ func TestReceive_ResumesWithinFileAndReplacesDifferentContent(t *testing.T) {
 func TestReceive_ReportsErrors(t *testing.T) {
 	source := t.TempDir()
 	writeRandomFile(t, source, "a", 100, 1)
-	newReceiver := func() *Receiver { return NewReceiver(vfs.NewMem(), "/copy") }
+	newReceiver := func() *Receiver { return NewReceiver(vfs.NewMem(), "/copy", acceptFile) }
 	_, err := copyDirectory(t, source, newReceiver(), func(response *pb.CheckpointResponse, _ int) error {
 		if len(response.Data) > 0 {
 			response.Data[7] ^= 1
@@ -161,7 +161,7 @@ func TestReceive_ReportsErrors(t *testing.T) {
 		}
 		return nil
 	}))
-	_, err = copyDirectory(t, source, NewReceiver(fullDisk, "/copy"), nil)
+	_, err = copyDirectory(t, source, NewReceiver(fullDisk, "/copy", acceptFile), nil)
 	require.ErrorAs(t, err, &DiskError{})
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
@@ -170,9 +170,11 @@ func TestReceive_DoesNotReuseAFileWhoseSyncFailed(t *testing.T) {
 	source, disk := t.TempDir(), disktest.New()
 	writeRandomFile(t, source, "table", 1000, 1)
 	disk.FailNextSync("table")
-	_, err := copyDirectory(t, source, NewReceiver(disk, "/copy"), nil)
+	_, err := copyDirectory(t, source, NewReceiver(disk, "/copy", acceptFile), nil)
 	require.ErrorIs(t, err, syscall.EIO)
-	_, err = copyDirectory(t, source, NewReceiver(disk, "/copy"), nil)
+	_, err = copyDirectory(t, source, NewReceiver(disk, "/copy", acceptFile), nil)
 	require.NoError(t, err)
 	require.Equal(t, readFiles(t, vfs.Default, source), readFiles(t, disk.LosePower(t), "/copy"))
 }
+
+func acceptFile(string) error { return nil }

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/statemachine"
+)
+
+const (
+	damagePollInterval = 100 * time.Millisecond
+	// logTruncationDelay lets the followers receive the entries of a damaged segment, or they would need a checkpoint.
+	logTruncationDelay = time.Second
+	// After a failed repair, the next one waits for a backoff plus retryDelayFactor times the duration of the failed
+	// one, during which the replica may have applied nothing.
+	minRepairDelay, maxRepairDelay = 200 * time.Millisecond, 5 * time.Second
+	retryDelayFactor               = 4
+	// After maxRepairAttempts failures despite an intact peer, its checkpoint replaces the whole state machine.
+	maxRepairAttempts = 4
+	peerReadTimeout   = 10 * time.Second
+	// failureLogInterval separates the log messages about damage that cannot be repaired.
+	failureLogInterval = 30 * time.Second
+)
+
+// GetDamage returns nil unless the replica is known to have corrupt data that is not repaired yet.
+func (g *Group[M]) GetDamage() error {
+	_, logDamage := g.log.GetDamage()
+	return cmp.Or(g.machines.getCurrent().GetDamage(), logDamage)
+}
+
+// ReplaceStateMachine stops every use of the state machine, and rebuilds it from a peer.
+func (g *Group[M]) ReplaceStateMachine(cause error) {
+	g.machines.getCurrent().Halt(fmt.Errorf("%w: %w", statemachine.ErrInvalid, cause))
+}
+
+// repairer removes the damage that any operation has found in one replica.
+type repairer[M statemachine.StateMachine] struct {
+	*Group[M]
+	foundAt, retryAt time.Time
+	backoff          *routing.Backoff
+	failureCount     int
+}
+
+func (g *Group[M]) runRepairs(ctx context.Context) error {
+	for ; ctx.Err() == nil; contexts.Sleep(ctx, damagePollInterval) {
+		if damage := g.GetDamage(); damage != nil {
+			r := repairer[M]{Group: g, foundAt: time.Now(), backoff: routing.NewBackoff(minRepairDelay, maxRepairDelay)}
+			r.repairReplica(ctx, damage)
+		}
+	}
+	return nil
+}
+
+func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
+	r.logger.Error("the replica is corrupt; repairing it", "cause", damage)
+	r.host.foundDamageCount.Add(1)
+	r.events.push(func(core *consensus.Core) { core.SetDamaged(true) })
+	for r.GetDamage() != nil {
+		if index, cause := r.log.GetDamage(); cause != nil && time.Since(r.foundAt) > logTruncationDelay {
+			r.events.push(func(core *consensus.Core) { core.TruncateLog(index) })
+		}
+		r.repairStateMachine(ctx)
+		if !contexts.Sleep(ctx, damagePollInterval) {
+			return
+		}
+	}
+	r.events.push(func(core *consensus.Core) { core.SetDamaged(false) })
+	r.host.repairedDamageCount.Add(1)
+	r.logger.Info("repaired the replica", "duration", time.Since(r.foundAt))
+}
+
+func (r *repairer[M]) repairStateMachine(ctx context.Context) {
+	current, startTime := r.machines.current.Load(), time.Now()
+	if current.isHalted() {
+		r.reportLoss(current) // fetchCheckpoint continues from here.
+		return
+	}
+	if current.state.GetDamage() == nil || startTime.Before(r.retryAt) || r.repairFiles(ctx, current) {
+		return
+	}
+	r.retryAt = time.Now().Add(r.backoff.TakeDelay() + retryDelayFactor*time.Since(startTime))
+	r.failureCount++
+	if _, hasIntactSource := r.listRepairSources(); !hasIntactSource {
+		r.failureCount = 0
+	} else if damage := current.state.GetDamage(); damage != nil && r.failureCount >= maxRepairAttempts {
+		current.state.Halt(damage)
+	}
+}
+
+// reportLoss has no effect if a checkpoint has replaced the halted state machine meanwhile.
+func (g *Group[M]) reportLoss(halted *machine[M]) {
+	g.events.push(func(core *consensus.Core) {
+		if g.machines.current.Load() == halted {
+			core.HandleStateMachineLoss()
+		}
+	})
+}
+
+func (g *Group[M]) repairFiles(ctx context.Context, damaged *machine[M]) (isRepaired bool) {
+	g.repairMutex.Lock()
+	defer g.repairMutex.Unlock()
+	var peers []statemachine.PageReader
+	clients, _ := g.listRepairSources()
+	for _, client := range clients {
+		peers = append(peers, func(request *pb.PageRequest) (*pb.Page, error) {
+			ctx, cancel := context.WithTimeout(ctx, peerReadTimeout)
+			defer cancel()
+			return client.ReadPage(ctx, request)
+		})
+	}
+	err := damaged.state.Repair(ctx, peers)
+	if err != nil && !errors.Is(err, statemachine.ErrInvalid) {
+		g.logRepairFailure(err)
+	}
+	return err == nil
+}
+
+func (g *Group[M]) logRepairFailure(err error) {
+	g.repairFailureLog.Do(func() { g.logger.Warn("cannot repair the replica yet", "error", err) })
+}
+
+func (g *Group[M]) listRepairSources() (clients []rpc.ReplicationServiceClient, hasIntactSource bool) {
+	var nodeIDs []uint64
+	g.callCore(func(core *consensus.Core) { nodeIDs, hasIntactSource = core.ListRepairSources() })
+	for _, nodeID := range nodeIDs {
+		clients = append(clients, rpc.NewReplicationServiceClient(g.host.config.GetConnection(nodeID)))
+	}
+	return clients, hasIntactSource
+}
+
+// callCore runs call on the core's goroutine and waits for it, unless the group has stopped.
+func (g *Group[M]) callCore(call func(*consensus.Core)) (wasCalled bool) {
+	returned := make(chan struct{})
+	wasCalled = g.events.push(func(core *consensus.Core) {
+		defer close(returned)
+		call(core)
+	})
+	if wasCalled {
+		<-returned
+	}
+	return wasCalled
+}
+
+// pageBarrierTimeout bounds the wait of a replica that cannot catch up. Its older pages are still of use.
+const pageBarrierTimeout = 200 * time.Millisecond
+
+func (s *service[M]) ReadPage(ctx context.Context, request *pb.PageRequest) (*pb.Page, error) {
+	group, err := s.findGroup(request.GetShard())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pageBarrierTimeout)
+	defer cancel()
+	_ = group.WaitReadBarrier(ctx)
+	return group.machines.getCurrent().ReadPage(request)
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+
+	"outstep/internal/storage/datadir"
+)
+
+// A cursor of VerifyFiles is that of the log, or else this prefix and that of the state machine.
+const stateCursorPrefix = "state/"
+
+// VerifyFiles checks whole files of the log and then of the state machine, from the disk. It returns after about
+// maxBytes, or with datadir.ErrCorrupt after a damaged file, whose repair then starts by itself. A pass begins and
+// ends with an empty cursor, and a cursor stays valid after a restart.
+func (g *Group[M]) VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error) {
+	stateCursor, isInState := strings.CutPrefix(cursor, stateCursorPrefix)
+	if !isInState {
+		next, readBytes, err = g.log.VerifySegment(cursor)
+		if next == "" {
+			next = stateCursorPrefix
+		}
+		return next, readBytes, err
+	}
+	next, readBytes, err = g.machines.getCurrent().VerifyFiles(stateCursor, maxBytes)
+	if next != "" {
+		next = stateCursorPrefix + next
+	}
+	return next, readBytes, err
+}
+
+// VerifyFiles is Group.VerifyFiles.
+func (h *Handle[M]) VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error) {
+	if group := h.host.GetGroup(h.shard); group != nil {
+		return group.VerifyFiles(cursor, maxBytes)
+	}
+	return "", 0, ErrUnavailable
+}
+
+// GetDamage is Group.GetDamage.
+func (h *Handle[M]) GetDamage() error {
+	if group := h.host.GetGroup(h.shard); group != nil {
+		return group.GetDamage()
+	}
+	return nil
+}
+
+// ReplaceStateMachine is Group.ReplaceStateMachine.
+func (h *Handle[M]) ReplaceStateMachine(cause error) {
+	if group := h.host.GetGroup(h.shard); group != nil {
+		group.ReplaceStateMachine(cause)
+	}
+}
+
+// VerifyNodeFiles checks the files that belong to no shard. It returns datadir.ErrCorrupt after it has rewritten one.
+func (h *Host[M]) VerifyNodeFiles() error {
+	err := h.directory.VerifyFiles()
+	if errors.Is(err, datadir.ErrCorrupt) {
+		slog.Error("rewrote a corrupt file", "cause", err)
+		h.foundDamageCount.Add(1)
+		h.repairedDamageCount.Add(1)
+	}
+	return err
+}
+
+// GetRepairCounts returns how often this process has found corruption, and how often it has repaired it.
+func (h *Host[M]) GetRepairCounts() (foundCount, repairedCount uint64) {
+	repairedCount = h.repairedDamageCount.Load()
+	return h.foundDamageCount.Load(), repairedCount
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
+)
+
+// Corruption has three degrees:
+//
+//   - A file is damaged. Every block has a checksum, so only the reads of the damaged blocks fail, and the store
+//     continues until Repair replaces the file.
+//   - Apply needed such a block. The store halts, and continues as a checkpoint of itself after Repair.
+//   - The content is invalid, or Pebble cannot open it. The store halts, and only a peer's checkpoint replaces it.
+
+// failedReadDelay slows Pebble's background jobs, which retry a failed read at once.
+const failedReadDelay = 10 * time.Millisecond
+
+// damageSet records what is known to be corrupt.
+type damageSet struct {
+	mutex sync.Mutex
+	// causes is indexed by path. The store's directory stands for a file that is not identified yet.
+	causes map[string]error
+	// invalidity, unless nil, wraps statemachine.ErrInvalid.
+	invalidity error
+}
+
+func (set *damageSet) listPaths() []string {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return slices.Sorted(maps.Keys(set.causes))
+}
+
+func (set *damageSet) removePath(path string) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	delete(set.causes, path)
+}
+
+func (set *damageSet) getInvalidity() error {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return set.invalidity
+}
+
+// GetDamage returns nil unless the store is known to be corrupt.
+func (store *Store) GetDamage() error {
+	if cause := store.getStopCause(); errors.Is(cause, statemachine.ErrHalted) {
+		return cause
+	}
+	set := &store.damage
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if len(set.causes) == 0 {
+		return nil
+	}
+	return set.causes[slices.Max(slices.Collect(maps.Keys(set.causes)))]
+}
+
+// Halt ends Apply and every read, wait and subscription with statemachine.ErrHalted.
+func (store *Store) Halt(cause error) {
+	cause = fmt.Errorf("record store %s %w and %w: %w",
+		store.config.Directory, datadir.ErrCorrupt, statemachine.ErrHalted, cause)
+	if errors.Is(cause, statemachine.ErrInvalid) {
+		store.damage.mutex.Lock()
+		store.damage.invalidity = cause
+		store.damage.mutex.Unlock()
+	}
+	store.halt(cause)
+}
+
+// ReportDamagedFile records that the named file of one of the store's checkpoints is corrupt.
+func (store *Store) ReportDamagedFile(name string, cause error) {
+	_ = store.reportDamage(store.getPath(name), cause)
+}
+
+// reportDamage records a damaged file, and returns the error for the operation that found it.
+func (store *Store) reportDamage(path string, cause error) error {
+	err := newDamageError(path, cause)
+	set := &store.damage
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.causes == nil {
+		set.causes = map[string]error{}
+	}
+	set.causes[path] = err
+	return err
+}
+
+func (store *Store) reportFailedRead(path string, cause error) error {
+	defer time.Sleep(failedReadDelay)
+	return store.reportDamage(path, cause)
+}
+
+// newDamageError does not wrap cause, to which Pebble would react as described at guardedFS.
+func newDamageError(path string, cause error) error {
+	if errors.Is(cause, datadir.ErrCorrupt) {
+		return cause
+	}
+	return fmt.Errorf("%s %w: %s", path, datadir.ErrCorrupt, cause.Error())
+}
+
+// newContentError describes keys that contradict each other, although their checksums are correct.
+func newContentError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", statemachine.ErrInvalid, fmt.Sprintf(format, arguments...))
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, datadir.ErrCorrupt) || pebble.IsCorruptionError(err)
+}
+
+// isDamagedDatabase classifies an error of openDatabase.
+func isDamagedDatabase(err error) bool {
+	return isUnreadable(err) || errors.Is(err, pebble.ErrDBNotPristine)
+}
+
+func (store *Store) getPath(name string) string {
+	return store.config.FS.PathJoin(store.config.Directory, name)
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"outstep/internal/storage/datadir"
+)
+
+// The names of Pebble's files.
+const (
+	tableSuffix, blobSuffix = ".sst", ".blob"
+	manifestPrefix          = "MANIFEST-"
+	manifestMarkerPrefix    = "marker.manifest."
+	optionsPrefix           = "OPTIONS-"
+)
+
+func isDataFile(path string) bool {
+	return strings.HasSuffix(path, tableSuffix) || strings.HasSuffix(path, blobSuffix)
+}
+
+// guardedFS is the file system as Pebble sees it. It maintains the second copies, and intercepts the errors after
+// which Pebble v2.1.7 panics: a failure to finish a blob file, and corruption that it finds in one by itself.
+type guardedFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (fs guardedFS) isOwnManifest(path string) bool {
+	return strings.HasPrefix(path, fs.store.getPath(manifestPrefix))
+}
+
+func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasSuffix(path, blobSuffix):
+		return blobWriter{file, fs.store}, nil
+	case strings.HasSuffix(path, tableSuffix):
+		return fs.store.newTableWriter(file, path)
+	case fs.isOwnManifest(path):
+		return &manifestWriter{File: file, store: fs.store, path: path}, nil
+	}
+	return file, nil
+}
+
+func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(path), optionsPrefix) {
+		// The file has no checksum, and only restates makeOptions. Since it is never read, it cannot be corrupt.
+		return vfs.NewMemFile(nil), nil
+	}
+	if fs.isOwnManifest(path) {
+		if err := fs.store.reconcileManifest(path); err != nil {
+			return nil, err
+		}
+	}
+	file, err := fs.FS.Open(path, options...)
+	if err != nil || !isDataFile(path) {
+		return file, fs.checkMissing(path, err)
+	}
+	return dataReader{file, fs.store, path}, nil
+}
+
+func (fs guardedFS) Link(path, newPath string) error {
+	err := fs.FS.Link(path, newPath)
+	if err != nil {
+		if _, sourceErr := fs.Stat(path); sourceErr != nil {
+			return fs.checkMissing(path, sourceErr)
+		}
+	}
+	return err
+}
+
+func (fs guardedFS) checkMissing(path string, err error) error {
+	if errors.Is(err, os.ErrNotExist) && (isDataFile(path) || fs.isOwnManifest(path)) {
+		return fs.store.reportFailedRead(path, err)
+	}
+	return err
+}
+
+// Remove holds the file's mutex, so that neither copy is restored from the other meanwhile.
+func (fs guardedFS) Remove(path string) error {
+	mutex := &fs.store.tableCopyMutex
+	if !isDataFile(path) {
+		mutex = &fs.store.manifestCopyMutex
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	fs.store.removeCopy(path)
+	return fs.FS.Remove(path)
+}
+
+// dataReader reads a table or blob file.
+type dataReader struct {
+	vfs.File
+	store *Store
+	path  string
+}
+
+// Stat is how Pebble locates the footer.
+func (file dataReader) Stat() (vfs.FileInfo, error) {
+	const minFooterBytes = 38
+	info, err := file.File.Stat()
+	if err == nil && info.Size() < minFooterBytes {
+		_ = file.Close() // Pebble does not close it after this error.
+		return nil, file.store.reportFailedRead(file.path, io.ErrUnexpectedEOF)
+	}
+	return info, err
+}
+
+// ReadAt relies on Pebble reading a blob file only as single blocks and its footer.
+func (file dataReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	size, err := file.File.ReadAt(buffer, offset)
+	if err == nil && strings.HasSuffix(file.path, blobSuffix) && !isValidBlock(buffer) && !isValidBlobFooter(buffer) {
+		return 0, file.store.reportFailedRead(file.path, newChecksumError(offset))
+	}
+	if datadir.IsDataLoss(err) {
+		return 0, file.store.reportFailedRead(file.path, err)
+	}
+	return size, err
+}
+
+type blobWriter struct {
+	vfs.File
+	store *Store
+}
+
+func (file blobWriter) Write(data []byte) (int, error) {
+	size, err := file.File.Write(data)
+	return size, file.store.blockOnError(err)
+}
+
+func (file blobWriter) SyncTo(length int64) (bool, error) {
+	isFullSync, err := file.File.SyncTo(length)
+	return isFullSync, file.store.blockOnError(err)
+}
+
+func (file blobWriter) Sync() error     { return file.store.blockOnError(file.File.Sync()) }
+func (file blobWriter) SyncData() error { return file.store.blockOnError(file.File.SyncData()) }
+func (file blobWriter) Close() error    { return file.store.blockOnError(file.File.Close()) }

@@ -1,0 +1,212 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
+)
+
+const (
+	stagedTableSuffix = ".staged"
+	stagedTableBytes  = 64 << 20
+)
+
+// Repair replaces each damaged file with what the store itself and its peers can still read, so its cost depends on
+// the damage and not on the size of the store. The store's content stays the same, also if Repair fails or the server
+// crashes. Calls must not overlap.
+func (store *Store) Repair(ctx context.Context, peers []statemachine.PageReader) error {
+	if err := store.damage.getInvalidity(); err != nil {
+		return err
+	}
+	defer store.hasGarbage.Notify()
+	return store.useStorage(func(*pebble.DB) error {
+		repair := store.newSalvager(ctx, peers)
+		// A round may find further damage, or fail because of damage that it removes later.
+		var err error
+		var previous []string
+		for paths := store.damage.listPaths(); len(paths) > 0; paths = store.damage.listPaths() {
+			if slices.Equal(paths, previous) || err != nil && !isUnreadable(err) || ctx.Err() != nil {
+				return cmp.Or(err, store.GetDamage())
+			}
+			previous, err = paths, repair.repairFiles(paths)
+		}
+		return nil
+	})
+}
+
+func (s *salvager) repairFiles(paths []string) error {
+	var pending []string
+	for _, path := range paths {
+		switch isRepaired, err := s.repairLocally(path); {
+		case err != nil && !isUnreadable(err):
+			return err
+		case isRepaired:
+			s.store.damage.removePath(path)
+		case isDataFile(path):
+			pending = append(pending, path)
+		}
+	}
+	files, err := s.findLiveFiles(pending)
+	if err != nil {
+		return err
+	}
+	replaceErr := s.replaceFiles(files)
+	files, err = s.findLiveFiles(pending)
+	for _, path := range pending {
+		if err == nil && !slices.ContainsFunc(files, func(file *liveFile) bool { return file.path == path }) {
+			s.store.damage.removePath(path)
+		}
+	}
+	return cmp.Or(err, replaceErr)
+}
+
+// repairLocally handles the damage that needs no peer.
+func (s *salvager) repairLocally(path string) (isRepaired bool, err error) {
+	switch {
+	case strings.HasSuffix(path, blobSuffix):
+		return false, nil
+	case strings.HasSuffix(path, tableSuffix):
+		return s.store.reconcileTable(path)
+	case path == s.store.config.Directory:
+		for cursor, isFirst := "", true; (isFirst || cursor != "") && s.ctx.Err() == nil; isFirst = false {
+			cursor, _, _ = s.store.VerifyFiles(cursor, stagedTableBytes) // It records what it finds.
+		}
+		return s.ctx.Err() == nil, nil
+	}
+	err = s.store.reconcileManifest(strings.TrimSuffix(path, datadir.CopySuffix))
+	return err == nil, err
+}
+
+func (s *salvager) findLiveFiles(paths []string) ([]*liveFile, error) {
+	files, err := s.store.listLiveFiles(s.database)
+	return slices.DeleteFunc(files, func(file *liveFile) bool { return !slices.Contains(paths, file.path) }), err
+}
+
+// replaceFiles continues after a file that no replica can supply. Tables come first, because they have the keys of the
+// values in blob files.
+func (s *salvager) replaceFiles(files []*liveFile) error {
+	var tableRanges []pebble.KeyRange
+	var tableSteps, blobSteps []func() error
+	for _, file := range files {
+		if err := s.keepFile(file.path); err != nil {
+			return err
+		}
+		if file.blobID == 0 {
+			tableRanges = append(tableRanges, file.ranges...)
+		} else {
+			blobSteps = append(blobSteps, func() error { return s.rewriteValues(file) })
+		}
+	}
+	for _, keys := range mergeRanges(tableRanges) {
+		tableSteps = append(tableSteps, func() error { return s.replaceRange(keys) })
+	}
+	var firstErr error
+	for _, step := range slices.Concat(tableSteps, blobSteps) {
+		err := s.store.handleError(step())
+		if err != nil && !isUnreadable(err) {
+			return err
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+func (s *salvager) keepFile(path string) error {
+	keptPath, err := datadir.PrepareDamagedPath(s.store.config.FS, path)
+	if err == nil {
+		err = vfs.LinkOrCopy(s.store.config.FS, path, keptPath)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return ignoreDataLoss(err)
+}
+
+// mergeRanges returns the union of ranges as disjoint, ascending ones.
+func mergeRanges(ranges []pebble.KeyRange) (merged []pebble.KeyRange) {
+	slices.SortFunc(ranges, func(a, b pebble.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
+	for _, keys := range ranges {
+		if last := len(merged) - 1; last < 0 || bytes.Compare(keys.Start, merged[last].End) > 0 {
+			merged = append(merged, keys)
+		} else if bytes.Compare(keys.End, merged[last].End) > 0 {
+			merged[last].End = keys.End
+		}
+	}
+	return merged
+}
+
+// replaceRange atomically replaces all keys of a range, which deletes the tables within it without reading them.
+func (s *salvager) replaceRange(keys pebble.KeyRange) error {
+	store := s.store
+	store.applyMutex.Lock()
+	defer store.applyMutex.Unlock()
+	// The new tables are durable at once, so the header of their applied index must be too.
+	if err := store.Flush(); err != nil {
+		return err
+	}
+	stager := &tableStager{store: store}
+	defer stager.removeTables()
+	if err := cmp.Or(s.visitRange(keys, stager.addKey), stager.finishTable()); err != nil {
+		return err
+	}
+	store.ingestSequence.Add(1)
+	defer store.ingestSequence.Add(1)
+	if len(stager.paths) == 0 {
+		return s.database.Excise(context.Background(), keys)
+	}
+	_, err := s.database.IngestAndExcise(context.Background(), stager.paths, nil, nil, keys)
+	return err
+}
+
+// tableStager writes ascending keys to tables that Pebble can ingest.
+type tableStager struct {
+	store  *Store
+	paths  []string
+	writer *sstable.Writer
+}
+
+func (stager *tableStager) addKey(key, value []byte) error {
+	if store := stager.store; stager.writer == nil {
+		path := store.getPath(fmt.Sprint(len(stager.paths), stagedTableSuffix))
+		file, err := store.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		options := store.makeOptions()
+		options.EnsureDefaults()
+		stager.paths = append(stager.paths, path)
+		stager.writer = sstable.NewWriter(
+			objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, store.database.TableFormat()))
+	}
+	if err := stager.writer.Set(key, value); err != nil || stager.writer.Raw().EstimatedSize() < stagedTableBytes {
+		return err
+	}
+	return stager.finishTable()
+}
+
+func (stager *tableStager) finishTable() (err error) {
+	if stager.writer != nil {
+		err = stager.writer.Close()
+		stager.writer = nil
+	}
+	return err
+}
+
+func (stager *tableStager) removeTables() {
+	for _, path := range stager.paths {
+		_ = stager.store.config.FS.Remove(path) // A successful ingestion has removed it.
+	}
+}

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maxGarbageRatio bounds the share of deleted values in all blob files.
+	maxGarbageRatio = 0.05
+	// A batch that rewrites values ends at pageBytes, or once it has examined maxRewriteKeyCount keys.
+	maxRewriteKeyCount = 1 << 16
+)
+
+// rewriteSparseFiles frees the deleted values that share blob files with others, emptiest file first.
+func (store *Store) rewriteSparseFiles(database *pebble.DB) error {
+	files, err := store.listLiveFiles(database)
+	if err != nil {
+		return err
+	}
+	files = slices.DeleteFunc(files, func(file *liveFile) bool { return file.blobID == 0 })
+	getGarbageBytes := func(file *liveFile) float64 { return float64(max(file.valueBytes-file.referencedBytes, 0)) }
+	slices.SortStableFunc(files, func(a, b *liveFile) int {
+		return cmp.Compare(getGarbageBytes(b)/float64(b.valueBytes), getGarbageBytes(a)/float64(a.valueBytes))
+	})
+	excessBytes, fileCount := 0.0, 0
+	for _, file := range files {
+		excessBytes += getGarbageBytes(file) - maxGarbageRatio*float64(file.valueBytes)
+	}
+	for ; excessBytes > 0 && fileCount < len(files); fileCount++ {
+		excessBytes -= getGarbageBytes(files[fileCount])
+	}
+	return store.newSalvager(store.lifetime, nil).rewriteValues(files[:fileCount]...)
+}
+
+// rewriteValues writes the values of blob files again, and then compacts the tables that refer to the files, which
+// deletes them. It stops without an error when its context ends.
+func (s *salvager) rewriteValues(files ...*liveFile) (err error) {
+	var tableRanges []pebble.KeyRange
+	blobIDs := map[uint64]bool{}
+	for _, file := range files {
+		tableRanges = append(tableRanges, file.ranges...)
+		blobIDs[file.blobID] = true
+	}
+	for _, keys := range mergeRanges(tableRanges) {
+		for keys.Start != nil && err == nil && s.ctx.Err() == nil {
+			keys.Start, err = s.rewriteBatch(keys, blobIDs)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// A partly excised table keeps all its references, and is compacted only if a newer key overlaps it.
+	for _, keys := range tableRanges {
+		unusedKey := slices.Concat(keys.Start, make([]byte, recordKeyBytes+1))
+		err = errors.Join(err, s.database.Delete(unusedKey, pebble.NoSync))
+	}
+	for _, keys := range mergeRanges(tableRanges) {
+		if err == nil && s.ctx.Err() == nil {
+			err = compactRange(s.database, keys)
+		}
+	}
+	return err
+}
+
+// rewriteBatch returns the key at which to continue, or nil.
+func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (next []byte, err error) {
+	s.store.applyMutex.Lock()
+	defer s.store.applyMutex.Unlock()
+	if err := s.store.commitBuffer(); err != nil {
+		return nil, err
+	}
+	batch := s.database.NewBatch()
+	defer batch.Close()
+	addKey := func(key, value []byte) error { return batch.Set(key, value, nil) }
+	// unread covers the batch's values from the first one that the store cannot read.
+	var unread pebble.KeyRange
+	err = useIterator(s.database, keys, func(iterator *pebble.Iterator) error {
+		size, keyCount := 0, 0
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			key, value := iterator.Key(), iterator.LazyValue()
+			if size >= pageBytes || keyCount == maxRewriteKeyCount {
+				next = slices.Clone(key)
+				break
+			}
+			keyCount++
+			isInFile := value.Fetcher != nil && blobIDs[uint64(value.Fetcher.BlobFileID)]
+			if isInFile || unread.Start != nil {
+				size += value.Len()
+			}
+			if isInFile && unread.Start == nil {
+				if content, _, err := value.Value(nil); err != nil {
+					unread.Start = slices.Clone(key)
+				} else if err := addKey(key, content); err != nil {
+					return err
+				}
+			}
+			if isInFile {
+				unread.End = makeNextKey(key)
+			}
+		}
+		return nil
+	})
+	if err == nil && unread.Start != nil {
+		err = s.visitRange(unread, addKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next, batch.Commit(pebble.NoSync)
+}

@@ -1,0 +1,196 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/statemachine"
+	"outstep/internal/world"
+)
+
+// salvager reads the keys of a damaged store, each page from the first replica that can supply it. The store applies
+// nothing meanwhile, but the peers do, so a page is used only as far as it equals the store's own content:
+//
+//   - At the same applied index, all keys are equal.
+//   - Between two rewinds, a run's keys only accumulate, in the same order on every replica. So a peer that is ahead
+//     has them all, and the store's clocks tell which of its records to omit. A peer that is behind has all steps up
+//     to its lowest clock.
+type salvager struct {
+	ctx      context.Context
+	store    *Store
+	database *pebble.DB
+	// sources begins with the store itself.
+	sources []statemachine.PageReader
+}
+
+func (store *Store) newSalvager(ctx context.Context, peers []statemachine.PageReader) *salvager {
+	sources := slices.Concat([]statemachine.PageReader{store.ReadPage}, peers)
+	return &salvager{ctx: ctx, store: store, database: store.database, sources: sources}
+}
+
+// section is a range of keys that belong either to one run and prefix, or to no run.
+type section struct {
+	pebble.KeyRange
+	// run is nil for metadata. It is not shared with any reader, and its clocks are loaded on demand.
+	run *run
+}
+
+// listSections returns the parts of keys that can hold a key, in order.
+func (s *salvager) listSections(keys pebble.KeyRange) (sections []section, err error) {
+	addSection := func(start, end []byte, run *run) {
+		start, end = slices.MaxFunc([][]byte{start, keys.Start}, bytes.Compare), getLowerKey(end, keys.End)
+		if bytes.Compare(start, end) < 0 {
+			sections = append(sections, section{pebble.KeyRange{Start: start, End: end}, run})
+		}
+	}
+	addSection([]byte{prefixHeader}, []byte{prefixIDs}, nil)
+	addSection([]byte{prefixIDs + 1}, []byte{prefixRecord}, nil)
+	if bytes.Compare(keys.End, []byte{prefixIDs}) <= 0 {
+		return sections, nil
+	}
+	err = iterateRange(s.database, makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
+		stored := new(pb.StoredRun)
+		if err := decodeMessage(iterator, stored); err != nil {
+			return err
+		}
+		run, maxStep := newRun(s.store.config, stored, nil), world.Step(stored.GetProgress().GetMaxStep())
+		addSection(appendRunKey(nil, prefixIDs, run.uid), makeRunLimit(prefixIDs, run.uid), run)
+		for _, prefix := range []byte{prefixRecord, prefixSummary} {
+			addSection(appendRunKey(nil, prefix, run.uid), makeRangeAbove(prefix, run.uid, maxStep).Start, run)
+		}
+		return nil
+	})
+	slices.SortFunc(sections, func(a, b section) int { return bytes.Compare(a.Start, b.Start) })
+	return sections, err
+}
+
+func getLowerKey(a, b []byte) []byte { return slices.MinFunc([][]byte{a, b}, bytes.Compare) }
+
+// visitRange passes each of the store's keys in a range to visit, in order.
+func (s *salvager) visitRange(keys pebble.KeyRange, visit func(key, value []byte) error) error {
+	sections, err := s.listSections(keys)
+	if err != nil {
+		return err
+	}
+	for _, section := range sections {
+		for bytes.Compare(section.Start, section.End) < 0 {
+			page, err := s.readPage(section)
+			if err != nil {
+				return err
+			}
+			for index, key := range page.GetKeys() {
+				isOwn, err := s.isOwnKey(section, page, key)
+				if isOwn {
+					err = visit(key, page.GetValues()[index])
+				}
+				if err != nil {
+					return err
+				}
+			}
+			section.Start = page.GetEnd()
+		}
+	}
+	return nil
+}
+
+// readPage returns a page that has all of the store's keys from the start of section to its own end, which is higher.
+func (s *salvager) readPage(section section) (*pb.Page, error) {
+	request := &pb.PageRequest{Shard: int32(s.store.config.Shard), Start: section.Start, End: section.End}
+	if section.run != nil {
+		request.RunUid = uint64(section.run.uid)
+	}
+	causes := s.ctx.Err()
+	for _, read := range s.sources {
+		if s.ctx.Err() != nil {
+			break
+		}
+		page, err := read(request)
+		if err == nil {
+			page.End = s.findCompleteEnd(section, page)
+			if bytes.Compare(page.GetEnd(), section.Start) > 0 {
+				return page, nil
+			}
+			err = fmt.Errorf("a replica is at index %d instead of %d", page.AppliedIndex, s.store.GetAppliedIndex())
+		}
+		causes = errors.Join(causes, err)
+	}
+	return nil, fmt.Errorf("the store %w, and no reachable replica can supply %s: %q",
+		datadir.ErrCorrupt, section.describeStart(), causes.Error())
+}
+
+func (section section) describeStart() string {
+	switch {
+	case section.run == nil:
+		return "its metadata"
+	case len(section.Start) < recordKeyBytes:
+		return fmt.Sprint("the start of the run with UID ", section.run.uid)
+	}
+	return fmt.Sprintf("step %d of the run with UID %s", decodeRecordKey(section.Start).Step, section.run.uid)
+}
+
+// findCompleteEnd returns the key below which page lacks none of the store's keys, or nil.
+func (s *salvager) findCompleteEnd(section section, page *pb.Page) []byte {
+	run, prefix := section.run, section.Start[0]
+	switch {
+	case page.GetAppliedIndex() == s.store.GetAppliedIndex():
+		return page.GetEnd()
+	case run == nil || page.GetRun() == nil || page.GetRun().GetRewindGeneration() != run.rewindGeneration:
+		return nil
+	case page.GetAppliedIndex() > s.store.GetAppliedIndex(), hasEqualRecords(run, page),
+		prefix == prefixIDs && page.GetRun().GetOpenTerm() != 0: // No id is staged once a run has been opened.
+		return page.GetEnd()
+	case prefix == prefixIDs:
+		return nil
+	}
+	minStep := world.Step(page.GetRun().GetProgress().GetMinStep())
+	return getLowerKey(page.GetEnd(), makeRangeAbove(prefix, run.uid, minStep).Start)
+}
+
+// hasEqualRecords requires equal rewind generations. Initial records do not count as saved steps.
+func hasEqualRecords(run *run, page *pb.Page) bool {
+	own, other := run.published.progress, page.GetRun().GetProgress()
+	return own.GetSavedSteps() == other.GetSavedSteps() &&
+		world.Step(min(own.GetMinStep(), other.GetMinStep())) >= run.firstStep
+}
+
+// isOwnKey reports whether the store has a key of page. Ids that it has yet to stage count, since that is idempotent.
+func (s *salvager) isOwnKey(section section, page *pb.Page, key []byte) (bool, error) {
+	run := section.run
+	if bytes.Compare(key, page.GetEnd()) >= 0 {
+		return false, nil
+	}
+	if page.GetAppliedIndex() <= s.store.GetAppliedIndex() || key[0] == prefixIDs || hasEqualRecords(run, page) {
+		return true, nil
+	}
+	step := decodeRecordKey(key)
+	if step.Step > world.Step(run.published.progress.GetMinStep()) && run.published.clocks == nil {
+		if err := s.loadClocks(run); err != nil {
+			return false, err
+		}
+	}
+	return run.checkSaved(step) == nil, nil
+}
+
+// loadClocks prefers the clocks in memory, since the keys from which they are read may be the damaged ones.
+func (s *salvager) loadClocks(run *run) error {
+	s.store.mutex.Lock()
+	if entry := s.store.runs[run.uid]; entry != nil && entry.run != nil {
+		run.published.clocks = slices.Clone(entry.run.published.clocks)
+	}
+	s.store.mutex.Unlock()
+	if run.published.clocks != nil {
+		return nil
+	}
+	table, err := run.readClocks(s.database)
+	if err == nil {
+		run.setClocks(table)
+	}
+	return err
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
+	"outstep/internal/world"
+)
+
+// smallTableBytes covers the metadata of several hundred runs. Such tables are verified before the header is read.
+const smallTableBytes = 128 << 10
+
+// tableWriter writes a table and its copy, since it cannot know the table's keys. updateTableCopies deletes most copies
+// before the kernel writes them. They are not synced, because they are verified before any use.
+type tableWriter struct {
+	vfs.File
+	copy vfs.File
+}
+
+func (store *Store) newTableWriter(file vfs.File, path string) (vfs.File, error) {
+	copied, err := store.config.FS.Create(path+datadir.CopySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return tableWriter{file, copied}, nil
+}
+
+func (file tableWriter) Write(data []byte) (int, error) {
+	if _, err := file.copy.Write(slices.Clone(data)); err != nil { // A vfs.File may modify what it writes.
+		return 0, err
+	}
+	return file.File.Write(data)
+}
+
+func (file tableWriter) Close() error { return errors.Join(file.File.Close(), file.copy.Close()) }
+
+// updateTableCopies leaves a copy of exactly the tables that need one. An error goes to OnFatal or GetDamage.
+func (store *Store) updateTableCopies() {
+	_ = store.useDatabase(func(database *pebble.DB) error {
+		files, err := store.listLiveFiles(database)
+		for _, file := range files {
+			if file.blobID == 0 && err == nil {
+				err = store.updateTableCopy(database, file)
+			}
+		}
+		return err
+	})
+}
+
+func (store *Store) updateTableCopy(database *pebble.DB, table *liveFile) error {
+	needsCopy := false
+	for _, keys := range table.ranges {
+		isFinal, err := store.hasOnlyFinalKeys(database, keys)
+		if err != nil {
+			return err
+		}
+		needsCopy = needsCopy || !isFinal
+	}
+	switch hasCopy := store.hasCopy(table.path); {
+	case needsCopy && !hasCopy:
+		_, err := store.reconcileTable(table.path)
+		return err
+	case hasCopy && !needsCopy:
+		store.removeCopy(table.path)
+	}
+	return nil
+}
+
+// hasOnlyFinalKeys reports whether a range has no metadata, and none of the keys from which clocks are loaded.
+func (store *Store) hasOnlyFinalKeys(database *pebble.DB, keys pebble.KeyRange) (isFinal bool, err error) {
+	prefix := keys.Start[0]
+	if prefix != prefixRecord || keys.End[0] != prefix {
+		return keys.End[0] == prefix && (prefix == prefixIDs || prefix == prefixSummary), nil
+	}
+	runs := pebble.KeyRange{
+		Start: slices.Concat([]byte{prefixRun}, keys.Start[1:min(len(keys.Start), runKeyBytes)]),
+		End:   slices.Concat([]byte{prefixRun}, keys.End[1:]),
+	}
+	isFinal = true
+	err = iterateRange(database, runs, func(iterator *pebble.Iterator) error {
+		stored := new(pb.StoredRun)
+		err := decodeMessage(iterator, stored)
+		if progress := stored.GetProgress(); progress.GetMinStep() < stored.GetDefinition().GetLastStep() {
+			run := newRun(store.config, stored, nil)
+			unfinished := run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)
+			isFinal = isFinal && !unfinished.OverlapsKeyRange(bytes.Compare, keys)
+		}
+		return err
+	})
+	return isFinal, err
+}
+
+func (store *Store) hasCopy(path string) bool {
+	_, err := store.config.FS.Stat(path + datadir.CopySuffix)
+	return err == nil
+}
+
+func (store *Store) removeCopy(path string) {
+	_ = store.config.FS.Remove(path + datadir.CopySuffix) // A copy that remains is harmless.
+}
+
+// reconcileTable restores a table or its copy from the other, and reports whether they are intact.
+func (store *Store) reconcileTable(path string) (isIntact bool, err error) {
+	store.tableCopyMutex.Lock()
+	defer store.tableCopyMutex.Unlock()
+	original, copied, err := store.readBothCopies(path)
+	if err != nil {
+		return false, err
+	}
+	damage := verifyTable(vfs.NewMemFile(original))
+	switch {
+	case damage == nil && bytes.Equal(original, copied):
+		return true, nil
+	case damage == nil:
+		return true, store.createFile(path+datadir.CopySuffix, original)
+	case len(original) <= len(copied) && verifyTable(vfs.NewMemFile(copied)) == nil:
+		return true, store.restoreFile(path, original, copied, damage)
+	}
+	return false, nil
+}
