@@ -125,7 +125,8 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases)
+	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases,
+		unusableHistoryCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

@@ -97,7 +97,7 @@ func (core *Core) getLoadedRun(uid world.RunUID) (*activeRun, error) {
 	case run == nil:
 		return nil, catalog.NewRefusal(catalog.WrongState, "the run has ended")
 	case run.load.phase == phaseInconsistent:
-		return nil, catalog.NewRefusal(catalog.WrongState, "%s", run.load.inconsistency.formatReason(run.description))
+		return nil, catalog.NewRefusal(catalog.WrongState, "%s", run.load.inconsistency.FormatReason(run.description))
 	case run.load.phase != phaseLoaded:
 		return nil, catalog.NewRefusal(catalog.Unavailable, "the coordinator is loading the run")
 	default:

@@ -181,7 +181,7 @@ func TestCheckLineages(t *testing.T) {
 		if found := CheckLineages(&pb.RunSpec{}, shards); expectedStep == consistent {
 			require.Nil(t, found, lineages)
 		} else {
-			require.Equal(t, expectedStep, found.commonStep, lineages)
+			require.Equal(t, expectedStep, found.CommonStep, lineages)
 		}
 	}
 }

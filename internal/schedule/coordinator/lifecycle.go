@@ -114,7 +114,7 @@ func (core *Core) resumeRun(uid world.RunUID, onDone func(error)) {
 		run := core.runs[uid]
 		resumeErr := core.catalog.Get(uid).CheckBudgets(run.load.sumProgress())
 		if found != nil {
-			resumeErr = errors.New(found.formatReason(run.description))
+			resumeErr = errors.New(found.FormatReason(run.description))
 		} else if resumeErr != nil && run.schedule.IsIdleUntil(run.getFinalStep()) {
 			resumeErr = nil // If an agent wakes, the budget pauses the run again.
 		}

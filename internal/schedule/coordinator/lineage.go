@@ -11,9 +11,9 @@ import (
 // Inconsistency describes shards that do not hold one cut of one history.
 type Inconsistency struct {
 	Cause string
-	// commonStep is a step up to which every shard has every record, all of one history.
+	// CommonStep is a step up to which every shard has every record, all of one history.
 	// It is below the run's first step if there is none.
-	commonStep world.Step
+	CommonStep world.Step
 }
 
 // CheckLineages returns nil if the shards' records all belong to one history. A nil shard lacks the run.
@@ -37,7 +37,7 @@ func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
 			shardCounts[generation.GetId()]++
 		}
 	}
-	found := Inconsistency{commonStep: world.Step(pb.SumProgress(shards).GetMinStep())}
+	found := Inconsistency{CommonStep: world.Step(pb.SumProgress(shards).GetMinStep())}
 	for shard, progress := range shards {
 		generations := progress.GetLineage().GetGenerations()
 		if progress.GetLineage().GetTruncated() {
@@ -49,7 +49,7 @@ func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
 				found.addLostReopenings(generation, shards)
 				break
 			}
-			found.commonStep = min(found.commonStep, world.Step(generation.GetMinStep()))
+			found.CommonStep = min(found.CommonStep, world.Step(generation.GetMinStep()))
 			if generation.GetHasRecords() && found.Cause == "" {
 				found.Cause = fmt.Sprintf("shard %d has steps from a period that another shard has no record of", shard)
 			}
@@ -68,7 +68,7 @@ func (found *Inconsistency) addLostReopenings(common *pb.Generation, shards []*p
 		generations := progress.GetLineage().GetGenerations()
 		number := generations[slices.IndexFunc(generations, hasID)].GetReopeningNumber()
 		if lost := common.FindReopeningAfter(shard, number); lost != nil {
-			found.commonStep = min(found.commonStep, world.Step(lost.GetMinStep()))
+			found.CommonStep = min(found.CommonStep, world.Step(lost.GetMinStep()))
 			found.Cause = fmt.Sprintf("shard %d has no record of a period on which other shards depend", shard)
 		}
 	}

@@ -164,7 +164,7 @@ func checkCut(board *scoreboard.Scoreboard, ids []string, shardCount int) *Incon
 	if !found {
 		return nil
 	}
-	return &Inconsistency{commonStep: lowest, Cause: fmt.Sprintf(
+	return &Inconsistency{CommonStep: lowest, Cause: fmt.Sprintf(
 		"step %d of agent %q was computed after step %d of agent %q, which shard %d no longer has",
 		dependent.Step, ids[dependent.Agent], board.GetClock(laggard)+1, ids[laggard], laggard.GetShard(shardCount))}
 }

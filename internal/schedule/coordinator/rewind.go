@@ -9,13 +9,19 @@ import (
 )
 
 func (found *Inconsistency) isRepairable(entry *pb.Run) bool {
-	return found.commonStep >= world.Step(entry.GetSpec().GetFirstStep())
+	return found.CommonStep >= world.Step(entry.GetSpec().GetFirstStep())
 }
 
-func (found *Inconsistency) formatReason(entry *pb.Run) string {
-	remedy := fmt.Sprintf("`outstep rewind %s` returns every agent to step %d", entry.GetName(), found.commonStep)
-	if !found.isRepairable(entry) {
+// FormatReason returns the cause, and what the user can do about it.
+func (found *Inconsistency) FormatReason(entry *pb.Run) string {
+	var remedy string
+	switch {
+	case !found.isRepairable(entry):
 		remedy = "put back its newer data directories, or use `outstep restore` in a cluster without this run"
+	case entry.GetState() == pb.RunState_RUN_STATE_CANCELED:
+		remedy = fmt.Sprintf("only the steps up to %d can be read or forked", found.CommonStep)
+	default:
+		remedy = fmt.Sprintf("`outstep rewind %s` returns every agent to step %d", entry.GetName(), found.CommonStep)
 	}
 	return fmt.Sprintf("saved steps were lost or rolled back: %s; %s", found.Cause, remedy)
 }
@@ -27,7 +33,7 @@ func (core *Core) refuseHistory(run *activeRun, found *Inconsistency) {
 	saveRefusal := func() {
 		if run.load.phase != phaseEnded {
 			run.load.phase, run.load.inconsistency = phaseInconsistent, found
-			core.savePause(run.uid, found.formatReason(run.description), nil)
+			core.savePause(run.uid, found.FormatReason(run.description), nil)
 			core.addHold(run, 0)
 			core.runLoadCallbacks(run)
 		}
@@ -86,12 +92,12 @@ func (event RewindRequested) applyTo(core *Core) {
 		switch {
 		case reply.Err != nil || found == nil:
 		case !found.isRepairable(entry):
-			reply.Err = catalog.NewRefusal(catalog.WrongState, "%s", found.formatReason(entry))
+			reply.Err = catalog.NewRefusal(catalog.WrongState, "%s", found.FormatReason(entry))
 		default:
 			run, spec := core.runs[event.Run], entry.GetSpec()
-			keptCount := (int64(found.commonStep) - int64(spec.GetFirstStep())) * int64(spec.GetAgentCount())
+			keptCount := (int64(found.CommonStep) - int64(spec.GetFirstStep())) * int64(spec.GetAgentCount())
 			reply.Rewind = &pb.RewindResponse{
-				Inconsistency: found.Cause, Step: int32(found.commonStep),
+				Inconsistency: found.Cause, Step: int32(found.CommonStep),
 				DiscardedSteps: run.load.sumProgress().GetSavedSteps() - keptCount,
 			}
 			if !event.DryRun {
@@ -123,7 +129,7 @@ func (core *Core) rewindRun(run *activeRun, reply Reply) {
 		switch run.load.phase {
 		case phaseInconsistent:
 			reply.Err = catalog.NewRefusal(catalog.WrongState, "a shard changed during the rewind: %s",
-				run.load.inconsistency.formatReason(run.description))
+				run.load.inconsistency.FormatReason(run.description))
 		case phaseEnded:
 			reply.Err = catalog.NewRefusal(catalog.WrongState, "the run ended during the rewind")
 		}

@@ -71,6 +71,8 @@ func (source *memorySource) GetShardLineage(context.Context, int, world.RunUID) 
 	}, nil
 }
 
+func (*memorySource) CheckHistory(context.Context, *pb.Run, world.Step) error { return nil }
+
 func (source *memorySource) ScanStoredRecords(
 	_ context.Context, _ *pb.Run, _, _ world.Step, visit func(*world.Record, []byte) error,
 ) (err error) {
@@ -109,21 +111,17 @@ func TestABackupFailsIfTheHistoryMayHaveChanged(t *testing.T) {
 	}
 }
 
-// divergedSource adds a second shard, whose records come from another generation.
 type divergedSource struct{ *memorySource }
 
-func (divergedSource) GetRouting() *pb.Routing { return &pb.Routing{Shards: make([]*pb.ShardRoute, 2)} }
-
-func (divergedSource) GetShardLineage(_ context.Context, shard int, _ world.RunUID) (*pb.Progress, error) {
-	generations := []*pb.Generation{{Id: uint64(1 + shard), HasRecords: true}}
-	return &pb.Progress{MinStep: 1, MaxStep: 2, Lineage: &pb.Lineage{Generations: generations}}, nil
+func (divergedSource) CheckHistory(context.Context, *pb.Run, world.Step) error {
+	return status.Error(codes.FailedPrecondition, "the shards hold different histories")
 }
 
 func TestShardsWithDifferentHistoriesAreNotBackedUp(t *testing.T) {
 	source := divergedSource{newMemorySource()}
 	err := WriteRun(t.Context(), source, source.run, io.Discard)
 	require.Equal(t, codes.FailedPrecondition, status.Code(err))
-	require.ErrorContains(t, err, "outstep rewind")
+	require.ErrorContains(t, err, "different histories")
 }
 
 func TestABackupHasNoCredentialsAndTheLatestSettings(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
-	"outstep/internal/schedule/coordinator"
 	"outstep/internal/storage/backupfile"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
@@ -30,6 +29,7 @@ type Source interface {
 	GetRun(ctx context.Context, name string) (*pb.Run, error)
 	GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error)
 	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
+	CheckHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error
 	ScanStoredRecords(
 		ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit func(*world.Record, []byte) error,
 	) error
@@ -38,11 +38,12 @@ type Source interface {
 // WriteRun writes a backup that has at least every step that was saved before the call. After an error, which is a gRPC
 // status unless output returned it, the output is truncated, so no reader accepts it.
 func WriteRun(ctx context.Context, source Source, run *pb.Run, output io.Writer) error {
-	shards, err := readShards(ctx, source, run)
-	if err != nil {
+	// A restored run has no lineage, so it could not tell that its records come from different histories.
+	if err := source.CheckHistory(ctx, run, world.MaxStep); err != nil {
 		return err
 	}
-	if err := checkLineages(run, shards); err != nil {
+	shards, err := readShards(ctx, source, run)
+	if err != nil {
 		return err
 	}
 	ids, err := source.GetAgentIDs(ctx, world.RunUID(run.GetUid()))
@@ -95,20 +96,6 @@ func readShards(ctx context.Context, source Source, run *pb.Run) ([]*pb.Progress
 		})
 	}
 	return shards, group.Wait()
-}
-
-// checkLineages refuses shards that hold different histories, which a restored run could no longer tell.
-func checkLineages(run *pb.Run, shards []*pb.Progress) error {
-	found := coordinator.CheckLineages(run.GetSpec(), shards)
-	if found == nil {
-		return nil
-	}
-	code := codes.FailedPrecondition
-	if run.GetState() == pb.RunState_RUN_STATE_RUNNING {
-		code = codes.Unavailable // A generation may have begun between the readings of two shards.
-	}
-	return status.Errorf(code, "the saved history of run %q is inconsistent: %s; see outstep rewind",
-		run.GetName(), found.Cause)
 }
 
 func writeRecords(

@@ -74,13 +74,13 @@ func (handler *handler) readRunMetrics(ctx context.Context, run *runmetrics.Run)
 		run.Activity, activityErr = callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.GetActivity,
 			&pb.GetActivityRequest{RunUid: run.Entry.GetUid(), IncludeCallMetrics: true}, softStateTimeout)
 	}
-	progress, err := handler.Cluster.GetProgress(ctx, run.Entry)
+	progress, inconsistency, err := handler.Cluster.GetCheckedProgress(ctx, run.Entry)
 	if status.Code(err) == codes.NotFound {
 		return nil // deleted since it was listed
 	} else if err != nil {
 		return err
 	}
-	run.Status = buildStatus(run.Entry, progress, run.Activity)
+	run.Status = buildStatus(run.Entry, progress, inconsistency, run.Activity)
 	run.State = run.Status.State
 	return activityErr
 }

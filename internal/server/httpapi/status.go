@@ -17,6 +17,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/world"
 )
 
@@ -62,7 +63,7 @@ func getReference(run *pb.Run) api.RunReference {
 
 // getStatus reads the progress after run was read, so a completed run lacks steps only after a rollback.
 func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunStatus, error) {
-	progress, err := handler.Cluster.GetProgress(ctx, run)
+	progress, inconsistency, err := handler.Cluster.GetCheckedProgress(ctx, run)
 	if err != nil {
 		return nil, err
 	}
@@ -76,21 +77,52 @@ func (handler *handler) getStatus(ctx context.Context, run *pb.Run) (*api.RunSta
 			return handler.getStatus(ctx, current)
 		}
 	}
-	if run.HasLostCompletion(progress) {
-		// No feed follows a completed run, so the coordinator may not know. A dry run makes it check the shards and
-		// save the pause. If it fails, the next status request repeats it.
-		_, _ = callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.Rewind,
-			&pb.RewindRequest{RunUid: run.GetUid(), DryRun: true}, softStateTimeout)
+	isPauseDue := inconsistency != nil && run.GetState() != pb.RunState_RUN_STATE_PAUSED &&
+		run.GetState() != pb.RunState_RUN_STATE_CANCELED
+	if isPauseDue || run.HasLostCompletion(progress) {
+		run = handler.requestHistoryCheck(ctx, run)
 	}
-	return buildStatus(run, progress, handler.getActivity(ctx, run.GetUid())), nil
+	return buildStatus(run, progress, inconsistency, handler.getActivity(ctx, run.GetUid())), nil
 }
 
-func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api.RunStatus {
+// requestHistoryCheck returns the paused entry of a run that has lost steps, or run if the coordinator has not paused
+// it. The coordinator may still be loading the run, and follows no completed one. It answers the dry run of a rewind
+// once it has checked the shards and saved the pause. After a failure, the next status request repeats it.
+func (handler *handler) requestHistoryCheck(ctx context.Context, run *pb.Run) *pb.Run {
+	_, _ = callCoordinator(ctx, handler, rpc.CoordinatorServiceClient.Rewind,
+		&pb.RewindRequest{RunUid: run.GetUid(), DryRun: true}, inspectTimeout)
+	current, _ := handler.Cluster.GetRun(ctx, run.GetName())
+	if current.GetUid() == run.GetUid() && current.GetState() == pb.RunState_RUN_STATE_PAUSED {
+		return current
+	}
+	return run
+}
+
+// describeState corrects the catalog entry with what the shards show. A running run stays so until the coordinator has
+// paused it, because no call may start after a reader has seen the pause.
+func describeState(
+	run *pb.Run, progress *pb.Progress, inconsistency *coordinator.Inconsistency,
+) (state, reason string) {
+	switch {
+	case inconsistency != nil && run.GetState() == pb.RunState_RUN_STATE_COMPLETED:
+		return api.StatePaused, inconsistency.FormatReason(run)
+	case inconsistency != nil:
+		return stateNames[run.GetState()], inconsistency.FormatReason(run)
+	case run.HasLostCompletion(progress):
+		return api.StatePaused, pb.LostCompletionReason
+	default:
+		return stateNames[run.GetState()], run.GetReason()
+	}
+}
+
+func buildStatus(
+	run *pb.Run, progress *pb.Progress, inconsistency *coordinator.Inconsistency, activity *pb.Activity,
+) *api.RunStatus {
 	spec := run.GetSpec()
 	result := &api.RunStatus{
-		RunReference: getReference(run), State: stateNames[run.GetState()], Reason: run.GetReason(),
-		RejectedResponse: string(run.GetRejectedResponse()), AgentCount: int(spec.GetAgentCount()),
-		FirstStep: world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
+		RunReference: getReference(run), RejectedResponse: string(run.GetRejectedResponse()),
+		AgentCount: int(spec.GetAgentCount()),
+		FirstStep:  world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
 		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: world.Step(spec.GetMaxSkew()),
 		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
@@ -102,9 +134,7 @@ func buildStatus(run *pb.Run, progress *pb.Progress, activity *pb.Activity) *api
 	if run.IsActive() {
 		result.PauseStep = world.Step(run.GetPauseStep())
 	}
-	if run.HasLostCompletion(progress) {
-		result.State, result.Reason = api.StatePaused, pb.LostCompletionReason
-	}
+	result.State, result.Reason = describeState(run, progress, inconsistency)
 	for name := range spec.GetModel().GetBudget() {
 		if total := run.GetReruns().ComputeTotal(name); total > 0 {
 			result.RerunUsage[name] = total
@@ -194,6 +224,11 @@ func (handler *handler) serveBlockers(writer http.ResponseWriter, request *http.
 	agent, id, err := handler.resolveAgent(request, run)
 	if err != nil {
 		return err
+	}
+	if !run.IsActive() { // The coordinator checks the other runs.
+		if err := handler.Cluster.CheckHistory(request.Context(), run, world.MaxStep); err != nil {
+			return err
+		}
 	}
 	if run.GetState() == pb.RunState_RUN_STATE_COMPLETED {
 		return writeJSON(writer, api.Explanation{Chain: []api.StepStatus{

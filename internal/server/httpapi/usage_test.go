@@ -16,6 +16,7 @@ func TestStatusCountsTheReservationUnlessTheCurrentCoordinatorAnswers(t *testing
 		{LedgerVersion: 5, CallCount: 107}: 107,
 		{LedgerVersion: 6, CallCount: 130}: 130,
 	} {
-		require.Equal(t, expectedCount, buildStatus(run, &pb.Progress{SavedSteps: 90}, activity).Usage[pb.CallsUsage])
+		status := buildStatus(run, &pb.Progress{SavedSteps: 90}, nil, activity)
+		require.Equal(t, expectedCount, status.Usage[pb.CallsUsage])
 	}
 }

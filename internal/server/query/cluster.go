@@ -2,7 +2,8 @@
 // replicas and combines shards.
 //
 // Errors are gRPC statuses: NotFound, FailedPrecondition for a step that is not
-// saved yet, and Unavailable when no replica could tell.
+// saved yet, and Unavailable when no replica could tell. A read of shards
+// that hold different histories fails with an *api.Error.
 package query
 
 import (
@@ -45,12 +46,16 @@ type Cluster struct {
 	// The ids of a UID never change, so idTables needs no invalidation.
 	idTables *lru.Cache[world.RunUID, []string]
 	idLoads  singleflight.Group
+
+	histories *lru.Cache[world.RunUID, checkedHistory]
 }
 
 // New returns the view of the cluster from one node.
 func New(config Config) *Cluster {
-	idTables, _ := lru.New[world.RunUID, []string](maxCachedIDTables) // Fails only for a size below 1.
-	return &Cluster{config: config, idTables: idTables}
+	// lru.New fails only for a size below 1.
+	idTables, _ := lru.New[world.RunUID, []string](maxCachedIDTables)
+	histories, _ := lru.New[world.RunUID, checkedHistory](maxCachedHistories)
+	return &Cluster{config: config, idTables: idTables, histories: histories}
 }
 
 // getReader returns equal values for equal ids.

@@ -35,7 +35,7 @@ var (
 type scanCursor struct {
 	cluster   *Cluster
 	shard     int
-	source    *pb.ShardRun
+	run       *pb.Run
 	selection api.Selection
 	asStored  bool
 	// next is above the key of every record that was read, and at most that of the next one.
@@ -80,13 +80,19 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, cause error, failur
 		return newUnavailableError(cursor.shard, cause)
 	}
 	cursor.cluster.avoidReplica(cursor.shard, cursor.stream.reader)
-	return cursor.openStream(ctx)
+	openErr := cursor.openStream(ctx)
+	return cmp.Or(cursor.checkHistory(ctx), openErr) // The shard may have been restored since the last check.
+}
+
+func (cursor *scanCursor) checkHistory(ctx context.Context) error {
+	return cursor.cluster.CheckHistory(ctx, cursor.run, cursor.selection.LastStep)
 }
 
 func (cursor *scanCursor) buildRequest() *pb.ScanRecordsRequest {
 	selection, omitted := &cursor.selection, cursor.selection.Omitted
 	request := &pb.ScanRecordsRequest{
-		Run: cursor.source, FirstStep: int32(selection.FirstStep), LastStep: int32(selection.LastStep),
+		Run:       newRecordSource(cursor.shard, cursor.run),
+		FirstStep: int32(selection.FirstStep), LastStep: int32(selection.LastStep),
 		AsStored: cursor.asStored, AllowUnsaved: selection.AllowUnsaved,
 		ResumeStep: int32(cursor.next.Step), ResumeAgent: int32(cursor.next.Agent),
 		OmitPublic: omitted.Public, OmitPrivate: omitted.Private, OmitOutput: omitted.Output, OmitCosts: omitted.Costs,

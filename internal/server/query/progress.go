@@ -2,53 +2,80 @@ package query
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/world"
 )
 
-// GetProgress counts a set of saved steps exactly. The set has every step that was saved before the
+// GetProgress is GetCheckedProgress for a caller that reads no record.
+func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error) {
+	progress, _, err := cluster.GetCheckedProgress(ctx, run)
+	return progress, err
+}
+
+// GetCheckedProgress counts a set of saved steps exactly. The set has every step that was saved before the
 // call, and its clocks differ by more than max_skew only if the real ones did, as after a rollback.
+// The inconsistency is nil if the shards hold one history.
 //
 // Shards answer at different times, so a late one can seem too far ahead of an early one. A second read
 // then counts only the steps up to the highest clock H of the first. No step above H was saved before
 // the call. And H was saved before the second read, which therefore finds no clock below H - max_skew.
-func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progress, error) {
-	progress, err := cluster.sumProgress(ctx, run, progressOptions{})
-	if err != nil || progress.GetMaxStep()-progress.GetMinStep() <= run.GetSpec().GetMaxSkew() {
-		return progress, err
+func (cluster *Cluster) GetCheckedProgress(
+	ctx context.Context, run *pb.Run,
+) (*pb.Progress, *coordinator.Inconsistency, error) {
+	shards, inconsistency, err := cluster.readHistory(ctx, run)
+	if err != nil {
+		return nil, nil, err
 	}
-	return cluster.sumProgress(ctx, run, progressOptions{highestStep: world.Step(progress.GetMaxStep())})
+	progress := sumProgress(run, shards)
+	if progress.GetMaxStep()-progress.GetMinStep() <= run.GetSpec().GetMaxSkew() {
+		return progress, inconsistency, nil
+	}
+	shards, err = cluster.readAllShards(ctx, run, progressOptions{highestStep: world.Step(progress.GetMaxStep())})
+	if err != nil {
+		return nil, nil, err
+	}
+	return sumProgress(run, shards), inconsistency, nil
+}
+
+// sumProgress counts the agents of a shard that has lost the run at the run's first step.
+func sumProgress(run *pb.Run, shards []*pb.Progress) *pb.Progress {
+	progress := pb.SumProgress(shards)
+	if slices.Contains(shards, nil) {
+		progress.MinStep = run.GetSpec().GetFirstStep()
+	}
+	return progress
 }
 
 // progressOptions has the optional fields of a pb.GetProgressRequest.
 type progressOptions struct {
 	highestStep, waitForStep world.Step
 	wait                     time.Duration
+	includesLineage          bool
 }
 
 // WaitForStep reports whether every clock reaches step within wait.
 func (cluster *Cluster) WaitForStep(
 	ctx context.Context, run *pb.Run, step world.Step, wait time.Duration,
 ) (bool, error) {
-	progress, err := cluster.sumProgress(ctx, run, progressOptions{waitForStep: step, wait: wait})
-	return err == nil && world.Step(progress.GetMinStep()) >= step, err
-}
-
-// GetShardProgress is a linearizable read of one shard.
-func (cluster *Cluster) GetShardProgress(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error) {
-	return cluster.readProgress(ctx, shard, uid, progressOptions{})
+	shards, err := cluster.readAllShards(ctx, run, progressOptions{waitForStep: step, wait: wait})
+	if err == nil && slices.Contains(shards, nil) {
+		return false, cluster.CheckHistory(ctx, run, step)
+	}
+	return err == nil && world.Step(pb.SumProgress(shards).GetMinStep()) >= step, err
 }
 
 // GetShardLineage is a linearizable read of one shard's progress, with its lineage.
 func (cluster *Cluster) GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error) {
-	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
-		return reader.GetProgress(ctx, &pb.GetProgressRequest{Run: newShardRun(shard, uid), IncludeLineage: true})
-	})
+	return cluster.readProgress(ctx, shard, uid, progressOptions{includesLineage: true})
 }
 
 func (cluster *Cluster) readProgress(
@@ -57,7 +84,7 @@ func (cluster *Cluster) readProgress(
 	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*pb.Progress, error) {
 		return reader.GetProgress(ctx, &pb.GetProgressRequest{
 			Run: newShardRun(shard, uid), WaitForStep: int32(options.waitForStep), Wait: wait,
-			HighestStep: int32(options.highestStep),
+			HighestStep: int32(options.highestStep), IncludeLineage: options.includesLineage,
 		})
 	}
 	return pollShard(ctx, cluster, shard, options.wait, read, func(progress *pb.Progress, err error) bool {
@@ -65,17 +92,21 @@ func (cluster *Cluster) readProgress(
 	})
 }
 
-func (cluster *Cluster) sumProgress(ctx context.Context, run *pb.Run, options progressOptions) (*pb.Progress, error) {
+// readAllShards returns nil for each shard that lacks a run which the catalog still has.
+func (cluster *Cluster) readAllShards(
+	ctx context.Context, run *pb.Run, options progressOptions,
+) ([]*pb.Progress, error) {
 	shards := make([]*pb.Progress, cluster.GetShardCount())
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range shards {
-		group.Go(func() (err error) {
-			shards[shard], err = cluster.readProgress(ctx, shard, world.RunUID(run.GetUid()), options)
+		group.Go(func() error {
+			progress, err := cluster.readProgress(ctx, shard, world.RunUID(run.GetUid()), options)
+			if status.Code(err) == codes.NotFound {
+				return cluster.checkRunExists(ctx, run)
+			}
+			shards[shard] = progress
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return pb.SumProgress(shards), nil
+	return shards, group.Wait()
 }

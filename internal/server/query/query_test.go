@@ -121,6 +121,7 @@ func TestAHealthyLocalReplicaServesEveryRead(t *testing.T) {
 
 func TestASilentReplicaDelaysOneReadInEachFallbackDuration(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.requireRead(t, 0, 0, codes.OK, 0) // Only the first read of a run asks the other shards.
 		f.local.Intercept = staySilent
 		for range 2 {
 			f.requireRead(t, 1, 0, codes.OK, fallbackDelay)
@@ -252,7 +253,8 @@ func TestAStalledConsumerHoldsThreeBatchesOfEachShard(t *testing.T) {
 			return errStalled
 		})
 		require.Equal(t, errStalled, err)
-		require.EqualValues(t, 3*fakeshards.ShardCount, f.local.MessageCount.Load())
+		const lineageCount = fakeshards.ShardCount
+		require.EqualValues(t, lineageCount+3*fakeshards.ShardCount, f.local.MessageCount.Load())
 	})
 }
 

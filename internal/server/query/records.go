@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,19 +31,26 @@ func (cluster *Cluster) readRecord(
 	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration, maxBytes int32,
 ) (*world.Record, error) {
 	shard := key.Agent.GetShard(cluster.GetShardCount())
-	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*world.Record, error) {
-		batch, err := reader.GetRecord(ctx, &pb.GetRecordRequest{
+	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*pb.RecordBatch, error) {
+		return reader.GetRecord(ctx, &pb.GetRecordRequest{
 			Run: newRecordSource(shard, run), Agent: int32(key.Agent), Step: int32(key.Step), Wait: wait,
 			MaxBytes: maxBytes,
 		})
-		if err != nil {
-			return nil, err
-		}
-		record := &world.Record{}
-		_, err = world.DecodeRecord(batch.GetRecords(), record)
-		return record, err
 	}
-	return pollShard(ctx, cluster, shard, wait, read, func(_ *world.Record, err error) bool {
+	batch, err := pollShard(ctx, cluster, shard, wait, read, func(_ *pb.RecordBatch, err error) bool {
 		return status.Code(err) == codes.FailedPrecondition
 	})
+	if status.Code(err) == codes.NotFound {
+		return nil, cmp.Or(cluster.CheckHistory(ctx, run, key.Step), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	opening := pb.Opening{Generation: batch.GetGeneration(), ReopeningNumber: batch.GetReopeningNumber()}
+	if err := cluster.checkRecordHistory(ctx, run, shard, opening, key.Step); err != nil {
+		return nil, err
+	}
+	record := &world.Record{}
+	_, err = world.DecodeRecord(batch.GetRecords(), record)
+	return record, err
 }

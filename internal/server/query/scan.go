@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +60,7 @@ func (cluster *Cluster) scanShards(
 	var cursors []*scanCursor
 	for _, shard := range cluster.listScannedShards(run, request.Shards) {
 		cursors = append(cursors, &scanCursor{
-			cluster: cluster, shard: shard, source: newRecordSource(shard, run), selection: request.Selection,
+			cluster: cluster, shard: shard, run: run, selection: request.Selection,
 			asStored: asStored, maxBatchBytes: world.MaxBatchBytes,
 		})
 	}
@@ -101,7 +102,8 @@ func mergeShards(
 		group.Go(func() error { return cursor.openStream(ctx) })
 		sources = append(sources, func(record *world.Record) ([]byte, error) { return cursor.readRecord(ctx, record) })
 	}
-	if err := group.Wait(); err != nil {
+	historyErr := cursors[0].checkHistory(ctx)
+	if err := cmp.Or(historyErr, group.Wait()); err != nil {
 		return next, err
 	}
 	err := world.MergeRecords(sources, func(record *world.Record, encoded []byte) error {

@@ -60,12 +60,12 @@ type matcher struct {
 	hasRead atomic.Bool
 }
 
-// history identifies the origin's saved steps. A step can be saved again with another result only in a new generation.
+// history identifies the origin's saved steps. A step can be saved again with another result only in a new opening.
 type history struct {
-	uid         uint64
-	lastStep    int32
-	generations []uint64
-	progress    *pb.Progress
+	uid      uint64
+	lastStep int32
+	openings []pb.Opening
+	progress *pb.Progress
 }
 
 // LookUp answers a batch. The result carries the cache for the next batch even after an error.
@@ -136,12 +136,12 @@ func (matcher *matcher) readHistory(ctx context.Context) (*history, error) {
 	if time.Now().Before(matcher.skipDeadline) {
 		return nil, nil
 	}
-	current := &history{origin.GetUid(), origin.GetSpec().GetSteps(), make([]uint64, len(shards)), nil}
+	current := &history{origin.GetUid(), origin.GetSpec().GetSteps(), make([]pb.Opening, len(shards)), nil}
 	var reads errgroup.Group
 	for shard := range shards {
 		reads.Go(func() (err error) {
 			shards[shard], err = matcher.reader.GetShardLineage(ctx, shard, world.RunUID(origin.GetUid()))
-			current.generations[shard] = shards[shard].GetGeneration()
+			current.openings[shard] = shards[shard].GetOpening()
 			return err
 		})
 	}
@@ -160,7 +160,7 @@ func (matcher *matcher) readHistory(ctx context.Context) (*history, error) {
 func (window *window) belongsTo(current *history) bool {
 	previous := window.history
 	if current == nil || current.uid != previous.uid || current.lastStep != previous.lastStep ||
-		!slices.Equal(current.generations, previous.generations) {
+		!slices.Equal(current.openings, previous.openings) {
 		return false
 	}
 	addedCount := current.progress.GetSavedSteps() - previous.progress.GetSavedSteps()

@@ -148,6 +148,11 @@ func (server *server) GetRecord(ctx context.Context, request *pb.GetRecordReques
 		}
 		defer server.recordReads.Release(1)
 		response.Records, err = local.GetRecord(getUID(run), step)
+		if err != nil {
+			return err
+		}
+		progress, err := local.GetProgress(getUID(run))
+		response.Generation, response.ReopeningNumber = progress.GetGeneration(), progress.GetReopeningNumber()
 		return err
 	})
 	if size, limit := len(response.GetRecords()), int(request.GetMaxBytes()); err == nil && limit > 0 && size > limit {

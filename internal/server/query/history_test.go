@@ -1,0 +1,66 @@
+package query
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+	"outstep/test/fixtures/fakeshards"
+)
+
+const rewindAdvice = "`outstep rewind town` returns every agent to step 2"
+
+func TestAPointReadAsksOtherShardsOnlyAfterItsOwnHasChanged(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.requireRead(t, testClock, 0, codes.OK, 0)
+		f.local.MessageCount.Store(0)
+		f.requireRead(t, testClock, 0, codes.OK, 0)
+		require.EqualValues(t, 1, f.local.MessageCount.Load())
+
+		f.state.Generations[1].Store(9)
+		for _, agent := range []world.AgentIndex{1, 0} {
+			_, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: agent, Step: fakeshards.BranchStep + 1}, 0)
+			require.ErrorContains(t, err, rewindAdvice)
+		}
+		f.requireRead(t, fakeshards.BranchStep, 0, codes.OK, 0)
+	})
+}
+
+func TestAScanDoesNotContinueOnAShardOfAnotherBranch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.local.Intercept = func(_ context.Context, shard int32) error {
+			if f.state.Generations[shard].Load() != 0 {
+				return errNoQuorum
+			}
+			return nil
+		}
+		err := f.ScanRecords(t.Context(), f.run, 0, testClock, api.Omission{}, func(*world.Record, []byte) error {
+			f.state.Generations[1].Store(9)
+			return nil
+		})
+		require.ErrorContains(t, err, rewindAdvice)
+	})
+}
+
+func TestARunThatAShardLacksIsNotFoundOnlyAfterItsDeletion(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.local.Intercept = func(_ context.Context, shard int32) error {
+			if shard == 2 {
+				return status.Error(codes.NotFound, "no such run")
+			}
+			return nil
+		}
+		_, inconsistency, err := f.GetCheckedProgress(t.Context(), f.run)
+		require.NoError(t, err)
+		require.Equal(t, "shard 2 lacks the initial states", inconsistency.Cause)
+
+		f.state.SubmitRun(testUID+1, testAgentCount)
+		_, err = f.GetProgress(t.Context(), f.run)
+		require.Equal(t, codes.NotFound, status.Code(err))
+	})
+}
