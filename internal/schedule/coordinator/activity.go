@@ -67,7 +67,7 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 		return nil, catalog.NewRefusal(catalog.NotFound, "the run has no agent with index %d", agent)
 	}
 	for explanation := new(pb.Explanation); ; {
-		step := run.schedule.GetStepStatus(now, agent)
+		step := run.getStepStatus(now, agent)
 		explanation.Chain = append(explanation.Chain, run.convertStepStatus(step))
 		if step.Phase != dispatch.PhaseBlocked && step.Phase != dispatch.PhaseThrottled {
 			return explanation, nil
@@ -76,7 +76,21 @@ func (core *Core) ExplainAgent(now time.Duration, uid world.RunUID, agent world.
 	}
 }
 
-// GetLiveMap returns the latest position and clock of up to maxCount agents, from firstAgent on.
+// getStepStatus describes the agent's first unsaved step if no later one can advance.
+func (run *activeRun) getStepStatus(now time.Duration, agent world.AgentIndex) dispatch.StepStatus {
+	step := run.schedule.GetStepStatus(now, agent)
+	firstUnsaved := world.AgentStep{Agent: agent, Step: run.load.values.agents[agent].clock + 1}
+	switch isDerived := firstUnsaved.Step <= run.schedule.GetClock(agent); {
+	case isDerived && run.isPaused:
+		return dispatch.StepStatus{AgentStep: firstUnsaved, Phase: dispatch.PhasePaused}
+	case isDerived && step.Phase == dispatch.PhaseCompleted:
+		return dispatch.StepStatus{AgentStep: firstUnsaved, Phase: dispatch.PhaseSaving}
+	default:
+		return step
+	}
+}
+
+// GetLiveMap returns the latest saved position and clock of up to maxCount agents, from firstAgent on.
 func (core *Core) GetLiveMap(uid world.RunUID, firstAgent world.AgentIndex, maxCount int) (*pb.LiveMap, error) {
 	run, err := core.getLoadedRun(uid)
 	if err != nil {
@@ -85,11 +99,20 @@ func (core *Core) GetLiveMap(uid world.RunUID, firstAgent world.AgentIndex, maxC
 	count := min(maxCount, len(run.load.ids)-int(firstAgent))
 	liveMap := &pb.LiveMap{X: make([]int32, count), Y: make([]int32, count), Clocks: make([]int32, count)}
 	for index := range world.AgentIndex(count) {
-		position := run.schedule.GetState(firstAgent + index).Position
-		liveMap.X[index], liveMap.Y[index] = position.X, position.Y
-		liveMap.Clocks[index] = int32(run.schedule.GetClock(firstAgent + index))
+		position, clock := run.getSavedPosition(firstAgent + index)
+		liveMap.X[index], liveMap.Y[index], liveMap.Clocks[index] = position.X, position.Y, int32(clock)
 	}
 	return liveMap, nil
+}
+
+// getSavedPosition ignores the idle steps that the scoreboard has derived and no shard has saved yet.
+func (run *activeRun) getSavedPosition(agent world.AgentIndex) (position world.Position, clock world.Step) {
+	values := run.load.values
+	clock = values.agents[agent].clock
+	if clock < run.schedule.GetClock(agent) {
+		return values.cursors[agent].savedPosition, clock
+	}
+	return run.schedule.GetState(agent).Position, clock
 }
 
 func (core *Core) getLoadedRun(uid world.RunUID) (*activeRun, error) {

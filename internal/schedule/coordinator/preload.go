@@ -35,7 +35,7 @@ func (table *valueTable) preloadStep(saved *SavedStep) {
 	if cpucache.Load(&table.agents[saved.Agent]); saved.Public.Step == saved.Step {
 		cpucache.Load(&table.publics[saved.Agent])
 	}
-	if table.cursors != nil && saved.Idle.IsDeclared() && saved.IdleStepCount == 0 {
+	if table.cursors != nil && saved.Idle.IsDeclared() {
 		cpucache.Load(&table.cursors[saved.Agent])
 	}
 }

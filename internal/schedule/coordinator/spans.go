@@ -37,6 +37,8 @@ type spanCursor struct {
 	step     world.Step
 	position world.Position
 	period   world.IdlePeriod
+	// savedPosition is the position at agentValues.clock, while that is within the period.
+	savedPosition world.Position
 }
 
 func (cursor *spanCursor) advanceTo(step world.Step) {

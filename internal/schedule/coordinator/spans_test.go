@@ -120,3 +120,28 @@ func TestMovesPastTheLastStepAreNotRetained(t *testing.T) {
 	require.Less(t, cap(run.load.values.cursors[0].period.Path), 2*lastStep*len(move))
 	require.Equal(t, world.Position{X: lastStep}, run.schedule.GetState(0).Position)
 }
+
+func TestViewsOmitDerivedStepsUntilTheyAreSaved(t *testing.T) {
+	f := newIdleFixture(t)
+	f.entry.State, f.entry.Spec.MaxSpeed = paused, 1
+	f.shards[0].idle.Path = world.Path{2, 0, 2, 0, 2, 0} // Three moves by (1, 0).
+	f.startCore()
+	requireViews := func(expectedClock int32) {
+		liveMap, err := f.core.GetLiveMap(runUID, 0, 2)
+		require.NoError(t, err)
+		require.Equal(t, []int32{expectedClock, 0}, liveMap.Clocks)
+		require.Equal(t, []int32{expectedClock, 0}, liveMap.X)
+		explanation, err := f.core.ExplainAgent(f.now, runUID, 0)
+		require.NoError(t, err)
+		require.Equal(t, expectedClock+1, explanation.Chain[0].Step)
+		require.Equal(t, "paused", explanation.Chain[0].Phase)
+	}
+	requireViews(0)
+
+	span := SavedStep{
+		AgentStep: world.AgentStep{Step: 1}, Position: world.Position{X: 1}, IdleStepCount: 2, Idle: f.shards[0].idle,
+	}
+	span.Idle.Path, f.shards[0].clock = world.Path{2, 0}, 2
+	f.handleEvents(StepsReceived{f.shards[0].following.ID, []SavedStep{span}, f.shards[0].getProgress()})
+	requireViews(2)
+}

@@ -102,7 +102,10 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 			table.cursors = make([]spanCursor, len(table.agents))
 		}
 		table.truncatePath(saved)
-		table.cursors[saved.Agent] = spanCursor{saved.Step, saved.Position, saved.Idle}
+		table.cursors[saved.Agent] = spanCursor{saved.Step, saved.Position, saved.Idle, saved.Position}
+	}
+	if saved.IdleStepCount > 0 && table.cursors != nil {
+		table.cursors[saved.Agent].savedPosition, _ = saved.Idle.Path.Follow(saved.Position, saved.IdleStepCount-1)
 	}
 	values.queuedClock = max(values.queuedClock, values.clock)
 	if isFirst || values.private.Step != saved.Private.Step {
