@@ -142,10 +142,8 @@ func (s *Simulation) requestNextChange() {
 
 // switchOffRemovedServers mostly leaves them time to exit by themselves.
 func (s *Simulation) switchOffRemovedServers() {
-	clusterMap := s.history[0].clusterMap
-	for _, listed := range clusterMap.GetServers() {
-		if listed.State == pb.ServerState_SERVER_STATE_REMOVED && !s.isGone(listed.Id) && s.drawBool(0.1) &&
-			!s.isSuperseded(clusterMap) {
+	for _, listed := range s.history[0].clusterMap.GetServers() {
+		if listed.State == pb.ServerState_SERVER_STATE_REMOVED && !s.isGone(listed.Id) && s.drawBool(0.1) {
 			s.removeServer(s.getServer(listed.Id), false)
 		}
 	}
@@ -197,11 +195,6 @@ func (s *Simulation) findLatestMap() *pb.ClusterMap {
 		}
 	}
 	return slices.MaxFunc(known, placement.CompareMaps)
-}
-
-// isSuperseded holds for a map that was proposed before the latest recovery, even if it commits afterwards.
-func (s *Simulation) isSuperseded(clusterMap *pb.ClusterMap) bool {
-	return clusterMap.RecoveryCount < s.findLatestMap().GetRecoveryCount()
 }
 
 // findUnfinishedChange returns "" once the cluster has converged to the plan.

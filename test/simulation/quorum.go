@@ -203,9 +203,6 @@ func (s *Simulation) checkClusterMap(previous, next *pb.ClusterMap) {
 	if placement.CompareMaps(next, previous) <= 0 {
 		fail("stale map: version %d follows version %d", next.Version, previous.Version)
 	}
-	if s.isSuperseded(next) {
-		return
-	}
 	for _, server := range s.servers {
 		if !placement.IsMember(previous, server.id) || placement.IsMember(next, server.id) ||
 			next.RecoveryCount != previous.RecoveryCount {

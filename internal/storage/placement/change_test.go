@@ -70,3 +70,28 @@ func TestCore_RecoverCluster_NeedsEverySurvivorAndFencesTheLost(t *testing.T) {
 	c.nodes[1].core.AdoptMap(c.nodes[3].core.GetMap())
 	require.ErrorIs(t, c.nodes[1].core.Update(Input{}).Err, ErrRemoved)
 }
+
+// The leader is lost with a proposal in its log, which may commit after the recovery, or may have committed before it.
+func TestCore_RecoverCluster_AssignsNoReplicaToAServerWhoseRemovalWasProposed(t *testing.T) {
+	for _, hasExchangedReports := range []bool{false, true} {
+		c := startCluster(t, 5, 1, 3)
+		require.NoError(t, c.commitMap(&pb.MembershipChange{DecommissionedIds: []uint64{4}}))
+		if hasExchangedReports {
+			for _, id := range []uint64{1, 2, 3, 4, 5, 1} {
+				c.updateNode(id, listNodeIDs(5))
+			}
+		}
+		proposed, err := c.nodes[1].core.ProposeMap(c.groups[0].getStatus(1), c.stored, nil)
+		require.NoError(t, err)
+		c.stopNodes(1, 2)
+		c.advanceTime(2 * time.Second)
+		_, err = c.nodes[3].core.RecoverCluster(&pb.RecoveryRequest{LostIds: []uint64{1, 2}})
+		require.NoError(t, err)
+
+		isRemovalProposed := isRemoved(findServer(proposed, 4))
+		if isRemovalProposed {
+			require.NotContains(t, c.nodes[3].core.GetMap().Shards[0].NodeIds, uint64(4))
+		}
+		require.Equal(t, hasExchangedReports, isRemovalProposed)
+	}
+}

@@ -69,7 +69,7 @@ func (p *planner) updateServers() {
 		}
 		// A server cannot delete its replicas from a hung disk.
 		isDeletingReplicas := len(report.GetReplicaBytes()) > 0 && !report.GetIsDiskHung()
-		if !isActive(server) && !isDeletingReplicas && !p.mayNeedServer(server.Id) {
+		if p.core.isRemovalFinal(server.Id) && !isDeletingReplicas && !p.mayNeedServer(server.Id) {
 			server.State = pb.ServerState_SERVER_STATE_REMOVED
 		}
 	}

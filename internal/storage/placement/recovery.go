@@ -74,6 +74,26 @@ func (c *Core) checkLostServers(lostIDs []uint64) error {
 	return nil
 }
 
+// A recovery replaces the maps of shard 0 without knowing the latest ones. If one of those removes a server, the
+// operator switches it off, so the recovery must not give it a replica. A removal therefore has two phases. First a
+// map shows the server as drained, and no recovery from that map uses it. It is removed once all servers have that map.
+
+// isDrained reports whether the server is being decommissioned, and the map has no replica on it.
+func isDrained(clusterMap *pb.ClusterMap, id uint64) bool {
+	return !isActive(findServer(clusterMap, id)) &&
+		!slices.ContainsFunc(clusterMap.Shards, func(shard *pb.ShardPlacement) bool { return involvesNode(shard, id) })
+}
+
+// isRemovalFinal reports whether every server that could run a recovery knows that this one is drained.
+// A server that has been down for ReportTimeout must hear from the others again before it can run one.
+func (c *Core) isRemovalFinal(id uint64) bool {
+	mayHaveOlderMap := func(server *pb.Server) bool {
+		hasMap := server.Id == c.config.NodeID || CompareMaps(c.reports[server.Id].GetMap(), c.clusterMap) >= 0
+		return !hasMap && (c.isUp(server.Id) || c.liveness[server.Id].downtime < ReportTimeout)
+	}
+	return isDrained(c.clusterMap, id) && !slices.ContainsFunc(listMembers(c.clusterMap), mayHaveOlderMap)
+}
+
 func listLostNodes(clusterMap *pb.ClusterMap, shard *pb.ShardPlacement) []uint64 {
 	return slices.DeleteFunc(slices.Clone(shard.NodeIds), func(id uint64) bool { return IsMember(clusterMap, id) })
 }
@@ -84,7 +104,10 @@ func (b balancer) restoreMajority(index int) error {
 	shard := b.next.Shards[index]
 	var survivors, holders []uint64
 	for _, server := range listMembers(b.next) {
-		if survivors = append(survivors, server.Id); involvesNode(shard, server.Id) {
+		if !isDrained(b.next, server.Id) {
+			survivors = append(survivors, server.Id)
+		}
+		if involvesNode(shard, server.Id) {
 			holders = append(holders, server.Id)
 		}
 	}
