@@ -59,7 +59,8 @@ func (capacity Capacity) CountCalls(seconds float64) (callCount float64) {
 
 // GetMinSeconds returns the least time that callCount calls take, or Never.
 func (capacity Capacity) GetMinSeconds(callCount float64) float64 {
-	if callCount -= capacity.burst; callCount <= 0 {
+	callCount -= capacity.burst
+	if callCount <= 0 {
 		return 0
 	}
 	for _, period := range capacity.periods {

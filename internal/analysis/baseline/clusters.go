@@ -72,7 +72,8 @@ func (simulation *clusterSimulation) queueReadyClusters() {
 		}
 		for _, agent := range simulation.readyAgents {
 			cluster := simulation.getCluster(agent)
-			if cluster.readyCount++; cluster.readyCount == len(cluster.members) {
+			cluster.readyCount++
+			if cluster.readyCount == len(cluster.members) {
 				simulation.startCluster(cluster, simulation.board.GetClock(agent)+1)
 			}
 		}
@@ -91,7 +92,8 @@ func (simulation *clusterSimulation) startCluster(cluster *cluster, step world.S
 
 func (simulation *clusterSimulation) finishStep(agent world.AgentIndex) {
 	cluster := simulation.getCluster(agent)
-	if cluster.finishedCount++; cluster.finishedCount < len(cluster.members) {
+	cluster.finishedCount++
+	if cluster.finishedCount < len(cluster.members) {
 		return
 	}
 	positions := simulation.trace.GetFrame(simulation.board.GetClock(agent) + 1).Positions

@@ -81,7 +81,8 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	if !record.IsSpan() { // Only a span can omit its public value.
 		record.Public.Bytes = getValueOrNull(record.Public.Bytes)
 	}
-	if cause := batch.resolvePrivate(private.value, record); cause != "" || record.Step <= config.LastTrustedStep {
+	cause := batch.resolvePrivate(private.value, record)
+	if cause != "" || record.Step <= config.LastTrustedStep {
 		return cause, nil
 	}
 	if cause := checkKind(previous, &batch.input.buffers, &private.period, record); cause != "" {

@@ -127,7 +127,8 @@ func comparePeriods(position world.Position, saved, expected world.IdlePeriod) s
 	for index := 0; len(saved.Path) > 0 || len(expected.Path) > 0; index++ {
 		var savedPosition world.Position
 		savedPosition, saved.Path = saved.Path.Follow(position, 1)
-		if position, expected.Path = expected.Path.Follow(position, 1); savedPosition != position {
+		position, expected.Path = expected.Path.Follow(position, 1)
+		if savedPosition != position {
 			return fmt.Sprintf("saved idle.path[%d] is (%d, %d), but the model returns (%d, %d)",
 				index, savedPosition.X, savedPosition.Y, position.X, position.Y)
 		}
@@ -136,7 +137,8 @@ func comparePeriods(position world.Position, saved, expected world.IdlePeriod) s
 }
 
 func compareValue(name string, saved, expected []byte) string {
-	if saved, expected = getValueOrNull(saved), getValueOrNull(expected); bytes.Equal(saved, expected) {
+	saved, expected = getValueOrNull(saved), getValueOrNull(expected)
+	if bytes.Equal(saved, expected) {
 		return ""
 	}
 	offset := 0

@@ -127,9 +127,12 @@ func (search *nearestSearch) addEntries(entries []gridEntry, nearest []candidate
 		}
 		if len(nearest) == limit {
 			siftDown(nearest, 0, added)
-		} else if nearest = append(nearest, added); len(nearest) == limit {
-			for index := limit/2 - 1; index >= 0; index-- {
-				siftDown(nearest, index, nearest[index])
+		} else {
+			nearest = append(nearest, added)
+			if len(nearest) == limit {
+				for index := limit/2 - 1; index >= 0; index-- {
+					siftDown(nearest, index, nearest[index])
+				}
 			}
 		}
 		if len(nearest) == limit {

@@ -101,7 +101,8 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 		verifier.positions = make([]world.Position, len(states.agents))
 	}
 	verifier.positions[record.Agent] = record.Position
-	if isFull := verifier.appendToBatch(ctx, record); isFull || endsStep {
+	isFull := verifier.appendToBatch(ctx, record)
+	if isFull || endsStep {
 		if verifier.getFailure() != nil || ctx.Err() != nil {
 			return cmp.Or(verifier.WaitForChecks(), ctx.Err())
 		}

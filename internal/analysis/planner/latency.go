@@ -27,7 +27,8 @@ func newRecordedLatency(trace *workload.Trace) LatencyFunc {
 				continue
 			}
 			// This is reservoir sampling.
-			if callCount++; callCount <= maxLatencySampleCount {
+			callCount++
+			if callCount <= maxLatencySampleCount {
 				samples = append(samples, frame.GetLatency(world.AgentIndex(agent)))
 			} else if index := random.IntN(callCount); index < len(samples) {
 				samples[index] = frame.GetLatency(world.AgentIndex(agent))

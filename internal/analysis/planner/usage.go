@@ -35,7 +35,8 @@ func (recorder *UsageRecorder) AddRecord(record *world.Record) {
 	if index < 0 {
 		return
 	}
-	if recorder.callCounts = padWithZeros(recorder.callCounts, index+1); record.IsSpan() {
+	recorder.callCounts = padWithZeros(recorder.callCounts, index+1)
+	if record.IsSpan() {
 		return
 	}
 	recorder.callCounts[index]++

@@ -76,7 +76,8 @@ func (simulation *simulation) exchangeCalls() {
 	}
 	for len(simulation.requests) > 0 && simulation.requests[0].time <= simulation.now {
 		call := simulation.requests[0].call
-		if heap.Pop(&simulation.requests); !call.finished {
+		heap.Pop(&simulation.requests)
+		if !call.finished {
 			simulation.sendRequest(call)
 		}
 	}

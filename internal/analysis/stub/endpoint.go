@@ -42,7 +42,8 @@ func (endpoint *timedEndpoint) updateModel(update func()) {
 func (endpoint *timedEndpoint) executeCall(ctx context.Context, call *backend.Call) (map[string]float64, error) {
 	answered, isAccepted := make(chan struct{}), false
 	call.Owner = answered
-	if endpoint.updateModel(func() { isAccepted = endpoint.model.SubmitCall(call) }); !isAccepted {
+	endpoint.updateModel(func() { isAccepted = endpoint.model.SubmitCall(call) })
+	if !isAccepted {
 		return nil, errRejected
 	}
 	select {

@@ -171,7 +171,8 @@ func (handler *Handler) computeCall(
 	simulatedTown, isCached := handler.towns.Peek(header)
 	if !isCached {
 		var err error
-		if simulatedTown, err = town.ParseHeader(header); err != nil {
+		simulatedTown, err = town.ParseHeader(header)
+		if err != nil {
 			return modelCall{}, err
 		}
 		handler.towns.Add(header, simulatedTown)

@@ -41,7 +41,8 @@ func (trace *Trace) BuildIdlePeriod(source world.AgentStep) (period world.IdlePe
 		if !kind.IsIdle() {
 			break
 		}
-		if period.Path = period.Path.AppendMove(position, next); next != position {
+		period.Path = period.Path.AppendMove(position, next)
+		if next != position {
 			position, pathBytes = next, len(period.Path)
 		}
 	}

@@ -152,7 +152,8 @@ func (recorder *Recorder) AddRecord(record *world.Record) error {
 	*period, period.Path = record.Idle, nil
 	recorder.totalBytes += recorder.meter.measureRecord(*record)
 
-	if recorder.expected.Agent++; int(recorder.expected.Agent) == trace.AgentCount {
+	recorder.expected.Agent++
+	if int(recorder.expected.Agent) == trace.AgentCount {
 		recorder.expected = world.AgentStep{Step: record.Step + 1}
 		trace.Frames, trace.LastStep = append(trace.Frames, frame), record.Step
 		trace.MeanRecordBytes = float64(recorder.totalBytes) / float64(len(trace.Frames)*trace.AgentCount)

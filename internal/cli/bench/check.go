@@ -57,7 +57,8 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 	report.CheckedRecordCount = int64(report.AgentCount * (report.StepCount + 1))
 	report.CheckSeconds = time.Since(startTime).Seconds()
 	reference.Model = nil
-	if lastStep, err = measureExport(ctx, config, report); err != nil {
+	lastStep, err = measureExport(ctx, config, report)
+	if err != nil {
 		return err
 	}
 	return measureVerification(ctx, config, reference, lastStep, report)

@@ -66,7 +66,8 @@ func measureRun(ctx context.Context, config Config, report *Report) error {
 	stopObservers()
 	observers.Wait()
 	for _, meter := range meters {
-		if meter.sampleProcesses(ctx); meter.usage.ProcessCount > 0 {
+		meter.sampleProcesses(ctx)
+		if meter.usage.ProcessCount > 0 {
 			report.Resources = append(report.Resources, meter.usage)
 		}
 	}

@@ -155,7 +155,8 @@ func (parser *inputParser) readInteger(target *uint64, key int, maximum uint64) 
 	if err != nil {
 		return err
 	}
-	if *target, err = strconv.ParseUint(string(value), 10, 64); err != nil || *target > maximum {
+	*target, err = strconv.ParseUint(string(value), 10, 64)
+	if err != nil || *target > maximum {
 		return fmt.Errorf("%s must be an integer from 0 to %d, got %.32q",
 			parser.decoder.StackPointer(), maximum, value)
 	}

@@ -77,7 +77,8 @@ func (town *Town) findGathering(resident Resident, step world.Step) (spot world.
 	gathering := town.settings.Gathering
 	elapsed = int64(step) - gathering.FirstStep
 	if gathering.Period > 0 && elapsed > 0 {
-		if elapsed %= gathering.Period; elapsed >= gathering.StepCount {
+		elapsed %= gathering.Period
+		if elapsed >= gathering.StepCount {
 			elapsed -= gathering.Period
 		}
 	}
