@@ -1,7 +1,7 @@
 // Package backend models the timing of a model server: its capacity, its limits, its prefix cache and its faults.
 //
 // It has no clock, goroutine or I/O. The stub drives it in real time, and the planner and the baselines in virtual
-// time, so a forecast and a measurement rest on the same rules. Time 0 is the arrival of the first call.
+// time, so a forecast and a measurement follow the same rules. Time 0 is the arrival of the first call.
 package backend
 
 import (

@@ -66,8 +66,8 @@ type Endpoint struct {
 
 	// progress and the buckets are exact at updateTime, and updateTime <= now <= deadline.
 	updateTime, now, deadline time.Duration
-	progress, speed           float64 // in nanoseconds of latency, and those per nanosecond
-	// usedCalls and usedTokens are what the token buckets lack to be full.
+	progress, speed           float64 // progress is in ns of Call.Latency, and grows by speed in each ns
+	// usedCalls and usedTokens are each token bucket's size minus its level.
 	usedCalls, usedTokens float64
 
 	queue   callQueue
@@ -195,8 +195,8 @@ func (endpoint *Endpoint) GetUsage(call *Call) map[string]float64 {
 	return usage
 }
 
-// isAtLimit requires room for a call of mean size, since a server cannot know the length of a response in advance.
-// A larger call overdraws the bucket.
+// isAtLimit assumes a call of mean size, since a server cannot know the length of a response in advance.
+// A larger call can make the level of the token bucket negative.
 func (endpoint *Endpoint) isAtLimit() bool {
 	limits := endpoint.settings.Limits
 	isExhausted := func(usedCalls, callsPerSecond float64) bool {

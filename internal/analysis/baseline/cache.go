@@ -88,7 +88,7 @@ func sortLongestFirst(calls []sweepCall, frame *workload.Frame, history *duratio
 	}
 }
 
-// moveCachedAgentsFirst keeps the property of isReversing when idle steps change which agents call.
+// moveCachedAgentsFirst makes every cached agent hit, even if idle steps change which agents call.
 func (sweep *sweep) moveCachedAgentsFirst() {
 	var misses []sweepCall
 	hits := sweep.calls[:0]

@@ -43,7 +43,7 @@ type Comparison struct {
 	// Capacity, like LowerBound, assumes that with a cache of any size only an agent's first call misses.
 	Capacity backend.Capacity
 
-	// These apply to an order that visits every agent between two calls of one.
+	// These assume the cache hits of SharedLockstep.
 	sweepLatencyFactor, minSweepSeconds float64
 }
 

@@ -15,7 +15,7 @@ type batch struct {
 	// ctx is that of the latest record.
 	ctx     context.Context
 	records []batchRecord
-	// values holds the bytes of records contiguously, which spares AddRecord a cache miss for each value.
+	// values holds the bytes of records contiguously, so AddRecord avoids a cache miss for each value.
 	values []byte
 	input  Input
 	// resolvedPrivate holds the result of the latest delta.

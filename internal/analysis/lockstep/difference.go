@@ -42,7 +42,8 @@ func checkMove(rules *world.Rules, from, to world.Position) string {
 	}
 }
 
-// checkKind requires record to be idle exactly if period, which the agent's latest call declared, makes it so.
+// checkKind requires that record is idle if and only if WakeTest.IsIdle is true for period,
+// which the agent's latest call declared.
 func checkKind(previous *Snapshot, buffers *NeighborBuffers, period *world.IdlePeriod, record *world.Record) string {
 	switch isIdle := previous.wakeTest.IsIdle(buffers, record.AgentStep, period); {
 	case isIdle == record.IsSpan():
@@ -59,7 +60,7 @@ func checkKind(previous *Snapshot, buffers *NeighborBuffers, period *world.IdleP
 	}
 }
 
-// checkIdleStep compares an idle record with the state before it, whose position period.Path accompanies.
+// checkIdleStep compares an idle record with the state before it. period.Path begins at that state's position.
 func checkIdleStep(previous *world.Agent, private []byte, period *world.IdlePeriod, record *world.Record) string {
 	switch expected, _ := period.Path.Follow(previous.Position, 1); {
 	case !isSamePeriod(&record.Idle, period):

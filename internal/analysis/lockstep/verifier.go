@@ -18,7 +18,8 @@ const (
 	maxBatchBytes   = 64 << 10
 )
 
-// batchesPerCore keeps the cores busy while the caller waits for one, and the caller while a step is indexed.
+// batchesPerCore buffers enough records that the checks continue while AddRecord waits for a free batch,
+// and that AddRecord continues while the checks wait for a step's grid.
 const batchesPerCore = 4
 
 // GCPercent is the garbage collection target of a process that verifies. The default would double the memory of the

@@ -189,7 +189,7 @@ func scaleValues[Number int64 | float64](factor float64, values ...*Number) {
 // findSufficientSlotCount tries slot counts in increments of 20% from the mean
 // parallelism, below which the total latency alone takes too long.
 func (plan *Plan) findSufficientSlotCount(ctx context.Context, trace *workload.Trace, config Config) error {
-	// An agent has one ordinary call at a time; the rest is room for extra calls.
+	// An agent has one ordinary call at a time; the other slots are for hedges and predictions.
 	unlimitedSlotCount := 4 * trace.AgentCount
 	config.SlotCount = unlimitedSlotCount
 	unlimited, err := Simulate(ctx, trace, config)

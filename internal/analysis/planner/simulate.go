@@ -81,7 +81,7 @@ type simulation struct {
 	endpoints         backend.Backend
 	requests          eventHeap
 	timeouts, commits []event    // in time order
-	idleSaves         []idleSave // likewise
+	idleSaves         []idleSave // in time order
 	acceptedCallCount int64
 	// savedStepCount includes idleStepCount.
 	savedStepCount, idleStepCount int64
@@ -156,7 +156,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	return simulation
 }
 
-// executeDecisions plays the workers' part, and returns the time of the next event.
+// executeDecisions applies the dispatcher's decisions, and returns the time of the next event.
 func (simulation *simulation) executeDecisions() (nextTime time.Duration, err error) {
 	decisions := simulation.dispatcher.Decide(simulation.now)
 	if len(decisions.Pauses) > 0 {

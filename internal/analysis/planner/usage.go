@@ -101,8 +101,9 @@ func sumValues(values []float64) (sum float64) {
 	return sum
 }
 
-// estimateGrowth requires a rise both within the later half and between the halves, and returns the lower one.
-// A prompt that has filled up shows only the second, and one that is cleared each day only the first.
+// estimateGrowth returns the lower of two slopes, or 0 unless both are significant: the slope within the later half
+// of the pilot, which is 0 for a prompt that has reached its maximum length, and the slope between the means of the
+// two halves, which is 0 for a prompt that is cleared each day.
 func estimateGrowth(earlier, later trend) float64 {
 	rise := later.mean - earlier.mean
 	if later.slope <= minSignificance*later.slopeError ||

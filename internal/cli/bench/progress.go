@@ -74,7 +74,7 @@ func measureRun(ctx context.Context, config Config, report *Report) error {
 	return err
 }
 
-// waitForCompletion outlasts failovers, and publishes the lowest clock in minStep.
+// waitForCompletion keeps polling through failovers, and publishes the lowest clock in minStep.
 func waitForCompletion(ctx context.Context, target Target, report *Report, minStep *atomic.Int32) error {
 	tracker := tenthTracker{totalSteps: int64(report.AgentCount * report.StepCount)}
 	startTime := time.Now()

@@ -73,7 +73,7 @@ func (town *Town) getPlazaDestination(
 
 // findGathering returns the agent's position in the plaza at its current or next gathering, and
 // the steps since that began, which are negative before it does.
-func (town *Town) findGathering(resident Resident, step world.Step) (spot world.Position, elapsed int64, ok bool) {
+func (town *Town) findGathering(resident Resident, step world.Step) (target world.Position, elapsed int64, ok bool) {
 	gathering := town.settings.Gathering
 	elapsed = int64(step) - gathering.FirstStep
 	if gathering.Period > 0 && elapsed > 0 {
@@ -83,7 +83,7 @@ func (town *Town) findGathering(resident Resident, step world.Step) (spot world.
 		}
 	}
 	if resident.number >= gathering.AgentCount || elapsed >= gathering.StepCount {
-		return spot, 0, false
+		return target, 0, false
 	}
 	return town.getPlazaSpot(resident), elapsed, true
 }

@@ -102,19 +102,19 @@ func getSpeechProbability(situation Situation) float64 {
 func (town *Town) getActivity(situation Situation) activity {
 	resident, step := situation.Resident, int64(situation.Step)
 	planned := town.getTimetableActivity(resident, step)
-	spot, elapsed, isAttending := town.findGathering(resident, situation.Step)
+	target, elapsed, isAttending := town.findGathering(resident, situation.Step)
 	if !isAttending {
 		return planned
 	}
 	firstStep := step - elapsed
 	if elapsed >= 0 {
-		return activity{spot, firstStep + town.settings.Gathering.StepCount, true}
+		return activity{target, firstStep + town.settings.Gathering.StepCount, true}
 	}
 	// No point of the planned walk is farther from the plaza than both of its ends.
-	distance := max(town.getDistance(situation.Position, spot), town.getDistance(planned.destination, spot))
+	distance := max(town.getDistance(situation.Position, target), town.getDistance(planned.destination, target))
 	departureStep := firstStep - arrivalMarginSteps - distance/max(1, town.rules.MaxSpeed)
 	if step >= departureStep {
-		return activity{spot, firstStep, false}
+		return activity{target, firstStep, false}
 	}
 	planned.endStep = min(planned.endStep, departureStep)
 	return planned
@@ -139,7 +139,7 @@ func (town *Town) getTimetableActivity(resident Resident, step int64) activity {
 	return activity{destination, step - phase + town.convertHours(entry.endHour), entry.isAttentive}
 }
 
-// getHome puts the homes of attendees where the last to get up can still reach the first gathering.
+// getHome keeps an attendee's home so near the plaza that it reaches the first gathering at any wake time.
 func (town *Town) getHome(resident Resident) world.Position {
 	key, gathering := resident.key.derive(labelHome), town.settings.Gathering
 	if resident.number >= gathering.AgentCount {
