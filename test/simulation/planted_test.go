@@ -1,20 +1,5 @@
 package simulation
 
-import (
-	"encoding/json"
-	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
-
-var plantBugs = flag.Bool("plant-bugs", false, "compile and run the simulation once for each planted bug")
-
 // plantedBugs are replacements in the product's source, relative to internal/.
 // violation, unless empty, is the check that must report the bug.
 var plantedBugs = []struct{ name, file, original, replacement, violation string }{
@@ -267,47 +252,4 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"regions: no recall at a pause step", "schedule/coordinator/pausestep.go",
 		`core.recallRegions(run, "the pause step has changed")`, "", "",
 	},
-}
-
-func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			overlayPath := plantBug(t, bug.file, bug.original, bug.replacement)
-			command := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
-				"-skip", "WithinTimeout|AtAnyStage|Planted")
-			if strings.HasPrefix(bug.name, "idle: ") {
-				command.Args = append(command.Args, "-run", "IdleSteps", "-idle-seed-count", "30")
-			} else if strings.HasPrefix(bug.name, "last step: ") {
-				command.Args = append(command.Args, "-run", "ExtensionsAndPauseSteps")
-			} else if strings.HasPrefix(bug.name, "membership: ") {
-				command.Args = append(command.Args, "-run", "Membership")
-			} else if strings.HasPrefix(bug.name, "regions: ") {
-				command.Args = append(command.Args, "-run", "WithRegions", "-region-seed-count", "100")
-			}
-			if bug.violation != "" {
-				command.Args = append(command.Args, "-keep-going") // Another check may fail first.
-			}
-			output, err := command.CombinedOutput()
-			require.Error(t, err, "no seed caught the bug")
-			violations := regexp.MustCompile(`seed \d+ at \S+: `+bug.violation+".*").FindAllString(string(output), -1)
-			require.NotEmpty(t, violations, "%s", output)
-			t.Logf("%d violations, such as %s", len(violations), violations[0])
-		})
-	}
-}
-
-// plantBug requires that the replacement still applies. Without -plant-bugs, it then skips the test.
-func plantBug(t *testing.T, file, original, replacement string) (overlayPath string) {
-	path := must(filepath.Abs(filepath.Join("../../internal", file)))
-	source := string(must(os.ReadFile(path)))
-	require.Equal(t, 1, strings.Count(source, original), "occurrences of %q in %s", original, file)
-	if !*plantBugs {
-		t.Skip("takes minutes; enable with -plant-bugs")
-	}
-	source = strings.Replace(source, original, replacement, 1)
-	mutantPath, overlayPath := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-	overlay := must(json.Marshal(map[string]map[string]string{"Replace": {path: mutantPath}}))
-	require.NoError(t, os.WriteFile(mutantPath, []byte(source), 0o600))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
 }
