@@ -56,7 +56,8 @@ func getSpeculativePlaza(layout topology) setting {
 
 func findFault(name string) fault {
 	candidates := slices.Clone(generalFaults)
-	for _, targeted := range slices.Concat(membershipFaults, targetedFaults, listIdleCases(), scriptedCases) {
+	for _, targeted := range slices.Concat(membershipFaults, targetedFaults, listIdleCases(), scriptedCases,
+		putBackCases) {
 		candidates = append(candidates, targeted.fault)
 	}
 	return candidates[slices.IndexFunc(candidates, func(candidate fault) bool { return candidate.name == name })]
@@ -126,7 +127,7 @@ func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases,
-		unusableHistoryCases)
+		unusableHistoryCases, putBackCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

@@ -59,6 +59,11 @@ var membershipBugs = []membershipBug{
 		"emptied_founders_with_a_run", oneOnThree, "left a cluster with a run",
 	},
 	{
+		plantBug("founding_is_final", replaceCode("storage/consensus", "branch.go",
+			"c.writer.firstDiscardableIndex <= foundingIndex", "false")),
+		"newer_disks_return", fiveOnFive, "exited unexpectedly",
+	},
+	{
 		&binary{name: "no_suspension", mainPackage: faultyServerPackage, substitutions: []substitution{
 			replaceCode("storage/consensus", "core.go", "c.updateSuspension()", "")}},
 		"hung_leaders_in_turn", oneOnThree, stallPattern,

@@ -52,6 +52,8 @@ type Config struct {
 	BootID uint64
 	Limits Limits
 	Logger *slog.Logger
+	// IsDiscardable reports whether the data of an entry has no user data. With nil, no branch is ever abandoned.
+	IsDiscardable func(data []byte) bool
 
 	Log raftlog.Contents
 	// AppliedIndex is the state machine's, and is durable.
@@ -150,6 +152,8 @@ type Role struct {
 	IsDrained bool
 	// IsRemoved is final. The shard no longer needs this replica, so the driver can stop it and delete its data.
 	IsRemoved bool
+	// IsSuperseded implies IsRemoved. The driver keeps the data aside, and starts an empty replica instead.
+	IsSuperseded bool
 }
 
 // Membership describes the newest committed configuration that a replica knows. Its lists are ascending, immutable

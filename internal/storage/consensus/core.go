@@ -12,6 +12,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -54,6 +55,7 @@ type Core struct {
 	// isRestartDue holds if an issued entry has a configuration that no single change leads to.
 	isRestartDue bool
 	isRemoved    bool
+	isSuperseded bool
 	// haltError, unless nil, stops the replica at haltTick.
 	haltError error
 	haltTick  int
@@ -83,6 +85,8 @@ func New(config Config) (*Core, error) {
 	c.writer = &logWriter{
 		self: self, sender: c.sender, watermarks: c.sessions.watermarks,
 		saved: state, savedHistory: config.Log.History, sequence: state.Sequence, stateNumber: state.StateNumber,
+		isDiscardable:         config.IsDiscardable,
+		firstDiscardableIndex: cmp.Or(state.FirstDiscardableIndex, state.LastIndex+1),
 	}
 	c.applier = newApplier(self, config.AppliedIndex)
 	c.proposals = &proposalQueue{self: self, applier: c.applier}
@@ -239,6 +243,7 @@ func (c *Core) GetStatus() Status {
 		IsBootstrapped: groupID != 0,
 		IsDrained:      c.handover.isDrained(),
 		IsRemoved:      c.isRemoved,
+		IsSuperseded:   c.isSuperseded,
 	}}
 }
 

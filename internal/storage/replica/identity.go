@@ -102,11 +102,11 @@ func (err RejoinError) Error() string {
 // leaveCluster requires that the groups have stopped. Their files are kept, although they hold no run. The record is
 // reset last, so after a crash the server is still in its cluster and leaves it again.
 func (h *Host[M]) leaveCluster() error {
-	for shard, group := range h.groups.getCurrent() {
+	for _, group := range h.groups.getCurrent() {
 		if err := group.close(); err != nil {
 			return err
 		}
-		if _, err := h.directory.SetAsideShard(shard); err != nil {
+		if err := group.setAsideFiles(); err != nil {
 			return err
 		}
 	}

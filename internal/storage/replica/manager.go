@@ -133,7 +133,6 @@ func (m *groupManager[M]) openGroup(shard int, isCopy bool) error {
 }
 
 func (m *groupManager[M]) deleteGroup(group *Group[M]) error {
-	group.logger.Info("deleting a replica that has moved to another server")
 	groups := maps.Clone(m.getCurrent())
 	delete(groups, group.shard)
 	m.current.store(groups)
@@ -144,6 +143,10 @@ func (m *groupManager[M]) deleteGroup(group *Group[M]) error {
 	if err := group.close(); err != nil {
 		return err
 	}
+	if group.view.Load().IsSuperseded {
+		return group.setAsideFiles()
+	}
+	group.logger.Info("deleting a replica that has moved to another server")
 	return m.host.directory.RemoveShard(group.shard)
 }
 

@@ -1,0 +1,56 @@
+//go:build linux
+
+package faults
+
+import (
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/faults/cluster"
+)
+
+var putBackCases = []targetedFault{
+	{buildPutBackFault("newer_disks_return", (*cluster.Process).SwapDisk, 1, 2, 3, 4, 5),
+		listPlazas(varyingModel, fiveOnFive)},
+	{buildPutBackFault("newer_disks_return_first", (*cluster.Process).SwapDisk, 5, 4, 3, 2, 1),
+		listPlazas(varyingModel, fiveOnFive)},
+	{buildPutBackFault("newer_disks_return_as_copies", func(server *cluster.Process) {
+		server.SwapDisk()
+		server.BackUpDisk()
+		server.RestoreDisk()
+	}, 3, 1, 4, 2, 5), listPlazas(varyingModel, fiveOnFive)},
+}
+
+// buildPutBackFault rolls back servers 3 to 5, and then follows the manual: it stops all servers, applies putBack to
+// those three, and starts the servers 3 s apart in startOrder. Server 2 lags at the rollback, so the epoch that it
+// founds with the old disks lacks saved steps. The history declares no rollback, so every one of them must return.
+func buildPutBackFault(name string, putBack func(*cluster.Process), startOrder ...int) fault {
+	return fault{name, func(h *harness) {
+		backUpStoppedCluster(h)
+		h.Servers[1].Terminate()
+		h.requireProgress()
+		h.observer.SetClusterID("1") // Reads are refused while saved steps are missing.
+		for _, server := range h.GetActiveServers(h.Servers[1]) {
+			server.Terminate()
+		}
+		for _, server := range h.Servers[2:] {
+			server.SwapDisk()
+		}
+		startProcesses(h.Servers...)
+		h.WaitUntilReady()
+		require.ErrorContains(h.t, h.observer.RunCommand(h.t.Context(), "wait", runID), rewindAdvice)
+
+		cluster.Kill(h.Servers...)
+		for _, server := range h.Servers[2:] {
+			putBack(server)
+		}
+		h.observer.SetClusterID("")
+		for _, id := range startOrder {
+			h.Servers[id-1].Start()
+			time.Sleep(3 * time.Second)
+		}
+		h.WaitUntilReady()
+		h.controlRun("resume")
+	}, options{}}
+}
