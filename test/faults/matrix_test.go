@@ -127,7 +127,7 @@ func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases,
-		unusableHistoryCases, putBackCases)
+		unusableHistoryCases, putBackCases, splitCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}
