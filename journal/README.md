@@ -45,6 +45,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [replication-path](replication-path.md): the cost of a commit, and copying checkpoints under load.
 - [step-latency](step-latency.md): the stages between a response and the dependent call, and when a commit may wait.
 - [membership](membership.md): the cluster map, joining, healing, balancing and a lost majority.
+- [cluster-identity](cluster-identity.md): a second cluster on emptied servers, newer directories that are put back, and majorities on both sides of a partition.
 - [lost-disks](lost-disks.md): detecting an empty, copied or rolled-back disk, and the recovery protocol that raft-membership replaced.
 - [raft-membership](raft-membership.md): a Raft id for each disk, configuration changes, and losing a majority.
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.

@@ -29,9 +29,7 @@ type StreamHeader struct {
 	From            uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To              uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// -1 on a stream of reports.
-	Shard int32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	// As in the sender's cluster map.
-	ClusterId     uint64 `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Shard         int32 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,13 +88,6 @@ func (x *StreamHeader) GetTo() uint64 {
 func (x *StreamHeader) GetShard() int32 {
 	if x != nil {
 		return x.Shard
-	}
-	return 0
-}
-
-func (x *StreamHeader) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
 	}
 	return 0
 }
@@ -385,14 +376,12 @@ var File_outstep_v1_node_proto protoreflect.FileDescriptor
 const file_outstep_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/node.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x16outstep/v1/shard.proto\"\x98\x01\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x16outstep/v1/shard.proto\"\x7f\n" +
 	"\fStreamHeader\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\x05R\x05shard\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterIdJ\x04\b\x04\x10\x05\"\x80\x05\n" +
+	"\x05shard\x18\x05 \x01(\x05R\x05shardJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x80\x05\n" +
 	"\n" +
 	"NodeReport\x12:\n" +
 	"\x06routes\x18\x01 \x03(\v2\".outstep.v1.NodeReport.RoutesEntryR\x06routes\x12/\n" +

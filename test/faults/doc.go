@@ -50,5 +50,6 @@
 // exactly the voters must have a directory for the shard.
 //
 // The upgrade cases build the first release from the Git history, and are skipped without it. A server that is
-// added during a case has no proxies, so it is never partitioned.
+// added during a case has proxies only toward its --peers. The cases named emptied_* block those, so that the first
+// servers create a second cluster.
 package faults
