@@ -15,8 +15,8 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/rpc/routing"
-	"outstep/internal/rpc/silence"
 	"outstep/internal/world"
 )
 
@@ -181,7 +181,7 @@ func (queue *fetchQueue) describeTimeout() error {
 	return fmt.Errorf("%w: %w", errFetchTimeout, queue.lastError)
 }
 
-func (queue *fetchQueue) serveLink(link *routing.Link, timer *silence.Timer) error {
+func (queue *fetchQueue) serveLink(link *routing.Link, timer *inactivity.Timer) error {
 	for link.Context().Err() == nil {
 		batch := queue.takeBatch()
 		if len(batch) == 0 {
@@ -221,7 +221,7 @@ func (queue *fetchQueue) takeBatch() (batch []*pendingValue) {
 
 // fetchBatch completes a prefix of batch and returns the remainder, which is empty unless it fails.
 func (queue *fetchQueue) fetchBatch(
-	link *routing.Link, timer *silence.Timer, batch []*pendingValue,
+	link *routing.Link, timer *inactivity.Timer, batch []*pendingValue,
 ) ([]*pendingValue, error) {
 	request := &pb.FetchValuesRequest{
 		Run:        &pb.ShardRun{Shard: int32(queue.shard), RunUid: uint64(batch[0].key.uid)},

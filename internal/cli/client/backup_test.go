@@ -27,7 +27,8 @@ func (restorer *slowRestorer) RoundTrip(request *http.Request) (*http.Response, 
 	ctx := request.Context()
 	restorer.restoreIDs = append(restorer.restoreIDs, request.URL.Query().Get("restore_id"))
 	for range 600 {
-		if time.Sleep(time.Second); ctx.Err() != nil {
+		time.Sleep(time.Second)
+		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		if request.Header.Get("Prefer") == "processing" {

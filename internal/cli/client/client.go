@@ -22,8 +22,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"outstep/internal/rpc/api"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/rpc/routing"
-	"outstep/internal/rpc/silence"
 	"outstep/internal/rpc/transport"
 )
 
@@ -31,10 +31,10 @@ const (
 	// DefaultTimeout is the default of Client.Timeout.
 	DefaultTimeout = 30 * time.Second
 
-	// defaultSilenceTimeout exceeds the time in which a server without a quorum says so.
-	defaultSilenceTimeout = 5 * time.Second
-	singleAttemptTimeout  = 3 * time.Second
-	maxErrorBytes         = 64 << 10
+	// defaultInactivityTimeout exceeds the time in which a server without a quorum says so.
+	defaultInactivityTimeout = 5 * time.Second
+	singleAttemptTimeout     = 3 * time.Second
+	maxErrorBytes            = 64 << 10
 )
 
 // ErrUnavailable reports that no server answered within Client.Timeout.
@@ -45,11 +45,11 @@ type Client struct {
 	// Timeout is how long a request is repeated while no server answers it.
 	Timeout time.Duration
 
-	givenServers   []string
-	scheme         string
-	security       transport.Security
-	transport      http.RoundTripper
-	silenceTimeout time.Duration
+	givenServers      []string
+	scheme            string
+	security          transport.Security
+	transport         http.RoundTripper
+	inactivityTimeout time.Duration
 	// servers points to an immutable slice, in the order of preference.
 	servers atomic.Pointer[[]string]
 	// lastServer is the server that answered last.
@@ -64,7 +64,7 @@ func New(servers []string, security transport.Security) (*Client, error) {
 		return nil, errors.New("at least one server address is required")
 	}
 	client := &Client{
-		Timeout: DefaultTimeout, givenServers: servers, security: security, silenceTimeout: defaultSilenceTimeout,
+		Timeout: DefaultTimeout, givenServers: servers, security: security, inactivityTimeout: defaultInactivityTimeout,
 	}
 	client.servers.Store(&servers)
 	client.lastServer.Store(&servers[0])
@@ -119,7 +119,7 @@ type request struct {
 type permanentError struct{ error }
 
 func (client *Client) sendRequest(ctx context.Context, request *request) error {
-	deadline, silenceTimeout := time.Now().Add(client.Timeout), client.silenceTimeout
+	deadline, inactivityTimeout := time.Now().Add(client.Timeout), client.inactivityTimeout
 	backoff, failures := routing.NewRequestBackoff(), map[string]error{}
 	// attempted has the servers of the current round. The list is read anew for each attempt, since a stream may
 	// outlast every server that was known at its start.
@@ -130,7 +130,7 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 	}
 	for remaining, restartCount := listRemaining(), 0; ; {
 		server := remaining[0]
-		err := client.sendAttempt(ctx, server, request, silenceTimeout)
+		err := client.sendAttempt(ctx, server, request, inactivityTimeout)
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
 		}
@@ -142,8 +142,8 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 			return context.Cause(ctx)
 		}
 		failures[server], attempted = err, append(attempted, server)
-		if errors.Is(err, silence.ErrTimeout) {
-			silenceTimeout += client.silenceTimeout // the request may just be slow
+		if errors.Is(err, inactivity.ErrTimeout) {
+			inactivityTimeout += client.inactivityTimeout // the request may just be slow
 		}
 		if request.hasAdvanced && restartCount < cmp.Or(request.maxRestartCount, math.MaxInt) {
 			restartCount++
@@ -152,7 +152,8 @@ func (client *Client) sendRequest(ctx context.Context, request *request) error {
 		if err := client.checkFailures(failures, deadline); err != nil {
 			return err
 		}
-		if remaining = listRemaining(); len(remaining) == 0 {
+		remaining = listRemaining()
+		if len(remaining) == 0 {
 			backoff.Wait(ctx)
 			attempted = nil
 			remaining = listRemaining()
@@ -176,9 +177,9 @@ func (client *Client) checkFailures(failuresByServer map[string]error, deadline 
 }
 
 func (client *Client) sendAttempt(
-	ctx context.Context, server string, request *request, silenceTimeout time.Duration,
+	ctx context.Context, server string, request *request, inactivityTimeout time.Duration,
 ) error {
-	ctx, timer, cancel := silence.WithTimeout(ctx, silenceTimeout)
+	ctx, timer, cancel := inactivity.WithTimeout(ctx, inactivityTimeout)
 	defer cancel()
 	var hasInterimResponse atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {

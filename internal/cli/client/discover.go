@@ -61,10 +61,10 @@ func (follower *serverFollower) listAddresses() []string {
 	return slices.Concat(follower.client.givenServers, follower.directory.ListLearned())
 }
 
-// updateServers requires the mutex. A silent address costs a request 5 s or more. So requests use a learned address
-// only while it answers the poll, and a given one that does not is tried last.
+// updateServers requires the mutex. An unresponsive address costs a request 5 s or more. So requests use a
+// learned address only while it answers the poll, and a given one that does not is tried last.
 func (follower *serverFollower) updateServers(ctx context.Context) {
-	var usable, silent []string
+	var usable, unresponsive []string
 	for index, address := range follower.listAddresses() {
 		if !follower.isPolled[address] {
 			follower.isPolled[address] = true
@@ -73,10 +73,10 @@ func (follower *serverFollower) updateServers(ctx context.Context) {
 		if follower.directory.IsUsable(address) {
 			usable = append(usable, address)
 		} else if index < len(follower.client.givenServers) {
-			silent = append(silent, address)
+			unresponsive = append(unresponsive, address)
 		}
 	}
-	follower.client.servers.Store(new(append(usable, silent...)))
+	follower.client.servers.Store(new(append(usable, unresponsive...)))
 }
 
 func (follower *serverFollower) pollServer(ctx context.Context, address string) {

@@ -30,7 +30,8 @@ func TestARequestOutlivesEveryGivenServerAndAvoidsAnotherCluster(t *testing.T) {
 				}
 				return
 			}
-			if serveStatus(writer, request); clusterID == 8 {
+			serveStatus(writer, request)
+			if clusterID == 8 {
 				foreignRequestCount.Add(1)
 			}
 		}

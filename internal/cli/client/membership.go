@@ -15,8 +15,8 @@ import (
 
 const healthPath = "/v1/cluster/health"
 
-// GetClusterHealth returns the view of one server. A server that is cut off finds the cluster unavailable, so that
-// verdict stands only if no other server has a better one.
+// GetClusterHealth returns the view of one server. A partitioned server reports the cluster as unavailable, so after
+// that status every server is asked, and the healthiest view is returned.
 func (client *Client) GetClusterHealth(ctx context.Context) (*api.ClusterHealth, error) {
 	first, err := requestJSON[api.ClusterHealth](ctx, client, request{path: healthPath})
 	if err != nil || first.Status != api.HealthUnavailable {

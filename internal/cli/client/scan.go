@@ -56,7 +56,7 @@ func (client *Client) ScanStoredRecords(
 	var history atomic.Pointer[string]
 	for _, part := range parts {
 		stream := newScanStream(part, &history)
-		// A scan of some agents waits for seeks, not for the network, and would be silent while a frame fills.
+		// A scan of some agents waits for seeks, not for the network, and would send nothing while a frame fills.
 		stream.acceptsCompression = len(selection.Agents) == 0
 		downloads.Go(func() { stream.download(ctx, client, status.RunReference) })
 		sources = append(sources, stream.readRecord)

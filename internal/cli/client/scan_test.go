@@ -95,7 +95,8 @@ func (server *scanServer) serveRequest(writer http.ResponseWriter, request *http
 		body = encoder.EncodeAll(body, nil)
 		writer.Header().Set("Content-Encoding", "zstd")
 	}
-	if _, _ = writer.Write(body); !isComplete {
+	_, _ = writer.Write(body)
+	if !isComplete {
 		writer.(http.Flusher).Flush()
 		server.interrupt(writer, request)
 	}
@@ -112,7 +113,8 @@ func (server *scanServer) buildBody(scan *api.ScanRequest) (body []byte, isCompl
 				continue
 			}
 			body = appendFrame(body, record)
-			if recordCount++; server.interrupt != nil && recordCount > server.maxRecordCount {
+			recordCount++
+			if server.interrupt != nil && recordCount > server.maxRecordCount {
 				return body[:len(body)-1], false
 			}
 			server.sentCount.Add(1)
@@ -142,7 +144,7 @@ func TestScanVisitsEachRecordOnceThroughBrokenStreams(t *testing.T) {
 			&scanServer{interrupt: abortResponse, maxRecordCount: maxRecordCount, isCompressed: true},
 			&scanServer{interrupt: func(http.ResponseWriter, *http.Request) {}, maxRecordCount: maxRecordCount},
 			&scanServer{interrupt: serveNothing, maxRecordCount: maxRecordCount})
-		client.silenceTimeout = 50 * time.Millisecond
+		client.inactivityTimeout = 50 * time.Millisecond
 		require.NoError(t, scanInOrder(t, client, agentCount))
 
 		expected, selection := errors.New("disk full"), api.Selection{LastStep: 5}

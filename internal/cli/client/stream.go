@@ -80,7 +80,8 @@ func (stream *scanStream) download(ctx context.Context, client *Client, run api.
 	scan.readBody = func(body io.Reader) error {
 		defer setBody()
 		history := scan.responseHeader.Get(api.HistoryHeader)
-		if stream.history.CompareAndSwap(nil, &history); *stream.history.Load() != history {
+		stream.history.CompareAndSwap(nil, &history)
+		if *stream.history.Load() != history {
 			return permanentError{errRewound}
 		}
 		if scan.responseHeader.Get("Content-Encoding") == "zstd" {

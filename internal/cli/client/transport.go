@@ -20,7 +20,8 @@ func newTransport(
 		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: 10 * time.Second, DisableCompression: true,
 	}
 	for _, server := range servers {
-		if httpTransport.TLSClientConfig, err = security.GetClientTLS(server); err != nil {
+		httpTransport.TLSClientConfig, err = security.GetClientTLS(server)
+		if err != nil {
 			return "", nil, err
 		}
 	}

@@ -31,7 +31,7 @@ type Directory struct {
 	// newest is the list with the highest map version.
 	newest    *api.ServerList
 	addresses map[uint64]string
-	// isPermitted has every address that was ever listed, with the verdict of security.
+	// isPermitted has every address that was ever listed, and whether security permits dialing it.
 	isPermitted map[string]bool
 	// sharesLoopback is true once the cluster's loopback addresses are known to be those of this machine.
 	sharesLoopback bool

@@ -15,7 +15,7 @@ const (
 	minRetryDelay = 5 * time.Millisecond
 	// maxRetryDelay is the most that a retry adds to a failover.
 	maxRetryDelay = 50 * time.Millisecond
-	// An attempt that lasted longAttempt was either working or has paced itself.
+	// After an attempt that lasted longAttempt, the next needs no delay: such attempts cannot form a busy loop.
 	longAttempt = 50 * time.Millisecond
 
 	// Failures are logged once they have outlasted an ordinary failover, and then at doubling intervals.

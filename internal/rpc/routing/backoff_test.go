@@ -29,7 +29,7 @@ func TestRetry_EndsWithSuccessOrItsContext(t *testing.T) {
 		errExpired, successTime := errors.New("expired"), time.Now().Add(time.Second)
 		operation := func() error {
 			if time.Now().Before(successTime) {
-				return errSilent
+				return errUnresponsive
 			}
 			return nil
 		}

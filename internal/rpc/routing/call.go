@@ -43,7 +43,8 @@ func (router *Router) CallIfLeader(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go router.cancelOnNewLeader(ctx, shard, router.selfID, cancel)
-	if err = call(ctx); err != nil && ctx.Err() != nil {
+	err = call(ctx)
+	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	return true, err
@@ -55,7 +56,7 @@ func (router *Router) openCall(ctx context.Context, nodeID uint64) (*Link, error
 		return nil, status.Errorf(codes.Unavailable, "node %d has no peer %d", router.selfID, nodeID)
 	}
 	if known.isRelayed() {
-		router.refreshPath(nodeID) // The direct path may have healed.
+		router.refreshPath(nodeID) // The direct path may work again.
 	}
 	link := router.openLink(ctx, known.path)
 	link.SetResponsePending(true)
@@ -68,7 +69,7 @@ func (link *Link) endCall(err error) error {
 	case codes.Unavailable, codes.DeadlineExceeded:
 		link.router.refreshPath(link.NodeID)
 	case codes.Canceled:
-		if cause := context.Cause(link.ctx); errors.Is(cause, errSilent) || errors.Is(cause, errLeaderChanged) {
+		if cause := context.Cause(link.ctx); errors.Is(cause, errUnresponsive) || errors.Is(cause, errLeaderChanged) {
 			err = cause
 		} else if cause == nil {
 			err = cmp.Or(link.path.server.connection.GetCloseError(), err)

@@ -58,7 +58,7 @@ func TestCall_ToAnUnknownNodeIsUnavailable(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }
 
-func TestLeaderCall_AwaitsALeaderAndEndsWithANewOneOrSilence(t *testing.T) {
+func TestLeaderCall_AwaitsALeaderAndEndsWithANewOneOrATimeout(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3)
 	client := rpc.NewShardServiceClient(cluster.nodes[1].router.GetLeaderConnection(0))
@@ -75,7 +75,7 @@ func TestLeaderCall_AwaitsALeaderAndEndsWithANewOneOrSilence(t *testing.T) {
 	cluster.setRoutes(&pb.ShardRoute{})
 	time.AfterFunc(20*time.Millisecond, func() { cluster.setRoutes(&pb.ShardRoute{Leader: 2}) })
 	requireStreamEnd(2, func() { cluster.nodes[1].setRoutes(&pb.ShardRoute{Leader: 3}) }, errLeaderChanged)
-	requireStreamEnd(3, func() { cluster.getProxy(1, 3).IsBlocked.Store(true) }, errSilent)
+	requireStreamEnd(3, func() { cluster.getProxy(1, 3).IsBlocked.Store(true) }, errUnresponsive)
 	requireStreamEnd(3, func() { cluster.nodes[1].setRoutes(&pb.ShardRoute{Leader: 1}) }, errLeaderChanged)
 }
 

@@ -28,7 +28,7 @@ func (router *Router) FollowLeader(ctx context.Context, shard int, description s
 	}
 }
 
-// followNode sends nothing into a path that has not answered, since noticing its silence would take seconds.
+// followNode sends nothing into a path that has not answered, since detecting its failure would take seconds.
 //
 // The exception is the first retry after a link was closed from the other end. The usual cause is a connection
 // reset, after which a coordinator soon gives the worker's steps to others. So that retry reuses the path at once,
@@ -41,7 +41,7 @@ func (router *Router) followNode(ctx context.Context, nodeID uint64, description
 		switch known, _ := router.getPath(nodeID); {
 		case mayReuse:
 			err = nil
-		case errors.Is(err, errSilent) && known.isRecent():
+		case errors.Is(err, errUnresponsive) && known.isRecent():
 			current, err = known.path, nil // The search that failed the link has found its replacement.
 		default:
 			current, err = router.findPath(ctx, nodeID)
@@ -54,7 +54,7 @@ func (router *Router) followNode(ctx context.Context, nodeID uint64, description
 			link.Fail(serve(link))
 			err = context.Cause(link.ctx)
 			hasWorked := !mayReuse || link.hasResponse.Load() || time.Since(startTime) >= longAttempt
-			mayReuse = hasWorked && status.Code(err) == codes.Unavailable && !errors.Is(err, errSilent)
+			mayReuse = hasWorked && status.Code(err) == codes.Unavailable && !errors.Is(err, errUnresponsive)
 			if mayReuse && link.hasResponse.Load() {
 				backoff.Reset() // Frequent resets must not add up to the coordinator's reconnect timeout.
 			}

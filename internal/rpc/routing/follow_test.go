@@ -53,7 +53,8 @@ func TestFollowLeader_BacksOffOnlyFromLinksWithoutAResponse(t *testing.T) {
 			if hasResponse {
 				link.RecordResponse()
 			}
-			if linkCount++; linkCount == maxCount {
+			linkCount++
+			if linkCount == maxCount {
 				cancel()
 			}
 			return status.Error(codes.Unavailable, "connection reset")
@@ -64,13 +65,14 @@ func TestFollowLeader_BacksOffOnlyFromLinksWithoutAResponse(t *testing.T) {
 	require.Less(t, countLinks(false, 100, time.Second), 100)
 }
 
-func TestFollowLeader_RelaysAroundASilentPathAndStaysThere(t *testing.T) {
+func TestFollowLeader_RelaysAroundAnUnresponsivePathAndStaysThere(t *testing.T) {
 	t.Parallel()
 	for _, isReset := range []bool{false, true} {
 		cluster := startCluster(t, 3)
 		links, direct := cluster.startWorker(1, 2, 3), cluster.getProxy(workerID, 1)
 		receiveLink(t, links, 1, false)
-		if direct.IsBlocked.Store(true); isReset {
+		direct.IsBlocked.Store(true)
+		if isReset {
 			direct.ResetConnections()
 		}
 		relayed := receiveLink(t, links, 1, true)
@@ -84,7 +86,7 @@ func TestFollowLeader_RelaysAroundASilentPathAndStaysThere(t *testing.T) {
 }
 
 // The bulk connection is opened after the one that carries probes. Its keepalive alone would need 12 s.
-func TestFollowLeader_ReplacesASilentSocketOfAnAnsweringNode(t *testing.T) {
+func TestFollowLeader_ReplacesAnUnresponsiveSocketOfAnAnsweringNode(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)
 	links := cluster.startWorker(1)
@@ -100,7 +102,7 @@ func TestFollowLeader_ReachesALeaderThatIsNotListed(t *testing.T) {
 	receiveLink(t, startCluster(t, 3).startWorker(3), 1, true)
 }
 
-// Node 1 falls silent with the highest term in its last table.
+// Node 1 stops responding with the highest term in its last table.
 func TestFollowLeader_JoinsAClusterWithLowerTermsAndOtherShards(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3)

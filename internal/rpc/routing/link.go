@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 )
 
 // responseDelayBeforeProbe exceeds the delay of a SaveResponse and the interval of every heartbeat.
@@ -19,7 +19,7 @@ const responseDelayBeforeProbe = 750 * time.Millisecond
 var (
 	errLeaderChanged = status.Error(codes.Unavailable, "the shard has a new leader")
 	errOtherCluster  = status.Error(codes.Unavailable, "the server does not serve this worker's cluster")
-	errSilent        = status.Error(codes.Unavailable, "the server does not answer")
+	errUnresponsive  = status.Error(codes.Unavailable, "the server does not answer")
 )
 
 // Link is a grpc.ClientConnInterface for one node. Calls on it must use Context or a descendant.
@@ -33,7 +33,7 @@ type Link struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	probeTimer        *silence.Timer
+	probeTimer        *inactivity.Timer
 	isResponsePending atomic.Bool
 	hasResponse       atomic.Bool
 	// method is that of the latest call, or nil.
@@ -44,7 +44,7 @@ type Link struct {
 func (router *Router) openLink(ctx context.Context, path path) *Link {
 	link := &Link{NodeID: path.nodeID, ShardCount: path.shardCount, router: router, path: path}
 	link.ctx, link.cancel = context.WithCancelCause(router.addTarget(ctx, path.nodeID))
-	link.probeTimer = silence.NewTimer(responseDelayBeforeProbe, link.handleDelay)
+	link.probeTimer = inactivity.NewTimer(responseDelayBeforeProbe, link.handleDelay)
 	if router.selfID == 0 { // Only a worker can lose a server to another cluster while its connection lasts.
 		path.server.links.Store(link, nil)
 		context.AfterFunc(link.ctx, func() { path.server.links.Delete(link) })
@@ -88,9 +88,10 @@ func (link *Link) NewStream(
 }
 
 // SetResponsePending restarts or ends the wait for a response. While one is overdue the path is probed. So a link to
-// a silent node fails, and one to a slow node stays: resending to an overloaded leader would add to its load.
+// an unresponsive node fails, and one to a slow node stays: resending to an overloaded leader would add to its load.
 func (link *Link) SetResponsePending(isPending bool) {
-	if link.isResponsePending.Store(isPending); isPending {
+	link.isResponsePending.Store(isPending)
+	if isPending {
 		link.probeTimer.Reset()
 	} else {
 		link.probeTimer.Stop()
@@ -121,12 +122,12 @@ func (link *Link) handleDelay() {
 func (link *Link) verifyPath() {
 	found, err := link.router.findPath(link.ctx, link.NodeID)
 	if err == nil && found != link.path && link.path.isRelayed() {
-		// That another path answered first is no reason to leave a relay.
+		// Another path answered first, but this relay may work too. The link fails only if its own probe does.
 		ctx, cancel := context.WithTimeout(link.ctx, probeTimeout)
 		defer cancel()
 		found, _ = link.router.probeNode(ctx, link.NodeID, link.path.server)
 	}
 	if found != link.path {
-		link.Fail(errSilent)
+		link.Fail(errUnresponsive)
 	}
 }

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 )
 
 const (
-	// A follower that is frozen, cut off or slow delays a read by at most this, since the leader can serve it.
+	// followerTimeout bounds the delay that an unresponsive follower adds to a read. The leader then serves it.
 	followerTimeout = 500 * time.Millisecond
-	// A follower in another region is not used. A busy machine delays single probes too, so it gets several.
+	// A follower is used only if a probe takes at most maxExtraRoundTripTime longer than one of the leader.
+	// CPU load can delay a single probe, so there are up to followerProbeCount.
 	followerProbeCount    = 4
 	maxExtraRoundTripTime = 20 * time.Millisecond
 	// leaderPeriod is the time from a follower's failure to the next choice of a replica.
@@ -22,18 +23,18 @@ const (
 // FollowReplica is FollowLeader for reads that any replica can serve. It spreads its callers over the shard's voters.
 // serve must run the timer while it waits for a message. A link to a follower fails when the timer expires.
 func (router *Router) FollowReplica(
-	ctx context.Context, shard int, description string, serve func(*Link, *silence.Timer) error,
+	ctx context.Context, shard int, description string, serve func(*Link, *inactivity.Timer) error,
 ) {
 	for leader := router.waitForLeader(ctx, shard, 0); leader != 0; leader = router.waitForLeader(ctx, shard, 0) {
 		chosen := router.chooseVoter(shard)
 		leaderCtx, cancel := context.WithCancel(ctx)
-		// A caller that has drawn the leader stays with it, or all would end up on followers.
+		// A caller that chose the leader does not choose again. Otherwise every caller would end up on a follower.
 		if chosen == nil || chosen.nodeID.Load() != leader {
 			router.useFollower(ctx, chosen, leader, serve)
 			time.AfterFunc(leaderPeriod, cancel)
 		}
 		router.FollowLeader(leaderCtx, shard, description, func(link *Link) error {
-			return serve(link, silence.NewTimer(followerTimeout, func() {}))
+			return serve(link, inactivity.NewTimer(followerTimeout, func() {}))
 		})
 		cancel()
 	}
@@ -50,13 +51,13 @@ func (router *Router) chooseVoter(shard int) *server {
 	return nil
 }
 
-// useFollower serves one link to follower, unless that is nil, silent or distant.
+// useFollower serves one link to follower, unless that is nil, unresponsive or distant.
 func (router *Router) useFollower(
-	ctx context.Context, follower *server, leader uint64, serve func(*Link, *silence.Timer) error,
+	ctx context.Context, follower *server, leader uint64, serve func(*Link, *inactivity.Timer) error,
 ) {
 	if found, ok := router.probeFollower(ctx, follower, leader); ok {
 		link := router.openLink(ctx, found)
-		timer := silence.NewTimer(followerTimeout, func() { link.Fail(errSilent) })
+		timer := inactivity.NewTimer(followerTimeout, func() { link.Fail(errUnresponsive) })
 		link.Fail(serve(link, timer))
 		timer.Stop()
 	}

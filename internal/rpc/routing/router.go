@@ -3,7 +3,7 @@
 //
 // A route names the leader of a shard. A path reaches a node through one server, which is either that node or a
 // relay. A relay forwards along its own path to the node, so a path may have several hops. A Link is one use of a
-// path, and ends when the path falls silent or the route changes.
+// path, and ends when the path stops responding or the route changes.
 package routing
 
 import (
@@ -138,7 +138,8 @@ func NewWorkerRouter(workerID uint64, addresses []string, security transport.Sec
 	router := &Router{rejected: make(chan struct{})}
 	router.ctx, router.cancel = context.WithCancel(addWorkerID(context.Background(), workerID))
 	var err error
-	if router.routes, err = watchTables(router, addresses, security); err != nil {
+	router.routes, err = watchTables(router, addresses, security)
+	if err != nil {
 		router.Close()
 		return nil, err
 	}

@@ -19,11 +19,11 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/discovery"
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/rpc/transport"
 )
 
-// These delays follow a refusal. A server that is down is awaited by the transport.
+// These bound the delay after a server has refused a table stream. While it is down, gRPC waits for the connection.
 const (
 	minWatchDelay = 20 * time.Millisecond
 	maxWatchDelay = time.Second
@@ -105,7 +105,7 @@ func (tables *watchedTables) findNewestRoute(shard int) (newest *pb.ShardRoute) 
 	return newest
 }
 
-// revalidate requests every table again. The stream of a silent server looks like an idle one, and after a
+// revalidate requests every table again. The stream of an unresponsive server looks like an idle one, and after a
 // restore its table could hide the lower terms of the others.
 func (tables *watchedTables) revalidate() {
 	tables.revalidations.Do(func() {
@@ -153,8 +153,9 @@ func (tables *watchedTables) receiveTables(
 ) (hasAnswered bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// Only the previous table has a deadline. Without one, the stream may wait for as long as the server is away.
-	expiry := silence.NewTimer(probeTimeout, cancel)
+	// A table from the previous stream is dropped unless this one answers within probeTimeout. Without such a table,
+	// the stream may wait for as long as the server is down.
+	expiry := inactivity.NewTimer(probeTimeout, cancel)
 	if tables.hasTable(watch) {
 		expiry.Reset()
 	}
@@ -165,7 +166,7 @@ func (tables *watchedTables) receiveTables(
 		tables.setTable(watch, table, cancel)
 	}
 	if ctx.Err() != nil {
-		err = errSilent
+		err = errUnresponsive
 	}
 	return hasAnswered, err
 }

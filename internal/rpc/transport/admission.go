@@ -30,7 +30,7 @@ const (
 // SocketLimits bounds the sockets that a Listener holds. The kind of a client is known only from its first request,
 // so every socket is accepted as unclassified, and then admitted or refused with a reason. Peers are always admitted.
 // They are always accepted too, provided that MaxOpenCount exceeds MaxClientCount plus their own sockets: the
-// remainder can only be unclassified sockets, which are closed when they are in the way.
+// remainder can only be unclassified sockets, of which the oldest is closed to accept another.
 type SocketLimits struct {
 	MaxOpenCount int
 	// MaxClientCount covers the admitted sockets of workers and HTTP clients.
@@ -148,7 +148,8 @@ func (socket *acceptedSocket) Close() error {
 		return err
 	}
 	if sockets := table.workers[socket.workerID]; sockets[socket.class] == socket {
-		if delete(sockets, socket.class); len(sockets) == 0 {
+		delete(sockets, socket.class)
+		if len(sockets) == 0 {
 			delete(table.workers, socket.workerID)
 		}
 	}

@@ -19,7 +19,7 @@ type trafficClass int
 const (
 	// bulkClass carries records, values, checkpoints, and every method that trafficClasses omits.
 	bulkClass trafficClass = iota
-	// controlClass carries only small messages, whose delay is taken for a failure.
+	// controlClass carries only small messages, because their receivers treat a delay as a failure.
 	controlClass
 	// schedulingClass carries the streams that have heartbeats among their data. Sessions lead to the coordinator
 	// and feeds are opened by it, so the two never share a connection.

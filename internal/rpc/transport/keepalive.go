@@ -5,14 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 )
 
 const (
 	// A socket is pinged after pingDelay without a read, and closed after a further pingTimeout.
 	pingDelay   = 7 * time.Second
 	pingTimeout = 5 * time.Second
-	// No server implements pingMethod. The refusal shows that it is alive.
+	// No server implements pingMethod. Its UNIMPLEMENTED response shows that the socket works.
 	pingMethod = "/outstep.v1.Transport/Ping"
 
 	// minCheckTimeout is the timeout of a check, unless one has failed within checkFailureExpiry.
@@ -22,7 +22,7 @@ const (
 	minCheckInterval = 500 * time.Millisecond
 )
 
-// socketMonitor closes each socket of one channel when its peer is silent. It replaces gRPC's keepalive, which
+// socketMonitor closes each socket of one channel when its peer is unresponsive. It replaces gRPC's keepalive, which
 // compares wall-clock times and so closes healthy connections after the clock is set back.
 type socketMonitor struct {
 	sendPing func()
@@ -30,15 +30,15 @@ type socketMonitor struct {
 	mutex  sync.Mutex
 	socket net.Conn // the latest, or nil
 	// checkTimer is not nil from the start of a check until it fails or a read returns.
-	checkTimer             *silence.Timer
+	checkTimer             *inactivity.Timer
 	checkTime, failureTime time.Time
 	// failedTimeout is the timeout of the check that failed at failureTime.
 	failedTimeout time.Duration
 }
 
 func (monitor *socketMonitor) wrapSocket(socket net.Conn) net.Conn {
-	closeTimer := silence.NewTimer(pingTimeout, func() { socket.Close() })
-	pingTimer := silence.NewTimer(pingDelay, func() {
+	closeTimer := inactivity.NewTimer(pingTimeout, func() { socket.Close() })
+	pingTimer := inactivity.NewTimer(pingDelay, func() {
 		closeTimer.Reset()
 		monitor.sendPing()
 	})
@@ -50,7 +50,7 @@ func (monitor *socketMonitor) wrapSocket(socket net.Conn) net.Conn {
 
 // startCheck pings at once, and closes the socket unless any byte arrives within a short timeout.
 //
-// On a slow link the ping waits behind the data that is being sent, and the peer may have nothing to say meanwhile.
+// On a slow link the ping waits behind the data that is being sent, and the peer may send nothing meanwhile.
 // Each failure therefore doubles the timeout, so that the data gets through on a later socket.
 func (monitor *socketMonitor) startCheck() {
 	monitor.mutex.Lock()
@@ -62,7 +62,7 @@ func (monitor *socketMonitor) startCheck() {
 	if time.Since(monitor.failureTime) < checkFailureExpiry {
 		timeout = 2 * monitor.failedTimeout
 	}
-	monitor.checkTime, monitor.checkTimer = time.Now(), silence.NewTimer(timeout, func() {
+	monitor.checkTime, monitor.checkTimer = time.Now(), inactivity.NewTimer(timeout, func() {
 		defer socket.Close()
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()
@@ -85,7 +85,7 @@ type monitoredSocket struct {
 	net.Conn
 	monitor *socketMonitor
 	// closeTimer starts with the ping, so a freeze of this process before the ping does not count.
-	pingTimer, closeTimer *silence.Timer
+	pingTimer, closeTimer *inactivity.Timer
 }
 
 // Read is always pending on an open gRPC connection.

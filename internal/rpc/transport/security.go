@@ -98,7 +98,8 @@ func (security Security) GetClientTLS(address string) (*tls.Config, error) {
 		if err != nil {
 			return nil, newConfigError("--tls-ca: %w", err)
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(certificates) {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(certificates) {
 			return nil, newConfigError("--tls-ca: %s holds no PEM certificate", security.CAFile)
 		}
 	}

@@ -37,7 +37,7 @@ func NewServer(security Security, getIdentity func() Identity, options ...grpc.S
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(serverStreamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		// Off; see monitoredSocket. TCP keepalive removes the connections of lost clients.
+		// gRPC keepalive is off; see socketMonitor. TCP keepalive removes the connections of lost clients.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: math.MaxInt64}),
 	}, options...)...)
 }

@@ -12,7 +12,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/schedule/coordinator"
 )
 
@@ -77,7 +77,7 @@ func (service *Service) Schedule(stream rpc.CoordinatorService_ScheduleServer) e
 }
 
 func (driver *driver) receiveMessages(session *session, receive func() (*pb.WorkerMessage, error)) error {
-	timer := silence.NewTimer(coordinator.SessionTimeout, func() {
+	timer := inactivity.NewTimer(coordinator.SessionTimeout, func() {
 		silentSessions.Inc()
 		session.end(errSilent)
 	})

@@ -13,7 +13,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/world"
 )
 
@@ -176,7 +176,7 @@ func startScanStream(
 }
 
 func (stream *scanStream) receiveBatch(ctx context.Context, timeout time.Duration) error {
-	ctx, _, cancel := silence.WithTimeout(ctx, timeout)
+	ctx, _, cancel := inactivity.WithTimeout(ctx, timeout)
 	defer cancel()
 	select {
 	case batch, isOpen := <-stream.batches:

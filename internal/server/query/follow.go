@@ -11,7 +11,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 )
 
 // followSilenceTimeout is three heartbeats of an idle Follow stream.
@@ -81,7 +81,7 @@ func followStream(
 	ctx context.Context, client rpc.ShardServiceClient, request *pb.FollowRequest,
 	handle func(*pb.FollowResponse) error,
 ) error {
-	ctx, timer, cancel := silence.WithTimeout(ctx, followSilenceTimeout)
+	ctx, timer, cancel := inactivity.WithTimeout(ctx, followSilenceTimeout)
 	defer cancel()
 	stream, err := client.Follow(ctx, request)
 	for err == nil {

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// unavailableTimeout exceeds the time to replace a silent leader.
+	// unavailableTimeout exceeds the time to replace an unresponsive leader.
 	unavailableTimeout = 2500 * time.Millisecond
-	// fallbackDelay is the most that a silent or slow replica adds to a read.
+	// fallbackDelay is the most that an unresponsive or slow replica adds to a read.
 	fallbackDelay = 150 * time.Millisecond
 	// fallbackDuration is how long a replica that answered in place of another is asked first.
 	fallbackDuration = 2 * time.Second
@@ -149,7 +149,8 @@ func pollShard[Result any](
 			return read(ctx, reader, durationpb.New(max(0, time.Until(replicaDeadline))))
 		}
 		result, err := readShard(ctx, cluster, shard, replicaWait, readReplica)
-		if wait = time.Until(deadline); wait <= 0 || !isPending(result, err) {
+		wait = time.Until(deadline)
+		if wait <= 0 || !isPending(result, err) {
 			return result, err
 		}
 	}

@@ -118,7 +118,7 @@ func (f *founding) listParticipants() (participants []*peer) {
 	return participants
 }
 
-// listMissingNodes returns the participants that are silent or disagree on the desired nodes.
+// listMissingNodes returns the participants that are unresponsive or disagree on the desired nodes.
 func (f *founding) listMissingNodes() (nodeIDs []uint64) {
 	for _, peer := range f.listParticipants() {
 		if !f.sessions.isLive(peer) || !slices.Equal(peer.status.DesiredNodes, f.self.placement.Nodes) {

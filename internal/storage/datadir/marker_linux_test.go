@@ -37,7 +37,8 @@ func copyTree(t *testing.T, source, destination string, copyFile func(source, de
 func copyWithTimes(source, destination string) error {
 	content, err := os.ReadFile(source)
 	info, statErr := os.Stat(source)
-	if err = errors.Join(err, statErr, os.WriteFile(destination, content, 0o600)); err != nil {
+	err = errors.Join(err, statErr, os.WriteFile(destination, content, 0o600))
+	if err != nil {
 		return err
 	}
 	return os.Chtimes(destination, info.ModTime(), info.ModTime())

@@ -50,7 +50,7 @@ func (c *Core) HandleReport(peerID uint64, report *pb.NodeReport) error {
 // GetReport returns a peer's valid report, or nil.
 func (c *Core) GetReport(peerID uint64) *pb.NodeReport { return c.reports[peerID] }
 
-// ForgetReport is called when a peer's stream has ended, or has been silent for ReportTimeout.
+// ForgetReport is called when a peer's stream has ended, or has sent nothing for ReportTimeout.
 func (c *Core) ForgetReport(peerID uint64) { delete(c.reports, peerID) }
 
 // GetMap returns the latest cluster map, or nil until the server has joined a cluster.

@@ -9,7 +9,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/transfer"
@@ -103,7 +103,7 @@ func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (
 func (g *Group[M]) copyCheckpoint(
 	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver, rateExponent uint32,
 ) (*pb.CheckpointManifest, error) {
-	ctx, timer, cancel := silence.WithTimeout(ctx, fetchSilenceTimeout)
+	ctx, timer, cancel := inactivity.WithTimeout(ctx, fetchSilenceTimeout)
 	defer cancel()
 	stream, err := client.FetchCheckpoint(ctx)
 	if err != nil {
@@ -123,7 +123,7 @@ func (g *Group[M]) copyCheckpoint(
 // timedStream runs its timer only while it waits for the source.
 type timedStream struct {
 	transfer.ReceiverStream
-	timer *silence.Timer
+	timer *inactivity.Timer
 }
 
 func (stream timedStream) Recv() (*pb.CheckpointResponse, error) {

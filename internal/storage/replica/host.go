@@ -163,14 +163,16 @@ func (h *Host[M]) awaitResult(result <-chan error) error {
 }
 
 func (h *Host[M]) load() (err error) {
-	if h.directory, err = datadir.Open(h.config.FS, h.config.Directory); err != nil {
+	h.directory, err = datadir.Open(h.config.FS, h.config.Directory)
+	if err != nil {
 		return err
 	}
 	identity, err := h.loadIdentity()
 	if err != nil {
 		return err
 	}
-	if h.reporter, err = newReporter(h, identity.core, identity.shards); err != nil {
+	h.reporter, err = newReporter(h, identity.core, identity.shards)
+	if err != nil {
 		return err
 	}
 	if err := h.directory.UpgradeFormat(); err != nil {

@@ -35,14 +35,16 @@ func (h *Host[M]) loadIdentity() (loaded identity, err error) {
 	} else if err != nil {
 		return loaded, err
 	}
-	if loaded.shards, err = h.directory.ListShards(); err != nil {
+	loaded.shards, err = h.directory.ListShards()
+	if err != nil {
 		return loaded, err
 	}
 	config := h.config.Config
 	if len(loaded.shards) > 0 {
 		config.FoundingDelay = math.MaxInt64 // The replicas belong to a cluster, even if its map is lost.
 	}
-	if loaded.core, err = placement.New(config, loaded.record); err != nil {
+	loaded.core, err = placement.New(config, loaded.record)
+	if err != nil {
 		return loaded, err
 	}
 	for _, shard := range loaded.shards {
@@ -51,7 +53,8 @@ func (h *Host[M]) loadIdentity() (loaded identity, err error) {
 				shard, consensus.RebuildAdvice)
 		}
 	}
-	if loaded.record.NodeId = h.config.NodeID; len(loaded.shards) > 0 {
+	loaded.record.NodeId = h.config.NodeID
+	if len(loaded.shards) > 0 {
 		loaded.isCopy, err = h.isCopy(loaded.record)
 	}
 	return loaded, err
@@ -70,9 +73,10 @@ func (h *Host[M]) isCopy(record *pb.NodeRecord) (bool, error) {
 	return true, nil
 }
 
-// replaceMarker must follow the revocation of a copy's votes, since it erases the evidence.
+// replaceMarker must follow the retirement of a copy's Raft ids, because isCopy returns false afterwards.
 func (h *Host[M]) replaceMarker(record *pb.NodeRecord) (err error) {
-	if record.MarkerName, record.MarkerIdentity, err = h.directory.CreateMarker(); err != nil {
+	record.MarkerName, record.MarkerIdentity, err = h.directory.CreateMarker()
+	if err != nil {
 		return err
 	}
 	if err := h.directory.SaveNodeRecord(record); err != nil {

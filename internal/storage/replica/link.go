@@ -194,7 +194,7 @@ func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 }
 
 // checkHeader refuses an incoming stream that has reached the wrong node. A stream of reports is checked further by its
-// content, and tells a refused sender why. A shard's stream is only turned away.
+// content, and tells a refused sender why. A shard's stream just gets UNAVAILABLE.
 func (l *peerLinks) checkHeader(header *pb.StreamHeader) error {
 	switch clusterMap := l.getState().Report.Map; {
 	case header.GetTo() != l.nodeID:

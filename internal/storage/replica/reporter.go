@@ -17,7 +17,7 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/statemachine"
 )
@@ -191,7 +191,7 @@ func (r *reporter[M]) receiveReports(peerID uint64, stream rpc.ReplicationServic
 		r.isStale.Notify()
 	}
 	defer forgetReport()
-	expiry := silence.NewTimer(placement.ReportTimeout, forgetReport)
+	expiry := inactivity.NewTimer(placement.ReportTimeout, forgetReport)
 	defer expiry.Stop()
 	for {
 		request, err := stream.Recv()

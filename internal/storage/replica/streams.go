@@ -51,7 +51,8 @@ func (g *Group[M]) openStreams(nodeID uint64, start startFunc) *peerStreams {
 // closeIdleStreams is called at each tick.
 func (g *Group[M]) closeIdleStreams() {
 	for nodeID, streams := range g.streams {
-		if streams.idleTicks++; streams.idleTicks > maxIdleTicks {
+		streams.idleTicks++
+		if streams.idleTicks > maxIdleTicks {
 			streams.close()
 			delete(g.streams, nodeID)
 		}

@@ -1,5 +1,5 @@
-// Package silence detects a peer that has stopped sending.
-package silence
+// Package inactivity detects a peer that has stopped sending.
+package inactivity
 
 import (
 	"context"
@@ -14,12 +14,12 @@ var ErrTimeout = errors.New("the server stopped responding")
 
 // Timer calls a function once it has run for its timeout without a Reset or Stop. It is safe for concurrent use.
 //
-// A process that wakes from a freeze finds its timers expired and its peers' messages unread. The timeout
+// A process that was suspended finds its timers expired and its peers' messages unread. The timeout
 // therefore elapses in two periods, and the second begins only when the process has observed the end of the
 // first. That leaves the reader a final period in which to call Reset.
 type Timer struct {
 	firstPeriod, finalPeriod time.Duration
-	onSilence                func()
+	onTimeout                func()
 
 	mutex sync.Mutex
 	timer *time.Timer
@@ -28,9 +28,9 @@ type Timer struct {
 	isFinalPeriod bool
 }
 
-// NewTimer returns a stopped timer. onSilence runs in its own goroutine, at most once for each Reset.
-func NewTimer(timeout time.Duration, onSilence func()) *Timer {
-	return &Timer{firstPeriod: timeout - timeout/8, finalPeriod: timeout / 8, onSilence: onSilence}
+// NewTimer returns a stopped timer. onTimeout runs in its own goroutine, at most once for each Reset.
+func NewTimer(timeout time.Duration, onTimeout func()) *Timer {
+	return &Timer{firstPeriod: timeout - timeout/8, finalPeriod: timeout / 8, onTimeout: onTimeout}
 }
 
 // WithTimeout returns a context that a running timer cancels. cancel also stops the timer.
@@ -78,7 +78,7 @@ func (timer *Timer) endPeriod() {
 	case timer.periodEnd.IsZero() || time.Now().Before(timer.periodEnd): // Stop or Reset took the mutex first.
 	case timer.isFinalPeriod:
 		timer.periodEnd = time.Time{}
-		go timer.onSilence()
+		go timer.onTimeout()
 	default:
 		timer.isFinalPeriod = true
 		timer.startPeriod(timer.finalPeriod)

@@ -3,13 +3,13 @@ package client
 import (
 	"io"
 
-	"outstep/internal/rpc/silence"
+	"outstep/internal/rpc/inactivity"
 )
 
 // timedReader does not count the time between reads, which belongs to the consumer.
 type timedReader struct {
 	reader io.Reader
-	timer  *silence.Timer
+	timer  *inactivity.Timer
 }
 
 func (timed timedReader) Read(buffer []byte) (int, error) {
@@ -20,7 +20,7 @@ func (timed timedReader) Read(buffer []byte) (int, error) {
 
 type timedWriter struct {
 	writer io.Writer
-	timer  *silence.Timer
+	timer  *inactivity.Timer
 }
 
 func (timed timedWriter) Write(data []byte) (int, error) {
