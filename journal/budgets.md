@@ -100,6 +100,40 @@ Rejected on paper: charging every response without the name, or pausing after a 
 Latency alone would pause a run whose service is slow under load, and content alone one whose sleepers write an `output`, so a
 response is charged only if it has both. A service that stops reporting and at once becomes four times faster is missed.
 
+### Costs that rise
+
+Wrong guess: that a margin may shrink with each measurement. That holds for independent samples, but a town's costs change together. With
+256 agents and a budget of 5,000 tokens, a free first step removed the margin, and 256 calls of 1,000 tokens started at once. The pause
+also came with the fifth response, so it said "5000 of 5000". It now waits for the calls in flight.
+
+No rule that sees only past costs can both bound such a jump and never slow a run, since the two histories are equal until the jump.
+
+| Price of a call in flight | Objection |
+| --- | --- |
+| The mean or the highest cost so far | Both are 0, or small, before the jump. Rejected on paper. |
+| A slow start at each new step | It adds latencies to every step, and the cheap calls of a step answer first. Rejected on paper. |
+| An eighth of the budget | A budget in dollars would never allow more than 8 calls at once. Rejected on paper. |
+| **10,000, or 100 times the highest cost if that has a fraction; the first 8 calls at the highest cost** | A total of small whole numbers, such as 1 credit a call, runs only 8 calls at once under a budget of 80,000. |
+| **A declared maximum** | The user must know it, and each timeout is charged in full. |
+
+The totals in `TestCheapCallsAdmitNoWindowOfExpensiveOnes`, with 256 slots and 1,024 cheap calls first:
+
+| Budget | Cheap call | Expensive call | Before | Now |
+| --- | --- | --- | --- | --- |
+| 5,000 | 0 | 1,000 | 256,000 | 8,000 |
+| 5,000 | 1 | 1,000 | 259,024 | 9,024 |
+| 100,000 | 10 | 1,000 | 334,240 | 100,240 |
+| 1,000,000 | 100 | 10,000 | 3,362,400 | 1,002,400 |
+| 50 | 0 | 0.5 | 128 | 50 |
+| 50 | 1/128 | 0.5 | 167 | 50 |
+
+The first version failed the fault case `token_budget_timeouts`: with 8 calls at a time, 400 timeouts did not use up the budget within its
+30 s. Exempting up to 32 calls after any failures passed narrowly, and let a burst of quick errors widen the window. Now each
+consecutive timeout exempts one call from the ceiling, unless all earlier calls were free.
+
+A paid response also used to cancel the charge for the earlier ones that lacked the name. A service that reported one call in four made 400 calls under a
+budget for 100, and now makes 100. The price is that a slow free step with content, and without `usage`, is charged the mean.
+
 ## What the property test found
 
 `TestCountsAndBudgetsMatchWhatTheModelReceives` delays every message and save, and keeps deposed coordinators running.

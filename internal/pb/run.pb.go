@@ -748,10 +748,12 @@ type CostSample struct {
 	ResponseCount int64   `protobuf:"varint,2,opt,name=response_count,json=responseCount,proto3" json:"response_count,omitempty"`
 	// A moving average over the responses that reported more than 0.
 	PaidLatencySeconds float64 `protobuf:"fixed64,3,opt,name=paid_latency_seconds,json=paidLatencySeconds,proto3" json:"paid_latency_seconds,omitempty"`
-	// The responses since the last of those that resemble them but lack the name. Their cost is unknown.
+	// The responses that resemble those but lack the name. Their cost is unknown.
 	UnreportedCount int64 `protobuf:"varint,4,opt,name=unreported_count,json=unreportedCount,proto3" json:"unreported_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest amount that one response has reported.
+	HighestCost   float64 `protobuf:"fixed64,5,opt,name=highest_cost,json=highestCost,proto3" json:"highest_cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CostSample) Reset() {
@@ -808,6 +810,13 @@ func (x *CostSample) GetPaidLatencySeconds() float64 {
 func (x *CostSample) GetUnreportedCount() int64 {
 	if x != nil {
 		return x.UnreportedCount
+	}
+	return 0
+}
+
+func (x *CostSample) GetHighestCost() float64 {
+	if x != nil {
+		return x.HighestCost
 	}
 	return 0
 }
@@ -1056,9 +1065,11 @@ type Model struct {
 	HedgeBudget       float64            `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
 	PredictionBudget  float64            `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
 	MaxUsagePerSecond map[string]float64 `protobuf:"bytes,16,rep,name=max_usage_per_second,json=maxUsagePerSecond,proto3" json:"max_usage_per_second,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	DispatchOrder     DispatchOrder      `protobuf:"varint,13,opt,name=dispatch_order,json=dispatchOrder,proto3,enum=outstep.v1.DispatchOrder" json:"dispatch_order,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The most that one call can add to a total, as declared by the user.
+	MaxUsagePerCall map[string]float64 `protobuf:"bytes,17,rep,name=max_usage_per_call,json=maxUsagePerCall,proto3" json:"max_usage_per_call,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	DispatchOrder   DispatchOrder      `protobuf:"varint,13,opt,name=dispatch_order,json=dispatchOrder,proto3,enum=outstep.v1.DispatchOrder" json:"dispatch_order,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Model) Reset() {
@@ -1182,6 +1193,13 @@ func (x *Model) GetMaxUsagePerSecond() map[string]float64 {
 	return nil
 }
 
+func (x *Model) GetMaxUsagePerCall() map[string]float64 {
+	if x != nil {
+		return x.MaxUsagePerCall
+	}
+	return nil
+}
+
 func (x *Model) GetDispatchOrder() DispatchOrder {
 	if x != nil {
 		return x.DispatchOrder
@@ -1271,13 +1289,14 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x10concurrent_calls\x18\x04 \x01(\x02R\x0fconcurrentCalls\x12/\n" +
 	"\x13rejection_tolerance\x18\x05 \x01(\x02R\x12rejectionTolerance\x12#\n" +
 	"\rpause_seconds\x18\x06 \x01(\x02R\fpauseSeconds\x126\n" +
-	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xa6\x01\n" +
+	"\x17remaining_pause_seconds\x18\a \x01(\x02R\x15remainingPauseSeconds\"\xc9\x01\n" +
 	"\n" +
 	"CostSample\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12%\n" +
 	"\x0eresponse_count\x18\x02 \x01(\x03R\rresponseCount\x120\n" +
 	"\x14paid_latency_seconds\x18\x03 \x01(\x01R\x12paidLatencySeconds\x12)\n" +
-	"\x10unreported_count\x18\x04 \x01(\x03R\x0funreportedCount\"\x8e\x01\n" +
+	"\x10unreported_count\x18\x04 \x01(\x03R\x0funreportedCount\x12!\n" +
+	"\fhighest_cost\x18\x05 \x01(\x01R\vhighestCost\"\x8e\x01\n" +
 	"\vModelChange\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
@@ -1301,7 +1320,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\x12\x16\n" +
 	"\x06params\x18\x1e \x01(\tR\x06params\x12\x1d\n" +
 	"\n" +
-	"reused_run\x18\x1f \x01(\tR\treusedRun\"\x9d\x06\n" +
+	"reused_run\x18\x1f \x01(\tR\treusedRun\"\xb6\a\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +
@@ -1316,12 +1335,16 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	" \x03(\v2\x1d.outstep.v1.Model.BudgetEntryR\x06budget\x12!\n" +
 	"\fhedge_budget\x18\v \x01(\x01R\vhedgeBudget\x12+\n" +
 	"\x11prediction_budget\x18\f \x01(\x01R\x10predictionBudget\x12Y\n" +
-	"\x14max_usage_per_second\x18\x10 \x03(\v2(.outstep.v1.Model.MaxUsagePerSecondEntryR\x11maxUsagePerSecond\x12@\n" +
+	"\x14max_usage_per_second\x18\x10 \x03(\v2(.outstep.v1.Model.MaxUsagePerSecondEntryR\x11maxUsagePerSecond\x12S\n" +
+	"\x12max_usage_per_call\x18\x11 \x03(\v2&.outstep.v1.Model.MaxUsagePerCallEntryR\x0fmaxUsagePerCall\x12@\n" +
 	"\x0edispatch_order\x18\r \x01(\x0e2\x19.outstep.v1.DispatchOrderR\rdispatchOrder\x1a9\n" +
 	"\vBudgetEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aD\n" +
 	"\x16MaxUsagePerSecondEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aB\n" +
+	"\x14MaxUsagePerCallEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01*\x97\x01\n" +
 	"\bRunState\x12\x15\n" +
@@ -1355,7 +1378,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1380,8 +1403,9 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	nil,                         // 20: outstep.v1.Ledger.EndpointLimitsEntry
 	nil,                         // 21: outstep.v1.Model.BudgetEntry
 	nil,                         // 22: outstep.v1.Model.MaxUsagePerSecondEntry
-	(*OpenAI)(nil),              // 23: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
+	nil,                         // 23: outstep.v1.Model.MaxUsagePerCallEntry
+	(*OpenAI)(nil),              // 24: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 25: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
 	11, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
@@ -1400,20 +1424,21 @@ var file_outstep_v1_run_proto_depIdxs = []int32{
 	1,  // 13: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
 	12, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
 	2,  // 15: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	23, // 16: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	24, // 17: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	24, // 18: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	24, // 16: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	25, // 17: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	25, // 18: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
 	21, // 19: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
 	22, // 20: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	3,  // 21: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	6,  // 22: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	9,  // 23: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	8,  // 24: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 21: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	3,  // 22: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	6,  // 23: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	9,  // 24: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	8,  // 25: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1428,7 +1453,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

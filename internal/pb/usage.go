@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,13 @@ import (
 // CallsUsage is the usage total that counts possibly billed calls. The scheduler
 // computes it, and ignores a number of this name in a response.
 const CallsUsage = "calls"
+
+// The totals of kind openai whose maximum follows from the settings.
+const (
+	TokensUsage           = "tokens"
+	PromptTokensUsage     = "prompt_tokens"
+	CompletionTokensUsage = "completion_tokens"
+)
 
 // MayBeBilled is false if the model is known not to have executed the call.
 func (report *CallReport) MayBeBilled() bool {
@@ -81,6 +89,8 @@ type Spending struct {
 	Name string
 	// Limit is 0 without a budget.
 	Limit float64
+	// MaxCost is the most that one call can cost, or 0 if that is unknown. With it, the budget is never exceeded.
+	MaxCost float64
 	// Total is what the measured calls reported.
 	Total float64
 	// RerunTotal is what verification has spent or reserved besides.
@@ -108,9 +118,36 @@ func (run *Run) ComputeSpending(name string, progress *Progress) Spending {
 		}
 	}
 	spending.Sample = run.GetLedger().GetCostSamples()[name]
+	if maxCost := run.GetSpec().GetModel().getMaxCost(name); maxCost > 0 {
+		spending.MaxCost = max(maxCost, spending.Sample.GetHighestCost()) // A response may disprove the setting.
+	}
 	spending.UnmeasuredCallCount = run.CountUnmeasuredCalls(progress)
 	spending.MeasuredCallCount = callCount - spending.UnmeasuredCallCount
 	return spending
+}
+
+// getMaxCost returns the most that the settings allow one call to add to a total, or 0 if they do not bound it.
+func (model *Model) getMaxCost(name string) float64 {
+	if declared := model.GetMaxUsagePerCall()[name]; declared > 0 || model.GetKind() != ModelKind_MODEL_KIND_OPENAI {
+		return declared
+	}
+	switch options := model.GetOpenai(); name {
+	case CompletionTokensUsage:
+		if !slices.Contains(options.GetOmitFields(), options.ResolveMaxTokensField()) {
+			return float64(options.GetMaxTokens())
+		}
+	case TokensUsage:
+		prompt, completion := model.getMaxCost(PromptTokensUsage), model.getMaxCost(CompletionTokensUsage)
+		if prompt > 0 && completion > 0 {
+			return prompt + completion
+		}
+	}
+	return 0
+}
+
+// ResolveMaxTokensField returns MaxTokensField or its default.
+func (options *OpenAI) ResolveMaxTokensField() string {
+	return cmp.Or(options.GetMaxTokensField(), "max_completion_tokens")
 }
 
 // ComputeTotal returns what the reruns have spent or reserved of one budget.
@@ -130,9 +167,12 @@ func (spending Spending) GetMeanCost() float64 {
 	return max(spending.Total, 0) / float64(max(spending.MeasuredCallCount, 1))
 }
 
-// GetUnknownCost returns what a call of unknown cost is charged. The calls that are in flight or time out
-// are mostly the slow, paid ones, so this mean leaves out the free steps.
+// GetUnknownCost returns what a call of unknown cost is charged: MaxCost, or else a mean. The calls that are
+// in flight or time out are mostly the slow, paid ones, so that mean leaves out the free steps.
 func (spending Spending) GetUnknownCost() float64 {
+	if spending.MaxCost > 0 {
+		return spending.MaxCost
+	}
 	return max(spending.GetMeanCost(), spending.Sample.GetTotal()/float64(max(spending.Sample.GetResponseCount(), 1)))
 }
 
@@ -142,22 +182,40 @@ func (spending Spending) EstimateTotal() float64 {
 }
 
 // IsExhausted reports whether the budget allows no further call.
-func (spending Spending) IsExhausted() bool {
-	if spending.Name == CallsUsage {
-		return spending.Limit > 0 && spending.EstimateTotal()+1 > spending.Limit
+func (spending Spending) IsExhausted() bool { return spending.IsExhaustedAt(spending.EstimateTotal()) }
+
+// IsExhaustedAt reports whether the budget would allow no further call once total was spent.
+func (spending Spending) IsExhaustedAt(total float64) bool {
+	// roundingMargin admits the call that reaches Limit exactly, although a sum of fractions is inexact.
+	const roundingMargin = 1e-9
+	switch {
+	case spending.Limit <= 0:
+		return false
+	case spending.Name == CallsUsage:
+		return total+1 > spending.Limit
+	case spending.MaxCost > 0:
+		return total+spending.MaxCost*(1-roundingMargin) > spending.Limit
+	default:
+		return total >= spending.Limit
 	}
-	return spending.Limit > 0 && spending.EstimateTotal() >= spending.Limit
 }
 
 // FormatExhaustion describes an exhausted budget.
 func (spending Spending) FormatExhaustion() string {
-	text := fmt.Sprintf("the budget for %s is reached: %s of %s", spending.Name,
-		strconv.FormatFloat(spending.Total, 'f', -1, 64), strconv.FormatFloat(spending.Limit, 'f', -1, 64))
-	if spending.Total < spending.Limit && spending.UnmeasuredCallCount > 0 {
-		text += fmt.Sprintf(", plus %d calls of unknown cost, each counted at the mean", spending.UnmeasuredCallCount)
+	formatAmount := func(amount float64) string { return strconv.FormatFloat(amount, 'f', -1, 64) }
+	text := fmt.Sprintf("the budget for %s is reached: %s of %s",
+		spending.Name, formatAmount(spending.Total), formatAmount(spending.Limit))
+	if spending.UnmeasuredCallCount > 0 {
+		text += fmt.Sprintf(", plus %d calls of unknown cost", spending.UnmeasuredCallCount)
+		if spending.MaxCost == 0 {
+			text += ", each counted at the mean"
+		}
 	}
 	if spending.RerunTotal > 0 {
-		text += ", plus " + strconv.FormatFloat(spending.RerunTotal, 'f', -1, 64) + " for verify --rerun"
+		text += ", plus " + formatAmount(spending.RerunTotal) + " for verify --rerun"
+	}
+	if spending.MaxCost > 0 {
+		text += "; a call may cost up to " + formatAmount(spending.MaxCost)
 	}
 	return text
 }

@@ -53,7 +53,8 @@ func (checker ambiguityChecker) checkMapping(key string, mapping *yaml.Node) err
 	for pair := range slices.Chunk(mapping.Content, 2) {
 		name, line := pair[0].Value, pair[0].Line
 		// In a block mapping, an empty value selects the default. A limit on usage has none.
-		lacksValue := isEmptyValue(pair[1]) && (isFlow || key == "model.budget" || key == "model.max_usage_per_second")
+		isUsageLimit := key == "model.budget" || strings.HasPrefix(key, "model.max_usage_per_")
+		lacksValue := isEmptyValue(pair[1]) && (isFlow || isUsageLimit)
 		switch {
 		case pair[0].Kind != yaml.ScalarNode:
 			return checker.newError(line, key, "a key must be a name, got %s; "+

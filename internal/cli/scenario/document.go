@@ -47,6 +47,7 @@ type modelSection struct {
 	MaxCallsPerSecond  float64            `json:"max_calls_per_second"`
 	MaxConcurrentCalls int32              `json:"max_concurrent_calls"`
 	MaxUsagePerSecond  map[string]float64 `json:"max_usage_per_second"`
+	MaxUsagePerCall    map[string]float64 `json:"max_usage_per_call"`
 	DispatchOrder      string             `json:"dispatch_order"`
 	Budget             map[string]float64 `json:"budget"`
 	Hedging            struct {
@@ -188,8 +189,8 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		Kind: kind, Version: section.Version, Urls: section.URLs, DispatchOrder: dispatchOrder,
 		Timeout: durationpb.New(section.Timeout), RetryTimeout: durationpb.New(section.RetryTimeout),
 		MaxCallsPerSecond: section.MaxCallsPerSecond, MaxConcurrentCalls: section.MaxConcurrentCalls,
-		MaxUsagePerSecond: section.MaxUsagePerSecond,
-		Budget:            section.Budget, HedgeBudget: section.Hedging.Budget,
+		MaxUsagePerSecond: section.MaxUsagePerSecond, MaxUsagePerCall: section.MaxUsagePerCall,
+		Budget: section.Budget, HedgeBudget: section.Hedging.Budget,
 		PredictionBudget: section.Prediction.Budget,
 	}
 	if section.URL != "" {

@@ -6,6 +6,7 @@
 package budget
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -14,14 +15,19 @@ import (
 	"outstep/internal/pb"
 )
 
-// The cost of a call is unknown until its response arrives, and forever if none does. So under a
-// budget other than pb.CallsUsage, each such call is charged the mean of the paid calls plus a
-// margin. The margin begins at an assumed cost and shrinks with each measurement, which admits few
-// calls at first, as TCP's slow start does.
+// The cost of a call is unknown until its response arrives, and forever if none does. If the settings bound it, each
+// such call is charged that pb.Spending.MaxCost, and the budget is exact.
+//
+// Otherwise, no number of cheap calls proves that the next are cheap: a whole town may wake in one step. So a call in
+// flight is charged the highest cost so far, and once minTrialCalls are in flight, a ceiling that is usually far
+// higher. While no call costs more than the ceiling, at most minTrialCalls calls pass the budget.
+// journal/budgets.md compares the alternatives.
 const (
-	// The assumed cost is maxAssumedCost, a long prompt in tokens, or less so that minTrialCalls can start.
+	// maxAssumedCost is a long prompt in tokens.
 	maxAssumedCost = 10_000
-	minTrialCalls  = 8
+	// A total with fractions, such as dollars, has no known scale. Its ceiling is this multiple of its highest cost.
+	fractionalCostMargin = 100
+	minTrialCalls        = 8
 	// A budget whose name no response has reported allows minTrialCalls to maxTrialCalls responses,
 	// which are assumed to cost at least typicalCost, an ordinary prompt in tokens.
 	maxTrialCalls = 256
@@ -105,26 +111,59 @@ func (ledger *Ledger) getBudgetState(spending pb.Spending, inFlightCount int64) 
 	case !spending.IsReported:
 		return ledger.getTrialState(spending)
 	}
-	assumedCost, measuredCount := getAssumedCost(spending), spending.MeasuredCallCount
-	total := spending.EstimateTotal() + assumedCost/float64(measuredCount+1)*float64(inFlightCount)
-	// Once there is a mean, it alone prices the failed calls, so that pb.Run.CheckBudgets agrees with a pause.
-	if spending.Total <= 0 || measuredCount < minTrialCalls {
-		failedCount := max(0, spending.UnmeasuredCallCount-ledger.baseline.unmeasuredCallCount-inFlightCount)
-		// Free steps say nothing about a call that fails, so this margin stops shrinking.
-		total += assumedCost / float64(min(measuredCount+1, maxTrialCalls/minTrialCalls)) * float64(failedCount)
+	total := spending.EstimateTotal()
+	unreportedCount := spending.Sample.GetUnreportedCount()
+	if spending.MaxCost == 0 {
+		total += ledger.computeMargin(spending, inFlightCount)
+		if unreportedCount < minTrialCalls { // A few free steps may be slow by chance.
+			unreportedCount = 0
+		}
 	}
-	switch unreportedCount := spending.Sample.GetUnreportedCount(); {
-	case total >= spending.Limit:
+	switch {
+	case spending.IsExhaustedAt(total):
 		return budgetUncertain
-	case unreportedCount >= minTrialCalls && total+spending.GetUnknownCost()*float64(unreportedCount) >= spending.Limit:
+	case spending.IsExhaustedAt(total + spending.GetUnknownCost()*float64(unreportedCount)):
 		return budgetUnreported
 	default:
 		return budgetAvailable
 	}
 }
 
+// computeMargin returns what the calls of unknown cost may add to spending.EstimateTotal, which charges them a mean.
+func (ledger *Ledger) computeMargin(spending pb.Spending, inFlightCount int64) float64 {
+	meanCost := spending.GetUnknownCost()
+	inFlightCost := max(meanCost, spending.Sample.GetHighestCost())
+	exemptCount := int64(minTrialCalls)
+	if meanCost > 0 {
+		// While every call times out, no response can show a new cost, and the timeouts use up the budget at the mean.
+		// Fewer calls in flight would only delay that pause. These at most double the calls of unknown cost.
+		exemptCount = max(exemptCount, ledger.consecutiveTimeoutCount)
+	}
+	if inFlightCount >= exemptCount {
+		inFlightCost = max(inFlightCost, ledger.getCostCeiling(spending.Sample.GetHighestCost()))
+	}
+	margin := (inFlightCost - meanCost) * float64(inFlightCount)
+	// Once there is a mean, it alone prices the failed calls, so that pb.Run.CheckBudgets agrees with a pause.
+	if spending.Total > 0 && spending.MeasuredCallCount >= minTrialCalls {
+		return margin
+	}
+	// Free steps say nothing about a call that fails, so trialCost stops shrinking.
+	trialCost := getAssumedCost(spending) / float64(min(spending.MeasuredCallCount+1, maxTrialCalls/minTrialCalls))
+	failedCount := max(0, spending.UnmeasuredCallCount-ledger.baseline.unmeasuredCallCount-inFlightCount)
+	return max(margin, trialCost*float64(inFlightCount)) + trialCost*float64(failedCount)
+}
+
+// getCostCeiling returns a cost that a call is assumed not to exceed unless highestCost, the highest so far, does.
+func (ledger *Ledger) getCostCeiling(highestCost float64) float64 {
+	if highestCost != math.Trunc(highestCost) {
+		return min(maxAssumedCost, fractionalCostMargin*highestCost)
+	}
+	return max(maxAssumedCost, float64(ledger.entry.Spec.Model.GetOpenai().GetMaxTokens()))
+}
+
+// getAssumedCost prices a call before any cost is known. It is low enough for minTrialCalls to start.
 func getAssumedCost(spending pb.Spending) float64 {
-	return min(maxAssumedCost, spending.Limit/minTrialCalls)
+	return min(cmp.Or(spending.MaxCost, maxAssumedCost), spending.Limit/minTrialCalls)
 }
 
 // getTrialState returns the state of a budget whose name has not been reported yet.
@@ -161,12 +200,11 @@ type Pause struct {
 // DecidePause returns nil unless a budget blocks the run for good, and then the caller must pause the run.
 // isSettled says that the run can make no further progress without a call.
 func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {
-	spending, state := ledger.findBlockingBudget(inFlightCount)
-	// A call in flight may yet be refunded, cost less than its estimate or report the name.
-	isFinal := inFlightCount == 0 && isSettled || spending.Name != pb.CallsUsage && spending.Total >= spending.Limit
-	if !isFinal {
+	// A call in flight may yet be refunded or report the name, and the cause must include its cost.
+	if inFlightCount > 0 || !isSettled {
 		return nil
 	}
+	spending, state := ledger.findBlockingBudget(0)
 	switch state {
 	case budgetExhausted:
 		return &Pause{Cause: spending.FormatExhaustion()}
@@ -178,7 +216,7 @@ func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {
 		unreportedCount := spending.Sample.UnreportedCount
 		spending.Sample.UnreportedCount = 0 // so that a resume tries a repaired service again
 		return &Pause{Cause: fmt.Sprintf(
-			"the budget for %s cannot be enforced: the last %d responses with content did not report %[1]q in their "+
+			"the budget for %s cannot be enforced: %d responses with content did not report %[1]q in their "+
 				"usage, and may have used it up; make the model report it, even when it is 0, or resume to allow more",
 			spending.Name, unreportedCount)}
 	case budgetUnenforceable:

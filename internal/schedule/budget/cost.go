@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"outstep/internal/pb"
@@ -36,11 +37,17 @@ func (ledger *Ledger) ObserveReport(
 			ledger.hasChanges = true
 		}
 	}
+	timeout := ledger.entry.Spec.Model.GetTimeout()
+	if usage != nil {
+		ledger.consecutiveTimeoutCount = 0
+	} else if report.GetOutcome() == pb.Outcome_OUTCOME_FAILED && latency >= timeout.AsDuration()/2 {
+		ledger.consecutiveTimeoutCount++
+	}
 	if !hasSucceeded {
 		ledger.addUnsavedUsage(usage)
 	}
 	if len(usage) > 0 || hasSucceeded && !isCompletion {
-		ledger.sampleCosts(report, latency)
+		ledger.sampleCosts(report, latency, isCompletion)
 	}
 	return usage
 }
@@ -57,21 +64,34 @@ const (
 // A response without the budget's name is a free step, or comes from a service that has stopped
 // reporting. No count tells these apart, since a whole town may sleep for a thousand steps. But
 // a language model takes time and produces content, so a response that lacks either is free. The
-// others are of unknown cost, until a paid response shows that the service still reports.
-func (ledger *Ledger) sampleCosts(report *pb.CallReport, latency time.Duration) {
+// others are of unknown cost.
+func (ledger *Ledger) sampleCosts(report *pb.CallReport, latency time.Duration, isCompletion bool) {
 	for name, sample := range ledger.totals.CostSamples {
 		switch amount, isReported := report.GetUsage()[name]; {
 		case amount > 0:
-			if sample.ResponseCount > 0 { // before that, no latency identified the free steps
-				sample.ResponseCount += sample.UnreportedCount
+			if ledger.wereUnreportedResponsesFree(name, sample) {
+				sample.UnreportedCount = 0
 			}
-			sample.Total, sample.ResponseCount, sample.UnreportedCount = sample.Total+amount, sample.ResponseCount+1, 0
+			sample.Total += amount
+			sample.ResponseCount++
+			sample.HighestCost = max(sample.HighestCost, amount)
 			weight := 1 / float64(min(sample.ResponseCount, paidLatencyWindow))
 			sample.PaidLatencySeconds += weight * (latency.Seconds() - sample.PaidLatencySeconds)
-		case !isReported && report.GetHasContent() && latency.Seconds() >= freeLatencyShare*sample.PaidLatencySeconds:
+		case isReported:
+		case isCompletion, report.GetHasContent() && latency.Seconds() >= freeLatencyShare*sample.PaidLatencySeconds:
 			sample.UnreportedCount++
 		}
 	}
+}
+
+// wereUnreportedResponsesFree decides about sample.UnreportedCount when a response reports a cost for name.
+func (ledger *Ledger) wereUnreportedResponsesFree(name string, sample *pb.CostSample) bool {
+	model := ledger.entry.Spec.Model
+	if model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
+		return strings.HasPrefix(name, "cache") // Some servers omit a count of cached tokens when it is 0.
+	}
+	// Before the first paid response, no latency identified the free steps. An exact budget cannot rest on a guess.
+	return sample.ResponseCount == 0 && model.GetMaxUsagePerCall()[name] == 0
 }
 
 // selectCostSamples leaves exactly one sample for each of names, except pb.CallsUsage.

@@ -42,6 +42,8 @@ type Ledger struct {
 	isStarted bool
 	// startCount counts the calls of ObserveStart.
 	startCount int64
+	// consecutiveTimeoutCount counts the calls that have timed out since the latest response.
+	consecutiveTimeoutCount int64
 
 	// totals has the live counts and no accounts. Its Version is the latest prepared
 	// one, and its ReservedCalls is what remains of the inherited reservation.

@@ -189,7 +189,7 @@ func TestServiceThatStopsReportingIsPausedAtTheBudgetThroughAFailover(t *testing
 	for _, expectedCount := range []int{40, 90} {
 		callCount, pause := fixture.answerUntilPaused(func(start Start) { fixture.saveStepsWithContent(start) })
 		require.Equal(t, expectedCount, callCount)
-		require.Contains(t, pause.Cause, `the last 90 responses with content did not report "tokens"`)
+		require.Contains(t, pause.Cause, `: 90 responses with content did not report "tokens"`)
 		require.NoError(t, run.ledger.GetEntry().CheckBudgets(run.ledger.GetProgress()))
 		run.Resume()
 	}

@@ -23,7 +23,7 @@ var (
 	operationalSettings = []string{
 		"model.urls", "model.timeout", "model.retry_timeout", "model.max_calls_per_second",
 		"model.max_concurrent_calls", "model.budget", "model.hedge_budget", "model.prediction_budget",
-		"model.dispatch_order", "model.max_usage_per_second",
+		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call",
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}
 )

@@ -6,9 +6,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/url"
 	"regexp"
+	"slices"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -67,6 +69,7 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		validateTimeouts(model),
 		validateUsageLimits("model.budget", model.GetBudget()),
 		validateUsageLimits("model.max_usage_per_second", model.GetMaxUsagePerSecond()),
+		validateMaxUsagePerCall(model),
 		validateURLs(model),
 	)
 }
@@ -99,6 +102,27 @@ func validateUsageLimits(key string, limits map[string]float64) error {
 		}
 	}
 	return nil
+}
+
+func validateMaxUsagePerCall(model *pb.Model) error {
+	const key = "model.max_usage_per_call"
+	maxima, budget := model.GetMaxUsagePerCall(), model.GetBudget()
+	if _, ok := maxima[pb.CallsUsage]; ok {
+		return NewKeyError(key, "cannot have %q, which is always 1", pb.CallsUsage)
+	}
+	// A misspelled name would leave its budget inexact without notice.
+	inexactNames := slices.DeleteFunc(slices.Sorted(maps.Keys(budget)), func(name string) bool {
+		return name == pb.CallsUsage || maxima[name] != 0
+	})
+	for _, name := range slices.Sorted(maps.Keys(maxima)) {
+		isPartOfTokens := model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI &&
+			(name == pb.PromptTokensUsage || name == pb.CompletionTokensUsage)
+		if budget[name] == 0 && !isPartOfTokens && len(inexactNames) > 0 {
+			return NewKeyError(key,
+				"has %.64q, which has no budget, and lacks %.64q, which has one", name, inexactNames[0])
+		}
+	}
+	return validateUsageLimits(key, maxima)
 }
 
 func validateURLs(model *pb.Model) error {

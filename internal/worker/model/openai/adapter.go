@@ -79,7 +79,7 @@ func validateSettings(options *pb.OpenAI) error {
 		settings.CheckRange("model.openai.max_memories", options.GetMaxMemories(), 0, maxMemoryCount),
 		settings.CheckRange("model.openai.max_idle_steps", options.GetMaxIdleSteps(), 0, world.MaxIdleSteps),
 		settings.CheckRange("model.openai.temperature", options.GetTemperature(), 0, maxTemperature),
-		checkChoice("max_tokens_field", getMaxTokensField(options), maxTokensFields...),
+		checkChoice("max_tokens_field", options.ResolveMaxTokensField(), maxTokensFields...),
 		checkChoice("system_role", getSystemRole(options), "system", "developer", "user"),
 	)
 }

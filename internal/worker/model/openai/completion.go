@@ -164,7 +164,7 @@ func (pending *PendingStep) checkReplyLength(saved *output) error {
 	if count <= int64(options.GetMaxTokens())+maxTokensTolerance {
 		return nil
 	}
-	otherField := maxTokensFields[1-slices.Index(maxTokensFields, getMaxTokensField(options))]
+	otherField := maxTokensFields[1-slices.Index(maxTokensFields, options.ResolveMaxTokensField())]
 	return fmt.Errorf("it generated at least %d tokens although model.openai.max_tokens is %d; if it reads the limit "+
 		"from %s, set model.openai.max_tokens_field to that; if it does not limit reasoning, raise max_tokens",
 		count, options.GetMaxTokens(), otherField)

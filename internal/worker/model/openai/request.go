@@ -55,14 +55,10 @@ func (format replyFormat) buildSchema() jsontext.Value {
 	return fmt.Appendf(nil, actionSchemaFormat, format.rules.Width-1, format.rules.Height-1, property, name)
 }
 
-func getMaxTokensField(options *pb.OpenAI) string {
-	return cmp.Or(options.GetMaxTokensField(), maxTokensFields[0])
-}
-
 func getSystemRole(options *pb.OpenAI) string { return cmp.Or(options.GetSystemRole(), "system") }
 
 func buildFixedFields(options *pb.OpenAI, format replyFormat) (jsontext.Value, error) {
-	fields := map[string]any{"model": options.GetModel(), getMaxTokensField(options): options.GetMaxTokens()}
+	fields := map[string]any{"model": options.GetModel(), options.ResolveMaxTokensField(): options.GetMaxTokens()}
 	if options != nil && options.Temperature != nil {
 		fields["temperature"] = options.GetTemperature()
 	}

@@ -7,14 +7,15 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
 // The names of the usage totals.
 const (
-	totalUsage      = "tokens"
-	promptUsage     = "prompt_tokens"
-	completionUsage = "completion_tokens"
+	totalUsage      = pb.TokensUsage
+	promptUsage     = pb.PromptTokensUsage
+	completionUsage = pb.CompletionTokensUsage
 	cachedUsage     = "cached_tokens"
 	cacheWriteUsage = "cache_write_tokens"
 )
