@@ -7,8 +7,10 @@ spec:
   # A pod's ordinal is its --id, and 0 is no valid id.
   ordinals: {start: 1}
   # A new cluster is ready only once all its servers run, so the default policy would wait for the first pod forever.
-  # Rolling updates still replace one pod at a time, and wait for /readyz.
   podManagementPolicy: Parallel
+  # With that policy, a rolling update would delete the last pod even while another is not ready, and so lose the
+  # quorum. After a change of the template, run ./update-servers. The null removes the defaults of a rolling update.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   minReadySeconds: 10
   selector:
     matchLabels: {app: outstep-server}

@@ -23,9 +23,12 @@ type manifest struct {
 	Spec     struct {
 		Replicas                 int
 		Ordinals                 struct{ Start int }
-		ServiceName              string `yaml:"serviceName"`
-		PodManagementPolicy      string `yaml:"podManagementPolicy"`
-		PublishNotReadyAddresses bool   `yaml:"publishNotReadyAddresses"`
+		ServiceName              string                `yaml:"serviceName"`
+		PodManagementPolicy      string                `yaml:"podManagementPolicy"`
+		PublishNotReadyAddresses bool                  `yaml:"publishNotReadyAddresses"`
+		UpdateStrategy           struct{ Type string } `yaml:"updateStrategy"`
+		MaxUnavailable           int                   `yaml:"maxUnavailable"`
+		Selector                 map[string]any
 		Template                 struct {
 			Spec struct{ Containers []struct{ Args []string } }
 		}
@@ -101,6 +104,14 @@ func TestTheKubernetesCommandLinesFormAClusterThatSurvivesARollingUpdate(t *test
 		startClient("wait", runID).requireExit(0)
 		startClient("verify", runID).requireExit(0)
 	}
+}
+
+// The StatefulSet controller deletes pods without regard to a disruption budget, which only evictions respect.
+func TestOnlyEvictionsWithinTheDisruptionBudgetUpdateTheKubernetesServers(t *testing.T) {
+	servers, budget := readManifests(t, "servers.yaml")[0], readManifests(t, "cluster.yaml")[2]
+	require.Equal(t, "OnDelete", servers.Spec.UpdateStrategy.Type)
+	require.Equal(t, 1, budget.Spec.MaxUnavailable)
+	require.Equal(t, servers.Spec.Selector, budget.Spec.Selector)
 }
 
 func TestServerIDZeroIsRefusedWithTheFix(t *testing.T) {
