@@ -1,5 +1,5 @@
 # CONTRIBUTING.md describes these tasks.
-.PHONY: build test test-python race lint lint-python generate check-generated alerts llama faults simulate
+.PHONY: build test test-long test-python race lint lint-python generate check-generated alerts llama faults simulate
 
 SEED_COUNT ?= 100000
 
@@ -9,6 +9,9 @@ build:
 test:
 	go test ./...
 
+test-long:
+	OUTSTEP_LONG_TESTS=1 go test ./...
+
 # OUTSTEP_PIP enables the test that installs the package, which needs a package index.
 test-python:
 	python3 -m pytest -q
@@ -17,7 +20,7 @@ test-python:
 # -short only lowers the number of simulation seeds. The fault cases run separately built binaries,
 # in which the detector would see nothing.
 race:
-	go test -race -short -skip TestSelectedFaults ./...
+	OUTSTEP_LONG_TESTS=1 go test -race -short -skip TestSelectedFaults ./...
 
 lint:
 	go tool -modfile=tools/lint/go.mod golangci-lint run --allow-parallel-runners ./...
@@ -45,12 +48,12 @@ llama:
 
 # A case is up to six servers with their workers and proxies, and gets two cores.
 # The matrix takes about 15 minutes on 32 cores. The timeout leaves room for builds and slow disks.
-# TestSelectedFaults belongs to "make test". Its cases would run before the matrix, on a few cores.
+# TestSelectedFaults belongs to "make test-long". Its cases would run before the matrix, on a few cores.
 faults:
 	OUTSTEP_FAULTS=full go test ./test/faults -count 1 -skip TestSelectedFaults \
 		-timeout $$((60 + 360 / $$(nproc)))m -parallel $$((($$(nproc) + 1) / 2))
 
 simulate:
-	go test ./test/simulation -run TestSeeds -timeout 0 -keep-going \
+	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run TestSeeds -timeout 0 -keep-going \
 		-seed-count $(SEED_COUNT) -idle-seed-count $(SEED_COUNT) -membership-seed-count $(SEED_COUNT) \
 		-region-seed-count $(SEED_COUNT) -disk-seed-count $(SEED_COUNT)

@@ -13,6 +13,7 @@ import (
 	"outstep/internal/rpc/inputcodec"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 )
 
 // newInputWithReferences returns an input of agent 0 whose values are all in shard 0.
@@ -85,6 +86,7 @@ func TestFetch_RefusedValueFailsOnlyTheTasksThatNeedIt(t *testing.T) {
 }
 
 func TestFetch_UnavailableShardIsReportedAndNoLongerAsked(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster, session := startSession(t, calltable.Limits{})
 	sendTaskWithReferences(session, 1)
 	fetch := receive(t, cluster.fetches)

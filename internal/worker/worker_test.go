@@ -11,6 +11,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/worker/calltable"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 )
 
 var errUnavailable = status.Error(codes.Unavailable, "not the leader")
@@ -248,6 +249,7 @@ func TestDrain_FinishesRunningCallsAndRefusesNewOnes(t *testing.T) {
 }
 
 func TestDrain_SavesARecordAfterAnOutage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startFakeCluster(t)
 	drain, result := cluster.startWorker(calltable.Limits{})

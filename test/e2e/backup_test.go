@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // respondRandomly never repeats an answer, so a step that is computed again differs. It rarely changes private.
@@ -59,6 +60,7 @@ func (run *run) exportAllFields(arguments ...string) string {
 }
 
 func TestBackupsOfAnAdvancingRunResumeInAnotherLayout(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const stepCount = 60
 	// The original waits at stepLimit, which rises as each backup starts.
@@ -227,6 +229,7 @@ func (cluster *cluster) startProxy(t *testing.T, serverIndex int, proxy *httputi
 }
 
 func TestBackupAndRestoreStartAgainAfterAFailure(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, func(call *call) {
 		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"output":%s}`, generateRandomJSON(100<<10)))

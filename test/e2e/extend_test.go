@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // startHeldModel returns a diary model whose calls from heldStep on wait until release is closed.
@@ -62,6 +63,7 @@ func TestReleasedCompletedRunIsExtended(t *testing.T) {
 }
 
 func TestPauseAtStepStopsEveryAgentThereDespiteACrash(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const pauseStep = 80
 	expected, _ := diaryRules{}.runLockstep()

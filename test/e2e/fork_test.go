@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // respondWithIdleSteps depends on the whole input. It declares walks and waits, and edits a large private value.
@@ -31,6 +33,7 @@ func (origin *run) writeForkScenario(path string, step int) string {
 }
 
 func TestForksAndRestoredRunsContinueIdlePeriods(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const agentCount = 20
 	cluster := getSharedCluster(t, 3)
@@ -60,6 +63,7 @@ func TestForksAndRestoredRunsContinueIdlePeriods(t *testing.T) {
 }
 
 func TestAForkEndsTheIdlePeriodsThatItsRulesChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	respond := func(call *call) {
 		options := ""

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // script holds responses by agent and step, as in "ada/1". Every other response is {}.
@@ -33,6 +35,7 @@ func listCalledSteps(calls []*call, agentID string) (steps []int) {
 }
 
 func TestIdlePeriodEndsExactlyWhenTheProtocolSays(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const longSleep = `{"idle":{"steps":100000}}`
 	for name, test := range map[string]struct {

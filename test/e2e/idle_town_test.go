@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/test/fixtures/longtest"
 	"outstep/test/openaitest"
 )
 
@@ -40,6 +41,7 @@ func TestIdleTownEqualsLockstepWithExactlyItsCalls(t *testing.T) {
 }
 
 func TestIdleTownWithSpeculationServesLockstepThroughEveryRead(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	expected, callCount := diaryRules{}.runLockstep()
 	model := startModel(t, respondWithDiary)
@@ -65,6 +67,7 @@ func TestIdleTownWithSpeculationServesLockstepThroughEveryRead(t *testing.T) {
 }
 
 func TestIdleTownContinuesInForksOfForks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	expected, _ := diaryRules{}.runLockstep()
 	cluster, path := getSharedCluster(t, 3), startModel(t, respondWithDiary).writeDiaryScenario(t, diaryStepCount)

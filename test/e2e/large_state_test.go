@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // drawText returns text that a compressor can shrink only by a quarter.
@@ -151,6 +152,7 @@ func (run *largeRun) countReplicaBytes() (size int64) {
 }
 
 func TestLargePrivateValueIsStoredAsItsChanges(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	// Whole values would take 20 MB in either town.
 	for name, town := range map[string]*memoryTown{"edit": newEditedTown(2, 100), "append": newGrowingTown(6, 400)} {

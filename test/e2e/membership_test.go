@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/fixtures/certificates"
+	"outstep/test/fixtures/longtest"
 )
 
 // elasticCluster has servers that the test starts and stops one by one.
@@ -118,6 +119,7 @@ func (cluster *elasticCluster) startRun(serverID int) (finishRun func()) {
 }
 
 func TestARunOutlivesEveryServerThatItsWorkerAndClientWereGiven(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	certFile, keyFile := certificates.WriteCertificate(t)
 	security := []string{"--token-file", writeFile(t, t.TempDir(), "token", testToken), "--tls-ca", certFile}
@@ -147,6 +149,7 @@ func TestARunOutlivesEveryServerThatItsWorkerAndClientWereGiven(t *testing.T) {
 }
 
 func TestADeadServerIsHealedAndCanBeDecommissioned(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startElasticCluster(t, 4, nil, "--healing-delay", "3s")
 	finishRun := cluster.startRun(2)
@@ -167,6 +170,7 @@ func TestADeadServerIsHealedAndCanBeDecommissioned(t *testing.T) {
 }
 
 func TestFiveServersDefaultToFiveReplicasAndTheCountCanChange(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startElasticCluster(t, 5, nil)
 	cluster.waitForStatus(1, "Survives +2 more failures")
@@ -202,6 +206,7 @@ func TestAddingAServerAgainCancelsItsDecommission(t *testing.T) {
 }
 
 func TestALostMajorityIsRecoveredOnlyOnRequest(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startElasticCluster(t, 5, nil)
 	cluster.startRun(5)()

@@ -22,6 +22,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/test/fixtures/longtest"
 	"outstep/test/fixtures/tcpproxy"
 )
 
@@ -125,6 +126,7 @@ func (cluster *proxiedCluster) requireProgress(index int) {
 
 // Servers 4 and 5 each lead a shard. The coordinator has a replica of those only if there are five.
 func TestRunAdvancesWhileTheCoordinatorIsCutOffFromShardLeaders(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	t.Run("three replicas", func(t *testing.T) { checkCutOffCoordinator(t, "3", 1) })
 	t.Run("five replicas", func(t *testing.T) { checkCutOffCoordinator(t, "5", 3) })
@@ -215,6 +217,7 @@ func (cluster *proxiedCluster) setBulkDelay(delay time.Duration) {
 
 // One Raft entry of the submission takes twice the election timeout to cross a link.
 func TestALargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := startProxiedCluster(t, 3, 1)
 	countLeaders := func() (count int) {
 		for _, server := range cluster.servers {

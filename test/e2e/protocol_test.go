@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestRequestsAndRecordsAreByteExact(t *testing.T) {
@@ -192,6 +194,7 @@ func TestRetryAfterIsHonoredAndLastErrorShowsTheMessage(t *testing.T) {
 }
 
 func TestOnlyFailuresThatMayBeBilledPauseTheRun(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	submitFailingRun := func(status int) (*mockModel, *run) {
 		model := startModel(t, func(call *call) { call.sendResponse(status, "out of memory") })

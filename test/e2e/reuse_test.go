@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func (call *call) getInput() string {
@@ -145,6 +147,7 @@ func TestReuseNeedsTheOriginsModelRequestFieldsAndALegalMove(t *testing.T) {
 }
 
 func TestReuseTakesEveryStepOfAPausedOriginUnlessItsModelChanged(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, func(call *call) {
 		if call.Agent.ID == "a00" && call.Step > 3 {
@@ -176,6 +179,7 @@ func TestReuseTakesEveryStepOfAPausedOriginUnlessItsModelChanged(t *testing.T) {
 }
 
 func TestReuseSurvivesAPauseStepABackupAndTheReplacementOfTheOrigin(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster, model, release := getSharedCluster(t, 3), startModel(t, respondAndForget), make(chan struct{})
 	path := model.writeScenario(t, 100, buildAgentLines(20)...)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // budgetedRun is `outstep run` for 3 neighboring agents and 20 steps, with one shard for each agent.
@@ -61,6 +62,7 @@ func TestResumeAndRunFailWithASpentBudget(t *testing.T) {
 }
 
 func TestRewindRepairsADataDirectoryThatCannotResume(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	local := newBudgetedRun(t)
 	local.rollBackOneShard()
 	const forecast = "returns every agent to step 2 and discards 16 saved steps"

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // Each worker reaches the model through its own proxy, of which one never answers.
 func TestCallsOnOneWorkersSilentPathAreRepeatedLongBeforeTheirTimeout(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const agentCount, stepCount = 20, 3
 	cluster, healthyProxy := startCluster(t, localcluster.Config{}), startModel(t, respondIdle)

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // findBasePort returns a port whose next portCount ports are free, and below those that Linux assigns to other tests.
@@ -28,6 +30,7 @@ func findBasePort(portCount int) int {
 
 // The script runs unchanged. Substitutes for srun and scontrol put all four nodes on this machine.
 func TestTheSlurmScriptCarriesARunOverATimeLimitWithoutRepeatingACall(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipWithoutOpenSSL(t)
 	toolDirectory, submitDirectory, localDirectory := t.TempDir(), t.TempDir(), t.TempDir()

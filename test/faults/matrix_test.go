@@ -10,6 +10,7 @@ import (
 
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/modelservice"
+	"outstep/test/fixtures/longtest"
 )
 
 // fault injects a failure, requires progress wherever it is promised, and repairs the failure.
@@ -97,6 +98,7 @@ func runFault(t *testing.T, injected fault, selected setting) {
 }
 
 func TestSelectedFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, selected := range map[string]setting{
 		"kill_leader":               {oneOnThree, modelservice.Plaza, stubModel, false},
 		"pause_worker":              {oneOnThree, modelservice.Straggler, varyingModel, false},

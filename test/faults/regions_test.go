@@ -16,6 +16,7 @@ import (
 	"outstep/internal/server/coordinatorserver"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/modelservice"
+	"outstep/test/fixtures/longtest"
 )
 
 const (
@@ -74,6 +75,7 @@ var (
 )
 
 func TestSelectedFaultsWithRegions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	runRegionFault(t, addIdlePeriods(killedRegionServer), getPlaza(oneOnThree))
 }
 

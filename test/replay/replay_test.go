@@ -24,6 +24,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // visibleState carries the step in Public, which exposes a state of the wrong
@@ -137,6 +139,7 @@ func replayTrace(t *testing.T, binary string, trace movementTrace, metric string
 }
 
 func TestReplayedTracesHaveBruteForceNeighbors(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	binary := filepath.Join(t.TempDir(), "outstep")
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "outstep/cmd/outstep").CombinedOutput()
 	require.NoError(t, err, "%s", output)

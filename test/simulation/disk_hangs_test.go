@@ -42,7 +42,7 @@ func (s *Simulation) commitUntil(description string, isDone func() bool) {
 
 func TestHungDisk_MoveCompletesWithoutAnyServerFromAnyStage(t *testing.T) {
 	for index, awaited := range changeStages {
-		for hungID := uint64(1); hungID <= 4 && (!testing.Short() || index == 0); hungID++ {
+		for hungID := uint64(1); hungID <= 4 && (!isQuick() || index == 0); hungID++ {
 			t.Run(fmt.Sprintf("node %d after %s", hungID, awaited), func(t *testing.T) {
 				runHungDiskScenario(t, 5, func(s *Simulation) {
 					leader := s.findLeader(0)

@@ -21,9 +21,6 @@ func injectLastStepChanges(s *Simulation) {
 
 func TestSeedsWithExtensionsAndPauseSteps(t *testing.T) {
 	seedCount := *lastStepSeedCount
-	if testing.Short() {
-		seedCount = 1
-	}
 	var reachedEvents sync.Map
 	t.Run("seed", func(t *testing.T) {
 		for offset := range seedCount {

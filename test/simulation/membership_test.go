@@ -39,7 +39,7 @@ func (s *Simulation) loseServerAndCommit(lost *server) {
 
 func TestMembership_MoveOfTheLeaderSurvivesTheLossOfAnyServerAtAnyStage(t *testing.T) {
 	for index, awaited := range changeStages {
-		for lostID := uint64(1); lostID <= 4 && (!testing.Short() || index == 0); lostID++ {
+		for lostID := uint64(1); lostID <= 4 && (!isQuick() || index == 0); lostID++ {
 			t.Run(fmt.Sprintf("node %d after %s", lostID, awaited), func(t *testing.T) {
 				t.Parallel()
 				counts := runMembershipScenario(t, 4, 1, func(s *Simulation) {

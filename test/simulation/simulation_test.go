@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"outstep/test/fixtures/longtest"
 )
 
 var (
@@ -29,12 +31,28 @@ var (
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The live heap is tiny, so collections would dominate.
-	if flag.Parse(); testing.Short() {
-		*seedCount, *repeatedSeedCount, *scenarioSeedCount = min(*seedCount, 5), 1, 1
-		*idleSeedCount, *membershipSeedCount = min(*idleSeedCount, 5), min(*membershipSeedCount, 2)
-		*regionSeedCount, *diskSeedCount = min(*regionSeedCount, 2), min(*diskSeedCount, 2)
+	flag.Parse()
+	if isQuick() {
+		lowerDefaultSeedCounts()
 	}
 	os.Exit(m.Run())
+}
+
+// isQuick selects few seeds and scenarios. The race detector runs the long tests, but with -short.
+func isQuick() bool { return testing.Short() || !longtest.IsEnabled() }
+
+// lowerDefaultSeedCounts leaves the counts that the command line sets.
+func lowerDefaultSeedCounts() {
+	quickCounts := map[string]string{
+		"seed-count": "5", "idle-seed-count": "5", "membership-seed-count": "2", "region-seed-count": "2",
+		"disk-seed-count": "2", "last-step-seed-count": "1", "repeated-seed-count": "1", "scenario-seed-count": "1",
+	}
+	flag.Visit(func(given *flag.Flag) { delete(quickCounts, given.Name) })
+	for name, count := range quickCounts {
+		if err := flag.Set(name, count); err != nil {
+			panic(err)
+		}
+	}
 }
 
 func getLog() io.Writer {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/longtest"
 )
 
 func TestFollowLeader_MovesToANewLeader(t *testing.T) {
@@ -104,6 +105,7 @@ func TestFollowLeader_ReachesALeaderThatIsNotListed(t *testing.T) {
 
 // Node 1 stops responding with the highest term in its last table.
 func TestFollowLeader_JoinsAClusterWithLowerTermsAndOtherShards(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t, 3)
 	links := cluster.startWorker(1, 2, 3)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/longtest"
 )
 
 // startLossyService passes its handler a function after which the service's socket discards every packet.
@@ -42,6 +43,7 @@ func startLossyService(t *testing.T, handleCall func(writer http.ResponseWriter,
 }
 
 func TestCall_EndsOnALostPathButNotOnASlowService(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var group sync.WaitGroup // the cases only wait, so they overlap on any number of cores
 	for name, runCase := range map[string]func(*testing.T){
 		"lost during the call": func(t *testing.T) {
