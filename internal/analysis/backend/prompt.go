@@ -15,8 +15,9 @@ const (
 	neighborTokenCount  = 32
 	// MaxPromptNeighborCount is the most neighbors that a prompt describes.
 	MaxPromptNeighborCount = 10
-	// MaxOutputTokenCount truncates an output, so that every call fits in a pool of minPoolTokenCount.
-	MaxOutputTokenCount = 4096
+	// MaxOutputTokenCount is the max_tokens of every call. It truncates 0.2% of the stub town's outputs,
+	// about as many as reach the town's maximum latency.
+	MaxOutputTokenCount = 512
 	meanGPUTokenCount   = 2550
 )
 

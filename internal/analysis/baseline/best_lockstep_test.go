@@ -59,3 +59,12 @@ func TestSampledSearchFindsNearlyTheBestGPULockstep(t *testing.T) {
 		require.Less(t, comparison.BestLockstep, 1.01*duration.Seconds(), "%v", policy)
 	}
 }
+
+func TestLRUOrderOfCachedAgentsBeatsARandomOrder(t *testing.T) {
+	trace := generateQuickstartTrace(t, "steps=20")
+	settings := backend.Settings{GPU: backend.GPU{PoolTokenCount: backend.DefaultPoolTokenCount}}
+	steps := sampleSteps(trace, len(trace.Frames))
+	// Outputs are independent in this town, so RunsSlowFirst is a random order.
+	require.Less(t, GPULockstep{Concurrency: 192}.simulateSteps(trace, settings, steps),
+		GPULockstep{Concurrency: 192, RunsSlowFirst: true}.simulateSteps(trace, settings, steps))
+}

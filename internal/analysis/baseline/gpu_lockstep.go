@@ -11,6 +11,9 @@ import (
 	"outstep/internal/world"
 )
 
+// deferredHitCount is the number of cached agents that start out of LRU order; see journal/gpu-model.md.
+const deferredHitCount = 2
+
 // GPULockstep describes a lockstep on a GPU backend. It sends each cached agent to the endpoint that has its prefix.
 type GPULockstep struct {
 	// Concurrency limits the open calls of each endpoint.
@@ -99,6 +102,14 @@ func (simulation *lockstepSimulation) buildQueues(step world.Step) (hits, misses
 	}
 	for _, queue := range slices.Concat(hits, misses) {
 		slices.SortFunc(queue, func(a, b queuedCall) int { return cmp.Compare(a.sortKey, b.sortKey) })
+	}
+	if !simulation.RunsSlowFirst {
+		// The oldest prefixes go last and absorb the evictions. Otherwise a call whose prefix is partly
+		// evicted would evict as much of the next one, and so on through the whole queue.
+		for index, queue := range hits {
+			count := min(len(queue), deferredHitCount)
+			hits[index] = slices.Concat(queue[count:], queue[:count])
+		}
 	}
 	return hits, misses
 }
