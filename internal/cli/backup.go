@@ -45,7 +45,8 @@ The run and the servers continue meanwhile. outstep restore reads the file into 
 				meter = newTransferMeter(io.NewOffsetWriter(file, 0), func(size string) {
 					command.PrintErrf("Wrote %s.\n", size)
 				})
-				if err = file.Truncate(0); err == nil {
+				err = file.Truncate(0)
+				if err == nil {
 					header, err = backupfile.CheckFile(io.TeeReader(body, meter))
 				}
 				return err
@@ -85,7 +86,8 @@ func newTransferMeter(output io.Writer, report func(size string)) *transferMeter
 }
 
 func (meter *transferMeter) Write(data []byte) (int, error) {
-	if meter.byteCount += uint64(len(data)); time.Since(meter.reportTime) >= plainLineInterval {
+	meter.byteCount += uint64(len(data))
+	if time.Since(meter.reportTime) >= plainLineInterval {
 		meter.report(meter.formatSize())
 		meter.reportTime = time.Now()
 	}

@@ -22,7 +22,8 @@ type bottleneckCounts map[string]int
 func (counts bottleneckCounts) findMostFrequent() (bottleneck string, share float64) {
 	totalCount := 0
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		if totalCount += counts[name]; counts[name] > counts[bottleneck] {
+		totalCount += counts[name]
+		if counts[name] > counts[bottleneck] {
 			bottleneck = name
 		}
 	}

@@ -24,7 +24,8 @@ func addConfirmation(command *cobra.Command) confirmFunc {
 			return nil
 		}
 		prompt := question + " [y/N] "
-		if command.PrintErr(prompt); !isTerminal(command.ErrOrStderr()) {
+		command.PrintErr(prompt)
+		if !isTerminal(command.ErrOrStderr()) {
 			fmt.Fprint(os.Stdin, prompt) // with stderr redirected, the command would appear to hang
 		}
 		return readConfirmation(ctx)

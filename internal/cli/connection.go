@@ -91,7 +91,8 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 		if err != nil {
 			return err
 		}
-		if flags.serversClient, err = flags.newClient(addresses, security); err != nil {
+		flags.serversClient, err = flags.newClient(addresses, security)
+		if err != nil {
 			return err
 		}
 		flags.serversClient.FollowServers(ctx)
@@ -107,7 +108,8 @@ func (flags *connectionFlags) useConnection(ctx context.Context, use func(contex
 	if attachment.Cluster != nil {
 		ctx, opened.isTemporary = attachment.Cluster.WatchFailure(ctx), true
 	}
-	if opened.Client, err = flags.newClient(attachment.ServerAddresses, security); err != nil {
+	opened.Client, err = flags.newClient(attachment.ServerAddresses, security)
+	if err != nil {
 		return err
 	}
 	return use(ctx, opened)

@@ -77,7 +77,8 @@ func newWaitCommand() *cobra.Command {
 		return pollUntilDone(command.Context(), func() (bool, error) {
 			// Each poll attaches anew, so that it does not keep an interrupted `outstep run` from exiting.
 			err := flags.useRun(command.Context(), status.RunReference, func(_ context.Context, run openRun) error {
-				if status = run.RunStatus; run.isTemporary && run.State == api.StateRunning {
+				status = run.RunStatus
+				if run.isTemporary && run.State == api.StateRunning {
 					return fmt.Errorf(
 						"run %q is unfinished and no process is executing it; repeat its outstep run command",
 						run.ID)

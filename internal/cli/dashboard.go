@@ -50,7 +50,8 @@ For a data directory whose servers are not running, also run them until Ctrl-C. 
 				return err
 			}
 			command.PrintErrln("Serving the dashboard and the HTTP API. Press Ctrl-C to stop.")
-			if <-ctx.Done(); errors.Is(context.Cause(ctx), errInterrupted) {
+			<-ctx.Done()
+			if errors.Is(context.Cause(ctx), errInterrupted) {
 				return nil
 			}
 			return context.Cause(ctx)

@@ -57,7 +57,8 @@ The exit status is 0 if the runs have the same agents and those steps are equal,
 		if err := settings.ValidateRunName(arguments[1]); err != nil {
 			return inputError{err}
 		}
-		if steps, err = parseStepRange(*stepsText); err != nil {
+		steps, err = parseStepRange(*stepsText)
+		if err != nil {
 			return err
 		}
 		return checkRange("limit", *rowLimit, 0, math.MaxInt32)

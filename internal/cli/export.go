@@ -59,13 +59,15 @@ func newExportCommand() *cobra.Command {
 		if options.format == "" && filepath.Ext(options.outputPath) == ".parquet" {
 			options.format = "parquet"
 		}
-		if options.format = cmp.Or(options.format, "jsonl"); exportFormats[options.format] == nil {
+		options.format = cmp.Or(options.format, "jsonl")
+		if exportFormats[options.format] == nil {
 			return newInputError("--format must be jsonl or parquet, got %q", options.format)
 		}
 		if options.format == "parquet" && options.outputPath == "" && isTerminal(command.OutOrStdout()) {
 			return newInputError("Parquet is binary; pass --output or redirect stdout")
 		}
-		if options.fields, err = export.SelectFields(*fieldNames); err != nil {
+		options.fields, err = export.SelectFields(*fieldNames)
+		if err != nil {
 			return newInputError("--fields: %w", err)
 		}
 		options.steps, err = parseStepRange(*steps)
@@ -95,7 +97,8 @@ func (options *exportOptions) exportRecords(ctx context.Context, run openRun, ou
 	}
 	agents := make([]world.AgentIndex, len(options.agentIDs))
 	for index, id := range options.agentIDs {
-		if agents[index], err = findAgent(ids, id); err != nil {
+		agents[index], err = findAgent(ids, id)
+		if err != nil {
 			return err
 		}
 	}
@@ -172,7 +175,8 @@ func (steps stepRange) resolveBounds(status *api.RunStatus) (first, last world.S
 	if steps.first == lastCompleteStep {
 		steps.first = status.MinStep
 	}
-	if first, last = max(steps.first, status.FirstStep), min(steps.last, status.MinStep); first > last {
+	first, last = max(steps.first, status.FirstStep), min(steps.last, status.MinStep)
+	if first > last {
 		err = newInputError("--steps selects none of the complete steps, which are %d to %d",
 			status.FirstStep, status.MinStep)
 	}

@@ -23,7 +23,8 @@ func newInputCommand() *cobra.Command {
 	var step world.Step
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
 		parsed, err := strconv.ParseUint(arguments[2], 10, 31)
-		if step = world.Step(parsed); err != nil {
+		step = world.Step(parsed)
+		if err != nil {
 			return newInputError("STEP must be a step number, got %q", arguments[2])
 		}
 		return nil

@@ -32,10 +32,12 @@ func readInput(ctx context.Context, run openRun, agentID string, step world.Step
 		run: run, rules: spec.GetRules(), stateStep: step - 1,
 		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step, Params: spec.GetParams()},
 	}
-	if reader.ids, err = run.GetAgentIDs(ctx, run.RunReference); err != nil {
+	reader.ids, err = run.GetAgentIDs(ctx, run.RunReference)
+	if err != nil {
 		return nil, err
 	}
-	if reader.agent, err = findAgent(reader.ids, agentID); err != nil {
+	reader.agent, err = findAgent(reader.ids, agentID)
+	if err != nil {
 		return nil, err
 	}
 	// A saved call proves that its neighbors' states were saved before it, so they are read after it.

@@ -24,7 +24,8 @@ func newPauseCommand() *cobra.Command {
 		"let every agent reach step `N` and pause there; none withdraws an earlier request")
 	var step world.Step
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
-		if step, err = api.ParsePauseStep(*stepText); err != nil && command.Flags().Changed("at-step") {
+		step, err = api.ParsePauseStep(*stepText)
+		if err != nil && command.Flags().Changed("at-step") {
 			return newInputError("--at-step %w", err)
 		}
 		return nil

@@ -102,13 +102,15 @@ func (run *localRun) execute(ctx context.Context) error {
 		return err
 	}
 	run.config.SecurityFlags, run.config.GenerateToken = run.security.formatArguments(), security.Token == ""
-	if run.cluster, err = localcluster.Start(ctx, run.config); err != nil {
+	run.cluster, err = localcluster.Start(ctx, run.config)
+	if err != nil {
 		return err
 	}
 	defer run.cluster.Stop(getAbortContext(ctx))
 	ctx = run.cluster.WatchFailure(ctx)
 	security.Token = cmp.Or(security.Token, run.cluster.GeneratedToken)
-	if run.client, err = client.New(run.cluster.GetServerAddresses(), security); err != nil {
+	run.client, err = client.New(run.cluster.GetServerAddresses(), security)
+	if err != nil {
 		return inputError{err}
 	}
 	defer waitForDashboard(run.cluster.WatchFailure(getAbortContext(ctx)), run.cluster.Servers[0].Address, security)

@@ -40,7 +40,8 @@ func (flags *securityFlags) loadSecurity() (transport.Security, error) {
 	if err != nil {
 		return security, newInputError("--token-file: %w", err)
 	}
-	if security.Token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); security.Token == "" {
+	security.Token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	if security.Token == "" {
 		return security, newInputError("--token-file: %s is empty", flags.tokenFile)
 	}
 	return security, nil

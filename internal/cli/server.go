@@ -62,7 +62,8 @@ SIGTERM hands over leadership and stops.`,
 			return newInputError("--id must be at least 1, because 0 stands for an unknown leader; " +
 				"add 1 to a zero-based index, or give a StatefulSet spec.ordinals.start: 1")
 		}
-		if config.Peers, err = parsePeers(*peers); err != nil {
+		config.Peers, err = parsePeers(*peers)
+		if err != nil {
 			return err
 		}
 		if config.Peers[config.NodeID] == "" {

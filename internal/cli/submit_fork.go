@@ -48,7 +48,8 @@ func (submission *submission) findSnapshotSource(
 ) (source *api.RunStatus, isNew bool, err error) {
 	from := submission.From
 	existing, err := cluster.GetRun(ctx, api.RunReference{ID: submission.runID})
-	if isNew = client.HasCode(err, api.CodeNotFound); err != nil && !isNew {
+	isNew = client.HasCode(err, api.CodeNotFound)
+	if err != nil && !isNew {
 		return nil, false, err
 	}
 	switch origin, err := cluster.GetRun(ctx, api.RunReference{ID: from.Run}); {

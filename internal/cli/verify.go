@@ -82,7 +82,8 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	claim := "every step had the lockstep input"
 	if check.isRerun {
 		var callCount int64
-		if callCount, err = check.countCalls(ctx); err != nil {
+		callCount, err = check.countCalls(ctx)
+		if err != nil {
 			return err
 		}
 		results := "every result"

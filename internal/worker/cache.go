@@ -60,7 +60,8 @@ func getEntryBytes(value []byte) int { return len(value) + cacheEntryOverheadByt
 // addValue requires that key is not cached. It evicts nothing, because the size of the input is not yet known.
 func (cache *publicCache) addValue(key valueKey, value []byte) {
 	cache.Add(key, value)
-	if cache.bytes += getEntryBytes(value); cache.evictedKeys.Remove(key) {
+	cache.bytes += getEntryBytes(value)
+	if cache.evictedKeys.Remove(key) {
 		cache.refetchedBytes += getEntryBytes(value)
 	}
 }

@@ -241,7 +241,8 @@ func (node *fakeNode) Save(stream rpc.ShardService_SaveServer) error {
 			for records := batch.Records; len(records) > 0; {
 				save := &fakeSave{nodeID: node.id, shard: int(request.Shard), generation: batch.Generation}
 				save.acknowledge = func() { _ = stream.Send(&pb.SaveResponse{AppliedRequestCount: requestCount}) }
-				if records, err = world.DecodeRecord(records, &save.record); err != nil {
+				records, err = world.DecodeRecord(records, &save.record)
+				if err != nil {
 					return err
 				}
 				node.saves <- save

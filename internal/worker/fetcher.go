@@ -117,7 +117,8 @@ func (fetcher *fetcher) resolveReferences(ctx context.Context, references []valu
 		var err error
 		select {
 		case <-value.done:
-			if *references[index].destination, err = value.bytes, value.err; value.key.private {
+			*references[index].destination, err = value.bytes, value.err
+			if value.key.private {
 				*references[index].deltas = value.deltas
 			}
 		case <-timeout.C:
@@ -284,7 +285,8 @@ func (fetcher *fetcher) completeValue(value *pendingValue, err error) {
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
 	delete(fetcher.pending, value.key)
-	if value.err = err; err == nil && !value.key.private {
+	value.err = err
+	if err == nil && !value.key.private {
 		fetcher.cache.addValue(value.key, value.bytes)
 	}
 	close(value.done)

@@ -110,7 +110,8 @@ func TestFetch_UsesEveryVoterAndLeavesAFailingFollower(t *testing.T) {
 		cluster.startWorker(calltable.Limits{})
 		sendTaskWithOneReference(receive(t, cluster.sessions), 1)
 		fetch := receive(t, cluster.fetches)
-		if usedNodes[fetch.nodeID] = true; fetch.nodeID == 2 { // Node 3 stays silent.
+		usedNodes[fetch.nodeID] = true
+		if fetch.nodeID == 2 { // Node 3 stays silent.
 			fetch.result <- errUnavailable
 		}
 		if fetch.nodeID != 1 {

@@ -39,7 +39,8 @@ func (pool *goroutinePool) Go(job func()) {
 func (pool *goroutinePool) runJobs(job func()) {
 	defer pool.goroutines.Done()
 	for jobs := make(chan func(), 1); job != nil; job = <-jobs {
-		if job(); !pool.pushIdle(jobs) {
+		job()
+		if !pool.pushIdle(jobs) {
 			return
 		}
 	}

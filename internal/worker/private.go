@@ -59,7 +59,8 @@ func (task *task) fetchValues(ctx context.Context, references []valueReference) 
 
 func (value *privateValue) resolveChain(reference world.Value, full []byte, deltas [][]byte) (delta.Version, error) {
 	if len(deltas) > 0 {
-		if reference.Digest = delta.GetDigest(deltas[len(deltas)-1]); value.isSaved(0, reference) {
+		reference.Digest = delta.GetDigest(deltas[len(deltas)-1])
+		if value.isSaved(0, reference) {
 			return value.Version, nil
 		}
 	}
@@ -69,7 +70,8 @@ func (value *privateValue) resolveChain(reference world.Value, full []byte, delt
 // encodePrivate sets the record's private value, and caches the result for the agent's next call.
 func (task *task) encodePrivate(record *world.Record, result *model.Result) {
 	next, agentCount := task.private, int(task.settings.GetSpec().GetAgentCount())
-	if next.Version = next.EncodeNext(record, result.Private, agentCount); next.Step == task.Step {
+	next.Version = next.EncodeNext(record, result.Private, agentCount)
+	if next.Step == task.Step {
 		next.generation, next.isOwnDelta, next.baseStep = 0, record.HasDelta(), record.PrivateDelta.BaseStep
 	} else if result.PrivateOutline.GetValue() == nil {
 		return

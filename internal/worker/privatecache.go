@@ -128,7 +128,8 @@ func (cache *privateCache) listValues() (lists []*pb.CachedValues) {
 			byRun[key.uid], lists = list, append(lists, list)
 		}
 		list.Agents, list.Steps = append(list.Agents, int32(key.agent)), append(list.Steps, int32(entry.Step))
-		if count++; count == maxAnnouncedValueCount {
+		count++
+		if count == maxAnnouncedValueCount {
 			break
 		}
 	}

@@ -148,7 +148,8 @@ func (worker *worker) updateTable(applyEvents func(table *calltable.Table)) {
 	defer worker.mutex.Unlock()
 	applyEvents(worker.table)
 	for { // An action can apply a further event.
-		if worker.actions = worker.table.TakeActions(worker.actions); len(worker.actions) == 0 {
+		worker.actions = worker.table.TakeActions(worker.actions)
+		if len(worker.actions) == 0 {
 			return
 		}
 		for _, action := range worker.actions {

@@ -14,7 +14,8 @@ func MergeRecords(sources []RecordSource, visit RecordVisitor) (err error) {
 	var heads headQueue
 	for _, source := range sources {
 		head := &streamHead{readNext: source}
-		if head.encoded, err = source(&head.record); err != nil {
+		head.encoded, err = source(&head.record)
+		if err != nil {
 			return err
 		}
 		if head.encoded != nil {
@@ -26,7 +27,8 @@ func MergeRecords(sources []RecordSource, visit RecordVisitor) (err error) {
 		if err := visit(&head.record, head.encoded); err != nil {
 			return err
 		}
-		if head.encoded, err = head.readNext(&head.record); err != nil {
+		head.encoded, err = head.readNext(&head.record)
+		if err != nil {
 			return err
 		}
 		if head.encoded == nil {

@@ -208,7 +208,8 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	if header&sectionDelta != 0 {
 		decoder.readDeltaSection(record)
 	}
-	if record.ReusedFrom = nil; header&sectionReuse != 0 {
+	record.ReusedFrom = nil
+	if header&sectionReuse != 0 {
 		record.ReusedFrom = decoder.readField()
 	}
 	if decoder.failed || record.Agent >= MaxAgentCount {

@@ -58,7 +58,8 @@ func (record *Record) findSpanError() error {
 func (record *Record) ClipSpan(first, last Step) {
 	position, path := record.Idle.Path.Follow(record.Position, first-record.Step)
 	_, excessMoves := path.Follow(position, last-first)
-	if path = path[:len(path)-len(excessMoves)]; len(path) == 0 {
+	path = path[:len(path)-len(excessMoves)]
+	if len(path) == 0 {
 		path = nil
 	}
 	record.Step, record.IdleStepCount, record.Position, record.Idle.Path = first, last-first+1, position, path

@@ -17,7 +17,8 @@ func Write(path string, mode os.FileMode, write func(*os.File) error) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	if err = write(file); err == nil {
+	err = write(file)
+	if err == nil {
 		err = file.Sync()
 	}
 	if err := cmp.Or(err, file.Close()); err != nil {

@@ -75,7 +75,8 @@ func NewParquetWriter(output io.Writer, ids []string, fields []*Field) Writer {
 }
 
 func (writer *parquetWriter) WriteRecord(record *world.Record) error {
-	if writer.records = world.AppendRecord(writer.records, record); len(writer.records) < rowGroupBytes {
+	writer.records = world.AppendRecord(writer.records, record)
+	if len(writer.records) < rowGroupBytes {
 		return nil
 	}
 	writer.startRowGroup()
@@ -119,7 +120,8 @@ func (writer *parquetWriter) encodeRowGroup(group *pendingRowGroup) (err error) 
 	for remaining := group.records; len(remaining) > 0; {
 		rowCount := 0
 		for ; rowCount < len(records) && len(remaining) > 0; rowCount++ {
-			if remaining, err = world.DecodeRecord(remaining, &records[rowCount]); err != nil {
+			remaining, err = world.DecodeRecord(remaining, &records[rowCount])
+			if err != nil {
 				return err
 			}
 		}

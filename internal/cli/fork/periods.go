@@ -30,7 +30,8 @@ func (snapshot *Snapshot) TrimIdlePeriods(rules world.Rules, agents []world.Agen
 			period.Path, period.LastStep = path, snapshot.step+moveCount
 			shortenedCount++
 		}
-		if agent.Idle = nil; period.Covers(snapshot.step + 1) {
+		agent.Idle = nil
+		if period.Covers(snapshot.step + 1) {
 			agent.Idle = &period
 		}
 	}
@@ -63,7 +64,8 @@ func (snapshot *Snapshot) wakeAgents(rules world.Rules, agents []world.Agent) {
 		}
 		originIndex, _ := slices.BinarySearchFunc(snapshot.Agents, agent.ID, compareID) // A new agent is not idle.
 		previous = previousGrid.FindNeighbors(previous, world.AgentIndex(originIndex))
-		if current = currentGrid.FindNeighbors(current, world.AgentIndex(index)); slices.ContainsFunc(current, isNew) {
+		current = currentGrid.FindNeighbors(current, world.AgentIndex(index))
+		if slices.ContainsFunc(current, isNew) {
 			agents[index].Idle = nil
 		}
 	}

@@ -45,7 +45,8 @@ func CreateOrAttach(ctx context.Context, config Config) (*Attachment, error) {
 	var err error
 	// Neither attempt succeeds while another owner is starting or stopping.
 	pollErr := pollUntil(ctx, func() bool {
-		if attachment, err = attachAsOwner(ctx, config); errors.Is(err, errLocked) {
+		attachment, err = attachAsOwner(ctx, config)
+		if errors.Is(err, errLocked) {
 			attachment, err = attachAsReader(config.Directory)
 		}
 		return !errors.Is(err, errLocked)

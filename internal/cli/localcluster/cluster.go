@@ -86,15 +86,18 @@ func startInDirectory(ctx context.Context, config Config, directory *directory) 
 func (cluster *Cluster) startProcesses(ctx context.Context) (err error) {
 	config := &cluster.config
 	if config.Binary == "" {
-		if config.Binary, err = os.Executable(); err != nil {
+		config.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
-	if cluster.pipe, err = newParentPipe(); err != nil {
+	cluster.pipe, err = newParentPipe()
+	if err != nil {
 		return err
 	}
 	if config.GenerateToken {
-		if cluster.GeneratedToken, err = cluster.directory.lockToken(); err != nil {
+		cluster.GeneratedToken, err = cluster.directory.lockToken()
+		if err != nil {
 			return err
 		}
 		tokenFlag := "--token-file=" + filepath.Join(cluster.directory.path, tokenName)

@@ -134,7 +134,8 @@ func (directory *directory) resolveLayout(serverCount, shardCount int) (layout, 
 // while locked, so a locked file is always complete.
 func (directory *directory) publishServers(addresses []string) (err error) {
 	path := filepath.Join(directory.path, serversName)
-	if directory.serversFile, err = lockFile(path+".new", syscall.LOCK_EX); err != nil {
+	directory.serversFile, err = lockFile(path+".new", syscall.LOCK_EX)
+	if err != nil {
 		return err
 	}
 	if err := os.WriteFile(path+".new", []byte(strings.Join(addresses, ",")), 0o600); err != nil {

@@ -75,7 +75,8 @@ type cost struct {
 func (meter *meter) endCall(cost cost) {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	if meter.runningCount--; cost.isUnbilled {
+	meter.runningCount--
+	if cost.isUnbilled {
 		meter.billedCount--
 	} else if cost.isMeasured {
 		meter.measuredCount++

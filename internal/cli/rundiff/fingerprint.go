@@ -51,7 +51,8 @@ func listDifferingFields(a, b fingerprint) (names []string) {
 func (run *Run) sendSnapshots(ctx context.Context, first, last world.Step, snapshots chan<- []fingerprint) error {
 	latest := make([]fingerprint, len(run.IDs))
 	return run.ScanSteps(ctx, first, last, func(record *world.Record) error {
-		if latest[record.Agent].applyRecord(record); int(record.Agent) < len(latest)-1 {
+		latest[record.Agent].applyRecord(record)
+		if int(record.Agent) < len(latest)-1 {
 			return nil
 		}
 		select {

@@ -101,10 +101,12 @@ func (builder *agentBuilder) buildAgent(members []member) (agent world.Agent, er
 		}
 		return agent, err
 	}
-	if agent.ID, err = builder.buildID(key); err != nil {
+	agent.ID, err = builder.buildID(key)
+	if err != nil {
 		return agent, err
 	}
-	if agent.Position, err = builder.buildPosition(agent.ID); err != nil {
+	agent.Position, err = builder.buildPosition(agent.ID)
+	if err != nil {
 		return agent, fmt.Errorf("agent %.140q: %w", agent.ID, err)
 	}
 	agent.Public, agent.Private = builder.public.buildValue(), builder.private.buildValue()
@@ -199,7 +201,8 @@ func (builder *agentBuilder) buildPosition(id string) (_ world.Position, err err
 		if column.value == nil {
 			return world.Position{}, fmt.Errorf("required key %q is missing; add it, %s", column.name, positionAdvice)
 		}
-		if coordinates[index], err = parseCoordinate(column.name, column.value); err != nil {
+		coordinates[index], err = parseCoordinate(column.name, column.value)
+		if err != nil {
 			return world.Position{}, err
 		}
 	}

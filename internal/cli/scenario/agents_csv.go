@@ -77,7 +77,8 @@ func (scanner *csvScanner) readRow(line int, cells []string, visit agentVisitor)
 		if name == "" && cell == "" { // Spreadsheets export unused columns.
 			continue
 		}
-		if scanner.buffer, err = scanner.encoders[index](scanner.buffer, cell); err != nil {
+		scanner.buffer, err = scanner.encoders[index](scanner.buffer, cell)
+		if err != nil {
 			return fmt.Errorf("column %.64q: %w", name, err)
 		}
 		scanner.members = append(scanner.members, member{name: name, value: scanner.buffer[start:]})

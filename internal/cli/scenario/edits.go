@@ -77,7 +77,8 @@ func parseEdit(members []member, rules world.Rules) (entry edit, err error) {
 	if values["id"] == nil {
 		return entry, errors.New(`required key "id" is missing`)
 	}
-	if entry.ID, err = parseID(values["id"]); err != nil {
+	entry.ID, err = parseID(values["id"])
+	if err != nil {
 		return entry, err
 	}
 	switch remove := values["remove"]; {
@@ -99,7 +100,8 @@ func (entry *edit) setState(values map[string]jsontext.Value, rules world.Rules)
 		if values[name] == nil {
 			continue
 		}
-		if coordinates[axis], err = parseCoordinate(name, values[name]); err != nil {
+		coordinates[axis], err = parseCoordinate(name, values[name])
+		if err != nil {
 			return err
 		}
 		if size := [...]int64{rules.Width, rules.Height}[axis]; coordinates[axis] < 0 || coordinates[axis] >= size {
@@ -121,7 +123,8 @@ func (entry *edit) setState(values map[string]jsontext.Value, rules world.Rules)
 }
 
 func (entry *edit) applyTo(agent *world.Agent) {
-	if agent.Idle = nil; entry.hasX {
+	agent.Idle = nil
+	if entry.hasX {
 		agent.Position.X = entry.Position.X
 	}
 	if entry.hasY {

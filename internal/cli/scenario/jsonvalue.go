@@ -28,7 +28,8 @@ func (decoder nodeDecoder) encodeJSONValue(key string, node *yaml.Node) (string,
 // writeJSONValue relies on the parser's limits on depth and alias expansion.
 func (decoder nodeDecoder) writeJSONValue(encoder *jsontext.Encoder, key string, node *yaml.Node) error {
 	var err error
-	switch node = resolveAlias(node); {
+	node = resolveAlias(node)
+	switch {
 	case node.Kind == yaml.MappingNode:
 		return decoder.writeJSONChildren(encoder, key, node, jsontext.BeginObject, jsontext.EndObject)
 	case node.Kind == yaml.SequenceNode:

@@ -75,7 +75,8 @@ func splitKey(key string) (names []string, isString bool) {
 			}
 			return names, false
 		}
-		if valueType = valueType.FieldByIndex(index).Type; valueType.Kind() == reflect.Pointer {
+		valueType = valueType.FieldByIndex(index).Type
+		if valueType.Kind() == reflect.Pointer {
 			valueType = valueType.Elem()
 		}
 		if !hasRemainder {

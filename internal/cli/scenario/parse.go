@@ -99,7 +99,8 @@ func (meter *aliasMeter) visitNode(node, alias *yaml.Node, depth int) error {
 	node = resolveAlias(node)
 	if alias != nil {
 		// Each node counts at least 1, so that empty collections are bounded too.
-		if meter.aliasBytes += 1 + len(node.Value); meter.aliasBytes > maxAliasBytes {
+		meter.aliasBytes += 1 + len(node.Value)
+		if meter.aliasBytes > maxAliasBytes {
 			return meter.source.newError(alias.Line, "", "aliases expand to more than %d bytes", maxAliasBytes)
 		}
 		if depth > maxDepth {

@@ -89,7 +89,8 @@ func (driver *randomDriver) newTask(id uint64) *Task {
 func (driver *randomDriver) addTask() {
 	task := driver.newTask(uint64(len(driver.calls)))
 	call := &trackedCall{task: task}
-	if task.Predicted = driver.drawOneIn(4); !task.Predicted {
+	task.Predicted = driver.drawOneIn(4)
+	if !task.Predicted {
 		call.confirmedGeneration = driver.generation
 	}
 	driver.calls = append(driver.calls, call)
@@ -126,7 +127,8 @@ func (driver *randomDriver) loadInput(task *Task) {
 
 func (driver *randomDriver) beginCall(call *trackedCall) {
 	table, task := driver.table, call.task
-	if call.begun = table.BeginCall(task, task.CallID); !call.begun {
+	call.begun = table.BeginCall(task, task.CallID)
+	if !call.begun {
 		table.FinishCall(task, &pb.CallReport{CallId: task.CallID, Outcome: pb.Outcome_OUTCOME_CANCELED}, nil)
 		return
 	}
@@ -141,7 +143,8 @@ func (driver *randomDriver) beginCall(call *trackedCall) {
 		driver.scheduleEvent(func() { table.MarkSent(task) }) // A response can precede the end of its request.
 		driver.scheduleEvent(func() {
 			report, record := &pb.CallReport{CallId: task.CallID}, binary.LittleEndian.AppendUint64(nil, task.CallID)
-			if call.succeeded = !driver.drawOneIn(5); !call.succeeded {
+			call.succeeded = !driver.drawOneIn(5)
+			if !call.succeeded {
 				report.Outcome, record = pb.Outcome_OUTCOME_FAILED, nil
 			}
 			table.FinishCall(task, report, record)

@@ -83,7 +83,8 @@ func (table *Table) ExpireBarrier(barrier uint64) {
 func (table *Table) updateBarrier(call *call) {
 	if call.blockedBarrier != 0 && !call.mustPrecedeBarrier() {
 		call.blockedBarrier = 0
-		if table.barrierCallCount--; table.barrierCallCount == 0 {
+		table.barrierCallCount--
+		if table.barrierCallCount == 0 {
 			table.addAction(ActionSendMessage, nil)
 		}
 	}
@@ -137,7 +138,8 @@ func (table *Table) EndSession() {
 		table.releaseWithheldReport(call)
 		switch {
 		case !call.hasBegun || call.validity == validityPredicted:
-			if table.abortCall(call); call.isRunning() {
+			table.abortCall(call)
+			if call.isRunning() {
 				table.reportCanceled(call)
 			}
 			table.markReported(call)

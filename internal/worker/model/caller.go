@@ -112,7 +112,8 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 		endpoints:      endpoints,
 	}
 	if settings.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI {
-		if caller.adapter, err = openai.NewAdapter(spec); err != nil {
+		caller.adapter, err = openai.NewAdapter(spec)
+		if err != nil {
 			return nil, err
 		}
 		for _, target := range endpoints {

@@ -80,7 +80,8 @@ func classifyCompletionError(target *endpoint, received response, usage []world.
 	if apiError, ok := errors.AsType[*openai.APIError](err); ok {
 		received.status = max(received.status, apiError.Status)
 		failure = classifyErrorResponse(target, received, apiError)
-		if failure.Usage = usage; len(usage) > 0 {
+		failure.Usage = usage
+		if len(usage) > 0 {
 			failure.Unbilled = false
 			if failure.Outcome == pb.Outcome_OUTCOME_REJECTED {
 				failure.Outcome = pb.Outcome_OUTCOME_FAILED

@@ -45,7 +45,8 @@ func (caller *Caller) postRequest(
 	var reused net.Conn
 	trace := &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { // called by RoundTrip itself
-			if target.hasPermanentError.Store(false); info.Reused {
+			target.hasPermanentError.Store(false)
+			if info.Reused {
 				reused = info.Conn
 			}
 			if attempt.OnConnected != nil {
@@ -91,7 +92,8 @@ func (caller *Caller) postRequest(
 		received.body, _ = readBody(ctx, attempt, answer, maxErrorResponseBytes)
 		return response{}, classifyErrorResponse(target, received, openai.ParseError(received.body))
 	}
-	if received.body, err = readBody(ctx, attempt, answer, maxResponseBytes+1); err != nil {
+	received.body, err = readBody(ctx, attempt, answer, maxResponseBytes+1)
+	if err != nil {
 		return response{}, caller.classifyTransportError(ctx, target, err, true)
 	}
 	if len(received.body) > maxResponseBytes {
@@ -108,7 +110,8 @@ func readBody(ctx context.Context, attempt *Attempt, answer *http.Response, maxB
 		Reader: answer.Body, ctx: ctx, attempt: attempt, maxBytes: maxBytes, tiers: responseTiers,
 	}
 	if strings.EqualFold(answer.Header.Get("Content-Encoding"), "gzip") {
-		if reader.Reader, err = gzip.NewReader(answer.Body); err != nil {
+		reader.Reader, err = gzip.NewReader(answer.Body)
+		if err != nil {
 			return nil, err
 		}
 	} else if answer.ContentLength >= 0 {

@@ -39,7 +39,8 @@ func parseIdlePeriod(
 		return world.IdlePeriod{}, err
 	}
 	period := world.IdlePeriod{SourceStep: step, LastStep: step + stepCount}
-	if period.NeverWakes, err = parseNeverWakes(wake); err == nil && !isNullOrAbsent(path) {
+	period.NeverWakes, err = parseNeverWakes(wake)
+	if err == nil && !isNullOrAbsent(path) {
 		period.Path, err = parsePath(path, rules, position, stepCount)
 	}
 	return period, err

@@ -88,7 +88,8 @@ func (state *lexer) addStructuralByte(character byte) (isSupported bool) {
 		if state.stack>>maxDepth != 0 {
 			return false
 		}
-		if state.stack <<= 1; character == '{' {
+		state.stack <<= 1
+		if character == '{' {
 			state.stack |= 1
 		}
 	case ']', '}':

@@ -48,14 +48,16 @@ func (outline Outline) ScanNext(text []byte) (Outline, bool) {
 	}
 	scan := scan{text: text, lexer: lexer{stack: emptyStack}}
 	// A service that writes whitespace is usually recognized here, before any other work.
-	if scan.advance(min(checkpointBytes/8, len(text))); scan.status == statusUnsupported {
+	scan.advance(min(checkpointBytes/8, len(text)))
+	if scan.status == statusUnsupported {
 		return Outline{}, false
 	}
 	scan.checkpoints = make([]lexer, 0, len(outline.checkpoints)+8)
 	for _, copied := range delta.FindCopies(outline.value, text) {
 		scan.skipCopy(outline.checkpoints, copied)
 	}
-	if scan.advance(len(text)); scan.status != statusComplete {
+	scan.advance(len(text))
+	if scan.status != statusComplete {
 		return Outline{}, false
 	}
 	scan.keepScannedBytes()
@@ -122,7 +124,8 @@ func (scan *scan) skipCopy(checkpoints []lexer, copied delta.Copy) {
 		scan.keepScannedBytes()
 		for _, checkpoint := range inside[:lastIndex+1] {
 			// Without the minimum distance, repeated edits at one offset would accumulate checkpoints.
-			if checkpoint.offset += shift; int(checkpoint.offset) >= scan.getLastCheckpointOffset()+checkpointBytes/2 {
+			checkpoint.offset += shift
+			if int(checkpoint.offset) >= scan.getLastCheckpointOffset()+checkpointBytes/2 {
 				scan.checkpoints = append(scan.checkpoints, checkpoint)
 			}
 			scan.lexer, scan.keptOffset = checkpoint, checkpoint.offset

@@ -41,7 +41,8 @@ func drawValue(random *rand.Rand, depth int) string {
 	}
 	elements := make([]string, random.IntN(6))
 	for index := range elements {
-		if elements[index] = drawValue(random, depth-1); kind%2 == 0 {
+		elements[index] = drawValue(random, depth-1)
+		if kind%2 == 0 {
 			elements[index] = drawString(random) + ":" + elements[index]
 		}
 	}
@@ -53,7 +54,8 @@ func drawEdit(random *rand.Rand, previous Outline) []byte {
 	text := slices.Clone(previous.value)
 	offsets := make([]int, 1+random.IntN(3))
 	for index := range offsets {
-		if offsets[index] = random.IntN(len(text)); len(previous.checkpoints) > 0 && random.IntN(3) > 0 {
+		offsets[index] = random.IntN(len(text))
+		if len(previous.checkpoints) > 0 && random.IntN(3) > 0 {
 			offsets[index] = int(previous.checkpoints[random.IntN(len(previous.checkpoints))].offset) - random.IntN(2)
 		}
 	}
@@ -86,7 +88,8 @@ func TestScanNext_AgreesWithFullValidation(t *testing.T) {
 		current, _ := requireSameVerdict(t, Outline{}, []byte(drawValue(random, 2)))
 		for range 60 {
 			next, isAccepted := requireSameVerdict(t, current, drawEdit(random, current))
-			if counts[isAccepted]++; isAccepted {
+			counts[isAccepted]++
+			if isAccepted {
 				current = next
 			}
 		}

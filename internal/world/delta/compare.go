@@ -20,7 +20,8 @@ func countCommonPrefix(a, b []byte) int {
 		if difference := loadWord(a, count) ^ loadWord(b, count); difference != 0 {
 			return count + bits.TrailingZeros64(difference)/8
 		}
-		if count += 8; count == shortMatchBytes {
+		count += 8
+		if count == shortMatchBytes {
 			for count+chunkBytes <= limit && bytes.Equal(a[count:][:chunkBytes], b[count:][:chunkBytes]) {
 				count += chunkBytes
 			}
@@ -41,7 +42,8 @@ func countCommonSuffix(a, b []byte) int {
 		if difference := loadWord(a, start-8) ^ loadWord(b, start-8); difference != 0 {
 			return limit - start + bits.LeadingZeros64(difference)/8
 		}
-		if start -= 8; limit-start == shortMatchBytes {
+		start -= 8
+		if limit-start == shortMatchBytes {
 			for start >= chunkBytes && bytes.Equal(a[start-chunkBytes:start], b[start-chunkBytes:start]) {
 				start -= chunkBytes
 			}

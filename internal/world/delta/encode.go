@@ -25,7 +25,8 @@ func Append(buffer, base, value []byte, digest uint64, maxBytes int) ([]byte, bo
 		output = binary.AppendVarint(output, int64(copied.BaseOffset-previous.BaseOffset-previous.Length))
 		previous = copied
 	}
-	if output = appendInsert(output, value[previous.GetEnd():]); len(output)-len(buffer) > maxBytes {
+	output = appendInsert(output, value[previous.GetEnd():])
+	if len(output)-len(buffer) > maxBytes {
 		return buffer, false
 	}
 	return output, true

@@ -85,7 +85,8 @@ func (matcher *matcher) tryCopy(offset, baseOffset int) bool {
 	added := Copy{offset - extension, baseOffset - extension, length + extension}
 	for len(matcher.copies) > 0 {
 		previous := &matcher.copies[len(matcher.copies)-1]
-		if previous.Length = min(previous.Length, added.Offset-previous.Offset); previous.Length > 0 {
+		previous.Length = min(previous.Length, added.Offset-previous.Offset)
+		if previous.Length > 0 {
 			break
 		}
 		matcher.copies = matcher.copies[:len(matcher.copies)-1]

@@ -35,7 +35,8 @@ func NewFullVersion(value world.Value) Version {
 
 func (version *Version) addDelta(delta []byte) {
 	version.Depth++
-	if version.ChainBytes += int32(len(delta)); len(delta) > 2*fragmentsPerRead {
+	version.ChainBytes += int32(len(delta))
+	if len(delta) > 2*fragmentsPerRead {
 		script, _ := decodeScript(delta) // Apply reports a malformed delta.
 		version.Depth += int32(len(script.fragments) / fragmentsPerRead)
 	}
@@ -59,7 +60,8 @@ func (version Version) EncodeNext(record *world.Record, next []byte, agentCount 
 	// A delta that saves less than a quarter is not worth a further read.
 	maxBytes := min(maxChainRatio*len(next)-int(version.ChainBytes), len(next)*3/4)
 	delta, fits := Append(nil, version.Bytes, next, result.Digest, maxBytes)
-	if version.addDelta(delta); !fits || version.Depth > version.computeDepthLimit(record, len(delta), agentCount) {
+	version.addDelta(delta)
+	if !fits || version.Depth > version.computeDepthLimit(record, len(delta), agentCount) {
 		return result
 	}
 	result.Depth, result.ChainBytes = version.Depth, version.ChainBytes
@@ -82,7 +84,8 @@ func (version Version) computeDepthLimit(record *world.Record, deltaBytes, agent
 // ApplyChain returns the version that reference names, from the pieces that a shard has sent: a full value,
 // or if that is empty then version, and the deltas that follow it.
 func (version Version) ApplyChain(reference world.Value, full []byte, deltas [][]byte) (result Version, err error) {
-	if result = version; len(full) > 0 {
+	result = version
+	if len(full) > 0 {
 		result = NewFullVersion(world.Value{Bytes: full})
 	} else if len(deltas) == 0 {
 		return Version{}, ErrMalformed

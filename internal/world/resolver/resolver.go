@@ -43,7 +43,8 @@ func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 			latestValues = append(latestValues, agentValues{private: world.Value{Step: record.Private.Step}})
 		}
 		latest := &latestValues[resolver.nextIndex-1]
-		if latest.resolvePublic(record); record.IsSpan() {
+		latest.resolvePublic(record)
+		if record.IsSpan() {
 			record.Idle.Path = nil
 		}
 		if err := latest.resolvePrivate(record, &deltaBuffer); err != nil {
@@ -68,7 +69,8 @@ func (resolver *Resolver) AddRecord(record *world.Record) error {
 	}
 	resolver.nextIndex++
 	state.clock, state.publicStep, state.privateStep = record.GetLastStep(), record.Public.Step, record.Private.Step
-	if resolver.visited = *record; record.IdleStepCount > 1 {
+	resolver.visited = *record
+	if record.IdleStepCount > 1 {
 		state.position, state.idle = record.Position, record.Idle
 		state.idle.Path = bytes.Clone(record.Idle.Path)
 		resolver.visited.IdleStepCount, resolver.visited.Idle.Path = 1, nil

@@ -26,7 +26,8 @@ func (latest *agentValues) resolvePublic(record *world.Record) {
 func (latest *agentValues) resolvePrivate(record *world.Record, buffer *[]byte) (err error) {
 	private := &record.Private
 	if record.HasDelta() {
-		if *buffer, err = delta.ApplyRecord((*buffer)[:0], latest.private, record); err != nil {
+		*buffer, err = delta.ApplyRecord((*buffer)[:0], latest.private, record)
+		if err != nil {
 			return err
 		}
 		private.Bytes, record.PrivateDelta = *buffer, world.Delta{}

@@ -108,11 +108,13 @@ func printValue(_ string, value any) (any, error) { return convertValue(value) }
 func bindPrinter(printer func(...any) string) func(...any) (string, error) {
 	return func(values ...any) (text string, err error) {
 		for index, value := range values {
-			if values[index], err = convertValue(value); err != nil {
+			values[index], err = convertValue(value)
+			if err != nil {
 				return "", err
 			}
 		}
-		if text = printer(values...); len(text) > maxMessageBytes { // a variable could grow without being written
+		text = printer(values...)
+		if len(text) > maxMessageBytes { // a variable could grow without being written
 			return "", errLongMessage
 		}
 		return text, nil

@@ -105,7 +105,8 @@ type messageBuffer struct {
 }
 
 func (buffer *messageBuffer) Write(text []byte) (int, error) {
-	if buffer.writeCount++; buffer.writeCount > maxWriteCount {
+	buffer.writeCount++
+	if buffer.writeCount > maxWriteCount {
 		return 0, fmt.Errorf("template executes more than %d actions and blocks", maxWriteCount)
 	}
 	if buffer.text.Len()+len(text) > maxMessageBytes {

@@ -192,7 +192,8 @@ func findEnclosingTag(before, after string) string {
 		for _, tag := range tagPattern.FindAllStringSubmatch(text, -1) {
 			name := strings.ToLower(tag[2] + tag[4])
 			names = append(names, name)
-			if depths[name]++; tag[1]+tag[3] == "/" {
+			depths[name]++
+			if tag[1]+tag[3] == "/" {
 				depths[name] -= 2
 			}
 		}
