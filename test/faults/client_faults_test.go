@@ -155,8 +155,7 @@ func crashDuringSubmit(h *harness, crash func(killClient func())) {
 func pauseRunAcrossFailover(h *harness) {
 	h.recorder.RecordOutage(func() {
 		h.controlRun("pause")
-		// Requests that were sent before the pause may still be in a proxy.
-		time.Sleep(time.Second)
+		h.waitForStartedCalls()
 		callCount := h.recorder.GetFrontier().CallCount
 		restartProcess(h, h.findLeader())
 		sleepThroughTimeouts()

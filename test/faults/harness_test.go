@@ -300,6 +300,13 @@ func (h *harness) requireProgress() {
 	})
 }
 
+// waitForStartedCalls waits until the history has every call that a worker has started.
+func (h *harness) waitForStartedCalls() {
+	h.t.Helper()
+	requestCount := h.WaitForModelRequests()
+	h.WaitUntil("every request is recorded", func() bool { return h.recorder.GetFrontier().CallCount >= requestCount })
+}
+
 // allowDuplicates lifts the limit for a fault that has no promise about duplicate
 // calls. Every worker may count as crashed once, together with the coordinator.
 func (h *harness) allowDuplicates() {

@@ -114,8 +114,11 @@ func rollBackDisks(
 	for _, server := range changed {
 		replace(server)
 	}
-	// Requests that were sent before the crash may still be in a proxy.
-	time.Sleep(time.Second)
+	if len(stopped) < len(h.Servers) {
+		// The coordinator may still run, and start the steps that were ready. No status shows the last of them.
+		time.Sleep(time.Second)
+	}
+	h.waitForStartedCalls()
 	h.recorder.RecordRollback(keptStep)
 	callCount = h.recorder.GetFrontier().CallCount
 	startProcesses(stopped...)

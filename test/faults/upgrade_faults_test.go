@@ -4,7 +4,6 @@ package faults
 
 import (
 	"slices"
-	"time"
 
 	"outstep/test/faults/cluster"
 )
@@ -53,8 +52,7 @@ func stopFirstRelease(h *harness) {
 func killFirstRelease(h *harness, runningServers []*cluster.Process) {
 	h.allowOneDuplicatePerAgent()
 	cluster.Kill(slices.Concat(runningServers, h.Workers)...)
-	// Requests that were sent before the crash may still be in a proxy.
-	time.Sleep(time.Second)
+	h.waitForStartedCalls()
 	h.recorder.RecordUpgrade(true)
 }
 

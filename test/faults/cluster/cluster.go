@@ -201,7 +201,7 @@ func (cluster *Cluster) StartWorkers(count int) {
 			}
 		}
 		worker.modelLink = cluster.addLink()
-		worker.modelAddress = cluster.StartHTTPServer(cluster.config.NewModelHandler(worker.Name))
+		worker.modelServer = cluster.startModelServer(cluster.config.NewModelHandler(worker.Name))
 		worker.buildCommand = func() *exec.Cmd { return cluster.buildWorkerCommand(worker) }
 		cluster.openLinks(worker)
 		worker.Start()
@@ -226,12 +226,15 @@ func (cluster *Cluster) buildWorkerCommand(worker *Process) *exec.Cmd {
 
 // StartHTTPServer serves handler until the test ends, and returns its address.
 func (cluster *Cluster) StartHTTPServer(handler http.Handler) string {
+	return cluster.serveHTTP(&http.Server{Handler: handler}).Addr().String()
+}
+
+func (cluster *Cluster) serveHTTP(server *http.Server) net.Listener {
 	listener, err := net.Listen("tcp", cluster.allocateAddress())
 	require.NoError(cluster.t, err)
-	server := &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }()
 	cluster.t.Cleanup(func() { _ = server.Close() })
-	return listener.Addr().String()
+	return listener
 }
 
 // StartStub starts the product's stub service and returns its URL.

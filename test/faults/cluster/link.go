@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -16,8 +17,9 @@ type link struct {
 	mutex   sync.Mutex
 	changed *sync.Cond
 	// listener is nil while the link is closed, so that connections are refused.
-	listener    net.Listener
-	connections map[net.Conn]struct{}
+	listener net.Listener
+	// connections has the number of bytes that each accepted connection has forwarded to the target.
+	connections map[net.Conn]*atomic.Uint64
 	// blocked is indexed by direction. Blocked bytes are delivered after healing, as TCP retransmission does.
 	blocked [2]bool
 }
@@ -30,7 +32,7 @@ const (
 )
 
 func newLink(address string) *link {
-	link := &link{address: address, connections: map[net.Conn]struct{}{}}
+	link := &link{address: address, connections: map[net.Conn]*atomic.Uint64{}}
 	link.changed = sync.NewCond(&link.mutex)
 	return link
 }
@@ -53,7 +55,9 @@ func (link *link) open(target string) error {
 			if err != nil {
 				return
 			}
-			go link.forwardConnection(connection, target)
+			forwardedBytes := new(atomic.Uint64)
+			link.update(func() { link.connections[connection] = forwardedBytes })
+			go link.forwardConnection(connection, target, forwardedBytes)
 		}
 	}()
 	return nil
@@ -101,9 +105,8 @@ func (link *link) waitUntilUnblocked(required direction) {
 	}
 }
 
-func (link *link) forwardConnection(inbound net.Conn, target string) {
+func (link *link) forwardConnection(inbound net.Conn, target string, forwardedBytes *atomic.Uint64) {
 	defer inbound.Close()
-	link.update(func() { link.connections[inbound] = struct{}{} })
 	defer link.update(func() { delete(link.connections, inbound) })
 	// A TCP handshake needs both directions.
 	link.waitUntilUnblocked(toTarget)
@@ -112,12 +115,12 @@ func (link *link) forwardConnection(inbound net.Conn, target string) {
 	if err != nil {
 		return
 	}
-	go link.copyBytes(outbound, inbound, toTarget)
-	link.copyBytes(inbound, outbound, toDialer)
+	go link.copyBytes(outbound, inbound, toTarget, forwardedBytes)
+	link.copyBytes(inbound, outbound, toDialer, new(atomic.Uint64))
 }
 
 // copyBytes also delays the end of the stream while flow is blocked.
-func (link *link) copyBytes(destination io.WriteCloser, source io.Reader, flow direction) {
+func (link *link) copyBytes(destination io.WriteCloser, source io.Reader, flow direction, copiedBytes *atomic.Uint64) {
 	defer destination.Close()
 	buffer := make([]byte, 32<<10)
 	for {
@@ -126,5 +129,6 @@ func (link *link) copyBytes(destination io.WriteCloser, source io.Reader, flow d
 		if _, err := destination.Write(buffer[:count]); err != nil || readError != nil {
 			return
 		}
+		copiedBytes.Add(uint64(count))
 	}
 }

@@ -85,7 +85,7 @@ func (cluster *Cluster) HealNetwork() {
 }
 
 func (cluster *Cluster) openLinks(worker *Process) {
-	require.NoError(cluster.t, worker.modelLink.open(worker.modelAddress))
+	require.NoError(cluster.t, worker.modelLink.open(worker.modelServer.listener.Addr().String()))
 	cluster.openServerLinks(worker)
 }
 

@@ -30,7 +30,7 @@ type Process struct {
 	// inboundLinks holds the link on which each other process dials this one.
 	inboundLinks map[*Process]*link
 	modelLink    *link
-	modelAddress string
+	modelServer  *modelServer
 	buildCommand func() *exec.Cmd
 
 	command *exec.Cmd
