@@ -38,10 +38,15 @@ var jointCrashCases = []targetedFault{
 		listPlazas(varyingModel, oneOnThree)},
 }
 
-// crashCoordinatorAndWorker leaves no coordinator that has seen the worker's session end.
+// crashCoordinatorAndWorker leaves no coordinator that has seen the worker's session end. The second crash
+// would restart the timeout of a worker that is still awaited.
 func crashCoordinatorAndWorker(h *harness) {
 	h.allowOneDuplicatePerAgent()
-	killServers(h, h.findLeader(), h.Workers[0])
+	crashed := []*cluster.Process{h.findLeader(), h.Workers[0]}
+	cluster.Kill(crashed...)
+	startProcesses(crashed...)
+	time.Sleep(time.Second)
+	killServer(h, h.findLeader())
 }
 
 // loseCoordinator sends signal to the coordinator, and returns it once its replicas have been rebuilt elsewhere.
