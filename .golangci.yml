@@ -31,6 +31,7 @@ linters:
             - {pkg: outstep/internal/contexts, desc: *pure}
             - {pkg: outstep/internal/filelimit, desc: *pure}
             - {pkg: outstep/internal/forkjoin, desc: *pure}
+            - {pkg: outstep/internal/logbuffer, desc: *pure}
             - {pkg: outstep/internal/rpc, desc: *pure}
         world:
           list-mode: lax
@@ -75,6 +76,7 @@ linters:
             - "**/internal/cpucache/**"
             - "**/internal/filelimit/**"
             - "**/internal/forkjoin/**"
+            - "**/internal/logbuffer/**"
             - "!$test"
           deny: *other-layers
         rpc:

@@ -16,6 +16,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [prefetch](prefetch.md): hiding the round trip between two calls of a slot.
 - [idle-steps](idle-steps.md): deriving steps without calls, and when to save them.
 - [failover](failover.md): loading a run beside the others, and a standby for large ones.
+- [crashed-workers](crashed-workers.md): not waiting for a worker that died while there was no coordinator.
 - [hedging](hedging.md): which slow calls to duplicate within a budget.
 - [prediction](prediction.md): starting a blocked step on a predicted input.
 
@@ -47,6 +48,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [membership](membership.md): the cluster map, joining, healing, balancing and a lost majority.
 - [cluster-identity](cluster-identity.md): a second cluster on emptied servers, newer directories that are put back, and majorities on both sides of a partition.
 - [lost-disks](lost-disks.md): detecting an empty, copied or rolled-back disk, and the recovery protocol that raft-membership replaced.
+- [hung-disks](hung-disks.md): telling a hung disk from slow ones and a busy CPU, and suspending its replicas.
 - [raft-membership](raft-membership.md): a Raft id for each disk, configuration changes, and losing a majority.
 - [history-integrity](history-integrity.md): never continuing from steps that a rollback discarded.
 - [backup](backup.md): copying a run consistently while it advances.

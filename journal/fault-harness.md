@@ -100,12 +100,13 @@ Findings, on a machine with a load average of 60 to 130 on 32 cores:
 | Three retired servers, restarted on empty disks, stopped the run. | They created a new cluster at the only addresses that the workers were given, and the workers followed it. A removed server's address now leads to no other cluster. Readers get 404 from the new cluster, so this is a unit test and no case. |
 | `observe` saw saving stop for good after 80 s, on a version with a leak in the leaders' proposal budget. | Of the cases, only one with 2,000 agents stalled. The others save too little. |
 
-Three expectations were wrong:
+Two expectations were wrong:
 
 - A removed server cannot learn of its removal if every peer that it knows has left too. It must then only stay out of the way.
 - After a recovery to two servers, a shard keeps a vacant third member, so it does not settle until a server is added.
-- The 2 s limit was at first applied to the random overlapping faults too. One of 12 runs with other seeds needed 2.9 s after the end of an
-  outage of a majority, in which a worker had been killed. These two cases now have the 20 s limit of the same faults without healing.
+
+One of 12 runs of the random overlapping faults needed 2.9 s. We took the 2 s limit for a third wrong expectation and raised it, which
+hid [a fault](crashed-workers.md). The limit is 2 s again.
 
 In two complete runs after the first fix, one in memory and one on a disk, the longest pause was 1.50 s.
 

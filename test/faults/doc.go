@@ -46,8 +46,11 @@
 // a move, returning old disks, "cluster recover" and upgrades. Besides the checks above, they require that
 // saved_steps rises at least every 2 s and that no call is repeated. The first limit does not apply while a majority
 // is lost or every disk is slow. The second does not apply when saved steps are lost or the first release's workers
-// are killed. Random overlapping faults have neither limit. After each change, the replicas must be balanced, and
-// exactly the voters must have a directory for the shard.
+// are killed. Random overlapping faults have only the first limit, between their rounds. After each change, the
+// replicas must be balanced, and exactly the voters must have a directory for the shard.
+//
+// The cases of -run Membership/hung_ block the writes of one disk, or all its operations, and the server's log. They do
+// so at random moments, during a start and at each phase of a move. Saving may then pause for 3 s.
 //
 // The upgrade cases build the first release from the Git history, and are skipped without it. A server that is
 // added during a case has proxies only toward its --peers. The cases named emptied_* block those, so that the first

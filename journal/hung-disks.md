@@ -1,0 +1,50 @@
+# Treating a hung disk as a failed server
+
+## Problem
+
+Heartbeats, statuses and reports need no disk, so a server whose disk hung looked healthy. Its only remedy was the handover of a slow
+leader. That waits for the end of a configuration change, which a hung leader cannot apply, and for a successor that has not been slow for a
+minute. So `fsfreeze` during a move stalled the shard until the disk returned, and the third of three leaders that were frozen in turn stalled
+it for 54 s. The planner counted the server as up, so nothing was healed, and `cluster decommission` waited for it to delete its files.
+
+## Options
+
+| Question | Choice | Not built, and why |
+| --- | --- | --- |
+| What is timed? | Each write of a Raft log, and a probe that overwrites and syncs one small file four times a second | Log writes alone miss a server that is idle, is copying a checkpoint or has no replica. Pebble's `WithDiskHealthChecks` checks every 2 s, and the sync of a large table can take seconds on a healthy disk. |
+| When does a disk hang? | A write is pending for 1 s, and for over four times the latency of most peers | A fixed timeout alone. When all disks are slow, each leader in turn would resign. |
+| What does the replica do? | It stops Raft and refuses reads, if the other voters with healthy disks are a quorum | A handover needs a suitable successor, so each state needs its own rule. Stopping needs no write and no peer. |
+| | | An exit needs a supervisor, and a thread that waits for a frozen file system prevents it. A brief hang of shared storage would stop the whole cluster. |
+| What about the log on standard error? | A queue of 8,192 lines, which then drops lines | Nothing else unblocks an event loop that logs. The price is that a panic can lose the last lines. |
+
+The handover of a slow leader remains, for delays from 15 ms to 1 s.
+
+## Results
+
+These are single runs on a 32-core machine with a load average of 100 to 190. No call was repeated in the harness.
+
+| Case | Longest pause in saving |
+| --- | --- |
+| Real `fsfreeze` of the coordinator's ext4 file system, which also had its log | 1.11 s |
+| Four leaders of one shard in turn | 1.10 s |
+| Six hangs of random servers, with three and with five replicas | 0.99 s and 0.90 s |
+| Source, target or another voter, at each phase of a move | 0.35 to 1.12 s |
+
+With the real freeze, `cluster decommission` of the frozen server returned after 1.4 s.
+
+## Wrong guesses
+
+- **Counting ticks would keep a busy CPU from looking like a hung disk.** A goroutine that a timer wakes runs next, but one that returns
+  from a system call waits in the global queue. With 20 busy goroutines on one core, a tick-counting clock still advanced 1.0 to 1.2 s in about
+  1.3 s. Each tick now yields, and so waits in the same queue.
+- **One flag would do.** A disk must stay marked until it is fast again, or one with syncs of 1.5 s alternates between the states. But when all
+  voters' disks return together, the followers can lose the mark before the leader does. So only a write that is overdue now begins a suspension.
+- **The next leader always commits within 2 s.** In the simulation, the previous leader had just returned and needed a checkpoint before the
+  quorum was complete. That took 2.06 s.
+
+## Limits
+
+- A hang that affects only reads, or only files other than the log and the probe, is not detected. A leader that cannot apply entries for that
+  reason still depends on the handover.
+- A server whose disk hangs before it has opened its directory accepts no connection, and is shown as down.
+- If half of a server's peers are as slow, it is shown as hung and not ready, but keeps its replicas.
