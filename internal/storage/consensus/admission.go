@@ -20,7 +20,8 @@ const (
 
 func (t *sessionTable) updateAdmission(peer *peer) {
 	if admission := t.validatePeer(peer); admission != peer.admission {
-		if peer.admission, peer.isStatusDue = admission, true; admission != admissionGranted {
+		peer.admission, peer.isStatusDue = admission, true
+		if admission != admissionGranted {
 			t.self.logger.Warn("refusing a peer because of the state of its disk",
 				"peer", peer.nodeID, "admission", admission)
 		}

@@ -40,7 +40,8 @@ func hasQuorum(configuration *pb.ShardConfiguration, matches func(voter *pb.Shar
 	voterCount, matchCount := 0, 0
 	for _, member := range configuration.GetMembers() {
 		if member.IsVoter {
-			if voterCount++; matches(member) {
+			voterCount++
+			if matches(member) {
 				matchCount++
 			}
 		}
@@ -75,7 +76,8 @@ func describeChange(previous, next *pb.ShardConfiguration) *raftpb.ConfChange {
 // encodeChange returns an entry without index and term.
 func encodeChange(change *raftpb.ConfChange, next *pb.ShardConfiguration) (entry *raftpb.Entry, err error) {
 	entry = &raftpb.Entry{Type: raftpb.EntryConfChange.Enum()}
-	if change.Context, err = proto.Marshal(next); err == nil {
+	change.Context, err = proto.Marshal(next)
+	if err == nil {
 		entry.Data, err = proto.Marshal(change)
 	}
 	return entry, err

@@ -118,7 +118,8 @@ func (c *Core) SetTime(now time.Duration) {
 // SetPlacement gives the nodes toward which the shard moves.
 func (c *Core) SetPlacement(placement Placement) {
 	isFirst := !c.self.placement.isKnown() && placement.isKnown()
-	if c.self.placement, c.isReviewDue = placement, true; isFirst {
+	c.self.placement, c.isReviewDue = placement, true
+	if isFirst {
 		c.election.scheduleCampaign()
 	}
 }
@@ -211,7 +212,8 @@ func (c *Core) TakeOutput() Output {
 		c.isReviewDue = false
 		c.reviewMembership()
 	}
-	if c.restartRaftIfDue(); c.self.node != nil {
+	c.restartRaftIfDue()
+	if c.self.node != nil {
 		if c.writer.isIdle() {
 			c.election.campaignIfDue()
 		}

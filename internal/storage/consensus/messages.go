@@ -118,7 +118,8 @@ func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
 			c.election.scheduleCampaign() // A split vote need not wait for the election timeout.
 		}
 	case raftpb.MsgTimeoutNow:
-		if c.drainReady(); !c.election.mayCampaign() {
+		c.drainReady()
+		if !c.election.mayCampaign() {
 			return
 		}
 	case raftpb.MsgApp:

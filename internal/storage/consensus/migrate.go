@@ -20,7 +20,8 @@ func migrateLog(contents raftlog.Contents, nodeID uint64) raftlog.Contents {
 		members = append(members, &pb.ShardMember{RaftId: peer.RaftId, NodeId: peer.RaftId, IsVoter: true})
 	}
 	history.Configurations = []*pb.ShardConfiguration{{Members: members}}
-	if state.Watermarks = state.LegacyPeers; state.LegacyIsVoter {
+	state.Watermarks = state.LegacyPeers
+	if state.LegacyIsVoter {
 		state.RaftId = nodeID
 	}
 	contents.State, contents.History = state, history

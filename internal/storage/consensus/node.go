@@ -58,7 +58,8 @@ func (c *Core) stopRaft() {
 func (c *Core) restartRaftIfDue() {
 	if c.isRestartDue {
 		hadLeader := c.self.leader != raft.None
-		if c.stopRaft(); hadLeader {
+		c.stopRaft()
+		if hadLeader {
 			c.election.postponeCampaign()
 		}
 	}
@@ -146,7 +147,8 @@ func (c *Core) applyChanges(entries []*raftpb.Entry) {
 			continue
 		}
 		previous, next := c.self.configuration, c.self.log.findConfiguration(entry.GetIndex())
-		if c.isRestartDue = previous == nil || next.EpochId != 0; !c.isRestartDue {
+		c.isRestartDue = previous == nil || next.EpochId != 0
+		if !c.isRestartDue {
 			c.self.node.ApplyConfChange(describeChange(previous, next))
 			c.self.configuration = next
 		}

@@ -62,7 +62,8 @@ func (q *readQueue) stopServing() {
 }
 
 func (q *readQueue) observeLeader() {
-	if q.isCaughtUp, q.resendTick = false, q.self.tick; q.self.leader != raft.None {
+	q.isCaughtUp, q.resendTick = false, q.self.tick
+	if q.self.leader != raft.None {
 		q.leaderTick = q.self.tick
 	}
 }
@@ -74,7 +75,8 @@ func (q *readQueue) submitQueued() {
 	if !q.isCaughtUp && !q.isCheckingCatchUp && q.self.isVoter() {
 		q.isCheckingCatchUp = true
 		q.add(func(err error) {
-			if q.isCheckingCatchUp = false; err == nil && q.self.isVoter() && q.self.leader != raft.None {
+			q.isCheckingCatchUp = false
+			if err == nil && q.self.isVoter() && q.self.leader != raft.None {
 				q.startServing()
 			}
 		})

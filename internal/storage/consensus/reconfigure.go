@@ -54,7 +54,8 @@ func planChange(members []memberState, joiners []*pb.ShardMember, desiredCount i
 	for _, member := range members {
 		switch {
 		case member.IsVoter:
-			if voterCount++; member.health >= memberCurrent {
+			voterCount++
+			if member.health >= memberCurrent {
 				currentCount++
 			}
 			if member.isSurplus && (outgoing == nil || member.health < outgoing.health) {

@@ -174,7 +174,8 @@ func (t *sessionTable) acceptStatus(message *pb.ReplicaMessage) *peer {
 		peer.raftID, peer.acknowledgedIndex, peer.heldResponse, peer.isStatusDue = message.FromRaftId, 0, nil, true
 	}
 	peer.status, peer.statusTick = status, t.self.tick
-	if t.updateAdmission(peer); peer.admission == admissionGranted {
+	t.updateAdmission(peer)
+	if peer.admission == admissionGranted {
 		t.watermarks.advance(peer, message.Sequence)
 	}
 	if message.ToBoot == t.self.bootID && message.ToRaftId == t.self.raftID {

@@ -229,7 +229,8 @@ func (p *planner) chooseBalancingMove(index int) move {
 // tryMove starts the cheapest move from one of sources to one of targets, and reports whether there is one.
 func (p *planner) tryMove(index int, sources, targets []uint64) bool {
 	best, exists := p.chooseMove(index, sources, targets)
-	if exists = exists && p.keepsMajority(best); exists {
+	exists = exists && p.keepsMajority(best)
+	if exists {
 		p.applyMove(best)
 	}
 	return exists

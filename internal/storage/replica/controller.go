@@ -77,7 +77,8 @@ func (c *controller[M]) commitMap(ctx context.Context, change *pb.MembershipChan
 		return nil, err
 	}
 	result := make(chan error, 1)
-	if group.Propose(leader.Term, data, func(err error) { result <- err }); <-result != nil {
+	group.Propose(leader.Term, data, func(err error) { result <- err })
+	if <-result != nil {
 		return nil, errNotController
 	}
 	c.host.reporter.adoptMap(next)

@@ -177,7 +177,8 @@ func (g *Group[M]) runTasks(ctx context.Context, tasks []consensus.Task) error {
 		case consensus.DiscardCheckpoint:
 			err = g.machines.discardFetched()
 		case consensus.ApplyEntries:
-			if err = g.loadTask(ctx, &task); err != nil {
+			err = g.loadTask(ctx, &task)
+			if err != nil {
 				break
 			}
 			for _, entry := range task.Entries {

@@ -120,7 +120,8 @@ func (r *reporter[M]) publishState(state *placement.State) (err error) {
 	previous := r.state.Load()
 	hasNewAddresses := !maps.Equal(state.Addresses, previous.Addresses)
 	if hasNewAddresses || state.ExpectedReplicaCount != previous.ExpectedReplicaCount {
-		if r.maxReplicaCount, err = r.host.config.Resize(len(state.Addresses), state.ExpectedReplicaCount); err != nil {
+		r.maxReplicaCount, err = r.host.config.Resize(len(state.Addresses), state.ExpectedReplicaCount)
+		if err != nil {
 			return err
 		}
 	}
