@@ -20,7 +20,7 @@ var plantedStorageBugs = []struct{ name, file, original, replacement, testPackag
 	},
 	{
 		"suspension without a quorum of others", "consensus/suspension.go",
-		" && hasQuorum(c.roster.newest, c.isHealthyPeer)", "",
+		" && hasQuorum(c.memberView.newest, c.isHealthyPeer)", "",
 		".", "TestHungDisk_VerySlowDiskKeepsVotingWhileTheQuorumNeedsIt",
 	},
 	{

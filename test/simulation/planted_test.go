@@ -161,7 +161,8 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"membership: deletion on the word of the map", "storage/consensus/core.go",
-		"case c.roster.isObsolete():", "case c.self.placement.isKnown() && !c.self.placement.includes(c.self.nodeID):",
+		"case c.memberView.isObsolete():",
+		"case c.self.placement.isKnown() && !c.self.placement.includes(c.self.nodeID):",
 		"early deletion",
 	},
 	{
@@ -170,7 +171,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"membership: removed Raft id is kept", "storage/consensus/core.go",
-		"case c.roster.isExpelled():", "case false:", "no progress",
+		"case c.memberView.isRaftIDRemoved():", "case false:", "no progress",
 	},
 	{
 		"membership: commit of a change only from a leader", "storage/consensus/messages.go",

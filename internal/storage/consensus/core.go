@@ -21,14 +21,14 @@ import (
 )
 
 // TickInterval is the period at which the driver calls Tick. Timeouts count
-// ticks, so a process that was paused or starved does not blame its peers.
+// ticks, so a process that was paused or starved does not take its peers for failed.
 const TickInterval = 25 * time.Millisecond
 
 const (
 	ticksPerSecond = int(time.Second / TickInterval)
 	heartbeatTicks = ticksPerSecond / 10
-	// silenceTicks without a message mean that a peer is unreachable.
-	silenceTicks = ticksPerSecond
+	// peerTimeoutTicks without a message mean that a peer is unreachable.
+	peerTimeoutTicks = ticksPerSecond
 	// haltTicks is how long a replica keeps sending its status before it stops.
 	haltTicks = ticksPerSecond
 )
@@ -44,13 +44,13 @@ type Core struct {
 	proposals    *proposalQueue
 	reads        *readQueue
 	fetcher      *checkpointFetcher
-	roster       *roster
+	memberView   *memberView
 	handover     *handoverPolicy
 	election     *electionTimer
 	reconfigurer *reconfigurer
 	founding     *founding
 
-	// isReviewDue keeps reviewMembership off the path of ordinary entries.
+	// isReviewDue is set by the events that can affect the membership, so that appends skip reviewMembership.
 	isReviewDue bool
 	// isRestartDue holds if an issued entry has a configuration that no single change leads to.
 	isRestartDue bool
@@ -92,12 +92,12 @@ func New(config Config) (*Core, error) {
 	c.proposals = &proposalQueue{self: self, applier: c.applier}
 	c.reads = &readQueue{self: self, applier: c.applier, lastID: config.BootID}
 	c.fetcher = &checkpointFetcher{self: self, sessions: c.sessions, writer: c.writer, applier: c.applier}
-	c.roster = &roster{self: self, sessions: c.sessions}
+	c.memberView = &memberView{self: self, sessions: c.sessions}
 	c.handover = &handoverPolicy{self: self, sessions: c.sessions, isRebalancing: config.Rebalance}
 	c.election = newElectionTimer(self, c.sessions, c.handover, hasInheritedID)
-	c.reconfigurer = &reconfigurer{self: self, sessions: c.sessions, roster: c.roster, handover: c.handover}
-	c.founding = &founding{self: self, sessions: c.sessions, roster: c.roster}
-	c.roster.refresh()
+	c.reconfigurer = &reconfigurer{self: self, sessions: c.sessions, memberView: c.memberView, handover: c.handover}
+	c.founding = &founding{self: self, sessions: c.sessions, memberView: c.memberView}
+	c.memberView.refresh()
 	c.startRaft()
 	return c, nil
 }
@@ -198,7 +198,7 @@ func (c *Core) Tick() {
 	c.writer.releaseEntries(c.sessions.getReplicatedIndex(), c.applier.issuedIndex, c.applier.flushedIndex)
 	c.writer.saveStateIfDue()
 	c.fetcher.discardIfObsolete()
-	c.founding.logObstacle()
+	c.founding.logWaitReason()
 	c.handover.observeDelays(c.writer.getDelay(), c.applier.getDelay())
 	c.tickRaft()
 	c.replaceLostStateMachine()
@@ -235,7 +235,7 @@ func (c *Core) TakeOutput() Output {
 // GetStatus returns the state as of the latest TakeOutput.
 func (c *Core) GetStatus() Status {
 	groupID := getGroupID(c.self.log.history, c.self.commit)
-	return Status{Membership: c.roster.membership, Role: Role{
+	return Status{Membership: c.memberView.membership, Role: Role{
 		Term:           c.self.term,
 		Leader:         c.self.leaderNodeID,
 		GroupID:        groupID,
@@ -259,15 +259,15 @@ func (c *Core) isLeading() bool {
 
 // reviewMembership takes the next step, if any, toward a group on the desired nodes.
 func (c *Core) reviewMembership() {
-	c.roster.refresh()
+	c.memberView.refresh()
 	c.updateSuspension()
 	switch {
-	case c.roster.isObsolete():
+	case c.memberView.isObsolete():
 		c.self.logger.Info("this replica was removed from the shard")
 		c.leaveGroup()
 		c.isRemoved = true
 		return
-	case c.roster.isExpelled():
+	case c.memberView.isRaftIDRemoved():
 		c.retireRaftID()
 	case c.isLeading() && c.self.log.getLastConfiguration().GetIndex() <= c.applier.appliedIndex:
 		c.reconfigurer.proposeNextChange()
@@ -282,12 +282,12 @@ func (c *Core) reviewMembership() {
 	}
 }
 
-// retireRaftID makes the replica a new member with a head start: its log is one that a learner could have received.
-// Raft restarts only once the new id is durable.
+// retireRaftID gives the replica a new Raft id. It keeps its log, which is safe because a new learner could have
+// received the same entries. Raft restarts only once the new id is durable.
 func (c *Core) retireRaftID() {
 	c.leaveGroup()
 	c.self.raftID = c.self.drawRaftID()
-	c.election.trustDisk()
+	c.election.endRollbackCheck()
 	c.founding.reset()
 	c.writer.issueWrite(nil)
 	c.sessions.announceStatus()
@@ -299,7 +299,7 @@ func (c *Core) foundEpoch(epochID uint64) {
 	entry, err := c.founding.makeEntry(epochID)
 	c.self.failOnError(err)
 	c.self.term, c.self.vote, c.self.commit = entry.GetTerm(), c.self.raftID, entry.GetIndex()
-	c.writer.savePromise([]*raftpb.Entry{entry})
+	c.writer.issueSequencedWrite([]*raftpb.Entry{entry})
 	c.election.campaignNow()
 }
 

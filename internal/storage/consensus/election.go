@@ -7,8 +7,8 @@ import "go.etcd.io/raft/v3"
 // A follower ignores candidates for as long as it knows a leader.
 
 const (
-	// staggerTicks separates the campaigns of the replicas, to avoid split votes.
-	staggerTicks = 2
+	// campaignOffsetTicks separates the campaigns of the replicas, to avoid split votes.
+	campaignOffsetTicks = 2
 	// retryTicks separates pre-votes, which change no state and can be frequent.
 	retryTicks = 4
 	// An election that does not end gets twice the time, up to maxElectionTicks,
@@ -27,9 +27,10 @@ type electionTimer struct {
 
 	campaignTick  int
 	electionTicks int
-	// Before trustTick the disk may yet turn out to be rolled back.
-	trustTick int
-	// yieldedTerm is the latest term that was left to a rival. isYielding holds from then until the next campaign.
+	// Before rollbackCheckEndTick a peer may still report that this disk was rolled back.
+	rollbackCheckEndTick int
+	// yieldedTerm is the latest term in which this replica abandoned its campaign for another pre-candidate.
+	// isYielding holds from then until its next campaign.
 	yieldedTerm uint64
 	isYielding  bool
 }
@@ -39,15 +40,15 @@ func newElectionTimer(
 ) *electionTimer {
 	timer := &electionTimer{self: self, sessions: sessions, handover: handover}
 	if hasInheritedID {
-		timer.trustTick = startupTicks
+		timer.rollbackCheckEndTick = startupTicks
 	}
 	timer.scheduleCampaign()
 	return timer
 }
 
-// trustDisk is called for a new Raft id, which has no promises to forget.
-func (e *electionTimer) trustDisk() {
-	e.trustTick = 0
+// endRollbackCheck is called for a new Raft id, which has no vote or acknowledgment that a rollback could lose.
+func (e *electionTimer) endRollbackCheck() {
+	e.rollbackCheckEndTick = 0
 }
 
 // mayVoteFor reports whether Raft may consider a candidate whose log ends at last.
@@ -55,7 +56,7 @@ func (e *electionTimer) trustDisk() {
 // After a start, every other voter must have checked the disk, and the candidate must reach their logs. The second
 // condition covers a rollback by one write that no peer has heard of, as a leader's last write can be.
 func (e *electionTimer) mayVoteFor(last position) bool {
-	if e.self.tick >= e.trustTick {
+	if e.self.tick >= e.rollbackCheckEndTick {
 		return true
 	}
 	for _, member := range e.self.getCommittedConfiguration().GetMembers() {
@@ -80,7 +81,7 @@ func (e *electionTimer) forgetLeader() {
 	}
 }
 
-// scheduleCampaign orders the replicas by preference, without the lost leader.
+// scheduleCampaign delays each replica by its rank among the desired nodes, not counting the previous leader.
 func (e *electionTimer) scheduleCampaign() {
 	placement := e.self.placement
 	rank := placement.getRank(e.self.nodeID)
@@ -93,22 +94,22 @@ func (e *electionTimer) scheduleCampaign() {
 	if e.handover.wasSlow() || e.self.isLeader() {
 		rank += max(len(placement.Nodes), MinReplicaCount)
 	}
-	e.campaignTick = e.self.tick + 1 + rank*staggerTicks
+	e.campaignTick = e.self.tick + 1 + rank*campaignOffsetTicks
 }
 
 // postponeCampaign leaves time for an election in progress, or for a leader to be heard again.
 func (e *electionTimer) postponeCampaign() {
 	storageTicks := int(4 * e.handover.storageDelay / TickInterval)
-	e.electionTicks = min(max(2*e.electionTicks, silenceTicks/2, storageTicks), maxElectionTicks)
+	e.electionTicks = min(max(2*e.electionTicks, peerTimeoutTicks/2, storageTicks), maxElectionTicks)
 	e.campaignTick = e.self.tick + e.electionTicks + e.self.random.IntN(e.electionTicks)
 }
 
-// observeRival avoids split votes. Pre-candidates grant each other's requests, so all would become candidates. Instead
-// a replica gives up its campaign for a rival that began first, has a greater log, or has an equal log and is
-// preferred. It does so once in a term, because the rival may be unable to win.
-func (e *electionTimer) observeRival(rival *peer, term uint64, last position) {
+// observePreCandidate avoids split votes. Pre-candidates grant each other's requests, so all would become candidates.
+// Instead a replica abandons its campaign if other began first, has a greater log, or has an equal log and is
+// preferred. It does so once in a term, because other may be unable to win.
+func (e *electionTimer) observePreCandidate(other *peer, term uint64, last position) {
 	self, own := e.self, e.self.log.getPosition()
-	isPreferred := self.placement.getRank(self.nodeID) < self.placement.getRank(rival.nodeID)
+	isPreferred := self.placement.getRank(self.nodeID) < self.placement.getRank(other.nodeID)
 	if self.leader != raft.None || term <= max(self.term, e.yieldedTerm) || last.isBefore(own) ||
 		last == own && isPreferred && self.raftState == raft.StatePreCandidate {
 		return

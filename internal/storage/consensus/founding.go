@@ -43,9 +43,9 @@ const logIntervalTicks = 5 * ticksPerSecond
 // That majority can be one lost disk and voters that lag, none of which knows the voter with the last entries. Hence
 // the possible holders, which come from outside the shard.
 type founding struct {
-	self     *localReplica
-	sessions *sessionTable
-	roster   *roster
+	self       *localReplica
+	sessions   *sessionTable
+	memberView *memberView
 
 	// These are 0 or as in pb.ReplicaStatus.
 	founder, proposedEpochID, acceptedEpochID uint64
@@ -66,7 +66,7 @@ func (f *founding) reset() {
 }
 
 func (f *founding) observeLossOfLeader() {
-	f.earliestTick = f.self.tick + silenceTicks/2
+	f.earliestTick = f.self.tick + peerTimeoutTicks/2
 }
 
 func (f *founding) describeState(status *pb.ReplicaStatus) {
@@ -81,7 +81,7 @@ func (f *founding) chooseStep() (step foundingStep, epochID uint64) {
 	if f.self.leader != raft.None {
 		f.reset()
 	} else {
-		f.sessions.requireNodes(slices.Concat(f.roster.listRequiredNodes(), f.self.placement.PossibleHolders))
+		f.sessions.requireNodes(slices.Concat(f.memberView.listRequiredNodes(), f.self.placement.PossibleHolders))
 	}
 	if founder := f.chooseFounder(); founder != f.founder {
 		f.founder = founder
@@ -130,7 +130,7 @@ func (f *founding) listMissingNodes() (nodeIDs []uint64) {
 
 // isElectable reports whether a quorum of the live voters would vote for this replica.
 func (f *founding) isElectable() bool {
-	self, newest := f.self, f.roster.newest
+	self, newest := f.self, f.memberView.newest
 	return newest == self.getCommittedConfiguration() && findMember(newest, self.raftID).GetIsVoter() &&
 		hasQuorum(newest, func(voter *pb.ShardMember) bool {
 			peer := f.sessions.findByRaftID(voter.RaftId)
@@ -201,8 +201,8 @@ func (f *founding) makeEntry(epochID uint64) (*raftpb.Entry, error) {
 	return entry, err
 }
 
-// logObstacle periodically explains why a replica without a Raft group cannot proceed.
-func (f *founding) logObstacle() {
+// logWaitReason periodically explains why a replica without a Raft group cannot proceed.
+func (f *founding) logWaitReason() {
 	self := f.self
 	if self.tick%logIntervalTicks != 0 || self.leader != raft.None || self.isMember() || !self.placement.isKnown() {
 		return
@@ -210,7 +210,7 @@ func (f *founding) logObstacle() {
 	if missingNodes := f.listMissingNodes(); len(missingNodes) > 0 {
 		self.logger.Warn("the replica is new, copied or restored; waiting for a leader, or else for all peers",
 			"missing_peers", missingNodes)
-	} else if f.roster.newest == nil {
+	} else if f.memberView.newest == nil {
 		self.logger.Warn("all replicas are empty; " +
 			"a shard is created only when every server is reachable and none knows it to have existed")
 	}

@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// A leader applies only what its own log holds durably, so its storage sets the
-// pace of the shard. It hands over if its storage delay stays above
+// A leader applies only what its own log holds durably, so its storage limits the
+// throughput of the shard. It hands over if its storage delay stays above
 // minSlowDelay and slowFactor times that of a quorum of followers for slowTimeoutTicks.
 const (
 	minSlowDelay     = 15 * time.Millisecond
@@ -18,7 +18,7 @@ const (
 	slowTimeoutTicks = ticksPerSecond
 	// applyDelayDivisor discounts the delay of applying, which also grows with CPU load.
 	applyDelayDivisor = 16
-	// slowPenaltyTicks is how long leadership then stays away, so that it cannot oscillate.
+	// slowPenaltyTicks is how long the replica then ranks last as a successor, so that leadership cannot oscillate.
 	slowPenaltyTicks = 60 * ticksPerSecond
 	// rebalanceTimeoutTicks is how long the preferred leader must keep up before it leads again.
 	rebalanceTimeoutTicks = 3 * ticksPerSecond
@@ -37,7 +37,7 @@ type handoverPolicy struct {
 	// slowTicks and rebalanceTicks count for how long each condition has held.
 	slowTicks, rebalanceTicks int
 	slowUntilTick             int
-	// retryTick spaces the attempts of a leader that is moving, since each blocks proposals until it times out.
+	// retryTick delays the next handOverToDesiredNode, since a failed handover blocks proposals until it times out.
 	retryTick int
 	// recentCommit is the commit index of one heartbeat interval ago.
 	recentCommit uint64
@@ -62,7 +62,7 @@ func (h *handoverPolicy) wasSlow() bool {
 	return h.self.tick < h.slowUntilTick
 }
 
-func (h *handoverPolicy) resetStreaks() {
+func (h *handoverPolicy) resetTimers() {
 	h.slowTicks, h.rebalanceTicks = 0, 0
 }
 
@@ -132,11 +132,11 @@ func (h *handoverPolicy) isSlow(successors []*peer) bool {
 
 func (h *handoverPolicy) considerHandover() {
 	successors := h.listSuccessors()
-	isMisplaced := h.isRebalancing && len(successors) > 0 && h.self.placement.isKnown() &&
+	shouldRebalance := h.isRebalancing && len(successors) > 0 && h.self.placement.isKnown() &&
 		successors[0].nodeID == h.self.placement.Nodes[0] &&
 		!successors[0].status.WasSlow && !isMuchSlower(successors[0].getStorageDelay(), h.storageDelay)
-	h.slowTicks = extendStreak(h.slowTicks, h.isSlow(successors))
-	h.rebalanceTicks = extendStreak(h.rebalanceTicks, isMisplaced)
+	h.slowTicks = advanceTimer(h.slowTicks, h.isSlow(successors))
+	h.rebalanceTicks = advanceTimer(h.rebalanceTicks, shouldRebalance)
 
 	switch {
 	case len(successors) == 0 || h.isTransferring() || h.self.log.getLastConfiguration() != h.self.configuration:
@@ -163,7 +163,8 @@ func (h *handoverPolicy) handOverToDesiredNode() {
 	}
 }
 
-func extendStreak(ticks int, holds bool) int {
+// advanceTimer returns for how many ticks a condition has held without interruption.
+func advanceTimer(ticks int, holds bool) int {
 	if !holds {
 		return 0
 	}
@@ -177,6 +178,6 @@ func (h *handoverPolicy) isTransferring() bool {
 func (h *handoverPolicy) transferLeadership(successor *peer, reason string) {
 	h.self.logger.Info("handing over leadership",
 		"successor", successor.nodeID, "reason", reason, "storage_delay", h.storageDelay)
-	h.resetStreaks()
+	h.resetTimers()
 	h.self.node.TransferLeader(successor.raftID)
 }

@@ -31,7 +31,7 @@ type localReplica struct {
 	// isStateLost holds from HandleStateMachineLoss until the applier has installed a checkpoint.
 	isDamaged, isStateLost bool
 
-	// raftID names this disk for as long as it has kept all its promises.
+	// raftID identifies this disk for as long as it has lost no vote or acknowledged entry.
 	raftID uint64
 	// node is nil during a restart of Raft or a suspension, and after a halt or a removal.
 	node *raft.RawNode

@@ -24,7 +24,7 @@ func (c *Core) HandleMessage(message *pb.ReplicaMessage) {
 func (c *Core) HandleDisconnect(nodeID uint64) {
 	c.drainReady()
 	if peer := c.sessions.findByNodeID(nodeID); peer != nil {
-		peer.statusTick = c.self.tick - silenceTicks
+		peer.statusTick = c.self.tick - peerTimeoutTicks
 		if nodeID == c.self.leaderNodeID {
 			c.election.forgetLeader()
 		}
@@ -78,9 +78,9 @@ func (c *Core) handleStatus(message *pb.ReplicaMessage) {
 	}
 }
 
-// learnCommittedChange takes a peer's word that the last change in the log is committed. Raft spreads that only through
-// a leader, and without it none may be electable: the greatest log can be that of a promoted learner that does not know
-// it, or of a voter that still waits for the vote of a removed one.
+// learnCommittedChange commits the last change in the log if a peer reports it as committed. Raft sends commit indexes
+// only from a leader, but an election can depend on this one: the greatest log can belong to a learner that is unaware
+// of its promotion, or to a voter that still waits for the vote of a removed member.
 func (c *Core) learnCommittedChange(committed *pb.ShardConfiguration) {
 	last := c.self.log.getLastConfiguration()
 	if last.GetIndex() > c.self.commit && committed.GetIndex() == last.Index && committed.Term == last.Term {
@@ -91,7 +91,7 @@ func (c *Core) learnCommittedChange(committed *pb.ShardConfiguration) {
 }
 
 func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
-	// A peer sends these two even if it hears nothing from this replica.
+	// A peer sends these two types even if it receives nothing, so they do not show that it is responsive.
 	if message.GetType() != raftpb.MsgPreVote && message.GetType() != raftpb.MsgReadIndex {
 		peer.raftTick = c.self.tick
 	}
@@ -107,7 +107,7 @@ func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
 			return
 		}
 		if message.GetType() == raftpb.MsgPreVote {
-			c.election.observeRival(peer, message.GetTerm(), last)
+			c.election.observePreCandidate(peer, message.GetTerm(), last)
 		}
 	case raftpb.MsgPreVoteResp:
 		if c.election.isYielding && !message.GetReject() {

@@ -26,7 +26,7 @@ func (c *Core) startRaft() {
 	self.log.initialConfState = makeConfState(self.configuration)
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        self.raftID,
-		ElectionTick:              silenceTicks,
+		ElectionTick:              peerTimeoutTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   self.log,
 		Applied:                   c.applier.issuedIndex,
@@ -171,7 +171,7 @@ func (c *Core) observeLeader(leader uint64, state raft.StateType) {
 		c.founding.observeLossOfLeader()
 	}
 	self.leader, self.leaderNodeID, self.raftState = leader, leaderNodeID, state
-	c.handover.resetStreaks()
+	c.handover.resetTimers()
 	c.proposals.failAll()
 	c.reads.observeLeader()
 }

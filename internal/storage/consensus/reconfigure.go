@@ -9,10 +9,10 @@ import (
 // reconfigurer moves a leader's configuration toward the desired nodes, one member at a time. The same steps replace a
 // disk, heal a shard, move a replica and change the number of replicas.
 type reconfigurer struct {
-	self     *localReplica
-	sessions *sessionTable
-	roster   *roster
-	handover *handoverPolicy
+	self       *localReplica
+	sessions   *sessionTable
+	memberView *memberView
+	handover   *handoverPolicy
 }
 
 // memberHealth is ordered from the member that is removed first to the one that is removed last.
@@ -28,8 +28,8 @@ const (
 type memberState struct {
 	*pb.ShardMember
 	health memberHealth
-	// isSurplus holds if the node is not desired or the disk is retired.
-	isSurplus bool
+	// isUndesired holds if the node is not desired or the disk is retired.
+	isUndesired bool
 	// isDamaged holds while the member may need any other's data for a repair.
 	isDamaged bool
 }
@@ -47,7 +47,7 @@ type memberChange struct {
 // Between promoting and removing, the order that tolerates one more failure wins. With three live voters that is to
 // promote first (3 of 4 instead of 2 of 2). With one of them down it is to remove first (2 of 2 instead of 3 of the 3
 // that are up).
-func planChange(members []memberState, joiners []*pb.ShardMember, desiredCount int) memberChange {
+func planChange(members []memberState, newReplicas []*pb.ShardMember, desiredCount int) memberChange {
 	var outgoing *memberState
 	var incoming *pb.ShardMember
 	voterCount, currentCount := 0, 0
@@ -58,19 +58,19 @@ func planChange(members []memberState, joiners []*pb.ShardMember, desiredCount i
 			if member.health >= memberCurrent {
 				currentCount++
 			}
-			if member.isSurplus && (outgoing == nil || member.health < outgoing.health) {
+			if member.isUndesired && (outgoing == nil || member.health < outgoing.health) {
 				outgoing = &member
 			}
-		case member.isSurplus:
+		case member.isUndesired:
 			return memberChange{removed: member.ShardMember}
 		case member.health == memberCurrent && !member.isDamaged:
 			incoming = member.ShardMember
 		}
 	}
-	if len(joiners) > 0 {
-		return memberChange{added: joiners[0]}
+	if len(newReplicas) > 0 {
+		return memberChange{added: newReplicas[0]}
 	}
-	needsRepair := func(member memberState) bool { return member.isDamaged && !member.isSurplus }
+	needsRepair := func(member memberState) bool { return member.isDamaged && !member.isUndesired }
 	if outgoing != nil && (outgoing.health == memberDown || !slices.ContainsFunc(members, needsRepair)) {
 		if outgoing.health >= memberCurrent {
 			currentCount--
@@ -91,7 +91,7 @@ func (r *reconfigurer) proposeNextChange() {
 		return
 	}
 	next := &pb.ShardConfiguration{Members: slices.Clone(current.Members)}
-	switch change := planChange(r.assessMembers(), r.listJoiners(), len(self.placement.Nodes)); {
+	switch change := planChange(r.assessMembers(), r.listNewReplicas(), len(self.placement.Nodes)); {
 	case change.added != nil:
 		self.logger.Info("adding a learner", "peer", change.added.NodeId)
 		next.Members = append(next.Members, change.added)
@@ -114,20 +114,20 @@ func (r *reconfigurer) proposeNextChange() {
 	self.proposeEntries(entry)
 }
 
-func (r *reconfigurer) isSurplus(member *pb.ShardMember) bool {
-	return !r.self.placement.includes(member.NodeId) || r.roster.isRetired(member)
+func (r *reconfigurer) isUndesired(member *pb.ShardMember) bool {
+	return !r.self.placement.includes(member.NodeId) || r.memberView.isRetired(member)
 }
 
 func (r *reconfigurer) isSettled() bool {
 	members := r.self.configuration.Members
 	return len(members) == len(r.self.placement.Nodes) &&
-		!slices.ContainsFunc(members, func(m *pb.ShardMember) bool { return !m.IsVoter || r.isSurplus(m) })
+		!slices.ContainsFunc(members, func(m *pb.ShardMember) bool { return !m.IsVoter || r.isUndesired(m) })
 }
 
 func (r *reconfigurer) assessMembers() (members []memberState) {
 	currentPeers := r.handover.listCurrentPeers()
 	for _, member := range r.self.configuration.Members {
-		state := memberState{ShardMember: member, isSurplus: r.isSurplus(member)}
+		state := memberState{ShardMember: member, isUndesired: r.isUndesired(member)}
 		peer := r.sessions.findByRaftID(member.RaftId)
 		state.isDamaged = r.sessions.isLive(peer) && peer.status.IsDamaged
 		switch {
@@ -145,14 +145,15 @@ func (r *reconfigurer) assessMembers() (members []memberState) {
 	return members
 }
 
-// listJoiners omits a replica that still takes itself for a member. It retires that Raft id once it learns better.
-func (r *reconfigurer) listJoiners() (joiners []*pb.ShardMember) {
+// listNewReplicas returns the replicas on desired nodes that can be added. It omits one whose own configuration still
+// lists it, because that replica retires its Raft id once it learns of its removal.
+func (r *reconfigurer) listNewReplicas() (newReplicas []*pb.ShardMember) {
 	for _, nodeID := range r.self.placement.Nodes {
 		if peer := r.sessions.findByNodeID(nodeID); r.sessions.isLive(peer) &&
 			findMember(r.self.configuration, peer.raftID) == nil &&
 			findMember(peer.status.Configuration, peer.raftID) == nil {
-			joiners = append(joiners, &pb.ShardMember{RaftId: peer.raftID, NodeId: nodeID})
+			newReplicas = append(newReplicas, &pb.ShardMember{RaftId: peer.raftID, NodeId: nodeID})
 		}
 	}
-	return joiners
+	return newReplicas
 }

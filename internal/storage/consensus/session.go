@@ -10,12 +10,12 @@ import (
 	"outstep/internal/pb"
 )
 
-// lingerTicks is how long a session lasts once neither side requires it.
-const lingerTicks = 2 * silenceTicks
+// idleSessionTicks is how long a session lasts once neither side requires it.
+const idleSessionTicks = 2 * peerTimeoutTicks
 
-// sessionTable exchanges statuses with other replicas, before any Raft message and then periodically. It calls the
-// nodes that the roster requires, and answers those that require this one: a lagging replica may not know its leader,
-// and a removed one has to learn of its removal.
+// sessionTable exchanges statuses with other replicas, before any Raft message and then periodically. It opens a
+// session to each node that the memberView requires, and accepts one from each node that requires this one: a lagging
+// replica may not know its leader, and a removed one has to learn of its removal.
 //
 // A session fences a peer's earlier processes, whose delayed messages may stem from a state that its disk has since
 // lost. Each start draws a random boot id, every message names the boots of both ends, and a replica accepts one boot
@@ -111,7 +111,7 @@ func (t *sessionTable) openSession(nodeID uint64) *peer {
 	return opened
 }
 
-// requireNodes replaces the set of nodes that this replica calls.
+// requireNodes replaces the set of nodes to which this replica opens sessions.
 func (t *sessionTable) requireNodes(nodeIDs []uint64) {
 	for _, peer := range t.peers {
 		peer.isRequired = false
@@ -124,7 +124,7 @@ func (t *sessionTable) requireNodes(nodeIDs []uint64) {
 }
 
 func (t *sessionTable) isLive(peer *peer) bool {
-	return peer.isConnected() && t.self.tick-peer.statusTick < silenceTicks/2 && !peer.status.IsSuspended
+	return peer.isConnected() && t.self.tick-peer.statusTick < peerTimeoutTicks/2 && !peer.status.IsSuspended
 }
 
 func (t *sessionTable) isLiveVoter(peer *peer) bool {
@@ -134,7 +134,7 @@ func (t *sessionTable) isLiveVoter(peer *peer) bool {
 // isResponsive reports whether raftID is this replica or has recently sent a Raft message.
 func (t *sessionTable) isResponsive(raftID uint64) bool {
 	peer := t.findByRaftID(raftID)
-	return raftID == t.self.raftID || peer != nil && t.self.tick-peer.raftTick <= silenceTicks
+	return raftID == t.self.raftID || peer != nil && t.self.tick-peer.raftTick <= peerTimeoutTicks
 }
 
 func (t *sessionTable) hasResponsiveQuorum() bool {
@@ -206,7 +206,8 @@ func (t *sessionTable) acceptRaftMessage(message *pb.ReplicaMessage) *peer {
 
 func (t *sessionTable) tick() {
 	if t.self.tick%heartbeatTicks == 0 {
-		t.peers = slices.DeleteFunc(t.peers, func(p *peer) bool { return t.self.tick-p.requiredTick > lingerTicks })
+		isIdle := func(p *peer) bool { return t.self.tick-p.requiredTick > idleSessionTicks }
+		t.peers = slices.DeleteFunc(t.peers, isIdle)
 		t.announceStatus()
 	}
 }

@@ -26,11 +26,11 @@ func (c *Core) SetDiskState(state DiskState) {
 	c.self.diskState = state
 }
 
-// updateSuspension requires a refreshed roster.
+// updateSuspension requires a refreshed memberView.
 func (c *Core) updateSuspension() {
 	self := c.self
 	hasDiskFailed := self.diskState == DiskBlocked || self.diskState == DiskRecovering && self.isSuspended
-	isSuspended := hasDiskFailed && hasQuorum(c.roster.newest, c.isHealthyPeer)
+	isSuspended := hasDiskFailed && hasQuorum(c.memberView.newest, c.isHealthyPeer)
 	if isSuspended == self.isSuspended {
 		return
 	}

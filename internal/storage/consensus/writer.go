@@ -53,7 +53,7 @@ func (w *logWriter) getDelay() time.Duration {
 // handleAppend performs Raft's request to store entries and its state.
 func (w *logWriter) handleAppend(request *raftpb.Message) {
 	if len(request.Entries) > 0 || w.self.term != w.saved.Term || w.self.vote != w.saved.Vote {
-		w.savePromise(request.Entries)
+		w.issueSequencedWrite(request.Entries)
 	} else if w.self.getCommittedConfiguration().GetIndex() > w.saved.Commit {
 		// Any other commit index can wait, because a leader repeats it. This one decides who can become the leader.
 		w.issueWrite(nil)
@@ -72,12 +72,12 @@ func (w *logWriter) switchToCheckpoint(index uint64, history *pb.LogHistory) {
 func (w *logWriter) switchStateMachine(index uint64) {
 	w.stateNumber++
 	w.firstDiscardableIndex = index + 1
-	w.savePromise(nil)
+	w.issueSequencedWrite(nil)
 	w.writes[len(w.writes)-1].checkpointIndex = index
 }
 
-// savePromise issues a write on which a peer may rely.
-func (w *logWriter) savePromise(entries []*raftpb.Entry) {
+// issueSequencedWrite issues a write on which a peer may rely, so that a watermark detects its loss.
+func (w *logWriter) issueSequencedWrite(entries []*raftpb.Entry) {
 	if log := w.self.log; len(entries) > 0 {
 		w.self.failOnError(log.appendEntries(entries))
 		log.evict(log.findSuffix(w.self.limits.CacheBytes))

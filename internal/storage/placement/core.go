@@ -88,7 +88,7 @@ type State struct {
 	// Refusal, unless nil, is the answer to every request, because an older cluster supersedes this one.
 	Refusal error
 	// RequiredShards lists the replicas to create, unless they exist. A replica is deleted only when its own status
-	// has IsRemoved, never on the word of the map.
+	// has IsRemoved, because the map may be stale.
 	RequiredShards []int
 	// Placements has an entry for each required or existing replica, by shard.
 	Placements map[int]consensus.Placement

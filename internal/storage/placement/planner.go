@@ -75,8 +75,8 @@ func (p *planner) updateServers() {
 	}
 }
 
-// mayNeedServer also asks the leaders, since the map omits the target of a canceled move, which may vote already, and
-// the former nodes to which a rollback returns a shard.
+// mayNeedServer reports whether any shard may have a member on the server. It checks the leaders' routes too, because
+// the map omits the target of a canceled move, which may already vote, and the former nodes of a rolled-back shard.
 func (p *planner) mayNeedServer(id uint64) bool {
 	for index, shard := range p.next.Shards {
 		route := p.core.getRoute(index)
@@ -129,7 +129,7 @@ func (p *planner) selectSources(index int, filter nodeFilter) []uint64 {
 	return p.selectNodes(index, filter)
 }
 
-// cancelHealing takes back a failed node that votes again before its replacement does.
+// cancelHealing restores a failed node to the placement if it votes again before its replacement does.
 func (p *planner) cancelHealing(index int) {
 	shard := p.next.Shards[index]
 	for _, id := range shard.FailedNodeIds {
@@ -193,8 +193,8 @@ func (p *planner) drainShard(index int) {
 	}
 }
 
-// balanceShards always takes the best move of any shard, since a lesser one may have to be undone.
-// For the same reason it waits for drains.
+// balanceShards always takes the best move of any shard, since a worse one may have to be undone.
+// For the same reason it does nothing while a server is being decommissioned.
 func (p *planner) balanceShards(shards []int) {
 	if countActiveServers(p.next) < len(listMembers(p.next)) {
 		return

@@ -13,7 +13,7 @@ import (
 // Servers pass on each other's routes, so one that is cut off from a shard's replicas still learns its leader. A
 // route must not outlive its origin, though. Each server keeps only its peers' latest reports, and its hop count is
 // one more than the lowest among them. Once no replica reports the route, the lowest hop count in the cluster
-// therefore grows with every exchange, and changed reports are exchanged at once.
+// therefore grows with every exchange, until it exceeds this limit. Changed reports are exchanged at once.
 const maxHopCount = 4
 
 // buildReport combines what the local replicas know with the peers' reports.

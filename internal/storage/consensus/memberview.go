@@ -6,8 +6,8 @@ import (
 	"outstep/internal/pb"
 )
 
-// roster combines the replica's own log with its peers' statuses into a view of the membership. Raft never uses it.
-type roster struct {
+// memberView combines the replica's own log with its peers' statuses into a view of the membership. Raft never uses it.
+type memberView struct {
 	self     *localReplica
 	sessions *sessionTable
 
@@ -19,7 +19,7 @@ type roster struct {
 	joinedRaftID uint64
 }
 
-func (r *roster) refresh() {
+func (r *memberView) refresh() {
 	self := r.self
 	if self.isMember() {
 		r.joinedRaftID = self.raftID
@@ -53,7 +53,7 @@ func listNodes(members []*pb.ShardMember, matches func(*pb.ShardMember) bool) (n
 }
 
 // listMemberNodes returns the nodes that are members or may have become members.
-func (r *roster) listMemberNodes() []uint64 {
+func (r *memberView) listMemberNodes() []uint64 {
 	members := r.newest.GetMembers()
 	if last := r.self.log.getLastConfiguration(); last.GetIndex() > r.newest.GetIndex() && r.mayCommit(last) {
 		members = slices.Concat(members, last.Members)
@@ -63,7 +63,7 @@ func (r *roster) listMemberNodes() []uint64 {
 
 // mayCommit requires a configuration above newest, which no live peer's committed log contains. Every later leader
 // extends such a log, so the entry can never commit once that log has reached its index or a later term.
-func (r *roster) mayCommit(configuration *pb.ShardConfiguration) bool {
+func (r *memberView) mayCommit(configuration *pb.ShardConfiguration) bool {
 	return !slices.ContainsFunc(r.sessions.peers, func(peer *peer) bool {
 		return r.sessions.isLive(peer) &&
 			(peer.status.CommitIndex >= configuration.Index || peer.status.CommitTerm > configuration.Term)
@@ -71,12 +71,12 @@ func (r *roster) mayCommit(configuration *pb.ShardConfiguration) bool {
 }
 
 // listRequiredNodes may repeat a node.
-func (r *roster) listRequiredNodes() []uint64 {
+func (r *memberView) listRequiredNodes() []uint64 {
 	return slices.Concat(r.self.placement.Nodes, r.membership.Members)
 }
 
 // isRetired reports whether the member's node was last seen with another disk, or with this one rolled back.
-func (r *roster) isRetired(member *pb.ShardMember) bool {
+func (r *memberView) isRetired(member *pb.ShardMember) bool {
 	if member.NodeId == r.self.nodeID {
 		return member.RaftId != r.self.raftID
 	}
@@ -86,16 +86,16 @@ func (r *roster) isRetired(member *pb.ShardMember) bool {
 
 // isConfirmed reports whether a quorum of other replicas knows that the newest configuration is committed. Until then
 // an election may still need the vote of the member that it removed.
-func (r *roster) isConfirmed() bool {
+func (r *memberView) isConfirmed() bool {
 	return hasQuorum(r.newest, func(voter *pb.ShardMember) bool {
 		peer := r.sessions.findByRaftID(voter.RaftId)
 		return r.sessions.isLiveVoter(peer) && peer.status.Configuration.Index == r.newest.Index
 	})
 }
 
-// isExpelled reports whether this replica's Raft id has been removed. A founding retires all earlier ids, so a disk
-// that returns after one needs no confirmation: with others of its epoch it could elect a second leader.
-func (r *roster) isExpelled() bool {
+// isRaftIDRemoved reports whether this replica's Raft id has been removed. A founding retires all earlier ids, so a
+// disk that returns after one needs no confirmation: with others of its epoch it could elect a second leader.
+func (r *memberView) isRaftIDRemoved() bool {
 	hasLaterEpoch := func(peer *peer) bool {
 		return r.sessions.isLive(peer) && int(peer.status.EpochCount) > len(r.self.log.history.Epochs)
 	}
@@ -104,6 +104,6 @@ func (r *roster) isExpelled() bool {
 }
 
 // isObsolete reports whether the shard needs no replica on this node.
-func (r *roster) isObsolete() bool {
+func (r *memberView) isObsolete() bool {
 	return r.self.placement.isKnown() && !slices.Contains(r.listRequiredNodes(), r.self.nodeID) && r.isConfirmed()
 }
