@@ -36,7 +36,8 @@ func TestWriter_QueuesAndThenDropsLinesWhileTheDestinationBlocks(t *testing.T) {
 		}()
 		output, err := io.ReadAll(source)
 		require.NoError(t, err)
-		expected := "first\ndropped 3 log lines while the output was blocked\n" + strings.Repeat("next\n", maxQueuedCount)
+		expected := "first\ndropped 3 log lines while the output was blocked\n" +
+			strings.Repeat("next\n", maxQueuedCount)
 		require.Equal(t, expected, string(output))
 	})
 }

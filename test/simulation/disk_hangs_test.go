@@ -97,7 +97,13 @@ func TestHungDisk_CommonDelayCausesNoElectionAndNoMove(t *testing.T) {
 		"all hang": func(s *Simulation, server *server) {
 			s.hangDisks(duration-time.Duration(server.id)*100*time.Millisecond, server)
 		},
-		"all voters hang": func(s *Simulation, server *server) { server.diskGate.isHung = server.getReplica(0) != nil },
+		"all voters hang, and the leader returns last": func(s *Simulation, server *server) {
+			if server == s.findLeader(0).server {
+				s.hangDisks(duration, server)
+			} else if server.getReplica(0) != nil {
+				s.hangDisks(duration-500*time.Millisecond, server)
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runHungDiskScenario(t, 7, func(s *Simulation) {

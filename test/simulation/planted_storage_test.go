@@ -24,6 +24,11 @@ var plantedStorageBugs = []struct{ name, file, original, replacement, testPackag
 		".", "TestHungDisk_VerySlowDiskKeepsVotingWhileTheQuorumNeedsIt",
 	},
 	{
+		"suspension of a disk that has returned", "consensus/suspension.go",
+		"DiskRecovering && self.isSuspended", "DiskRecovering",
+		".", "TestHungDisk_CommonDelayCausesNoElectionAndNoMove",
+	},
+	{
 		"fetch that waits for a hung source", "consensus/core.go", "c.cancelBlockedFetch()", "",
 		".", "TestHungDisk_LearnerLeavesAHungCheckpointSource",
 	},
@@ -45,8 +50,8 @@ func TestPlantedStorageBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedStorageBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath := plantBug(t, "storage/"+bug.file, bug.original, bug.replacement)
-			output, _ := exec.Command(
-				"go", "test", "-vet=off", "-overlay", overlayPath, bug.testPackage, "-run", bug.testName).CombinedOutput()
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
+				bug.testPackage, "-run", bug.testName).CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: "+bug.testName)
 		})
 	}

@@ -39,7 +39,7 @@ func TestDetectHungDisk(t *testing.T) {
 		"one of three":                {DiskDelays{second, second}, []time.Duration{0, 0}, false, true},
 		"two of three":                {DiskDelays{second, second}, []time.Duration{second, 0}, false, false},
 		"two of five":                 {DiskDelays{second, second}, []time.Duration{second, 0, 0, 0}, false, true},
-		"among slow disks":            {DiskDelays{5 * second, 5 * second}, []time.Duration{second, second}, false, true},
+		"beside a slow disk":          {DiskDelays{5 * second, 5 * second}, []time.Duration{second}, false, true},
 		"end of a common outage":      {DiskDelays{0, 9 * second}, []time.Duration{0, 0}, false, false},
 		"between two very slow syncs": {DiskDelays{0, 2 * second}, []time.Duration{0, 0}, true, true},
 		"recovered":                   {DiskDelays{}, []time.Duration{0, 0}, true, false},
