@@ -159,7 +159,9 @@ func (c *Core) updateSupersession(state *State, holdsRun bool, elapsed time.Dura
 		return
 	}
 	state.Refusal = newSupersededError(older, holdsRun)
-	state.Routing = &pb.Routing{NodeId: c.config.NodeID, Shards: slices.Repeat([]*pb.ShardRoute{{}}, c.config.ShardCount)}
+	// A table without a cluster id or a leader makes the workers leave.
+	emptyRoutes := slices.Repeat([]*pb.ShardRoute{{}}, c.config.ShardCount)
+	state.Routing = &pb.Routing{NodeId: c.config.NodeID, Shards: emptyRoutes}
 	if c.supersession.durationWithoutRun > rejoinDelay {
 		state.Err = ErrRejoin
 	}
