@@ -66,6 +66,20 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 	return submitted, err
 }
 
+// buildSummary omits what the scenario lacks. The agents of a fork are unknown without its cluster.
+func (submission *submission) buildSummary() map[string]any {
+	summary := map[string]any{"id": submission.runID, "steps": submission.Spec.GetSteps()}
+	if submission.From != nil {
+		summary["origin"] = submission.From.Run
+	} else {
+		summary["agent_count"] = submission.Spec.GetAgentCount()
+	}
+	if budget := submission.Spec.GetModel().GetBudget(); len(budget) > 0 {
+		summary["budget"] = budget
+	}
+	return summary
+}
+
 func newSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "submit SCENARIO",
@@ -76,6 +90,8 @@ func newSubmitCommand() *cobra.Command {
 	var flags connectionFlags
 	submission.register(command)
 	flags.register(command)
+	isCheck := command.Flags().Bool("check", false,
+		"only check the scenario and its files, without a cluster, and print a summary as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		model := submission.Spec.GetModel()
 		if model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(model.GetUrls()) == 0 {
@@ -84,6 +100,9 @@ func newSubmitCommand() *cobra.Command {
 		}
 		if err := settings.CheckNoCredentials(submission.Spec.GetModel()); err != nil {
 			return inputError{err}
+		}
+		if *isCheck {
+			return printJSON(command.OutOrStdout(), submission.buildSummary())
 		}
 		return flags.useConnection(command.Context(), func(ctx context.Context, opened connection) error {
 			submitted, err := submission.submitRun(ctx, opened.Client)

@@ -28,61 +28,129 @@ func findBasePort(portCount int) int {
 	return basePort
 }
 
-// The script runs unchanged. Substitutes for srun and scontrol put all four nodes on this machine.
-func TestTheSlurmScriptCarriesARunOverATimeLimitWithoutRepeatingACall(t *testing.T) {
+// slurmSite runs the script unchanged. Substitutes for Slurm's commands put all four nodes on this machine.
+type slurmSite struct {
+	t                                              *testing.T
+	toolDirectory, submitDirectory, localDirectory string
+}
+
+func newSlurmSite(t *testing.T) *slurmSite {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipWithoutOpenSSL(t)
-	toolDirectory, submitDirectory, localDirectory := t.TempDir(), t.TempDir(), t.TempDir()
+	site := &slurmSite{t, t.TempDir(), t.TempDir(), t.TempDir()}
 	for name, script := range map[string]string{
 		"srun":     `while [ "${1#--}" != "$1" ]; do shift; done; exec "$@"`,
 		"scontrol": `for node in 1 2 3 4; do echo localhost; done`,
+		"squeue":   `echo "2 1:00 0:01"; cat job-times`,
 	} {
-		require.NoError(t, os.Chmod(writeFile(t, toolDirectory, name, "#!/bin/sh\n"+script), 0o700))
+		require.NoError(t, os.Chmod(writeFile(t, site.toolDirectory, name, "#!/bin/sh\n"+script), 0o700))
 	}
-	require.NoError(t, os.Symlink(newOutstepCommand(t).Path, filepath.Join(toolDirectory, "outstep")))
-	scriptPath, err := filepath.Abs("../../deploy/slurm/outstep.sbatch")
-	require.NoError(t, err)
+	require.NoError(t, os.Symlink(newOutstepCommand(t).Path, filepath.Join(site.toolDirectory, "outstep")))
+	site.setJobTimes("30:00", "29:59")
+	return site
+}
 
+func (site *slurmSite) setJobTimes(limit, remaining string) {
+	writeFile(site.t, site.submitDirectory, "job-times", "1 "+limit+" "+remaining+"\n")
+}
+
+func (site *slurmSite) startShell(arguments ...string) *process {
+	command := exec.Command("bash", arguments...)
+	command.Dir = site.submitDirectory
+	command.Env = append(os.Environ(), "PATH="+site.toolDirectory+":"+os.Getenv("PATH"),
+		"SLURM_JOB_ID=1", "SLURM_JOB_NODELIST=node[1-4]", "SLURM_CPUS_PER_TASK=1", "LISTEN_HOST=127.0.0.1",
+		"LOCAL_DIRECTORY="+site.localDirectory, fmt.Sprint("BASE_PORT=", findBasePort(4)), "BACKUP_SECONDS=1")
+	shell := startProcess(site.t, command)
+	site.t.Cleanup(func() {
+		if !shell.hasExited() {
+			shell.signalGroup(syscall.SIGKILL)
+		}
+	})
+	return shell
+}
+
+func (site *slurmSite) startJob(scenarioPath, runID string) *process {
+	scriptPath, err := filepath.Abs("../../deploy/slurm/outstep.sbatch")
+	require.NoError(site.t, err)
+	return site.startShell(scriptPath, scenarioPath, runID)
+}
+
+func TestTheSlurmScriptCarriesARunOverATimeLimitWithoutRepeatingACall(t *testing.T) {
+	site := newSlurmSite(t)
 	const stepCount = 4
-	release := make(chan struct{})
+	releases := make(chan struct{})
 	model := startModel(t, func(call *call) {
-		call.waitForRelease(release)
+		call.waitForRelease(releases)
 		respondWithChecksum(call)
 	})
 	scenarioPath := model.writeScenario(t, stepCount, buildAgentLines(1)...)
-	startShell := func(arguments ...string) *process {
-		command := exec.Command("bash", arguments...)
-		command.Dir, command.Env = submitDirectory, append(os.Environ(), "PATH="+toolDirectory+":"+os.Getenv("PATH"),
-			"SLURM_JOB_ID=1", "SLURM_JOB_NODELIST=node[1-4]", "SLURM_CPUS_PER_TASK=1", "LISTEN_HOST=127.0.0.1",
-			"LOCAL_DIRECTORY="+localDirectory, fmt.Sprint("BASE_PORT=", findBasePort(4)), "BACKUP_SECONDS=1")
-		shell := startProcess(t, command)
-		t.Cleanup(func() {
-			if !shell.hasExited() {
-				shell.signalGroup(syscall.SIGKILL)
-			}
-		})
-		return shell
+	requirePause := func(job *process) {
+		job.waitForOutput("Waiting for the calls in flight")
+		releases <- struct{}{}
+		job.requireExit(1, "is paused")
 	}
 
-	job := startShell(scriptPath, scenarioPath, "town")
+	job := site.startJob(scenarioPath, "town")
 	model.waitForCalls(t, 1)
 	waitUntil(t, "a periodic backup exists", func() bool {
-		_, err := os.Stat(filepath.Join(submitDirectory, "town.backup"))
+		_, err := os.Stat(filepath.Join(site.submitDirectory, "town.backup"))
 		return err == nil
 	})
+	status := site.startShell("-c",
+		". outstep-1-*/environment && outstep status town --json --tls-ca outstep-1-*/server.pem").requireExit(0)
+	require.Contains(t, status, `"state": "running"`, "a job of 30 minutes is not near its limit")
 	require.NoError(t, job.command.Process.Signal(syscall.SIGUSR1))
-	startShell("-c", ". outstep-1-*/environment && outstep wait town --tls-ca outstep-1-*/server.pem").
-		requireExit(1, "is paused")
-	close(release)
-	job.requireExit(1, "is paused")
+	requirePause(job)
 
-	startShell(scriptPath, scenarioPath, "town").requireExit(0)
+	site.setJobTimes("1-08:00:00", "30:08")
+	job = site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 2)
+	site.setJobTimes("1-08:00:00", "29:09")
+	requirePause(job)
+
+	close(releases)
+	site.setJobTimes("UNLIMITED", "UNLIMITED")
+	site.startJob(scenarioPath, "town").requireExit(0)
 	require.Len(t, model.getCalls(), stepCount)
-	exported := startShell("-c", "outstep restore town.backup --data-dir results >&2 && "+
+	exported := site.startShell("-c", "outstep restore town.backup --data-dir results >&2 && "+
 		"outstep export town --data-dir results").requireExit(0)
 	require.Len(t, parseJSONLines[any](t, exported), stepCount+1)
-	remaining, err := os.ReadDir(localDirectory)
+	remaining, err := os.ReadDir(site.localDirectory)
 	require.NoError(t, err)
 	require.Empty(t, remaining)
+}
+
+func TestTheSlurmScriptMakesNoCallUnderABudgetAfterAJobLostItsCount(t *testing.T) {
+	site := newSlurmSite(t)
+	release := make(chan struct{})
+	model := startModel(t, func(call *call) {
+		call.waitForRelease(release)
+		respondIdle(call)
+	})
+	scenarioPath := editScenario(t, model.writeScenario(t, 2, buildAgentLines(1)...),
+		"kind: http", "kind: http\n  budget: {calls: 4}")
+	job := site.startJob(scenarioPath, "town")
+	model.waitForCalls(t, 1)
+	job.signalGroup(syscall.SIGKILL)
+	<-job.exited
+	close(release)
+
+	site.startJob(scenarioPath, "town").requireExit(1, "budget", "remove town.unsettled")
+	require.Len(t, model.getCalls(), 1)
+	require.NoError(t, os.Remove(filepath.Join(site.submitDirectory, "town.unsettled")))
+	site.startJob(scenarioPath, "town").requireExit(0)
+	require.NoFileExists(t, filepath.Join(site.submitDirectory, "town.unsettled"))
+}
+
+func TestTheSlurmScriptRestoresTheOriginOfAFork(t *testing.T) {
+	site, model := newSlurmSite(t), startModel(t, respondWithChecksum)
+	scenarioPath := model.writeScenario(t, 3, buildAgentLines(1)...)
+	forkPath := editScenario(t, scenarioPath, "agents: {file: agents.jsonl}",
+		"from: {run: Town-1.a, step: 1, reuse: true}")
+	site.startJob(forkPath, "fork").requireExit(2, "Town-1.a.backup")
+	site.startJob(scenarioPath, "Town-1.a").requireExit(0)
+	site.startJob(forkPath, "fork").requireExit(0)
+	require.Len(t, model.getCalls(), 3)
+	require.FileExists(t, filepath.Join(site.submitDirectory, "fork.backup"))
 }
