@@ -69,7 +69,7 @@ func newWaitCommand() *cobra.Command {
 	}
 	var flags connectionFlags
 	flags.register(command)
-	// No outage ends the wait, so the timeout only delays the notice.
+	// The command waits through any outage, so the timeout only determines when the outage is reported.
 	flags.timeout, command.Flag("timeout").Hidden = 2*time.Second, true
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		status := &api.RunStatus{RunReference: api.RunReference{ID: arguments[0]}}

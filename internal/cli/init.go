@@ -18,7 +18,7 @@ import (
 
 func init() { registerCommand(newInitCommand) }
 
-// pythonPackageDirectory is no module name, so it cannot shadow the installed package.
+// pythonPackageDirectory is not a valid module name, so it cannot shadow the installed package.
 const pythonPackageDirectory = "outstep-service"
 
 // A virtual environment also works where pip may not change the system's Python (PEP 668).

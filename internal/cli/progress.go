@@ -75,8 +75,8 @@ func (meter *progressMeter) measureSince(start progressSample) (stepsPerSecond f
 	return float64(last.savedSteps-start.savedSteps) / elapsed.Seconds(), elapsed
 }
 
-// estimateRemainingSeconds scales the time that the saved steps would take at the recent rate of calls.
-// The recent rate of steps would mislead: it rises a hundredfold while a town sleeps.
+// estimateRemainingSeconds scales the time that the saved steps would take at the recent rate of calls. The recent
+// rate of steps would mislead: it rises a hundredfold while most agents are idle.
 func (meter *progressMeter) estimateRemainingSeconds() float64 {
 	status, start := meter.latest, meter.window[0]
 	stepsPerSecond, elapsed := meter.measureSince(start)

@@ -18,7 +18,7 @@ import (
 
 const (
 	minServerCount = placement.MinReplicaCount
-	// foundingDelay outlasts the longest pause between a peer's connection attempts.
+	// foundingDelay exceeds the longest pause between a peer's connection attempts.
 	foundingDelay = 750 * time.Millisecond
 )
 

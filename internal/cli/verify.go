@@ -138,7 +138,7 @@ func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, cal
 	if err != nil {
 		return newInputError("--rerun calls the model itself, so it needs a worker's environment and flags: %w", err)
 	}
-	// An interrupted request could leave a reservation that nobody settles.
+	// An interrupted request could leave a reservation that is never released.
 	rerunID, reservation, err := run.ReserveRerun(
 		getAbortContext(ctx), run.RunReference, callCount, callCount*rerun.MaxAttemptCount)
 	if err != nil {
@@ -171,7 +171,7 @@ func (check *verification) verifyRecords(ctx context.Context) error {
 		return verifier.AddRecord(ctx, record)
 	}
 	selection := api.Selection{FirstStep: check.config.FirstStep, LastStep: check.lastStep}
-	selection.Omitted.Output = !check.isRerun // No input holds an output.
+	selection.Omitted.Output = !check.isRerun // Outputs are no part of any request.
 	if err := run.ScanSteps(ctx, run.RunReference, selection, addRecord); err != nil {
 		return cmp.Or(verifier.WaitForChecks(), err)
 	}

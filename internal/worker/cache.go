@@ -10,9 +10,11 @@ import (
 
 const (
 	cacheEntryOverheadBytes = 160
-	// An LRU cache smaller than one input never hits in a crowd, whose tasks are at two steps at a time.
+	// The tasks of a crowd read the same values in the same order, so an LRU cache smaller than one task's input
+	// never hits. Those tasks belong to two consecutive steps, so the cache holds at least two inputs.
 	minCachedInputCount = 2
-	// Where each agent sees only a part of its crowd, the cache grows to the crowd, up to these limits.
+	// Where each agent sees only a part of its crowd, the cache grows to hold the values of the whole crowd, up to
+	// these limits.
 	maxCachedInputCount = 64
 	maxGrownCacheBytes  = 128 << 20
 	evictedKeyCount     = 8192
@@ -21,7 +23,8 @@ const (
 // getMinCacheBytes grows with the slot count, because a machine runs either many small workers or a few large ones.
 func getMinCacheBytes(slotCount int) int { return min(8<<20+slotCount<<18, 256<<20) }
 
-// history names the saved steps of a run. A restore can put other values at the same steps, but in another generation.
+// history identifies one generation of a run, within which saved values never change. A restore can put other values
+// at the same steps, but it also starts another generation.
 type history struct {
 	uid        world.RunUID
 	generation uint64

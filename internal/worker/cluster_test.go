@@ -32,8 +32,8 @@ const (
 	testUID      = 0xabc
 	testStep     = 5
 	eventTimeout = 15 * time.Second
-	// quietPeriod is how long a test watches for an event that must not occur.
-	quietPeriod = 300 * time.Millisecond
+	// observationTime is how long a test watches for an event that must not occur.
+	observationTime = 300 * time.Millisecond
 )
 
 var testIDs = []string{"a", "b", "c", "d"}
@@ -53,19 +53,19 @@ func requireNoEvent[Event any](t *testing.T, events <-chan Event) {
 	select {
 	case event := <-events:
 		t.Fatalf("unexpected %T: %v", event, event)
-	case <-time.After(quietPeriod):
+	case <-time.After(observationTime):
 	}
 }
 
 // fakeCluster is three servers on the real transport, and a model service. It
 // passes each stream and request to the test, which plays the other side.
 type fakeCluster struct {
-	t               testing.TB
-	addresses       []string // for workers, indexed by node id - 1
-	silentNode      atomic.Uint64
-	generation      atomic.Uint64 // of the latest session
-	modelURL        string
-	refusesSessions atomic.Bool
+	t                testing.TB
+	addresses        []string // for workers, indexed by node id - 1
+	unresponsiveNode atomic.Uint64
+	generation       atomic.Uint64 // of the latest session
+	modelURL         string
+	refusesSessions  atomic.Bool
 
 	sessions   chan *fakeSession
 	saves      chan *fakeSave
@@ -191,14 +191,14 @@ func (node *fakeNode) Accept() (net.Conn, error) {
 	return workerConnection{connection, node}, err
 }
 
-// workerConnection drops what the cluster's silentNode sends.
+// workerConnection drops what the cluster's unresponsiveNode sends.
 type workerConnection struct {
 	net.Conn
 	node *fakeNode
 }
 
 func (connection workerConnection) Write(data []byte) (int, error) {
-	if connection.node.silentNode.Load() == connection.node.id {
+	if connection.node.unresponsiveNode.Load() == connection.node.id {
 		return len(data), nil
 	}
 	return connection.Conn.Write(data)

@@ -10,7 +10,8 @@ import (
 // processFileCount covers the standard streams, the poller, certificates and name resolution.
 const processFileCount = 16
 
-// learnedFileCount is the share of the spare descriptors that idle model connections leave to learned servers.
+// learnedFileCount spare descriptors are reserved for servers that the worker discovers after its start. Idle model
+// connections may use the rest.
 const learnedFileCount = 32 * transport.SocketsPerWorker
 
 // countSpareFiles returns the number of file descriptors that remain with every slot in a call.

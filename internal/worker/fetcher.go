@@ -42,7 +42,7 @@ type pendingValue struct {
 	key valueKey
 	// waiterCount is guarded by fetcher.mutex. At 0 the value is not requested again.
 	waiterCount int
-	// isIsolated is guarded likewise. Such a value has a request of its own.
+	// isIsolated, guarded by fetcher.mutex, makes the value the only one in its request.
 	isIsolated bool
 
 	done   chan struct{} // closed once the fields below are set
@@ -157,7 +157,7 @@ func (fetcher *fetcher) requestValues(references []valueReference) []*pendingVal
 	return values
 }
 
-// releaseValues ends a task's interest in values, and lets the cache grow to hold inputs of its size.
+// releaseValues removes a task from the waiters of values, and lets the cache grow to hold inputs of its size.
 func (fetcher *fetcher) releaseValues(references []valueReference, values []*pendingValue) {
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
@@ -262,9 +262,9 @@ func (queue *fetchQueue) fetchBatch(
 	return batch, err
 }
 
-// finishBatch reports whether the link has failed, and then queues the remaining values
-// again, behind those of other runs. Any other error is the shard's refusal. That does not say which
-// value is at fault, so each is then requested alone: failing them all would discard unrelated rechecks.
+// finishBatch reports whether the link has failed, and then queues the remaining values again, behind those of other
+// runs. Any other error means that the shard refused the request. It does not say which value is at fault, so each is
+// then requested alone: failing them all would discard unrelated rechecks.
 func (queue *fetchQueue) finishBatch(remaining []*pendingValue, err error) (linkFailed bool) {
 	code := status.Code(err)
 	linkFailed = code == codes.Unavailable || code == codes.Canceled || code == codes.ResourceExhausted

@@ -111,7 +111,7 @@ func TestFetch_UsesEveryVoterAndLeavesAFailingFollower(t *testing.T) {
 		sendTaskWithOneReference(receive(t, cluster.sessions), 1)
 		fetch := receive(t, cluster.fetches)
 		usedNodes[fetch.nodeID] = true
-		if fetch.nodeID == 2 { // Node 3 stays silent.
+		if fetch.nodeID == 2 { // Node 3 does not respond.
 			fetch.result <- errUnavailable
 		}
 		if fetch.nodeID != 1 {

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// lease tracks whether the coordinator can still consider a session alive. It is
-// checked at each use, because a process that wakes from a freeze may see buffered
-// tasks, since given to other workers, before any timer fires. Expiry is permanent.
+// lease tracks whether the coordinator can still consider a session alive. It is checked at each use, because a
+// process that continues after SIGSTOP may see buffered tasks, since given to other workers, before any timer fires.
+// Expiry is permanent.
 type lease struct {
 	mutex                 sync.Mutex
 	sendTime, receiveTime time.Time

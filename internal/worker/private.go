@@ -36,7 +36,8 @@ func (task *task) fetchValues(ctx context.Context, references []valueReference) 
 	if known := &task.private; known.Bytes != nil && known.Step < task.PrivateStep {
 		key.knownStep, key.hasKnownStep = known.Step, true
 	} else if known.isOwnDelta && known.Step == task.PrivateStep && task.input.Private.Digest == 0 {
-		// A new coordinator lacks the digests of older records. The saved delta alone decides.
+		// A new coordinator lacks the digests of older records. So the saved delta is fetched, and its digest shows
+		// whether the cached version is the saved one.
 		key.knownStep, key.hasKnownStep = known.baseStep, true
 	}
 	var full []byte

@@ -15,7 +15,7 @@ const maxAnnouncedValueCount = 20_000
 
 // getPrivateCacheBytes allows for 25 agents of 200 KB for each slot.
 func getPrivateCacheBytes(slotCount int) int {
-	// The garbage collector needs as much again. A negative argument only reads GOMEMLIMIT.
+	// Garbage collection can double the cache's memory. A negative argument only reads GOMEMLIMIT.
 	return int(min(8<<20+int64(slotCount)*(5<<20), 2<<30-1, debug.SetMemoryLimit(-1)/3))
 }
 
@@ -33,7 +33,7 @@ type privateValue struct {
 
 // isSaved reports whether the value is provably the one that a task of generation refers to.
 //
-// The step alone proves nothing: a result of this process may have lost to a hedge or a retry, or
+// An equal step is not sufficient: the shard may have saved a hedge or a retry instead of this process's result, or
 // have been rolled back. The reference's digest comes from the record that the shard has accepted.
 func (value *privateValue) isSaved(generation uint64, reference world.Value) bool {
 	if value.Bytes == nil || value.Step != reference.Step {
@@ -93,8 +93,8 @@ func (cache *privateCache) setValue(key runAgent, value privateValue) {
 	cache.entries[key] = &privateEntry{value, cache.useCount}
 }
 
-// selectVictim returns the less recently used of two random entries. Agents
-// step in rotation, so exact LRU would never hit once they exceed the cache.
+// selectVictim returns the less recently used of two random entries. Agents are accessed cyclically, so exact LRU
+// would never hit once they exceed the cache.
 func (cache *privateCache) selectVictim() (victim runAgent) {
 	var first *privateEntry
 	for key, entry := range cache.entries {

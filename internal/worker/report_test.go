@@ -27,7 +27,7 @@ func TestReport_WaitsForTheMessageInterval(t *testing.T) {
 	_, session := startSession(t, calltable.Limits{})
 	first, second := session.startCall(&pb.Task{CallId: 1}), session.startCall(&pb.Task{CallId: 2, Agent: 1})
 	session.outgoing <- &pb.CoordinatorMessage{
-		MessageIntervalMicroseconds: uint32(quietPeriod.Microseconds()), Barrier: 1,
+		MessageIntervalMicroseconds: uint32(observationTime.Microseconds()), Barrier: 1,
 	}
 	receive(t, session.barriers)
 	startTime := time.Now()
@@ -35,5 +35,5 @@ func TestReport_WaitsForTheMessageInterval(t *testing.T) {
 	session.requireReport(1, pb.Outcome_OUTCOME_SUCCEEDED)
 	second.response <- "{}"
 	session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
-	require.GreaterOrEqual(t, time.Since(startTime), quietPeriod)
+	require.GreaterOrEqual(t, time.Since(startTime), observationTime)
 }

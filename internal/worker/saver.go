@@ -82,7 +82,8 @@ func (stream *saveStream) sendRequests() {
 	}
 }
 
-// getRemainingSaveDelay returns the coordinator's allowance in microseconds, less the time that records were held.
+// getRemainingSaveDelay returns the microseconds for which the shard may delay records: the coordinator's limit,
+// minus the time for which they may already have waited for a report.
 func (session *session) getRemainingSaveDelay(records []calltable.Record) uint32 {
 	delay := session.maxSaveDelayMicroseconds.Load()
 	if slices.ContainsFunc(records, func(record calltable.Record) bool { return record.WasHeld }) {

@@ -173,7 +173,7 @@ func (session *session) receiveMessages() error {
 		if !session.checkLease(session.lease.renew(&session.lease.receiveTime, time.Now())) {
 			return context.Cause(link.Context())
 		}
-		// A path that falls silent is then replaced before the coordinator gives the running calls to others.
+		// An unresponsive route is then replaced before the coordinator reassigns the running calls.
 		link.RecordResponse()
 		if !session.worker.inSession.Swap(true) {
 			slog.Info("session started", "coordinator", link.String())

@@ -20,8 +20,8 @@ import (
 	"outstep/internal/world"
 )
 
-// A recheck outlasts any outage of a shard. Only a shard that answers, and refuses
-// a value this many times, costs the call. The step's next task then reports the error.
+// A recheck is retried through any outage of a shard. Its call is discarded only if the shard refuses a value this
+// many times. The step's next task then reports the error.
 const (
 	maxRecheckRefusalCount = 40
 	recheckRetryDelay      = 250 * time.Millisecond

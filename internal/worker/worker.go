@@ -1,10 +1,9 @@
 // Package worker makes the model calls that the coordinator assigns and sends
 // their records to the shards that store them. It is the driver of package calltable.
 //
-// A call is paid for, so it belongs to the process and not to a session: it keeps
-// running through any server failure, is announced to the next coordinator, and is
-// saved once that coordinator's recheck has shown that its input is still true.
-// Everything learned from the cluster belongs to a session and ends with it, except
+// A call is paid for, so it belongs to the process and not to a session: it keeps running through any server failure,
+// is announced to the next coordinator, and is saved once that coordinator's recheck has shown that its input still
+// matches the saved history. Everything learned from the cluster belongs to a session and ends with it, except
 // private values, which each task compares with the saved one.
 package worker
 

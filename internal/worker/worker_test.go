@@ -135,7 +135,7 @@ func TestSession_SurvivesAnUnknownLeaderAndASlowShard(t *testing.T) {
 	session.completeCall(&pb.Task{CallId: 1})
 	receive(t, cluster.saves)
 	cluster.electLeader(0)
-	time.Sleep(3 * time.Second) // longer than a silent link lasts
+	time.Sleep(3 * time.Second) // longer than an unresponsive link lasts
 	cluster.electLeader(1)
 	requireNoEvent(t, session.ended)
 	require.Empty(t, cluster.saves)
@@ -152,11 +152,11 @@ func TestRelay_ReachesALeaderThatIsNotListed(t *testing.T) {
 	require.EqualValues(t, 1, receive(t, cluster.saves).nodeID)
 }
 
-func TestRelay_ReachesALeaderThatBecameSilent(t *testing.T) {
+func TestRelay_ReachesALeaderThatBecameUnresponsive(t *testing.T) {
 	cluster, first := startSession(t, calltable.Limits{})
 	first.completeCall(&pb.Task{CallId: 1})
 	unacknowledged := receive(t, cluster.saves)
-	cluster.silentNode.Store(1)
+	cluster.unresponsiveNode.Store(1)
 
 	second := receive(t, cluster.sessions)
 	require.EqualValues(t, 1, second.id)
@@ -165,14 +165,14 @@ func TestRelay_ReachesALeaderThatBecameSilent(t *testing.T) {
 	second.completeCall(&pb.Task{CallId: 2, Agent: 1})
 }
 
-func TestSession_LeavesASilentPathWithoutWaitingForItsTimeout(t *testing.T) {
+func TestSession_LeavesAnUnresponsivePathWithoutWaitingForItsTimeout(t *testing.T) {
 	cluster, first := startSession(t, calltable.Limits{})
 	first.startCall(&pb.Task{CallId: 1})
-	cluster.silentNode.Store(1)
-	silenceTime := time.Now()
+	cluster.unresponsiveNode.Store(1)
+	failureTime := time.Now()
 	require.Equal(t, map[uint64]bool{1: false}, receive(t, cluster.sessions).getAnnouncedCalls())
 	// After a timeout, finding the relay would take a further 600 ms.
-	require.Less(t, time.Since(silenceTime), sessionTimeout+500*time.Millisecond)
+	require.Less(t, time.Since(failureTime), sessionTimeout+500*time.Millisecond)
 }
 
 func TestSaver_FullQueueWithholdsTheSlot(t *testing.T) {

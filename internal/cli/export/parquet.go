@@ -58,7 +58,7 @@ func NewParquetWriter(output io.Writer, ids []string, fields []*Field) Writer {
 			columns.Group[field.Name] = parquet.Int(64)
 		case field.getJSON != nil:
 			columns.Group[field.Name] = parquet.Encoded(parquet.String(), &parquet.Plain)
-			// Minima and maxima of JSON text select nothing, and each may have 1 MiB.
+			// Minimum and maximum statistics of JSON text are useless for filtering, and each may take 1 MiB.
 			options = append(options, parquet.SkipPageBounds(field.Name), parquet.SkipPageStatistics(field.Name))
 		default:
 			columns.Group[field.Name] = parquet.Encoded(parquet.String(), &parquet.RLEDictionary)

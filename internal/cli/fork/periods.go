@@ -14,8 +14,9 @@ func canWake(agent world.Agent) bool { return agent.Idle != nil && !agent.Idle.N
 // TrimIdlePeriods ends the periods that do not continue in a fork with these rules and initial agents.
 // It returns the number that it has ended before a move that the rules forbid.
 //
-// The fork has no input before that of its first step, so its scheduler cannot make that step's wake test. It is made
-// here: the previous input is the one that the origin gave, and the next is the one that the fork gives.
+// The fork has no input before that of its first step, so its scheduler cannot make that step's wake test. This
+// function makes it instead, by comparing the origin's input for the snapshot's step with the fork's input for the
+// next step.
 func (snapshot *Snapshot) TrimIdlePeriods(rules world.Rules, agents []world.Agent) (shortenedCount int) {
 	if snapshot.previousPositions != nil {
 		snapshot.wakeAgents(rules, agents)

@@ -36,7 +36,7 @@ const (
 const (
 	layoutFormat = 1
 	pollInterval = 10 * time.Millisecond
-	// lockTimeout outlasts a short command and the children of a killed owner.
+	// lockTimeout is long enough for a short command to finish, or for the children of a killed owner to exit.
 	lockTimeout = 3 * time.Second
 )
 

@@ -14,9 +14,9 @@ const freeLoopbackAddress = "127.0.0.1:0"
 
 type endpoint struct{ listenAddress, dialAddress string }
 
-// portReservations holds sockets that are bound with SO_REUSEPORT, without SO_REUSEADDR, and never listen. Only
-// a socket of the same user that has SO_REUSEPORT too can listen on their ports. A child's has, and no other
-// outstep server's does, so nothing else answers in a child's stead before its start or during a restart.
+// portReservations holds sockets that are bound with SO_REUSEPORT, without SO_REUSEADDR, and never listen. Only a
+// socket of the same user that has SO_REUSEPORT too can listen on their ports. Children set that option and other
+// outstep servers do not, so no other server can take a child's port before it starts or while it restarts.
 type portReservations []int
 
 // GetListenConfig returns the options with which this process, if it is a child, can use its reserved ports.
@@ -38,7 +38,8 @@ func controlSocket(socket syscall.RawConn, use func(socket int) error) (err erro
 
 // reserve reserves address, or a free port of its host if its port is 0.
 func (reservations *portReservations) reserve(address string) (endpoint, error) {
-	// This listener fails on another cluster's reservation, and excludes others until this one exists.
+	// Listen fails if another cluster has reserved the port. The listener then holds the port until it is reserved
+	// here.
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return endpoint{}, err

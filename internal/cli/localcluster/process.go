@@ -63,7 +63,7 @@ type instance struct {
 
 	// Process.mutex guards these fields. stopRequested suppresses the restart.
 	stopRequested, isTerminating bool
-	// resumed, unless nil, makes the exit no crash, and delays the restart until it is closed.
+	// resumed, unless nil, marks the exit as expected, and delays the restart until it is closed.
 	resumed <-chan struct{}
 }
 

@@ -23,11 +23,11 @@ const MaxAttemptCount = 6
 // Caller is safe for concurrent use.
 type Caller struct {
 	caller *model.Caller
-	// uid is not the run's, so that no cache answers with the saved response.
+	// uid differs from the run's, so the idempotency keys do too, and no service can return a cached response.
 	uid   world.RunUID
 	pacer *pacer
 	meter *meter
-	// hasFreeResponses is true if a valid response without usage costs nothing. No completion is free.
+	// hasFreeResponses is true if a valid response without usage costs nothing. It is false for kind openai.
 	hasFreeResponses bool
 	// urlIndexes has the URL of each agent index modulo its length. A failure moves those agents to the next URL.
 	urlIndexes []atomic.Int32

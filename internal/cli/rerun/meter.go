@@ -27,7 +27,7 @@ func newMeter(reservation *pb.Reservation) *meter {
 	return meter
 }
 
-// startCall waits while the running calls may leave room for another, and fails if they do not.
+// startCall blocks until the reservation admits another call. It fails if it does not and no call is running.
 func (meter *meter) startCall() error {
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()

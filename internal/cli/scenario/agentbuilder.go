@@ -269,7 +269,8 @@ func (source *valueSource) buildValue() []byte {
 	return append(bytes.TrimSuffix(object, []byte(",")), '}')
 }
 
-// checkColumnsExist follows the last agent. Some agents may lack a field, but one that all lack is a misspelling.
+// checkColumnsExist must be called after the last agent. Some agents may lack a field, but one that all lack is a
+// misspelling.
 func (builder *agentBuilder) checkColumnsExist(path string) error {
 	for _, source := range []valueSource{builder.public, builder.private} {
 		for _, field := range source.fields {

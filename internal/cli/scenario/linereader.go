@@ -10,7 +10,7 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxAgentBytes leaves room for whitespace within values of the largest size.
+// maxAgentBytes allows for whitespace within values of the largest size.
 const maxAgentBytes = 16 << 20
 
 var (

@@ -11,13 +11,13 @@ const maxHeldLatencyMicroseconds = 50_000
 type validity uint8
 
 const (
-	validityConfirmed  validity = iota // the input is true in call.generation
+	validityConfirmed  validity = iota // the input matches the saved history of call.generation
 	validityPredicted                  // waiting for the coordinator's confirmation
 	validityUnverified                 // from an earlier session; waiting for a recheck
 	validityAborted                    // the result is never saved
 )
 
-// call is a task that is no recheck.
+// call is the state of a task that calls the model, as opposed to a recheck.
 type call struct {
 	*Task
 	validity validity
@@ -49,7 +49,7 @@ func (table *Table) AddTask(task *Task) {
 	switch {
 	case task.Recheck:
 		table.addRecheck(task)
-	case table.calls[task.CallID] != nil: // The report of the first task with this id answers both.
+	case table.calls[task.CallID] != nil: // The call id is a duplicate. The coordinator gets one report, that of the first task.
 		table.setPhase(task, phaseReported)
 		table.addAction(ActionRelease, task)
 	default:
@@ -163,7 +163,8 @@ func (table *Table) FinishCall(task *Task, report *pb.CallReport, record []byte)
 	call.isRecordHeld = call.isSaving() && !isOverLimit && task.HasBatchedReport &&
 		report.GetLatencyMicroseconds() < maxHeldLatencyMicroseconds
 	if table.saveIfConfirmed(call) && isOverLimit {
-		// Without the report the slot stays occupied, which bounds the unacknowledged bytes.
+		// The coordinator assigns no task to this slot until it gets the report, so withholding it bounds the
+		// unacknowledged bytes.
 		table.setPhase(task, phaseWithheld)
 		table.updateBarrier(call)
 		call.shard.withheld = append(call.shard.withheld, call)

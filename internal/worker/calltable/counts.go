@@ -6,7 +6,7 @@ import (
 	"outstep/internal/world"
 )
 
-// The counts of this many ended runs are kept, because a restore can revive a run.
+// The counts of this many ended runs are kept, because a restore from old disks can make a run active again.
 const maxEndedRunCount = 256
 
 // callCounts holds Announcement.call_counts.

@@ -11,17 +11,16 @@ const guaranteedShare = 64
 
 // lane is the FIFO queue for memory of one run's calls, or of its rechecks.
 //
-// The limits cannot deadlock. A task holds request bytes while it loads, encodes, connects
-// or writes, all of which end by themselves, or while it waits for a slot. That wait ends
-// when a call with a slot does. Such a call is not queued behind the waiting task, because
-// slots and memory are both granted in arrival order, and another lane cannot block it,
-// because of guaranteedShare. For the same reason, a model that reads no request delays only
-// its own run, and a request larger than the limit is still sent. The price is that each
-// lane can exceed the limits by its share and one task.
+// The limits cannot deadlock. A task holds request bytes while it loads, encodes, connects or writes, all of which
+// end by themselves, or while it waits for a slot. That wait ends when a call with a slot does. Such a call is not
+// queued behind the waiting task, because slots and memory are both granted in arrival order, and another lane cannot
+// block it, because of guaranteedShare. For the same reason, a model that reads no request delays only its own run,
+// and a request larger than the limit is still sent. In exchange, each lane can exceed the limits by its share and
+// one task.
 //
-// A task that does not fit in the queue cannot be left unread, since heartbeats and
-// cancellations follow it in the stream. Its input is dropped, and it is returned to the
-// coordinator only when there is room, so that it does not come back sooner.
+// A task that does not fit in the queue cannot be left unread, since heartbeats and cancellations follow it in the
+// stream. Its input is dropped, and it is returned to the coordinator only once the queue has free capacity, since
+// the coordinator would otherwise assign it again at once.
 type lane struct {
 	run     world.RunUID
 	recheck bool

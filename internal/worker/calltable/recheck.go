@@ -36,8 +36,8 @@ func (table *Table) FinishRecheck(recheck *Task, requestDigest uint64) {
 	table.saveIfConfirmed(call)
 }
 
-// hasValueStepsOf compares the part of the input that is not in the request. A record names an unchanged
-// value by the step that stores it, and another history may have reached the same bytes at another step.
+// hasValueStepsOf compares PublicStep and PrivateStep, which the request's digest does not cover. A record names an
+// unchanged value by the step that stores it, and another history may have reached the same bytes at another step.
 func (call *call) hasValueStepsOf(recheck *Task) bool {
 	return call.PublicStep == recheck.PublicStep && call.PrivateStep == recheck.PrivateStep
 }

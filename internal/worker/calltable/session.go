@@ -143,7 +143,7 @@ func (table *Table) EndSession() {
 				table.reportCanceled(call)
 			}
 			table.markReported(call)
-		case call.isSavedButUnreported(): // Announcing it would invite a recheck that can only fail.
+		case call.isSavedButUnreported(): // If announced, it would get a recheck that must fail.
 			table.markReported(call)
 		case call.validity == validityConfirmed:
 			call.validity = validityUnverified

@@ -76,7 +76,7 @@ type phase uint8
 
 const (
 	phaseNew        phase = iota
-	phaseRefused          // the input did not fit in the queue; the task is returned once there is room
+	phaseRefused          // the input did not fit in the queue; the task is returned once it would
 	phaseQueued           // waiting for Limits.RequestBytes
 	phaseLoading          // ActionLoad was issued
 	phaseLoaded           // waiting for a slot

@@ -68,7 +68,7 @@ func TestRequestBytes_OversizedRequestBlocksOnlyTheCallsOfItsRun(t *testing.T) {
 	require.Equal(t, []uint64{1, 3, 4, 5, 9}, takeCallIDs(table, ActionLoad))
 }
 
-func TestQueuedBytes_ExcessTasksAreReturnedAsRoomBecomesFree(t *testing.T) {
+func TestQueuedBytes_ExcessTasksAreReturnedAsCapacityBecomesFree(t *testing.T) {
 	table := New(testLimits)
 	tasks := addTasks(table, 6, Task{RequestBytes: 6400, QueuedBytes: 500})
 	require.Equal(t, []uint64{3, 4, 5}, takeCallIDs(table, ActionRelease))
@@ -121,15 +121,15 @@ func TestCallCounts_KeepOnlyTheLatestEndedRuns(t *testing.T) {
 		addTasks(table, 1, Task{CallID: uid, Run: world.RunUID(uid)})
 		table.ApplyControls(&pb.CoordinatorMessage{EndedRunUids: []uint64{uid}})
 	}
-	const revivedUID = 1000
-	endRun(revivedUID)
-	addTasks(table, 1, Task{CallID: 1001, Run: revivedUID})
+	const restoredUID = 1000
+	endRun(restoredUID)
+	addTasks(table, 1, Task{CallID: 1001, Run: restoredUID})
 	for uid := range uint64(maxEndedRunCount + 1) {
 		endRun(uid)
 	}
 	counts := table.BuildAnnouncement().CallCounts
 	require.Len(t, counts, maxEndedRunCount+1)
-	require.Contains(t, counts, uint64(revivedUID))
+	require.Contains(t, counts, uint64(restoredUID))
 }
 
 func TestBuildBatches_SeparatesRunsAndGenerations(t *testing.T) {

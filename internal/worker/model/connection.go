@@ -14,8 +14,8 @@ import (
 
 const (
 	connectTimeout = 5 * time.Second
-	// idleTimeout is below the times after which servers close an idle connection: Gunicorn 2 s, uvicorn 5 s.
-	// A request that crosses such a close can be indistinguishable from one lost in mid-call.
+	// idleTimeout is below the times after which servers close an idle connection: Gunicorn 2 s, uvicorn 5 s. A
+	// request that is sent while the server closes the connection can be indistinguishable from one lost in mid-call.
 	idleTimeout = 1500 * time.Millisecond
 
 	// The path to a service is lost once its machine has acknowledged nothing for pathTimeout. A kernel
@@ -43,9 +43,9 @@ func LimitIdleConnections(count int) { httpTransport.MaxIdleConns = max(count, 1
 
 // connection detects a request that the service cannot have received whole, and so cannot have executed.
 //
-// A FIN acknowledges every byte that had arrived when its sender closed. So if a read reaches
-// the FIN while written bytes are unacknowledged, or a write follows it, those bytes arrived after
-// the close. After a failed write the request is incomplete. A reset proves nothing.
+// A FIN acknowledges every byte that had arrived when its sender closed. So if a read reaches the FIN while written
+// bytes are unacknowledged, or a write follows it, those bytes arrived after the close. After a failed write the
+// request is incomplete. A TCP reset does not show how much of the request arrived.
 type connection struct {
 	net.Conn
 	// mutex orders each write before or after the inspection of the send queue.
@@ -68,8 +68,9 @@ func dialConnection(ctx context.Context, network, address string) (net.Conn, err
 	return opened, nil
 }
 
-// checkPath covers unacknowledged data, which suspends keepalive probes. It repeats until the connection is closed.
-// TCP_USER_TIMEOUT would also end a large request that a busy service has not begun to read.
+// checkPath detects a lost network path while data is unacknowledged, during which the kernel sends no keepalive
+// probes. It repeats until the connection is closed. TCP_USER_TIMEOUT would also end a large request that a busy
+// service has not begun to read.
 func (connection *connection) checkPath() {
 	switch age, isOpen := getRetransmissionAge(connection.Conn); {
 	case age > pathTimeout-pathProbePeriod:

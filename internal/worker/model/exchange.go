@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// maxResponseBytes applies after decompression. It leaves room for the largest values with generous indentation.
+	// maxResponseBytes applies after decompression. It allows for the largest values with generous indentation.
 	maxResponseBytes      = 32 << 20
 	maxErrorResponseBytes = 64 << 10
 	// maxPooledBytes exceeds the usual response with the largest private value.

@@ -22,8 +22,9 @@ const (
 	maxReservationTime = 2 * time.Second
 )
 
-// responseTiers limit the memory of this process's large responses; the others wait in their sockets. A body's size
-// may be unknown, so reading past fromBytes reserves toBytes. Tiers are taken in order, which excludes a deadlock.
+// responseTiers limit the memory of this process's large responses; a response that exceeds the limit stays unread in
+// its socket. A body's size may be unknown, so reading past fromBytes reserves toBytes. Tiers are taken in order,
+// which excludes a deadlock.
 var responseTiers = []responseTier{
 	{freeResponseBytes, compactResponseBytes, semaphore.NewWeighted(responseBytesPerTier)},
 	{compactResponseBytes, maxResponseBytes, semaphore.NewWeighted(responseBytesPerTier)},
@@ -57,7 +58,8 @@ func (reader *reservingReader) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// reserveMemory exceeds the limit after half of the call's remaining time, since the response has been paid for.
+// reserveMemory waits for at most half of the call's remaining time. The response is then read without a reservation,
+// since it has been paid for.
 func (reader *reservingReader) reserveMemory(tier responseTier) {
 	size, startTime := min(tier.toBytes, reader.maxBytes), time.Now()
 	deadline, _ := reader.ctx.Deadline()

@@ -28,7 +28,8 @@ type lexer struct {
 	escapeBytes int8
 }
 
-// determinesParser reports whether the lexer's state implies that of a parser, as in a number it does not.
+// determinesParser reports whether the lexer's state determines the state of a JSON parser at the same offset. Inside
+// a number, for example, it does not.
 func (state lexer) determinesParser() bool {
 	return state.escapeBytes == 0 && (state.inString || state.lastByte == ',')
 }

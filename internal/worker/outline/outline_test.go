@@ -67,7 +67,7 @@ func drawEdit(random *rand.Rand, previous Outline) []byte {
 	return text
 }
 
-func requireSameVerdict(t *testing.T, previous Outline, text []byte) (next Outline, isAccepted bool) {
+func requireSameValidity(t *testing.T, previous Outline, text []byte) (next Outline, isAccepted bool) {
 	compact, err := world.CompactValue(slices.Clone(text))
 	isExpected := err == nil && bytes.Equal(compact, text) && strings.ContainsRune(`"[{`, rune(text[0]))
 	next, isAccepted = previous.ScanNext(slices.Concat(text, []byte(`,"output":"]}"}`)))
@@ -85,9 +85,9 @@ func requireSameVerdict(t *testing.T, previous Outline, text []byte) (next Outli
 func TestScanNext_AgreesWithFullValidation(t *testing.T) {
 	random, counts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
 	for range 300 {
-		current, _ := requireSameVerdict(t, Outline{}, []byte(drawValue(random, 2)))
+		current, _ := requireSameValidity(t, Outline{}, []byte(drawValue(random, 2)))
 		for range 60 {
-			next, isAccepted := requireSameVerdict(t, current, drawEdit(random, current))
+			next, isAccepted := requireSameValidity(t, current, drawEdit(random, current))
 			counts[isAccepted]++
 			if isAccepted {
 				current = next
@@ -103,7 +103,7 @@ func TestScanNext_RefusesErrorsThatASkippedRangeWouldHide(t *testing.T) {
 	start, end := previous.checkpoints[1].offset, previous.checkpoints[5].offset
 	for _, pair := range [][2]string{{"\xc3", "\xa9"}, {`\u00`, "e9"}, {`\u`, "0041"}} {
 		edited := slices.Concat(text[:start], []byte(pair[0]), text[start:end], []byte(pair[1]), text[end:])
-		_, isAccepted := requireSameVerdict(t, previous, edited)
+		_, isAccepted := requireSameValidity(t, previous, edited)
 		require.False(t, isAccepted, "%q", pair)
 	}
 }

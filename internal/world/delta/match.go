@@ -16,7 +16,7 @@ const (
 	searchedBytesPerPage = 16
 	// A copy must cover minGainBytes that the previous one does not.
 	minGainBytes = 16
-	// A copy may take over the last maxOverlapBytes of earlier ones, which in repetitive text are often accidental.
+	// A copy may replace the last maxOverlapBytes of earlier ones, which in repetitive text are often chance matches.
 	maxOverlapBytes = 256
 	// The distance between probes grows by 2 for each bytesPerStride of the current insert, and for
 	// each totalBytesPerStride of all inserts. It stays odd, so the probes meet every alignment.
@@ -74,7 +74,7 @@ type matcher struct {
 	nextIndexBytes int
 }
 
-// tryCopy adds the match that includes the given blocks, if they are equal and it is worth a copy.
+// tryCopy adds the match that includes the given blocks, if they are equal and it gains at least minGainBytes.
 func (matcher *matcher) tryCopy(offset, baseOffset int) bool {
 	base, value, previousEnd := matcher.base, matcher.value, matcher.last.GetEnd()
 	length := countCommonPrefix(base[baseOffset:], value[offset:])

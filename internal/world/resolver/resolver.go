@@ -55,8 +55,8 @@ func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 	return resolver
 }
 
-// NewExpander is New for a caller that keeps the values by itself. They stay as in the stream, as does the path
-// of an idle step at firstStep.
+// NewExpander is like New, but only expands spans. It leaves the values in stored form, and likewise the path of an
+// idle step at firstStep.
 func NewExpander(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 	return &Resolver{visit: visit, firstStep: firstStep, step: firstStep}
 }

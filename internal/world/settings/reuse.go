@@ -23,7 +23,8 @@ func CheckSameModel(fork, origin *pb.RunSpec) error {
 		key = "prompt and other model.openai settings"
 	case model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI && rules != originRules:
 		key = "world, radius, max_speed and metric, on which kind openai bases its prompts and moves"
-	// With kind http, an origin has the header merely because its agents were generated.
+	// With kind http, the origin has stub parameters only if its agents were generated, and they do not affect
+	// answers.
 	case model.GetStub() != "" && model.GetStub() != originModel.GetStub():
 		key = "model.stub settings, and the world and rules that the stub receives with them"
 	default:

@@ -174,7 +174,7 @@ func (pending *PendingStep) checkReplyLength(saved *output) error {
 func (adapter *Adapter) parseFinishedReply(reply *output, refusal string) (action, error) {
 	isFinished := slices.Contains(finishedReasons, strings.ToLower(reply.FinishReason))
 	if reply.FinishReason == "" {
-		// Without the server's word, only a reply that is a single JSON value is evidently complete.
+		// Without a finish_reason, only a reply that is a single JSON value is evidently complete.
 		isFinished = jsontext.Value(reply.Content).IsValid(jsonOptions)
 	}
 	switch {

@@ -10,7 +10,7 @@ import (
 	"outstep/internal/world"
 )
 
-// waitInstructions follows replyInstructions if max_idle_steps, which it takes, is positive.
+// waitInstructions is appended to replyInstructions if max_idle_steps, its format argument, is positive.
 const waitInstructions = "\n" + `"wait": 0 to %d, the number of steps to stay once you have no walk to finish. ` +
 	`If you are silent, you next decide after your walk and this wait, or when someone comes near or speaks. ` +
 	`If you speak, you decide again in the next step.`
@@ -29,8 +29,9 @@ func parseWait(value jsontext.Value) (world.Step, error) {
 	return world.Step(min(count, world.MaxIdleSteps)), nil
 }
 
-// planIdlePeriod follows applyAction. The path has the positions that calls which keep the destination would give.
-// An agent that speaks gets no period: an idle step keeps public, so it would repeat the words.
+// planIdlePeriod must be called after applyAction. The path has the positions that the agent would reach if it were
+// called at every step and kept its destination. An agent that speaks gets no period: an idle step keeps public, so
+// it would repeat the words.
 func (state *agentState) planIdlePeriod(waitStepCount world.Step, format replyFormat) {
 	if state.public.Says != "" {
 		return

@@ -160,8 +160,8 @@ func (scanner *replyScanner) scanByte() {
 	}
 }
 
-// checkProse checks the text before and after a reply's only object. A refusal costs one retry,
-// whereas a wrong action is saved forever, so each rule errs toward refusing.
+// checkProse checks the text before and after a reply's only object. A refusal costs one retry, whereas a wrong
+// action is saved forever, so each rule refuses the doubtful cases.
 func checkProse(before, after string, format replyFormat) error {
 	if name := findEnclosingTag(before, after); name != "" {
 		return fmt.Errorf("the JSON object is inside the element %.64q", name)
