@@ -78,3 +78,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is 90% full, or will have less than 1 GiB in 4 hours."
+      # A repair usually ends between two scrapes. The second term covers corruption that is found before the first.
+      - alert: OutstepCorruptionFound
+        expr: |
+          increase(outstep_cluster_corruptions_total[1h]) > 0
+          or (outstep_cluster_corruptions_total > 0 unless outstep_cluster_corruptions_total offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} has found corrupt data; check its disk and memory."
+      - alert: OutstepCorruptionNotRepaired
+        expr: max by (job) (outstep_cluster_corrupt_replicas + outstep_cluster_conflicting_shards) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "A replica stays corrupt; replace no server before you have read outstep cluster status."
+      - alert: OutstepScrubOverdue
+        expr: time() - max by (job) (outstep_cluster_scrub_timestamp_seconds) > 4 * 86400
+        for: 3d
+        labels: {severity: warning}
+        annotations:
+          summary: "Some replica has not been scrubbed for days; run outstep cluster scrub."

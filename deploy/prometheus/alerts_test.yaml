@@ -101,3 +101,44 @@ tests:
         exp_samples:
           - {labels: '{alertname="OutstepDiskNearlyFull",instance="full"}', value: 1}
           - {labels: '{alertname="OutstepDiskNearlyFull",instance="fast"}', value: 1}
+
+  - name: repaired corruption warns for an hour, even if it precedes the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'outstep_cluster_corruptions_total{server="1"}', values: 0+0x90}
+      - {series: 'outstep_cluster_corruptions_total{server="2"}', values: 0+0x4 1+0x85}
+      - {series: 'outstep_cluster_corruptions_total{server="3"}', values: 1+0x90}
+      - {series: 'outstep_cluster_corrupt_replicas', values: 0+0x4 1+0x5 0+0x80}
+      - {series: 'outstep_cluster_conflicting_shards', values: 0+0x90}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="OutstepCorruptionFound",server="2"}', value: 1}
+          - {labels: '{alertname="OutstepCorruptionFound",server="3"}', value: 1}
+      - {expr: *firing, eval_time: 70m}
+
+  - name: a lasting corrupt replica or conflict is critical
+    interval: 1m
+    input_series:
+      - {series: 'outstep_cluster_corrupt_replicas{job="a"}', values: 1+0x20}
+      - {series: 'outstep_cluster_conflicting_shards{job="a"}', values: 0+0x20}
+      - {series: 'outstep_cluster_corrupt_replicas{job="b"}', values: 0+0x20}
+      - {series: 'outstep_cluster_conflicting_shards{job="b"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="OutstepCorruptionNotRepaired",job="a"}', value: 1}
+          - {labels: '{alertname="OutstepCorruptionNotRepaired",job="b"}', value: 1}
+
+  - name: a scrub is overdue after a week
+    interval: 4m
+    input_series:
+      - {series: 'outstep_cluster_scrub_timestamp_seconds{job="stuck"}', values: 60+0x2600}
+      - {series: 'outstep_cluster_scrub_timestamp_seconds{job="current"}', values: 0+240x2600}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 6d23h}
+      - expr: *firing
+        eval_time: 7d1h
+        exp_samples: [{labels: '{alertname="OutstepScrubOverdue",job="stuck"}', value: 1}]

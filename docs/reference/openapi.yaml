@@ -305,6 +305,20 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Recovery"}
         default: *error
+  /v1/cluster/scrub:
+    post:
+      summary: Check all stored data for corruption
+      description: >-
+        The first request with an id starts a pass, and repeating it returns the progress.
+        If it is not repeated for 10 s, the pass continues at the background rate.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ScrubRequest"}}}}
+      responses:
+        "200":
+          description: The progress of the pass
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ScrubProgress"}
+        default: *error
   /healthz:
     get: {summary: Check that the process is alive, security: [], responses: *empty}
   /readyz:
@@ -556,6 +570,7 @@ components:
         stored_bytes: {type: integer}
         free_disk_bytes: {type: integer}
         disk_hung: {type: boolean, description: A write takes a second or more}
+        corruption_count: {type: integer, description: Times that the server has found corruption since it started}
     ShardHealth:
       type: object
       properties:
@@ -565,6 +580,34 @@ components:
         desired: *integers
         moving: {type: boolean}
         tolerated_failures: {type: integer, description: "Further voters whose failure leaves a majority, or -1 without one"}
+        corrupt_replicas: {type: array, items: {$ref: "#/components/schemas/CorruptReplica"}}
+        conflict: {type: string, description: "Unless empty, how the replicas differ without an intact majority"}
+        scrub_time: {type: [string, "null"], format: date-time, description: The earliest end of the last passes over the shard}
+    CorruptReplica:
+      type: object
+      properties:
+        server_id: {type: integer}
+        cause: {type: string}
+    ScrubRequest:
+      type: object
+      additionalProperties: false
+      required: [id]
+      properties:
+        id: {type: string, description: A random unsigned 64-bit integer other than 0}
+        fast: {type: boolean, description: Read at full speed even while runs advance}
+    ScrubProgress:
+      type: object
+      properties:
+        done: {type: boolean}
+        replica_count: {type: integer}
+        verified_replica_count: {type: integer}
+        verified_bytes: {type: integer}
+        shard_count: {type: integer}
+        compared_shard_count: {type: integer}
+        compared_bytes: {type: integer, description: "Uncompressed, on one replica of each shard"}
+        changing_range_count: {type: integer, description: Ranges that could not be compared because runs were writing them}
+        findings: {type: array, items: {type: string}, description: The corruption that the pass has found}
+        omissions: {type: array, items: {type: string}, description: What it could not check}
     ServerAddress:
       type: object
       properties:

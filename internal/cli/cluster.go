@@ -18,14 +18,14 @@ func init() { registerCommand(newClusterCommand) }
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cluster COMMAND",
-		Short:   "Show the cluster's health, and add or remove servers",
+		Short:   "Show the cluster's health, check its data, and add or remove servers",
 		GroupID: groupCluster,
 		Args:    cobra.NoArgs,
 		// Without RunE, cobra would answer a misspelled subcommand with the help text and exit status 0.
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newClusterStatusCommand(), newAddServerCommand(), newDecommissionCommand(),
-		newSetReplicasCommand(), newRecoverCommand())
+		newSetReplicasCommand(), newRecoverCommand(), newScrubCommand())
 	return command
 }
 

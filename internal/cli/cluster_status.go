@@ -55,7 +55,8 @@ func printClusterHealth(output io.Writer, health *api.ClusterHealth) error {
 		[]string{"Survives", formatTolerance(health.ToleratedFailures)},
 		[]string{"Replicas", fmt.Sprint(health.ReplicaCount, " of each shard")},
 		[]string{"Moving", english.Plural(health.CountMovingShards(), "shard", "")},
-		[]string{"Healing", healing},
+		[]string{"Healing", healing})
+	rows = append(append(rows, describeScrubs(health)...),
 		nil, []string{"SERVER", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "STORED", "FREE"})
 	for _, server := range health.Servers {
 		rows = append(rows, []string{

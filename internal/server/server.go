@@ -24,6 +24,7 @@ import (
 	"outstep/internal/server/httpapi"
 	"outstep/internal/server/query"
 	"outstep/internal/server/regionserver"
+	"outstep/internal/server/scrub"
 	"outstep/internal/server/shardserver"
 	"outstep/internal/storage/placement"
 	"outstep/internal/storage/replica"
@@ -107,6 +108,13 @@ func runNode(ctx context.Context, config Config) error {
 	shardService := shardserver.New(host)
 	cluster.SetLocalService(shardService)
 	coordinatorService := coordinatorserver.New(host.GetHandle(0), cluster, config.Tuning.Coordinator)
+	scrubber := scrub.New(scrub.Config{
+		NodeID: config.NodeID, Storage: scrub.HostStorage{Host: host},
+		GetRouting: cluster.GetRouting, GetAddresses: peers.GetAddresses,
+		GetClient: func(nodeID uint64) rpc.ScrubServiceClient {
+			return rpc.NewScrubServiceClient(router.GetNodeConnection(nodeID))
+		},
+	})
 
 	grpcServer := transport.NewServer(config.Security, host.GetIdentity, append(router.GetRelayOptions(),
 		grpc.ChainStreamInterceptor(coordinatorService.TrackWorkerStream))...)
@@ -115,12 +123,13 @@ func runNode(ctx context.Context, config Config) error {
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
 	rpc.RegisterCoordinatorServiceServer(grpcServer, coordinatorService)
 	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})
+	rpc.RegisterScrubServiceServer(grpcServer, scrubber)
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 
 	httpServer := &http.Server{
 		Handler: limitConnections(httpapi.NewHandler(httpapi.Config{
 			Cluster: cluster, Security: config.Security, IsReady: host.IsReady, Dashboard: dashboard.NewHandler(),
-			GetIdentity: host.GetIdentity,
+			GetIdentity: host.GetIdentity, Scrubber: scrubber,
 		})),
 		ConnContext:       transport.WithSocket,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
@@ -138,6 +147,7 @@ func runNode(ctx context.Context, config Config) error {
 		host.HandOver(nodeCtx)
 		stopNode(nil)
 	}()
+	go scrubber.Run(nodeCtx)
 
 	slog.Info("server started", "id", config.NodeID, "address", config.Listen, "shards", config.ShardCount)
 	err = host.Run(nodeCtx)

@@ -49,6 +49,11 @@ func (client *Client) RecoverCluster(ctx context.Context, lostIDs []uint64, dryR
 	return postJSON[api.Recovery](ctx, client, "/v1/cluster/recover", body)
 }
 
+// ScrubCluster starts a scrub, or returns its progress if the request is a repetition.
+func (client *Client) ScrubCluster(ctx context.Context, request api.ScrubRequest) (*api.ScrubProgress, error) {
+	return postJSON[api.ScrubProgress](ctx, client, "/v1/cluster/scrub", request)
+}
+
 func postJSON[Response any](ctx context.Context, client *Client, path string, body any) (*Response, error) {
 	return requestJSON[Response](ctx, client, request{
 		method: http.MethodPost, path: path,

@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // The values of ClusterHealth.Status.
 const (
 	// HealthHealthy means that every active server is ready, and that every shard has its full redundancy.
@@ -89,6 +91,19 @@ func (health *ClusterHealth) CountMovingShards() (count int) {
 	return count
 }
 
+// GetScrubTime returns the oldest ScrubTime of the shards, or zero if one has none.
+func (health *ClusterHealth) GetScrubTime() (oldest time.Time) {
+	for index, shard := range health.Shards {
+		if shard.ScrubTime == nil {
+			return time.Time{}
+		}
+		if index == 0 || shard.ScrubTime.Before(oldest) {
+			oldest = *shard.ScrubTime
+		}
+	}
+	return oldest
+}
+
 // ServerHealth describes a server. The fields from IsReady on are zero unless it is heard directly.
 type ServerHealth struct {
 	ServerAddress
@@ -104,6 +119,8 @@ type ServerHealth struct {
 	FreeDiskBytes uint64 `json:"free_disk_bytes"`
 	// IsDiskHung holds while writes take a second or more. IsUp is then false, unless most disks are as slow.
 	IsDiskHung bool `json:"disk_hung"`
+	// CorruptionCount is the number of times that the server has found corruption since it started.
+	CorruptionCount uint64 `json:"corruption_count"`
 }
 
 // ShardHealth describes a shard. Leader is 0 while unknown.
@@ -115,5 +132,11 @@ type ShardHealth struct {
 	DesiredIDs []uint64 `json:"desired"`
 	IsMoving   bool     `json:"moving"`
 	// ToleratedFailures is the number of further voters whose failure leaves a majority, or -1 without one.
-	ToleratedFailures int `json:"tolerated_failures"`
+	// A corrupt replica counts as failed.
+	ToleratedFailures int              `json:"tolerated_failures"`
+	CorruptReplicas   []CorruptReplica `json:"corrupt_replicas"`
+	// Conflict, unless empty, says how the replicas differ without an intact majority.
+	Conflict string `json:"conflict"`
+	// ScrubTime is the earliest end of the last passes over the shard, or nil if some voter has had none.
+	ScrubTime *time.Time `json:"scrub_time"`
 }

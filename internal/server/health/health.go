@@ -16,8 +16,8 @@ var stateNames = map[pb.ServerState]string{
 	pb.ServerState_SERVER_STATE_REMOVED:         api.ServerRemoved,
 }
 
-// AssessCluster combines a server's view, which must have a map, with its routing table.
-func AssessCluster(view *pb.ClusterHealth, table *pb.Routing) *api.ClusterHealth {
+// AssessCluster combines a server's view, which must have a map, with its routing table and the scrubs' states.
+func AssessCluster(view *pb.ClusterHealth, table *pb.Routing, scrubs ScrubStates) *api.ClusterHealth {
 	clusterMap := view.GetMap()
 	health := &api.ClusterHealth{
 		Status: api.HealthHealthy, ServerID: table.GetNodeId(), MapVersion: clusterMap.GetVersion(),
@@ -49,7 +49,13 @@ func AssessCluster(view *pb.ClusterHealth, table *pb.Routing) *api.ClusterHealth
 		addProblem(health, "%s", problem)
 	}
 	for index, placement := range clusterMap.GetShards() {
-		shard := assessShard(index, placement, table.GetShards()[index], observations)
+		shard := assessShard(index, placement, table.GetShards()[index], observations, scrubs)
+		for _, corrupt := range shard.CorruptReplicas {
+			addProblem(health, "%s", describeCorruption(index, corrupt.ServerID, corrupt.Cause))
+		}
+		if shard.Conflict != "" {
+			addProblem(health, "%s", describeConflict(index, shard.Conflict))
+		}
 		health.Shards = append(health.Shards, shard)
 		health.ToleratedFailures = min(health.ToleratedFailures, shard.ToleratedFailures)
 	}
@@ -89,7 +95,8 @@ func assessServer(listed *pb.Server, observed *pb.ServerHealth, table *pb.Routin
 		Zone:          listed.GetZone(), State: stateNames[listed.GetState()],
 		IsUp: observed.GetIsUp(), DownSeconds: observed.GetDowntime().AsDuration().Seconds(),
 		IsReady: report.GetIsReady(), FreeDiskBytes: report.GetFreeDiskBytes(),
-		IsDiskHung: !placement.IsDiskResponsive(report),
+		IsDiskHung:      !placement.IsDiskResponsive(report),
+		CorruptionCount: report.GetCorruptionCount(),
 	}
 	if server.State == api.ServerRemoved {
 		return server
@@ -112,16 +119,19 @@ func assessServer(listed *pb.Server, observed *pb.ServerHealth, table *pb.Routin
 // its server is ready, although the replica that is not ready may be that of another shard.
 func assessShard(
 	index int, placement *pb.ShardPlacement, route *pb.ShardRoute, observations map[uint64]*pb.ServerHealth,
+	scrubs ScrubStates,
 ) api.ShardHealth {
 	shard := api.ShardHealth{
 		ID: index, Leader: route.GetLeader(), Voters: route.GetVoters(), ToleratedFailures: -1,
 		DesiredIDs: slices.Sorted(slices.Values(placement.GetNodeIds())),
 		IsMoving:   len(placement.GetPreviousNodeIds()) > 0,
 	}
+	assessIntegrity(&shard, observations, scrubs)
 	upCount, readyCount := 0, 0
 	for _, id := range shard.Voters {
 		if observed := observations[id]; observed.GetIsUp() {
-			if upCount++; observed.GetReport().GetIsReady() {
+			upCount++
+			if observed.GetReport().GetIsReady() && isIntact(shard, id) {
 				readyCount++
 			}
 		}

@@ -44,14 +44,14 @@ func TestToleratedFailuresCountOnlyReadyVoters(t *testing.T) {
 		}
 		route := &pb.ShardRoute{Leader: 1, Voters: test.voters}
 		table := &pb.Routing{Shards: []*pb.ShardRoute{route}}
-		health := AssessCluster(view, table)
+		health := AssessCluster(view, table, nil)
 		require.Equal(t, test.expectedStatus, health.Status, name)
 		require.Equal(t, test.expectedTolerance, health.ToleratedFailures, name)
 		require.Equal(t, test.expectedStatus == api.HealthHealthy, len(health.Problems) == 0, name)
 		require.Equal(t, min(len(test.previous), 1), health.CountMovingShards(), name)
 
 		route.Leader = 0
-		require.Equal(t, api.HealthUnavailable, AssessCluster(view, table).Status, name)
+		require.Equal(t, api.HealthUnavailable, AssessCluster(view, table, nil).Status, name)
 	}
 }
 
@@ -65,7 +65,8 @@ func TestARemovedServerHasNoReplicaButStillLowersTheTolerance(t *testing.T) {
 		Servers:          []*pb.ServerHealth{{Id: 2, IsUp: true, Report: ready}, {Id: 3, IsUp: true, Report: ready}},
 		CapacityProblems: []string{"no room"},
 	}
-	health := AssessCluster(view, &pb.Routing{Shards: []*pb.ShardRoute{{Leader: 2, Voters: ids, Replicas: ids}}})
+	table := &pb.Routing{Shards: []*pb.ShardRoute{{Leader: 2, Voters: ids, Replicas: ids}}}
+	health := AssessCluster(view, table, nil)
 	require.Zero(t, health.Servers[0].ReplicaCount)
 	require.Equal(t, 1, health.Servers[1].ReplicaCount)
 	require.Equal(t, api.ShardHealth{Leader: 2, Voters: ids, DesiredIDs: []uint64{2, 3}}, health.Shards[0])

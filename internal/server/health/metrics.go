@@ -21,13 +21,32 @@ func BuildMetrics(health *api.ClusterHealth) prometheus.Gatherer {
 	setGauge("tolerated_failures", "Further server failures that every shard survives; -1 if one has no majority.",
 		health.ToleratedFailures)
 	setGauge("moving_shards", "Shards whose replicas are moving to other servers.", health.CountMovingShards())
+	corruptCount, conflictCount := 0, 0
+	for _, shard := range health.Shards {
+		corruptCount += len(shard.CorruptReplicas)
+		if shard.Conflict != "" {
+			conflictCount++
+		}
+	}
+	setGauge("corrupt_replicas", "Replicas that are corrupt and not yet repaired.", corruptCount)
+	setGauge("conflicting_shards", "Shards whose replicas differ without an intact majority.", conflictCount)
+	setGauge("scrub_timestamp_seconds", "The earliest end of the last scrubs of all replicas; 0 if one has had none.",
+		int(max(health.GetScrubTime().Unix(), 0)))
+	corruptionCounters := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "outstep_cluster_corruptions_total", Help: "Times that the server has found corruption.",
+	}, []string{"server"})
 	upGauges := newGauges("server_up", "1 if some server hears this one and its disk does not hang.", "server")
 	for _, server := range health.Servers {
 		if server.State == api.ServerRemoved {
 			continue
 		}
-		if gauge := upGauges.WithLabelValues(strconv.FormatUint(server.ID, 10)); server.IsUp {
+		label := strconv.FormatUint(server.ID, 10)
+		if gauge := upGauges.WithLabelValues(label); server.IsUp {
 			gauge.Set(1)
+		}
+		// The count of another server drops to 0 while it is not heard, which would look like a restart.
+		if server.ID == health.ServerID {
+			corruptionCounters.WithLabelValues(label).Add(float64(server.CorruptionCount))
 		}
 	}
 	return registry

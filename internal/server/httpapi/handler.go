@@ -11,11 +11,13 @@ import (
 	"outstep/internal/rpc/api"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/query"
+	"outstep/internal/server/scrub"
 )
 
 // Config holds the dependencies of the handler.
 type Config struct {
 	Cluster     *query.Cluster
+	Scrubber    *scrub.Scrubber
 	Security    transport.Security
 	IsReady     func() bool
 	GetIdentity func() transport.Identity
@@ -70,6 +72,7 @@ func NewHandler(config Config) http.Handler {
 		{"GET", "/v1/cluster/servers", handler.serveServerList},
 		{"POST", "/v1/cluster/membership", handler.serveMembershipChange},
 		{"POST", "/v1/cluster/recover", handler.serveRecovery},
+		{"POST", "/v1/cluster/scrub", handler.serveScrub},
 		{"GET", "/healthz", serveHealth},
 		{"GET", "/readyz", handler.serveReadiness},
 		{"GET", "/metrics", handler.serveMetrics},

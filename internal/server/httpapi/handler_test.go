@@ -145,6 +145,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 		api.Rewind{}, api.ScanRequest{}, api.ServerAddress{}, api.ServerList{}, api.MembershipChange{},
 		api.MembershipResult{}, api.RecoveryRequest{}, api.Recovery{}, api.ClusterHealth{}, api.ServerHealth{},
 		api.ShardHealth{}, api.OutputList{}, api.OutputEntry{}, api.Failure{},
+		api.ScrubRequest{}, api.ScrubProgress{}, api.CorruptReplica{},
 	} {
 		examples[reflect.TypeOf(value).Name()], err = json.Marshal(value)
 		require.NoError(t, err)

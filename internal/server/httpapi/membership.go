@@ -42,7 +42,7 @@ func (handler *handler) assessCluster(ctx context.Context) (*api.ClusterHealth, 
 	if view.GetMap() == nil {
 		return nil, newError(api.CodeUnavailable, "this server has not joined a cluster yet")
 	}
-	return health.AssessCluster(view, handler.Cluster.GetRouting()), nil
+	return health.AssessCluster(view, handler.Cluster.GetRouting(), handler.Scrubber.GetStates()), nil
 }
 
 func (handler *handler) serveClusterHealth(writer http.ResponseWriter, request *http.Request) error {

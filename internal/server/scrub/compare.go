@@ -41,7 +41,7 @@ func (scrubber *Scrubber) compareRange(ctx context.Context, shard int32, pass *p
 		voterIDs: scrubber.config.GetRouting().GetShards()[shard].GetVoters(),
 	}
 	result, absentIDs := step.reachVerdict(ctx)
-	if result.outcome == noQuorum || ctx.Err() != nil {
+	if result.outcome == noQuorum {
 		return step.cost, false
 	}
 	pass.AbsentNodeIds = append(pass.AbsentNodeIds, absentIDs...)
@@ -123,7 +123,9 @@ func (step *comparison) recordVerdict(result verdict) {
 // be rebuilt from one that is wrong in a later range, and the two would outvote the last intact copy of that range.
 func (step *comparison) reportDivergences(ctx context.Context) bool {
 	pass := step.pass
-	maps.DeleteFunc(pass.DivergenceCauses, func(id uint64, _ string) bool { return !slices.Contains(step.voterIDs, id) })
+	maps.DeleteFunc(pass.DivergenceCauses, func(nodeID uint64, _ string) bool {
+		return !slices.Contains(step.voterIDs, nodeID)
+	})
 	divergentIDs := slices.Sorted(maps.Keys(pass.DivergenceCauses))
 	intactIDs := slices.DeleteFunc(slices.Clone(step.voterIDs), func(nodeID uint64) bool {
 		return slices.Contains(divergentIDs, nodeID) || slices.Contains(pass.AbsentNodeIds, nodeID)

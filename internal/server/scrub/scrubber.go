@@ -126,6 +126,9 @@ func (scrubber *Scrubber) runStep(ctx context.Context, kind taskKind, shard int3
 		return 0
 	}
 	cost, isComplete := step(ctx, shard, task.Current)
+	if ctx.Err() != nil { // The server may have released its data directory.
+		return 0
+	}
 	if isComplete {
 		task.Current.EndTime = timestamppb.Now()
 		task.Current, task.Previous = nil, task.Current

@@ -79,9 +79,9 @@ func (scrubber *Scrubber) ComputeChecksum(
 	response, err := scrubber.config.Storage.ComputeChecksum(ctx, request)
 	switch {
 	case errors.Is(err, datadir.ErrCorrupt):
-		return nil, status.Error(codes.DataLoss, describeError(err))
+		return nil, status.Error(codes.DataLoss, pb.FormatError(err))
 	case err != nil:
-		return nil, status.Error(codes.Unavailable, describeError(err))
+		return nil, status.Error(codes.Unavailable, pb.FormatError(err))
 	}
 	return response, nil
 }

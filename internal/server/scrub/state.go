@@ -40,7 +40,6 @@ func loadStateTable(config Config) *stateTable {
 	saved, err := config.Storage.LoadScrubState()
 	if err != nil {
 		slog.Warn("cannot load the progress of the scrub, so it starts again", "error", err)
-		saved = nil
 	}
 	return &stateTable{config: config, own: copyState(saved), peers: map[uint64]*pb.ScrubState{}}
 }

@@ -17,11 +17,13 @@ func TestJudgeRange(t *testing.T) {
 		outcome      outcome
 		divergentIDs []uint64
 	}{
-		"equal at any index":           {answers{{7, 1}, {7, 2}, {7, 3}}, 2, allEqual, nil},
-		"one answer":                   {answers{{7, 1}}, 2, noQuorum, nil},
-		"a lagging replica":            {answers{{7, 2}, {7, 2}, {8, 1}}, 2, changing, nil},
-		"the first differs":            {answers{{8, 1}, {7, 1}, {7, 1}}, 2, minorityDiffers, []uint64{1}},
-		"two of five differ":           {answers{{7, 1}, {8, 1}, {7, 1}, {9, 1}, {7, 1}}, 3, minorityDiffers, []uint64{2, 4}},
+		"equal at any index": {answers{{7, 1}, {7, 2}, {7, 3}}, 2, allEqual, nil},
+		"one answer":         {answers{{7, 1}}, 2, noQuorum, nil},
+		"a lagging replica":  {answers{{7, 2}, {7, 2}, {8, 1}}, 2, changing, nil},
+		"the first differs":  {answers{{8, 1}, {7, 1}, {7, 1}}, 2, minorityDiffers, []uint64{1}},
+		"two of five differ": {
+			answers{{7, 1}, {8, 1}, {7, 1}, {9, 1}, {7, 1}}, 3, minorityDiffers, []uint64{2, 4},
+		},
 		"all differ":                   {answers{{7, 1}, {8, 1}, {9, 1}}, 2, noMajority, nil},
 		"two differ and one is absent": {answers{{7, 1}, {8, 1}}, 2, noMajority, nil},
 		"two of five are no majority":  {answers{{7, 1}, {7, 1}, {8, 1}}, 3, noMajority, nil},

@@ -3,9 +3,7 @@ package scrub
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	"outstep/internal/pb"
@@ -22,7 +20,7 @@ func (scrubber *Scrubber) verifyFiles(_ context.Context, shard int32, pass *pb.S
 	cost := max(time.Since(startTime), minStepCost)
 	switch {
 	case errors.Is(err, datadir.ErrCorrupt):
-		addCause(&pass.CorruptionCauses, scrubber.config.NodeID, describeError(err))
+		addCause(&pass.CorruptionCauses, scrubber.config.NodeID, pb.FormatError(err))
 		return cost, true
 	case err != nil:
 		slog.Debug("cannot verify a replica now", "shard", shard, "error", err)
@@ -42,6 +40,3 @@ func addCause(causes *map[uint64]string, nodeID uint64, cause string) {
 		(*causes)[nodeID] = cause
 	}
 }
-
-// describeError returns a valid protobuf string, although err may quote damaged data.
-func describeError(err error) string { return strings.ToValidUTF8(fmt.Sprintf("%.500s", err), "?") }

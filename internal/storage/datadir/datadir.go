@@ -4,6 +4,7 @@
 //	LOCK                    held while a server runs
 //	PROBE                   overwritten to time the disk, and never read
 //	NODE, NODE.copy         a pb.NodeRecord, then its XXH64
+//	SCRUB                   a pb.ScrubState, then its XXH64; may be missing or damaged
 //	marker-ID, identity-ID/ empty; their metadata reveals a copy
 //	shard-K/log/            the Raft log
 //	shard-K/state-N/        the state machine; N + 1 receives a checkpoint
@@ -170,30 +171,60 @@ func (d *Directory) LoadNodeRecord() (*pb.NodeRecord, error) {
 }
 
 func (d *Directory) readNodeRecord(name string) (*pb.NodeRecord, error) {
+	record := &pb.NodeRecord{}
+	if err := d.readMessage(name, record); err != nil {
+		return nil, err
+	}
+	return record, nil
+}
+
+// readMessage reads a file that has the result of encodeMessage.
+func (d *Directory) readMessage(name string, message proto.Message) error {
 	content, err := d.readFile(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	size := len(content) - 8
 	if size < 0 || binary.LittleEndian.Uint64(content[size:]) != xxhash.Sum64(content[:size]) {
-		return nil, fmt.Errorf("its %s file %w: checksum mismatch", name, ErrCorrupt)
+		return fmt.Errorf("its %s file %w: checksum mismatch", name, ErrCorrupt)
 	}
-	record := &pb.NodeRecord{}
-	return record, proto.Unmarshal(content[:size], record)
+	return proto.Unmarshal(content[:size], message)
+}
+
+func encodeMessage(message proto.Message) ([]byte, error) {
+	content, err := proto.Marshal(message)
+	return binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content)), err
 }
 
 // SaveNodeRecord returns once record is durable.
 func (d *Directory) SaveNodeRecord(record *pb.NodeRecord) error {
-	content, err := proto.Marshal(record)
+	content, err := encodeMessage(record)
 	if err != nil {
 		return err
 	}
-	content = binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content))
 	// The copy comes first, so it is never the older one.
 	if err := d.writeFile("NODE"+CopySuffix, content); err != nil {
 		return err
 	}
 	return d.writeFile("NODE", content)
+}
+
+// LoadScrubState returns an empty state if none has been saved.
+func (d *Directory) LoadScrubState() (*pb.ScrubState, error) {
+	state := &pb.ScrubState{}
+	if err := d.readMessage("SCRUB", state); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return state, nil
+}
+
+// SaveScrubState returns once state is durable. Calls must not overlap.
+func (d *Directory) SaveScrubState(state *pb.ScrubState) error {
+	content, err := encodeMessage(state)
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(d.fs, d.fs.PathJoin(d.path, "SCRUB"), content)
 }
 
 // GetLogPath returns the directory of a shard's Raft log.

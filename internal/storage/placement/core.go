@@ -67,12 +67,16 @@ type Input struct {
 	MaxReplicaCount int
 	// HoldsRun tells whether a local replica stores a run. It is needed only while State.Refusal is set.
 	HoldsRun bool
+	// CorruptionCount is as in pb.ServerReport.
+	CorruptionCount uint64
 }
 
 // Replica describes a local replica.
 type Replica struct {
 	consensus.Status
 	SizeBytes uint64
+	// Damage is nil unless the replica is corrupt.
+	Damage error
 }
 
 // State is what a server should store, run and announce. It is immutable.

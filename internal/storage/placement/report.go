@@ -25,6 +25,7 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 			FreeDiskBytes: input.FreeDiskBytes, TotalDiskBytes: input.TotalDiskBytes,
 			MaxReplicaCount: int32(input.MaxReplicaCount), ReplicaBytes: map[int32]uint64{},
 			DiskLatencyNanoseconds: int64(input.DiskDelays.Latency), IsDiskHung: c.detectHungDisk(input.DiskDelays),
+			CorruptShards: map[int32]string{}, CorruptionCount: input.CorruptionCount,
 		},
 	}
 	own.Server.IsReady = IsServerReady(own, c.config.NodeID, func(shard int) bool {
@@ -34,6 +35,9 @@ func (c *Core) buildReport(input Input) *pb.NodeReport {
 	for shard, replica := range input.Replicas {
 		own.Routes[int32(shard)] = c.buildRoute(shard, replica)
 		own.Server.ReplicaBytes[int32(shard)] = replica.SizeBytes
+		if replica.Damage != nil {
+			own.Server.CorruptShards[int32(shard)] = pb.FormatError(replica.Damage)
+		}
 		if replica.IsBootstrapped {
 			bootstrapped = append(bootstrapped, int32(shard))
 		}

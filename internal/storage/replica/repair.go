@@ -62,6 +62,7 @@ func (g *Group[M]) runRepairs(ctx context.Context) error {
 func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
 	r.logger.Error("the replica is corrupt; repairing it", "cause", damage)
 	r.host.foundDamageCount.Add(1)
+	r.host.reporter.isStale.Notify()
 	r.events.push(func(core *consensus.Core) { core.SetDamaged(true) })
 	for r.GetDamage() != nil {
 		if index, cause := r.log.GetDamage(); cause != nil && time.Since(r.foundAt) > logTruncationDelay {

@@ -105,9 +105,10 @@ func (r *reporter[M]) gatherInput() placement.Input {
 		FreeDiskBytes: usage.freeBytes, TotalDiskBytes: usage.totalBytes, MaxReplicaCount: r.maxReplicaCount,
 		DiskDelays: r.host.diskMonitor.getDelays(),
 	}
+	input.CorruptionCount, _ = r.host.GetRepairCounts()
 	for shard, group := range r.host.groups.getCurrent() {
 		input.Replicas[shard] = placement.Replica{
-			Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard],
+			Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard], Damage: group.GetDamage(),
 		}
 		if r.state.Load().Refusal != nil && r.host.config.MayHaveRuns(group.machines.getCurrent()) {
 			input.HoldsRun = true

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 
+	"outstep/internal/pb"
 	"outstep/internal/storage/datadir"
 )
 
@@ -33,6 +34,7 @@ func (g *Group[M]) VerifyFiles(cursor string, maxBytes int64) (next string, read
 // VerifyFiles is Group.VerifyFiles.
 func (h *Handle[M]) VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error) {
 	if group := h.host.GetGroup(h.shard); group != nil {
+		defer h.host.reporter.isStale.Notify() // The cluster's health must show a finding as soon as the scrub does.
 		return group.VerifyFiles(cursor, maxBytes)
 	}
 	return "", 0, ErrUnavailable
@@ -50,6 +52,7 @@ func (h *Handle[M]) GetDamage() error {
 func (h *Handle[M]) ReplaceStateMachine(cause error) {
 	if group := h.host.GetGroup(h.shard); group != nil {
 		group.ReplaceStateMachine(cause)
+		h.host.reporter.isStale.Notify()
 	}
 }
 
@@ -62,6 +65,14 @@ func (h *Host[M]) VerifyNodeFiles() error {
 		h.repairedDamageCount.Add(1)
 	}
 	return err
+}
+
+// LoadScrubState is datadir.Directory.LoadScrubState.
+func (h *Host[M]) LoadScrubState() (*pb.ScrubState, error) { return h.directory.LoadScrubState() }
+
+// SaveScrubState is datadir.Directory.SaveScrubState.
+func (h *Host[M]) SaveScrubState(state *pb.ScrubState) error {
+	return h.directory.SaveScrubState(state)
 }
 
 // GetRepairCounts returns how often this process has found corruption, and how often it has repaired it.

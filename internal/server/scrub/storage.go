@@ -1,0 +1,59 @@
+package scrub
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/pb"
+	"outstep/internal/storage/replica"
+	"outstep/internal/storage/store"
+)
+
+// HostStorage implements Storage on the replicas of a server.
+type HostStorage struct{ *replica.Host[*store.Store] }
+
+// GetAppliedIndexes has 0 for a replica that is catching up.
+func (host HostStorage) GetAppliedIndexes() map[int32]uint64 {
+	table, _ := host.GetRouting()
+	indexes := map[int32]uint64{}
+	for shard := range table.GetShards() {
+		if local, isServing := host.GetHandle(shard).GetStateMachine(); isServing {
+			indexes[int32(shard)] = local.GetAppliedIndex()
+		} else if host.GetGroup(shard) != nil {
+			indexes[int32(shard)] = 0
+		}
+	}
+	return indexes
+}
+
+// VerifyFiles implements Storage.
+func (host HostStorage) VerifyFiles(shard int32, cursor string, maxBytes int64) (string, int64, error) {
+	if shard == NodeFiles {
+		return "", 0, host.VerifyNodeFiles()
+	}
+	return host.GetHandle(int(shard)).VerifyFiles(cursor, maxBytes)
+}
+
+// ComputeChecksum implements Storage.
+func (host HostStorage) ComputeChecksum(
+	ctx context.Context, request *pb.ChecksumRequest,
+) (*pb.ChecksumResponse, error) {
+	handle := host.GetHandle(int(request.GetShard()))
+	if err := handle.WaitReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	local, isServing := handle.GetStateMachine()
+	if !isServing {
+		return nil, replica.ErrUnavailable
+	}
+	startTime := time.Now()
+	checksum, err := local.ComputeChecksum(request.GetCursor(), request.GetMaxBytes())
+	return &pb.ChecksumResponse{Checksum: checksum, ReadDuration: durationpb.New(time.Since(startTime))}, err
+}
+
+// RebuildReplica implements Storage.
+func (host HostStorage) RebuildReplica(shard int32, cause error) {
+	host.GetHandle(int(shard)).ReplaceStateMachine(cause)
+}
