@@ -56,6 +56,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 ## Storing and reading records
 
 - [record-store](record-store.md): key layout, compression and write amplification.
+- [scrubbing](scrubbing.md): finding corruption without a read, comparing replicas that keep changing, and pacing.
 - [idle-spans](idle-spans.md): storing, reading and backing up idle steps and deltas.
 - [private-deltas](private-deltas.md): the delta codec, and proving and keeping warm the values that workers cache.
 - [many-runs](many-runs.md): making finished and deleted runs cost nothing.

@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"time"
@@ -171,8 +170,7 @@ func buildDiskDelay(injected faultyfs.Fault) func(*harness, *cluster.Process) {
 	}
 }
 
-// corruptDisk accepts a server that stops with a message and one that rebuilds itself.
-// In the second case, the final comparison of every server's export checks its data.
+// corruptDisk damages nearly every block of the files. The server must recover without an operator.
 func corruptDisk(h *harness, filePattern string) {
 	server := h.findLeader()
 	restartGracefully(h, []*cluster.Process{server})
@@ -180,16 +178,12 @@ func corruptDisk(h *harness, filePattern string) {
 	cluster.Kill(server)
 	server.CorruptFiles(regexp.MustCompile(filePattern).MatchString)
 	server.Start()
-	h.WaitUntil(server.Name+" stops or is ready", func() bool { return !server.IsRunning() || server.IsReady() })
+	h.WaitUntilReady()
 	for step := range h.getStatus().MinStep {
-		server.FetchPath(fmt.Sprintf("/v1/runs/%s/snapshots/%d", runID, step))
+		h.observer.ReadFromAllServers(h.t.Context(), history.AgentStep{Step: step})
 	}
 	h.requireProgress()
-	if !server.IsReady() {
-		requireFailure(h, server, `(?i)corrupt|checksum`)
-		server.EraseDisk()
-		server.Start()
-	}
+	h.requireRepair()
 }
 
 func setDiskFaults(h *harness, injected faultyfs.Fault) {

@@ -40,6 +40,13 @@
 // at exactly the blocking distance. Further tests lower thresholds, so that a small town
 // reaches the code for large ones; -run WithRegions is one of them.
 //
+// # Corruption
+//
+// The cases of -run TestCorruption flip single bits in every kind of file, on running and stopped servers, during
+// moves and on all replicas at once. Others change a record behind valid block checksums. No server may stop, the
+// flipped bits must disappear from the files, and a final "outstep cluster scrub" must find nothing. -seed chooses
+// the bits.
+//
 // # Membership
 //
 // The cases of -run Membership cover five replicas, healing, zones, added and decommissioned servers, faults during

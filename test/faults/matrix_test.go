@@ -58,7 +58,7 @@ func getSpeculativePlaza(layout topology) setting {
 func findFault(name string) fault {
 	candidates := slices.Clone(generalFaults)
 	for _, targeted := range slices.Concat(membershipFaults, targetedFaults, listIdleCases(), scriptedCases,
-		putBackCases) {
+		putBackCases, corruptionCases) {
 		candidates = append(candidates, targeted.fault)
 	}
 	return candidates[slices.IndexFunc(candidates, func(candidate fault) bool { return candidate.name == name })]

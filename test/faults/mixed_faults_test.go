@@ -8,14 +8,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/faultyfs"
 	"outstep/test/faults/modelservice"
 )
 
-var mixedSeed = flag.Uint64("seed", 1, "seed of the fault sequence of the case random_overlapping")
+var mixedSeed = flag.Uint64("seed", 1, "seed of the random fault sequences and bit flips")
 
 var mixedFaults = []fault{{"random_overlapping", injectRandomFaults, withFaultyDisks}}
 
@@ -99,23 +97,40 @@ func crashDuringRecovery(h *harness) {
 	})
 }
 
-// injectRandomFaults overlaps faults without regard to the majority, so progress
+func injectRandomFaults(h *harness) { runRandomRounds(h, injectRandomFault, h.requireProgress) }
+
+// injectRandomBitFlips also damages random files of the server that may lose its disk.
+func injectRandomBitFlips(h *harness) {
+	h.flushStores()
+	runRandomRounds(h, func(h *harness, random *rand.Rand, erasable *cluster.Process) {
+		kind, position := essentialKinds[random.IntN(len(essentialKinds))], random.Float64()
+		if random.IntN(2) == 0 {
+			erasable.FlipBit(findLargestFiles(erasable)[kind], position)
+		}
+		injectRandomFault(h, random, erasable)
+	}, func() {
+		h.requireProgress()
+		h.requireRepair()
+	})
+}
+
+// runRandomRounds overlaps faults without regard to the majority, so progress
 // is required only after each round. One server per round may lose its disk.
-func injectRandomFaults(h *harness) {
+func runRandomRounds(h *harness, inject func(*harness, *rand.Rand, *cluster.Process), requireRecovery func()) {
 	const roundCount, faultsPerRound = 3, 16
-	random := rand.New(rand.NewPCG(*mixedSeed, xxhash.Sum64String(h.String())))
+	random := h.newRandom("")
 	for range roundCount {
 		erasable := h.Servers[random.IntN(h.serverCount)]
 		h.recorder.RecordOutage(func() {
 			for range faultsPerRound {
 				h.allowDuplicates()
-				injectRandomFault(h, random, erasable)
+				inject(h, random, erasable)
 				time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
 			}
 			repairFaults(h)
 		})
 		h.WaitUntilReady()
-		h.requireProgress()
+		requireRecovery()
 	}
 }
 

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -162,7 +163,7 @@ func listBinaries() []*binary {
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)
 	}
-	for _, bug := range membershipBugs {
+	for _, bug := range slices.Concat(membershipBugs, corruptionBugs) {
 		binaries = append(binaries, bug.binary)
 	}
 	return binaries

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// membershipBug may end its case before the history is checked, so it names the expected failure by a pattern.
-type membershipBug struct {
+// caseBug may end its case before the history is checked, so it names the expected failure by a pattern.
+type caseBug struct {
 	binary          *binary
 	fault           string
 	layout          topology
@@ -18,7 +18,7 @@ type membershipBug struct {
 
 const stallPattern = `min_step did not advance|a server reports the run's status`
 
-var membershipBugs = []membershipBug{
+var membershipBugs = []caseBug{
 	{
 		plantBug("healing_without_delay", replaceCode("storage/placement", "liveness.go",
 			"downtime >= c.config.HealingDelay", "downtime > 0")),
@@ -80,10 +80,12 @@ var membershipBugs = []membershipBug{
 	},
 }
 
-func TestPlantedPlacementBugsAreCaught(t *testing.T) {
+func TestPlantedPlacementBugsAreCaught(t *testing.T) { requireFailingCases(t, membershipBugs) }
+
+func requireFailingCases(t *testing.T, bugs []caseBug) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	for _, bug := range membershipBugs {
+	for _, bug := range bugs {
 		t.Run(bug.binary.name, func(t *testing.T) {
 			t.Parallel()
 			injected := findFault(bug.fault).replaceBinary(bug.binary)

@@ -1,0 +1,63 @@
+# Scrubbing
+
+## The problem
+
+At eff135c, damage was found only by the read that hit it, and most of a finished step is never read again. An independent check flipped
+one bit in a leader's blob file and then replaced the other servers. Every new replica copied the bad block while the cluster said
+`healthy`. The cases `bit_flip_then_new_servers` and `bit_flip_then_new_followers` reproduce that: before the repair existed, the first
+ended with two of the three new servers down, and the second with the flipped bit on a rebuilt follower.
+
+## Two kinds of pass
+
+Block checksums catch what happens to a file after it is written. They cannot catch a replica that wrote the wrong thing, through bad
+memory or a bug. Comparing content catches that, but reads through Pebble's block cache, which hides damage on the disk, and never touches
+the log or the manifest. So there are two passes: each server verifies its own files, and each shard's leader compares the replicas.
+
+## Comparing replicas that keep changing
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| A log entry makes every replica hash a snapshot at one index | A paced pass would pin its snapshot for an hour and lose it at each restart. One entry for each range avoids that, but an idle cluster would then write to its logs forever, and copies of its directories taken a minute apart would be different histories. Not built. |
+| A running hash that `Apply` maintains | It describes what a replica meant to store, and reads nothing back. It also adds work to every step. Not built. |
+| Each replica hashes a key range at whatever index it has, and says which state it read | Chosen. No entry and no format change. A range that is being written can be compared only if the replicas happen to be in the same state. |
+
+Equal checksums need no argument. Unequal ones are evidence only if the two states must have equal content: the same applied index, or the
+same run and rewind with either the same count of saved steps or a range below the lowest clock. A replica is divergent if a majority
+contradicts it in that sense, twice in a row. `TestCorrectReplicasHaveNoMismatchAtAnyLag` checks the rule on random logs, and every simulated
+seed ends with a comparison of its replicas.
+
+Three first attempts were wrong:
+
+- **Counting equal checksums as a majority.** If A is at index 10, and B and C are at 11, then A and B may agree only because B failed to
+  apply entry 11. Each vote must come from a state that is comparable to the accused replica's.
+- **Rebuilding at the first difference.** If A is wrong in one range and B in a later one, A may be rebuilt from B, and the two then outvote
+  C. Now the pass runs to its end, without pauses, and a replica is rebuilt only if a majority agreed in every range.
+- **Skipping a range that changes.** A small running run is a single range, so `divergent_majority` saw a scrub pass a replica that the test
+  had changed. Such a range is now split at the run's lowest clock.
+
+The first two were found by reasoning, and have unit tests.
+
+## Pacing
+
+A limit in bytes a second is wrong for every disk but one, and ignores that small records cost far more CPU time for each byte. Instead, a step
+that took d is followed by a pause of 49 d. That bounds both the core and the disk at 2%, and backs off by itself when load makes steps
+slower. A leader is charged the read time of all replicas. `cluster scrub` gets 5%, which is 1.25% of a server with four cores, and no limit
+on a server that has applied nothing for 10 s. Passes are 10 s apart, plus 1 s for each MiB, so that a large disk is not read continuously.
+
+Three things could have kept a pass from ending:
+
+- A run that grows faster than it is read. The cursor records the run's highest step when the pass reached it.
+- Restarts and elections. Cursors are saved in the file `SCRUB`, and servers pass on the cursor of each comparison.
+- Restarts that interrupt every round at the same point, so that the last tasks never get a step. The order of each round is random.
+
+`TestPassesEndDespiteFrequentRestartsAndElections` restarts all servers every 2 s of virtual time. It found the third problem, and then an
+overflow in the fix, with which the cursors were never saved.
+
+A request is soft state that the command repeats. So a restarted server learns of it again, Ctrl-C needs no message, and two operators share
+one pass.
+
+## Limits
+
+- A replica with wrong content in intact files serves it until a comparison has ended, and a new replica can copy it meanwhile. If that makes
+  a majority, the correct replica is the one that is replaced. Its files are kept.
+- The run metadata of a busy shard is compared only when the replicas answer at the same index.

@@ -1,0 +1,327 @@
+//go:build linux
+
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/world"
+	"outstep/test/faults/cluster"
+)
+
+// The kinds of file that a replica cannot do without. A kind is a file name without its number.
+const (
+	blobKind, tableKind, manifestKind, logKind = ".blob", ".sst", "MANIFEST-", ".segment"
+	nodeKind, formatKind                       = "NODE", "FORMAT"
+)
+
+var essentialKinds = []string{blobKind, tableKind, manifestKind, logKind, nodeKind, formatKind}
+
+var (
+	// withSlowRun keeps the data small, since these cases scrub all of it many times.
+	withSlowRun         = options{agentCount: 60, workerCount: 2, slotCount: 10}
+	withSlowRunAndMoves = options{agentCount: 60, workerCount: 2, slotCount: 10, hasMoves: true, hasDirectWorkers: true}
+)
+
+var corruptionCases = []targetedFault{
+	{buildBitFlips("running_leader", (*harness).findLeader, nil), listPlazas(varyingModel, oneOnThree)},
+	{buildBitFlips("running_follower", (*harness).findFollower, nil), listPlazas(varyingModel, threeOnThree)},
+	{buildBitFlips("stopped_leader", (*harness).findLeader, killProcess), listPlazas(varyingModel, threeOnThree)},
+	{buildBitFlips("stopped_follower", (*harness).findFollower, (*cluster.Process).Terminate),
+		listPlazas(varyingModel, oneOnThree)},
+	{fault{"bit_flip_without_reads", flipBitWithoutReads, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"bit_flip_then_new_servers", buildCopyOfCorruptLeader(moveToNewServers), withSlowRunAndMoves},
+		listPlazas(varyingModel, oneOnThree)},
+	{fault{"bit_flip_then_new_followers", buildCopyOfCorruptLeader(replaceFollowers), withSlowRunAndMoves},
+		listPlazas(varyingModel, oneOnThree)},
+	{fault{"bit_flips_in_all_replicas", flipBitsInAllReplicas, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
+	addRepairCheck(buildCopyCase("bit_flips", flipBitsOfCopy)),
+	addRepairCheck(buildMoveCase("bit_flips", flipBitsOfMove)),
+	{fault{"random_bit_flips", injectRandomBitFlips, withFaultyDisks}, listPlazas(varyingModel, threeOnThree)},
+	{fault{"divergent_replica", divergeReplica, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"divergent_majority", divergeMajority, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
+}
+
+func TestCorruption(t *testing.T) {
+	skipUnlessFullCheck(t)
+	t.Parallel()
+	runCases(t, corruptionCases)
+}
+
+func killProcess(process *cluster.Process) { cluster.Kill(process) }
+
+func (h *harness) newRandom(name string) *rand.Rand {
+	return rand.New(rand.NewPCG(*mixedSeed, xxhash.Sum64String(h.String()+name)))
+}
+
+var fileNumberPattern = regexp.MustCompile(`\d[\da-f]*`)
+
+// findLargestFiles returns the largest nonempty file of each kind, among the server's own and those of shard 0.
+func findLargestFiles(server *cluster.Process) map[string]string {
+	paths, sizes := map[string]string{}, map[string]int64{}
+	for _, pattern := range []string{"*", "shard-0/log/*", "shard-0/state-*/*"} {
+		for _, path := range server.FindFiles(pattern) {
+			kind := fileNumberPattern.ReplaceAllString(filepath.Base(path), "")
+			if info, err := os.Stat(path); err == nil && !info.IsDir() && info.Size() > sizes[kind] {
+				paths[kind], sizes[kind] = path, info.Size()
+			}
+		}
+	}
+	return paths
+}
+
+func (h *harness) flipBit(server *cluster.Process, kind string, position float64) *cluster.BitFlip {
+	h.t.Helper()
+	flip := server.FlipBit(findLargestFiles(server)[kind], position)
+	require.NotNil(h.t, flip, "%s has no file of kind %s", server.Name, kind)
+	return flip
+}
+
+// flushStores moves the saved steps from memory into table and blob files.
+func (h *harness) flushStores() {
+	h.WaitUntil("the records fill several blocks", func() bool { return h.getStatus().CountSavedCalls() >= 1000 })
+	restartGracefully(h, h.GetActiveServers())
+}
+
+// scrubCluster also loads all blocks into the servers' caches. No later read notices a bit flip in one of them.
+func (h *harness) scrubCluster() error { return h.runClusterCommand("scrub", "--fast") }
+
+func (h *harness) waitUntilHealthy() {
+	h.t.Helper()
+	h.WaitUntilReady()
+	h.WaitUntil("the cluster is healthy", func() bool { return h.runClusterCommand("status") == nil })
+}
+
+// requireRepair requires that a cluster with unknown damage regains its full redundancy, and that no server stops.
+func (h *harness) requireRepair() {
+	h.t.Helper()
+	h.WaitUntilReady()
+	h.t.Log("first scrub:", h.scrubCluster())
+	h.requireIntactReplicas()
+}
+
+func (h *harness) requireIntactReplicas() {
+	h.t.Helper()
+	h.waitUntilHealthy()
+	require.NoError(h.t, h.scrubCluster(), "scrub of a healthy cluster")
+}
+
+// waitUntilRemoved does not rely on the product's own checks.
+func (h *harness) waitUntilRemoved(flips ...*cluster.BitFlip) {
+	h.t.Helper()
+	for _, flip := range flips {
+		h.WaitUntil("the flipped bit is gone from "+flip.Path, func() bool { return !flip.IsPresent() })
+	}
+}
+
+// buildBitFlips damages one file of each kind in turn, and calls stop before each unless that is nil.
+func buildBitFlips(name string, findServer func(*harness) *cluster.Process, stop func(*cluster.Process)) fault {
+	return fault{"bit_flips_" + name, func(h *harness) {
+		random := h.newRandom(name)
+		h.flushStores()
+		kinds := slices.Sorted(maps.Keys(findLargestFiles(findServer(h))))
+		require.Subset(h.t, kinds, essentialKinds)
+		for _, kind := range kinds {
+			server := findServer(h)
+			if stop != nil {
+				stop(server)
+			}
+			flip := server.FlipBit(findLargestFiles(server)[kind], random.Float64())
+			if stop != nil {
+				server.Start()
+			}
+			h.requireRepair()
+			if slices.Contains(essentialKinds, kind) {
+				require.NotNil(h.t, flip, "%s has no file of kind %s", server.Name, kind)
+				h.waitUntilRemoved(flip)
+			}
+			h.requireProgress()
+		}
+	}, withSlowRun}
+}
+
+// flipBitWithoutReads leaves the damage to the background scrub.
+func flipBitWithoutReads(h *harness) {
+	h.flushStores()
+	require.NoError(h.t, h.scrubCluster())
+	leader := h.findLeader()
+	flip := h.flipBit(leader, blobKind, 0.5)
+	h.waitUntilRemoved(flip)
+	h.requireIntactReplicas()
+	keptPaths := append(leader.FindFiles("shard-0/damaged/*"), leader.FindFiles("shard-0/damaged/*/*")...)
+	require.True(h.t, slices.ContainsFunc(keptPaths, flip.IsIn), "the damaged file is not among %v", keptPaths)
+	h.WaitUntil("the metrics count the corruption", func() bool {
+		_, metrics := leader.FetchPath("/metrics")
+		return strings.Contains(string(metrics), fmt.Sprintf("corruptions_total{server=\"%d\"} 1\n", leader.ID))
+	})
+}
+
+// buildCopyOfCorruptLeader calls replace once new replicas need a checkpoint, and the leader's has a flipped bit.
+func buildCopyOfCorruptLeader(replace func(*harness) []*cluster.Process) func(*harness) {
+	return func(h *harness) {
+		h.flushStores() // This also truncates the logs.
+		require.NoError(h.t, h.scrubCluster())
+		flip := h.flipBit(h.findLeader(), blobKind, 0.5)
+		for _, server := range replace(h) {
+			require.Contains(h.t, server.ReadLog(), "fetching a checkpoint")
+			require.False(h.t, slices.ContainsFunc(server.FindFiles("shard-0/state-*/*"+blobKind), flip.IsIn),
+				"%s has copied the flipped bit", server.Name)
+		}
+		h.requireRepair()
+	}
+}
+
+// moveToNewServers does not wait in between, so that the copies precede the next background scrub.
+func moveToNewServers(h *harness) []*cluster.Process {
+	original := h.GetActiveServers()
+	for range original {
+		server := h.CreateServer(original...)
+		h.addServer(server)
+		server.Start()
+	}
+	h.decommissionServers(original...)
+	return h.GetActiveServers()
+}
+
+func replaceFollowers(h *harness) []*cluster.Process {
+	_, followers := h.FindReplicas(0)
+	for _, follower := range followers {
+		replaceDisks(h, follower)
+		h.WaitUntilReady()
+	}
+	return followers
+}
+
+// flipBitsInAllReplicas leaves no intact replica, but an intact copy of each record.
+func flipBitsInAllReplicas(h *harness) {
+	flipBits := func(kinds ...string) (flips []*cluster.BitFlip) {
+		for index, kind := range kinds {
+			flips = append(flips, h.flipBit(h.Servers[index], kind, 0.2+0.3*float64(index)))
+		}
+		return flips
+	}
+	// All stores are flushed together, so different positions in their blob files hold different records.
+	restartAll := func(whileStopped func()) {
+		h.recordOutageUntilProgress(func() {
+			for _, server := range h.Servers {
+				server.Terminate()
+			}
+			whileStopped()
+			startProcesses(h.Servers...)
+		})
+	}
+	h.WaitUntil("the records fill many blocks", func() bool { return h.getStatus().CountSavedCalls() >= 2500 })
+	restartAll(func() {})
+	h.requireIntactReplicas()
+	flips := flipBits(blobKind, blobKind, blobKind)
+	require.Regexp(h.t, "exit status 1(?s:.*shard 0 on server . is corrupt){3}", h.scrubCluster())
+	h.requireIntactReplicas()
+	h.waitUntilRemoved(flips...)
+	for _, kinds := range [][]string{{tableKind, blobKind, manifestKind}, {logKind, nodeKind, blobKind}} {
+		restartAll(func() { flips = flipBits(kinds...) })
+		h.requireRepair()
+		h.waitUntilRemoved(flips...)
+	}
+}
+
+// flipBitsOfCopy damages the leader's files while it sends them, and those that the target has received.
+func flipBitsOfCopy(h *harness, current move) {
+	const pattern = "shard-0/state-*/*" + blobKind
+	h.WaitUntil("the target has a blob file", func() bool { return len(current.target.FindFiles(pattern)) > 0 })
+	leader := h.Servers[cmp.Or(current.target.WaitForHealth().Shards[0].Leader, current.source.ID)-1]
+	for _, server := range []*cluster.Process{current.target, leader} {
+		random := h.newRandom(server.Name)
+		for _, path := range server.FindFiles(pattern) {
+			server.FlipBit(path, random.Float64())
+		}
+	}
+}
+
+// flipBitsOfMove damages a different kind of file on each of the servers.
+func flipBitsOfMove(h *harness, current move) {
+	random := h.newRandom(current.source.Name)
+	order := random.Perm(len(essentialKinds))
+	for index, role := range moveRoles {
+		server := role.findServer(current)
+		server.FlipBit(findLargestFiles(server)[essentialKinds[order[index]]], random.Float64())
+	}
+}
+
+// addRepairCheck gives a case files to damage, and requires their repair.
+func addRepairCheck(row targetedFault) targetedFault {
+	inject := row.inject
+	row.inject = func(h *harness) {
+		h.flushStores()
+		inject(h)
+		h.requireRepair()
+	}
+	return row
+}
+
+// changeStoredRecord makes a stopped server's replica differ from the others, although every block checksum is valid.
+// It changes only the latency of a call, which readers do not see.
+func changeStoredRecord(h *harness, server *cluster.Process) {
+	directory := server.FindFiles("shard-0/state-*")[0]
+	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
+	require.NoError(h.t, err)
+	iterator, err := database.NewIter(nil)
+	require.NoError(h.t, err)
+	var record world.Record
+	for iterator.SeekLT([]byte("r")); record.Step == 0; {
+		require.True(h.t, iterator.Next(), "the store has no record of step 1")
+		_, err = world.DecodeRecord(iterator.Value(), &record)
+		require.NoError(h.t, err)
+	}
+	record.Latency *= 1 + 1<<server.ID
+	require.NoError(h.t, database.Set(iterator.Key(), world.AppendRecord(nil, &record), pebble.NoSync))
+	require.NoError(h.t, cmp.Or(iterator.Close(), database.Flush(), database.Close()))
+}
+
+func divergeReplica(h *harness) {
+	server := h.findLeader()
+	server.Terminate()
+	changeStoredRecord(h, server)
+	server.Start()
+	h.requireRepair()
+	for _, other := range h.Servers {
+		require.Equal(h.t, other == server, strings.Contains(other.ReadLog(), "differs from the majority"),
+			"whether %s was found to differ", other.Name)
+		require.Equal(h.t, other == server, len(other.FindFiles("shard-0/damaged/*")) > 0, other.Name)
+	}
+}
+
+// divergeMajority gives each replica another version of one record.
+func divergeMajority(h *harness) {
+	_, followers := h.FindReplicas(0)
+	h.recordOutageUntilProgress(func() {
+		for _, follower := range followers {
+			follower.Terminate()
+			changeStoredRecord(h, follower)
+		}
+		startProcesses(followers...)
+	})
+	h.WaitUntilReady()
+	const expected = "exit status 1(?s:.*)the replicas of shard 0 differ, and none is rebuilt"
+	require.Regexp(h.t, expected, h.scrubCluster())
+	sleepThroughTimeouts()
+	require.Regexp(h.t, expected+"(?s:.*)no further failure", h.runClusterCommand("status"))
+	for _, server := range h.Servers {
+		require.Empty(h.t, server.FindFiles("shard-0/damaged/*"))
+	}
+	// The operator chooses a version by emptying another server. Its new copy completes a majority.
+	replaceDisks(h, followers[0])
+	h.requireRepair()
+}
