@@ -1,7 +1,9 @@
 package datadir
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,4 +60,25 @@ func TestCleanShard_KeepsTheLogAndTwoStateDirectories(t *testing.T) {
 	names, err := disk.List("/data/shard-0")
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{"log", "state-2", "state-3"}, names)
+}
+
+func TestOpen_SurvivesAFlipOfAnyBitOfFormatOrNode(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	require.NoError(t, openDirectory(t, original, "/data").SaveNodeRecord(&pb.NodeRecord{NodeId: 7}))
+	for _, path := range []string{"/data/FORMAT", "/data/NODE", "/data/NODE.copy"} {
+		expected, err := ReadUncached(original, path)
+		require.NoError(t, err)
+		for bit := range 8 * len(expected) {
+			disk, content := original.CrashClone(vfs.CrashCloneCfg{}), slices.Clone(expected)
+			content[bit/8] ^= 1 << (bit % 8)
+			require.NoError(t, ReplaceFile(disk, path, content))
+			directory := openDirectory(t, disk, "/data")
+			record, err := directory.LoadNodeRecord()
+			require.NoError(t, errors.Join(err, directory.UpgradeFormat(), directory.SaveNodeRecord(record)))
+			require.ErrorIs(t, directory.VerifyFiles(), ErrCorrupt)
+			content, err = ReadUncached(disk, path)
+			require.NoError(t, errors.Join(err, directory.VerifyFiles()))
+			require.Equal(t, expected, content)
+		}
+	}
 }

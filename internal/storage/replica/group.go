@@ -126,6 +126,10 @@ func (g *Group[M]) close() (err error) {
 	if g.machines != nil {
 		err = g.machines.close()
 	}
+	if g.core != nil && err == nil && g.host.failure.Err() == nil {
+		// The state machine has flushed the last entries. Damage to the last write must not leave the log behind it.
+		err = g.log.Save(raftlog.Write{State: g.log.GetState()})
+	}
 	if g.log != nil {
 		err = errors.Join(err, g.log.Close())
 	}

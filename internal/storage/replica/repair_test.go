@@ -3,6 +3,9 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -234,5 +237,38 @@ func TestRepair_BlockThatNoReplicaHasLeavesTheRestAvailable(t *testing.T) {
 	c.commit(&pb.Command{Kind: &pb.Command_DropRun{DropRun: 1}})
 	for id := range c.hosts {
 		c.waitForRepair(id)
+	}
+}
+
+var repairSeedCount = flag.Uint64("repair-seeds", 1, "number of seeds of the bit flip test")
+
+// In each round, every node has a flip in its own third of a file, which it finds at a start or by a verification.
+func TestRepair_RandomFlipsOnAllReplicasDuringWrites(t *testing.T) {
+	patterns := []string{blobFiles, tableFiles, manifestFiles, logFiles, "NODE"}
+	for seed := range *repairSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, c := rand.New(rand.NewPCG(seed, 0)), startStoreCluster(t, consensus.Limits{})
+			for range 3 {
+				var stopped []uint64
+				for id := uint64(1); id <= 3; id++ {
+					require.NoError(t, c.hosts[id].GetGroup(0).machines.getCurrent().Flush())
+					if len(c.hosts) > 1 {
+						c.saveSteps(random.IntN(5))
+					}
+					if random.IntN(2) == 0 {
+						c.stop(id)
+						stopped = append(stopped, id)
+					}
+					c.flipBit(id, patterns[random.IntN(len(patterns))], 35*int(id)-35+random.IntN(30))
+				}
+				c.start(stopped...)
+				for _, host := range c.hosts {
+					_ = verifyHost(host)
+				}
+				c.saveSteps(30)
+				c.requireIntact()
+			}
+		})
 	}
 }

@@ -14,33 +14,26 @@ import (
 // and the metadata and the keys of unfinished steps, because they are at other indexes. Yet one damaged block of those
 // would make all records unusable. So each has a second copy on the same disk. A store without the copies is valid.
 
-// reconcileDirectory prepares the files for pebble.Open.
-func (store *Store) reconcileDirectory() error {
+// checkManifestMarker keeps pebble.Open from creating an empty database, and deleting the files of the damaged one.
+func (store *Store) checkManifestMarker() error {
 	names, err := store.config.FS.List(store.config.Directory)
-	if err != nil {
-		return err
-	}
 	isMarker := func(name string) bool { return strings.HasPrefix(name, manifestMarkerPrefix) }
 	if slices.ContainsFunc(names, isDataFile) && !slices.ContainsFunc(names, isMarker) {
-		// Pebble would create an empty database, and delete the files.
 		return newDamageError(store.config.Directory, errors.New("no marker names its manifest"))
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		_, hasOriginal := slices.BinarySearch(names, strings.TrimSuffix(name, datadir.CopySuffix))
-		switch {
-		case strings.HasSuffix(name, tableSuffix):
-			if info, _ := store.config.FS.Stat(store.getPath(name)); info != nil && info.Size() <= smallTableBytes {
-				_, err = store.reconcileTable(store.getPath(name))
-			}
-		case !hasOriginal && !strings.HasPrefix(name, manifestPrefix), strings.HasSuffix(name, stagedTableSuffix):
-			err = store.config.FS.Remove(store.getPath(name))
+	return err
+}
+
+// removeOrphanedFiles deletes the copies and staged tables that a crash has left.
+func (store *Store) removeOrphanedFiles() error {
+	return datadir.RemoveMatching(store.config.FS, store.config.Directory, func(name string) bool {
+		original, isCopy := strings.CutSuffix(name, datadir.CopySuffix)
+		if !isCopy {
+			return strings.HasSuffix(name, stagedTableSuffix)
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		_, err := store.config.FS.Stat(store.getPath(original))
+		return err != nil
+	})
 }
 
 // readBothCopies takes a missing or unreadable file for an empty one.

@@ -104,9 +104,9 @@ type dataReader struct {
 
 // Stat is how Pebble locates the footer.
 func (file dataReader) Stat() (vfs.FileInfo, error) {
-	const minFooterBytes = 38
+	const blobFooterBytes = 38
 	info, err := file.File.Stat()
-	if err == nil && info.Size() < minFooterBytes {
+	if err == nil && strings.HasSuffix(file.path, blobSuffix) && info.Size() < blobFooterBytes {
 		_ = file.Close() // Pebble does not close it after this error.
 		return nil, file.store.reportFailedRead(file.path, io.ErrUnexpectedEOF)
 	}

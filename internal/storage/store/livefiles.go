@@ -66,17 +66,18 @@ func (store *Store) listLiveFiles(database *pebble.DB) (files []*liveFile, err e
 	return files, err
 }
 
-// createMissingFiles turns each missing file into an empty, damaged one, which Pebble can handle once it is reopened.
-func (store *Store) createMissingFiles() (missingCount int, err error) {
+// createMissingFiles fails if a file is missing. It leaves an empty, damaged one, which a reopened Pebble can handle.
+func (store *Store) createMissingFiles() error {
 	files, err := store.listLiveFiles(store.database)
 	for _, file := range files {
 		if _, statErr := store.config.FS.Stat(file.path); errors.Is(statErr, fs.ErrNotExist) {
-			_ = store.reportDamage(file.path, statErr)
-			err = errors.Join(err, store.createFile(file.path, nil))
-			missingCount++
+			if err := store.createFile(file.path, nil); err != nil {
+				return err
+			}
+			err = store.reportDamage(file.path, statErr)
 		}
 	}
-	return missingCount, err
+	return err
 }
 
 // makeNextKey returns the lowest key above key.

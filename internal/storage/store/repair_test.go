@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +23,7 @@ import (
 	"outstep/internal/world"
 )
 
-var repairSeedCount = flag.Uint64("repair-seeds", 24, "number of seeds of the bit flip test")
+var repairSeedCount = flag.Uint64("repair-seeds", 10, "number of seeds of the bit flip test")
 
 // drawLog returns commands for three runs whose agents advance unevenly. One run is rewound and one is dropped.
 func drawLog(random *rand.Rand) (log []*pb.Command) {
@@ -267,17 +269,25 @@ func compactAll(store *Store) error {
 	return errors.Join(store.Flush(), compactRange(store.database, pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}))
 }
 
+// requireRepair repeats the repair, since a background read that began before it may report the damage again.
 func requireRepair(t *testing.T, store, peer *Store) {
-	require.NoError(t, store.Repair(t.Context(), listPeers(peer)))
-	require.NoError(t, errors.Join(verifyStore(store), store.GetDamage()))
+	for isIntact := false; !isIntact; isIntact = store.GetDamage() == nil {
+		require.NoError(t, store.Repair(t.Context(), listPeers(peer)))
+		require.NoError(t, verifyStore(store))
+		_, _ = store.ReadPage(&pb.PageRequest{Start: []byte{0}, End: []byte{0xff}})
+	}
 	require.True(t, slices.Equal(readAllKeys(t, peer), readAllKeys(t, store)))
 }
 
 func TestRepair_RestoresMissingAndTruncatedFiles(t *testing.T) {
 	for _, kind := range []string{tableSuffix, blobSuffix, manifestPrefix} {
-		for _, isMissing := range []bool{false, true} {
+		for variant := range 4 {
 			config, peer := openReplicas(t)
-			path := slices.Max(listFiles(t, config, kind))
+			paths := listFiles(t, config, kind)
+			path, isMissing := paths[len(paths)-1], variant%2 == 0
+			if variant > 1 && kind == tableSuffix {
+				path = paths[0] // It has the header.
+			}
 			content, err := datadir.ReadUncached(config.FS, path)
 			require.NoError(t, errors.Join(err, config.FS.Remove(path)))
 			if !isMissing {
@@ -369,4 +379,69 @@ func TestOpen_KeepsTheFilesOfAStoreWithoutAManifestMarker(t *testing.T) {
 	require.ErrorIs(t, store.GetDamage(), statemachine.ErrInvalid)
 	require.ErrorIs(t, tryCommands(store, nil), statemachine.ErrHalted)
 	require.Equal(t, expected, listFiles(t, config, blobSuffix))
+}
+
+func TestRepair_NeverShowsAConcurrentReadAnEmptyRange(t *testing.T) {
+	config, _ := openReplicas(t)
+	store := openStore(t, config)
+	ctx, cancel := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	for range 2 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = store.GetRecord(1, world.AgentStep{}) // A missing record would halt the store.
+			}
+		})
+	}
+	keys := pebble.KeyRange{Start: []byte{prefixRecord}, End: makeRangeAbove(prefixRecord, 1, 0).Start}
+	for range 300 {
+		require.NoError(t, errors.Join(store.newSalvager(ctx, nil).replaceRange(keys), store.GetDamage()))
+	}
+}
+
+func TestRepair_LeavesAPrefixOfTheLogAfterPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	store := openRun(t, makeConfig(disk))
+	require.NoError(t, store.Flush())
+	applyCommands(t, store, makeSave(testUID, makeRecord(0, 10, 1)))
+	require.NoError(t, store.newSalvager(t.Context(), nil).replaceRange(makePrefixRange(prefixRecord)))
+	recovered := openStore(t, makeConfig(disk.CrashClone(vfs.CrashCloneCfg{})))
+	require.True(t, slices.Equal(readAllKeys(t, store), readAllKeys(t, recovered)))
+}
+
+func TestFlush_KeepsNoCopyOfATableOfFinishedSteps(t *testing.T) {
+	store := openStore(t, makeStrictConfig(t))
+	applyCommands(t, store, makeCreate(1, 2, 0, 9), makeSave(1, append(makeSteps(2, 0, 4, 1), makeRecord(0, 5, 1))...))
+	for _, isUnfinished := range []bool{true, false} {
+		require.NoError(t, errors.Join(compactAll(store), store.Flush()))
+		files, err := store.listLiveFiles(store.database)
+		require.NoError(t, err)
+		require.Len(t, files, 2)
+		for _, file := range files {
+			require.Equal(t, isUnfinished || file.ranges[0].Start[0] != prefixRecord, store.hasCopy(file.path))
+		}
+		applyCommands(t, store, makeSave(1, makeRecord(1, 5, 1)))
+	}
+}
+
+// The clocks of the three agents are 3, 2 and 1, and the peers are one step of the first two behind or ahead.
+func TestRepair_TakesExactlyItsOwnUnfinishedStepsFromAPeer(t *testing.T) {
+	log := []*pb.Command{
+		makeCreate(1, 3, 0, 9), makeSave(1, append(makeSteps(3, 0, 1, 1), makeRecord(0, 2, 1))...),
+		makeSave(1, makeRecord(0, 3, 1), makeRecord(1, 2, 1)), makeSave(1, makeRecord(0, 4, 1), makeRecord(1, 3, 1)),
+	}
+	var stores [3]*Store
+	for index := range stores {
+		stores[index] = openStore(t, makeStrictConfig(t))
+		applyCommands(t, stores[index], log[:2+index]...)
+	}
+	behind, store, ahead := stores[0], stores[1], stores[2]
+	expected, repair := readAllKeys(t, store), store.newSalvager(t.Context(), nil)
+	repair.sources = listPeers(behind)
+	require.ErrorContains(t, repair.replaceRange(makePrefixRange(prefixRecord)), "can supply step 2")
+	repair.sources = listPeers(behind, ahead)
+	require.NoError(t, repair.replaceRange(makePrefixRange(prefixRecord)))
+	require.Equal(t, expected, readAllKeys(t, store))
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -137,16 +138,37 @@ func Open(config Config) (*Store, error) {
 	case <-store.lifetime.Done(): // See blockOnError.
 		return nil, store.getStopCause()
 	}
+	store.updateTableCopies()
 	store.hasGarbage.Notify()
 	go store.runMaintenance()
 	return store, nil
 }
 
-func (store *Store) openDatabase() (err error) {
+// openDatabase restores damaged tables from their copies until it can read the header, since Repair needs that.
+func (store *Store) openDatabase() error {
+	for restoredCount := 0; ; {
+		err := store.tryOpenDatabase()
+		paths := slices.DeleteFunc(store.damage.listPaths(), func(path string) bool { return !isDataFile(path) })
+		if !isUnreadable(err) || len(paths) == restoredCount {
+			return err
+		}
+		restoredCount = len(paths)
+		for _, path := range paths {
+			if !store.hasCopy(path) {
+				continue
+			}
+			if _, err := store.reconcileTable(path); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (store *Store) tryOpenDatabase() (err error) {
 	if err := store.config.FS.MkdirAll(store.config.Directory, 0o700); err != nil {
 		return err
 	}
-	if err := store.reconcileDirectory(); err != nil {
+	if err := store.checkManifestMarker(); err != nil {
 		return err
 	}
 	options := store.installFailureHandlers(store.makeOptions())
@@ -155,19 +177,16 @@ func (store *Store) openDatabase() (err error) {
 	}
 	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(options.MemTableSize / 4)))
 	store.buffer.maxBytes = min(int(options.MemTableSize/writeBuffersPerMemtable), maxWriteBufferBytes)
-	missingCount, err := store.createMissingFiles()
-	if err == nil && missingCount == 0 {
-		if err = store.recoverState(); err == nil {
-			store.isOpen.Store(true)
-			return nil
-		}
+	err = store.createMissingFiles()
+	if err == nil {
+		err = cmp.Or(store.recoverState(), store.removeOrphanedFiles())
 	}
-	err = errors.Join(err, store.database.Close())
-	store.database = nil
 	if err != nil {
-		return err
+		err = errors.Join(err, store.database.Close())
+		store.database = nil
 	}
-	return store.openDatabase()
+	store.isOpen.Store(err == nil)
+	return err
 }
 
 func (store *Store) runMaintenance() {

@@ -13,9 +13,6 @@ import (
 	"outstep/internal/world"
 )
 
-// smallTableBytes covers the metadata of several hundred runs. Such tables are verified before the header is read.
-const smallTableBytes = 128 << 10
-
 // tableWriter writes a table and its copy, since it cannot know the table's keys. updateTableCopies deletes most copies
 // before the kernel writes them. They are not synced, because they are verified before any use.
 type tableWriter struct {
