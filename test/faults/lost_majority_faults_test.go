@@ -24,7 +24,7 @@ func recoverCluster(h *harness, survivor *cluster.Process, lost []*cluster.Proce
 	require.False(h.t, survivor.IsReady(), "%s is ready without a majority", survivor.Name)
 	require.Error(h.t, h.runClusterCommand("recover", "--yes", strconv.Itoa(survivor.ID)))
 	h.controlCluster(lost, "recover", "--yes")
-	h.WaitUntilReady()
+	h.WaitUntilSettled()
 }
 
 // replaceLostServers requires that the cluster tolerates a failure again, and that no lost server can rejoin it.

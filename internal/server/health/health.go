@@ -144,7 +144,9 @@ func assessShard(
 	if majority := max(groupSize, len(shard.Voters))/2 + 1; shard.Leader != 0 && upCount >= majority {
 		shard.ToleratedFailures = max(readyCount-majority, 0)
 	}
-	// After a recovery, a removed server counts toward a majority until it is replaced, but no replica moves to it.
-	shard.DesiredIDs = slices.DeleteFunc(shard.DesiredIDs, func(id uint64) bool { return observations[id] == nil })
+	// After a recovery, a removed server counts toward a majority until it is replaced, but it can never vote.
+	isRemoved := func(id uint64) bool { return observations[id] == nil }
+	shard.DesiredIDs = slices.DeleteFunc(shard.DesiredIDs, isRemoved)
+	shard.Voters = slices.DeleteFunc(slices.Clone(shard.Voters), isRemoved)
 	return shard
 }

@@ -69,7 +69,7 @@ func TestARemovedServerHasNoReplicaButStillLowersTheTolerance(t *testing.T) {
 	health := AssessCluster(view, table, nil)
 	require.Zero(t, health.Servers[0].ReplicaCount)
 	require.Equal(t, 1, health.Servers[1].ReplicaCount)
-	require.Equal(t, api.ShardHealth{Leader: 2, Voters: ids, DesiredIDs: []uint64{2, 3}}, health.Shards[0])
+	require.Equal(t, api.ShardHealth{Leader: 2, Voters: []uint64{2, 3}, DesiredIDs: []uint64{2, 3}}, health.Shards[0])
 	require.Equal(t, []string{"no room", "shards that survive no further failure: 1 of 1"}, health.Problems)
 	require.Equal(t, []uint64{1, 2, 3}, ids, "the map is shared")
 }

@@ -260,9 +260,12 @@ func (handler *handler) serveCluster(writer http.ResponseWriter, request *http.R
 	}
 	cluster.Capacity = convertCapacity(handler.getActivity(ctx, 0))
 	group.Wait()
+	// After a recovery, a removed server stays in the Raft configuration until it is replaced, but it can never vote.
+	isRemoved := func(id uint64) bool { return addresses[id] == "" }
 	for id, route := range handler.Cluster.GetRouting().GetShards() {
+		voters := slices.DeleteFunc(slices.Clone(route.GetVoters()), isRemoved)
 		cluster.Shards = append(cluster.Shards, api.Shard{
-			ID: id, Leader: route.GetLeader(), Voters: route.GetVoters(), Replicas: route.GetReplicas(),
+			ID: id, Leader: route.GetLeader(), Voters: voters, Replicas: route.GetReplicas(),
 		})
 	}
 	return writeJSON(writer, cluster)

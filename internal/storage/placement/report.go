@@ -58,16 +58,18 @@ func (c *Core) buildRoute(shard int, replica Replica) *pb.ShardRoute {
 		Leader: replica.Leader, Term: replica.Term, IsFromLeader: replica.IsLeading,
 		Voters: replica.Voters, Replicas: replica.Members,
 	}
-	if c.clusterMap != nil && hasExactNodes(route, c.clusterMap.Shards[shard].NodeIds) {
+	if c.clusterMap != nil && c.hasExactNodes(route, c.clusterMap.Shards[shard].NodeIds) {
 		route.ReachedVersion = c.clusterMap.Shards[shard].Version
 	}
 	return route
 }
 
 // hasExactNodes reports whether a shard's leader has a voter on each of nodeIDs, and no other member.
-func hasExactNodes(route *pb.ShardRoute, nodeIDs []uint64) bool {
-	return route.GetIsFromLeader() && slices.Equal(route.Voters, sortUnion(nodeIDs)) &&
-		slices.Equal(route.Replicas, route.Voters)
+// After a recovery, nodeIDs may have a lost node, which is a member but cannot vote.
+func (c *Core) hasExactNodes(route *pb.ShardRoute, nodeIDs []uint64) bool {
+	lacksVoter := func(id uint64) bool { return IsMember(c.clusterMap, id) && !slices.Contains(route.Voters, id) }
+	return route.GetIsFromLeader() && slices.Equal(route.Replicas, sortUnion(nodeIDs)) &&
+		!slices.ContainsFunc(nodeIDs, lacksVoter)
 }
 
 // mergeRoutes gives own each route of a peer's report that is better: one with a leader, then the

@@ -60,8 +60,6 @@ func Retire(servers ...*Process) {
 	}
 }
 
-func (cluster *Cluster) isRetired(id int) bool { return cluster.Servers[id-1].isRetired }
-
 // Reactivate undoes Retire.
 func (process *Process) Reactivate() { process.isRetired = false }
 

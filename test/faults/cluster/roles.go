@@ -4,7 +4,6 @@ package cluster
 
 import (
 	"net/http"
-	"slices"
 
 	"outstep/test/faults/history"
 	"outstep/test/faults/observer"
@@ -35,7 +34,7 @@ func (process *Process) IsReady() bool {
 }
 
 // WaitUntilReady waits until every active server is ready, every worker is connected,
-// and every shard has a leader and all its voters among those servers.
+// and every shard has a leader and all its voters.
 func (cluster *Cluster) WaitUntilReady() Description {
 	cluster.t.Helper()
 	servers := cluster.GetActiveServers()
@@ -50,8 +49,7 @@ func (cluster *Cluster) WaitUntilReady() Description {
 		statusCode, body := servers[0].FetchPath("/v1/cluster")
 		isComplete := statusCode == http.StatusOK && history.DecodeJSON(body, &description) == nil
 		for _, shard := range description.Shards {
-			voters := slices.DeleteFunc(slices.Clone(shard.Voters), cluster.isRetired)
-			isComplete = isComplete && shard.Leader != 0 && len(voters) == cluster.getVoterCount()
+			isComplete = isComplete && shard.Leader != 0 && len(shard.Voters) == cluster.getVoterCount()
 		}
 		return isComplete && description.WorkerCount == len(cluster.Workers)
 	})
