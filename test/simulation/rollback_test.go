@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/schedule/coordinator"
 )
 
 // findSeed returns the first seed whose settings match.
@@ -102,4 +104,35 @@ func TestRunCompletesAgainAfterItsRepairIsRolledBack(t *testing.T) {
 		s.rollBackCluster(unrepaired, false)
 	})
 	require.NoError(t, err)
+}
+
+// The worker reconnects late, but within its lease. The coordinator waits for it if the restored roster lists it.
+func TestRollbackRepeatsARunningCallOnlyIfItsWorkerJoinedAfterTheSnapshot(t *testing.T) {
+	t.Parallel()
+	seed := findSeed(func(s *Simulation) bool { return s.slotCount == 1 && s.agentCount >= 20 && s.failureRate == 0 })
+	for _, joinsAfterSnapshot := range []bool{false, true} {
+		result, err := runScript(seed, getLog(), func(s *Simulation) {
+			settings := s.modelSettings
+			s.minLatency, s.maxLatency, s.maxConnectDelay = 10*time.Second, 10*time.Second, time.Millisecond
+			node := s.workers[0].node
+			s.workers[0].exit(true)
+			s.runFor(2 * time.Second)
+			source := s.takeSnapshot()
+			s.startWorker(node)
+			s.runFor(time.Second)
+			if !joinsAfterSnapshot {
+				source = s.takeSnapshot()
+			}
+			s.workers[len(s.workers)-1].pauseFor(coordinator.SessionTimeout * 3 / 4)
+			s.rollBackCluster(source, false)
+			s.heal()
+			s.slotCount = int(s.agentCount) // This worker can take every ready step.
+			s.startWorker(node)
+			s.runFor(coordinator.SessionTimeout)
+			s.modelSettings = settings
+		})
+		require.NoError(t, err)
+		require.Equal(t, joinsAfterSnapshot, result.Counts["repeated call of an unknown worker"] > 0)
+		require.Equal(t, result.Counts["repeated call"], result.Counts["repeated call of an unknown worker"])
+	}
 }
