@@ -24,7 +24,8 @@ func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved
 // Neither a Core nor a Mirror retains a SavedStep, so the caller may reuse steps.
 func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 	for record := new(world.Record); len(batch) > 0; {
-		if batch, err = world.DecodeRecord(batch, record); err != nil {
+		batch, err = world.DecodeRecord(batch, record)
+		if err != nil {
 			return nil, err
 		}
 		// The copies keep one small value from pinning the whole batch.
@@ -67,7 +68,8 @@ func (update *boardUpdate) applyTo(target board) (finding string) {
 	switch {
 	case update.isSpan && target.AdvanceIdle(update.AgentStep):
 	case !update.isSpan && target.GetClock(update.Agent) < update.Step:
-		if target.Advance(update.Agent, update.state); update.idle != nil {
+		target.Advance(update.Agent, update.state)
+		if update.idle != nil {
 			target.SetIdlePeriod(update.Agent, *update.idle)
 		}
 	default:
@@ -229,7 +231,8 @@ func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress
 // those and the reports of calls, which read no sum, may be handled before it.
 func (core *Core) observeNewProgress() {
 	for _, run := range core.advancedRuns {
-		if run.load.hasNewProgress = false; run.load.phase == phaseLoaded {
+		run.load.hasNewProgress = false
+		if run.load.phase == phaseLoaded {
 			core.observeProgress(run)
 		}
 	}

@@ -161,7 +161,8 @@ func (f *fixture) performOperation(operation Operation) Event {
 		return OperationEnded{}
 	}
 	shard := &f.shards[operation.Shard]
-	if f.applyCommand(shard, operation.Command); operation.Kind != Follow {
+	f.applyCommand(shard, operation.Command)
+	if operation.Kind != Follow {
 		progress := shard.getProgress()
 		if operation.Kind == ReadLineage && len(shard.lineages) > 0 {
 			progress.Lineage, shard.lineages = shard.lineages[0], shard.lineages[min(1, len(shard.lineages)-1):]

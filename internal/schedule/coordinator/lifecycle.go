@@ -145,7 +145,8 @@ func (core *Core) saveEnd(uid world.RunUID, state pb.RunState) {
 // endRun moves a run to the canceled or deleting state, and aborts its calls.
 func (core *Core) endRun(uid world.RunUID, state pb.RunState, onDone func(error)) {
 	core.afterCallsStop(uid, state, onDone, func() {
-		if core.saveEnd(uid, state); state == pb.RunState_RUN_STATE_DELETING {
+		core.saveEnd(uid, state)
+		if state == pb.RunState_RUN_STATE_DELETING {
 			core.dropRun(uid, func() { onDone(nil) })
 		} else {
 			onDone(nil)

@@ -72,7 +72,8 @@ func (core *Core) savePauseStep(run *activeRun, step world.Step) {
 	})
 	run.unsavedPauseStepCount++
 	core.afterCommands(func() {
-		if run.unsavedPauseStepCount--; run.unsavedPauseStepCount == 0 && run.load.phase == phaseLoaded {
+		run.unsavedPauseStepCount--
+		if run.unsavedPauseStepCount == 0 && run.load.phase == phaseLoaded {
 			core.setLastStep(run, lastStep)
 			core.stopAtLastStep(run)
 		}

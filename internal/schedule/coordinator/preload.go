@@ -32,7 +32,8 @@ func (mirror *Mirror) preloadSteps(steps []SavedStep, index int) {
 }
 
 func (table *valueTable) preloadStep(saved *SavedStep) {
-	if cpucache.Load(&table.agents[saved.Agent]); saved.Public.Step == saved.Step {
+	cpucache.Load(&table.agents[saved.Agent])
+	if saved.Public.Step == saved.Step {
 		cpucache.Load(&table.publics[saved.Agent])
 	}
 	if table.cursors != nil && saved.Idle.IsDeclared() {

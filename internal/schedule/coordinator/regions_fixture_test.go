@@ -127,7 +127,8 @@ func (f *regionFixture) performOperation(operation Operation) Event {
 		f.lookups = append(f.lookups, operation)
 		return OperationEnded{}
 	case UpdateRegion:
-		if f.updates = append(f.updates, operation); slices.Contains(f.silentNodes, operation.Node) {
+		f.updates = append(f.updates, operation)
+		if slices.Contains(f.silentNodes, operation.Node) {
 			return OperationEnded{}
 		}
 		result.Report, result.Err = f.updateRegion(operation.Node, operation.Update)

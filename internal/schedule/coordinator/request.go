@@ -111,7 +111,8 @@ func newCountdown(count int, onZero func()) func() {
 		onZero()
 	}
 	return func() {
-		if count--; count == 0 {
+		count--
+		if count == 0 {
 			onZero()
 		}
 	}

@@ -160,7 +160,8 @@ func (core *Core) startLookupBatch(run *activeRun, lookups []Lookup, isOriginPau
 		load:      run.load,
 		Operation: Operation{Kind: LookUp, Run: run.uid, Batch: batch, FailureCount: state.failureCount},
 		onEnd: func(ended OperationEnded) {
-			if state.failureCount++; ended.Err == nil {
+			state.failureCount++
+			if ended.Err == nil {
 				state.failureCount = 0
 			}
 			// The batch may have read responses of a model that the origin has changed to meanwhile.

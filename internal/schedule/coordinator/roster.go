@@ -119,7 +119,8 @@ func (core *Core) stopAwaitingWorker(id dispatch.WorkerID) {
 	if _, isAwaited := core.awaitedWorkers[id]; !isAwaited {
 		return
 	}
-	if delete(core.awaitedWorkers, id); core.haveWorkersAnnounced() {
+	delete(core.awaitedWorkers, id)
+	if core.haveWorkersAnnounced() {
 		for _, uid := range core.listActiveUIDs() {
 			core.startRunIfReady(core.runs[uid])
 		}

@@ -71,7 +71,8 @@ func (core *Core) deactivateRun(run *activeRun) {
 func (core *Core) addHold(run *activeRun, count int) {
 	run.holdCount += count
 	run.isPaused = run.holdCount > 0 || core.catalog.Get(run.uid).GetState() != pb.RunState_RUN_STATE_RUNNING
-	if run.lastSaveTime = core.now; run.isPaused {
+	run.lastSaveTime = core.now
+	if run.isPaused {
 		run.schedule.Pause()
 	} else {
 		run.schedule.Resume()

@@ -121,7 +121,8 @@ func (core *Core) continueSpans(run *activeRun, shard int, wasSealed bool) {
 		return
 	}
 	core.cancelOperation(queue.proposal)
-	if queue.proposal, queue.isApplied = 0, false; len(queue.batches) > 0 {
+	queue.proposal, queue.isApplied = 0, false
+	if len(queue.batches) > 0 {
 		core.proposeSpans(run, shard)
 	}
 }

@@ -16,7 +16,8 @@ func (event PutRequested) applyTo(core *Core) {
 	existing := core.catalog.FindVisible(entry.GetName())
 	if existing == nil {
 		core.bindOrigin(entry)
-		if core.putEntry(entry); entry.IsActive() {
+		core.putEntry(entry)
+		if entry.IsActive() {
 			core.activateRun(entry)
 		}
 	}
@@ -46,7 +47,8 @@ func (event UpdateRequested) applyTo(core *Core) {
 		return
 	}
 	isHeld := core.holdForModelChange(entry)
-	if core.putEntry(entry); entry.IsActive() && core.runs[event.Run] == nil {
+	core.putEntry(entry)
+	if entry.IsActive() && core.runs[event.Run] == nil {
 		core.activateRun(entry) // Its OpenRun follows the entry in the log of shard 0.
 	}
 	run := core.runs[event.Run]
@@ -59,7 +61,8 @@ func (event UpdateRequested) applyTo(core *Core) {
 		default:
 			run.description = describeRun(entry)
 			run.schedule.SetModel(entry.GetSpec().GetModel())
-			if run.schedule.SetReruns(entry.GetReruns()); isHeld {
+			run.schedule.SetReruns(entry.GetReruns())
+			if isHeld {
 				core.addHold(run, -1)
 			}
 		}

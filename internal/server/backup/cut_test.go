@@ -55,7 +55,8 @@ func drawCall(random *rand.Rand, spec *pb.RunSpec, key world.AgentStep, previous
 		return world.Position{X: min(max(position.X+random.Int32N(3)-1, 0), int32(spec.Width-1))}
 	}
 	record := newRecord(key.Agent, key.Step, drawMove(previous.Position))
-	if record.Public.Step = previous.Public.Step; random.IntN(3) == 0 {
+	record.Public.Step = previous.Public.Step
+	if random.IntN(3) == 0 {
 		record.Public.Step = key.Step
 	}
 	// The seed of the spec sets the share of calls that declare idle steps.

@@ -43,7 +43,8 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 }
 
 func (reader *Reader) advanceBlock() (err error) {
-	if reader.block, err = reader.readBlock(); errors.Is(err, io.EOF) {
+	reader.block, err = reader.readBlock()
+	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err

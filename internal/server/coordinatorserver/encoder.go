@@ -42,7 +42,8 @@ func (encoder *messageEncoder) sendTasks(tasks []coordinator.Task, controls *pb.
 	defer messageBufferPool.Put(buffer)
 	for {
 		controls.Runs, controls.Tasks = encoder.encodeTasks(buffer, tasks)
-		if tasks = tasks[len(controls.Tasks):]; len(tasks) == 0 {
+		tasks = tasks[len(controls.Tasks):]
+		if len(tasks) == 0 {
 			break
 		}
 		// Every message replaces the worker's delays, so each must repeat them.

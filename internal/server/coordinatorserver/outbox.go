@@ -51,7 +51,8 @@ func (batch *taskBatch) removeTasks() {
 		}
 	}
 	clear(batch.tasks)
-	if clear(batch.neighbors); cap(batch.neighbors) > maxRetainedNeighborCount {
+	clear(batch.neighbors)
+	if cap(batch.neighbors) > maxRetainedNeighborCount {
 		batch.neighbors = nil
 	}
 	batch.tasks, batch.neighbors = batch.tasks[:0], batch.neighbors[:0]

@@ -98,7 +98,8 @@ func (run *delegatedRun) sendTasks() {
 	const maxCallCount = 8
 	for ; len(run.unsentTasks) > 0 && run.sentTaskCount < int(run.savedStepCount)+maxCallCount; run.sentTaskCount++ {
 		task := &run.unsentTasks[0]
-		if run.unsentTasks = run.unsentTasks[1:]; task.IsListed() {
+		run.unsentTasks = run.unsentTasks[1:]
+		if task.IsListed() {
 			run.listedTaskCount++
 		}
 		run.outbox.addTasks([]*coordinator.Task{task}, delays{})

@@ -139,7 +139,8 @@ func (service *Service) GetLiveMap(ctx context.Context, request *pb.GetLiveMapRe
 		if err != nil {
 			return nil, err
 		}
-		if proto.Merge(liveMap, page); len(page.GetX()) < agentsPerPage {
+		proto.Merge(liveMap, page)
+		if len(page.GetX()) < agentsPerPage {
 			return liveMap, nil
 		}
 	}

@@ -128,7 +128,8 @@ func (driver *driver) distributeTasks(output *coordinator.Output) {
 	for index := range output.Tasks {
 		task := &output.Tasks[index]
 		if session := driver.sessions[task.Session]; session != nil {
-			if session.newTasks = append(session.newTasks, task); len(session.newTasks) == 1 {
+			session.newTasks = append(session.newTasks, task)
+			if len(session.newTasks) == 1 {
 				receivers = append(receivers, session)
 			}
 		}

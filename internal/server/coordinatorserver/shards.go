@@ -134,7 +134,8 @@ func (driver *driver) loadRun(ctx context.Context, request coordinator.Operation
 	mirror := driver.standbys.takeMirror(ctx, request.Run, generation)
 	if mirror == nil {
 		feeder := startFeeder(ctx, request.Run, request.Mirror, driver.cluster.FollowShard)
-		if mirror, err = feeder.takeMirror(ctx, generation); err != nil {
+		mirror, err = feeder.takeMirror(ctx, generation)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -28,7 +28,8 @@ func (handler *handler) serveBackup(writer http.ResponseWriter, request *http.Re
 func (handler *handler) serveRestore(writer http.ResponseWriter, request *http.Request) (err error) {
 	first := &pb.RestoreRequest{Name: request.PathValue("run")}
 	if text := request.URL.Query().Get("restore_id"); text != "" {
-		if first.RestoreId, err = strconv.ParseUint(text, 10, 64); err != nil {
+		first.RestoreId, err = strconv.ParseUint(text, 10, 64)
+		if err != nil {
 			return newError(api.CodeInvalidArgument, "restore_id must be an unsigned 64-bit integer, got %.50q", text)
 		}
 	}
@@ -65,7 +66,8 @@ func forwardBackup(
 	defer cancel()
 	stream, err := coordinator.Restore(ctx)
 	for request := first; err == nil; request = (&pb.RestoreRequest{}) {
-		if request.Payload, err = file.ReadPayload(); err == nil {
+		request.Payload, err = file.ReadPayload()
+		if err == nil {
 			err = stream.Send(request) // io.EOF if the coordinator has already responded
 		}
 	}

@@ -109,7 +109,8 @@ func (share *reservation) runWrite(write func() error) error {
 	if share.isEvicted || err != nil && time.Since(share.writeStart) >= evictionDelay {
 		share.budget.lifoDeadline = time.Now().Add(queueTimeout)
 	}
-	if share.writeStart = (time.Time{}); share.isEvicted {
+	share.writeStart = time.Time{}
+	if share.isEvicted {
 		return errEvicted
 	}
 	return err

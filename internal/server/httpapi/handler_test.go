@@ -52,7 +52,8 @@ func newTestHandler(t *testing.T, token string) *handler {
 func sendRequest(handler http.Handler, method, path string, header map[string]string) int {
 	request, response := httptest.NewRequest(method, "http://127.0.0.1:7400"+path, nil), httptest.NewRecorder()
 	for name, value := range header {
-		if request.Header.Set(name, value); name == "Host" {
+		request.Header.Set(name, value)
+		if name == "Host" {
 			request.Host = value
 		}
 	}

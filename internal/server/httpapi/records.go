@@ -35,7 +35,8 @@ func parseStep(run *pb.Run, name, text string) (world.Step, error) {
 func parseStepRange(run *pb.Run, firstText, lastText string) (firstStep, lastStep world.Step, err error) {
 	firstStep, firstErr := parseStep(run, "first_step", firstText)
 	lastStep, lastErr := parseStep(run, "last_step", lastText)
-	if err = cmp.Or(firstErr, lastErr); err == nil && firstStep > lastStep {
+	err = cmp.Or(firstErr, lastErr)
+	if err == nil && firstStep > lastStep {
 		err = newError(api.CodeInvalidArgument, "first_step %d is greater than last_step %d", firstStep, lastStep)
 	}
 	return firstStep, lastStep, err

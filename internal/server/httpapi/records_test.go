@@ -42,7 +42,8 @@ func newGetRequest(path string) *http.Request {
 // getOutcome returns the body of a 200 response, or the code of any other.
 func getOutcome(t *testing.T, handler http.Handler, request *http.Request) string {
 	response := httptest.NewRecorder()
-	if handler.ServeHTTP(response, request); response.Code == http.StatusOK {
+	handler.ServeHTTP(response, request)
+	if response.Code == http.StatusOK {
 		return response.Body.String()
 	}
 	var failure api.ErrorResponse

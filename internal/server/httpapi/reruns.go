@@ -45,7 +45,8 @@ func exchangeMessages(
 		return err
 	}
 	return writeBody(writer, "application/octet-stream", func(output io.Writer) error {
-		if encoded, err = proto.Marshal(response); err == nil {
+		encoded, err = proto.Marshal(response)
+		if err == nil {
 			_, err = output.Write(encoded)
 		}
 		return err

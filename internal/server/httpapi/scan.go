@@ -21,7 +21,8 @@ const selectedAgentBytes = 16
 // serveScan writes the selected records in stored form, and then an empty frame.
 func (handler *handler) serveScan(writer http.ResponseWriter, request *http.Request, run *pb.Run) error {
 	scan, err := handler.readScanRequest(writer, request, run)
-	if err = cmp.Or(checkAbortable(request), err); err != nil {
+	err = cmp.Or(checkAbortable(request), err)
+	if err != nil {
 		return err
 	}
 	writeRecords := func(ctx context.Context, output io.Writer) error {

@@ -207,7 +207,8 @@ func (handler *handler) serveRunList(writer http.ResponseWriter, request *http.R
 	group.SetLimit(listConcurrency)
 	for index, run := range runs {
 		group.Go(func() (err error) {
-			if statuses[index], err = handler.getStatus(ctx, run); status.Code(err) == codes.NotFound {
+			statuses[index], err = handler.getStatus(ctx, run)
+			if status.Code(err) == codes.NotFound {
 				return nil // deleted since it was listed
 			}
 			return err

@@ -86,7 +86,8 @@ func followStream(
 	stream, err := client.Follow(ctx, request)
 	for err == nil {
 		var response *pb.FollowResponse
-		if response, err = stream.Recv(); err == nil {
+		response, err = stream.Recv()
+		if err == nil {
 			timer.Stop()
 			if err := handle(response); err != nil {
 				return err

@@ -97,7 +97,8 @@ func (run *advancingRun) GetProgress(_ context.Context, request *pb.GetProgressR
 	run.saveSteps()
 	defer run.saveSteps()
 	progress := run.countShardSteps(shard, cmp.Or(request.GetHighestStep(), world.MaxStep))
-	if run.readCount++; progress.GetSavedSteps() < run.countShardSteps(shard, world.MaxStep).GetSavedSteps() {
+	run.readCount++
+	if progress.GetSavedSteps() < run.countShardSteps(shard, world.MaxStep).GetSavedSteps() {
 		run.cutCount++
 	}
 	return progress, nil

@@ -59,7 +59,8 @@ func forwardStream[Request, Message any](
 	input, err := open(output.Context(), request)
 	for err == nil {
 		var message *Message
-		if message, err = input.Recv(); errors.Is(err, io.EOF) {
+		message, err = input.Recv()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			err = output.Send(message)

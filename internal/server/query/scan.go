@@ -27,7 +27,8 @@ func (cluster *Cluster) ScanRecords(
 		if record.AgentStep != expected {
 			return fmt.Errorf("the shards returned record %+v instead of %+v", record.AgentStep, expected)
 		}
-		if expected.Agent++; int32(expected.Agent) == run.GetSpec().GetAgentCount() {
+		expected.Agent++
+		if int32(expected.Agent) == run.GetSpec().GetAgentCount() {
 			expected = world.AgentStep{Step: expected.Step + 1}
 		}
 		return visit(record, encoded)
@@ -72,7 +73,8 @@ func (cluster *Cluster) scanShards(
 		cursor.dropBatches()
 		cursor.maxBatchBytes = math.MaxInt
 	}
-	if err = reserveMemory(ctx, computeScanBytes(len(cursors), world.MaxRecordValueBytes)); err == nil {
+	err = reserveMemory(ctx, computeScanBytes(len(cursors), world.MaxRecordValueBytes))
+	if err == nil {
 		_, err = mergeShards(ctx, cursors, next, visit)
 	}
 	return err

@@ -33,7 +33,8 @@ func TestFrameAcceptsOnlyTheNeighborSetOfTheReference(t *testing.T) {
 					if agent == center || mask>>agent&1 == 0 {
 						continue
 					}
-					if subset = append(subset, agent); frame.getRank(center, agent).exceeds(farthest) {
+					subset = append(subset, agent)
+					if frame.getRank(center, agent).exceeds(farthest) {
 						farthest = frame.getRank(center, agent)
 					}
 				}

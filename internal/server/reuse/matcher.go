@@ -195,7 +195,8 @@ func (matcher *matcher) extendWindow(
 		matcher.window = newWindow(batch, ids, matcher.windowBytes)
 	}
 	window, requiredStep := matcher.window, min(highestStep, availableStep)
-	if window.history = current; window.lastStep < requiredStep && !window.isFull() {
+	window.history = current
+	if window.lastStep < requiredStep && !window.isFull() {
 		matcher.hasRead.Store(true)
 		err = window.readSteps(ctx, matcher.reader, batch.Origin, min(highestStep+readAheadSteps, availableStep))
 	}

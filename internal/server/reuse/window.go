@@ -94,7 +94,8 @@ func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.R
 	currentStep := window.lastStep
 	err := reader.ScanSelection(ctx, origin, request, func(record *world.Record, encoded []byte) error {
 		if record.Step > currentStep {
-			if window.lastStep = min(record.Step-1, targetStep); record.Step > targetStep || window.isFull() {
+			window.lastStep = min(record.Step-1, targetStep)
+			if record.Step > targetStep || window.isFull() {
 				return errScanStopped
 			}
 			currentStep, currentFrame = record.Step, window.addFrame(record.Step)

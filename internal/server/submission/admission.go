@@ -27,7 +27,8 @@ func LimitUpload[Request any](
 	requestCount := 0
 	return func() (*Request, error) {
 		request, err := receive()
-		if requestCount++; err == nil && requestCount == MaxSmallRequestCount+1 {
+		requestCount++
+		if err == nil && requestCount == MaxSmallRequestCount+1 {
 			if admission.permits.Acquire(ctx, 1) != nil {
 				return nil, errInterrupted
 			}

@@ -115,7 +115,8 @@ func (stager *recordStager) addRecord(record *world.Record, encoded []byte) erro
 	partition := &stager.partitions[shard*partitionsPerShard+stripe%partitionsPerShard]
 	partition.buffer = append(partition.buffer, encoded...)
 	stager.stepCount += int64(max(record.IdleStepCount, 1))
-	if stager.bufferedBytes += len(encoded); stager.bufferedBytes < stager.bufferLimit {
+	stager.bufferedBytes += len(encoded)
+	if stager.bufferedBytes < stager.bufferLimit {
 		return nil
 	}
 	return stager.flushBatches()

@@ -74,7 +74,8 @@ func (submission *submission) receiveAgents(
 		}
 		for _, initial := range request.GetAgents() {
 			agent, err := convertAgent(spec, initial, previousID)
-			if agentCount++; err == nil && agentCount > int(spec.GetAgentCount()) {
+			agentCount++
+			if err == nil && agentCount > int(spec.GetAgentCount()) {
 				err = fmt.Errorf("agent_count is only %d", spec.GetAgentCount())
 			}
 			if err != nil {
