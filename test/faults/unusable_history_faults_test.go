@@ -115,7 +115,9 @@ func mixEndedRuns(h *harness) {
 	runs.endRuns(lastStep)
 	rollBackDisks(h, h.stepCount, h.Servers, h.Servers, (*cluster.Process).SwapDisk)
 	runs.endRuns(lastStep)
-	getRecordPath := func(id string) string { return fmt.Sprintf("/v1/runs/%s/agents/1/steps/%d?by=index", id, lastStep) }
+	getRecordPath := func(id string) string {
+		return fmt.Sprintf("/v1/runs/%s/agents/1/steps/%d?by=index", id, lastStep)
+	}
 	for _, id := range ids {
 		statusCode, _ := h.Servers[0].FetchPath(getRecordPath(id)) // The server caches that the shards agree.
 		require.Equal(h.t, http.StatusOK, statusCode)
@@ -146,7 +148,8 @@ func restoreBeforeSubmission(h *harness) {
 	runs.requireSuccess("backup", "running", "--output", backupPath)
 	rollBackDisks(h, h.stepCount, h.Servers[2:], h.Servers[2:], (*cluster.Process).RestoreDisk)
 
-	for id, expectedState := range map[string]string{"running": "paused", "completed": "paused", "canceled": "canceled"} {
+	expectedStates := map[string]string{"running": "paused", "completed": "paused", "canceled": "canceled"}
+	for id, expectedState := range expectedStates {
 		runs.assertRefusedReads(id, 0)
 		runs.assertStatus(id, expectedState)
 		runs.assertRefusedPath(h.Servers[0], "/v1/runs/"+id+"/map")

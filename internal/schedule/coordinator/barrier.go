@@ -42,7 +42,7 @@ func (core *Core) sendBarrier() {
 	core.completeBarriers()
 }
 
-// repeatBarrier follows a new session, which has not received the barriers that wait for its worker.
+// repeatBarrier requests another barrier if one is pending for the worker, because a new session has not received it.
 func (core *Core) repeatBarrier(id dispatch.WorkerID) {
 	if count := len(core.sentBarriers); count > 0 {
 		if _, isPending := core.sentBarriers[count-1].pendingWorkers[id]; isPending {

@@ -76,7 +76,7 @@ type Core struct {
 	barrierState
 }
 
-// New returns a Core that continues what earlier coordinators left half done.
+// New returns a Core that continues the unfinished operations of earlier coordinators.
 func New(config Config) *Core {
 	core := &Core{
 		execution: config.Execution, getNeighborBuffer: config.GetNeighborBuffer,

@@ -9,7 +9,7 @@ import (
 	"outstep/internal/pb"
 )
 
-// maxDiskReserve leaves room for unflushed memtables, compactions and the calls
+// maxDiskReserve is the free space for unflushed memtables, compactions and the calls
 // in flight. A small disk reserves a quarter of its size.
 const maxDiskReserve = 1 << 30
 
@@ -25,7 +25,7 @@ func (event DisksMeasured) applyTo(core *Core) {
 // findDiskShortage returns a pause reason if the loss of the nearly full disks would leave a shard without a majority.
 func findDiskShortage(routing *pb.Routing, statuses map[uint64]*pb.NodeStatus) string {
 	for shard, route := range routing.GetShards() {
-		// Raft's voters lie between these sets: one includes nodes that are moving in, and one omits replaced disks.
+		// Neither set is exactly Raft's voters: Replicas includes learners, and Voters omits replaced disks.
 		for _, nodes := range [][]uint64{route.GetReplicas(), route.GetVoters()} {
 			if shortages := listCriticalShortages(nodes, statuses); len(shortages) > 0 {
 				return fmt.Sprintf("the disks of shard %d are nearly full (%s); free disk space, then resume the run",

@@ -63,8 +63,8 @@ type board interface {
 	SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod)
 }
 
-// applyTo describes any contradiction with the steps that target has derived.
-func (update *boardUpdate) applyTo(target board) (finding string) {
+// applyTo advances target. It returns "" unless the update contradicts a step that target has derived.
+func (update *boardUpdate) applyTo(target board) (mismatch string) {
 	switch {
 	case update.isSpan && target.AdvanceIdle(update.AgentStep):
 	case !update.isSpan && target.GetClock(update.Agent) < update.Step:
@@ -78,7 +78,7 @@ func (update *boardUpdate) applyTo(target board) (finding string) {
 	return ""
 }
 
-// shardView is what a stream has shown of one shard.
+// shardView is the state of one shard as of the last applied message of its stream.
 type shardView struct {
 	progress *pb.Progress
 	// savedStepCount is what progress.SavedSteps must be for the steps seen so far.
@@ -129,8 +129,8 @@ func (core *Core) receiveSteps(run *activeRun, shard int, event StepsReceived) {
 		feed.bufferSteps(event)
 		return
 	}
-	if finding := run.load.describeRollback(shard, progress); finding != "" {
-		core.handleRollback(run, shard, finding)
+	if mismatch := run.load.describeRollback(shard, progress); mismatch != "" {
+		core.handleRollback(run, shard, mismatch)
 		return
 	}
 	if feed.buffered.Steps == nil && feed.reopening.isCurrent(progress) {
@@ -153,8 +153,8 @@ func (core *Core) applyBufferedSteps(run *activeRun, shard int) {
 		return
 	}
 	feed.buffered = StepsReceived{}
-	if finding := core.applySteps(run, shard, event); finding != "" {
-		core.handleRollback(run, shard, finding)
+	if mismatch := core.applySteps(run, shard, event); mismatch != "" {
+		core.handleRollback(run, shard, mismatch)
 		return
 	}
 	core.finishLossChecks(run, shard, feed.savedStepCount == previousCount)
@@ -167,18 +167,18 @@ func describeStepCount(progress *pb.Progress, expectedCount int64) string {
 	return fmt.Sprintf("has %d saved steps, but had %d", progress.GetSavedSteps(), expectedCount)
 }
 
-func checkGeneration(progress *pb.Progress, expected uint64) (finding string) {
+func checkGeneration(progress *pb.Progress, expected uint64) (mismatch string) {
 	if progress != nil && progress.GetGeneration() != expected {
 		return otherGenerationText
 	}
 	return ""
 }
 
-// acceptSteps passes on the steps that values lacks. It describes any contradiction with earlier messages.
+// acceptSteps calls apply for each step that values lacks. It returns "" unless the message contradicts an earlier one.
 func (view *shardView) acceptSteps(
 	values *valueTable, steps []SavedStep, progress *pb.Progress,
-	preload func(steps []SavedStep, index int), apply func(boardUpdate) (finding string),
-) (finding string) {
+	preload func(steps []SavedStep, index int), apply func(boardUpdate) (mismatch string),
+) (mismatch string) {
 	for index := range steps {
 		preload(steps, index)
 		saved := &steps[index]
@@ -194,8 +194,8 @@ func (view *shardView) acceptSteps(
 		if saved.Idle.IsDeclared() && (!update.isSpan || saved.Step == values.firstStep) {
 			update.idle = &saved.Idle
 		}
-		if finding := apply(update); finding != "" {
-			return finding
+		if mismatch := apply(update); mismatch != "" {
+			return mismatch
 		}
 	}
 	if progress != nil && progress.GetSavedSteps() != view.savedStepCount {
@@ -204,13 +204,13 @@ func (view *shardView) acceptSteps(
 	return ""
 }
 
-func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (finding string) {
+func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (mismatch string) {
 	load := run.load
 	apply := func(update boardUpdate) string {
-		finding := update.applyTo(run.schedule)
+		mismatch := update.applyTo(run.schedule)
 		run.schedule.SetFetchesPrivate(update.Agent, load.values.agents[update.Agent].private.Bytes == nil)
 		run.lastSaveTime = core.now
-		return finding
+		return mismatch
 	}
 	return load.feeds[shard].acceptSteps(load.values, event.Steps, event.Progress, run.preloadSteps, apply)
 }
@@ -227,8 +227,8 @@ func (core *Core) applyProgress(run *activeRun, shard int, progress *pb.Progress
 	}
 }
 
-// observeNewProgress sums the shards' progress once for many feed messages. Only
-// those and the reports of calls, which read no sum, may be handled before it.
+// observeNewProgress sums the shards' progress once for a batch of feed messages.
+// It must precede every event that reads the sum, which feed messages and call reports do not.
 func (core *Core) observeNewProgress() {
 	for _, run := range core.advancedRuns {
 		run.load.hasNewProgress = false

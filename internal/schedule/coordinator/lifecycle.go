@@ -79,7 +79,7 @@ func (event StateRequested) applyTo(core *Core) {
 }
 
 // afterCallsStop calls saveChange once no further call of the run can start, so none starts after
-// a reader has seen the new state. If the transition is void or refused, it calls onDone instead.
+// a reader has seen the new state. If the transition is a no-op or is refused, it calls onDone instead.
 func (core *Core) afterCallsStop(uid world.RunUID, state pb.RunState, onDone func(error), saveChange func()) {
 	if !core.needsTransition(uid, state, onDone) {
 		return
@@ -98,7 +98,7 @@ func (core *Core) afterCallsStop(uid world.RunUID, state pb.RunState, onDone fun
 	})
 }
 
-// pauseRun leaves a paused run its first reason.
+// pauseRun does not change the reason of a run that is already paused.
 func (core *Core) pauseRun(uid world.RunUID, reason string, rejectedResponse []byte, onDone func(error)) {
 	core.afterCallsStop(uid, pb.RunState_RUN_STATE_PAUSED, onDone, func() {
 		core.savePause(uid, reason, rejectedResponse)

@@ -12,7 +12,7 @@ import (
 // A record may be saved only if its input is the saved history. Records never change, so
 // that holds trivially until a shard loses saved steps, through a restored backup, a
 // snapshot or two lost disks. No server need know that this happened. The invariant is
-// kept by never trusting anything across a restart:
+// kept by checking the shards again after every restart:
 //
 //  1. A load draws a random generation and opens every shard for it. A shard saves only
 //     records of its current generation, so from then on no earlier task can be saved.
@@ -190,10 +190,10 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 	core.runLoadCallbacks(run)
 }
 
-// handleRollback handles a shard that does not continue what the load has seen of it.
-func (core *Core) handleRollback(run *activeRun, shard int, finding string) {
-	// Workers hold tasks of this generation, and give it up only when their sessions end.
-	core.output.Err = fmt.Errorf("run %q: shard %d %s", run.description.GetName(), shard, finding)
+// handleRollback stops the Core, because a shard contradicts the steps that its feed has delivered.
+func (core *Core) handleRollback(run *activeRun, shard int, mismatch string) {
+	// Workers hold tasks of this generation, and discard the generation only when their sessions end.
+	core.output.Err = fmt.Errorf("run %q: shard %d %s", run.description.GetName(), shard, mismatch)
 }
 
 // afterLoad calls callback once the run is loaded, is newly found inconsistent, or has ended.

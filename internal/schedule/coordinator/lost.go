@@ -7,7 +7,7 @@ import (
 )
 
 // lossCheck holds calls of one shard that may have been saved, until the feed has
-// caught up with a linearizable read that began after their workers gave them up.
+// caught up with a linearizable read that began after their workers lost or discarded them.
 type lossCheck struct {
 	calls []dispatch.LostCall
 	// savedStepCount is the result of the read, unless isReading.

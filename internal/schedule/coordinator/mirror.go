@@ -60,13 +60,13 @@ func (mirror *Mirror) GetFirstStep() world.Step { return mirror.values.firstStep
 
 // ApplySteps takes one message of a shard's stream. After an error, which wraps ErrAbsent, the Mirror is unusable.
 func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Progress) error {
-	view, finding := &mirror.shards[shard], ""
+	view, mismatch := &mirror.shards[shard], ""
 	if expected := mirror.config.Generation; expected != 0 {
-		finding = checkGeneration(progress, expected)
+		mismatch = checkGeneration(progress, expected)
 	} else {
-		finding = mirror.checkStandbyLag(progress)
+		mismatch = mirror.checkStandbyLag(progress)
 	}
-	if finding == "" {
+	if mismatch == "" {
 		apply := func(update boardUpdate) string {
 			if update.Step == mirror.GetFirstStep() {
 				view.savedStepCount += int64(update.Step) - int64(mirror.config.Spec.GetFirstStep()) - 1
@@ -74,10 +74,10 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 			mirror.addUpdate(update)
 			return ""
 		}
-		finding = view.acceptSteps(mirror.values, steps, progress, mirror.preloadSteps, apply)
+		mismatch = view.acceptSteps(mirror.values, steps, progress, mirror.preloadSteps, apply)
 	}
-	if finding != "" {
-		return fmt.Errorf("%w: shard %d %s", ErrAbsent, shard, finding)
+	if mismatch != "" {
+		return fmt.Errorf("%w: shard %d %s", ErrAbsent, shard, mismatch)
 	}
 	if view.progress = progress; mirror.board != nil {
 		mirror.board.TrimHistories()
@@ -96,8 +96,8 @@ func (mirror *Mirror) addUpdate(update boardUpdate) {
 	case mirror.board == nil:
 		mirror.laterUpdates = append(mirror.laterUpdates, update.clone())
 	case mirror.inconsistency == nil:
-		if finding := update.applyTo(mirror.board); finding != "" {
-			cause := fmt.Sprintf("shard %d %s", update.Agent.GetShard(len(mirror.shards)), finding)
+		if mismatch := update.applyTo(mirror.board); mismatch != "" {
+			cause := fmt.Sprintf("shard %d %s", update.Agent.GetShard(len(mirror.shards)), mismatch)
 			mirror.inconsistency = &Inconsistency{cause, mirror.board.GetLowestSavedClock()}
 		}
 	}

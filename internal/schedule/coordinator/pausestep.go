@@ -90,7 +90,7 @@ func (core *Core) isAtPauseStep(run *activeRun) bool {
 	return 0 < step && step <= lowestClock && lowestClock == run.schedule.GetLastStep()
 }
 
-// findStopState returns the state that the lowest clock of a loaded run calls for.
+// findStopState returns the state that a loaded run must enter at its current lowest clock.
 func (core *Core) findStopState(run *activeRun) (state pb.RunState, isChange bool) {
 	entry := core.catalog.Get(run.uid)
 	if run.schedule.GetLowestSavedClock() == world.Step(entry.GetSpec().GetSteps()) {

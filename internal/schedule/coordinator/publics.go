@@ -10,11 +10,12 @@ import (
 // publicTable is indexed by agent. It lets other goroutines complete the inputs that regions have found.
 type publicTable []publicVersions
 
-// publicVersions has nearly every value that an unsaved step needs, because a neighbor's second call waits for
-// that step. The exception is MaxNeighbors.
+// publicVersions holds an agent's last two public values. Those suffice for any unsaved step that sees the agent,
+// because the agent's call after next waits for that step. With MaxNeighbors it may not wait.
 type publicVersions struct{ latest, previous atomic.Pointer[world.Value] }
 
-// addVersion keeps previous, which no budget covers for long, only if it fits in an equal share of publicByteBudget.
+// addVersion keeps the previous value only if it has at most publicByteBudget / len(table) bytes,
+// because the table retains it after the value budget has released it.
 func (table publicTable) addVersion(agent world.AgentIndex, latest *world.Value, previousBytes int) {
 	versions := &table[agent]
 	previous := versions.latest.Load()
@@ -47,7 +48,7 @@ func CompleteTasks(tasks []Task, buffer []world.Neighbor) []world.Neighbor {
 			func(task *Task) {
 				task.visitVersions(func(versions *publicVersions) { cpucache.Load(versions.latest.Load()) })
 			})
-		if task, offset := &tasks[index], len(buffer); task.IsListed() {
+		if task, offset := &tasks[index], len(buffer); task.NeedsCompletion() {
 			buffer = task.list.AppendNeighbors(buffer, task.publics.findValue)
 			task.Neighbors = buffer[offset:]
 		}
@@ -55,8 +56,8 @@ func CompleteTasks(tasks []Task, buffer []world.Neighbor) []world.Neighbor {
 	return buffer
 }
 
-// IsListed reports whether the task has no Neighbors before CompleteTasks.
-func (task *Task) IsListed() bool { return task.list != nil }
+// NeedsCompletion reports whether the task has no Neighbors before CompleteTasks.
+func (task *Task) NeedsCompletion() bool { return task.list != nil }
 
 func (task *Task) visitVersions(visit func(*publicVersions)) {
 	for index := range task.list.CountNeighbors() {

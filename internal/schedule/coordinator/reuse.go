@@ -57,7 +57,7 @@ type LookupResult struct {
 	Cache any
 }
 
-// Answer is the outcome of one lookup. The zero value asks for another.
+// Answer is the outcome of one lookup. The zero value means that the lookup must be repeated.
 type Answer struct {
 	IsFinal bool
 	// Record is the fork's encoded record, or nil if the step needs a call.
@@ -77,7 +77,7 @@ type reuseState struct {
 	latestClock world.Step
 }
 
-// bindOrigin ties a new fork to the run that now has its origin's name, so that no later one takes its place.
+// bindOrigin ties a new fork to the run that now has its origin's name, so it never reuses a later run of that name.
 func (core *Core) bindOrigin(entry *pb.Run) {
 	if name := entry.GetSpec().GetReusedRun(); name != "" && entry.GetReusedUid() == 0 {
 		entry.ReusedUid = core.catalog.FindVisible(name).GetSubmissionUID()

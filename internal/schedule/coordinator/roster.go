@@ -24,7 +24,7 @@ import (
 //
 // A result that is in no announcement was acknowledged, and so is saved. load.go covers those.
 
-// SessionTimeout is the silence after which either side ends a session.
+// SessionTimeout is the time without a message after which either side ends a session.
 const SessionTimeout = 2 * time.Second
 
 type rosterState struct {

@@ -67,7 +67,8 @@ func (core *Core) deactivateRun(run *activeRun) {
 	core.runLoadCallbacks(run)
 }
 
-// addHold changes holdCount, and pauses or resumes the dispatcher to match it and the catalog.
+// addHold adds count to holdCount. The dispatcher is then paused unless holdCount is 0 and the catalog entry is
+// running, so a count of 0 applies a change of that entry.
 func (core *Core) addHold(run *activeRun, count int) {
 	run.holdCount += count
 	run.isPaused = run.holdCount > 0 || core.catalog.Get(run.uid).GetState() != pb.RunState_RUN_STATE_RUNNING

@@ -102,15 +102,15 @@ func (core *Core) endReplacedSession(replaced *session) {
 	core.removeSession(replaced, dispatch.MaxReconnectTimeout)
 }
 
-// removeSession keeps the worker in the roster for listedFor.
-func (core *Core) removeSession(removed *session, listedFor time.Duration) {
+// removeSession keeps the worker in the roster for rosterTimeout.
+func (core *Core) removeSession(removed *session, rosterTimeout time.Duration) {
 	delete(core.sessions, removed.id)
 	delete(core.workerSessions, removed.workerID)
 	core.drainingSessions = slices.DeleteFunc(core.drainingSessions, func(other *session) bool {
 		return other == removed
 	})
 	core.dispatcher.RemoveWorker(core.now, removed.workerID)
-	core.markAbsent(removed.workerID, core.now+listedFor)
+	core.markAbsent(removed.workerID, core.now+rosterTimeout)
 }
 
 func (core *Core) endDrainedSessions() {
@@ -118,12 +118,12 @@ func (core *Core) endDrainedSessions() {
 		if !core.dispatcher.IsWorkerIdle(draining.workerID) {
 			continue
 		}
-		var listedFor time.Duration
+		var rosterTimeout time.Duration
 		if core.dispatcher.HoldsCalls(draining.workerID) {
 			// A rollback has blocked these results. A worker that misses the end of its session returns with them.
-			listedFor = dispatch.MaxReconnectTimeout
+			rosterTimeout = dispatch.MaxReconnectTimeout
 		}
 		core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{draining.id, true})
-		core.removeSession(draining, listedFor)
+		core.removeSession(draining, rosterTimeout)
 	}
 }

@@ -13,9 +13,9 @@ const (
 	spanResendInterval = 400 * time.Millisecond
 )
 
-// spanQueue holds one shard's spans until its feed shows them saved. An applied proposal proves nothing: a sealed
-// shard ignores it, and a rollback can lose it. Only the first batch is in flight, because a shard also ignores a
-// span that overtakes its predecessor. The reused records of a fork take the same way.
+// spanQueue holds one shard's spans until its feed shows them saved. An applied proposal may have saved nothing: a
+// sealed shard ignores it, and a rollback can lose it. Only the first batch is in flight, because a shard also ignores
+// a span that arrives before its predecessor. The reused records of a fork use the same queue.
 type spanQueue struct {
 	// unencoded is scratch space of saveIdleSteps.
 	unencoded []world.AgentStep
@@ -109,7 +109,8 @@ func (core *Core) proposeNewBatches(run *activeRun) {
 	}
 }
 
-// continueSpans follows a feed message of an open shard. wasSealed is set if it is the first after a reopening.
+// continueSpans proposes the next batch once the first is saved, or the first again if it may have been lost.
+// It is called for each feed message of an open shard. wasSealed is set for the first message after a reopening.
 func (core *Core) continueSpans(run *activeRun, shard int, wasSealed bool) {
 	queue := &run.load.feeds[shard].spans
 	if len(queue.batches) == 0 {

@@ -35,8 +35,8 @@ func NewStandbyConfig(roster *pb.Roster, run *pb.Run, shardCount int, minStep wo
 
 // checkStandbyLag bounds a standby's memory. No skew limit waits for its streams, and a replica that has stopped
 // applying entries still sends heartbeats, so the standby would retain every later state of the other shards.
-// One span can raise the lowest clock by world.MaxSkew, so a range of twice that is no sign of a lag.
-func (mirror *Mirror) checkStandbyLag(progress *pb.Progress) (finding string) {
+// One span can raise the lowest clock by world.MaxSkew, so a range of twice that does not indicate a lag.
+func (mirror *Mirror) checkStandbyLag(progress *pb.Progress) (mismatch string) {
 	lowestClock := mirror.GetFirstStep()
 	if mirror.board != nil {
 		lowestClock = mirror.board.GetLowestSavedClock()
@@ -48,7 +48,7 @@ func (mirror *Mirror) checkStandbyLag(progress *pb.Progress) (finding string) {
 	return fmt.Sprintf("is at step %d, but another shard's stream at step %d", progress.GetMaxStep(), lowestClock)
 }
 
-// updateStandby lists or delists the run. The gap between the two thresholds keeps a standby from being rebuilt often.
+// updateStandby adds the run to standbyRuns or removes it. The hysteresis keeps a standby from being rebuilt often.
 func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
 	spec := run.description.GetSpec()
 	loadedStepCount := progress.GetSavedSteps() -

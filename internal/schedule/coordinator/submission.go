@@ -33,9 +33,9 @@ func (event SubmissionEnded) applyTo(core *Core) {
 // The catalog entry commits an extension. Every load opens the shards with the entry's last step, so the next one
 // finishes an extension that a crash has interrupted, and a generation has one last step on all shards.
 //
-// An extension therefore needs a new load, which also restores the moves that truncatePath has freed. Workers give
-// up a generation only with their sessions, so the extension of an active run ends the Core. As in any failover,
-// the next one adopts the calls in flight.
+// An extension therefore needs a new load, which also restores the moves that truncatePath has freed. Workers
+// discard a generation only when their sessions end, so the extension of an active run ends the Core. As in any
+// failover, the next Core adopts the calls in flight.
 
 func (event UpdateRequested) applyTo(core *Core) {
 	entry, err := proto.CloneOf(core.catalog.Get(event.Run)), catalog.ErrNotFound

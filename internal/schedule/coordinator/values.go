@@ -51,7 +51,7 @@ type valueTable struct {
 	releasedStep world.Step
 }
 
-// agentValues fills one cache line. It repeats what a saved step would otherwise read from public and the cursor.
+// agentValues fills one cache line. It duplicates fields of public and of the cursor, so addStep need not load those.
 type agentValues struct {
 	clock world.Step
 	// queuedClock, which is at least clock, is the last step that is saved or in a spanQueue.

@@ -25,7 +25,7 @@ type cut struct {
 	agents                       []cutAgent
 	// next is the least key that the next record may have. Every step below next.Step is decided.
 	next world.AgentStep
-	// board exists from minStep on, unless that is lastStep. It begins a step earlier, which a wake test reads.
+	// board exists from minStep on, unless that is lastStep. Wakes depend on minStep - 1, so it starts there.
 	board *scoreboard.Scoreboard
 	// openSpans are in the cut up to next.Step, and continue beyond it.
 	openSpans []world.Record
@@ -147,7 +147,8 @@ func (cut *cut) advanceStep(step world.Step) error {
 	}
 	for next := max(previous, cut.minStep) + 1; next <= step; next++ {
 		hasOpenSpans := len(cut.openSpans) > 0
-		if err := cut.releaseStep(next); err != nil || !hasOpenSpans { // Without them, no agent has the step next.
+		// No record begins at a skipped step, so without an open span no agent can pass it.
+		if err := cut.releaseStep(next); err != nil || !hasOpenSpans {
 			return err
 		}
 	}

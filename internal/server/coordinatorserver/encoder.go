@@ -24,7 +24,7 @@ type messageBuffer struct {
 // messageBufferPool is shared among sessions, so that no session retains a buffer of its largest message.
 var messageBufferPool = sync.Pool{New: func() any { return new(messageBuffer) }}
 
-// messageEncoder remembers what a session has already received.
+// messageEncoder tracks what a session has already received.
 type messageEncoder struct {
 	// send must not retain its argument.
 	send     func(*pb.CoordinatorMessage) error

@@ -10,10 +10,10 @@ import (
 	"outstep/internal/world"
 )
 
-// mirrorQueueLength lets the streams run on while the scoreboard is being built.
+// mirrorQueueLength lets the streams continue while the scoreboard is being built.
 const mirrorQueueLength = 128
 
-// standbyTimeout without a step ends the wait for a standby, whose stream may come from a replica that is cut off.
+// standbyTimeout is the longest wait for the next step of a standby, whose replica may be partitioned.
 const standbyTimeout = time.Second
 
 var errStaleStandby = errors.New("a feed does not report the new generation")

@@ -12,7 +12,7 @@ import (
 	"outstep/internal/world"
 )
 
-// heartbeatInterval without a message to a worker is followed by an empty one.
+// heartbeatInterval is the time without a message to a worker after which an empty one is sent.
 const heartbeatInterval = 450 * time.Millisecond
 
 // An outbox copies a list of up to maxCopiedNeighborCount, so that the loop reuses its buffer while that is cached.
@@ -37,7 +37,7 @@ type taskBatch struct {
 
 func (batch *taskBatch) addTask(task *coordinator.Task) {
 	batch.tasks = append(batch.tasks, *task)
-	if offset := len(batch.neighbors); !task.IsListed() && len(task.Neighbors) <= maxCopiedNeighborCount {
+	if offset := len(batch.neighbors); !task.NeedsCompletion() && len(task.Neighbors) <= maxCopiedNeighborCount {
 		batch.neighbors = append(batch.neighbors, task.Neighbors...)
 		batch.tasks[len(batch.tasks)-1].Neighbors = batch.neighbors[offset:]
 		putNeighborBuffer(task.Neighbors)
@@ -46,7 +46,7 @@ func (batch *taskBatch) addTask(task *coordinator.Task) {
 
 func (batch *taskBatch) removeTasks() {
 	for index := range batch.tasks {
-		if task := &batch.tasks[index]; !task.IsListed() && len(task.Neighbors) > maxCopiedNeighborCount {
+		if task := &batch.tasks[index]; !task.NeedsCompletion() && len(task.Neighbors) > maxCopiedNeighborCount {
 			putNeighborBuffer(task.Neighbors)
 		}
 	}
@@ -123,7 +123,7 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 		controls, delays := outbox.controls, outbox.delays
 		batch, outbox.queued, outbox.controls = outbox.queued, batch, &pb.CoordinatorMessage{}
 		select {
-		case <-outbox.wake: // It announces what was just taken, and would cause an empty message.
+		case <-outbox.wake: // A pending signal refers to the items just taken, and would cause an empty message.
 		default:
 		}
 		outbox.mutex.Unlock()

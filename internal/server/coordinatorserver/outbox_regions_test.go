@@ -99,7 +99,7 @@ func (run *delegatedRun) sendTasks() {
 	for ; len(run.unsentTasks) > 0 && run.sentTaskCount < int(run.savedStepCount)+maxCallCount; run.sentTaskCount++ {
 		task := &run.unsentTasks[0]
 		run.unsentTasks = run.unsentTasks[1:]
-		if task.IsListed() {
+		if task.NeedsCompletion() {
 			run.listedTaskCount++
 		}
 		run.outbox.addTasks([]*coordinator.Task{task}, delays{})

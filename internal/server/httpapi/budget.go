@@ -36,7 +36,7 @@ type memoryBudget struct {
 	mutex     sync.Mutex
 	usedBytes int
 	holders   []*reservation
-	// waiters has those with wasAdmitted first, and is otherwise in arrival order.
+	// waiters begins with the reservations that have wasAdmitted set, and is otherwise in arrival order.
 	waiters []*reservation
 	// Until lifoDeadline, the newest waiter precedes the others without wasAdmitted.
 	lifoDeadline time.Time
@@ -62,16 +62,16 @@ func newMemoryBudget(kind string, limitBytes int) *memoryBudget {
 
 // reserveBytes replaces the reservation by one of the given size. It holds nothing while it waits, or responses
 // that grow would deadlock. It takes at most half of the budget, so that none excludes all others.
-func (share *reservation) reserveBytes(ctx context.Context, bytes int) error {
-	budget, granted := share.budget, make(chan struct{})
+func (reserved *reservation) reserveBytes(ctx context.Context, bytes int) error {
+	budget, granted := reserved.budget, make(chan struct{})
 	budget.updateQueue(func() {
-		budget.removeReservation(share)
-		share.bytes, share.granted = min(bytes, budget.limitBytes/2), granted
+		budget.removeReservation(reserved)
+		reserved.bytes, reserved.granted = min(bytes, budget.limitBytes/2), granted
 		index := len(budget.waiters)
-		for share.wasAdmitted && index > 0 && !budget.waiters[index-1].wasAdmitted {
+		for reserved.wasAdmitted && index > 0 && !budget.waiters[index-1].wasAdmitted {
 			index--
 		}
-		budget.waiters = slices.Insert(budget.waiters, index, share)
+		budget.waiters = slices.Insert(budget.waiters, index, reserved)
 	})
 	ticks, timeout := time.Tick(evictionInterval), time.After(queueTimeout)
 	for isRefused := false; !isRefused; {
@@ -82,45 +82,45 @@ func (share *reservation) reserveBytes(ctx context.Context, bytes int) error {
 			budget.updateQueue(func() {})
 		case <-timeout:
 			budget.updateQueue(func() {
-				index := slices.Index(budget.waiters, share)
+				index := slices.Index(budget.waiters, reserved)
 				isRefused = index >= 0 && len(budget.holders)+index >= maxStreamCount
 			})
 		case <-ctx.Done():
 			isRefused = true
 		}
 	}
-	share.releaseBytes()
+	reserved.releaseBytes()
 	return budget.refusal
 }
 
-func (share *reservation) releaseBytes() {
-	share.budget.updateQueue(func() { share.budget.removeReservation(share) })
+func (reserved *reservation) releaseBytes() {
+	reserved.budget.updateQueue(func() { reserved.budget.removeReservation(reserved) })
 }
 
 // runWrite makes the response evictable while write blocks.
-func (share *reservation) runWrite(write func() error) error {
-	mutex := &share.budget.mutex
+func (reserved *reservation) runWrite(write func() error) error {
+	mutex := &reserved.budget.mutex
 	mutex.Lock()
-	share.writeStart = time.Now()
+	reserved.writeStart = time.Now()
 	mutex.Unlock()
 	err := write()
 	mutex.Lock()
 	defer mutex.Unlock()
-	if share.isEvicted || err != nil && time.Since(share.writeStart) >= evictionDelay {
-		share.budget.lifoDeadline = time.Now().Add(queueTimeout)
+	if reserved.isEvicted || err != nil && time.Since(reserved.writeStart) >= evictionDelay {
+		reserved.budget.lifoDeadline = time.Now().Add(queueTimeout)
 	}
-	share.writeStart = time.Time{}
-	if share.isEvicted {
+	reserved.writeStart = time.Time{}
+	if reserved.isEvicted {
 		return errEvicted
 	}
 	return err
 }
 
-func (budget *memoryBudget) removeReservation(share *reservation) {
-	if index := slices.Index(budget.holders, share); index >= 0 {
+func (budget *memoryBudget) removeReservation(reserved *reservation) {
+	if index := slices.Index(budget.holders, reserved); index >= 0 {
 		budget.holders = slices.Delete(budget.holders, index, index+1)
-		budget.usedBytes -= share.bytes
-	} else if index := slices.Index(budget.waiters, share); index >= 0 {
+		budget.usedBytes -= reserved.bytes
+	} else if index := slices.Index(budget.waiters, reserved); index >= 0 {
 		budget.waiters = slices.Delete(budget.waiters, index, index+1)
 	}
 }
@@ -155,7 +155,7 @@ func (budget *memoryBudget) evictBlocked(missingBytes int) {
 			missingBytes -= holder.bytes
 		}
 	}
-	// The newest go first, because they lose the least work.
+	// The newest holders are evicted first, because they lose the least work.
 	for _, holder := range slices.Backward(budget.holders) {
 		isBlocked := !holder.writeStart.IsZero() && time.Since(holder.writeStart) >= evictionDelay
 		if missingBytes > 0 && isBlocked && !holder.isEvicted {

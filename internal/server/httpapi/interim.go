@@ -8,8 +8,8 @@ import (
 // interimInterval separates interim responses. It is below a client's silence timeout.
 const interimInterval = time.Second
 
-// runWithInterimResponses sends "102 Processing" while work runs. A client cannot take the flow of its request body as
-// a sign of life: a compressed body that fits in the network's buffers may expand to minutes of work.
+// runWithInterimResponses sends "102 Processing" while work runs. The progress of an upload does not show a client
+// that the server is alive: a compressed body that fits in the network's buffers may expand to minutes of work.
 //
 // The client must ask for them, because HTTP/1.0 proxies and Python's http.client take status 102 as final.
 // isEnabled, unless nil, is asked before each one.

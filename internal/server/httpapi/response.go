@@ -57,7 +57,7 @@ func newError(code, format string, arguments ...any) error {
 	return &api.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// convertError treats every error but an explicit refusal as "this server cannot tell".
+// convertError maps every error but an explicit refusal to api.CodeUnavailable, so the client tries another server.
 func convertError(err error) *api.Error {
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return refusal
@@ -155,8 +155,8 @@ type budgetedResponse struct {
 func newBudgetedResponse(writer http.ResponseWriter, request *http.Request, budget *memoryBudget) *budgetedResponse {
 	// This fails only on a closed connection, where no write blocks.
 	interruptWrite := func() { _ = http.NewResponseController(writer).SetWriteDeadline(time.Now()) }
-	share := &reservation{budget: budget, interruptWrite: interruptWrite}
-	return &budgetedResponse{ResponseWriter: writer, reservation: share, request: request}
+	reserved := &reservation{budget: budget, interruptWrite: interruptWrite}
+	return &budgetedResponse{ResponseWriter: writer, reservation: reserved, request: request}
 }
 
 // reserveMemory closes the connection after a refusal, so that pipelined requests do not fill the queue again.

@@ -13,10 +13,10 @@ const (
 	viewerTimeout = 5 * time.Second
 )
 
-// viewerTracker knows whether a dashboard is open on this server.
+// viewerTracker records whether a dashboard is open on this server.
 type viewerTracker struct{ lastRequestTime atomic.Pointer[time.Time] }
 
-// observeRequest takes an authorized request.
+// observeRequest records the time of a dashboard request, which must be authorized.
 func (tracker *viewerTracker) observeRequest(request *http.Request) {
 	if request.Header.Get(dashboardHeader) != "" {
 		tracker.lastRequestTime.Store(new(time.Now()))

@@ -2,7 +2,7 @@
 // replicas and combines shards.
 //
 // Errors are gRPC statuses: NotFound, FailedPrecondition for a step that is not
-// saved yet, and Unavailable when no replica could tell. A read of shards
+// saved yet, and Unavailable when no replica could answer. A read of shards
 // that hold different histories fails with an *api.Error.
 package query
 

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// scanSilenceTimeout is the wait for a batch after which a scan moves to another
+	// scanReceiveTimeout is the wait for a batch after which a scan moves to another
 	// replica. It grows by this much with each failure, since all of them may be slow.
-	scanSilenceTimeout = time.Second
+	scanReceiveTimeout = time.Second
 	// scanAttemptsPerReplica bounds the attempts at one record.
 	scanAttemptsPerReplica = 2
 )
@@ -48,7 +48,7 @@ type scanCursor struct {
 // readRecord is a world.RecordSource.
 func (cursor *scanCursor) readRecord(ctx context.Context, record *world.Record) ([]byte, error) {
 	for failureCount := 0; len(cursor.stream.batch) == 0; {
-		err := cursor.stream.receiveBatch(ctx, scanSilenceTimeout*time.Duration(1+failureCount))
+		err := cursor.stream.receiveBatch(ctx, scanReceiveTimeout*time.Duration(1+failureCount))
 		if errors.Is(err, errScanEnded) {
 			return nil, nil
 		}

@@ -14,8 +14,8 @@ import (
 	"outstep/internal/rpc/inactivity"
 )
 
-// followSilenceTimeout is three heartbeats of an idle Follow stream.
-const followSilenceTimeout = 1500 * time.Millisecond
+// followReceiveTimeout is three heartbeats of an idle Follow stream.
+const followReceiveTimeout = 1500 * time.Millisecond
 
 const replicaFollowInterval = 20 * time.Millisecond
 
@@ -35,7 +35,7 @@ func (cluster *Cluster) FollowShard(
 	return followStream(ctx, cluster.getLeaderClient(shard), request, handle)
 }
 
-// FollowReplica is FollowShard for a stream that should outlast the coordinator's server, and need not be prompt.
+// FollowReplica is FollowShard for a stream that must survive the coordinator's crash, and tolerates latency.
 // It reads from this server's replica, or else from one that is unlikely to coordinate.
 func (cluster *Cluster) FollowReplica(
 	ctx context.Context, request *pb.FollowRequest, handle func(*pb.FollowResponse) error,
@@ -81,7 +81,7 @@ func followStream(
 	ctx context.Context, client rpc.ShardServiceClient, request *pb.FollowRequest,
 	handle func(*pb.FollowResponse) error,
 ) error {
-	ctx, timer, cancel := inactivity.WithTimeout(ctx, followSilenceTimeout)
+	ctx, timer, cancel := inactivity.WithTimeout(ctx, followReceiveTimeout)
 	defer cancel()
 	stream, err := client.Follow(ctx, request)
 	for err == nil {

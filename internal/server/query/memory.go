@@ -11,8 +11,8 @@ import (
 	"outstep/internal/world"
 )
 
-// A record may have 2 MiB, but most have a few hundred bytes, and only reading one tells. So a read begins with memory
-// for small records. At a larger one it drops what it holds, reserves memory for the largest, and reads again.
+// A record may have 2 MiB, but most have a few hundred bytes, and the size is unknown before the read. So a read
+// reserves memory for small records. At a larger one it frees its buffers, reserves the maximum, and reads again.
 
 // smallRecordBytes is the size up to which a point read needs no reservation. A connection's buffers are as large.
 const smallRecordBytes = 16 << 10

@@ -78,14 +78,14 @@ func LookUp(ctx context.Context, reader Reader, batch *coordinator.LookupBatch) 
 	current.hasRead.Store(false)
 	result, err := current.answerBatch(ctx)
 	if err != nil {
-		// The window takes the records that it has built for saved.
+		// The window assumes that the records which it has built are saved, so it is discarded with them.
 		current.window, result = nil, coordinator.LookupResult{}
 	}
 	current.batch, result.Cache = nil, current
 	return result, err
 }
 
-// answerBatch brackets its reads with two equal histories, so that a window never mixes two.
+// answerBatch requires an equal history before and after its reads, so that a window never mixes two histories.
 // What a window already holds needs no check: those responses were given to those requests.
 func (matcher *matcher) answerBatch(ctx context.Context) (result coordinator.LookupResult, err error) {
 	lookups := matcher.batch.Lookups
@@ -116,7 +116,7 @@ func (matcher *matcher) answerBatch(ctx context.Context) (result coordinator.Loo
 	return result, err
 }
 
-// observeRead keeps a damaged origin from stalling the fork.
+// observeRead sets skipDeadline once reads have failed for readTimeout, so a damaged origin does not stall the fork.
 func (matcher *matcher) observeRead(err error) {
 	switch {
 	case err == nil:

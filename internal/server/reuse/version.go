@@ -25,8 +25,8 @@ func newVersion(value world.Value) *version {
 	return &version{Value: value}
 }
 
-// compare reports whether the fork's value, which has its bytes only if they are few, equals version.
-// Unless isKnown, only reading both can tell.
+// compare reports whether the fork's value, whose Bytes may be omitted, equals version.
+// If isKnown is false, the caller must read both values.
 func (version *version) compare(value *world.Value) (isEqual, isKnown bool) {
 	switch key := int32(value.Step) + 1; {
 	case version.equalStep.Load() == key:
@@ -40,7 +40,7 @@ func (version *version) compare(value *world.Value) (isEqual, isKnown bool) {
 	}
 }
 
-// recordComparison takes the step at which the fork's value last changed.
+// recordComparison caches the result for the fork's value that is stored at step.
 func (version *version) recordComparison(step world.Step, isEqual bool) {
 	if isEqual {
 		version.equalStep.Store(int32(step) + 1)

@@ -49,7 +49,7 @@ type call struct {
 	inputPrivate *version
 	// public and private are the results.
 	public, private *version
-	// encoded is the stored record, or nil if the window had no room for it.
+	// encoded is the stored record, or nil if it exceeded the window's memory limit.
 	encoded []byte
 }
 
@@ -150,7 +150,7 @@ func (window *window) addRecord(current *frame, record *world.Record, encoded []
 		cursor.path = bytes.Clone(record.Idle.Path)
 	} else if current != nil {
 		added := &call{inputPrivate: inputPrivate, public: cursor.public, private: cursor.private}
-		// A single step can exceed any limit.
+		// The records of one step may exceed maxBytes, so the window stops retaining them at twice that.
 		if window.bytes+len(encoded) <= 2*window.maxBytes {
 			added.encoded = bytes.Clone(encoded)
 		}

@@ -9,7 +9,7 @@ import (
 const (
 	// MaxSmallRequestCount is the number of requests, of about 1 MiB each, that an upload may have without a permit.
 	MaxSmallRequestCount = 4
-	// maxLargeUploadCount saturates the shards, and leaves room for a client on a slow link.
+	// maxLargeUploadCount saturates the shards, even if one client is on a slow link.
 	maxLargeUploadCount = 3
 )
 

@@ -64,7 +64,7 @@ func addReservation(entry *pb.Run, progress *pb.Progress, request *pb.ReserveRer
 					"select fewer with --sample or --steps, or submit a higher budget",
 				request.GetCallCount(), name, math.Floor(remaining/max(meanCost, math.SmallestNonzeroFloat64)))
 		}
-		// The selected steps, and above all the calls in flight, may be the paid ones among many free steps.
+		// The mean of all steps would be too low if most are free, because the selected steps may all be paid.
 		paidCost := spending.GetUnknownCost()
 		if paidCost > 0 {
 			remaining = min(remaining, paidCost*float64(request.GetMaxCallCount()))
