@@ -110,7 +110,10 @@ func searchViolation(t *testing.T, binaryPath, bugName string, pattern *regexp.R
 		if current.Test != "" {
 			return attempt{Test: string(failedTestPattern.FindSubmatch(output)[1])}
 		}
-		return attempt{SeedIndex: must(strconv.ParseUint(string(match[1]), 10, 64))}
+		seedIndex := must(strconv.ParseUint(string(match[1]), 10, 64))
+		_, err := runSeedForBug(bugName, seedIndex)
+		require.NoError(t, err, "the seed also fails without the planted bug")
+		return attempt{SeedIndex: seedIndex}
 	}
 	require.FailNow(t, "no seed or scenario caught the bug", "%s", output)
 	return attempt{}
