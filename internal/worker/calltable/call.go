@@ -49,7 +49,7 @@ func (table *Table) AddTask(task *Task) {
 	switch {
 	case task.Recheck:
 		table.addRecheck(task)
-	case table.calls[task.CallID] != nil: // The call id is a duplicate. The coordinator gets one report, that of the first task.
+	case table.calls[task.CallID] != nil: // Of several tasks with one id, only the first is reported.
 		table.setPhase(task, phaseReported)
 		table.addAction(ActionRelease, task)
 	default:

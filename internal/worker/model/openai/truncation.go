@@ -47,8 +47,8 @@ func (pending *PendingStep) checkPromptLength(tokens tokenCounts, history *Promp
 		return nil
 	}
 	if isPlateau := history.addPrompt(bounds.min, count); isPlateau {
-		return fmt.Errorf("it truncated the prompt: usage.prompt_tokens is %d for all of the longest prompts, although "+
-			"their lengths differ, and `outstep rewind` can remove saved steps with that count in their output; %s",
+		return fmt.Errorf("it truncated the prompt: usage.prompt_tokens is %d for all of the longest prompts, "+
+			"although their lengths differ (a fork can leave out the saved steps with that count in their output); %s",
 			tokens.Prompt, truncationAdvice)
 	}
 	return nil

@@ -39,7 +39,7 @@ func TestBuildResponse_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testin
 			err = completePrompt(t, adapter, &history, wordCount, tokenCount)
 		}
 		require.ErrorIs(t, err, ErrServerSettings, "%+v", test)
-		require.ErrorContains(t, err, "outstep rewind")
+		require.ErrorContains(t, err, "all of the longest prompts")
 		require.Equal(t, minPlateauLengthCount, truncatedCount)
 
 		wordCount -= 10
