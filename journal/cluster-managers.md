@@ -16,3 +16,30 @@ by raising `ordinals.start`.
 A Slurm job gets other nodes each time. Data directories on the shared file system would put every replica on one device, and give each
 job new addresses. The script uses local disks and carries the run in a backup. It pauses the run instead of draining workers, which
 needs no signal to pass through `srun`.
+
+## Updates while a server is not ready
+
+We had assumed that a rolling update waits for every pod. With `Parallel`, the controller's source walks down from the highest ordinal and
+waits only for the pods that it has passed. On a 1.34 control plane with server 1 marked not ready, a new image deleted server 3 within 3 s.
+
+| Option | Verdict |
+| --- | --- |
+| `OrderedReady` | Waits for all pods, but cannot create a cluster, or recreate one whose pods were all deleted. |
+| `rollingUpdate.maxUnavailable` | Counts all pods, but only with a feature gate that was off in 1.34. |
+| A `preStop` hook that waits for the others | Ends with the grace period. |
+| **`OnDelete`, and a script that evicts outdated pods** | The disruption budget decides, atomically with node drains. The cost is a second command. |
+
+With readiness set through the API, the script replaced the unready server first, was refused while that stayed unready or became unready
+again, and then replaced the other two in turn.
+
+## Short jobs and lost jobs
+
+`--signal=B:USR1@1800` ended any job of up to 30 minutes at once, and the option takes no fraction. `SLURM_JOB_END_TIME` would miss a raised
+limit, so the script asks `squeue`.
+
+A requeued job started from its last backup with the whole remaining budget of that time. Its predecessor's data is on other nodes, and a
+backup on SIGTERM would not cover a failed node. A count on the shared file system would be exact only if written before every call. So a
+file marks a job whose calls no backup counts, and a run with a budget then waits for its owner.
+
+The script first ran under a real Slurm, 22.05 with four `slurmd` on one machine, for these changes. The test with substitutes found another
+fault: workers and servers were stopped together, and a worker then waited forever for the acknowledgment of its last record.

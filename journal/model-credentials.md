@@ -19,3 +19,7 @@ that lacks the complete URL pauses the run instead.
 
 `outstep run` owns its workers, so it passes a scenario's credentials to them and released scenarios keep working. It does not add to
 a list that the user has set, since that would send the user's headers to a URL that the scenario chose.
+
+No rule recognizes a secret in a path: deployment names and account ids look the same, and refusing them would break released scenarios.
+`worker://NAME` therefore stands for a whole URL that the worker lists under that name. Unlike `${KEY}`, it cannot direct a secret to
+another host. The scheduler sees one endpoint for the name, even if each worker maps it to its own loopback server.

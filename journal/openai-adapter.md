@@ -41,6 +41,39 @@ In both exceptions the vocabulary lacks the script, and about half of the tokens
 that a mild truncation passes. We rejected testing for a count of exactly 2,048 or 4,096: Ollama also reports 1,026 and 4,095, and
 an ordinary prompt has such a length now and then. Cached tokens are added to the count, because some servers leave them out.
 
+### Milder truncations
+
+That margin saved a prompt of 2,614 words that was cut to 2,048 tokens. Tokenizers split at whitespace before they merge, so a spaced word
+now counts as a whole token; the table above was not measured again. Within 4 of a power of two the count gets no allowance, for rounding
+or for OpenAI's `cached_tokens`. An honest prompt of that length still passes, because it has fewer words.
+
+Below the word count, only several calls give evidence: all prompts from some length on have one count.
+
+| Option | Outcome |
+| --- | --- |
+| Learn tokens per word, and refuse an outlier | Not built: among 100 million calls, honest outliers are certain. |
+| Send a suspect prompt again with padding | Not built: certain, but a repeated call without a fault. |
+| Equal counts for the five longest prompts | Not built: where prompts grow slowly, these differ by a few words, which proves nothing. |
+| **Equal counts for all prompts longer than any with another count** | Chosen. It needs five lengths, and more if they are close together. |
+
+We drew lengths around 1,500 words with deviations of 3, 30 and 300, three growth rates, and counts with a noise of 1, 5, 15 and 60 tokens.
+36,000 workers with 10,000 honest calls each raised no alarm. With counts cut to 2,000, the table has the mean number of truncated calls on one
+worker until its alarm, as a range over the growth rates.
+
+| Deviation of the lengths | Noise 1 | 5 | 15 | 60 |
+| --- | --- | --- | --- | --- |
+| 300 | 4 to 5 | 4 to 5 | 4 to 5 | 5 |
+| 30 | 7 | 8 to 9 | 12 to 19 | 59 to 702, and at times never |
+| 3 | 39 to 822 | 55 to 1,634 | 103 to never | 274 to never |
+
+So a mild truncation of prompts of nearly one length can still pass.
+
+## Usage
+
+xAI and Gemini leave reasoning out of `completion_tokens`, and gateways to Anthropic may leave cache tokens out of `prompt_tokens`. No field
+says so. The adapter infers it from a `total_tokens` that exceeds the sum, or from a part that exceeds its whole. Published OpenRouter
+responses have 10,073 reasoning tokens within 10,002 completion tokens, so a small excess does not count.
+
 ## The token limit
 
 Servers read `max_completion_tokens` or `max_tokens`. Sending both looked safest, but OpenAI answers 400 to that, and its reasoning
@@ -52,6 +85,10 @@ a reply over the limit pauses the run, and `max_tokens_field` selects the other.
 Package `template` prints a null as `<no value>` and a map in Go's syntax. Named types with a `String` method would fix maps but not
 null, which must stay false for `with`. So each printing action is rewritten to end in a function, as `html/template` does. Reading
 that code showed a second fault: numbers were strings, so `lt 9 10` was false and `{{if 0}}` true.
+
+CSV cells brought that fault back, since they are strings. Inferring their types would change the agents of existing runs. Taking `"0"` as
+false would hide a count of 0 from `{{with}}`. So such a condition is refused, while an order of two numerals has only one meaning and is
+computed. Ids and the model's own words have a separate type, or an agent that says "No" would pause the run.
 
 Rendering every true first input would take 9 million neighbor decodings for a crowd of 3,000, and would miss a null that a later
 neighbor prints. Each agent is instead rendered twice, once as its own neighbor: 38 µs for a small state, on a loaded machine.

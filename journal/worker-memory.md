@@ -40,6 +40,24 @@ three in the last column.
   the run queue. With 250 jobs of 5 ms, another goroutine waited up to 300 ms, and 5 to 6 ms once each job yields after taking the semaphore
   (three runs each). The yield makes no difference in `prompts_500x1KiB`, whose jobs are longer.
 
+## Long idle paths
+
+Only prompts waited for a processor. Parsing a path of 100,000 moves takes tens of milliseconds too, and the response limit admits about 100
+of them. Two workers with one thread and 256 slots each then lost their sessions and repeated 213, 352 and 444 calls of 400, 512 and 512.
+With large responses parsed one at a time for each thread, the same three runs repeated none. Our first attempts had one worker and repeated
+nothing: it lost its session too, but no other worker could take its calls.
+
+The coordinator holds each agent's path, so paths also needed a limit on their total.
+
+| Option | Outcome |
+| --- | --- |
+| Pause the run when the total is reached | The point would depend on the order of calls, and a resume could free nothing. |
+| End long periods early | Changes the results silently. |
+| Read the rest of a path from its shard when it is needed | Refuses nothing, but adds a read to every copy of the scoreboard. Not built. |
+| **An equal share of 2 GiB for each agent, checked by the worker** | Chosen. It refuses one very long path among many agents although the total is small. |
+
+Moves past the last step do not count, since the coordinator drops them. So raising `steps` later can exceed the limit.
+
 ## What is not bounded
 
 - A response is paid for, so its limit gives way: after half of the remaining timeout, and a reservation lasts 2 s at most. While a shard is
