@@ -24,7 +24,7 @@ const (
 	readBufferBytes = 64 << 10
 )
 
-var errRewound = errors.New("the run was rewound during the scan")
+var errRewound = errors.New("the run was rewound during the scan, or its disks were restored")
 
 // scanStream passes one part of a scan from the goroutine in download to the one that calls readRecord.
 type scanStream struct {

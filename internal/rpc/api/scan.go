@@ -2,7 +2,8 @@ package api
 
 import "outstep/internal/world"
 
-// HistoryHeader is in the response to a scan. Its value changes when the run is rewound.
+// HistoryHeader is in the response to a scan. Its value changes when the run is rewound, and
+// without AllowUnsaved also when a restore of the disks has replaced a selected step.
 const HistoryHeader = "Outstep-History"
 
 // CompressionWindowBytes is the Zstandard window of a compressed scan.

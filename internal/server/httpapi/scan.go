@@ -37,7 +37,11 @@ func (handler *handler) serveScan(writer http.ResponseWriter, request *http.Requ
 		}
 		return explainScanError(err, scan.LastStep)
 	}
-	writer.Header().Set(api.HistoryHeader, fmt.Sprintf("%016x", run.GetRewindGeneration()))
+	historyID, err := handler.Cluster.GetHistoryID(request.Context(), run, scan.Selection)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set(api.HistoryHeader, historyID)
 	bufferBytes := selectedAgentBytes * scan.CountAgents(0)
 	if slices.Contains(strings.Fields(strings.ReplaceAll(request.Header.Get("Accept-Encoding"), ",", " ")), "zstd") {
 		writer.Header().Set("Content-Encoding", "zstd")

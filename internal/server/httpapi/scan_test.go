@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
+	"outstep/test/fixtures/fakeshards"
 )
 
 func newScanRequest(body string) *http.Request {
@@ -91,4 +93,21 @@ func TestOnlyASuccessfulScanIsCompressed(t *testing.T) {
 		return nil
 	}
 	require.PanicsWithValue(t, http.ErrAbortHandler, func() { sendScan(`{"last_step":5}`) })
+}
+
+// The client resumes a scan only under the same header, so all shards may change their branch between two requests.
+func TestTheHistoryHeaderChangesWithTheGenerationThatSavedTheLastStep(t *testing.T) {
+	handler, node := newReadingHandler(5)
+	getHeader := func(lastStep int) string {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, newScanRequest(fmt.Sprintf(`{"last_step":%d}`, lastStep)))
+		require.Equal(t, http.StatusOK, response.Code)
+		return response.Header().Get(api.HistoryHeader)
+	}
+	commonHeader, branchHeader := getHeader(fakeshards.BranchStep), getHeader(fakeshards.BranchStep+1)
+	for shard := range node.State.Generations {
+		node.State.Generations[shard].Store(9)
+	}
+	require.Equal(t, commonHeader, getHeader(fakeshards.BranchStep))
+	require.NotEqual(t, branchHeader, getHeader(fakeshards.BranchStep+1))
 }

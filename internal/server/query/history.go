@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -51,6 +52,25 @@ func (cluster *Cluster) checkRecordHistory(
 		return nil
 	}
 	return cluster.CheckHistory(ctx, run, step)
+}
+
+// GetHistoryID returns a value that changes if the selected records may have changed, so that a client can resume a
+// scan. Besides a rewind, the cause may be a restore of all shards, which leaves them consistent on another branch.
+// Each branch begins with a generation, and one that began at or above the last step has saved no selected record.
+func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection api.Selection) (string, error) {
+	var lastWriter uint64
+	if !selection.AllowUnsaved { // Otherwise each failover would change the value.
+		progress, err := cluster.GetShardLineage(ctx, 0, world.RunUID(run.GetUid()))
+		if err != nil {
+			return "", err
+		}
+		for _, generation := range progress.GetLineage().GetGenerations() {
+			if world.Step(generation.GetMinStep()) < selection.LastStep {
+				lastWriter = generation.GetId()
+			}
+		}
+	}
+	return fmt.Sprintf("%016x%016x", run.GetRewindGeneration(), lastWriter), nil
 }
 
 // readHistory returns each shard's progress, or nil for a shard that has lost the run. Shards answer at different
