@@ -50,7 +50,43 @@ Only the last was built. The others failed on paper, each with a counterexample.
   the largest consistent cut, for an event that follows the loss of a majority.
 - Between a shard's rollback and its return, other shards can save steps that depend on what it lost. Nothing can know that in time. Those
   steps are what the check then finds.
-- A shard that is restored twice under one coordinator, first to a state with every step that the coordinator had seen and then to a
-  later state of the abandoned branch, is caught only if its clocks are inconsistent.
-- A completed run is checked when a coordinator starts, by `resume` and `rewind`, and when a status request finds a step missing. A shard
-  that is replaced under a live coordinator by a complete one of another branch goes unnoticed until then. A canceled run is never checked.
+
+## A shard that is restored twice
+
+A shard that has every step which the coordinator has seen is reopened in the same generation. It may still have lost steps that its feed
+had not delivered, and it then saves other versions of them. A second restore can bring back the first versions. We had listed that as a limit
+and kept the simulation away from it. A script for it produced wrong records in 12 of 30 seeds, and now in none.
+
+| Option | Result |
+| --- | --- |
+| A new generation at every seal | Workers drop a generation only with their session, so every election of any shard would cost a failover. |
+| A hash of each shard's records | Other shards would still have to record it before they save a dependent step, now at every step. |
+| Record each reopening in the catalog | Misses a second restore that includes shard 0 but not a third shard. |
+| A vector of the latest reopening of each shard | Detects the branch, but not where it began. A rewind would return to the start of the generation, which may be hours old. |
+| **Every shard lists every reopening, with the lowest clock at that time** | Chosen. `internal/schedule/coordinator/reopen.go` derives it. |
+
+Only the last was built. After an election, a shard saves records as early as before, but the coordinator uses them one commit later, and
+only while every shard has a leader. Each election adds one small entry to every shard for each active run.
+
+## Readers
+
+The coordinator checks only the runs that it loads, and a paused run still served its mixed snapshots. Now every read of records compares the
+lineages itself, and is refused above the last common step. The steps below stay readable, so a canceled run can still be forked there.
+
+| Option | Result |
+| --- | --- |
+| The coordinator follows ended runs too | One stream for each shard of every run ever made, and still a delay in which mixed reads pass. |
+| Every read asks every shard | Right for a scan, which does so while it opens its streams. A point read would need a quorum check on each shard. |
+| Cache the verdict for some time | Correctness would depend on how fast disks can be restored. |
+| **A point read reuses the verdict while its replica reports the same generation and reopening** | Chosen. All records that pass belong to one checked history. |
+
+A restore of all shards leaves them consistent, so no check of one request can see it. An export that resumed across one joined two
+branches. The header that a client compares now names the last generation that began below the export's last step.
+
+A shard that lacked a run was taken for a deletion, and the status answered "does not exist". A deletion hides the catalog entry first,
+so a second read of the catalog tells the two apart.
+
+- A server's first point read of a run, and its first after an election, fails with 503 while any shard has no majority.
+- A server with a cached verdict continues to serve single records of the unchanged shards of a canceled run, until a read finds the mix.
+- A scan that allows unsaved steps is not protected against a restore of all shards between its requests.
+- A proposal that the network delivers twice, before and after a rollback, could open two branches under one number.

@@ -62,11 +62,14 @@ The first simulation had its own coordinator, which polled the stores, and its o
   reconnected, or joined after a rollback, could repeat another's live call. Now a call is excused only by a loss since its own assignment.
 - **An operator hides losses.** It submits a missing run again, so a run that the coordinator deleted by itself went unnoticed. Deletions
   and rewinds now need a cause.
-- **One limit is avoided, not checked.** Once a shard is reopened after a rollback, older snapshots are discarded; see history-integrity.md.
-- **A refund can lower a restored count.** In seed 60014, the restored ledger had 26 calls and 2 reserved, both used by a worker that then
+- **One limit was avoided, not checked.** Once a shard was reopened after a rollback, older snapshots were discarded. That hid wrong
+  records; see history-integrity.md.
+- **A refund could lower a restored count.** In seed 60014, the restored ledger had 26 calls and 2 reserved, both used by a worker that then
   crashed. Two others announced one call each from the forgotten history, and one of those was refused, so the count fell from 28 to 27.
-  Without a rollback, the same counts and reports mean that these two used the reservation, and 27 is exact. Keeping 28 would overcount in
-  ordinary crashes, so the oracle subtracts such refunds, only for workers that share the restored reservation.
+  The oracle first excused that. oracle-exemptions.md has the fix.
+- **Planted bugs need a search.** Each once had a fixed range of seeds. A change of the product shifted the executions, and no seed of 30
+  still had a wake that only `max_neighbors` causes; the first was then number 140. So the test tries a recorded hint, 30 seeds, the
+  scenarios and 3,000 more seeds, and stops at the first matching violation. A stale hint only costs time.
 
 Most findings came from reading the code while designing the checks, and were then reproduced.
 

@@ -226,7 +226,7 @@ paths:
       responses:
         "200":
           description: Frames as in /records, with spans and deltas, and then an empty frame. Compressed if Accept-Encoding lists zstd
-          headers: {Outstep-History: {description: Changes when the run is rewound, schema: {type: string}}}
+          headers: {Outstep-History: {description: Changes when the run is rewound or a restore of its disks replaces selected steps that all agents had saved, schema: {type: string}}}
           content: {application/octet-stream: {}}
         default: *error
   /v1/runs/{run}/map:
@@ -236,7 +236,7 @@ paths:
         - *run
         - name: step
           in: query
-          description: Without it, an active run returns each agent's latest position, which mixes steps, and an ended run those at min_step.
+          description: Without it, an active run returns each agent's latest saved position, which mixes steps, and an ended run those at min_step.
           schema: {type: integer}
         - name: allow_unsaved
           in: query

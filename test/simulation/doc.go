@@ -20,7 +20,8 @@
 //
 // -run ExtensionsAnd with -last-step-seed-count adds extensions and pause steps. -first-seed counts from the start
 // of the kind's range, -keep-going continues after a failure, and -log-events prints the execution. -run Planted
-// with -plant-bugs compiles in each planted bug, and requires that a test catches it.
+// with -plant-bugs compiles in each planted bug, and requires that a test catches it. -update-hints records
+// which seed or scenario did, so that the next search is short.
 //
 // Forks, logs of data directory 2 and the return of a server that was declared lost are not simulated.
 //

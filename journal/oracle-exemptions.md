@@ -1,0 +1,59 @@
+# Exemptions that followed failing tests
+
+Six commits answered a failing seed or fault case by excusing it. Each had an argument that the behavior was harmless or unavoidable. We
+removed every exemption and looked for a change of the system instead. Five of the six arguments were wrong.
+
+| Commit | What it excused | The fault behind it | Now |
+| --- | --- | --- | --- |
+| bf4bc0f | A committed map removes a voter, if a recovery has superseded that map | A recovery gave a replica to a server whose removal was already proposed | Removed |
+| e0dc744 | Retired servers need not exit | A removed server that knew no current member was never told | Restored in f950aa7 |
+| e0dc744 | A recovered cluster need not settle | The status listed a lost server as a voter, or showed every shard as moving forever | Restored |
+| 8e4afd8 | A refund lowers the count below the billed calls | A call was deducted from a restored reservation that it had not come from | Removed |
+| f78f146, 9d507e6 | A call is repeated before its worker has received the cancel | A draining worker's paid result was canceled at once, which also ended its lease | Removed |
+| fafaa15 | A worker that a restored roster lacks counts as crashed | None, but it also disabled the checks of pauses for that worker | Narrowed |
+
+## Removal and recovery
+
+A recovery runs without shard 0, so it cannot know whether a later map has removed a server. It preferred the server with the fewest
+replicas, which is exactly the one that a decommission has just emptied.
+
+| Option | Result |
+| --- | --- |
+| The command ignores superseded maps | It does already. But a removal can be reported just before a recovery that has not heard of it. |
+| A recovery never uses a server that is being decommissioned | Such a server can hold the only surviving replica. |
+| A recovery removes the emptied servers itself | The target of a canceled move may vote and have the greatest log, although the map has no replica on it. |
+| **Two phases: a map shows the server as drained, and it is removed once all servers have that map** | Chosen. A recovery skips drained servers. |
+
+A removal takes one more version of the map. It waits for a server that is up but that the leader does not hear, and not for one that
+has been down for 1.5 s. That bound is the one use of time: a process that was frozen for a whole decommission, and runs a recovery
+before it has read any report, still has the old map.
+
+## Refunds
+
+The argument was that equal reports need a count of 27 after a crash and 28 after a rollback. But the count need not be exact there: a
+worker was lost together with the coordinator, and then the unused reservation stays counted anyway. So an announced call now reduces the
+inherited reservation only when it is reported as billed. Until then it is counted twice.
+
+The first design deducted at once and gave a refund back to the reservation. That needs state which a second failover would lose.
+
+## Drains
+
+After a rollback, a worker can hold a result whose step is not released. If that worker is the last one, nothing will release it, so its
+drain must not wait. The dispatcher therefore canceled the result. That was too early in two ways: the step may be released while the
+worker finishes its other calls, and a cancel ends the lease whether or not it arrives.
+
+Now such a result only does not delay the drain. It is saved if its step is released in time, and otherwise its lease ends as in any
+closed session. Seed 1660 then failed: a drained worker left the roster at once, so a successor did not wait for it. It now stays for the
+reconnect timeout if it holds a result. The call is still repeated once the worker has exited.
+
+## A worker that no server knows
+
+A worker joins after a snapshot, begins a call, and is unreachable when the servers start from that snapshot. Compare an execution in
+which that worker never existed and the servers lost power at the time of the snapshot. All disks and messages are equal, so the
+coordinator starts the step at the same time in both. To avoid the repetition it would have to wait for the whole session timeout, 2 s,
+after every start of a cluster, for workers of which it has no evidence.
+
+So the repetition is unavoidable unless every restart pays that delay, and we kept the exemption. The guarantees permit it, since the
+rollback also lost the call's assignment. It now covers only a call that is assigned after a rollback of shard 0 and before any roster
+lists the earlier call's worker. `TestRollbackRepeatsARunningCallOnlyIfItsWorkerJoinedAfterTheSnapshot` shows both sides. None of 4,000
+seeds needed it.
