@@ -63,7 +63,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	{"no seal", "storage/store/fence.go", "fence.openTerm != term", "false", "wrong progress"},
 	{
 		"no cut check", "schedule/coordinator/mirror.go",
-		"checkCut(board, ids, len(mirror.shards))", "(*Inconsistency)(nil)", "continued from an inconsistent cut",
+		"mirror.inconsistency = checkCut(", "_ = checkCut(", "continued from an inconsistent cut",
 	},
 	{
 		"no lineage check", "schedule/coordinator/lineage.go",
