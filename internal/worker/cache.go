@@ -75,7 +75,8 @@ func (cache *publicCache) finishInput(inputBytes int) {
 	minLimit := max(cache.minBytes, minCachedInputCount*cache.maxInputBytes)
 	maxLimit := max(minLimit, min(maxCachedInputCount*cache.maxInputBytes, maxGrownCacheBytes))
 	for cache.bytes > min(minLimit+cache.refetchedBytes, maxLimit) {
-		if key, _, _ := cache.RemoveOldest(); maxLimit > minLimit {
+		key, _, _ := cache.RemoveOldest()
+		if maxLimit > minLimit {
 			cache.evictedKeys.Add(key, struct{}{})
 		}
 	}

@@ -28,7 +28,8 @@ func newGoroutinePool(ctx context.Context) *goroutinePool {
 
 // Go runs job concurrently. It never blocks.
 func (pool *goroutinePool) Go(job func()) {
-	if jobs := pool.popIdle(); jobs != nil {
+	jobs := pool.popIdle()
+	if jobs != nil {
 		jobs <- job
 		return
 	}

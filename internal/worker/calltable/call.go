@@ -215,7 +215,8 @@ func (table *Table) abortCalls(matches func(*call) bool) {
 
 func (table *Table) abortWaitingCalls() {
 	for len(table.waiting) > 0 {
-		if call := table.waiting.pop(); call.phase <= phaseLoaded {
+		call := table.waiting.pop()
+		if call.phase <= phaseLoaded {
 			table.abortCall(call)
 		}
 	}

@@ -83,7 +83,8 @@ func (table *Table) admitLane(lane *lane) {
 
 func (table *Table) returnRefusedTasks(lane *lane, maxCount int) {
 	for maxCount > 0 && len(lane.refused) > 0 {
-		if task := lane.refused.pop(); task.phase == phaseRefused {
+		task := lane.refused.pop()
+		if task.phase == phaseRefused {
 			table.abortCall(task.call)
 			maxCount--
 		}

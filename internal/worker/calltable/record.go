@@ -62,7 +62,8 @@ func (table *Table) addSaveAction(shard *shard) {
 // sends them only while the session's lease is live, and passes them to MarkSaved or ResendRecords.
 func (table *Table) TakeRecords(shardID, targetBytes int) (records []Record) {
 	for shard := table.getShard(shardID); len(shard.unsent) > 0 && targetBytes > 0; {
-		if call := shard.unsent.pop(); call.isSaving() {
+		call := shard.unsent.pop()
+		if call.isSaving() {
 			records = append(records, Record{call.Run, call.generation, call.record, call.isRecordHeld, call, shard})
 			targetBytes -= len(call.record)
 		}

@@ -46,7 +46,8 @@ func (pending *PendingStep) checkPromptLength(tokens tokenCounts, history *Promp
 	if count > bounds.max {
 		return nil
 	}
-	if isPlateau := history.addPrompt(bounds.min, count); isPlateau {
+	isPlateau := history.addPrompt(bounds.min, count)
+	if isPlateau {
 		return fmt.Errorf("it truncated the prompt: usage.prompt_tokens is %d for all of the longest prompts, "+
 			"although their lengths differ (a fork can leave out the saved steps with that count in their output); %s",
 			tokens.Prompt, truncationAdvice)
