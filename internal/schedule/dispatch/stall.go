@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,8 +15,9 @@ import (
 // call took, while most endpoints or workers have no such call.
 // It is then canceled, and its step is repeated with the same idempotency key.
 const (
-	healthCheckInterval = 100 * time.Millisecond
-	minStallDuration    = 8 * time.Second
+	healthCheckInterval       = 100 * time.Millisecond
+	maxHealthChecksPerLatency = 16
+	minStallDuration          = 8 * time.Second
 	// An endpoint may be this many times slower than the typical one, even before its first response.
 	maxSlowLatencyRatio = 6
 )
@@ -92,14 +95,16 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 	if now < dispatcher.nextHealthCheckTime {
 		return
 	}
-	dispatcher.nextHealthCheckTime = now + healthCheckInterval
+	var lowestLatency time.Duration
 	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() {
 			typicalLatency := run.routes.GetTypicalLatency()
 			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
 			run.repeatStalledCalls(now, typicalLatency)
+			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}
 	}
+	dispatcher.nextHealthCheckTime = now + max(healthCheckInterval, lowestLatency/maxHealthChecksPerLatency)
 }
 
 // needsHealthCheck reports whether nextHealthCheckTime is a deadline.
