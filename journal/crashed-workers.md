@@ -8,7 +8,7 @@ raised the bound of those cases from 2 s to 20 s.
 With the bound restored, 40 further runs passed, but three paused for 1.75, 1.93 and 1.97 s, where 35 stayed below 1 s. That is the session
 timeout. A new coordinator starts no call until each worker on the roster has announced its calls. It cannot see the closed session of a worker
 that died earlier, so every run waited 2 s for that worker. Each further change of coordinator, as healing causes, began the wait again.
-The case `coordinator_and_worker_crash` provokes that.
+The case `coordinator_and_worker_crash` provokes that with two changes a second apart, and paused for 2.93 s.
 
 ## Options
 
@@ -20,6 +20,7 @@ The case `coordinator_and_worker_crash` provokes that.
 | **Ask every server** | Chosen. A worker keeps a stream to each server for its routing table. If one saw that stream end and none has it, the worker counts as crashed, as it would after a closed session. |
 
 The coordinator asks only once no worker has arrived for 500 ms. After an outage of the whole network, live workers have lost their
-connections too, and need time to return. The pause after a joint crash fell from 1.92 s to 0.50 s, in one run each.
+connections too, and need time to return. That case now pauses for 0.57 s, in one run. The longest pause in 40 runs of the random faults, with the
+same seeds as before, was 0.52 s.
 
 A worker whose machine loses power closes no connection, and restarted servers have no record. Both still cost the 2 s.

@@ -10,18 +10,18 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/faultyfs"
 )
 
-// maxHungDiskPause bounds the pause in saving that one hung disk causes. No case in this file allows a repeated call.
+// maxHungDiskPause bounds the pause in saving that one hung disk causes.
 const maxHungDiskPause = 3 * time.Second
 
 var diskHangs = []faultyfs.Fault{faultyfs.Frozen, faultyfs.Hung, faultyfs.Stalled}
 
+// listHungDiskCases returns cases that allow no repeated call.
 func listHungDiskCases() []targetedFault {
 	withoutMoves := options{serverBinary: faultyServerBinary, maxSavingPause: maxHungDiskPause}
 	withFetches, withMoves := withoutMoves, withoutMoves
@@ -51,6 +51,22 @@ func listHungDiskCases() []targetedFault {
 		}
 	}
 	return cases
+}
+
+var randomHangCases = []targetedFault{
+	{fault{"random_overlapping_with_hung_disks", injectRandomHangs,
+		options{serverBinary: faultyServerBinary, healingDelay: 500 * time.Millisecond, hasMoves: true}},
+		listPlazas(varyingModel, fiveOnFive, threeOnThree)},
+}
+
+// injectRandomHangs is injectRandomFaults with hangs of any number of disks in addition.
+func injectRandomHangs(h *harness) {
+	runRandomRounds(h, func(h *harness, random *rand.Rand, erasable *cluster.Process) {
+		injectRandomFault(h, random, erasable)
+		if random.IntN(4) == 0 {
+			h.Servers[random.IntN(h.serverCount)].SetDiskFault(diskHangs[random.IntN(len(diskHangs))])
+		}
+	}, h.requireProgress)
 }
 
 // hangDiskDuring requires progress while the disk hangs, and then runs action before the disk returns.
@@ -88,7 +104,7 @@ func waitForEndOfMove(h *harness, current move, hung *cluster.Process) {
 
 // hangRandomDisks begins each hang while the previous server is still catching up or taking back its leaderships.
 func hangRandomDisks(h *harness) {
-	random := rand.New(rand.NewPCG(*mixedSeed, xxhash.Sum64String(h.String())))
+	random := h.newRandom("")
 	for round := range 2 * len(diskHangs) {
 		server := h.Servers[random.IntN(h.serverCount)]
 		if round%2 == 0 {
