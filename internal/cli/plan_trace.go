@@ -91,6 +91,7 @@ func readTrace(
 		return nil, newInputError("cannot plan from run %q: its reused steps have no latency or usage; "+
 			"plan from its origin", pilot.ID)
 	}
+	loaded.InheritRevision(spec)
 	planned := loaded.Spec
 	if err := planner.CheckPilotSpec(spec, planned); err != nil {
 		return nil, newMismatchError(err)

@@ -23,6 +23,8 @@ type submission struct {
 	flags            scenarioFlags
 	runID            string
 	allowModelChange bool
+	// latestRevisionError, unless nil, restricts the scenario to an existing run with revision 0.
+	latestRevisionError error
 }
 
 func (submission *submission) register(command *cobra.Command) {
@@ -33,7 +35,7 @@ func (submission *submission) register(command *cobra.Command) {
 	command.Flags().BoolVar(&submission.allowModelChange, "allow-model-change", false,
 		"continue an existing run with model settings that can change answers")
 	command.Args = cobra.ExactArgs(1)
-	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
+	command.PreRunE = func(command *cobra.Command, arguments []string) error {
 		path := arguments[0]
 		if !command.Flags().Changed("run-id") {
 			submission.runID = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
@@ -41,12 +43,14 @@ func (submission *submission) register(command *cobra.Command) {
 		if err := settings.ValidateRunName(submission.runID); err != nil {
 			return newInputError("%w; choose another with --run-id", err)
 		}
-		submission.Scenario, err = submission.flags.loadScenario(path)
-		return err
+		return submission.loadScenario(path)
 	}
 }
 
 func (submission *submission) submitRun(ctx context.Context, cluster *client.Client) (*api.Submission, error) {
+	if err := submission.inheritRevision(ctx, cluster); err != nil {
+		return nil, err
+	}
 	if submission.From != nil {
 		if err := submission.copyOriginAgents(ctx, cluster); err != nil {
 			return nil, err
@@ -100,6 +104,9 @@ func newSubmitCommand() *cobra.Command {
 		}
 		if err := settings.CheckNoCredentials(submission.Spec.GetModel()); err != nil {
 			return inputError{err}
+		}
+		if *isCheck && submission.latestRevisionError != nil {
+			return submission.latestRevisionError
 		}
 		if *isCheck {
 			return printJSON(command.OutOrStdout(), submission.buildSummary())

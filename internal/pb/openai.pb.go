@@ -37,7 +37,7 @@ type OpenAI struct {
 	Temperature *float64 `protobuf:"fixed64,5,opt,name=temperature,proto3,oneof" json:"temperature,omitempty"`
 	// Whether the request constrains the reply with a JSON schema.
 	StructuredOutput bool `protobuf:"varint,6,opt,name=structured_output,json=structuredOutput,proto3" json:"structured_output,omitempty"`
-	// The number of most recent memories that an agent keeps.
+	// The most memories that an agent keeps.
 	MaxMemories int32 `protobuf:"varint,7,opt,name=max_memories,json=maxMemories,proto3" json:"max_memories,omitempty"`
 	// The request field that carries max_tokens. Empty stands for max_completion_tokens.
 	MaxTokensField string `protobuf:"bytes,8,opt,name=max_tokens_field,json=maxTokensField,proto3" json:"max_tokens_field,omitempty"`
@@ -50,9 +50,13 @@ type OpenAI struct {
 	// Whether a reply is accepted although its usage counts far fewer prompt tokens than were sent.
 	SkipTruncationCheck bool `protobuf:"varint,12,opt,name=skip_truncation_check,json=skipTruncationCheck,proto3" json:"skip_truncation_check,omitempty"`
 	// The most consecutive steps in which a silent agent walks or waits without a call. 0 calls at every step.
-	MaxIdleSteps  int32 `protobuf:"varint,13,opt,name=max_idle_steps,json=maxIdleSteps,proto3" json:"max_idle_steps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxIdleSteps int32 `protobuf:"varint,13,opt,name=max_idle_steps,json=maxIdleSteps,proto3" json:"max_idle_steps,omitempty"`
+	// Selects the adapter's rules for prompts and states; see openai.LatestRevision.
+	Revision int32 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Whether each request has a prompt_cache_key that identifies its agent. It cannot change an answer.
+	PromptCacheKey bool `protobuf:"varint,15,opt,name=prompt_cache_key,json=promptCacheKey,proto3" json:"prompt_cache_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OpenAI) Reset() {
@@ -176,12 +180,26 @@ func (x *OpenAI) GetMaxIdleSteps() int32 {
 	return 0
 }
 
+func (x *OpenAI) GetRevision() int32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *OpenAI) GetPromptCacheKey() bool {
+	if x != nil {
+		return x.PromptCacheKey
+	}
+	return false
+}
+
 var File_outstep_v1_openai_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/openai.proto\x12\n" +
-	"outstep.v1\"\xe6\x03\n" +
+	"outstep.v1\"\xac\x04\n" +
 	"\x06OpenAI\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
 	"\x06prompt\x18\x02 \x01(\tR\x06prompt\x12#\n" +
@@ -200,7 +218,9 @@ const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\n" +
 	"extra_body\x18\v \x01(\tR\textraBody\x122\n" +
 	"\x15skip_truncation_check\x18\f \x01(\bR\x13skipTruncationCheck\x12$\n" +
-	"\x0emax_idle_steps\x18\r \x01(\x05R\fmaxIdleStepsB\x0e\n" +
+	"\x0emax_idle_steps\x18\r \x01(\x05R\fmaxIdleSteps\x12\x1a\n" +
+	"\brevision\x18\x0e \x01(\x05R\brevision\x12(\n" +
+	"\x10prompt_cache_key\x18\x0f \x01(\bR\x0epromptCacheKeyB\x0e\n" +
 	"\f_temperatureB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (

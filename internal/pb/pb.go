@@ -27,10 +27,22 @@ func (spec *RunSpec) GetRules() world.Rules {
 // ComputeAnswerDigest identifies the settings that can change answers within a run. Equal
 // digests imply equal settings. The converse holds only among builds that encode them alike.
 func (model *Model) ComputeAnswerDigest() uint64 {
-	settings := &Model{Version: model.GetVersion(), Openai: model.GetOpenai(), Stub: model.GetStub()}
+	settings := &Model{
+		Version: model.GetVersion(), Openai: model.GetOpenai().CopyAnswerSettings(), Stub: model.GetStub(),
+	}
 	// Marshal fails only on invalid UTF-8, which no received message contains.
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(settings)
 	return xxhash.Sum64(encoded)
+}
+
+// CopyAnswerSettings returns the settings that can change answers, or nil if options is nil.
+func (options *OpenAI) CopyAnswerSettings() *OpenAI {
+	if options == nil {
+		return nil
+	}
+	copied := proto.CloneOf(options)
+	copied.PromptCacheKey = false
+	return copied
 }
 
 // HasEqualRequestFields reports whether two runs agree in the fields that are constant in their requests, but run.

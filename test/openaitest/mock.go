@@ -22,6 +22,7 @@ type Request struct {
 	MaxCompletionTokens int      `json:"max_completion_tokens"`
 	Temperature         *float64 `json:"temperature"`
 	Seed                *int64   `json:"seed"`
+	PromptCacheKey      string   `json:"prompt_cache_key"`
 	ResponseFormat      *struct {
 		Type       string `json:"type"`
 		JSONSchema struct {

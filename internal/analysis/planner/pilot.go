@@ -38,7 +38,7 @@ func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
 		key = "model.kind"
 	case plannedModel.GetVersion() != pilotModel.GetVersion():
 		key = "model.version"
-	case !proto.Equal(plannedModel.GetOpenai(), pilotModel.GetOpenai()):
+	case !proto.Equal(plannedModel.GetOpenai().CopyAnswerSettings(), pilotModel.GetOpenai().CopyAnswerSettings()):
 		key = "model.openai"
 	case plannedTown.GetSettings() != pilotTown.GetSettings():
 		key = "model.stub"

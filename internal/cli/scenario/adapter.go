@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"runtime"
 	"sync"
 
@@ -8,6 +9,24 @@ import (
 	"outstep/internal/worker/model/openai"
 	"outstep/internal/world"
 )
+
+// RevisionKey is the scenario key that selects the rules of the adapter.
+const RevisionKey = "model.openai.revision"
+
+func newAdapterDefaults() *pb.OpenAI {
+	return &pb.OpenAI{MaxTokens: 1024, StructuredOutput: true, MaxMemories: 20, Revision: openai.LatestRevision}
+}
+
+// InheritRevision replaces the default of RevisionKey with the revision of saved, which may be nil.
+func (scenario *Scenario) InheritRevision(saved *pb.RunSpec) {
+	options, savedOptions := scenario.Spec.GetModel().GetOpenai(), saved.GetModel().GetOpenai()
+	if _, isGiven := scenario.IsOverriddenByKey[RevisionKey]; !isGiven && options != nil && savedOptions != nil {
+		options.Revision = savedOptions.GetRevision()
+	}
+}
+
+// IsAmbiguousText reports whether an error of Load refuses a condition or a comparison that revision 0 allows.
+func IsAmbiguousText(err error) bool { return errors.Is(err, openai.ErrAmbiguousText) }
 
 // newAdapter checks the model settings that servers treat as opaque, such as prompt
 // templates. It returns nil unless the model's kind is openai.

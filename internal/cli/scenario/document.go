@@ -90,7 +90,7 @@ func newDocument() *document {
 	defaults := &document{Metric: "euclidean", MaxSkew: world.MaxSkew}
 	defaults.Model.Timeout, defaults.Model.RetryTimeout = time.Minute, 10*time.Minute
 	defaults.Model.DispatchOrder = "auto"
-	defaults.Model.OpenAI = &pb.OpenAI{MaxTokens: 1024, StructuredOutput: true, MaxMemories: 20}
+	defaults.Model.OpenAI = newAdapterDefaults()
 	defaults.Model.Stub.Settings, defaults.Model.Stub.TimeScale = town.NewSettings(), 1
 	return defaults
 }

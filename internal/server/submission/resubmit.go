@@ -24,6 +24,7 @@ var (
 		"model.urls", "model.timeout", "model.retry_timeout", "model.max_calls_per_second",
 		"model.max_concurrent_calls", "model.budget", "model.hedge_budget", "model.prediction_budget",
 		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call",
+		"model.openai.prompt_cache_key",
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}
 )

@@ -19,7 +19,7 @@ func CheckSameModel(fork, origin *pb.RunSpec) error {
 		key = "model.kind"
 	case model.GetVersion() != originModel.GetVersion():
 		key = fmt.Sprintf("model.version (%.64q, not %.64q)", originModel.GetVersion(), model.GetVersion())
-	case !proto.Equal(model.GetOpenai(), originModel.GetOpenai()):
+	case !proto.Equal(model.GetOpenai().CopyAnswerSettings(), originModel.GetOpenai().CopyAnswerSettings()):
 		key = "prompt and other model.openai settings"
 	case model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI && rules != originRules:
 		key = "world, radius, max_speed and metric, on which kind openai bases its prompts and moves"

@@ -51,8 +51,8 @@ type Adapter struct {
 // filled in. Every error is a *settings.KeyError.
 func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	options := spec.GetModel().GetOpenai()
-	prompt, promptError := parseTemplate("prompt", options.GetPrompt())
-	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt())
+	prompt, promptError := parseTemplate("prompt", options.GetPrompt(), options.GetRevision())
+	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt(), options.GetRevision())
 	format := replyFormat{spec.GetRules(), world.Step(options.GetMaxIdleSteps())}
 	fixedFields, fieldError := buildFixedFields(options, format)
 	budgetError := validateBudget(spec.GetModel().GetBudget())
@@ -76,6 +76,7 @@ func validateSettings(options *pb.OpenAI) error {
 		return newSettingError("max_tokens", "must be at least 1, got %d", options.GetMaxTokens())
 	}
 	return cmp.Or(
+		settings.CheckRange("model.openai.revision", options.GetRevision(), 0, LatestRevision),
 		settings.CheckRange("model.openai.max_memories", options.GetMaxMemories(), 0, maxMemoryCount),
 		settings.CheckRange("model.openai.max_idle_steps", options.GetMaxIdleSteps(), 0, world.MaxIdleSteps),
 		settings.CheckRange("model.openai.temperature", options.GetTemperature(), 0, maxTemperature),
@@ -121,7 +122,7 @@ func (adapter *Adapter) renderSamples(request *world.Request) error {
 	if err := adapter.renderSample(request, state); err != nil {
 		return err
 	}
-	state.applyAction(action{say: "text", remember: "text"}, request.Step, adapter.rules, adapter.getMaxMemories())
+	adapter.applyAction(state, action{say: "text", remember: "text"}, request.Step)
 	state.private.Destination = new(point(state.position))
 	var publicError, privateError error
 	request.Agent.Public, publicError = json.Marshal(state.public, jsonOptions)
@@ -138,5 +139,3 @@ func (adapter *Adapter) renderSample(request *world.Request, state *agentState) 
 	}
 	return err
 }
-
-func (adapter *Adapter) getMaxMemories() int { return int(adapter.settings.GetMaxMemories()) }

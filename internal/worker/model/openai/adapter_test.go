@@ -19,7 +19,9 @@ var testRules = world.Rules{Width: 100, Height: 50, MaxSpeed: 3}
 func newTestSpec(prompt string) *pb.RunSpec {
 	return &pb.RunSpec{
 		Width: testRules.Width, Height: testRules.Height, MaxSpeed: testRules.MaxSpeed,
-		Model: &pb.Model{Openai: &pb.OpenAI{Model: "mock", Prompt: prompt, MaxTokens: 100, MaxMemories: 2}},
+		Model: &pb.Model{Openai: &pb.OpenAI{
+			Model: "mock", Prompt: prompt, MaxTokens: 100, MaxMemories: 2, Revision: LatestRevision,
+		}},
 	}
 }
 
@@ -33,9 +35,10 @@ func TestApplyAction_BoundsMemoryAndKeepsUserFields(t *testing.T) {
 	agent := &world.Agent{Public: []byte(`null`), Private: []byte(`{"z":1.50,"memories":null,"a":"\u00e9"}`)}
 	state, err := parseAgentState(agent, testRules)
 	require.NoError(t, err)
-	state.applyAction(action{destination: &point{X: 10}}, 1, testRules, 2)
+	adapter := newTestAdapter(t, "Act.")
+	adapter.applyAction(state, action{destination: &point{X: 10}}, 1)
 	for step := world.Step(2); step <= 5; step++ {
-		state.applyAction(action{remember: fmt.Sprint("note ", step)}, step, testRules, 2)
+		adapter.applyAction(state, action{remember: fmt.Sprint("note ", step)}, step)
 	}
 	response, err := state.encodeResponse(output{})
 	require.NoError(t, err)
@@ -72,6 +75,7 @@ func TestNewAdapter_NamesTheInvalidSetting(t *testing.T) {
 		"prompt":                 func(options *pb.OpenAI) { options.Prompt = " " },
 		"system_prompt":          func(options *pb.OpenAI) { options.SystemPrompt = "{{if}}" },
 		"max_tokens":             func(options *pb.OpenAI) { options.MaxTokens = 0 },
+		"revision":               func(options *pb.OpenAI) { options.Revision = LatestRevision + 1 },
 		"max_memories":           func(options *pb.OpenAI) { options.MaxMemories = maxMemoryCount + 1 },
 		"max_idle_steps":         func(options *pb.OpenAI) { options.MaxIdleSteps = world.MaxIdleSteps + 1 },
 		"temperature":            func(options *pb.OpenAI) { options.Temperature = new(math.NaN()) },

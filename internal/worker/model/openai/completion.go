@@ -107,7 +107,7 @@ func (pending *PendingStep) applyChoice(choice *choice, tokens tokenCounts, hist
 	if err != nil {
 		return nil, fmt.Errorf("%s%w", replyErrorPrefix, err)
 	}
-	pending.state.applyAction(action, pending.step, adapter.rules, adapter.getMaxMemories())
+	adapter.applyAction(pending.state, action, pending.step)
 	pending.state.planIdlePeriod(action.waitStepCount, adapter.replyFormat)
 	return pending.state.encodeResponse(saved)
 }

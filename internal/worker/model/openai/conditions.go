@@ -13,6 +13,9 @@ import (
 // stand for a number or a boolean. The functions here read it that way where only that reading makes
 // sense, and refuse it where both do.
 
+// ErrAmbiguousText begins each such refusal.
+var ErrAmbiguousText = errors.New("ambiguous text")
+
 // freeText is a string that never stands for another type: an id, or something that a model wrote.
 type freeText string
 
@@ -36,8 +39,8 @@ var (
 // checkCondition refuses a string that looks false, since package template takes every string but "" as true.
 func checkCondition(_ string, value any) (any, error) {
 	if text, ok := value.(string); ok && falsePattern.MatchString(text) {
-		return nil, fmt.Errorf("the text %.64q would count as true; if it is a CSV cell with a boolean or a number, "+
-			"list its column in agents.columns.json, or else compare it with eq or ne", text)
+		return nil, fmt.Errorf("%w: %.64q would count as true; if it is a CSV cell with a boolean or a number, "+
+			"list its column in agents.columns.json, or else compare it with eq or ne", ErrAmbiguousText, text)
 	}
 	return value, nil
 }
@@ -86,10 +89,11 @@ func compareValues(first, second any) (int, error) {
 	switch {
 	case hasType[freeText](first, second) && !hasType[number](first, second):
 	case isFirstNumber || isSecondNumber:
-		return 0, fmt.Errorf("cannot compare %.64q with %.64q, of which only one is a number", firstText, secondText)
+		return 0, fmt.Errorf("%w: cannot compare %.64q with %.64q, of which only one is a number",
+			ErrAmbiguousText, firstText, secondText)
 	case order != strings.Compare(padDigits(firstText), padDigits(secondText)):
-		return 0, fmt.Errorf("cannot compare %.64q with %.64q, whose order as text is not that of their numbers; "+
-			"write them as plain numbers", firstText, secondText)
+		return 0, fmt.Errorf("%w: cannot compare %.64q with %.64q, whose order as text is not that of their numbers; "+
+			"write them as plain numbers", ErrAmbiguousText, firstText, secondText)
 	}
 	return order, nil
 }
@@ -97,13 +101,6 @@ func compareValues(first, second any) (int, error) {
 // padDigits gives all integers in text one width, so that their order as text is their order by value.
 func padDigits(text string) string {
 	return digitsPattern.ReplaceAllStringFunc(text, func(digits string) string { return fmt.Sprintf("%020s", digits) })
-}
-
-func bindOrder(isAccepted func(order int) bool) func(first, second any) (bool, error) {
-	return func(first, second any) (bool, error) {
-		order, err := compareValues(first, second)
-		return isAccepted(order), err
-	}
 }
 
 // isEqual treats null as equal only to null, and a number or a boolean as equal to any string that spells it.
@@ -127,13 +124,4 @@ func isEqual(first, second any) bool {
 	default:
 		return firstText == secondText
 	}
-}
-
-func isEqualToAny(value, first any, others ...any) bool {
-	for _, other := range append(others, first) {
-		if isEqual(value, other) {
-			return true
-		}
-	}
-	return false
 }

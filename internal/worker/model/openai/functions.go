@@ -12,7 +12,7 @@ import (
 )
 
 // templateFunctions give templates JSON's view of agents' values. The predefined functions of these names
-// would print null as <nil> and an object as map[age:30], and would compare numbers as strings.
+// would print null as <nil> and an object as map[age:30].
 var templateFunctions = template.FuncMap{
 	"json":     formatJSON,
 	"print":    bindPrinter(fmt.Sprint),
@@ -21,15 +21,9 @@ var templateFunctions = template.FuncMap{
 	"js":       bindPrinter(template.JSEscaper),
 	"urlquery": bindPrinter(template.URLQueryEscaper),
 	"printf":   printFormatted,
-	"eq":       isEqualToAny,
-	"ne":       func(first, second any) bool { return !isEqual(first, second) },
-	"lt":       bindOrder(func(order int) bool { return order < 0 }),
-	"le":       bindOrder(func(order int) bool { return order <= 0 }),
-	"gt":       bindOrder(func(order int) bool { return order > 0 }),
-	"ge":       bindOrder(func(order int) bool { return order >= 0 }),
 
-	// instrumentList inserts these.
-	"printValue": printValue, "checkCondition": checkCondition, "convertKey": convertKey,
+	// instrumentList inserts these, and checkCondition.
+	"printValue": printValue, "convertKey": convertKey,
 }
 
 var errNullValue = errors.New("the value is null; put {{with}} around it, or print it with json")

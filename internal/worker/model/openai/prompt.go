@@ -47,12 +47,13 @@ type promptAgent struct {
 	Private map[string]any
 }
 
-func parseTemplate(name, text string) (*template.Template, error) {
+func parseTemplate(name, text string, revision int32) (*template.Template, error) {
 	if len(text) > maxTemplateBytes {
 		return nil, newSettingError(name, "has %d bytes; the limit is %d", len(text), maxTemplateBytes)
 	}
 	// A misspelled key must fail, instead of putting "<no value>" into a paid call.
-	parsed, err := template.New(name).Option("missingkey=error").Funcs(templateFunctions).Parse(text)
+	parsed, err := template.New(name).Option("missingkey=error").
+		Funcs(templateFunctions).Funcs(buildConditionFunctions(revision)).Parse(text)
 	if err != nil {
 		return nil, newSettingError(name, "%w", err)
 	}

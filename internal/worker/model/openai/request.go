@@ -76,7 +76,7 @@ func buildFixedFields(options *pb.OpenAI, format replyFormat) (jsontext.Value, e
 		return nil, newSettingError("extra_body", "must be a mapping")
 	}
 	for _, name := range slices.Sorted(maps.Keys(extraFields)) {
-		if slices.Contains(reservedFields, name) {
+		if slices.Contains(reservedFields, name) || name == "prompt_cache_key" && options.GetPromptCacheKey() {
 			return nil, newSettingError("extra_body", "cannot set %q, which the adapter controls", name)
 		}
 		if credentialFieldPattern.MatchString(name) {
@@ -95,9 +95,10 @@ type message struct {
 }
 
 type completionRequest struct {
-	Messages    []message      `json:"messages"`
-	Seed        *uint64        `json:"seed,omitzero"`
-	FixedFields jsontext.Value `json:",embed"`
+	Messages       []message      `json:"messages"`
+	Seed           *uint64        `json:"seed,omitzero"`
+	PromptCacheKey string         `json:"prompt_cache_key,omitzero"`
+	FixedFields    jsontext.Value `json:",embed"`
 }
 
 // PendingStep holds what is needed to interpret a completion. It refers to no neighbor and no prompt.
@@ -136,6 +137,10 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if previousError == "" && !slices.Contains(adapter.settings.GetOmitFields(), "seed") {
 		hash := xxhash.Sum64(fmt.Appendf(nil, "%d %d %s", request.Seed, request.Step, request.Agent.ID))
 		fields.Seed = new(hash >> 33) // 31 bits suit every server's seed type
+	}
+	if adapter.settings.GetPromptCacheKey() {
+		// A key has at most 64 characters. It omits the run's id, so that a fork finds the prefixes of its origin.
+		fields.PromptCacheKey = fmt.Sprintf("outstep-%016x", xxhash.Sum64String(request.Agent.ID))
 	}
 	body, err := json.Marshal(fields, jsonOptions)
 	return body, &PendingStep{adapter, request.Step, state, computeTokenBounds(systemText, userText)}, err

@@ -73,18 +73,18 @@ func parseMemories(value jsontext.Value) (memories []memory, err error) {
 	return memories, nil
 }
 
-func (state *agentState) applyAction(action action, step world.Step, rules world.Rules, maxMemories int) {
+func (adapter *Adapter) applyAction(state *agentState, action action, step world.Step) {
 	state.public.Says = action.say
 	private := &state.private
 	if action.remember != "" {
 		private.Memories = append(private.Memories, memory{Step: step, Text: freeText(action.remember)})
 	}
-	private.Memories = private.Memories[max(len(private.Memories)-maxMemories, 0):]
+	private.Memories = adapter.dropOldMemories(private.Memories)
 	if action.destination != nil {
 		private.Destination = action.destination
 	}
 	if private.Destination != nil {
-		state.position = moveToward(state.position, world.Position(*private.Destination), rules)
+		state.position = moveToward(state.position, world.Position(*private.Destination), adapter.rules)
 		state.clearReachedDestination()
 	}
 }
