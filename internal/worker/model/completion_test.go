@@ -304,10 +304,10 @@ func TestCompletion_TruncatedPromptIsFatal(t *testing.T) {
 		{chinese, `"prompt_tokens":2048`, true},
 		{strings.Repeat("flour,eggs,salt,", 2000), `"prompt_tokens":4096`, true},
 		{buildWords(2614), `"prompt_tokens":2048`, true},
-		{buildWords(2614), `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":1024}`, true},
 		{buildWords(2614), `"prompt_tokens":2400`, true},
 		{buildWords(4100), `"prompt_tokens":4095`, true},
 
+		{buildWords(2614), `"prompt_tokens":2048,"prompt_tokens_details":{"cached_tokens":1024}`, false},
 		{buildWords(1980), `"prompt_tokens":2048`, false},
 		{buildWords(2614), `"prompt_tokens":2048,"cache_read_input_tokens":1024`, false},
 		{strings.Repeat("0 1 ", 2000), `"prompt_tokens":2080`, false}, // an estimate of 4 characters a token

@@ -3,22 +3,19 @@ package openai
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 	"sync"
 )
 
 // A server such as Ollama shortens a prompt that exceeds its context, and only usage.prompt_tokens shows it.
-// journal/openai-adapter.md has the error rates of the two tests in this file.
+// journal/openai-adapter.md has the error rates of both tests: a lower bound, and a plateau.
 const (
 	// minContextTokens is less than any server truncates a prompt to. A lower count is a placeholder.
 	minContextTokens = 128
 	// A count may be this far below the lower bound, or only contextSizeTolerance if it is a usual context size.
 	promptCountTolerance = 128
 	contextSizeTolerance = 4
-	// Equal counts are no coincidence once they have at least minPlateauLengthCount different prompt
-	// lengths, and that number times the range of the lengths reaches minPlateauScore.
-	minPlateauLengthCount = 5
-	minPlateauScore       = 200
+	// minPlateauTokens is just below the smallest usual context. A lower count that never changes is a placeholder.
+	minPlateauTokens = 500
 )
 
 const truncationAdvice = "raise its context length (Ollama: OLLAMA_CONTEXT_LENGTH), or shorten the prompt; " +
@@ -30,23 +27,43 @@ func (pending *PendingStep) checkPromptLength(tokens tokenCounts, history *Promp
 	if pending.adapter.settings.GetSkipTruncationCheck() || tokens.Prompt < minContextTokens {
 		return nil
 	}
-	count, bounds := int64(tokens.Prompt), pending.promptBounds
-	if tokens.hasAnthropicFields {
-		count = int64(tokens.maxPrompt)
-	}
-	highestCount := int64(tokens.maxPrompt) + promptCountTolerance
+	return history.checkCount(tokens, pending.promptBounds)
+}
+
+// isContextSize reports whether count is within contextSizeTolerance of a power of two from 1,024.
+func isContextSize(count int64) bool {
+	highest := uint64(count + contextSizeTolerance)
+	return highest >= 1024 && bits.Len64(uint64(count-contextSizeTolerance-1)) != bits.Len64(highest)
+}
+
+// PromptHistory holds what one server's token counts have shown. The zero value is ready, and safe for concurrent use.
+type PromptHistory struct {
+	mutex sync.Mutex
+	// No field says whether prompt_tokens includes the cached tokens. Each of these is set by a
+	// response that only that convention explains. Until then, a count must be too low under both.
+	hasIncludedCache, hasOmittedCache bool
+	plateau                           plateauDetector
+}
+
+func (history *PromptHistory) checkCount(tokens tokenCounts, bounds tokenBounds) error {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	count, tolerance := history.inferFullCount(tokens, bounds), int64(promptCountTolerance)
 	if isContextSize(count) {
-		highestCount = count + contextSizeTolerance
+		tolerance = contextSizeTolerance
 	}
-	if highestCount < bounds.min {
+	if count+tolerance < bounds.min {
 		return fmt.Errorf("it truncated the prompt from at least %d tokens to %d (usage.prompt_tokens); %s",
 			bounds.min, tokens.Prompt, truncationAdvice)
 	}
+	if isContextSize(int64(tokens.Prompt)) { // the uncached part of a prompt has that length only now and then
+		count = int64(tokens.Prompt)
+	}
 	// A count above the upper bound is a fixed charge or a placeholder, which may well be equal for all prompts.
-	if count > bounds.max {
+	if count < minPlateauTokens || int64(tokens.Prompt) > bounds.max {
 		return nil
 	}
-	isPlateau := history.addPrompt(bounds.min, count)
+	isPlateau := history.plateau.addPrompt(bounds.min, count)
 	if isPlateau {
 		return fmt.Errorf("it truncated the prompt: usage.prompt_tokens is %d for all of the longest prompts, "+
 			"although their lengths differ (a fork can leave out the saved steps with that count in their output); %s",
@@ -55,41 +72,15 @@ func (pending *PendingStep) checkPromptLength(tokens tokenCounts, history *Promp
 	return nil
 }
 
-// isContextSize reports whether count is within contextSizeTolerance of a power of two.
-func isContextSize(count int64) bool {
-	return bits.Len64(uint64(count-contextSizeTolerance-1)) != bits.Len64(uint64(count+contextSizeTolerance))
-}
-
-// PromptHistory detects a plateau in one server's token counts: from some prompt length on, all counts are equal.
-// The zero value is ready, and safe for concurrent use.
-type PromptHistory struct {
-	mutex sync.Mutex
-	// Every prompt longer than maxOtherLength had tokenCount. lengths has their distinct lengths, in ascending order.
-	tokenCount, maxOtherLength int64
-	lengths                    []int64
-}
-
-// addPrompt reports whether tokenCount is that of a plateau. length is a tokenBounds.min.
-func (history *PromptHistory) addPrompt(length, tokenCount int64) bool {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	index, isKnown := slices.BinarySearch(history.lengths, length)
-	switch {
-	case length <= history.maxOtherLength:
-	case tokenCount == history.tokenCount:
-		if !isKnown {
-			history.lengths = slices.Insert(history.lengths, index, length)
-		}
-	case index < len(history.lengths):
-		history.maxOtherLength = length
-		history.lengths = slices.DeleteFunc(history.lengths, func(other int64) bool { return other <= length })
-	default: // a new longest prompt
-		if index > 0 {
-			history.maxOtherLength = history.lengths[index-1]
-		}
-		history.tokenCount, history.lengths = tokenCount, []int64{length}
+// inferFullCount returns the most tokens that the server can have read of a prompt.
+func (history *PromptHistory) inferFullCount(tokens tokenCounts, bounds tokenBounds) int64 {
+	count, countWithCache := int64(tokens.Prompt), int64(tokens.maxPrompt)
+	history.hasOmittedCache = history.hasOmittedCache || tokens.omitsCache
+	if count >= bounds.min && countWithCache > max(bounds.max, count+minPlateauTokens) {
+		history.hasIncludedCache = true
 	}
-	lengthCount := len(history.lengths)
-	return tokenCount == history.tokenCount && lengthCount >= minPlateauLengthCount &&
-		int64(lengthCount)*(history.lengths[lengthCount-1]-history.lengths[0]) >= minPlateauScore
+	if history.hasIncludedCache && !history.hasOmittedCache {
+		return count
+	}
+	return countWithCache
 }

@@ -54,18 +54,18 @@ func TestBuildResponse_AcceptsEqualTokenCountsThatNoTruncationExplains(t *testin
 	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
 	var equalLengths, fixedCharge PromptHistory
 	for index := range 20 {
-		require.NoError(t, completePrompt(t, adapter, &equalLengths, 1020+index%8, 2048))
+		require.NoError(t, completePrompt(t, adapter, &equalLengths, 1020+index%3, 2048))
 		require.NoError(t, completePrompt(t, adapter, &fixedCharge, 100+10*index, 1000))
 	}
 }
 
-func TestPromptHistory_RaisesNoAlarmForATokenizerWithNoise(t *testing.T) {
+func TestPlateauDetector_RaisesNoAlarmForATokenizerWithNoise(t *testing.T) {
 	const workerCount, callCount = 100, 1000
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, lengthDeviation := range []float64{3, 30, 300} {
 		for _, noiseDeviation := range []float64{1, 5, 15, 60} {
 			for range workerCount {
-				var history PromptHistory
+				var history plateauDetector
 				for call := range callCount {
 					length := int64(1500 + float64(call)/10 + lengthDeviation*random.NormFloat64())
 					count := int64(1.3*float64(length) + noiseDeviation*random.NormFloat64())
@@ -76,4 +76,44 @@ func TestPromptHistory_RaisesNoAlarmForATokenizerWithNoise(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkUsage returns the error for a prompt of wordCount words whose usage has these counts.
+func checkUsage(history *PromptHistory, wordCount, promptCount, cachedCount int64) error {
+	usage := fmt.Appendf(nil, `{"prompt_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}`,
+		promptCount, cachedCount)
+	return history.checkCount(parseUsage(usage, nil), tokenBounds{wordCount, 2 * wordCount})
+}
+
+func TestPromptHistory_AcceptsAServerThatOmitsCachedTokens(t *testing.T) {
+	var constantSuffix, constantPrefix PromptHistory
+	for wordCount := int64(1000); wordCount < 4000; wordCount++ {
+		tokenCount := wordCount * 13 / 10
+		require.NoError(t, checkUsage(&constantSuffix, wordCount, 1200, tokenCount-1200))
+		require.NoError(t, checkUsage(&constantPrefix, wordCount, tokenCount-640, 640))
+		require.NoError(t, checkUsage(new(PromptHistory), wordCount, tokenCount-1024, 1024))
+	}
+}
+
+func TestPromptHistory_RefusesATruncationDespiteCachedTokens(t *testing.T) {
+	var history PromptHistory
+	require.NoError(t, checkUsage(&history, 1500, 1950, 1792))
+	require.ErrorContains(t, checkUsage(&history, 2614, 2048, 1024), "from at least 2614 tokens")
+
+	var unknownConvention PromptHistory
+	var err error
+	for index := range int64(minPlateauLengthCount) {
+		err = checkUsage(&unknownConvention, 2614+10*index, 2048, 1024+16*index)
+	}
+	require.ErrorContains(t, err, "is 2048 for all of the longest prompts")
+}
+
+func TestPromptHistory_RefusesOneCountForPromptsOfNearlyEqualLength(t *testing.T) {
+	var history, placeholder PromptHistory
+	var err error
+	for index := range int64(minStreakChangeCount + 1) {
+		err = checkUsage(&history, 1800+index%4, 2048, 0)
+		require.NoError(t, checkUsage(&placeholder, 100+10*index, 200, 0))
+	}
+	require.ErrorContains(t, err, "is 2048 for all of the longest prompts")
 }

@@ -42,8 +42,8 @@ type tokenCounts struct {
 	cached, cacheWrites *tokenCount
 	// maxPrompt is the reported prompt count plus the cache reads and writes, which a server may omit undetectably.
 	maxPrompt tokenCount
-	// hasAnthropicFields marks a gateway to Anthropic, whose own API omits them.
-	hasAnthropicFields bool
+	// omitsCache is set if the counts show that omission, and for a gateway to Anthropic, whose own API has it.
+	omitsCache bool
 }
 
 // reportedUsage holds the members of usage, of its details and of llama.cpp's timings, whose names do not conflict.
@@ -72,8 +72,8 @@ func parseUsage(usage, timings jsontext.Value) tokenCounts {
 	tokens := fields.tokenCounts
 	tokens.cached = cmp.Or(fields.DeepSeekCached, fields.AnthropicCached, fields.Cached, fields.LlamaCached)
 	tokens.cacheWrites = cmp.Or(fields.AnthropicWrites, fields.CacheWrites)
-	tokens.hasAnthropicFields = fields.AnthropicCached != nil || fields.AnthropicWrites != nil
 	tokens.includeCacheTokens(fields.Reasoning)
+	tokens.omitsCache = tokens.Prompt > fields.Prompt || fields.AnthropicCached != nil || fields.AnthropicWrites != nil
 	tokens.includeReasoning(fields.Reasoning)
 	if tokens.Total > 0 || tokens.Prompt > 0 && tokens.Completion > 0 {
 		tokens.Total = max(tokens.Total, tokens.Prompt+tokens.Completion)
