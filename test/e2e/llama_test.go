@@ -22,8 +22,7 @@ func startLlamaServer(t testing.TB, arguments ...string) string {
 	if !isSet {
 		t.Skipf("set %s=$(tools/llama/install) to call a real model", llamaVariable)
 	}
-	arguments = append(arguments, "--model", filepath.Join(directory, "model.gguf"), "--port", "0",
-		"--threads", strconv.Itoa(min(6, max(1, runtime.GOMAXPROCS(0)/2))))
+	arguments = append(arguments, "--model", filepath.Join(directory, "model.gguf"), "--port", "0")
 	server := startProcess(t, exec.Command(filepath.Join(directory, "bin", "llama-server"), arguments...))
 	return server.waitForOutput(`server is listening on (http://\S+)\s`) + "/v1"
 }
@@ -56,8 +55,9 @@ func runAndVerify(t testing.TB, scenarioPath string, overrides ...string) ([]mod
 }
 
 func TestOpenAIExampleRunsOnLlamaServer(t *testing.T) {
+	url := startLlamaServer(t, "--threads", strconv.Itoa(min(6, max(1, runtime.GOMAXPROCS(0)/2))))
 	records, _ := runAndVerify(t, "../../examples/openai/scenario.yaml",
-		"model.url="+startLlamaServer(t), "steps=2", "model.openai.max_tokens=256")
+		"model.url="+url, "steps=2", "model.openai.max_tokens=256")
 	require.Len(t, records, 6*2)
 	cachedTokenCount := 0.0
 	for _, record := range records {
