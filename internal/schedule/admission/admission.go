@@ -52,6 +52,8 @@ type End struct {
 	Timeout      time.Duration
 	// RetryAfter is the pause that a rejection demands of the whole endpoint, or 0.
 	RetryAfter time.Duration
+	// StepRetryAfter is the delay that the rejection has stated. The caller applies it to the rejected step.
+	StepRetryAfter time.Duration
 	// StepFailureCount is, for a call that timed out, the number of earlier billed failures of its step.
 	StepFailureCount int
 	Outcome          pb.Outcome

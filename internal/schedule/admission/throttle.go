@@ -164,9 +164,12 @@ func (throttle *throttle) observeStart(now time.Duration, callCount int) {
 
 // observeRejection processes a call that was rejected while the endpoint's goodput was as given.
 func (throttle *throttle) observeRejection(now time.Duration, call *End, goodput float64) {
-	retryAfter := call.RetryAfter
-	throttle.nextStartTime = max(throttle.nextStartTime, now+retryAfter)
-	throttle.lastActiveTime = now + retryAfter
+	retryAfter := max(call.RetryAfter, call.StepRetryAfter)
+	throttle.nextStartTime = max(throttle.nextStartTime, now+call.RetryAfter)
+	if throttle.mode == throttleRate { // A known rate limit explains even a single rejection.
+		throttle.nextStartTime = max(throttle.nextStartTime, now+min(retryAfter, time.Minute))
+	}
+	throttle.lastActiveTime = max(now, throttle.nextStartTime)
 	throttle.quota.acceptedCount = max(0, throttle.quota.acceptedCount-1)
 	// Without pacing, a pause would end in a burst.
 	if throttle.toleranceCredit >= 1 && (retryAfter == 0 || throttle.tolerance > 0) {

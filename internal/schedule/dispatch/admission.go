@@ -56,21 +56,24 @@ func (dispatcher *Dispatcher) scheduleDecision(now, deadline time.Duration) {
 }
 
 // updateEndpoint processes the report of a call whose state does not reflect it yet.
-func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallReport) {
+func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallReport, isCausedByStep bool) {
 	endpoint := call.endpoint
 	end := admission.End{
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
 		HasPrefixCache: run.ready.ReliesOnCache(),
 	}
+	if isCausedByStep { // It is no evidence about the endpoint.
+		end.Outcome = pb.Outcome_OUTCOME_CANCELED
+	}
 	// The start of a prefetched call is known only to within the delay of a report.
 	end.HasTimedOut = end.Outcome == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= run.timeout-run.timeout/16
 	if end.HasTimedOut && run.agents[call.Agent].retry != nil {
-		end.StepFailureCount = run.agents[call.Agent].retry.billedFailureCount
+		end.StepFailureCount = run.agents[call.Agent].retry.billed.count
 	}
 	isRejected := end.Outcome == pb.Outcome_OUTCOME_REJECTED
 	if isRejected && report.GetHttpStatus() != statusConflict {
-		end.RetryAfter = report.GetRetryAfter().AsDuration()
+		end.StepRetryAfter = report.GetRetryAfter().AsDuration()
 	}
 
 	previousDeadline := endpoint.GetLimits().TimerDeadline

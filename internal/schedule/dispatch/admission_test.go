@@ -15,16 +15,20 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/numeric"
+	"outstep/internal/schedule/routing"
+	"outstep/internal/world"
 )
 
 // service answers a fixture's calls in virtual time.
 type service struct {
 	*fixture
 	// respond returns the latency and the report of a call.
-	respond      func(Start) (time.Duration, *pb.CallReport)
-	responses    timerHeap
-	open         map[CallID]Start
-	maxOpenCount int
+	respond func(Start) (time.Duration, *pb.CallReport)
+	// observeReport, unless nil, sees each report before the dispatcher does.
+	observeReport func(Start, *pb.CallReport)
+	responses     timerHeap
+	open          map[CallID]Start
+	maxOpenCount  int
 	// counts is by outcome, and covers the latest serveCalls.
 	counts map[pb.Outcome]int
 }
@@ -77,6 +81,9 @@ func (service *service) scheduleReport(id CallID) func(time.Duration, *pb.CallRe
 			}
 			delete(service.open, id)
 			service.counts[report.Outcome]++
+			if service.observeReport != nil {
+				service.observeReport(start, report)
+			}
 			service.sendReport(start, report)
 			if run := service.findRun(start.Run); report.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
 				run.Advance(start.Agent, run.GetState(start.Agent))
@@ -86,12 +93,14 @@ func (service *service) scheduleReport(id CallID) func(time.Duration, *pb.CallRe
 }
 
 func TestRetryAfterPausesTheEndpointForAllWorkersAndRuns(t *testing.T) {
-	for status, expectedCount := range map[int32]int{429: 0, statusConflict: 8} {
-		fixture, model := newFixture(t, 1), &pb.Model{Urls: []string{"http://a.invalid"}}
+	for status, expectedCount := range map[int32]int{429: 0, statusConflict: 9 - routing.FailureThreshold} {
+		fixture, model := newFixture(t, routing.FailureThreshold), &pb.Model{Urls: []string{"http://a.invalid"}}
 		fixture.addIsolatedAgents(4, model)
 		_, report := rejectCall(10 * time.Second)
 		report.HttpStatus = status
-		fixture.sendReport(fixture.takeOneStart(0), report)
+		for _, start := range fixture.takeStarts(0) {
+			fixture.sendReport(start, report)
+		}
 		fixture.addWorker(2, 20)
 		fixture.addIsolatedAgents(5, model)
 		require.Len(t, fixture.takeStarts(9*time.Second), expectedCount)
@@ -105,10 +114,12 @@ func TestRetryAfterDoesNotPauseAnotherModelAtTheSameURL(t *testing.T) {
 	buildModel := func(name string) *pb.Model {
 		return &pb.Model{Urls: []string{"http://a.invalid"}, Openai: &pb.OpenAI{Model: name}}
 	}
-	fixture := newFixture(t, 1)
+	fixture := newFixture(t, routing.FailureThreshold)
 	fixture.addIsolatedAgents(4, buildModel("large"))
 	_, report := rejectCall(time.Hour)
-	fixture.sendReport(fixture.takeOneStart(0), report)
+	for _, start := range fixture.takeStarts(0) {
+		fixture.sendReport(start, report)
+	}
 	fixture.addWorker(2, 20)
 	waiting := fixture.addIsolatedAgents(5, buildModel("large"))
 	fixture.addIsolatedAgents(3, buildModel("small"))
@@ -271,10 +282,25 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(property, "seed"), 0))
 		var resumeTimes [3]time.Duration
 		var faultShares [3]float64
+		var rejectionCounts [3]int
+		stepResumeTimes := map[world.AgentStep]time.Duration{}
+		service.observeReport = func(start Start, report *pb.CallReport) {
+			_, hasFailed := stepResumeTimes[start.AgentStep]
+			resumeTime, count := service.now+report.RetryAfter.AsDuration(), &rejectionCounts[start.URLIndex]
+			stepResumeTimes[start.AgentStep] = resumeTime
+			if report.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
+				*count = 0
+			} else if report.Outcome == pb.Outcome_OUTCOME_REJECTED && !hasFailed {
+				*count++
+				if *count >= routing.FailureThreshold {
+					resumeTimes[start.URLIndex] = max(resumeTimes[start.URLIndex], resumeTime)
+				}
+			}
+		}
 		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-			resumeTime := &resumeTimes[start.URLIndex]
-			if service.now < *resumeTime {
-				property.Fatalf("a call started %v before the end of Retry-After", *resumeTime-service.now)
+			resumeTime := max(resumeTimes[start.URLIndex], stepResumeTimes[start.AgentStep])
+			if service.now < resumeTime {
+				property.Fatalf("a call started %v before the end of Retry-After", resumeTime-service.now)
 			}
 			if random.Float64() >= faultShares[start.URLIndex] {
 				return respondInASecond(start)
@@ -283,11 +309,6 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 			report := &pb.CallReport{Outcome: pb.Outcome(random.IntN(int(pb.Outcome_OUTCOME_INVALID)))}
 			if report.Outcome == pb.Outcome_OUTCOME_REJECTED && random.IntN(2) == 0 {
 				report.RetryAfter = durationpb.New(time.Second)
-				service.responses.schedule(service.now+latency, func() {
-					if _, isOpen := service.open[start.Call]; isOpen {
-						*resumeTime = service.now + time.Second
-					}
-				})
 			}
 			return latency, report
 		}
@@ -307,7 +328,7 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 			}
 		}
 		clear(faultShares[:])
-		service.serveCalls(maxWorkerSuspension + time.Minute)
+		service.serveCalls(maxPathSuspension + time.Minute)
 		require.Greater(property, service.serveCalls(100*time.Second), 85*service.statistics.SlotCount)
 	})
 }

@@ -62,6 +62,8 @@ func (meter *bottleneckMeter) observeReport(slotTime time.Duration, report *pb.C
 
 func (meter *bottleneckMeter) isMostlyOverhead() bool { return meter.modelTime < meter.slotTime/2 }
 
+func servesNewSteps(route routing.Route) bool { return route.FirstAttempts.HaveSucceededSince(0) }
+
 // findBottleneck follows the start of every call that can start.
 func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 	switch counts := &run.callCounts; {
@@ -71,7 +73,8 @@ func (run *Run) findBottleneck(now time.Duration) Bottleneck {
 		run.ready.Len()+counts.running+len(run.retries.delayedAgents) == 0 &&
 			run.reuse.covers(run.board.GetLowestClock()+1):
 		return BottleneckOutstep
-	case run.ready.Len() == 0 && len(run.retries.delayedAgents) > counts.running:
+	case run.ready.Len() == 0 && len(run.retries.delayedAgents) > counts.running &&
+		!slices.ContainsFunc(run.routes.List(), servesNewSteps):
 		return BottleneckBackend
 	case run.ready.Len() == 0:
 		return BottleneckDependencies

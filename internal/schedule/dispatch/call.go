@@ -229,10 +229,14 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		dispatcher.endWait(now, call)
 		call.startTime, call.isStartTimeKnown = startTime, false
 	}
+	isCausedByStep := false
 	if call.endpoint != nil && !call.isWaiting {
-		call.run.updateEndpoint(now, call, report)
+		isCausedByStep = call.run.attributeOutcome(now, call, report)
+		call.run.updateEndpoint(now, call, report, isCausedByStep)
 	}
-	dispatcher.updateWorkerHealth(now, call, report)
+	if report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
+		call.worker.ResponseGap = routing.ResponseGap{StartTime: now}
+	}
 	run := call.run
 	if run != nil {
 		run.recordCost(now, call, report)
@@ -249,7 +253,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.speculation.resolveCall(call)
 	case isAttached && !call.kind.isSpeculative():
 		dispatcher.setCallState(call, callEnded)
-		run.retryStep(now, call, report)
+		run.retryStep(now, call, report, isCausedByStep)
 	default:
 		dispatcher.setCallState(call, callEnded)
 	}

@@ -92,8 +92,7 @@ type Dispatcher struct {
 	recheckQueue        []*call
 	nextUnsavedScanTime time.Duration
 
-	lastCallID      CallID
-	lastSuccessTime time.Duration
+	lastCallID CallID
 	// decisionTime is the time of the latest Decide.
 	decisionTime, nextHealthCheckTime time.Duration
 	statistics                        Statistics
@@ -139,6 +138,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.decisionTime = now
 	dispatcher.timers.fireExpired(now)
 	for _, run := range dispatcher.activeRuns {
+		run.retries.timers.fireExpired(now)
 		run.collectReadySteps()
 		run.requestIdleSave(now)
 	}
@@ -148,6 +148,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 		run.enforceBudgets()
 	}
 	dispatcher.checkEndpoints(now)
+	dispatcher.limitSlots()
 	dispatcher.startCalls(now)
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
@@ -186,6 +187,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	hasFreeSlot := dispatcher.cluster.HasFreeSlot()
 	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
+		addDeadline(run.retries.timers.getEarliest())
 		addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
 		addDeadline(run.idleSaves.nextTime, run.hasDeferredIdleSteps())
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)

@@ -15,7 +15,8 @@ import (
 func (run *Run) hasStartableStep() bool { return run.ready.Len() > 0 && run.hasCapacity() }
 
 func (run *Run) hasCapacity() bool {
-	return run.isRunning() && run.ledger.CountReservedCalls() != 0 && run.isWithinLimits()
+	return run.isRunning() && run.ledger.CountReservedCalls() != 0 && run.isWithinLimits() &&
+		run.callCounts.running < run.maxSlotCount
 }
 
 func (run *Run) countCallsInFlight() int { return run.callCounts.running + run.callCounts.saving }

@@ -42,19 +42,25 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	unusualAge := max(threshold/2, longestLatency+longestLatency/16)
 	minAge := max(routing.OverdueLatencyCount*typicalLatency, routing.MinOverdueTime)
 	calls, endpointCount, workerCount := run.listOverdueCalls(now, minAge, unusualAge)
-	routeCount := len(run.routes.List())
+	routeCount, areWorkersFew := len(run.routes.List()), 2*workerCount <= len(run.dispatcher.workers)
 	for _, call := range calls {
 		endpoint, worker := call.endpoint, call.worker
 		mayBeQueued := !endpoint.HasAnsweredFrom(uint64(call.id)) || endpoint.GetLimits().HasQueue
-		if endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) && routeCount > 1 &&
-			(endpoint.ResponseGap.IsStalled || 2*endpointCount <= routeCount) && run.routes.HasHealthyRoute() {
+		// Until an agent has succeeded, longestLatency does not cover it, and it may just be slower than the others.
+		// Rotation can put all such agents on one endpoint or worker, but does not select the agents of later probes.
+		isUnexplained := run.hasSucceeded[call.Agent] || now-call.startTime > defaultTimeout
+		isProbe := call.startTime > endpoint.ResponseGap.StartTime+minAge
+		if endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) &&
+			(endpoint.ResponseGap.IsStalled || (isUnexplained || isProbe) && 2*endpointCount <= routeCount) &&
+			run.routes.HasHealthyRoute() {
 			endpoint.ResponseGap.IsStalled = true
 			endpoint.ResponseGap.AbandonedCount++
 			run.repeatCall(now, call)
 		} else if worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold) &&
-			(worker.ResponseGap.IsStalled || 2*workerCount <= len(run.dispatcher.workers) && !mayBeQueued) {
+			(worker.ResponseGap.IsStalled || isUnexplained && areWorkersFew && !mayBeQueued) {
 			worker.ResponseGap.IsStalled = true
-			run.dispatcher.suspendWorker(now, worker, getSuspensionAfter(threshold))
+			endpoints := run.routes.ListEndpointsFrom(&worker.Worker)
+			run.dispatcher.suspendPaths(worker, endpoints, now+getSuspensionAfter(threshold))
 			run.repeatCall(now, call)
 		}
 	}

@@ -54,8 +54,9 @@ type worker struct {
 	cachedValues []*pb.CachedValues
 
 	// callCounts has the worker's count for each run that is not added. An added run's is in its ledger.
-	callCounts      map[world.RunUID]int64
-	lastSuccessTime time.Duration
+	callCounts map[world.RunUID]int64
+
+	lastSuccess, lastFailure pathOutcome
 }
 
 func (worker *worker) listCalls() []*call {

@@ -29,17 +29,17 @@ type depthConditions struct {
 
 // chooseDepth returns the number of steps in the next block. At 1, blocking is pointless.
 func chooseDepth(conditions depthConditions) world.Step {
-	// Both are in mean latencies. One step of the town takes townTime at full concurrency. One step of
+	// Both are in mean latencies. One step of all agents takes stepTime at full concurrency. One step of
 	// a group takes chainTime even with free slots, because each agent waits for its slowest neighbor.
-	townTime := float64(conditions.AgentCount) / float64(max(1, conditions.ConcurrentCallCount))
+	stepTime := float64(conditions.AgentCount) / float64(max(1, conditions.ConcurrentCallCount))
 	chainTime := 1 + math.Log(float64(conditions.AgentCount))/2
 
 	// If this is the last block, slots idle while its last agents finish. A further block costs each agent a miss.
 	// A hit takes 1 - Gain and a miss 1 + Gain.
 	limit := float64(conditions.RemainingStepCount)
-	if idleShare*limit*chainTime*(1-conditions.Gain) > 2*conditions.Gain*townTime {
+	if idleShare*limit*chainTime*(1-conditions.Gain) > 2*conditions.Gain*stepTime {
 		// The steps after the block must keep the slots busy for as long as its last agents need to end the run.
-		limit *= max(1-chainTime/townTime, minRemainingShare)
+		limit *= max(1-chainTime/stepTime, minRemainingShare)
 	}
 	// The other half of the skew lets a crowd finish one block while the rest of the town runs the next.
 	return max(1, min(world.Step(limit), world.Step(depthPerGain*conditions.Gain), maxDepth, conditions.MaxSkew/2))

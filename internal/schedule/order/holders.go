@@ -21,7 +21,7 @@ const (
 	// idle slot costs more than a move. Saturated servers make fetches slower, and so turn the pacing on.
 	maxPacedLatency    = 200 * time.Millisecond
 	maxPacedFetchTimes = 10
-	// A shorter fetch cannot be told from the noise of the round trips.
+	// A shorter fetch is indistinguishable from the noise of the round trips.
 	minFetchTime = time.Millisecond
 	// moveWindow paced moves take about a second.
 	moveWindow = 256

@@ -56,11 +56,11 @@ func (queue *Queue) findHolderRoute(
 	now time.Duration, state *Agent, next routing.Route, isPrefetch bool,
 ) (local routing.Route, ok bool) {
 	holder := state.affinity.workers[0]
-	if !state.FetchesPrivate || !next.IsLoopback() || !holder.IsReliable() || !holder.CanTakeTask(isPrefetch) {
+	if !state.FetchesPrivate || !next.IsLoopback() || !holder.AcceptsTasks() || !holder.CanTakeTask(isPrefetch) {
 		return routing.Route{}, false
 	}
 	local, ok = queue.config.Routes.List()[state.affinity.lastIndex], true
-	if !local.IsReachableFrom(holder) {
+	if !local.CanUseWorker(holder) {
 		local, ok = queue.config.Routes.FindRouteFrom(now, holder, isPrefetch)
 	}
 	return local, ok && local.CanReplace(now, next, isPrefetch)

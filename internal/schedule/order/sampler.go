@@ -110,7 +110,7 @@ func (sampler *gainSampler) observeReport(
 	if pair == nil || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		return
 	}
-	// The time in the slot includes fetches, so a worker's cache of private values would pass for one of the model.
+	// The time in the slot includes fetches, so a worker's cache of private values would look like the model's cache.
 	usage, latency := report.GetUsage(), cmp.Or(report.GetModelLatency(), slotTime)
 	result := pairedResult{latency, usage["prompt_tokens"], usage["cached_tokens"]}
 	if step == pair.warm {

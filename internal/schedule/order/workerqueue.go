@@ -64,9 +64,9 @@ func (queue *Queue) pushForHolders(step world.AgentStep, state *Agent) {
 	}
 }
 
-// popForWorker removes a queued step whose private value free has cached, unless a much lower one waits.
-func (queue *Queue) popForWorker(free *routing.Worker) (step world.AgentStep, ok bool) {
-	held := queue.byWorker.byHolder[free]
+// popForWorker removes a queued step whose private value the worker has cached, unless a much lower one waits.
+func (queue *Queue) popForWorker(worker *routing.Worker) (step world.AgentStep, ok bool) {
+	held := queue.byWorker.byHolder[worker]
 	if held == nil || !queue.usesWorkerQueues() {
 		return step, false
 	}

@@ -18,7 +18,7 @@ import (
 
 // Cluster has the workers, grouped by machine, and the endpoints of all tables.
 type Cluster struct {
-	pool          workerPool
+	pool          sharedPool
 	workerCount   int
 	machines      map[string]*machine
 	endpoints     map[endpointKey]*Endpoint
@@ -29,7 +29,7 @@ type Cluster struct {
 // machine groups the workers that share a loopback interface.
 type machine struct {
 	name        string
-	pool        workerPool
+	pool        sharedPool
 	workerCount int
 }
 
@@ -43,21 +43,24 @@ func NewCluster(newController func() admission.Controller) *Cluster {
 // AddWorker adds a worker, which gets no task before OfferWorker.
 func (cluster *Cluster) AddWorker(worker *Worker, machineName string) {
 	if cluster.machines[machineName] == nil {
-		added := &machine{name: machineName, pool: workerPool{scope: scopeMachine}}
+		added := &machine{name: machineName, pool: sharedPool{scope: scopeMachine}}
 		cluster.machines[machineName] = added
 		for _, table := range cluster.tables {
 			table.addRoutes(added)
 		}
 	}
 	worker.machine = cluster.machines[machineName]
+	worker.sharedPaths = [scopeCount]path{{worker: worker}, {worker: worker}}
 	worker.machine.workerCount++
 	cluster.workerCount++
 }
 
 // OfferWorker follows any change that may let the worker take a task, and each use of a worker from TakeWorker.
 func (cluster *Cluster) OfferWorker(worker *Worker) {
-	cluster.pool.add(worker)
-	worker.machine.pool.add(worker)
+	if worker.AcceptsTasks() {
+		cluster.pool.offerWorker(worker)
+		worker.machine.pool.offerWorker(worker)
+	}
 }
 
 // HasFreeSlot reports whether any worker can start a call now.
@@ -65,8 +68,8 @@ func (cluster *Cluster) HasFreeSlot() bool { return cluster.pool.peek() != nil }
 
 // RemoveWorker requires a SlotCount of 0. The machine keeps its endpoints until RemoveMachineIfEmpty.
 func (cluster *Cluster) RemoveWorker(worker *Worker) (isMachineEmpty bool) {
-	cluster.pool.remove(worker)
-	worker.machine.pool.remove(worker)
+	cluster.pool.removeWorker(worker)
+	worker.machine.pool.removeWorker(worker)
 	cluster.workerCount--
 	worker.machine.workerCount--
 	return worker.machine.workerCount == 0
@@ -80,7 +83,7 @@ func (cluster *Cluster) RemoveMachineIfEmpty(removed *Worker) {
 	}
 	delete(cluster.machines, host.name)
 	for _, table := range cluster.tables {
-		table.routes = slices.DeleteFunc(table.routes, func(other Route) bool { return other.pool == &host.pool })
+		table.routes = slices.DeleteFunc(table.routes, func(other Route) bool { return other.shared == &host.pool })
 		table.version++
 	}
 	cluster.deleteUnusedEndpoints()
@@ -100,10 +103,16 @@ func (cluster *Cluster) RemoveTable(removed *Table) {
 }
 
 func (cluster *Cluster) deleteUnusedEndpoints() {
-	clear(cluster.endpoints)
+	previous := cluster.endpoints
+	cluster.endpoints = map[endpointKey]*Endpoint{}
 	for _, table := range cluster.tables {
 		for _, used := range table.routes {
 			cluster.endpoints[used.endpointKey] = used.Endpoint
+		}
+	}
+	for key, endpoint := range previous {
+		if cluster.endpoints[key] == nil {
+			endpoint.rejoinSharedPool()
 		}
 	}
 }

@@ -17,11 +17,14 @@ type Endpoint struct {
 	endpointKey
 	// Hash is equal in all dispatchers.
 	Hash uint64
-	// pool has the workers that can reach the endpoint.
-	pool *workerPool
+	// shared has the workers that can reach the endpoint. While paths is nil, pool is that of shared.
+	shared *sharedPool
+	pool   *workerPool
+	paths  map[*Worker]*path
 	// CallCount counts the calls that occupy a slot. RunningCount leaves out those that wait at their worker.
-	// The caller maintains both.
+	// The caller maintains these three.
 	CallCount, RunningCount int
+	FirstAttempts           FirstAttempts
 
 	controller admission.Controller
 	// limits is the controller's latest result.
@@ -47,9 +50,11 @@ func (endpoint *Endpoint) ObserveStart(now time.Duration, start admission.Start)
 func (endpoint *Endpoint) ObserveEnd(
 	now time.Duration, end *admission.End, callID uint64, modelLatency time.Duration,
 ) (needsHealthCheck bool) {
+	needsHealthCheck = endpoint.observeOutcome(now, end, callID, modelLatency)
+	end.RetryAfter = endpoint.getSharedRetryAfter(end.StepRetryAfter)
 	endpoint.controller.ObserveEnd(now, *end)
 	endpoint.limits = endpoint.controller.GetLimits()
-	return endpoint.observeOutcome(now, end, callID, modelLatency)
+	return needsHealthCheck
 }
 
 // ExportLimits is admission.Controller.Export.
@@ -89,11 +94,11 @@ func (endpoint *Endpoint) HasSpareCapacity() bool {
 
 // IsReachableFrom reports whether the endpoint's URL names it on the worker's machine.
 func (endpoint *Endpoint) IsReachableFrom(worker *Worker) bool {
-	return endpoint.pool.scope == scopeCluster || endpoint.pool == &worker.machine.pool
+	return endpoint.shared.scope == scopeCluster || endpoint.shared == &worker.machine.pool
 }
 
 // IsLoopback reports whether only the workers of one machine reach the endpoint.
-func (endpoint *Endpoint) IsLoopback() bool { return endpoint.pool.scope == scopeMachine }
+func (endpoint *Endpoint) IsLoopback() bool { return endpoint.shared.scope == scopeMachine }
 
 // PeekWorker returns the worker that TakeWorker would, or nil.
 func (endpoint *Endpoint) PeekWorker(isPrefetch bool) *Worker {
@@ -109,6 +114,7 @@ func (endpoint *Endpoint) GetLimits() *admission.Limits { return &endpoint.limit
 // SkipWorker moves a worker to the end of the rotation if it is next.
 func (endpoint *Endpoint) SkipWorker(worker *Worker) {
 	if endpoint.pool.peek() == worker {
-		endpoint.pool.add(endpoint.pool.take(false))
+		endpoint.pool.take(false)
+		endpoint.shared.offerWorker(worker)
 	}
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// An endpoint is failing after this many failures without a response in between.
-	endpointFailureThreshold = 3
+	// FailureThreshold is the number of consecutive failures from which a step, a path or an endpoint is failing.
+	FailureThreshold = 3
+	// After maxSharedRetryAfter, other steps test whether a longer Retry-After concerns them.
+	maxSharedRetryAfter = time.Minute
 	// An endpoint is unresponsive after a ResponseGap of MinOverdueTime and of OverdueLatencyCount typical
 	// latencies, if a typical endpoint would have given missingResponseCount responses in it.
 	MinOverdueTime                            = 250 * time.Millisecond
@@ -42,9 +44,11 @@ const (
 
 // health compares an endpoint with the others of a run. It never stops a run's last endpoints.
 type health struct {
-	condition               Condition
-	ResponseGap             ResponseGap
-	consecutiveFailureCount int
+	condition   Condition
+	ResponseGap ResponseGap
+	// Any response resets consecutiveFailureCount, and only a success resets rejectionCount.
+	consecutiveFailureCount, rejectionCount int
+	hasSucceeded                            bool
 	// meanLatency, in nanoseconds, leaves out idle steps. longestLatency is a decaying maximum.
 	meanLatency    numeric.RunningMean
 	longestLatency time.Duration
@@ -61,7 +65,23 @@ func (health *health) GetCondition() Condition { return health.condition }
 
 // IsFailing reports whether the latest calls have all failed. Unlike the condition, it applies to a single endpoint.
 func (health *health) IsFailing() bool {
-	return health.consecutiveFailureCount >= endpointFailureThreshold
+	return health.consecutiveFailureCount >= FailureThreshold
+}
+
+// getSharedRetryAfter returns the part of the latest rejection's Retry-After that applies to all steps.
+func (health *health) getSharedRetryAfter(retryAfter time.Duration) time.Duration {
+	if health.rejectionCount < FailureThreshold {
+		return 0
+	}
+	return min(retryAfter, maxSharedRetryAfter)
+}
+
+// HasWorkingRoute reports whether an endpoint neither fails nor rejects all calls, and has
+// answered one. With includesUntested, an endpoint that has yet to answer counts too.
+func (table *Table) HasWorkingRoute(includesUntested bool) bool {
+	return slices.ContainsFunc(table.routes, func(route Route) bool {
+		return (route.hasSucceeded || includesUntested) && !route.IsFailing() && route.rejectionCount < FailureThreshold
+	})
 }
 
 // GetMeanLatency returns nanoseconds, and leaves out the responses that are too fast for a model call.
@@ -85,8 +105,11 @@ func (health *health) observeOutcome(
 			health.ResponseGap.AbandonedCount++
 		}
 		health.consecutiveFailureCount++
-		return health.consecutiveFailureCount == endpointFailureThreshold
+		return health.consecutiveFailureCount == FailureThreshold
+	case pb.Outcome_OUTCOME_REJECTED:
+		health.rejectionCount++
 	case pb.Outcome_OUTCOME_SUCCEEDED:
+		health.rejectionCount, health.hasSucceeded = 0, true
 		if end.IsStartTimeKnown {
 			health.lastAnsweredID = max(health.lastAnsweredID, callID)
 			health.addLatency(now-end.StartTime, modelLatency)
@@ -131,6 +154,9 @@ func (table *Table) GetTypicalLatency() time.Duration {
 func (table *Table) CheckHealth(now, typicalLatency, nextMoveTime time.Duration) {
 	table.hasHealthyRoute, table.dueProbes = false, table.dueProbes[:0]
 	table.hasSaturatedRoute = slices.ContainsFunc(table.routes, Route.IsSaturated)
+	for _, route := range table.routes {
+		route.rejoinSharedPoolIfHealthy()
+	}
 	if len(table.routes) < 2 {
 		return
 	}
@@ -146,7 +172,7 @@ func (table *Table) CheckHealth(now, typicalLatency, nextMoveTime time.Duration)
 		switch {
 		case route.condition == ConditionHealthy:
 			table.hasHealthyRoute = table.hasHealthyRoute || route.RunningCount > 0 || route.pool.peek() != nil ||
-				route.pool.scope == scopeCluster
+				route.shared.scope == scopeCluster
 		case previous == ConditionHealthy:
 			route.scheduleProbe(now)
 		case now >= route.nextProbeTime:
@@ -160,15 +186,15 @@ func (table *Table) CheckHealth(now, typicalLatency, nextMoveTime time.Duration)
 // fetch of a private value would keep the endpoint looking slow. The exemption ends once the model itself
 // stays slow, since those agents would then set the rate of the whole run.
 func (route Route) isNeededByHolders(now, moveTime time.Duration) bool {
-	return route.pool.scope == scopeMachine && moveTime != 0 && now < moveTime+maxProbeInterval &&
+	return route.shared.scope == scopeMachine && moveTime != 0 && now < moveTime+maxProbeInterval &&
 		now < route.fastModelTime+minSlowModelDuration
 }
 
 func (endpoint *Endpoint) getCondition(now, typicalLatency time.Duration) Condition {
-	duration, CallCount := endpoint.ResponseGap.measure(now, endpoint.RunningCount)
+	duration, callCount := endpoint.ResponseGap.measure(now, endpoint.RunningCount)
 	expectedLatency := max(typicalLatency, time.Duration(endpoint.meanLatency.Value))
 	isUnresponsive := typicalLatency > 0 && duration > max(MinOverdueTime, OverdueLatencyCount*expectedLatency) &&
-		float64(duration)*float64(CallCount) > missingResponseCount*float64(expectedLatency)
+		float64(duration)*float64(callCount) > missingResponseCount*float64(expectedLatency)
 	slowLatency := slowLatencyRatio * typicalLatency
 	if endpoint.condition != ConditionHealthy {
 		slowLatency = recoveredLatencyRatio * typicalLatency
@@ -188,7 +214,7 @@ func (endpoint *Endpoint) scheduleProbe(now time.Duration) {
 	interval := 2 * time.Duration(endpoint.meanLatency.Value)
 	if endpoint.condition == ConditionDown {
 		interval, _ = endpoint.ResponseGap.measure(now, endpoint.RunningCount)
-		excessCount := min(max(0, endpoint.consecutiveFailureCount-endpointFailureThreshold), 4)
+		excessCount := min(max(0, endpoint.consecutiveFailureCount-FailureThreshold), 4)
 		interval = max(interval/2, minProbeInterval<<excessCount)
 	}
 	endpoint.nextProbeTime = now + min(max(interval, minProbeInterval), maxProbeInterval)

@@ -2,7 +2,7 @@ package routing
 
 import "slices"
 
-// poolScope distinguishes the two pools that a worker is in.
+// poolScope distinguishes the two shared pools that a worker is in.
 type poolScope uint8
 
 const (
@@ -11,51 +11,50 @@ const (
 	scopeCount
 )
 
-// workerPool hands out workers with a free slot in rotation. A worker whose last
-// call failed is used only when no other is free. Entries are validated lazily,
+// workerPool hands out workers with a free slot in rotation. A worker whose path
+// is failing is used only when no other is free. Entries are validated lazily,
 // so a call may also start on a worker that was not taken from the pool.
 type workerPool struct {
-	scope            poolScope
-	healthy, failing []*Worker
+	healthy, failing []*path
 	// full lists the workers that can take a waiting task.
-	full []*Worker
+	full []*path
 }
 
-func (pool *workerPool) add(worker *Worker) {
-	if !worker.pooled[pool.scope] && worker.isAvailable() {
-		worker.pooled[pool.scope] = true
-		pool.healthy = AppendToQueue(pool.healthy, worker)
+func (pool *workerPool) add(added *path) {
+	if !added.isPooled && added.isAvailable() {
+		added.isPooled = true
+		pool.healthy = AppendToQueue(pool.healthy, added)
 	}
-	if !worker.pooledAsFull[pool.scope] && worker.canPrefetch() {
-		worker.pooledAsFull[pool.scope] = true
-		pool.full = AppendToQueue(pool.full, worker)
+	if !added.isPooledAsFull && added.canPrefetch() {
+		added.isPooledAsFull = true
+		pool.full = AppendToQueue(pool.full, added)
 	}
 }
 
 // remove frees an ended session, which a list that is never read would keep.
 func (pool *workerPool) remove(ended *Worker) {
-	for _, list := range []*[]*Worker{&pool.healthy, &pool.failing, &pool.full} {
-		*list = slices.DeleteFunc(*list, func(other *Worker) bool { return other == ended })
+	for _, list := range []*[]*path{&pool.healthy, &pool.failing, &pool.full} {
+		*list = slices.DeleteFunc(*list, func(entry *path) bool { return entry.worker == ended })
 	}
 }
 
 func (pool *workerPool) peek() *Worker {
 	for len(pool.healthy) > 0 {
 		first := pool.healthy[0]
-		if first.isAvailable() && first.ConsecutiveFailureCount == 0 {
-			return first
+		if first.isAvailable() && first.isHealthy() {
+			return first.worker
 		}
 		pool.healthy = pool.healthy[1:]
-		first.pooled[pool.scope] = first.isAvailable()
-		if first.isAvailable() {
+		first.isPooled = first.isAvailable()
+		if first.isPooled {
 			pool.failing = append(pool.failing, first)
 		}
 	}
 	for ; len(pool.failing) > 0; pool.failing = pool.failing[1:] {
 		if pool.failing[0].isAvailable() {
-			return pool.failing[0]
+			return pool.failing[0].worker
 		}
-		pool.failing[0].pooled[pool.scope] = false
+		pool.failing[0].isPooled = false
 	}
 	return nil
 }
@@ -64,27 +63,27 @@ func (pool *workerPool) peek() *Worker {
 func (pool *workerPool) peekFull() *Worker {
 	for ; len(pool.full) > 0; pool.full = pool.full[1:] {
 		if pool.full[0].canPrefetch() {
-			return pool.full[0]
+			return pool.full[0].worker
 		}
-		pool.full[0].pooledAsFull[pool.scope] = false
+		pool.full[0].isPooledAsFull = false
 	}
 	return nil
 }
 
-// take removes the worker that peek returns, or with isPrefetch peekFull. It must exist.
+// take removes the worker that peekNext returns. It must exist.
 func (pool *workerPool) take(isPrefetch bool) *Worker {
-	if isPrefetch {
-		first := pool.peekFull()
-		pool.full, first.pooledAsFull[pool.scope] = pool.full[1:], false
-		return first
-	}
-	first := pool.peek()
-	if len(pool.healthy) > 0 {
+	first := pool.peekNext(isPrefetch)
+	switch {
+	case isPrefetch:
+		pool.full[0].isPooledAsFull = false
+		pool.full = pool.full[1:]
+	case len(pool.healthy) > 0:
+		pool.healthy[0].isPooled = false
 		pool.healthy = pool.healthy[1:]
-	} else {
+	default:
+		pool.failing[0].isPooled = false
 		pool.failing = pool.failing[1:]
 	}
-	first.pooled[pool.scope] = false
 	return first
 }
 

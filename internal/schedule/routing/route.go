@@ -48,13 +48,9 @@ func (route Route) CanReplace(now time.Duration, alternative Route, isPrefetch b
 	return route.IsUsable(now, isPrefetch) && IsLoadBounded(route.CallCount, alternative.CallCount)
 }
 
-// CanUseWorker reports whether worker, which may be nil, is reliable and reaches the endpoint.
-func (route Route) CanUseWorker(worker *Worker) bool {
-	return worker.IsReliable() && route.IsReachableFrom(worker)
-}
-
 // IsLoadBounded reports whether chance explains the excess of a preferred server's calls over an alternative's.
-// Under hashing each count is Poisson, so 4 roots are 2.8 deviations of the difference. An idle alternative wins.
+// Under hashing each count is Poisson, so the bound is 2.8 standard deviations of the difference.
+// Any excess over an idle alternative is too much.
 func IsLoadBounded(preferredCount, alternativeCount int) bool {
 	return float64(preferredCount-alternativeCount) <=
 		min(float64(alternativeCount), 4*math.Sqrt(float64(alternativeCount)))

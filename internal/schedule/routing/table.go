@@ -71,7 +71,7 @@ func (table *Table) addRoutes(host *machine) {
 		if cluster.endpoints[key] == nil {
 			cluster.endpoints[key] = &Endpoint{
 				endpointKey: key, Hash: world.ComputeDigest([]byte(key.machine + " " + key.url)),
-				pool: pool, controller: cluster.newController(),
+				shared: pool, pool: &pool.workerPool, controller: cluster.newController(),
 			}
 		}
 		// A user who limits the concurrency has stated what the service can take.
@@ -91,6 +91,21 @@ func (table *Table) FindEndpoint(urlIndex int32, worker *Worker) *Endpoint {
 		}
 	}
 	return nil
+}
+
+// Contains reports whether a route leads to endpoint, which may be nil.
+func (table *Table) Contains(endpoint *Endpoint) bool {
+	return slices.ContainsFunc(table.routes, func(route Route) bool { return route.Endpoint == endpoint })
+}
+
+// ListEndpointsFrom returns the endpoints that the worker can reach.
+func (table *Table) ListEndpointsFrom(worker *Worker) (endpoints []*Endpoint) {
+	for _, route := range table.routes {
+		if route.IsReachableFrom(worker) {
+			endpoints = append(endpoints, route.Endpoint)
+		}
+	}
+	return endpoints
 }
 
 // FindOpenRoute moves the cursor to an open route, and returns it. It skips a route whose successor is open and
@@ -140,7 +155,7 @@ func (table *Table) FindRouteFrom(now time.Duration, worker *Worker, isPrefetch 
 
 // CanCallFrom is false for a worker that is nil, has left or is failing, or whose endpoints are all down.
 func (table *Table) CanCallFrom(worker *Worker) bool {
-	return worker.IsReliable() && slices.ContainsFunc(table.routes, func(route Route) bool {
-		return route.IsReachableFrom(worker) && (route.condition != ConditionDown || !table.hasHealthyRoute)
+	return slices.ContainsFunc(table.routes, func(route Route) bool {
+		return route.CanUseWorker(worker) && (route.condition != ConditionDown || !table.hasHealthyRoute)
 	})
 }

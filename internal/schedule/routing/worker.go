@@ -14,22 +14,22 @@ type Worker struct {
 	// SlotCount is 0 once the session drains. BusySlotCount includes prefetched tasks, so it may be greater.
 	SlotCount, BusySlotCount int
 	// HoldCount is the number of saves that must complete before the worker gets a task.
-	HoldCount                      int
-	ConsecutiveFailureCount        int
-	IsSuspended, NeedsDeepPrefetch bool
-	ResponseGap                    ResponseGap
+	HoldCount         int
+	NeedsDeepPrefetch bool
+	ResponseGap       ResponseGap
 
 	machine *machine
-	// These say whether the worker has an entry in the lists of a workerPool.
-	pooled, pooledAsFull [scopeCount]bool
+	// sharedPaths are the entries for each sharedPool. They never fail.
+	sharedPaths [scopeCount]path
 }
 
-func (worker *Worker) acceptsTasks() bool {
-	return !worker.IsSuspended && worker.HoldCount == 0 && worker.SlotCount > 0
+// AcceptsTasks is false for a worker that is nil, held or draining.
+func (worker *Worker) AcceptsTasks() bool {
+	return worker != nil && worker.HoldCount == 0 && worker.SlotCount > 0
 }
 
 func (worker *Worker) isAvailable() bool {
-	return worker.acceptsTasks() && worker.BusySlotCount < worker.SlotCount
+	return worker.AcceptsTasks() && worker.BusySlotCount < worker.SlotCount
 }
 
 func (worker *Worker) canPrefetch() bool {
@@ -37,8 +37,7 @@ func (worker *Worker) canPrefetch() bool {
 	if worker.NeedsDeepPrefetch {
 		maxWaitingCount = worker.SlotCount / slotsPerDeepPrefetchedTask
 	}
-	return worker.acceptsTasks() && worker.ConsecutiveFailureCount == 0 &&
-		0 <= waitingCount && waitingCount <= maxWaitingCount
+	return worker.AcceptsTasks() && 0 <= waitingCount && waitingCount <= maxWaitingCount
 }
 
 // CanTakeTask reports whether the worker can start a call now, or with isPrefetch, hold it until a slot is free.
@@ -47,9 +46,4 @@ func (worker *Worker) CanTakeTask(isPrefetch bool) bool {
 		return worker.canPrefetch()
 	}
 	return worker.isAvailable()
-}
-
-// IsReliable reports whether the worker accepts tasks and its latest call did not fail. It is false for nil.
-func (worker *Worker) IsReliable() bool {
-	return worker != nil && worker.acceptsTasks() && worker.ConsecutiveFailureCount == 0
 }

@@ -1,0 +1,139 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/routing"
+)
+
+// A failed call has three possible causes. Each is acted on from routing.FailureThreshold consecutive failures, and
+// the action reaches no further than the cause (journal/failure-attribution.md).
+//
+//	cause     evidence                                      action
+//	step      it keeps failing while new steps succeed      it alone backs off, and finally pauses its run
+//	path      one worker's calls to one endpoint fail       that worker gets no calls to that endpoint
+//	endpoint  all its calls fail                            routing avoids it, its Retry-After applies to
+//	                                                        all steps, and its run yields slots to other runs
+
+const (
+	maxPathSuspension = 10 * time.Minute
+	// recentResponseAge is less than the time in which a worker finds that a path is lost.
+	recentResponseAge = 3 * time.Second
+	// A run without a working endpoint may always use one of every slotsPerProbe slots.
+	slotsPerProbe = 64
+)
+
+// attributeOutcome processes the report of a call whose state does not reflect it yet.
+func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallReport) (isCausedByStep bool) {
+	attempts, retry := &call.endpoint.FirstAttempts, run.agents[call.Agent].retry
+	switch outcome := report.GetOutcome(); outcome {
+	case pb.Outcome_OUTCOME_SUCCEEDED:
+		if retry == nil {
+			attempts.AddSuccess(now, uint64(call.id))
+		}
+		run.observeSuccess(now, call)
+	case pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED:
+		if retry == nil {
+			attempts.AddFailure(call.startTime, uint64(call.id))
+		} else if outcome != pb.Outcome_OUTCOME_UNREACHABLE && retry.failureCount+1 >= routing.FailureThreshold &&
+			attempts.HaveSucceededSince(retry.firstStartTime) {
+			return true
+		}
+		// A rejection has crossed the path. The failure of a speculative call must not take a path from ordinary calls.
+		if outcome != pb.Outcome_OUTCOME_REJECTED && !call.kind.isSpeculative() {
+			run.countPathFailure(now, call, report)
+		}
+	}
+	return false
+}
+
+// pathOutcome names a path of a worker, and the time at which a call on it ended.
+type pathOutcome struct {
+	endpoint *routing.Endpoint
+	time     time.Duration
+}
+
+func (run *Run) observeSuccess(now time.Duration, call *call) {
+	call.endpoint.ResetPath(&call.worker.Worker)
+	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
+	run.retries.lastSuccessTime = now
+	run.hasSucceeded[call.Agent] = true
+}
+
+// countPathFailure suspends a path whose calls keep failing. Its worker always
+// has a free slot, so it would otherwise attract and delay the lowest steps.
+func (run *Run) countPathFailure(now time.Duration, call *call, report *pb.CallReport) {
+	worker, endpoint := call.worker, call.endpoint
+	if endpoint.GetCondition() == routing.ConditionDown && run.routes.HasHealthyRoute() {
+		return
+	}
+	// The endpoints of other runs are no evidence, since they may be in other networks.
+	var workerSuccessTime time.Duration
+	if run.routes.Contains(worker.lastSuccess.endpoint) {
+		workerSuccessTime = worker.lastSuccess.time
+	}
+	// After consecutive failures at two endpoints, trying each of the others would delay one step for each.
+	previous := worker.lastFailure
+	worker.lastFailure = pathOutcome{endpoint, now}
+	affected := []*routing.Endpoint{endpoint}
+	if previous.endpoint != endpoint && previous.time > workerSuccessTime && run.routes.Contains(previous.endpoint) &&
+		!previous.endpoint.IsFailing() {
+		affected = run.routes.ListEndpointsFrom(&worker.Worker)
+	}
+	failureCount := 0
+	for _, other := range affected {
+		failureCount = max(failureCount, other.CountPathFailure(&worker.Worker))
+	}
+
+	// A step that has failed before is a likelier cause than the path, unless its request was not sent.
+	mayBeCausedByStep := report.GetOutcome() == pb.Outcome_OUTCOME_FAILED &&
+		(!call.state.isAttached() || run.agents[call.Agent].retry != nil)
+	switch recentTime := now - recentResponseAge; {
+	case report.GetIsPathLost() && endpoint.ResponseGap.StartTime > recentTime && workerSuccessTime < recentTime:
+		// Other workers reach the endpoint, and each further attempt would stall a step for seconds.
+		run.dispatcher.suspendPaths(worker, affected, now+getSuspensionAfter(min(now-call.startTime, minStallDuration)))
+	case failureCount >= routing.FailureThreshold && !mayBeCausedByStep:
+		suspension := run.dispatcher.drawBackoff(1 + failureCount/max(1, worker.SlotCount))
+		if run.retries.lastSuccessTime > call.startTime && workerSuccessTime < call.startTime {
+			// Only other workers succeeded meanwhile.
+			suspension += getSuspensionAfter(now - call.startTime)
+		}
+		run.dispatcher.suspendPaths(worker, affected, now+suspension)
+	}
+}
+
+// getSuspensionAfter returns how long a path is suspended after a failed call that took duration.
+// A path that keeps failing then holds steps for at most a tenth of the time.
+func getSuspensionAfter(duration time.Duration) time.Duration {
+	return min(maxPathSuspension, 9*duration)
+}
+
+func (dispatcher *Dispatcher) suspendPaths(worker *worker, endpoints []*routing.Endpoint, endTime time.Duration) {
+	for _, endpoint := range endpoints {
+		isNew := endpoint.SuspendPath(&worker.Worker, endTime)
+		if isNew {
+			dispatcher.timers.schedule(endTime, func() { endpoint.ResumePath(&worker.Worker, endTime) })
+		}
+	}
+}
+
+// limitSlots sets each Run.maxSlotCount. A call to an endpoint that is failing, or has never answered, may hold
+// its slot until model.timeout. So a run with only such endpoints leaves the other runs all slots that they can use.
+func (dispatcher *Dispatcher) limitSlots() {
+	slotCount, neededCount := dispatcher.statistics.SlotCount, 0
+	for _, run := range dispatcher.activeRuns {
+		if run.isRunning() && run.routes.HasWorkingRoute(false) {
+			neededCount += int(min(int64(run.agentCount), run.getRemainingStepCount()))
+		}
+	}
+	for _, run := range dispatcher.activeRuns {
+		run.maxSlotCount = math.MaxInt
+		// Runs that start together, as after a failover, get equal shares whichever model answers first.
+		run.wasUncontended = run.isRunning() && (run.wasUncontended || neededCount == 0)
+		if neededCount > 0 && !run.routes.HasWorkingRoute(run.wasUncontended) {
+			run.maxSlotCount = max(1, slotCount/slotsPerProbe, slotCount-neededCount)
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package dispatch
+
+import (
+	"runtime"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/scoreboard"
+	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
+)
+
+type responder = func(Start) (time.Duration, *pb.CallReport)
+
+func buildFailure(latency time.Duration, outcome pb.Outcome) responder {
+	return func(Start) (time.Duration, *pb.CallReport) { return latency, &pb.CallReport{Outcome: outcome} }
+}
+
+func buildRejection(retryAfter time.Duration) responder {
+	return func(Start) (time.Duration, *pb.CallReport) { return rejectCall(retryAfter) }
+}
+
+// injectFault makes respond answer the calls that isAffected selects. The others succeed.
+func (service *service) injectFault(respond responder, isAffected func(Start) bool) {
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if isAffected(start) {
+			return respond(start)
+		}
+		return respondInASecond(start)
+	}
+}
+
+func buildModelAt(hosts ...string) *pb.Model {
+	model := &pb.Model{RetryTimeout: durationpb.New(10 * time.Minute)}
+	for _, host := range hosts {
+		model.Urls = append(model.Urls, "http://"+host+".invalid")
+	}
+	return model
+}
+
+func newServiceWithoutRuns(t *testing.T, workerCount int, slotCount int32) *service {
+	fixture := newFixture(t)
+	for index := range workerCount {
+		fixture.addWorker(WorkerID(index+1), slotCount)
+	}
+	return &service{fixture: fixture, open: map[CallID]Start{}, respond: respondInASecond}
+}
+
+// addColdRun leaves the admission controllers in their initial state.
+func (service *service) addColdRun(agentCount, spacing int32, model *pb.Model) *Run {
+	spec, board := buildRow(agentCount, spacing, model)
+	run := service.AddRun(&pb.Run{Uid: uint64(len(service.runs) + 1), Spec: spec})
+	run.Load(board)
+	run.Start()
+	return run
+}
+
+func TestARunKeepsItsRateBesideOneWhoseBackendIsBroken(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for name, respond := range map[string]responder{
+		"refuses connections": buildFailure(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE),
+		"drops packets":       buildFailure(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
+		"hangs":               buildFailure(time.Minute, pb.Outcome_OUTCOME_FAILED),
+		"fails":               buildFailure(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
+		"fails slowly":        buildFailure(time.Second, pb.Outcome_OUTCOME_FAILED),
+		"rejects slowly":      buildFailure(time.Second, pb.Outcome_OUTCOME_REJECTED),
+	} {
+		// At a spacing of 1 all agents are neighbors, so slots are free at the end of each step.
+		for _, spacing := range []int32{1, 1000} {
+			for _, wasHealthy := range []bool{false, true} {
+				service := newServiceWithoutRuns(t, 20, 2)
+				service.addColdRun(100, spacing, buildModelAt("a"))
+				service.serveCalls(time.Minute)
+				expectedCount := service.serveCalls(5 * time.Minute)
+				service.addColdRun(100, 1000, buildModelAt("b"))
+				if wasHealthy {
+					service.serveCalls(time.Minute)
+				}
+				service.injectFault(respond, func(start Start) bool { return start.Run == 2 })
+				if wasHealthy {
+					service.serveCalls(defaultTimeout + 10*time.Second) // Calls in flight keep their slots.
+				}
+				assert.Greater(t, service.serveCalls(5*time.Minute), expectedCount*95/100,
+					"%s, spacing %d, wasHealthy %v", name, spacing, wasHealthy)
+			}
+		}
+	}
+}
+
+func TestAWorkerThatCannotReachOneEndpointServesTheOther(t *testing.T) {
+	service := newServiceWithoutRuns(t, 2, 8)
+	service.addColdRun(100, 1000, buildModelAt("a"))
+	service.addColdRun(100, 1000, buildModelAt("b"))
+	service.injectFault(buildFailure(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE),
+		func(start Start) bool { return uint64(start.Run) == uint64(start.Worker) })
+	service.serveCalls(20 * time.Second)
+	require.Greater(t, service.serveCalls(100*time.Second), 16*95)
+}
+
+func TestAWorkerThatFailsAtSeveralEndpointsIsSuspendedAtAll(t *testing.T) {
+	service := newServiceWithoutRuns(t, 40, 1)
+	service.addColdRun(100, 1000, buildModelAt("a", "b", "c", "d", "e", "f", "g", "h"))
+	service.injectFault(buildFailure(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
+		func(start Start) bool { return start.Worker == 1 })
+	service.serveCalls(2 * time.Minute)
+	require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_UNREACHABLE], 5)
+}
+
+func TestSlowAgentsThatShareAWorkerOrAnEndpointAreNotRepeated(t *testing.T) {
+	for _, model := range []*pb.Model{buildModelAt("a"), buildModelAt("a", "b", "c", "d")} {
+		service := newServiceWithoutRuns(t, 4, 8)
+		service.addRun(32, 1, model)
+		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+			if start.Agent%4 == 0 {
+				return 18 * time.Second, &pb.CallReport{}
+			}
+			return 300 * time.Millisecond, &pb.CallReport{}
+		}
+		assert.GreaterOrEqual(t, service.serveCalls(91*time.Second), 5*32)
+		assert.Zero(t, service.counts[pb.Outcome_OUTCOME_CANCELED], model.Urls)
+	}
+}
+
+func TestOneAgentsFailuresDoNotSlowTheOthers(t *testing.T) {
+	for name, respond := range map[string]responder{
+		"503": buildRejection(0), "Retry-After: 2": buildRejection(2 * time.Second),
+		"Retry-After: 86400": buildRejection(24 * time.Hour),
+		"500":                buildFailure(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
+	} {
+		service := newServiceWithoutRuns(t, 20, 1)
+		service.addColdRun(20, 1<<15, buildModelAt("a"))
+		service.injectFault(respond, func(start Start) bool { return start.Agent == 7 && start.Step > 10 })
+		service.serveCalls(8 * time.Second)
+		assert.Greater(t, service.serveCalls(50*time.Second), 19*50*95/100, name)
+	}
+}
+
+func TestAStepThatAloneIsRejectedPausesTheRunAfterTheRetryTimeout(t *testing.T) {
+	for _, spacing := range []int32{1, 1000} {
+		for _, agents := range [][2]world.AgentIndex{{0, 0}, {19, 19}, {5, 10}} {
+			isAffected := func(agent world.AgentIndex) bool { return agents[0] <= agent && agent <= agents[1] }
+			service := newServiceWithoutRuns(t, 4, 8)
+			run := service.addColdRun(20, spacing, buildModelAt("a"))
+			service.injectFault(buildRejection(0), func(start Start) bool { return isAffected(start.Agent) })
+			for pauseCount := range 2 {
+				service.serveCalls(9 * time.Minute)
+				require.Len(t, service.Pauses, pauseCount)
+				assert.Equal(t, "dependencies", run.GetBottleneck(service.now).String())
+				service.serveCalls(3 * time.Minute)
+				require.Len(t, service.Pauses, pauseCount+1, "spacing %d, agents %v", spacing, agents)
+				assert.True(t, isAffected(service.Pauses[pauseCount].Step.Agent))
+				assert.Contains(t, service.Pauses[pauseCount].Cause, "although the service answered other steps")
+				run.Resume()
+			}
+		}
+	}
+}
+
+func TestAnOutageIsNotAttributedToAStep(t *testing.T) {
+	for _, agentCount := range []int32{1, 2, 3, 20, 40} {
+		for _, spacing := range []int32{1, 100, 1000} {
+			service := newServiceWithoutRuns(t, 4, 8)
+			run := service.addColdRun(agentCount, spacing, buildModelAt("a"))
+			service.serveCalls(20 * time.Second)
+			service.respond = buildRejection(0)
+			service.serveCalls(11 * time.Minute)
+			require.Empty(t, service.Pauses, "%d agents, spacing %d", agentCount, spacing)
+			assert.Equal(t, "backend", run.GetBottleneck(service.now).String())
+		}
+	}
+}
+
+func TestResumeEndsTheRetryAfterOfAStep(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, nil)
+	_, report := rejectCall(time.Hour)
+	fixture.sendReport(fixture.takeOneStart(0), report)
+	run.Pause()
+	fixture.takeStarts(time.Minute)
+	run.Resume()
+	fixture.sendReport(fixture.takeOneStart(time.Second), report)
+	require.Empty(t, fixture.takeStarts(time.Hour-time.Second), "the first timer must not end the second delay")
+	fixture.takeOneStart(2 * time.Second)
+}
+
+func TestARetryAfterDoesNotRetainARemovedRun(t *testing.T) {
+	fixture := newFixture(t, 1)
+	board := func() weak.Pointer[scoreboard.Scoreboard] {
+		run := fixture.addIsolatedAgents(1, nil)
+		_, report := rejectCall(24 * time.Hour)
+		fixture.sendReport(fixture.takeOneStart(0), report)
+		fixture.RemoveRun(run)
+		return weak.Make(run.board)
+	}()
+	runtime.GC()
+	require.True(t, board.Value() == nil) //nolint:testifylint // Nil would print the whole scoreboard.
+	require.Empty(t, fixture.takeStarts(25*time.Hour))
+}
