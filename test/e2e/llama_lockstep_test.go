@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -49,10 +50,12 @@ func startRequestRecorder(b *testing.B, serverURL string) *requestRecorder {
 	return recorder
 }
 
+var promptStepPattern = regexp.MustCompile(`It is step (\d+)`)
+
 func (recorder *requestRecorder) addRequest(header http.Header, body []byte) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	step, _ := strconv.Atoi(header.Get("Outstep-Step")) // replayInLockstep fails if a step is missing
+	step, _ := strconv.Atoi(string(promptStepPattern.FindSubmatch(body)[1]))
 	if recorder.bodies[step] == nil {
 		recorder.bodies[step] = map[string][]byte{}
 	}
