@@ -30,15 +30,3 @@ func (rules Rules) CheckPath(position Position, period *IdlePeriod) error {
 	}
 	return nil
 }
-
-// The coordinator and each standby hold the latest path of every agent in memory. Each agent has an equal share of
-// the limit, so that whether a path fits does not depend on the order of calls.
-const (
-	maxPathBytesPerRun   = 2 << 30
-	minPathBytesPerAgent = 1 << 10
-)
-
-// GetMaxPathBytes returns the inclusive limit of one Path, up to the last step of a run with agentCount agents.
-func GetMaxPathBytes(agentCount int) int {
-	return max(maxPathBytesPerRun/max(agentCount, 1), minPathBytesPerAgent)
-}

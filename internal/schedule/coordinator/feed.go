@@ -243,6 +243,9 @@ func (core *Core) observeNewProgress() {
 func (core *Core) observeProgress(run *activeRun) {
 	lowestClock := run.schedule.GetLowestSavedClock()
 	run.load.values.releaseReplaced(lowestClock)
+	if err := run.load.values.checkPathHorizon(lowestClock); err != nil {
+		core.restartCause = fmt.Errorf("run %q: %w", run.description.GetName(), err)
+	}
 	progress := run.load.sumProgress()
 	run.schedule.SetProgress(progress)
 	core.updateStandby(run, progress)

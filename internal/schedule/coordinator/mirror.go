@@ -79,9 +79,14 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	if mismatch != "" {
 		return fmt.Errorf("%w: shard %d %s", ErrAbsent, shard, mismatch)
 	}
-	if view.progress = progress; mirror.board != nil {
-		mirror.board.TrimHistories()
-		mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
+	view.progress = progress
+	if mirror.board == nil {
+		return nil
+	}
+	mirror.board.TrimHistories()
+	mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
+	if err := mirror.values.checkPathHorizon(mirror.board.GetLowestSavedClock()); err != nil {
+		return fmt.Errorf("%w: %w", ErrAbsent, err)
 	}
 	return nil
 }

@@ -39,6 +39,8 @@ type spanCursor struct {
 	period   world.IdlePeriod
 	// savedPosition is the position at agentValues.clock, while that is within the period.
 	savedPosition world.Position
+	// pathBytes is what the period has taken from the path budget.
+	pathBytes int32
 }
 
 func (cursor *spanCursor) advanceTo(step world.Step) {

@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"slices"
+	"math"
 
 	"outstep/internal/world"
 )
@@ -24,12 +24,13 @@ func (budget *byteBudget) admit(value *world.Value) {
 	*budget -= byteBudget(len(value.Bytes))
 }
 
-type valueBudgets struct{ public, private byteBudget }
+type valueBudgets struct{ public, private, path byteBudget }
 
-var totalValueBudgets = valueBudgets{publicByteBudget, privateByteBudget}
+var totalValueBudgets = valueBudgets{publicByteBudget, privateByteBudget, pathByteBudget}
 
 func (budgets valueBudgets) divide(count int) valueBudgets {
-	return valueBudgets{budgets.public / byteBudget(count), budgets.private / byteBudget(count)}
+	divisor := byteBudget(count)
+	return valueBudgets{budgets.public / divisor, budgets.private / divisor, budgets.path / divisor}
 }
 
 // valueTable holds each agent's clock and private value, and accounts for the public
@@ -40,8 +41,10 @@ type valueTable struct {
 	heldBytes valueBudgets
 	// lastStep is the run's. No retained path has a move past it.
 	firstStep, lastStep world.Step
-	agents              []agentValues
-	publics             publicTable
+	// pathHorizon is the last step up to which every path is complete. It never rises.
+	pathHorizon world.Step
+	agents      []agentValues
+	publics     publicTable
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.
 	cursors []spanCursor
 	// replacedBytes[s] is the size of the public values that were replaced at step
@@ -70,7 +73,7 @@ func newValueTable(budgets *valueBudgets, agentCount int, firstStep, lastStep wo
 		agents[agent].clock = firstStep - 1
 	}
 	return &valueTable{
-		budgets: budgets, firstStep: firstStep, lastStep: lastStep, agents: agents,
+		budgets: budgets, firstStep: firstStep, lastStep: lastStep, pathHorizon: math.MaxInt32, agents: agents,
 		replacedBytes: map[world.Step]byteBudget{}, releasedStep: firstStep, publics: make(publicTable, agentCount),
 	}
 }
@@ -79,6 +82,7 @@ func newValueTable(budgets *valueBudgets, agentCount int, firstStep, lastStep wo
 func (table *valueTable) moveToBudgets(shared *valueBudgets) {
 	shared.public -= table.heldBytes.public
 	shared.private -= table.heldBytes.private
+	shared.path -= table.heldBytes.path
 	table.budgets = shared
 }
 
@@ -101,8 +105,8 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 		if table.cursors == nil {
 			table.cursors = make([]spanCursor, len(table.agents))
 		}
-		table.truncatePath(saved)
-		table.cursors[saved.Agent] = spanCursor{saved.Step, saved.Position, saved.Idle, saved.Position}
+		pathBytes := table.admitPath(saved)
+		table.cursors[saved.Agent] = spanCursor{saved.Step, saved.Position, saved.Idle, saved.Position, pathBytes}
 	}
 	if saved.IdleStepCount > 0 && table.cursors != nil {
 		table.cursors[saved.Agent].savedPosition, _ = saved.Idle.Path.Follow(saved.Position, saved.IdleStepCount-1)
@@ -124,19 +128,8 @@ func (table *valueTable) addStep(saved *SavedStep) world.State {
 	}
 	table.heldBytes.public += previous.public - table.budgets.public
 	table.heldBytes.private += previous.private - table.budgets.private
+	table.heldBytes.path += previous.path - table.budgets.path
 	return world.State{Position: saved.Position, Public: values.public}
-}
-
-// truncatePath frees the moves past lastStep. The cursor and the scoreboard share the others.
-func (table *valueTable) truncatePath(saved *SavedStep) {
-	const minMoveBytes = 2
-	path, moveCount := saved.Idle.Path, table.lastStep-saved.Step
-	if len(path) <= minMoveBytes*int(moveCount) {
-		return
-	}
-	if _, unused := path.Follow(saved.Position, moveCount); len(unused) > 0 {
-		saved.Idle.Path = slices.Clone(path[:len(path)-len(unused)])
-	}
 }
 
 func (table *valueTable) releaseReplaced(lowestClock world.Step) {
@@ -156,4 +149,5 @@ func (table *valueTable) releaseReplaced(lowestClock world.Step) {
 func (table *valueTable) releaseAll() {
 	table.budgets.public += table.heldBytes.public
 	table.budgets.private += table.heldBytes.private
+	table.budgets.path += table.heldBytes.path
 }

@@ -74,7 +74,6 @@ type Result struct {
 // Caller calls the model of one run. It is safe for concurrent use.
 type Caller struct {
 	rules          world.Rules
-	pathLimit      pathLimit
 	timeout        time.Duration
 	stubParameters string
 	budget         map[string]float64
@@ -104,7 +103,6 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 	}
 	caller := &Caller{
 		rules:          spec.GetRules(),
-		pathLimit:      pathLimit{world.GetMaxPathBytes(int(spec.GetAgentCount())), world.Step(spec.GetSteps())},
 		timeout:        settings.GetTimeout().AsDuration(),
 		stubParameters: settings.GetStub(),
 		budget:         settings.GetBudget(),
@@ -199,8 +197,7 @@ func (caller *Caller) callService(
 	return result, nil
 }
 
-// parseResponse is ParseResponse with the limits of the run. It refuses
-// and drops any amount that would lower a total with a budget.
+// parseResponse is ParseResponse, but also refuses and drops any amount that would lower a total with a budget.
 func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (result Result, err error) {
 	if len(body) < minLargeResponseBytes {
 		result, err = ParseResponse(body, caller.rules, attempt.Request)
@@ -212,9 +209,6 @@ func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (result Resul
 				result, err = ParseResponse(body, caller.rules, attempt.Request)
 			}
 		})
-	}
-	if err == nil {
-		err = caller.pathLimit.checkPath(&result.Idle)
 	}
 	result.Usage = slices.DeleteFunc(result.Usage, func(usage world.Usage) bool {
 		isRefused := usage.Amount < 0 && caller.budget[usage.Name] > 0

@@ -2,7 +2,6 @@ package model
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -65,7 +64,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 			result, err = ParseResponse(response, caller.rules, attempt.Request)
 		}
 	})
-	if err := cmp.Or(err, caller.pathLimit.checkPath(&result.Idle)); err != nil {
+	if err != nil {
 		return Result{}, classifyCompletionError(target, received, usage, err)
 	}
 	result.Usage = usage

@@ -110,25 +110,3 @@ func parseMove(entry jsontext.Value, rules world.Rules, from world.Position) (wo
 	}
 	return validateMove(rules, from, x, y)
 }
-
-// pathLimit bounds the moves of a path up to lastStep. No coordinator holds the later ones.
-type pathLimit struct {
-	maxBytes int
-	lastStep world.Step
-}
-
-func (limit pathLimit) checkPath(period *world.IdlePeriod) error {
-	if len(period.Path) <= limit.maxBytes {
-		return nil
-	}
-	remaining := period.Path
-	for moveCount := range limit.lastStep - period.SourceStep {
-		_, remaining = remaining.Follow(world.Position{}, 1)
-		if len(period.Path)-len(remaining) > limit.maxBytes {
-			return fmt.Errorf("idle.path: only the first %d moves fit in the %d bytes that each agent of this run has "+
-				"for its path; declare a shorter period, or with kind openai lower max_idle_steps",
-				moveCount, limit.maxBytes)
-		}
-	}
-	return nil
-}

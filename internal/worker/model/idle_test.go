@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -116,17 +115,11 @@ func TestParseResponse_AcceptsExactlyTheLegalPathsAndRecordsKeepThem(t *testing.
 	})
 }
 
-func TestCall_RefusesAPathBeyondTheAgentsShareOfTheRunsLimit(t *testing.T) {
-	address := startFixedService(t, 200, `{"idle":{"steps":9999,"path":[`+strings.Repeat("[200,2],", 1999)+`[200,2]]}}`)
-	callWith := func(agentCount, remainingStepCount int32) error {
-		spec := newTestSpec(address)
-		spec.AgentCount, spec.Steps = agentCount, int32(newTestAttempt().Request.Step)+remainingStepCount
-		_, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
-		return err
-	}
-	require.NoError(t, callWith(500_000, 5000))
-	require.NoError(t, callWith(1_000_000, 1073), "moves past the last step take no memory")
-	require.NoError(t, callWith(world.MaxAgentCount, 512))
-	failure := requireOutcome(t, callWith(1_000_000, 1074), pb.Outcome_OUTCOME_INVALID)
-	require.Contains(t, failure.Message, "idle.path: only the first 1073 moves fit")
+func TestCall_AcceptsTheLongestPathInTheLargestTown(t *testing.T) {
+	path := strings.Repeat("[200,2],", world.MaxIdleSteps-1) + "[200,2]"
+	spec := newTestSpec(startFixedService(t, 200, `{"idle":{"steps":100000,"path":[`+path+`]}}`))
+	spec.AgentCount, spec.Steps = world.MaxAgentCount, 2*world.MaxIdleSteps
+	result, err := newTestCaller(t, spec, nil).Call(t.Context(), newTestAttempt())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(result.Idle.Path), 2*world.MaxIdleSteps)
 }

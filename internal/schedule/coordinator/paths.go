@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"outstep/internal/world"
+)
+
+// One path takes up to 1 MB, and every agent may have one. A path that exceeds the remaining budget is therefore held
+// only as a prefix. The saved record has all of it, and a load reads the moves from the agent's clock on, so the run is
+// loaded again before a prefix ends. That ends the Core, as an extension does (submission.go), and repeats no call.
+//
+// Invariant: no step above pathHorizon is derived. One Decide derives steps up to MaxSkew above the lowest saved clock,
+// which can then rise by as much, and one more Decide follows the restart's cause. The margin covers both.
+
+const (
+	pathByteBudget = 2 << 30
+	pathMargin     = 2*world.MaxSkew + 1
+	// prefixMoveCount allows about 500 steps between two loads, for at most 6.4 KB an agent.
+	prefixMoveCount = pathMargin + 512
+)
+
+// admitPath charges the budget for the path that saved declares, in place of the agent's previous one,
+// and returns the charge. The cursor and the scoreboard share the moves that it leaves in saved.
+func (table *valueTable) admitPath(saved *SavedStep) int32 {
+	table.budgets.path += byteBudget(table.cursors[saved.Agent].pathBytes)
+	truncatePath(&saved.Idle.Path, table.lastStep-saved.Step)
+	if len(saved.Idle.Path) > int(table.budgets.path) {
+		isTruncated := truncatePath(&saved.Idle.Path, prefixMoveCount)
+		if isTruncated {
+			table.pathHorizon = min(table.pathHorizon, saved.Step+prefixMoveCount)
+		}
+	}
+	table.budgets.path -= byteBudget(len(saved.Idle.Path))
+	return int32(len(saved.Idle.Path))
+}
+
+// truncatePath frees the moves after the first moveCount, and reports whether there were any.
+func truncatePath(path *world.Path, moveCount world.Step) bool {
+	const minMoveBytes = 2
+	if len(*path) <= minMoveBytes*int(moveCount) {
+		return false
+	}
+	_, unused := path.Follow(world.Position{}, moveCount)
+	if len(unused) > 0 {
+		*path = slices.Clone((*path)[:len(*path)-len(unused)])
+	}
+	return len(unused) > 0
+}
+
+// checkPathHorizon returns an error once the table must be replaced by that of a new load.
+func (table *valueTable) checkPathHorizon(lowestClock world.Step) error {
+	if lowestClock+pathMargin <= table.pathHorizon {
+		return nil
+	}
+	return fmt.Errorf("the idle paths after step %d exceeded their memory budget, and must be read again",
+		table.pathHorizon)
+}
