@@ -27,7 +27,10 @@ const (
 	maxAssumedCost = 10_000
 	// A total with fractions, such as dollars, has no known scale. Its ceiling is this multiple of its highest cost.
 	fractionalCostMargin = 100
-	minTrialCalls        = 8
+	// After n calls of equal cost, in any unit, the cost is assumed to rise at most costIncreaseScale/n times within
+	// one latency, or minCostIncrease times. So a budget that pays for under 5,600 such calls never relies on that.
+	costIncreaseScale, minCostIncrease = 1e6, 10
+	minTrialCalls                      = 8
 	// A budget whose name no response has reported allows minTrialCalls to maxTrialCalls responses,
 	// which are assumed to cost at least typicalCost, an ordinary prompt in tokens.
 	maxTrialCalls = 256
@@ -103,26 +106,26 @@ func (ledger *Ledger) findBlockingBudget(inFlightCount int) (pb.Spending, budget
 }
 
 func (ledger *Ledger) getBudgetState(spending pb.Spending, inFlightCount int64) budgetState {
+	unreportedCount := float64(spending.Sample.GetUnreportedCount())
 	switch {
 	case spending.IsExhausted():
 		return budgetExhausted
 	case spending.Limit <= 0 || spending.Name == pb.CallsUsage:
 		return budgetAvailable
+	case spending.MaxCost > 0 &&
+		spending.IsExhaustedAt(spending.EstimateTotal()+spending.MaxCost*unreportedCount):
+		return budgetUnreported
 	case !spending.IsReported:
 		return ledger.getTrialState(spending)
+	case spending.MaxCost > 0:
+		return budgetAvailable
 	}
-	total := spending.EstimateTotal()
-	unreportedCount := spending.Sample.GetUnreportedCount()
-	if spending.MaxCost == 0 {
-		total += ledger.computeMargin(spending, inFlightCount)
-		if unreportedCount < minTrialCalls { // A few free steps may be slow by chance.
-			unreportedCount = 0
-		}
-	}
+	total := spending.EstimateTotal() + ledger.computeMargin(spending, inFlightCount)
 	switch {
 	case spending.IsExhaustedAt(total):
 		return budgetUncertain
-	case spending.IsExhaustedAt(total + spending.GetUnknownCost()*float64(unreportedCount)):
+	case unreportedCount >= minTrialCalls && // A few free steps may be slow by chance.
+		spending.IsExhaustedAt(total+spending.GetUnknownCost()*unreportedCount):
 		return budgetUnreported
 	default:
 		return budgetAvailable
@@ -140,7 +143,7 @@ func (ledger *Ledger) computeMargin(spending pb.Spending, inFlightCount int64) f
 		exemptCount = max(exemptCount, ledger.consecutiveTimeoutCount)
 	}
 	if inFlightCount >= exemptCount {
-		inFlightCost = max(inFlightCost, ledger.getCostCeiling(spending.Sample.GetHighestCost()))
+		inFlightCost = max(inFlightCost, ledger.getCostCeiling(spending, inFlightCost))
 	}
 	margin := (inFlightCost - meanCost) * float64(inFlightCount)
 	// Once there is a mean, it alone prices the failed calls, so that pb.Run.CheckBudgets agrees with a pause.
@@ -154,11 +157,17 @@ func (ledger *Ledger) computeMargin(spending pb.Spending, inFlightCount int64) f
 }
 
 // getCostCeiling returns a cost that a call is assumed not to exceed unless highestCost, the highest so far, does.
-func (ledger *Ledger) getCostCeiling(highestCost float64) float64 {
-	if highestCost != math.Trunc(highestCost) {
-		return min(maxAssumedCost, fractionalCostMargin*highestCost)
+func (ledger *Ledger) getCostCeiling(spending pb.Spending, highestCost float64) float64 {
+	ceiling := max(maxAssumedCost, float64(ledger.entry.Spec.Model.GetOpenai().GetMaxTokens()))
+	if reported := spending.Sample.GetHighestCost(); reported != math.Trunc(reported) {
+		ceiling = min(maxAssumedCost, fractionalCostMargin*highestCost)
 	}
-	return max(maxAssumedCost, float64(ledger.entry.Spec.Model.GetOpenai().GetMaxTokens()))
+	if spending.Total <= 0 {
+		return ceiling
+	}
+	// Free calls add nothing to steadyCallCount, and one expensive call cancels many cheap ones.
+	steadyCallCount := spending.Total / highestCost
+	return min(ceiling, highestCost*max(minCostIncrease, costIncreaseScale/steadyCallCount))
 }
 
 // getAssumedCost prices a call before any cost is known. It is low enough for minTrialCalls to start.
@@ -197,7 +206,7 @@ type Pause struct {
 	IsCausedByFailures bool
 }
 
-// DecidePause returns nil unless a budget blocks the run for good, and then the caller must pause the run.
+// DecidePause returns nil unless a budget blocks the run permanently, and then the caller must pause the run.
 // isSettled says that the run can make no further progress without a call.
 func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {
 	// A call in flight may yet be refunded or report the name, and the cause must include its cost.

@@ -2,9 +2,11 @@ package budget
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"pgregory.net/rapid"
@@ -94,6 +96,56 @@ func TestCheapCallsAdmitNoWindowOfExpensiveOnes(t *testing.T) {
 			require.GreaterOrEqual(t, total, test.limit)
 		})
 	}
+}
+
+func TestALongNightAdmitsNoWindowOfCallsThatWouldExceedASmallBudget(t *testing.T) {
+	for _, test := range []struct {
+		limit, cheap float64
+		cheapCount   int
+	}{{5000, 0, 50_000}, {5000, 1, 2500}, {5000, 1, 4500}, {50_000, 10, 4000}, {200_000, 10, 10_000}} {
+		spender := newSpender(256, &pb.Model{Budget: usageMap{"cost": test.limit}})
+		spender.saveSteps(test.cheapCount, usageMap{"cost": test.cheap})
+		spender.saveUntilPaused(t, usageMap{"cost": 1000})
+		require.Less(t, spender.progress.Usage["cost"], test.limit+minTrialCalls*1000, test)
+	}
+}
+
+// countLatencies spends the budget in rounds of concurrent calls, each of which costs getCost(round).
+func (spender *spender) countLatencies(getCost func(round int) float64) (roundCount int) {
+	for ; spender.startCalls() > 0; roundCount++ {
+		for spender.inFlightCount > 0 {
+			spender.endCall(&pb.CallReport{Usage: usageMap{"cost": getCost(roundCount)}})
+		}
+	}
+	return roundCount
+}
+
+func TestASteadyHistoryAdmitsManyCallsInAnyUnit(t *testing.T) {
+	for _, cost := range []float64{1.0 / 1024, 1, 8, 4096} {
+		spender := newSpender(800, &pb.Model{Budget: usageMap{"cost": 80_000 * cost}})
+		roundCount := spender.countLatencies(func(int) float64 { return cost })
+		t.Logf("cost %v: %d latencies", cost, roundCount)
+		assert.Less(t, roundCount, 250, "cost %v; 100 latencies suffice without a budget", cost)
+		assert.Equal(t, 80_000*cost, spender.progress.Usage["cost"])
+	}
+}
+
+func TestCostsThatGrowPassTheBudgetByFewCalls(t *testing.T) {
+	for _, growth := range []float64{1.01, 2, 10} {
+		spender, cost := newSpender(256, &pb.Model{Budget: usageMap{"cost": 1e6}}), 0.0
+		spender.countLatencies(func(round int) float64 {
+			cost = math.Round(min(maxAssumedCost, math.Pow(growth, float64(max(0, round-500)))))
+			return cost
+		})
+		require.Less(t, spender.progress.Usage["cost"], 1e6+minTrialCalls*cost, growth)
+	}
+}
+
+func TestAMaximumCostBoundsResponsesThatNeverReportTheName(t *testing.T) {
+	spender := newSpender(256, &pb.Model{Budget: usageMap{"tokens": 1e5}, MaxUsagePerCall: usageMap{"tokens": 1e4}})
+	callCount, cause := spender.saveUntilPaused(t, nil)
+	require.Equal(t, 10, callCount)
+	require.Contains(t, cause, "cannot be enforced")
 }
 
 func TestTheHighestCostOutlastsCheapCallsAndAFailover(t *testing.T) {

@@ -106,7 +106,8 @@ func (ledger *Ledger) selectCostSamples(names []string) {
 }
 
 // AddAbandonedUsage records the usage of a response for which the dispatcher no longer waits. If its worker
-// may save it all the same, the record has the usage too. So one such usage a step waits for ResolveAbandonedUsage.
+// may still save it, the record would add the usage again. So the first such usage of each step is deferred until
+// ResolveAbandonedUsage.
 func (ledger *Ledger) AddAbandonedUsage(step world.AgentStep, usage map[string]float64, mayBeSaved bool) {
 	if mayBeSaved && usage != nil && ledger.pendingUsage[step] == nil {
 		ledger.pendingUsage[step] = usage

@@ -64,7 +64,7 @@ func (run *Run) recordAbandonedResult(call *call) {
 	run.ledger.AddAbandonedUsage(call.AgentStep, call.usage, mayBeSaved)
 }
 
-// enforceBudgets pauses an unfinished run that a budget blocks for good.
+// enforceBudgets pauses an unfinished run that a budget blocks permanently.
 func (run *Run) enforceBudgets() {
 	// Without a call in flight or waiting, the remaining steps may all be idle.
 	if len(run.model.GetBudget()) == 0 || !run.isRunning() || run.getRemainingStepCount() == 0 ||
