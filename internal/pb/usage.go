@@ -26,7 +26,7 @@ func (report *CallReport) MayBeBilled() bool {
 	switch report.GetOutcome() {
 	case Outcome_OUTCOME_UNREACHABLE, Outcome_OUTCOME_REJECTED, Outcome_OUTCOME_INPUT_UNAVAILABLE:
 		return false
-	case Outcome_OUTCOME_CANCELED, Outcome_OUTCOME_FATAL:
+	case Outcome_OUTCOME_CANCELED, Outcome_OUTCOME_FATAL, Outcome_OUTCOME_INVALID:
 		return !report.GetUnbilled()
 	default:
 		return true

@@ -457,7 +457,7 @@ type CallReport struct {
 	Response []byte `protobuf:"bytes,5,opt,name=response,proto3" json:"response,omitempty"`
 	// What the response reported, whatever the outcome.
 	Usage map[string]float64 `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// With OUTCOME_CANCELED or OUTCOME_FATAL: the request was not sent, or the service refused to execute it.
+	// With OUTCOME_CANCELED, OUTCOME_FATAL or OUTCOME_INVALID: the request was not sent, or was not executed.
 	Unbilled bool `protobuf:"varint,7,opt,name=unbilled,proto3" json:"unbilled,omitempty"`
 	// With OUTCOME_SUCCEEDED: the response has an output, or changes public or private.
 	HasContent bool `protobuf:"varint,12,opt,name=has_content,json=hasContent,proto3" json:"has_content,omitempty"`
@@ -466,9 +466,11 @@ type CallReport struct {
 	// The status of a failed attempt's response, or 0.
 	HttpStatus int32 `protobuf:"varint,16,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
 	// The service's machine acknowledged no packet for several seconds.
-	IsPathLost    bool `protobuf:"varint,17,opt,name=is_path_lost,json=isPathLost,proto3" json:"is_path_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPathLost bool `protobuf:"varint,17,opt,name=is_path_lost,json=isPathLost,proto3" json:"is_path_lost,omitempty"`
+	// With OUTCOME_REJECTED: the error means either a limit per minute or a quota that only a payment restores.
+	MayBeQuotaExhausted bool `protobuf:"varint,18,opt,name=may_be_quota_exhausted,json=mayBeQuotaExhausted,proto3" json:"may_be_quota_exhausted,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CallReport) Reset() {
@@ -574,6 +576,13 @@ func (x *CallReport) GetHttpStatus() int32 {
 func (x *CallReport) GetIsPathLost() bool {
 	if x != nil {
 		return x.IsPathLost
+	}
+	return false
+}
+
+func (x *CallReport) GetMayBeQuotaExhausted() bool {
+	if x != nil {
+		return x.MayBeQuotaExhausted
 	}
 	return false
 }
@@ -863,7 +872,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x1b\n" +
-	"\turl_index\x18\b \x01(\x05R\burlIndex\"\xe8\x03\n" +
+	"\turl_index\x18\b \x01(\x05R\burlIndex\"\x9d\x04\n" +
 	"\n" +
 	"CallReport\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12-\n" +
@@ -880,7 +889,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\vhttp_status\x18\x10 \x01(\x05R\n" +
 	"httpStatus\x12 \n" +
 	"\fis_path_lost\x18\x11 \x01(\bR\n" +
-	"isPathLost\x1a8\n" +
+	"isPathLost\x123\n" +
+	"\x16may_be_quota_exhausted\x18\x12 \x01(\bR\x13mayBeQuotaExhausted\x1a8\n" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -213,7 +213,7 @@ func (task *task) buildReport(usage []world.Usage, err error) *pb.CallReport {
 	if failure, ok := errors.AsType[*model.Error](err); ok {
 		report.Outcome, report.Error, usage = failure.Outcome, failure.Message, failure.Usage
 		report.Unbilled, report.IsPathLost = failure.Unbilled, failure.IsPathLost
-		report.HttpStatus = int32(failure.Status)
+		report.HttpStatus, report.MayBeQuotaExhausted = int32(failure.Status), failure.MayBeQuotaExhausted
 		if failure.RetryAfter > 0 {
 			report.RetryAfter = durationpb.New(failure.RetryAfter)
 		}

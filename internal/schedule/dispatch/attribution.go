@@ -58,7 +58,7 @@ type pathOutcome struct {
 func (run *Run) observeSuccess(now time.Duration, call *call) {
 	call.endpoint.ResetPath(&call.worker.Worker)
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
-	run.retries.lastSuccessTime = now
+	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}
 	run.hasSucceeded[call.Agent] = true
 }
 

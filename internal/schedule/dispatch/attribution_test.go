@@ -176,6 +176,20 @@ func TestAnOutageIsNotAttributedToAStep(t *testing.T) {
 	}
 }
 
+func TestAnAmbiguousQuotaErrorPausesOnlyIfItOutlastsAMinute(t *testing.T) {
+	service, isExhausted := newServiceWithoutRuns(t, 4, 8), false
+	service.addColdRun(1000, 1000, buildModelAt("a"))
+	service.injectFault(func(Start) (time.Duration, *pb.CallReport) {
+		return time.Millisecond, &pb.CallReport{Outcome: pb.Outcome_OUTCOME_REJECTED, MayBeQuotaExhausted: true}
+	}, func(Start) bool { return isExhausted || service.now%time.Minute > 5*time.Second })
+	service.serveCalls(5*time.Minute + 5*time.Second)
+	require.Empty(t, service.Pauses)
+	isExhausted = true
+	service.serveCalls(80 * time.Second)
+	require.Len(t, service.Pauses, 1)
+	require.Contains(t, service.Pauses[0].Cause, "the quota seems exhausted")
+}
+
 func TestResumeEndsTheRetryAfterOfAStep(t *testing.T) {
 	fixture := newFixture(t, 1)
 	run := fixture.addIsolatedAgents(1, nil)

@@ -31,7 +31,7 @@ type retryState struct {
 	previousError string
 }
 
-// failureSeries counts a step's failures of one kind.
+// failureSeries counts failures of one kind.
 type failureSeries struct {
 	count     int
 	firstTime time.Duration
@@ -48,6 +48,10 @@ func (series *failureSeries) hasLasted(now, duration time.Duration) bool {
 	return series.count >= maxFailureCount && now-series.firstTime >= duration
 }
 
+func (series *failureSeries) formatSummary(now time.Duration, verb string) string {
+	return fmt.Sprintf("%d attempts %s in %s", series.count, verb, (now - series.firstTime).Round(time.Second))
+}
+
 // retryTable indexes the unsaved steps of a run that have failed.
 type retryTable struct {
 	// states holds each agentState.retry that is not nil.
@@ -60,6 +64,8 @@ type retryTable struct {
 	lastBilledFailure Pause
 	// lastSuccessTime is that of any call of the run.
 	lastSuccessTime time.Duration
+	// quotaErrors has the reports with MayBeQuotaExhausted since then.
+	quotaErrors failureSeries
 }
 
 func newRetryTable() retryTable {
@@ -74,7 +80,7 @@ func (table *retryTable) remove(agent world.AgentIndex, retry *retryState) {
 
 // resetFailures ends every backoff, and gives every step its full number of attempts again.
 func (table *retryTable) resetFailures() {
-	table.lastBilledFailure = Pause{}
+	table.lastBilledFailure, table.quotaErrors = Pause{}, failureSeries{}
 	for retry := range table.states {
 		*retry = retryState{
 			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
@@ -126,8 +132,8 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 	if report.MayBeBilled() {
 		run.retries.lastBilledFailure = pause
 	}
-	pauseRun := func(format string, arguments ...any) {
-		pause.Cause = fmt.Sprintf(format, arguments...) + ", the last with: " + report.GetError()
+	pauseRun := func(summary string) {
+		pause.Cause = summary + ", the last with: " + report.GetError()
 		run.requestPause(pause)
 	}
 	retryTimeout := run.model.GetRetryTimeout().AsDuration()
@@ -135,23 +141,28 @@ func (run *Run) countFailure(now time.Duration, failed *call, report *pb.CallRep
 	case pb.Outcome_OUTCOME_FAILED:
 		retry.billed.addFailure(now)
 		if retry.billed.hasLasted(now, retryTimeout) {
-			pauseRun("%d attempts failed in %s", retry.billed.count, (now - retry.billed.firstTime).Round(time.Second))
+			pauseRun(retry.billed.formatSummary(now, "failed"))
 		}
 	case pb.Outcome_OUTCOME_REJECTED:
+		if quotaErrors := &run.retries.quotaErrors; report.GetMayBeQuotaExhausted() {
+			quotaErrors.addFailure(now)
+			if quotaErrors.hasLasted(now, maxRateLimitDuration) && run.callCounts.running == 0 {
+				pauseRun("the quota seems exhausted: " + quotaErrors.formatSummary(now, "were rejected"))
+			}
+		}
 		// Other calls may use up a limit that a large request needs in full, so only the time without them counts.
 		if !isCausedByStep || run.retries.lastSuccessTime > retry.rejected.firstTime {
 			retry.rejected = failureSeries{}
 		}
 		retry.rejected.addFailure(now)
 		if retry.rejected.hasLasted(now, max(retryTimeout, maxRateLimitDuration)) {
-			pauseRun("%d attempts were rejected in %s although the service answered other steps",
-				retry.rejected.count, (now - retry.rejected.firstTime).Round(time.Second))
+			pauseRun(retry.rejected.formatSummary(now, "were rejected") + " although the service answered other steps")
 		}
 	case pb.Outcome_OUTCOME_INVALID:
 		retry.keyVariant, retry.previousError = uint64(failed.id), report.GetError()
 		retry.invalid.addFailure(now)
 		if retry.invalid.count >= maxInvalidCount {
-			pauseRun("%d invalid responses", retry.invalid.count)
+			pauseRun(fmt.Sprintf("%d invalid responses", retry.invalid.count))
 		}
 	case pb.Outcome_OUTCOME_FATAL:
 		run.requestPause(pause)

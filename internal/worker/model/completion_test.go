@@ -151,7 +151,7 @@ func TestCompletion_DecompressesWithinTheSizeLimit(t *testing.T) {
 	}
 	_, err := newCaller(200, formatCompletion(greeting, `"id":""`)).Call(t.Context(), newTestAttempt())
 	require.NoError(t, err)
-	_ = requireFailure(t, newCaller(429, `{"error":{"code":"insufficient_quota"}}`), pb.Outcome_OUTCOME_FATAL)
+	_ = requireFailure(t, newCaller(429, `{"error":{"code":"insufficient_balance"}}`), pb.Outcome_OUTCOME_FATAL)
 	oversized := requireFailure(t, newCaller(200, strings.Repeat(" ", maxResponseBytes+1)), pb.Outcome_OUTCOME_INVALID)
 	require.Contains(t, oversized.Message, "response exceeds")
 }

@@ -30,10 +30,12 @@ type Error struct {
 	Response []byte
 	// Usage is what the response reported.
 	Usage []world.Usage
-	// Unbilled marks an OUTCOME_CANCELED or OUTCOME_FATAL attempt that the service certainly did not execute.
+	// Unbilled marks a canceled, fatal or invalid attempt that the service certainly did not execute.
 	Unbilled bool
 	// IsPathLost is set if the service's machine stopped acknowledging packets.
 	IsPathLost bool
+	// MayBeQuotaExhausted is that of pb.CallReport.
+	MayBeQuotaExhausted bool
 }
 
 func (failure *Error) Error() string { return failure.Message }

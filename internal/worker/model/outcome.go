@@ -73,7 +73,9 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 	isQuotaExhausted := target.servesCompletions && received.status == http.StatusPaymentRequired
 	// A service of kind http may pass on its provider's error.
 	if apiError != nil {
-		isQuotaExhausted = isQuotaExhausted || apiError.IsQuotaExhausted
+		failure.MayBeQuotaExhausted = apiError.MayBeQuotaExhausted
+		isQuotaExhausted = isQuotaExhausted || apiError.IsQuotaExhausted ||
+			apiError.MayBeQuotaExhausted && failure.Outcome != pb.Outcome_OUTCOME_REJECTED
 		if target.servesCompletions {
 			serviceMessage = apiError.Message
 			if apiError.IsRepeatable && failure.Outcome == pb.Outcome_OUTCOME_FAILED {
@@ -83,6 +85,9 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 	}
 	if isQuotaExhausted {
 		failure.Outcome, failure.Unbilled = pb.Outcome_OUTCOME_FATAL, failure.Outcome != pb.Outcome_OUTCOME_FAILED
+	} else if received.status == http.StatusTooManyRequests && strings.Contains(serviceMessage, "Request too large") {
+		// The request alone exceeds a limit on tokens per minute, so no delay helps.
+		failure.Outcome, failure.Unbilled, failure.RetryAfter = pb.Outcome_OUTCOME_INVALID, true, 0
 	}
 	failure.Message = fmt.Sprintf("HTTP %d from %s: %s", received.status, target.name, serviceMessage)
 	failure.Message = strings.TrimSuffix(failure.Message, ": ")
@@ -100,7 +105,7 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 const largeRequestAdvice = "the request is too large for the service; raise its limit and resume, or keep the " +
 	"saved steps in a fork with a lower max_neighbors and `from: {run: ID, step: MIN_STEP}`: "
 
-var contextOverflowPattern = regexp.MustCompile(`(?i)context[ _](length|size|window)|prompt is too long`)
+var contextOverflowPattern = regexp.MustCompile(`(?i)context[ _](length|size|window)|prompt is too long|request too large`)
 
 func classifyStatus(status int) pb.Outcome {
 	switch status {

@@ -55,10 +55,11 @@ func TestCall_NegativeUsageCannotLowerATotalWithABudget(t *testing.T) {
 
 func TestCall_ExhaustedQuotaIsFatalForBothKinds(t *testing.T) {
 	for body, outcome := range map[string]pb.Outcome{
-		`{"message":"spent","type":"budget_exceeded","code":"429"}`:            pb.Outcome_OUTCOME_FATAL,
-		`{"message":"spent","code":"insufficient_quota"}`:                      pb.Outcome_OUTCOME_FATAL,
-		`{"code":"billing_hard_limit_reached"}`:                                pb.Outcome_OUTCOME_FATAL,
-		`{"message":"quota and budget exceeded","code":"rate_limit_exceeded"}`: pb.Outcome_OUTCOME_REJECTED,
+		`{"message":"spent","type":"budget_exceeded","code":"429"}`:                      pb.Outcome_OUTCOME_FATAL,
+		`{"message":"see https://platform.openai.com/docs","code":"insufficient_quota"}`: pb.Outcome_OUTCOME_FATAL,
+		`{"message":"no credit","code":"insufficient_quota"}`:                            pb.Outcome_OUTCOME_FATAL,
+		`{"code":"billing_hard_limit_reached"}`:                                          pb.Outcome_OUTCOME_FATAL,
+		`{"message":"quota and budget exceeded","code":"rate_limit_exceeded"}`:           pb.Outcome_OUTCOME_REJECTED,
 	} {
 		address := startFixedService(t, http.StatusTooManyRequests, `{"error":`+body+`}`)
 		for _, spec := range []*pb.RunSpec{newTestSpec(address), newCompletionSpec(address)} {
@@ -70,11 +71,33 @@ func TestCall_ExhaustedQuotaIsFatalForBothKinds(t *testing.T) {
 func TestCall_ExhaustedQuotaIsRecognizedInEveryEnvelope(t *testing.T) {
 	for _, body := range []string{
 		`{"error":"budget_exceeded"}`, `{"detail":"budget_exceeded"}`,
-		`{"detail":{"error":{"code":"insufficient_quota"}}}`,
-		`{"error":"Error code: 429 - {'code': 'insufficient_quota'}"}`,
+		`{"detail":{"error":{"code":"insufficient_balance"}}}`,
+		`{"error":"Error code: 429 - {'code': 'insufficient_balance'}"}`,
 	} {
 		spec := newTestSpec(startFixedService(t, http.StatusTooManyRequests, body))
 		_ = requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FATAL)
+	}
+}
+
+func TestCall_InsufficientQuotaMayBeALimitPerMinuteOnlyWithStatus429(t *testing.T) {
+	const body = `{"error":{"code":"insufficient_quota","message":"quota exceeded, check your plan and billing"}}`
+	address := startFixedService(t, http.StatusTooManyRequests, body)
+	for _, spec := range []*pb.RunSpec{newTestSpec(address), newCompletionSpec(address)} {
+		require.True(t, requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_REJECTED).MayBeQuotaExhausted)
+	}
+	spec := newTestSpec(startFixedService(t, http.StatusForbidden, body))
+	_ = requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FATAL)
+}
+
+func TestCall_ARequestAboveTheWholeTokenLimitIsInvalid(t *testing.T) {
+	for message, expected := range map[string]pb.Outcome{
+		"Request too large on tokens per min (TPM): Limit 3000, Requested 4000": pb.Outcome_OUTCOME_INVALID,
+		"Rate limit reached (TPM): Limit 3000, Used 2900, Requested 400":        pb.Outcome_OUTCOME_REJECTED,
+	} {
+		address := startFixedService(t, http.StatusTooManyRequests, `{"error":{"message":"`+message+`"}}`)
+		failure := requireFailure(t, newTestCaller(t, newCompletionSpec(address), nil), expected)
+		require.Equal(t, expected == pb.Outcome_OUTCOME_INVALID, strings.Contains(failure.Message, largeRequestAdvice))
+		require.False(t, failure.MayBeBilled())
 	}
 }
 

@@ -18,6 +18,9 @@ type APIError struct {
 	Status int
 	// IsQuotaExhausted distinguishes the 429 that only a payment ends from a rate limit.
 	IsQuotaExhausted bool
+	// MayBeQuotaExhausted marks insufficient_quota. OpenAI means an exhausted quota by it, and Alibaba,
+	// with the same message apart from its link, a limit per minute.
+	MayBeQuotaExhausted bool
 	// IsRepeatable marks an error that the same request would cause again, although its status may be 500.
 	IsRepeatable bool
 }
@@ -26,9 +29,11 @@ func (apiError *APIError) Error() string { return apiError.Message }
 
 var (
 	// quotaPattern matches codes and no prose, because messages about rate limits mention quotas too.
-	quotaPattern = regexp.MustCompile(`insufficient_(quota|balance|credit|fund)|budget_exceeded|` +
+	quotaPattern = regexp.MustCompile(`insufficient_(balance|credit|fund)|budget_exceeded|` +
 		`billing_(hard_limit|limit|not_active|error)|` +
 		`credit_balance_exhausted|spend_limit_exceeded|exceeded_current_quota|terminal_quota|payment_required`)
+	// paymentPattern matches the messages that make insufficient_quota unambiguous.
+	paymentPattern = regexp.MustCompile(`(?i)credit|balance|platform\.openai\.com`)
 	// llama.cpp answers 500 if it cannot parse what the model generated, or if the chat template refuses a role.
 	unparsedReplyPattern = regexp.MustCompile(`Failed to parse input|output that does not match the expected`)
 	systemRolePattern    = regexp.MustCompile(`(?i)\bsystem\b.{0,40}(not supported|not enabled|unsupported)|` +
@@ -86,7 +91,9 @@ func parseErrorFields(fields map[string]any) *APIError {
 		}
 	}
 	apiError.Message = cmp.Or(message, codeList)
-	apiError.IsQuotaExhausted = quotaPattern.MatchString(codeList + " " + message)
+	apiError.MayBeQuotaExhausted = strings.Contains(codeList+" "+message, "insufficient_quota")
+	apiError.IsQuotaExhausted = quotaPattern.MatchString(codeList+" "+message) ||
+		apiError.MayBeQuotaExhausted && paymentPattern.MatchString(message)
 	apiError.IsRepeatable = systemRolePattern.MatchString(message) || unparsedReplyPattern.MatchString(message)
 	return apiError
 }
