@@ -37,6 +37,10 @@ which have most of the bytes of large records, are written once.
 checksum. Checking the blocks below Pebble, and returning a plain I/O error, only changed the panic to `Release called on a BufferPool with
 in-use buffers`. So that rewriting is off, and the repair's own code also frees the values of deleted runs.
 
+**"A manual compaction ends."** On real processes, a repair hung in 3 of 4 runs with a damaged blob file and a damaged table. Pebble retried
+the table's automatic compaction about 30 times a second, and prefers that to the manual one for which the blob file's repair was waiting. That
+wait now ends as soon as any table is known to be damaged, and tables are repaired first.
+
 **"`IngestAndExcise` is atomic."** It is on the disk. But a new iterator can see the range excised before the ingested keys are published.
 Without a guard, two readers hit that within 0.05 s, and the missing record halted the store. A read that overlaps an ingestion now fails, and
 its client asks again.
@@ -72,6 +76,7 @@ retirement of the id, the three rules for a peer's pages, and the guard around a
 ## Limits
 
 - A block that no replica can read keeps all of them marked as corrupt, and no new replica can be built until its run is deleted or rewound.
+  If a compaction needs that block, its retries occupy up to one core, and the uncompacted tables eventually stall writes.
 - If a table with metadata or unfinished steps is damaged together with its copy, the replica needs a peer at the same index, or an intact one.
 - A store that cannot be opened supplies nothing to its peers.
 - Known damage is not stored. After a restart, a read or the next scrub finds it again.

@@ -87,7 +87,7 @@ func (f *checkpointFetcher) requestFetch(leader *peer, truncatedIndex uint64) {
 		return
 	}
 	if !f.sessions.isLiveVoter(f.source) || f.source.status.AppliedIndex < truncatedIndex ||
-		findMember(f.source.status.Configuration, f.self.raftID) == nil {
+		f.source.status.IsDamaged || findMember(f.source.status.Configuration, f.self.raftID) == nil {
 		f.source = leader
 	}
 	f.isFetching = true

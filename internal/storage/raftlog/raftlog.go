@@ -250,7 +250,7 @@ func (l *Log) startSegment() error {
 	// The last segment holds the current state, so it is never obsolete.
 	l.mutex.Lock()
 	obsolete := l.segments[:max(len(l.segments)-1, 0)]
-	isNeeded := func(segment *segment) bool { return segment.maxIndex > l.state.TruncatedIndex || segment.damage != nil }
+	isNeeded := func(s *segment) bool { return s.maxIndex > l.state.TruncatedIndex || s.damage != nil }
 	if index := slices.IndexFunc(obsolete, isNeeded); index >= 0 {
 		obsolete = obsolete[:index]
 	}

@@ -66,7 +66,9 @@ func (g *Group[M]) fetchEntry(
 func (g *Group[M]) loadTask(ctx context.Context, task *consensus.Task) error {
 	current := g.machines.current.Load()
 	for !current.isHalted() {
-		err := task.LoadEntries(func(low, high uint64) ([]*raftpb.Entry, error) { return g.readEntries(ctx, low, high) })
+		err := task.LoadEntries(func(low, high uint64) ([]*raftpb.Entry, error) {
+			return g.readEntries(ctx, low, high)
+		})
 		if !errors.Is(err, datadir.ErrCorrupt) {
 			return err
 		}

@@ -21,6 +21,7 @@ import (
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 )
 
 const (
@@ -67,6 +68,7 @@ func (c *storeCluster) waitForRepair(id uint64) {
 }
 
 func TestRepair_AllReplicasAreDamagedInDifferentPlaces(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, pattern := range []string{blobFiles, tableFiles, manifestFiles, logFiles, "NODE", "FORMAT"} {
 		t.Run(filepath.Base(pattern), func(t *testing.T) {
 			t.Parallel()
@@ -107,6 +109,7 @@ func TestRepair_DamagedLogsSupplyEachOthersEntries(t *testing.T) {
 
 // Only the leader and the damaged follower have the last step, so that follower must not elect the third node.
 func TestRepair_DamagedLastWriteIsNotForgotten(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	c.stop(3)
@@ -244,6 +247,7 @@ var repairSeedCount = flag.Uint64("repair-seeds", 1, "number of seeds of the bit
 
 // In each round, every node has a flip in its own third of a file, which it finds at a start or by a verification.
 func TestRepair_RandomFlipsOnAllReplicasDuringWrites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	patterns := []string{blobFiles, tableFiles, manifestFiles, logFiles, "NODE"}
 	for seed := range *repairSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

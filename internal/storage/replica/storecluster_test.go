@@ -175,7 +175,8 @@ func (c *storeCluster) requireIntact() {
 			local, isServing := host.GetHandle(0).GetStateMachine()
 			require.True(t, isServing && host.IsReady(), "node %d", id)
 			var actual []byte
-			require.NoError(t, local.Scan(1, store.ScanRequest{LastStep: c.stepCount - 1}, func(batch *pb.RecordBatch) error {
+			request := store.ScanRequest{LastStep: c.stepCount - 1}
+			require.NoError(t, local.Scan(1, request, func(batch *pb.RecordBatch) error {
 				actual = append(actual, batch.Records...)
 				return nil
 			}))

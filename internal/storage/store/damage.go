@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,6 +40,19 @@ func (set *damageSet) listPaths() []string {
 	return slices.Sorted(maps.Keys(set.causes))
 }
 
+// getCause returns nil unless a path with the suffix is damaged.
+func (set *damageSet) getCause(suffix string) error {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	lastPath := ""
+	for path := range set.causes {
+		if strings.HasSuffix(path, suffix) {
+			lastPath = max(lastPath, path)
+		}
+	}
+	return set.causes[lastPath]
+}
+
 func (set *damageSet) removePath(path string) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
@@ -56,13 +70,7 @@ func (store *Store) GetDamage() error {
 	if cause := store.getStopCause(); errors.Is(cause, statemachine.ErrHalted) {
 		return cause
 	}
-	set := &store.damage
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	if len(set.causes) == 0 {
-		return nil
-	}
-	return set.causes[slices.Max(slices.Collect(maps.Keys(set.causes)))]
+	return store.damage.getCause("")
 }
 
 // Halt ends Apply and every read, wait and subscription with statemachine.ErrHalted.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -67,7 +68,7 @@ func (store *Store) reclaimDisk(database *pebble.DB) error {
 	})
 	for ; err == nil && len(queue) > 0 && store.getStopCause() == nil; queue = queue[1:] {
 		for _, keys := range listKeyRanges(decodeTrailingUID(queue[0])) {
-			if err := compactRange(database, keys); err != nil {
+			if err := store.compactRange(database, keys); err != nil {
 				return err
 			}
 		}
@@ -81,7 +82,23 @@ func (store *Store) reclaimDisk(database *pebble.DB) error {
 	return err
 }
 
-// compactRange cannot be canceled: Pebble v2.1.7 panics if that happens while the compaction waits for its turn.
-func compactRange(database *pebble.DB, keys pebble.KeyRange) error {
-	return database.Compact(context.Background(), keys.Start, keys.End, false)
+// compactRange fails while a table is damaged: Pebble retries an automatic compaction of that table without end, and
+// runs no manual one meanwhile. The request is then abandoned, because Pebble v2.1.7 panics if it is canceled.
+func (store *Store) compactRange(database *pebble.DB, keys pebble.KeyRange) error {
+	const damagePollInterval = 100 * time.Millisecond
+	if damage := store.damage.getCause(tableSuffix); damage != nil {
+		return damage
+	}
+	result := make(chan error, 1)
+	go func() { result <- database.Compact(context.Background(), keys.Start, keys.End, false) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(damagePollInterval):
+			if damage := store.damage.getCause(tableSuffix); damage != nil {
+				return damage
+			}
+		}
+	}
 }

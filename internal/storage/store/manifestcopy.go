@@ -57,8 +57,9 @@ func (store *Store) reconcileManifest(path string) error {
 			err = errors.Join(err, store.restoreFile(file.path, file.content, merged, errors.New("invalid record")))
 		}
 	}
-	// Before the store is open, the rest may be a write that a crash has interrupted.
-	if len(merged) < len(copied) && store.isOpen.Load() && err == nil {
+	// After a crash, the copy may end within a record.
+	restored := slices.Concat(merged, original[min(len(merged), len(original)):])
+	if measureValidRecords(restored) < int64(len(copied)) && err == nil {
 		return store.reportDamage(path, fmt.Errorf("the record at offset %d is invalid in both copies", len(merged)))
 	}
 	return err

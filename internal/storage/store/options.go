@@ -76,7 +76,7 @@ func (store *Store) makeOptions() *pebble.Options {
 	options.Levels[0].BlockSize = 32 << 10
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		// This ratio disables Pebble's rewriting of blob files, which panics at any failed read. See rewriteSparseFiles.
+		// This ratio disables Pebble's blob file rewrites, which panic at any failed read. See rewriteSparseFiles.
 		return pebble.ValueSeparationPolicy{
 			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: math.MaxInt32, TargetGarbageRatio: 1,
 		}

@@ -70,5 +70,6 @@ func (store *Store) migrateFormat1() error {
 		return err
 	}
 	// This flushes the batch, and removes the replaced catalog entries with their credentials.
-	return compactRange(database, pebble.KeyRange{Start: []byte{prefixHeader}, End: []byte{prefixCatalog + 1}})
+	keys := pebble.KeyRange{Start: []byte{prefixHeader}, End: []byte{prefixCatalog + 1}}
+	return store.compactRange(database, keys)
 }

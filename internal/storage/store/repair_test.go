@@ -32,7 +32,8 @@ func drawLog(random *rand.Rand) (log []*pb.Command) {
 	var generations [3]uint64
 	for uid := range world.RunUID(3) {
 		generations[uid] = 1
-		log = append(log, makeCreate(uid, agentCount, 0, 1000), makePut(uid, uid.String(), pb.RunState_RUN_STATE_RUNNING),
+		log = append(log, makeCreate(uid, agentCount, 0, 1000),
+			makePut(uid, uid.String(), pb.RunState_RUN_STATE_RUNNING),
 			makeStage(uid, 0, slices.Repeat([]string{"agent"}, agentCount), makeSteps(agentCount, 0, 0, 1)...),
 			makeOpen(uid, 0, &pb.Generation{Id: 1}, 0))
 	}
@@ -156,7 +157,7 @@ func requireOnlyCorrectReads(t *testing.T, intact, damaged *Store) {
 	for uid := range world.RunUID(3) {
 		for _, request := range []ScanRequest{
 			{LastStep: 1000, AllowUnsaved: true, AsStored: true},
-			{LastStep: 1000, AllowUnsaved: true, OmitPublic: true, OmitPrivate: true, OmitOutput: true, OmitCosts: true},
+			{LastStep: 999, AllowUnsaved: true, OmitPublic: true, OmitPrivate: true, OmitOutput: true, OmitCosts: true},
 		} {
 			expected, expectedErr := scanRequest(intact, uid, request)
 			actual, err := scanRequest(damaged, uid, request)
@@ -266,7 +267,8 @@ func openReplicas(t *testing.T) (config Config, peer *Store) {
 }
 
 func compactAll(store *Store) error {
-	return errors.Join(store.Flush(), compactRange(store.database, pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}))
+	allKeys := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
+	return errors.Join(store.Flush(), store.compactRange(store.database, allKeys))
 }
 
 // requireRepair repeats the repair, since a background read that began before it may report the damage again.
@@ -370,15 +372,38 @@ func TestVerifyFiles_FindsAFlipThatTheBlockCacheHides(t *testing.T) {
 	}
 }
 
-func TestOpen_KeepsTheFilesOfAStoreWithoutAManifestMarker(t *testing.T) {
-	config, _ := openReplicas(t)
-	expected := listFiles(t, config, blobSuffix)
-	isMarker := func(name string) bool { return strings.HasPrefix(name, manifestMarkerPrefix) }
-	require.NoError(t, datadir.RemoveMatching(config.FS, config.Directory, isMarker))
-	store := openStore(t, config)
-	require.ErrorIs(t, store.GetDamage(), statemachine.ErrInvalid)
-	require.ErrorIs(t, tryCommands(store, nil), statemachine.ErrHalted)
-	require.Equal(t, expected, listFiles(t, config, blobSuffix))
+func TestOpen_KeepsTheFilesOfAStoreWithoutAUsableManifest(t *testing.T) {
+	for _, hasMarker := range []bool{false, true} {
+		config, _ := openReplicas(t)
+		expected := listFiles(t, config, blobSuffix)
+		if path := slices.Max(listFiles(t, config, manifestPrefix)); hasMarker {
+			flipBit(t, config.FS, path, 100)
+			flipBit(t, config.FS, path+datadir.CopySuffix, 100)
+		} else {
+			isMarker := func(name string) bool { return strings.HasPrefix(name, manifestMarkerPrefix) }
+			require.NoError(t, datadir.RemoveMatching(config.FS, config.Directory, isMarker))
+		}
+		store := openStore(t, config)
+		require.ErrorIs(t, store.GetDamage(), statemachine.ErrInvalid)
+		require.ErrorIs(t, tryCommands(store, nil), statemachine.ErrHalted)
+		require.Equal(t, expected, listFiles(t, config, blobSuffix))
+	}
+}
+
+func TestRepair_FollowsDamageThatACompactionFinds(t *testing.T) {
+	const offsetCount = 8
+	for index := range int64(offsetCount) {
+		config, peer := openReplicas(t)
+		path := slices.Max(listFiles(t, config, tableSuffix))
+		_ = config.FS.Remove(path + datadir.CopySuffix)
+		flipBit(t, config.FS, path, (getSize(config, path)-1)*index/(offsetCount-1))
+		store := openStore(t, config)
+		applyCommands(t, store, makeDrop(2))
+		applyCommands(t, peer, makeDrop(2))
+		require.ErrorIs(t, store.ReclaimDisk(), datadir.ErrCorrupt)
+		requireRepair(t, store, peer)
+		require.NoError(t, store.ReclaimDisk())
+	}
 }
 
 func TestRepair_NeverShowsAConcurrentReadAnEmptyRange(t *testing.T) {
@@ -444,4 +469,31 @@ func TestRepair_TakesExactlyItsOwnUnfinishedStepsFromAPeer(t *testing.T) {
 	repair.sources = listPeers(behind, ahead)
 	require.NoError(t, repair.replaceRange(makePrefixRange(prefixRecord)))
 	require.Equal(t, expected, readAllKeys(t, store))
+}
+
+// Pebble prefers an automatic compaction to a manual one, even if it fails every time.
+func TestRepair_DoesNotWaitBehindAFailingCompaction(t *testing.T) {
+	store, peer := openRun(t, makeStrictConfig(t)), openRun(t, makeStrictConfig(t))
+	require.NoError(t, store.Flush())
+	files, err := store.listLiveFiles(store.database)
+	require.NoError(t, errors.Join(err, store.Close()))
+	for _, file := range files {
+		if file.blobID != 0 || file.ranges[0].Start[0] == prefixSummary {
+			flipBit(t, store.config.FS, file.path, 10)
+		}
+	}
+	store = openStore(t, store.config)
+	for range 8 { // Each flush overlaps the damaged summaries.
+		key := appendRecordKey(nil, prefixSummary, testUID, world.AgentStep{Agent: testAgentCount + 1, Step: 1})
+		require.NoError(t, errors.Join(store.database.Delete(key, pebble.NoSync), store.Flush()))
+	}
+	require.ErrorIs(t, verifyStore(store), datadir.ErrCorrupt)
+	readOnlyRecords := func(request *pb.PageRequest) (*pb.Page, error) {
+		if request.GetStart()[0] == prefixSummary {
+			return nil, datadir.ErrCorrupt
+		}
+		return peer.ReadPage(request)
+	}
+	require.ErrorIs(t, store.Repair(t.Context(), []statemachine.PageReader{readOnlyRecords}), datadir.ErrCorrupt)
+	requireRepair(t, store, peer)
 }

@@ -60,7 +60,7 @@ func (s *salvager) rewriteValues(files ...*liveFile) (err error) {
 	}
 	for _, keys := range mergeRanges(tableRanges) {
 		if err == nil && s.ctx.Err() == nil {
-			err = compactRange(s.database, keys)
+			err = s.store.compactRange(s.database, keys)
 		}
 	}
 	return err
