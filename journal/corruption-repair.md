@@ -75,7 +75,7 @@ retirement of the id, the three rules for a peer's pages, and the guard around a
 
 ## Limits
 
-- A block that no replica can read keeps all of them marked as corrupt, and no new replica can be built until its run is deleted or rewound.
+- A block that no replica can read keeps all of them marked as corrupt, and no new replica can be built until its run is deleted.
   If a compaction needs that block, its retries occupy up to one core, and the uncompacted tables eventually stall writes.
 - If a table with metadata or unfinished steps is damaged together with its copy, the replica needs a peer at the same index, or an intact one.
 - A store that cannot be opened supplies nothing to its peers.
