@@ -33,7 +33,7 @@ type coordinatorDriver struct {
 	timerDeadline     time.Duration
 	idleDecisionCount int
 	// maxClockSum is the greatest result of sumClocks since the last event. It is bounded, so every loop is found.
-	maxClockSum int32
+	maxClockSum int64
 
 	unappliedCommandCount int
 
@@ -155,7 +155,7 @@ func (c *coordinatorDriver) decide() {
 
 func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 	if deadline <= c.now {
-		if sum := c.sumClocks(); sum > c.maxClockSum {
+		if sum := c.core.SumClocks(); sum > c.maxClockSum {
 			c.maxClockSum, c.idleDecisionCount = sum, 0
 		}
 		if c.idleDecisionCount++; c.idleDecisionCount > maxIdleDecisionCount {
@@ -166,17 +166,6 @@ func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 		c.timerDeadline = deadline
 		c.schedule(deadline-c.now, c.scheduleDecision)
 	}
-}
-
-// sumClocks includes derived steps.
-func (c *coordinatorDriver) sumClocks() (sum int32) {
-	for _, t := range c.towns {
-		liveMap, _ := c.core.GetLiveMap(t.uid, 0, len(t.ids)) // A run that is not loaded has no clocks.
-		for _, clock := range liveMap.GetClocks() {
-			sum += clock
-		}
-	}
-	return sum
 }
 
 func (c *coordinatorDriver) executeOutput(output *coordinator.Output) {

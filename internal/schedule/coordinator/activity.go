@@ -16,6 +16,20 @@ const maxBlockingSteps = 100
 // GetStatistics returns the current figures of the cluster.
 func (core *Core) GetStatistics() dispatch.Statistics { return core.dispatcher.GetStatistics() }
 
+// SumClocks returns the sum of all clocks of the loaded runs, including derived steps that are not saved yet.
+// It shows the progress of a decision that only derives idle steps, and so has no output.
+func (core *Core) SumClocks() (sum int64) {
+	for _, run := range core.runs {
+		if run.load.phase != phaseLoaded {
+			continue
+		}
+		for agent := range world.AgentIndex(len(run.load.ids)) {
+			sum += int64(run.schedule.GetClock(agent))
+		}
+	}
+	return sum
+}
+
 // GetActivity reports the soft state of the cluster and of one run.
 func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest) *pb.Activity {
 	cluster := core.dispatcher.GetStatistics()
