@@ -189,7 +189,8 @@ func (run *shardRun) acceptsOpening(shard int, open *pb.OpenRun) bool {
 		return int(listed.Shard) == shard && listed.Number > run.reopeningNumber
 	}
 	isNewNumber := open.Generation.ReopeningNumber > run.reopeningNumber
-	return open.Generation.Id != run.generation || isNewNumber && !slices.ContainsFunc(open.Generation.Reopenings, isLost)
+	return open.Generation.Id != run.generation ||
+		isNewNumber && !slices.ContainsFunc(open.Generation.Reopenings, isLost)
 }
 
 // appendRecords saves each record that begins at its agent's next step, and passes each of its steps to onSaved.

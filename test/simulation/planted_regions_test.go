@@ -28,7 +28,8 @@ var plantedRegionBugs = []struct{ name, file, original, replacement, testPackage
 		"coordinator", "TestRepeatedReleaseCausesNoSecondLookup",
 	},
 	{
-		"repeated release of a withheld step", "dispatch/step.go", ".IsReleased || run.isWithheld(agent)", ".IsReleased",
+		"repeated release of a withheld step", "dispatch/step.go",
+		".IsReleased || run.isWithheld(agent)", ".IsReleased",
 		"coordinator", "TestRepeatedReleaseCausesNoSecondLookup",
 	},
 }

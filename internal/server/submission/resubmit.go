@@ -39,7 +39,8 @@ func (submission *submission) updateRun(
 	}
 	var relaxedLimits []string
 	updated, err := submission.catalog.UpdateRun(ctx, world.RunUID(existing.GetUid()), func(entry *pb.Run) (err error) {
-		if relaxedLimits, err = applyResubmission(entry, progress, submission.header, agentsDigest); err != nil {
+		relaxedLimits, err = applyResubmission(entry, progress, submission.header, agentsDigest)
+		if err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
 		return nil
