@@ -66,7 +66,8 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 // has a free slot, so it would otherwise attract and delay the lowest steps.
 func (run *Run) countPathFailure(now time.Duration, call *call, report *pb.CallReport) {
 	worker, endpoint := call.worker, call.endpoint
-	if endpoint.GetCondition() == routing.ConditionDown && run.routes.HasHealthyRoute() {
+	if !call.state.isAttached() || run.paused || !run.routes.Contains(endpoint) ||
+		endpoint.GetCondition() == routing.ConditionDown && run.routes.HasHealthyRoute() {
 		return
 	}
 	// The endpoints of other runs are no evidence, since they may be in other networks.
@@ -88,8 +89,7 @@ func (run *Run) countPathFailure(now time.Duration, call *call, report *pb.CallR
 	}
 
 	// A step that has failed before is a likelier cause than the path, unless its request was not sent.
-	mayBeCausedByStep := report.GetOutcome() == pb.Outcome_OUTCOME_FAILED &&
-		(!call.state.isAttached() || run.agents[call.Agent].retry != nil)
+	mayBeCausedByStep := report.GetOutcome() == pb.Outcome_OUTCOME_FAILED && run.agents[call.Agent].retry != nil
 	switch recentTime := now - recentResponseAge; {
 	case report.GetIsPathLost() && endpoint.ResponseGap.StartTime > recentTime && workerSuccessTime < recentTime:
 		// Other workers reach the endpoint, and each further attempt would stall a step for seconds.

@@ -127,6 +127,22 @@ func TestSlowAgentsThatShareAWorkerOrAnEndpointAreNotRepeated(t *testing.T) {
 	}
 }
 
+func TestAgentsThatBecomeSlowOnOneWorkerCostOneRepeatedCall(t *testing.T) {
+	service, isSlow := newServiceWithoutRuns(t, 4, 8), map[world.AgentIndex]bool{}
+	service.addRun(32, 1, buildModelAt("a"))
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if start.Step == 5 && start.Worker == 1 {
+			isSlow[start.Agent] = true
+		}
+		if isSlow[start.Agent] {
+			return 18 * time.Second, &pb.CallReport{}
+		}
+		return 300 * time.Millisecond, &pb.CallReport{}
+	}
+	service.serveCalls(2 * time.Minute)
+	require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_CANCELED], 1)
+}
+
 func TestOneAgentsFailuresDoNotSlowTheOthers(t *testing.T) {
 	for name, respond := range map[string]responder{
 		"503": buildRejection(0), "Retry-After: 2": buildRejection(2 * time.Second),

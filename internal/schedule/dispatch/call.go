@@ -236,6 +236,8 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	}
 	if report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		call.worker.ResponseGap = routing.ResponseGap{StartTime: now}
+	} else if call.worker.BusySlotCount == 1 {
+		call.worker.ResponseGap.AbandonedCount = 0 // The gap begins again after the suspension.
 	}
 	run := call.run
 	if run != nil {

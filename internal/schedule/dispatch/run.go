@@ -55,6 +55,7 @@ type Run struct {
 	limiter         budget.RateLimiter
 
 	retries     retryTable
+	stallTrial  stallTrial
 	speculation speculation
 	reuse       reuseQueue
 	idleSaves   idleSaves
@@ -162,6 +163,7 @@ func (run *Run) SetModel(model *pb.Model) {
 func (run *Run) Pause() {
 	run.paused = true
 	run.speculation.cancelCalls()
+	run.routes.ResetPaths()
 }
 
 // Resume undoes a pause and resets the failure counts of every step.

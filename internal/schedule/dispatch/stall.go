@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"outstep/internal/schedule/routing"
+	"outstep/internal/world"
 )
 
 // A worker notices a lost network path by itself. It cannot tell a hung server or proxy from a slow call, but the
 // dispatcher can: slow calls are spread over all endpoints and workers, and are mixed with fast ones. So a call is
 // stalled only if its endpoint or worker has answered none of several calls, for longer than any recent
 // call took, while most endpoints or workers have no such call.
-// It is then canceled, and its step is repeated with the same idempotency key.
+// It is then canceled, and its step is repeated with the same idempotency key. The calls
+// may still be slow steps that share a worker, so the others follow only if the first repeat overtakes them.
 const (
 	healthCheckInterval       = 100 * time.Millisecond
 	maxHealthChecksPerLatency = 16
@@ -21,6 +23,28 @@ const (
 	// An endpoint may be this many times slower than the typical one, even before its first response.
 	maxSlowLatencyRatio = 6
 )
+
+// stallTrial is the latest step that was repeated to test whether a stall is real.
+type stallTrial struct {
+	world.AgentStep
+	gap       *routing.ResponseGap
+	startTime time.Duration
+}
+
+// admitRepeat reports whether a stalled call of the gap may be repeated, either as the trial or after it.
+func (run *Run) admitRepeat(now time.Duration, stalled *call, gap *routing.ResponseGap) bool {
+	switch trial := &run.stallTrial; {
+	case gap.IsStalled:
+	case trial.gap == nil || max(trial.gap.StartTime, gap.StartTime) > trial.startTime:
+		*trial = stallTrial{stalled.AgentStep, gap, now}
+		return true
+	default:
+		// The trial may hang as well, on a worker that has failed since.
+		gap.IsStalled = run.getNextStep(trial.Agent) > trial.Step
+		return gap.IsStalled || stalled.AgentStep == trial.AgentStep
+	}
+	return true
+}
 
 func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	var longestLatency time.Duration
@@ -50,19 +74,25 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 		// Rotation can put all such agents on one endpoint or worker, but does not select the agents of later probes.
 		isUnexplained := run.hasSucceeded[call.Agent] || now-call.startTime > defaultTimeout
 		isProbe := call.startTime > endpoint.ResponseGap.StartTime+minAge
-		if endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) &&
+		isEndpointStalled := endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) &&
 			(endpoint.ResponseGap.IsStalled || (isUnexplained || isProbe) && 2*endpointCount <= routeCount) &&
-			run.routes.HasHealthyRoute() {
-			endpoint.ResponseGap.IsStalled = true
-			endpoint.ResponseGap.AbandonedCount++
-			run.repeatCall(now, call)
-		} else if worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold) &&
-			(worker.ResponseGap.IsStalled || isUnexplained && areWorkersFew && !mayBeQueued) {
-			worker.ResponseGap.IsStalled = true
+			run.routes.HasHealthyRoute()
+		isWorkerStalled := worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold) &&
+			(worker.ResponseGap.IsStalled || isUnexplained && areWorkersFew && !mayBeQueued)
+		gap := &worker.ResponseGap
+		if isEndpointStalled {
+			gap = &endpoint.ResponseGap
+		}
+		isRepeated := (isEndpointStalled || isWorkerStalled) && run.admitRepeat(now, call, gap)
+		if !isRepeated {
+			continue
+		}
+		gap.AbandonedCount++
+		if !isEndpointStalled {
 			endpoints := run.routes.ListEndpointsFrom(&worker.Worker)
 			run.dispatcher.suspendPaths(worker, endpoints, now+getSuspensionAfter(threshold))
-			run.repeatCall(now, call)
 		}
+		run.repeatCall(now, call)
 	}
 }
 

@@ -82,6 +82,13 @@ func (endpoint *Endpoint) rejoinSharedPool() {
 	}
 }
 
+// ResetPaths forgets the failures of all paths. Each degraded endpoint of a paused run would slow the other runs.
+func (table *Table) ResetPaths() {
+	for _, route := range table.routes {
+		route.rejoinSharedPool()
+	}
+}
+
 // CanUseWorker reports whether worker, which may be nil, accepts tasks and has a healthy path to the endpoint.
 func (endpoint *Endpoint) CanUseWorker(worker *Worker) bool {
 	return worker.AcceptsTasks() && endpoint.IsReachableFrom(worker) && endpoint.paths[worker].isHealthy()
