@@ -92,7 +92,7 @@ func TestRearrangedFramesAreRefused(t *testing.T) {
 
 func TestOtherFilesAreRefusedWithTheirCause(t *testing.T) {
 	require.ErrorContains(t, checkBytes([]byte(`{"id":"ada","step":0,"x":1}`)), "not written by outstep backup")
-	require.ErrorContains(t, checkBytes([]byte(signature), []byte{2, 0, 0, 0}), "has format 2")
+	require.ErrorContains(t, checkBytes([]byte(signature), []byte{3, 0, 0, 0}), "has format 3")
 	require.ErrorContains(t, checkBytes(encodeFile(t, nil)), "no header")
 
 	errDisk := errors.New("input/output error")

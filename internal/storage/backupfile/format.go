@@ -17,7 +17,8 @@ import (
 const (
 	signature = "outstep backup\r\n"
 	// version covers the framing, the blocks and the encoding of world.Record.
-	version = 1
+	// Version 2 only adds settings, such as Model.MaxUsagePerCall, that an older reader would silently ignore.
+	version, minVersion = 2, 1
 
 	// TargetBlockBytes is the size at which a block should take no further id or record.
 	TargetBlockBytes = 1 << 20

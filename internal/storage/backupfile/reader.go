@@ -31,9 +31,10 @@ func NewReader(input io.Reader) (*Reader, error) {
 	if string(prefix[:len(signature)]) != signature {
 		return nil, NewInvalidError("the file was not written by outstep backup")
 	}
-	if fileVersion := binary.LittleEndian.Uint32(prefix[len(signature):]); fileVersion != version {
-		return nil, NewInvalidError("the file has format %d, but this version of outstep reads only format %d",
-			fileVersion, version)
+	fileVersion := binary.LittleEndian.Uint32(prefix[len(signature):])
+	if fileVersion < minVersion || fileVersion > version {
+		return nil, NewInvalidError("the file has format %d, but this version of outstep reads only formats %d to %d",
+			fileVersion, minVersion, version)
 	}
 	return reader, nil
 }
