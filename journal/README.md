@@ -24,6 +24,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 ## Models and spending
 
 - [admission-control](admission-control.md): finding each endpoint's capacity, rate limits and health.
+- [failure-attribution](failure-attribution.md): whether a step, a path or an endpoint causes a failure.
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
 - [cost-forecast](cost-forecast.md): extrapolating a pilot's usage when prompts grow.
 - [model-attempts](model-attempts.md): idempotency keys that follow the body, and which failures count as billed.

@@ -134,6 +134,32 @@ consecutive timeout exempts one call from the ceiling, unless all earlier calls 
 A paid response also used to cancel the charge for the earlier ones that lacked the name. A service that reported one call in four made 400 calls under a
 budget for 100, and now makes 100. The price is that a slow free step with content, and without `usage`, is charged the mean.
 
+### A steady history
+
+A fixed ceiling made a run at 1 credit a call, under a budget of 80,000, a hundred times slower. No rule without a unit fixes that alone.
+It could not distinguish 1 token a call under 5,000, where a call of 1,000 is likely, from 3,000 under 15 million, where one of 3 million is
+not. And a history of zeros has no scale at all. So the fixed ceiling stays as the prior, and the history lowers it in any unit:
+with n = total / highest cost, a call is assumed to cost at most max(10, 1,000,000 / n) times the highest so far.
+
+Free calls do not raise n, and one expensive call lowers it. A budget for under 5,600 cheap calls never gets more than 8 calls at once
+from this rule, however long the night is. Rejected on paper: allowing one call in flight for every k calls so far. A long night
+then admits a full window under any budget.
+
+Latencies to spend a budget for 80,000 equal calls on 800 slots, where 100 is the minimum (`TestASteadyHistoryAdmitsManyCallsInAnyUnit`):
+
+| Cost of a call | Fixed ceiling | Now |
+| --- | --- | --- |
+| 1/1024 | 554 | 158 |
+| 1 | 10,000 | 217 |
+| 8 | 3,782 | 191 |
+| 4,096 | 109 | 109 |
+
+The six totals in the previous table are unchanged. The price is a rise that is both late and large. After 25,000 calls of 1, the assumed
+rise is 40 times, so 256 calls of 1,000 can start together under a budget of 100,000. Until then that run equals the one in credits.
+
+The review also found that a declared maximum was not charged before the first response with the budget's name. A service that never
+reported it made 200 calls under a budget for 10.
+
 ## What the property test found
 
 `TestCountsAndBudgetsMatchWhatTheModelReceives` delays every message and save, and keeps deposed coordinators running.

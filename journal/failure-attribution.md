@@ -1,0 +1,60 @@
+# Attributing failures
+
+## The problem
+
+Every reaction to a failure reached further than its evidence. Failures were counted for each worker, so one run's wrong URL suspended
+all workers for all runs. One `Retry-After` stopped the whole endpoint. Eight slow agents on one worker looked like a hung worker.
+`dispatch/attribution_test.go` reproduced each of these in virtual time before any change:
+
+| Case | Before | The test now requires |
+| --- | --- | --- |
+| A run on 40 slots beside one whose backend refuses connections | 84% of its rate | Over 95% |
+| The same, if the backend drops packets | 18% | Over 95% |
+| The same, if it hangs | 75 to 86% | Over 95% |
+| The same, if it answers 500 after a second | 47 to 60% | Over 95% |
+| 19 agents beside one that gets `Retry-After: 2` or `86400`, calls in 50 s | 57 and 31 | Over 902 of 950 |
+| Every fourth of 32 agents takes 18 s, canceled calls | 8, or 10 with four URLs | 0 |
+| The 8 agents of one worker become that slow at step 5 | 8 | At most 1 |
+
+## Three causes
+
+A failure belongs to a step, a path (one worker and one endpoint) or an endpoint. `dispatch/attribution.go` has the table.
+
+**Steps.** Only first attempts are independent evidence about an endpoint. From its third failure, a step is the cause if first attempts
+have succeeded since it began. Such a failure reaches neither the path nor the admission controller. Two simpler rules fail on paper:
+
+- "Another call has succeeded since." When an outage begins, rejections are immediate, and the calls in flight succeed after them. So calls
+  are compared in the order of their starts.
+- Counting successful retries as evidence. Under a rate limit one retry succeeds, and the rejections of all the others would be hidden.
+
+A step that alone is rejected pauses its run after `model.retry_timeout`, counted from the run's last success, and at least 70 s.
+If its first attempt was the run's only call, as after a failover, there is no evidence, and it is retried without limit. The opposite
+error remains possible: a long outage that begins with the last one or two calls that a run can make is attributed to those steps.
+
+**Paths.** A pool of workers for each endpoint would make each freed slot cost one operation for each endpoint. So the endpoints share
+a pool, and one gets its own only while it has a failing path. A worker that fails at two endpoints of a run in a row is treated as
+failing at all of them. Otherwise a worker without a network would delay steps once for each of 64 URLs.
+
+**Endpoints.** `Retry-After` applies to all steps from the third consecutive rejection, and for at most a minute.
+
+Wrong guess: that the controller needs no `Retry-After` from isolated rejections. Under a limit of 40 calls/s it then caused 0.26
+rejections a call instead of under 0.05. It now gets the header's value too, as information.
+
+Attribution alone does not protect a run from a neighbor that hangs, because fair sharing gives that one half of the slots for a whole
+timeout. A lower priority would not suffice either: a connected town frees all slots at the end of each step. So a run without a working
+endpoint gets 1/64 of the slots, or those that no other run can use. A run that joins a busy cluster pays one latency for this.
+
+## Slow agents or a hung worker
+
+Rotation puts every fourth agent on the same worker of four, and a full worker cannot be probed. In the first step, the two cases are
+identical. So a call is evidence of a stall only if its agent has succeeded before, or after 60 s. A worker that hangs from the start
+now costs 60 s once, instead of 8. Later stalls are confirmed by repeating one call: the others follow only if it overtakes them.
+
+Wrong guess: that endpoints could use the same rule. With one of four hung from the start, throughput fell to 88% of the ideal, below
+the test's 90%. An endpoint gets probes with other agents, so those count as evidence.
+
+## Quota errors
+
+Alibaba sends `insufficient_quota`, with OpenAI's sentence about billing, for a limit per minute. Matching its link would fix one provider.
+Time separates the two for all: the run pauses after 70 s of such errors without a success. The attempts are not billed. A message that
+names credit, a balance or OpenAI's site still pauses the run at once.
