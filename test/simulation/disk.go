@@ -9,6 +9,8 @@ import (
 	"outstep/internal/storage/raftlog"
 )
 
+const logPath = "/log"
+
 // disk is a data directory.
 type disk struct {
 	// shards has a file system for each stored shard, and nil for the others. So one shard can be
@@ -41,7 +43,7 @@ func copySyncedFiles(fs *vfs.MemFS) *vfs.MemFS {
 }
 
 func (s *Simulation) openLog(server *server, shard int) *raftlog.Log {
-	return must(raftlog.Open(server.disk.shards[shard], "/log", int64(s.limits.SegmentBytes)))
+	return must(raftlog.Open(server.disk.shards[shard], logPath, int64(s.limits.SegmentBytes)))
 }
 
 // visitLog passes the durable log of a shard to visit, if the running or stopped server has one.

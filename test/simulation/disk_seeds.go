@@ -16,6 +16,9 @@ func (s *Simulation) injectDiskFaults() {
 	s.hasOnlyMinorityFaults = true
 	changes := s.drawSubset(changeFaults)
 	faults := slices.Concat(minorityFaults, slices.Repeat(diskFaults, len(minorityFaults)/len(diskFaults)))
+	if s.hasCorruption {
+		faults = append(faults, slices.Repeat(corruptionFaults, len(faults)/len(corruptionFaults))...)
+	}
 	s.injectFaults(membershipFaultDuration, faults, func() *server {
 		if s.drawBool(0.15) {
 			return s.interruptElection()

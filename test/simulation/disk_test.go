@@ -13,3 +13,8 @@ var diskEvents = []string{"installed checkpoint", "deleted replica"}
 func TestSeedsWithDiskFaults(t *testing.T) {
 	runSeeds(t, firstDiskFaultSeed+*firstSeed, *diskSeedCount, diskFaults, diskEvents)
 }
+
+func TestSeedsWithCorruption(t *testing.T) {
+	events := append([]string{"log entry from a peer"}, diskEvents...)
+	runSeeds(t, firstCorruptionSeed+*firstSeed, *diskSeedCount, corruptionFaults, events)
+}

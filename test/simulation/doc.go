@@ -17,6 +17,7 @@
 //	3,000,000,000  three to seven servers that change          MembershipChanges   -membership-seed-count
 //	4,000,000,000  regions, with agents that cross borders     WithRegions         -region-seed-count
 //	5,000,000,000  frequent disk faults                        DiskFaults          -disk-seed-count
+//	6,000,000,000  corrupt logs and record stores              Corruption          -disk-seed-count
 //
 // -run ExtensionsAnd with -last-step-seed-count adds extensions and pause steps. -first-seed counts from the start
 // of the kind's range, -keep-going continues after a failure, and -log-events prints the execution. -run Planted

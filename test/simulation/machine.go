@@ -1,6 +1,10 @@
 package simulation
 
-import "outstep/internal/storage/store"
+import (
+	"time"
+
+	"outstep/internal/storage/store"
+)
 
 // resources has the smallest memtables. A simulation never fills one, so Pebble
 // flushes only on request and a crash loses the same writes every time.
@@ -11,6 +15,9 @@ type machine struct {
 	*store.Store
 	directory string
 	feeds     []*feed
+	// A halted machine applies nothing more. Until repairTime, a machine is damaged but in use.
+	isHalted   bool
+	repairTime time.Duration
 }
 
 func (r *replica) openMachine(stateNumber uint64) *machine {
@@ -22,10 +29,15 @@ func (r *replica) openMachine(stateNumber uint64) *machine {
 	return opened
 }
 
-func (m *machine) close() {
+func (m *machine) closeFeeds() {
 	for _, feed := range m.feeds {
 		feed.stop()
 		feed.close()
 	}
+	m.feeds = nil
+}
+
+func (m *machine) close() {
+	m.closeFeeds()
 	check(m.Close())
 }

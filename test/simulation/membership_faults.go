@@ -215,7 +215,7 @@ func (s *Simulation) haveIntactVoters(condition voterCondition, excluded ...*ser
 			if known.GetIndex() > committed.GetIndex() {
 				committed = known
 			}
-			if findMember(known, log.State.RaftId) != nil {
+			if findMember(known, log.State.RaftId) != nil && !s.hasLostData(server, shard) {
 				raftIDs = append(raftIDs, log.State.RaftId)
 			}
 			configurations = append(configurations, log.History.Configurations...)

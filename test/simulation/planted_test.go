@@ -253,4 +253,16 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"regions: no recall at a pause step", "schedule/coordinator/pausestep.go",
 		`core.recallRegions(run, "the pause step has changed")`, "", "",
 	},
+	{
+		"corruption: damage taken for an interrupted write", "storage/raftlog/load.go",
+		"if maxSerial > l.lastSerial+1 {", "if maxSerial < 0 {", "unnoticed damage",
+	},
+	{
+		"corruption: salvaged log that keeps its Raft id", "storage/raftlog/salvage.go",
+		"state.RaftId, state.LegacyIsVoter, state.Vote = 0, false, 0", "", "forgotten promise",
+	},
+	{
+		"corruption: damaged segment that stays", "storage/consensus/damage.go",
+		"c.applier.requestFlush()", "", "no progress",
+	},
 }

@@ -29,6 +29,8 @@ type replica struct {
 	machine, fetched *machine
 	writePipe        pipe
 	taskPipe         pipe
+	// previousSequence is that of the log before its last write, or 0 before this process has written to it.
+	previousSequence uint64
 	// fetchGate holds back the result of a fetch from a hung disk.
 	fetchGate diskGate
 	// coordinator is set while this replica leads shard 0.
@@ -41,17 +43,21 @@ func (s *Simulation) startReplica(server *server, shard int) {
 		server.disk.shards[shard] = vfs.NewCrashableMem()
 	}
 	log := s.openLog(server, shard)
-	contents := log.GetContents()
 	r := &replica{server: server, shard: shard, fs: server.disk.shards[shard], log: log}
 	r.process = &process{Simulation: s, node: server.id}
-	r.machine, r.savedRaftID = r.openMachine(contents.State.StateNumber), contents.State.RaftId
+	r.machine = r.openMachine(log.GetState().StateNumber)
+	appliedIndex := r.recoverAppliedIndex()
+	r.savedRaftID = log.GetState().RaftId
 	config := consensus.Config{
 		NodeID: server.id, Rebalance: shard != 0, BootID: max(1, s.random.Uint64()),
 		Limits: s.limits, Logger: s.logger.With("node", server.id, "shard", shard),
-		Log: contents, AppliedIndex: r.machine.GetAppliedIndex(),
+		Log: log.GetContents(), AppliedIndex: appliedIndex,
 	}
 	if r.core, server.replicas[shard] = must(consensus.New(config)), r; !s.hasMembershipChanges {
 		r.core.SetPlacement(getFixedPlacement(shard))
+	}
+	if s.hasCorruption {
+		r.startRepairs()
 	}
 	s.repeat(consensus.TickInterval, func() bool {
 		if r.isRunning() {
@@ -118,15 +124,21 @@ func (r *replica) takeOutput() {
 	}
 	for _, read := range output.LogReads {
 		var entries []*raftpb.Entry
+		var err error
 		r.useDisk(new(pipe), r.server.diskDelay/8,
-			func() { entries = must(r.log.ReadEntries(read.Low, read.High)) },
-			func() { r.core.HandleLogRead(read, entries) })
+			func() { entries, err = r.readEntries(read.Low, read.High) },
+			func() {
+				if err != nil {
+					r.core.Resign()
+				}
+				r.core.HandleLogRead(read, entries)
+			})
 	}
 	for _, task := range output.Tasks {
 		var durableIndex uint64
 		r.useDisk(&r.taskPipe, r.server.diskDelay/8,
 			func() { r.runTask(task); durableIndex = r.machine.GetDurableIndex() },
-			func() { r.core.HandleTasksDone(1, durableIndex) })
+			func() { r.reportLoss(); r.core.HandleTasksDone(1, durableIndex) })
 	}
 	if output.Flush {
 		r.useDisk(new(pipe), 4*r.server.diskDelay,
@@ -169,7 +181,11 @@ func (r *replica) useDisk(queue *pipe, delay time.Duration, operation, report fu
 func (r *replica) saveWrites(writes []raftlog.Write) {
 	if len(writes) > 0 {
 		r.useDisk(&r.writePipe, r.server.diskDelay,
-			func() { check(r.log.Save(writes...)); r.observeWrites(writes) },
+			func() {
+				r.previousSequence = r.log.GetState().Sequence
+				check(r.log.Save(writes...))
+				r.observeWrites(writes)
+			},
 			func() { r.core.HandleWritten(len(writes)) })
 	}
 }
@@ -198,8 +214,9 @@ func (r *replica) applyEntries(committed []*raftpb.Entry) {
 
 func (r *replica) runTask(task consensus.Task) {
 	if task.Kind == consensus.ApplyEntries {
-		check(task.LoadEntries(r.log.ReadEntries))
-		r.applyEntries(task.Entries)
+		if r.loadTask(&task) {
+			r.applyEntries(task.Entries)
+		}
 		return
 	}
 	if task.Kind == consensus.InstallCheckpoint {
@@ -216,8 +233,11 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 	var checkpoint *consensus.Checkpoint
 	r.reachStage(checkpointRequested, r.server)
 	r.useDisk(new(pipe), r.drawLogDuration(5*time.Millisecond, time.Second), func() {
+		if fetch.Source == 0 {
+			return
+		}
 		source, path := r.getServer(fetch.Source).getReplica(r.shard), getStatePath(fetch.StateNumber)
-		if source == nil || !r.isConnected(source.node, r.node) {
+		if source == nil || !r.isConnected(source.node, r.node) || source.isMachineDamaged() {
 			return
 		}
 		if source.server.diskGate.isHung {

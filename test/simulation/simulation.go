@@ -51,8 +51,8 @@ type Simulation struct {
 	referenceRate float64
 	// backgroundWriteRate is the probability that a leader proposes an extra entry at a tick.
 	backgroundWriteRate float64
-	// hasDiskFaults holds from firstDiskFaultSeed.
-	hasDiskFaults bool
+	// hasDiskFaults holds from firstDiskFaultSeed, and hasCorruption from firstCorruptionSeed.
+	hasDiskFaults, hasCorruption bool
 	// counts has the number of times that each kind of fault and recovery occurred.
 	counts map[string]int
 
@@ -160,7 +160,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		s.agentCount += 24
 		s.cachedAgents = make([]world.AgentIndex, s.agentCount/3)
 	}
-	s.hasDiskFaults = seed >= firstDiskFaultSeed
+	s.hasDiskFaults, s.hasCorruption = seed >= firstDiskFaultSeed, seed >= firstCorruptionSeed
 	if seed >= firstRegionSeed && !s.hasDiskFaults {
 		s.drawRegionSettings()
 	}

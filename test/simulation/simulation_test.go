@@ -144,7 +144,9 @@ func TestRun_IsDeterministic(t *testing.T) {
 	t.Parallel()
 	var seedsByTrace sync.Map
 	for offset := range *repeatedSeedCount {
-		for _, base := range []uint64{0, firstIdleSeed, firstMembershipSeed, firstRegionSeed, firstDiskFaultSeed} {
+		for _, base := range []uint64{
+			0, firstIdleSeed, firstMembershipSeed, firstRegionSeed, firstDiskFaultSeed, firstCorruptionSeed,
+		} {
 			seed := base + *firstSeed + offset
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 				t.Parallel()

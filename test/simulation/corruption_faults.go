@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/storage/datadir"
+	"outstep/internal/storage/raftlog"
+)
+
+// From firstCorruptionSeed, corruptionFaults join the diskFaults.
+const firstCorruptionSeed = 6_000_000_000
+
+// The bytes of a Raft log depend only on the seed, so its bits are really flipped. Those of a record store depend on
+// Pebble's background jobs, so its damage is simulated by the two outcomes that the protocol can see.
+var corruptionFaults = []fault{
+	{"bit flip in a log", buildCorruption((*Simulation).flipLogBit)},
+	{"lost record store", buildCorruption((*Simulation).loseStore)},
+	{"damaged record store", (*Simulation).damageStore},
+}
+
+// lossMarker is a file in the directory of a record store that is beyond repair.
+const lossMarker = "/LOST"
+
+// buildCorruption returns a fault that may cost a replica as much as an empty disk does. Half of the time the server
+// then crashes, and must find the damage when it starts.
+func buildCorruption(corrupt func(*Simulation, *replica) bool) func(*Simulation, *server) bool {
+	return func(s *Simulation, target *server) bool {
+		r := target.getReplica(s.random.IntN(s.shardCount))
+		if r == nil || !s.haveIntactVoters(hasQuorum, target) || !corrupt(s, r) {
+			return false
+		}
+		return s.drawBool(0.5) || s.crashOne(target)
+	}
+}
+
+// flipLogBit spares the last write. After a power loss, damage to it cannot be told from an interrupted write, and
+// amounts to the fault of rollBackSilently.
+func (s *Simulation) flipLogBit(r *replica) bool {
+	names := slices.Sorted(slices.Values(must(r.fs.List(logPath))))
+	if len(names) == 0 {
+		return false
+	}
+	path, position := r.fs.PathJoin(logPath, drawElement(s, names)), s.random.Float64()
+	afterCrash := copySyncedFiles(r.fs)
+	flipBit(afterCrash, path, position)
+	log := must(raftlog.Open(afterCrash, logPath, int64(s.limits.SegmentBytes)))
+	defer log.Close()
+	if !isDamaged(log) && !proto.Equal(log.GetState(), r.log.GetState()) {
+		if log.GetState().Sequence < r.previousSequence {
+			fail("unnoticed damage: node %d would lose several writes to shard %d", r.node, r.shard)
+		}
+		return false
+	}
+	if state := log.GetState(); state.RaftId != 0 && state.Sequence < r.previousSequence {
+		fail("forgotten promise: node %d would lose writes to shard %d, and keep its Raft id", r.node, r.shard)
+	}
+	flipBit(r.fs, path, position)
+	for cursor, _, _ := r.log.VerifySegment(""); cursor != ""; {
+		cursor, _, _ = r.log.VerifySegment(cursor) // The log records what this finds.
+	}
+	return true
+}
+
+func flipBit(fs vfs.FS, path string, position float64) {
+	file := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+	defer file.Close()
+	bitIndex, content := int64(position*float64(8*must(file.Stat()).Size())), make([]byte, 1)
+	must(file.ReadAt(content, bitIndex/8))
+	content[0] ^= 1 << (bitIndex % 8)
+	must(file.WriteAt(content, bitIndex/8))
+	check(file.Sync())
+}
+
+func (s *Simulation) loseStore(r *replica) bool {
+	check(datadir.ReplaceFile(r.fs, r.machine.directory+lossMarker, nil))
+	r.haltMachine()
+	return true
+}
+
+// damageStore stands for damage that is repaired in place, and may therefore affect all replicas at once.
+func (s *Simulation) damageStore(target *server) bool {
+	r := target.getReplica(s.random.IntN(s.shardCount))
+	if r != nil {
+		r.machine.repairTime = s.now + s.drawLogDuration(100*time.Millisecond, 5*time.Second)
+	}
+	return r != nil
+}
+
+func isDamaged(log *raftlog.Log) bool {
+	_, cause := log.GetDamage()
+	return cause != nil
+}
+
+func hasLossMarker(fs vfs.FS, directory string) bool {
+	_, err := fs.Stat(directory + lossMarker)
+	return err == nil
+}
+
+// hasLostData reports whether a running or stopped server needs its peers to complete its replica of shard.
+func (s *Simulation) hasLostData(server *server, shard int) (hasLost bool) {
+	if !s.hasCorruption {
+		return false
+	}
+	s.visitLog(server, shard, func(log *raftlog.Log) {
+		hasLost = isDamaged(log) || hasLossMarker(server.disk.shards[shard], getStatePath(log.GetState().StateNumber))
+	})
+	r := server.getReplica(shard)
+	return hasLost || r != nil && r.machine.isHalted
+}

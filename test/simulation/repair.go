@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
+)
+
+// This file does for a corrupt replica what package replica does, in virtual time.
+
+const damagePollInterval = 100 * time.Millisecond
+
+// recoverAppliedIndex halts a record store from which the log cannot continue.
+func (r *replica) recoverAppliedIndex() uint64 {
+	index, state := r.machine.GetAppliedIndex(), r.log.GetState()
+	if !r.hasCorruption {
+		return index
+	}
+	if index > state.LastIndex {
+		check(r.log.RetireRaftID())
+	}
+	if index < state.TruncatedIndex || index > state.LastIndex || hasLossMarker(r.fs, r.machine.directory) {
+		r.machine.isHalted = true
+		return state.TruncatedIndex
+	}
+	return index
+}
+
+func (r *replica) haltMachine() {
+	r.machine.isHalted = true
+	r.machine.closeFeeds()
+}
+
+func (r *replica) isMachineDamaged() bool { return r.machine.isHalted || r.now < r.machine.repairTime }
+
+func (r *replica) isDamaged() bool { return r.isMachineDamaged() || isDamaged(r.log) }
+
+func (r *replica) startRepairs() {
+	wasDamaged := false
+	pollDamage := func() {
+		if r.isDamaged() != wasDamaged {
+			wasDamaged = !wasDamaged
+			r.core.SetDamaged(wasDamaged)
+		}
+		if index, cause := r.log.GetDamage(); cause != nil && r.drawBool(0.2) {
+			r.core.TruncateLog(index)
+		}
+		r.reportLoss()
+	}
+	r.handle(pollDamage)
+	r.repeat(damagePollInterval, func() bool {
+		r.handle(pollDamage)
+		return !r.isDead
+	})
+}
+
+func (r *replica) reportLoss() {
+	if r.machine.isHalted {
+		r.core.HandleStateMachineLoss()
+	}
+}
+
+// loadTask reports whether the task can be applied. It does not wait for a peer that has a damaged entry.
+func (r *replica) loadTask(task *consensus.Task) bool {
+	if r.machine.isHalted {
+		return false
+	}
+	err := task.LoadEntries(r.readEntries)
+	if errors.Is(err, datadir.ErrCorrupt) {
+		r.haltMachine()
+		return false
+	}
+	check(err)
+	return true
+}
+
+// readEntries takes each damaged entry from the log of a connected peer.
+func (r *replica) readEntries(low, high uint64) ([]*raftpb.Entry, error) {
+	entries, err := r.log.ReadEntries(low, high)
+	if !errors.Is(err, datadir.ErrCorrupt) || !r.hasCorruption {
+		return must(entries, err), nil
+	}
+	for index := low; index < high; index++ {
+		found, err := r.log.ReadEntries(index, index+1)
+		if err != nil {
+			found = r.fetchEntry(index)
+		}
+		if len(found) == 0 {
+			return nil, err
+		}
+		entries = append(entries, found...)
+	}
+	return entries, nil
+}
+
+func (r *replica) fetchEntry(index uint64) []*raftpb.Entry {
+	_, history := r.core.DescribeLog()
+	nodeIDs, _ := r.core.ListRepairSources()
+	for _, id := range nodeIDs {
+		peer := r.getServer(id).getReplica(r.shard)
+		if peer == nil || !r.isConnected(id, r.node) || index > peer.log.GetState().LastIndex {
+			continue
+		}
+		found, _ := peer.log.ReadEntries(index, index+1)
+		if len(found) > 0 && found[0].GetTerm() == history.FindTerm(index) {
+			r.counts["log entry from a peer"]++
+			return found
+		}
+	}
+	return nil
+}
