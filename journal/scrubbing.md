@@ -13,6 +13,9 @@ Block checksums catch what happens to a file after it is written. They cannot ca
 memory or a bug. Comparing content catches that, but reads through Pebble's block cache, which hides damage on the disk, and never touches
 the log or the manifest. So there are two passes: each server verifies its own files, and each shard's leader compares the replicas.
 
+A verification first ended at its first finding, on the guess that the repair replaces the whole replica. It replaces only the damaged file.
+With `-seed 2`, `random_bit_flips` and `bit_flips_during_copies` found a second flipped bit in a cluster that was `healthy` after a scrub.
+
 ## Comparing replicas that keep changing
 
 | Option | Why not, or what it costs |

@@ -31,6 +31,7 @@ type Storage interface {
 	// GetAppliedIndexes has an entry for each local replica, by shard.
 	GetAppliedIndexes() map[int32]uint64
 	// VerifyFiles reads about maxBytes of a replica, or the NodeFiles. The first cursor and the last next are empty.
+	// With a finding, next is past the damaged file.
 	VerifyFiles(shard int32, cursor string, maxBytes int64) (next string, readBytes int64, err error)
 	// ComputeChecksum is as in rpc.ScrubService.
 	ComputeChecksum(ctx context.Context, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error)

@@ -140,13 +140,12 @@ func (server *fakeServer) VerifyFiles(shard int32, cursor string, _ int64) (stri
 	defer server.lock()()
 	server.busyTime += readDuration
 	cursor = cmp.Or(cursor, "0")
-	if cursor == server.corruptFile {
-		server.corruptFile = ""
-		return "", 0, fmt.Errorf("file %s\xff %w", cursor, datadir.ErrCorrupt)
-	}
 	index, err := strconv.Atoi(cursor)
+	if cursor == server.corruptFile {
+		server.corruptFile, err = "", fmt.Errorf("file %s\xff %w", cursor, datadir.ErrCorrupt)
+	}
 	if index == partCount-1 {
-		return "", 1, nil
+		return "", 1, err
 	}
 	return strconv.Itoa(index + 1), 1, err
 }
@@ -274,12 +273,13 @@ func TestRequestedPassYieldsOnlyToRunningRuns(t *testing.T) {
 	})
 }
 
-func TestAFindingEndsTheVerificationAndIsValidText(t *testing.T) {
+func TestVerificationContinuesAfterAFindingAndReportsValidText(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.servers[2].corruptFile = "50"
 		cluster.runRequest(t, &pb.ScrubRequest{Id: 1, IsFast: true})
 		pass := cluster.servers[3].scrubber.GetStates()[2].GetVerifications()[0].GetPrevious()
 		require.Equal(t, map[uint64]string{2: "file 50? is corrupt"}, pass.GetCorruptionCauses())
+		require.EqualValues(t, partCount, pass.GetReadBytes())
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // verifiedBytesPerStep takes tens of milliseconds to read from a network disk.
 const verifiedBytesPerStep = 16 << 20
 
-// verifyFiles is the stepFunc of a verification. A finding ends the pass, because the repair replaces files.
+// verifyFiles is the stepFunc of a verification. It continues after a finding, since other files may be damaged too.
 func (scrubber *Scrubber) verifyFiles(_ context.Context, shard int32, pass *pb.ScrubPass) (time.Duration, bool) {
 	startTime := time.Now()
 	next, readBytes, err := scrubber.config.Storage.VerifyFiles(shard, pass.GetFileCursor(), verifiedBytesPerStep)
@@ -21,7 +21,6 @@ func (scrubber *Scrubber) verifyFiles(_ context.Context, shard int32, pass *pb.S
 	switch {
 	case errors.Is(err, datadir.ErrCorrupt):
 		addCause(&pass.CorruptionCauses, scrubber.config.NodeID, pb.FormatError(err))
-		return cost, true
 	case err != nil:
 		slog.Debug("cannot verify a replica now", "shard", shard, "error", err)
 		return 0, false
