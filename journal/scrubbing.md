@@ -59,6 +59,16 @@ overflow in the fix, with which the cursors were never saved.
 A request is soft state that the command repeats. So a restarted server learns of it again, Ctrl-C needs no message, and two operators share
 one pass.
 
+## In the simulation
+
+Seeds from 6,000,000,000 flip real bits in Raft logs. A record store's bytes depend on Pebble's background jobs, so there the simulation only
+marks a store as damaged or lost, and the fault harness flips the bits.
+
+Two of the first three planted bugs survived 495 seeds. One takes damage for an interrupted write. The fault spares a log's last write, and
+recognized it by exactly that outcome, so it skipped every flip that would have shown the bug. It now fails if a log keeps its Raft id after
+losing more than one write. The other bug keeps the flushed index when an older checkpoint replaces a lost store. No seed shows an effect of
+that, and it is no longer planted.
+
 ## Limits
 
 - A replica with wrong content in intact files serves it until a comparison has ended, and a new replica can copy it meanwhile. If that makes

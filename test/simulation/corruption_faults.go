@@ -49,14 +49,13 @@ func (s *Simulation) flipLogBit(r *replica) bool {
 	flipBit(afterCrash, path, position)
 	log := must(raftlog.Open(afterCrash, logPath, int64(s.limits.SegmentBytes)))
 	defer log.Close()
-	if !isDamaged(log) && !proto.Equal(log.GetState(), r.log.GetState()) {
-		if log.GetState().Sequence < r.previousSequence {
-			fail("unnoticed damage: node %d would lose several writes to shard %d", r.node, r.shard)
-		}
-		return false
+	state := log.GetState()
+	hasForgotten := state.RaftId != 0 && !proto.Equal(state, r.log.GetState())
+	if hasForgotten && state.Sequence < r.previousSequence {
+		fail("forgotten promise: node %d would lose several writes to shard %d, and keep its Raft id", r.node, r.shard)
 	}
-	if state := log.GetState(); state.RaftId != 0 && state.Sequence < r.previousSequence {
-		fail("forgotten promise: node %d would lose writes to shard %d, and keep its Raft id", r.node, r.shard)
+	if hasForgotten && !isDamaged(log) {
+		return false
 	}
 	flipBit(r.fs, path, position)
 	for cursor, _, _ := r.log.VerifySegment(""); cursor != ""; {

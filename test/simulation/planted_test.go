@@ -255,7 +255,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"corruption: damage taken for an interrupted write", "storage/raftlog/load.go",
-		"if maxSerial > l.lastSerial+1 {", "if maxSerial < 0 {", "unnoticed damage",
+		"if maxSerial > l.lastSerial+1 {", "if maxSerial < 0 {", "forgotten promise",
 	},
 	{
 		"corruption: salvaged log that keeps its Raft id", "storage/raftlog/salvage.go",
