@@ -439,6 +439,7 @@ components:
         prediction_count: {type: integer}
         prediction_hit_count: {type: integer}
         draining_worker_count: {type: integer}
+        cache_warning: {type: string, description: Empty unless the cached share of the prompt tokens has collapsed.}
         current_failure: {oneOf: [{$ref: "#/components/schemas/Failure"}, {type: "null"}]}
     Failure:
       description: The latest failure whose step is not saved yet. A problem of the whole run has only a message.

@@ -136,6 +136,24 @@ func TestTheStateOfARunWithoutWorkersSaysSo(t *testing.T) {
 	}
 }
 
+func TestTheCachedShareAndItsCollapseAreShown(t *testing.T) {
+	status := &api.RunStatus{
+		Usage:    map[string]float64{"prompt_tokens": 200, "cached_tokens": 150},
+		Activity: &api.Activity{CacheWarning: "The share fell."},
+	}
+	require.Subset(t, buildStatusRows(status),
+		[][]string{{"Cached", "75% of the prompt tokens"}, {"Warning", "The share fell."}})
+	var output bytes.Buffer
+	display := newProgressDisplay(&output, status)
+	display.noticeLimiter.Every = 1
+	display.showStatus(status)
+	display.showStatus(status)
+	require.Regexp(t, `^The share fell\.\n.*  cached 75%\n$`, output.String())
+
+	delete(status.Usage, "cached_tokens")
+	require.NotContains(t, display.formatLine(), "cached")
+}
+
 func TestSmallAmountsAreNotRoundedToZero(t *testing.T) {
 	require.Equal(t, "0.036 steps/s", formatStepRate(0.036))
 	require.Equal(t, "a 0, b 0.00042, c 4.2e-08, d 1,234.5",

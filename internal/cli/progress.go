@@ -98,8 +98,12 @@ func (meter *progressMeter) formatLine() string {
 	if status.Activity != nil {
 		slots = fmt.Sprintf("%d/%d", status.Activity.BusySlotCount, status.Activity.SlotCount)
 	}
-	return fmt.Sprintf("%4s  ETA %s  %s  clocks %d-%d  slots %s",
+	line := fmt.Sprintf("%4s  ETA %s  %s  clocks %d-%d  slots %s",
 		formatCompletion(status), estimate, formatStepRate(stepsPerSecond), status.MinStep, status.MaxStep, slots)
+	if share, ok := status.ComputeCachedShare(); ok {
+		line += fmt.Sprintf("  cached %d%%", int(100*share))
+	}
+	return line
 }
 
 func formatStepRate(stepsPerSecond float64) string {
@@ -152,6 +156,7 @@ type progressDisplay struct {
 	output                          io.Writer
 	plainLineLimiter, noticeLimiter rate.Sometimes
 	reportedError                   string
+	hasReportedCacheWarning         bool
 }
 
 func newProgressDisplay(output io.Writer, status *api.RunStatus) *progressDisplay {
@@ -178,6 +183,11 @@ func (display *progressDisplay) showStatus(status *api.RunStatus) {
 		}
 	} else if stall := display.describeStall(); stall != "" {
 		display.printNotice(stall)
+	}
+	if activity := status.Activity; activity != nil && activity.CacheWarning == "" {
+		display.hasReportedCacheWarning = false
+	} else if activity != nil && !display.hasReportedCacheWarning {
+		display.hasReportedCacheWarning = display.printNotice(activity.CacheWarning)
 	}
 	width := getTerminalWidth(display.output)
 	if width == 0 {

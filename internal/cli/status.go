@@ -90,6 +90,12 @@ func buildStatusRows(status *api.RunStatus) [][]string {
 		{"Reused steps", formatStepsWithoutCalls(status.ReusedSteps, status)},
 		{"Usage", formatUsage(status.Usage)},
 	}
+	if share, ok := status.ComputeCachedShare(); ok {
+		rows = append(rows, []string{"Cached", fmt.Sprintf("%d%% of the prompt tokens", int(100*share))})
+	}
+	if status.Activity != nil {
+		rows = append(rows, []string{"Warning", status.Activity.CacheWarning})
+	}
 	if status.PauseStep > 0 {
 		rows = append(rows, []string{"Pause step", fmt.Sprint(status.PauseStep)})
 	}

@@ -723,6 +723,8 @@ type Activity struct {
 	// What held the run back for most of the last seconds: slots, backend, limit,
 	// dependencies or outstep. Empty unless the run is running.
 	Bottleneck string `protobuf:"bytes,26,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
+	// Empty unless the cached share of the prompt tokens has collapsed.
+	CacheWarning string `protobuf:"bytes,50,opt,name=cache_warning,json=cacheWarning,proto3" json:"cache_warning,omitempty"`
 	// Only if it is requested, and the run is running or paused.
 	CallMetrics   *CallMetrics `protobuf:"bytes,40,opt,name=call_metrics,json=callMetrics,proto3" json:"call_metrics,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -881,6 +883,13 @@ func (x *Activity) GetLedgerVersion() uint64 {
 func (x *Activity) GetBottleneck() string {
 	if x != nil {
 		return x.Bottleneck
+	}
+	return ""
+}
+
+func (x *Activity) GetCacheWarning() string {
+	if x != nil {
+		return x.CacheWarning
 	}
 	return ""
 }
@@ -1518,7 +1527,7 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x12GetActivityRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12,\n" +
 	"\x12max_blocking_steps\x18\x02 \x01(\x05R\x10maxBlockingSteps\x120\n" +
-	"\x14include_call_metrics\x18\x03 \x01(\bR\x12includeCallMetrics\"\xc7\x06\n" +
+	"\x14include_call_metrics\x18\x03 \x01(\bR\x12includeCallMetrics\"\xec\x06\n" +
 	"\bActivity\x12!\n" +
 	"\fworker_count\x18\x01 \x01(\x05R\vworkerCount\x12\x1d\n" +
 	"\n" +
@@ -1544,7 +1553,8 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x0eledger_version\x18\x15 \x01(\x04R\rledgerVersion\x12\x1e\n" +
 	"\n" +
 	"bottleneck\x18\x1a \x01(\tR\n" +
-	"bottleneck\x12:\n" +
+	"bottleneck\x12#\n" +
+	"\rcache_warning\x182 \x01(\tR\fcacheWarning\x12:\n" +
 	"\fcall_metrics\x18( \x01(\v2\x17.outstep.v1.CallMetricsR\vcallMetrics\"\xf7\x02\n" +
 	"\vCallMetrics\x12%\n" +
 	"\x0eoutcome_counts\x18\x01 \x03(\x03R\routcomeCounts\x12%\n" +

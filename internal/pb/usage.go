@@ -21,6 +21,9 @@ const (
 	CompletionTokensUsage = "completion_tokens"
 )
 
+// CachedTokensUsage is the part of PromptTokensUsage that the model server read from its prefix cache.
+const CachedTokensUsage = "cached_tokens"
+
 // MayBeBilled is false if the model is known not to have executed the call.
 func (report *CallReport) MayBeBilled() bool {
 	switch report.GetOutcome() {

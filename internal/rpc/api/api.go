@@ -108,6 +108,13 @@ func (status *RunStatus) EstimateTimeFraction() float64 {
 	return float64(status.SavedSteps) / float64(status.CountTotalSteps()+lagSteps)
 }
 
+// ComputeCachedShare returns the cached share of all prompt tokens. ok is false unless the model reports both counts.
+func (status *RunStatus) ComputeCachedShare() (share float64, ok bool) {
+	cachedCount, isReported := status.Usage["cached_tokens"]
+	promptCount := status.Usage["prompt_tokens"]
+	return min(1, cachedCount/promptCount), isReported && promptCount > 0
+}
+
 // HasEnded reports whether the run makes no further call unless it is extended.
 func (status *RunStatus) HasEnded() bool {
 	return status.State == StateCompleted || status.State == StateCanceled
@@ -143,6 +150,8 @@ type Activity struct {
 	DrainingWorkerCount int `json:"draining_worker_count"`
 	// CurrentFailure is the latest failure whose step is not saved yet, or nil.
 	CurrentFailure *Failure `json:"current_failure"`
+	// CacheWarning is empty unless the cached share of the prompt tokens has collapsed.
+	CacheWarning string `json:"cache_warning"`
 }
 
 // Failure describes an unsuccessful attempt at a step. A problem of the whole run has only a Message.

@@ -49,6 +49,7 @@ func (core *Core) GetActivity(now time.Duration, request *pb.GetActivityRequest)
 	activity.HedgeCount, activity.HedgeWinCount = statistics.HedgeCount, statistics.HedgeWinCount
 	activity.PredictionCount, activity.PredictionHitCount = statistics.PredictionCount, statistics.PredictionHitCount
 	activity.CallCount, activity.LedgerVersion = statistics.CallCount, statistics.LedgerVersion
+	activity.CacheWarning = run.cache.describeCollapse()
 	if !run.isPaused {
 		activity.Bottleneck = run.schedule.GetBottleneck(now).String()
 		activity.Stalled = durationpb.New(now - run.lastSaveTime)

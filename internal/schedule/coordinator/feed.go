@@ -248,6 +248,7 @@ func (core *Core) observeProgress(run *activeRun) {
 	}
 	progress := run.load.sumProgress()
 	run.schedule.SetProgress(progress)
+	run.cache.observeProgress(progress, run.description.GetSpec().GetAgentCount())
 	core.updateStandby(run, progress)
 	if lowestClock == run.schedule.GetLastStep() {
 		core.stopAtLastStep(run)

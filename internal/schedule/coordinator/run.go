@@ -23,6 +23,7 @@ type activeRun struct {
 	// reuse is nil unless the run is in Core.reusingRuns.
 	reuse *reuseState
 	regionState
+	cache cacheMonitor
 
 	// holdCount is the number of unfinished state changes. No call starts during one.
 	holdCount    int

@@ -158,7 +158,7 @@ func buildStatus(
 			StartedCallCount: activity.GetStartedCallCount(), Bottleneck: activity.GetBottleneck(),
 			HedgeCount: activity.GetHedgeCount(), HedgeWinCount: activity.GetHedgeWinCount(),
 			PredictionCount: activity.GetPredictionCount(), PredictionHitCount: activity.GetPredictionHitCount(),
-			DrainingWorkerCount: int(activity.GetDrainingWorkerCount()),
+			DrainingWorkerCount: int(activity.GetDrainingWorkerCount()), CacheWarning: activity.GetCacheWarning(),
 		}
 	}
 	if failure := activity.GetCurrentFailure(); failure != nil {

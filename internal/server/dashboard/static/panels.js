@@ -59,13 +59,17 @@ export function renderRun(run, isCurrent, throughput) {
   updateChildren("progress-text",
     `${formatCount(run.saved_steps)} of ${formatCount(totalSteps)} steps saved (${formatPercent(fraction)})` +
     (run.idle_steps > 0 ? `, ${formatPercent(run.idle_steps / run.saved_steps)} of them idle` : "") +
-    (run.reused_steps > 0 ? `, ${formatCount(run.reused_steps)} reused` : ""));
+    (run.reused_steps > 0 ? `, ${formatCount(run.reused_steps)} reused` : "") + describeCachedShare(run.usage));
   updateChildren("run-error", ...listNotices(run, condition).map((notice) => createElement("p", {}, notice)));
   renderFigures(run, activity, condition === "running" || condition === "stalled" ? throughput : null);
   const steps = activity?.blocking_steps ?? [];
   updateChildren("blockers", ...steps.map(createStepRow),
     steps.length === 0 && createText("muted", activity || !isActive(run) ? "Nothing." : "Unknown."));
   updateChildren("failure", ...(activity?.current_failure ? describeFailure(activity.current_failure) : []));
+}
+
+function describeCachedShare({ cached_tokens: cachedCount, prompt_tokens: promptCount }) {
+  return cachedCount >= 0 && promptCount > 0 ? `, ${formatPercent(Math.min(1, cachedCount / promptCount))} of prompt tokens cached` : "";
 }
 
 function listNotices(run, condition) {
@@ -76,7 +80,7 @@ function listNotices(run, condition) {
     "stalled": `No step has been saved for ${formatDuration(run.stalled_seconds)}.`,
   };
   const rejection = run.rejected_response && `Rejected response: ${run.rejected_response}`;
-  return [run.reason, rejection, noticesByCondition[condition]].filter(Boolean);
+  return [run.reason, rejection, noticesByCondition[condition], run.activity?.cache_warning].filter(Boolean);
 }
 
 function describeFailure({ agent_id: id, step, age_seconds: ageSeconds, message }) {
