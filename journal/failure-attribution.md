@@ -36,6 +36,7 @@ a pool, and one gets its own only while it has a failing path. A worker that fai
 failing at all of them. Otherwise a worker without a network would delay steps once for each of 64 URLs.
 
 **Endpoints.** `Retry-After` applies to all steps from the third consecutive rejection, and for at most a minute.
+The first success after an outage ends the backoffs of all steps and paths. A connected town otherwise waited up to 5 s for its last step.
 
 Wrong guess: that the controller needs no `Retry-After` from isolated rejections. Under a limit of 40 calls/s it then caused 0.26
 rejections a call instead of under 0.05. It now gets the header's value too, as information.

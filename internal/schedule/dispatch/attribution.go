@@ -56,6 +56,10 @@ type pathOutcome struct {
 }
 
 func (run *Run) observeSuccess(now time.Duration, call *call) {
+	// An outage has ended, so the steps that failed in it need no backoff.
+	if run.retries.lastSuccessTime < call.startTime && !run.routes.HasWorkingRoute(true) {
+		run.retries.backoffTimers.fireExpired(math.MaxInt64)
+	}
 	call.endpoint.ResetPath(&call.worker.Worker)
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}

@@ -18,7 +18,7 @@ import (
 
 type responder = func(Start) (time.Duration, *pb.CallReport)
 
-func buildFailure(latency time.Duration, outcome pb.Outcome) responder {
+func buildResponder(latency time.Duration, outcome pb.Outcome) responder {
 	return func(Start) (time.Duration, *pb.CallReport) { return latency, &pb.CallReport{Outcome: outcome} }
 }
 
@@ -64,12 +64,12 @@ func (service *service) addColdRun(agentCount, spacing int32, model *pb.Model) *
 func TestARunKeepsItsRateBesideOneWhoseBackendIsBroken(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for name, respond := range map[string]responder{
-		"refuses connections": buildFailure(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE),
-		"drops packets":       buildFailure(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
-		"hangs":               buildFailure(time.Minute, pb.Outcome_OUTCOME_FAILED),
-		"fails":               buildFailure(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
-		"fails slowly":        buildFailure(time.Second, pb.Outcome_OUTCOME_FAILED),
-		"rejects slowly":      buildFailure(time.Second, pb.Outcome_OUTCOME_REJECTED),
+		"refuses connections": buildResponder(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE),
+		"drops packets":       buildResponder(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
+		"hangs":               buildResponder(time.Minute, pb.Outcome_OUTCOME_FAILED),
+		"fails":               buildResponder(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
+		"fails slowly":        buildResponder(time.Second, pb.Outcome_OUTCOME_FAILED),
+		"rejects slowly":      buildResponder(time.Second, pb.Outcome_OUTCOME_REJECTED),
 	} {
 		// At a spacing of 1 all agents are neighbors, so slots are free at the end of each step.
 		for _, spacing := range []int32{1, 1000} {
@@ -97,7 +97,7 @@ func TestAWorkerThatCannotReachOneEndpointServesTheOther(t *testing.T) {
 	service := newServiceWithoutRuns(t, 2, 8)
 	service.addColdRun(100, 1000, buildModelAt("a"))
 	service.addColdRun(100, 1000, buildModelAt("b"))
-	service.injectFault(buildFailure(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE),
+	service.injectFault(buildResponder(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE),
 		func(start Start) bool { return uint64(start.Run) == uint64(start.Worker) })
 	service.serveCalls(20 * time.Second)
 	require.Greater(t, service.serveCalls(100*time.Second), 16*95)
@@ -106,7 +106,7 @@ func TestAWorkerThatCannotReachOneEndpointServesTheOther(t *testing.T) {
 func TestAWorkerThatFailsAtSeveralEndpointsIsSuspendedAtAll(t *testing.T) {
 	service := newServiceWithoutRuns(t, 40, 1)
 	service.addColdRun(100, 1000, buildModelAt("a", "b", "c", "d", "e", "f", "g", "h"))
-	service.injectFault(buildFailure(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
+	service.injectFault(buildResponder(5*time.Second, pb.Outcome_OUTCOME_UNREACHABLE),
 		func(start Start) bool { return start.Worker == 1 })
 	service.serveCalls(2 * time.Minute)
 	require.LessOrEqual(t, service.counts[pb.Outcome_OUTCOME_UNREACHABLE], 5)
@@ -147,7 +147,7 @@ func TestOneAgentsFailuresDoNotSlowTheOthers(t *testing.T) {
 	for name, respond := range map[string]responder{
 		"503": buildRejection(0), "Retry-After: 2": buildRejection(2 * time.Second),
 		"Retry-After: 86400": buildRejection(24 * time.Hour),
-		"500":                buildFailure(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
+		"500":                buildResponder(time.Millisecond, pb.Outcome_OUTCOME_FAILED),
 	} {
 		service := newServiceWithoutRuns(t, 20, 1)
 		service.addColdRun(20, 1<<15, buildModelAt("a"))
@@ -190,6 +190,27 @@ func TestAnOutageIsNotAttributedToAStep(t *testing.T) {
 			assert.Equal(t, "backend", run.GetBottleneck(service.now).String())
 		}
 	}
+}
+
+func TestTheEndOfAnOutageEndsTheBackoffsOfStepsAndPaths(t *testing.T) {
+	service := newServiceWithoutRuns(t, 20, 1)
+	service.addColdRun(20, 1, buildModelAt("a"))
+	respondQuickly := buildResponder(50*time.Millisecond, pb.Outcome_OUTCOME_SUCCEEDED)
+	service.respond = respondQuickly
+	service.serveCalls(5 * time.Second)
+	service.respond = buildResponder(time.Millisecond, pb.Outcome_OUTCOME_UNREACHABLE)
+	service.serveCalls(time.Minute)
+	service.respond = respondQuickly
+	service.serveCalls(time.Second)
+	require.Greater(t, service.serveCalls(time.Second), 400*90/100)
+}
+
+func TestTheLongRetryAfterOfSeveralAgentsDelaysTheOthersBriefly(t *testing.T) {
+	service := newServiceWithoutRuns(t, 20, 1)
+	service.addColdRun(20, 1<<15, buildModelAt("a"))
+	service.injectFault(buildRejection(24*time.Hour), func(start Start) bool { return start.Agent < 4 })
+	service.serveCalls(10 * time.Second)
+	require.Greater(t, service.serveCalls(40*time.Second), 16*40*95/100)
 }
 
 func TestAnAmbiguousQuotaErrorPausesOnlyIfItOutlastsAMinute(t *testing.T) {

@@ -138,7 +138,7 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.decisionTime = now
 	dispatcher.timers.fireExpired(now)
 	for _, run := range dispatcher.activeRuns {
-		run.retries.timers.fireExpired(now)
+		run.retries.fireTimers(now)
 		run.collectReadySteps()
 		run.requestIdleSave(now)
 	}
@@ -187,7 +187,8 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 	hasFreeSlot := dispatcher.cluster.HasFreeSlot()
 	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
-		addDeadline(run.retries.timers.getEarliest())
+		addDeadline(run.retries.backoffTimers.getEarliest())
+		addDeadline(run.retries.retryAfterTimers.getEarliest())
 		addDeadline(run.ledger.GetSaveDeadline(run.getDemand()))
 		addDeadline(run.idleSaves.nextTime, run.hasDeferredIdleSteps())
 		addDeadline(dispatcher.nextUnsavedScanTime, run.callCounts.saving > 0)

@@ -56,10 +56,10 @@ func (series *failureSeries) formatSummary(now time.Duration, verb string) strin
 type retryTable struct {
 	// states holds each agentState.retry that is not nil.
 	states map[*retryState]struct{}
-	// delayedAgents holds the agents whose next step is in a backoff, which one of timers ends.
+	// delayedAgents holds the agents whose next step is in a backoff, which one of these timers ends.
 	// The dispatcher's timers would retain a removed run until then.
-	delayedAgents map[world.AgentIndex]bool
-	timers        timerHeap
+	delayedAgents                   map[world.AgentIndex]bool
+	backoffTimers, retryAfterTimers timerHeap
 	// lastBilledFailure explains a pause that calls of unknown cost cause.
 	lastBilledFailure Pause
 	// lastSuccessTime is that of any call of the run.
@@ -86,7 +86,12 @@ func (table *retryTable) resetFailures() {
 			firstStartTime: retry.firstStartTime, keyVariant: retry.keyVariant, previousError: retry.previousError,
 		}
 	}
-	table.timers.fireExpired(math.MaxInt64)
+	table.fireTimers(math.MaxInt64)
+}
+
+func (table *retryTable) fireTimers(now time.Duration) {
+	table.backoffTimers.fireExpired(now)
+	table.retryAfterTimers.fireExpired(now)
 }
 
 // drawBackoff returns a delay in the upper half of the capped exponential for failureCount >= 1.
@@ -115,8 +120,11 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	run.countFailure(now, failed, report, isCausedByStep)
 
 	run.retries.delayedAgents[failed.Agent] = true
-	delay := report.GetRetryAfter().AsDuration() + run.dispatcher.drawBackoff(retry.failureCount)
-	run.retries.timers.schedule(now+delay, func() {
+	timers, retryAfter := &run.retries.backoffTimers, report.GetRetryAfter().AsDuration()
+	if retryAfter > 0 {
+		timers = &run.retries.retryAfterTimers
+	}
+	timers.schedule(now+retryAfter+run.dispatcher.drawBackoff(retry.failureCount), func() {
 		if state.retry == retry {
 			delete(run.retries.delayedAgents, failed.Agent)
 			run.enqueueStep(failed.Agent)

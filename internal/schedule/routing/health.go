@@ -12,7 +12,8 @@ import (
 const (
 	// FailureThreshold is the number of consecutive failures from which a step, a path or an endpoint is failing.
 	FailureThreshold = 3
-	// After maxSharedRetryAfter, other steps test whether a longer Retry-After concerns them.
+	// A Retry-After above maxSharedRetryAfter stops the other steps for one second per consecutive
+	// rejection, up to that limit. They then test whether it concerns them.
 	maxSharedRetryAfter = time.Minute
 	// An endpoint is unresponsive after a ResponseGap of MinOverdueTime and of OverdueLatencyCount typical
 	// latencies, if a typical endpoint would have given missingResponseCount responses in it.
@@ -73,7 +74,10 @@ func (health *health) getSharedRetryAfter(retryAfter time.Duration) time.Duratio
 	if health.rejectionCount < FailureThreshold {
 		return 0
 	}
-	return min(retryAfter, maxSharedRetryAfter)
+	if retryAfter > maxSharedRetryAfter {
+		return min(time.Duration(health.rejectionCount)*time.Second, maxSharedRetryAfter)
+	}
+	return retryAfter
 }
 
 // HasWorkingRoute reports whether an endpoint neither fails nor rejects all calls, and has

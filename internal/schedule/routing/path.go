@@ -101,9 +101,14 @@ func (endpoint *Endpoint) CountPathFailure(worker *Worker) int {
 	return failed.failureCount
 }
 
-// ResetPath makes the worker's path healthy. The caller then offers the worker.
+// ResetPath makes the worker's path healthy. It precedes ObserveEnd for a success, and the caller then offers the
+// worker. If both the path and the endpoint were failing, the endpoint was the cause, so all paths become healthy.
 func (endpoint *Endpoint) ResetPath(worker *Worker) {
-	if path := endpoint.paths[worker]; path != nil {
+	switch path := endpoint.paths[worker]; {
+	case path == nil:
+	case path.failureCount >= FailureThreshold && endpoint.IsFailing():
+		endpoint.rejoinSharedPool()
+	default:
 		path.failureCount, path.suspensionEndTime = 0, 0
 	}
 }

@@ -105,7 +105,8 @@ func classifyErrorResponse(target *endpoint, received response, apiError *openai
 const largeRequestAdvice = "the request is too large for the service; raise its limit and resume, or keep the " +
 	"saved steps in a fork with a lower max_neighbors and `from: {run: ID, step: MIN_STEP}`: "
 
-var contextOverflowPattern = regexp.MustCompile(`(?i)context[ _](length|size|window)|prompt is too long|request too large`)
+var contextOverflowPattern = regexp.MustCompile(
+	`(?i)context[ _](length|size|window)|prompt is too long|request too large`)
 
 func classifyStatus(status int) pb.Outcome {
 	switch status {
