@@ -274,6 +274,7 @@ func addRepairCheck(row targetedFault) targetedFault {
 // changeStoredRecord makes a stopped server's replica differ from the others, although every block checksum is valid.
 // It changes only the latency of a call, which readers do not see.
 func changeStoredRecord(h *harness, server *cluster.Process) {
+	h.hasChangedRecord = true
 	directory := server.FindFiles("shard-0/state-*")[0]
 	database, err := pebble.Open(directory, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true})
 	require.NoError(h.t, err)
@@ -288,6 +289,15 @@ func changeStoredRecord(h *harness, server *cluster.Process) {
 	record.Latency *= 1 + 1<<server.ID
 	require.NoError(h.t, database.Set(iterator.Key(), world.AppendRecord(nil, &record), pebble.NoSync))
 	require.NoError(h.t, cmp.Or(iterator.Close(), database.Flush(), database.Close()))
+}
+
+// requireNoFalseDivergence checks the background scrubs of any case.
+func (h *harness) requireNoFalseDivergence() {
+	h.t.Helper()
+	for _, server := range h.Servers {
+		alarm := regexp.MustCompile(`(differs from the majority|replicas differ).*`).FindString(server.ReadLog())
+		require.True(h.t, alarm == "" || h.hasChangedRecord, "false alarm of %s: %s", server.Name, alarm)
+	}
 }
 
 func divergeReplica(h *harness) {

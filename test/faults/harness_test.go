@@ -126,6 +126,8 @@ type harness struct {
 	observer  *observer.Observer
 	// maxDuplicateCount is 0 until a fault raises it.
 	maxDuplicateCount int
+	// hasChangedRecord is set by a fault that makes replicas differ.
+	hasChangedRecord bool
 }
 
 // startHarness returns once the workload has reached its steady state.
@@ -388,6 +390,7 @@ func (h *harness) requirePromises() *history.Report {
 		require.Equal(h.t, modelservice.TownRules.MaxSkew, report.MaxSkew)
 	}
 	h.RequireAllRunning()
+	h.requireNoFalseDivergence()
 	return report
 }
 
