@@ -245,7 +245,6 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.callCounters.observeReport(report)
 		run.bottleneckMeter.observeReport(now-call.startTime, report)
 		run.speculation.observeReport(now, call, report)
-		run.ready.SetMostlyOverhead(run.bottleneckMeter.isMostlyOverhead())
 		run.ready.ObserveReport(call.AgentStep, call.measurement, report, now-call.startTime, call.isStartTimeKnown)
 		call.worker.NeedsDeepPrefetch = run.needsDeepPrefetch()
 	}

@@ -159,7 +159,6 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	for _, run := range dispatcher.activeRuns {
 		run.renewReservation(now)
 		run.bottleneckMeter.setBottleneck(now, run.findBottleneck(now))
-		run.ready.SetMostlyOverhead(run.bottleneckMeter.isMostlyOverhead())
 	}
 	dispatcher.pruneActiveRuns()
 

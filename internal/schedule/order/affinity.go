@@ -9,9 +9,9 @@ const holderCount = 2
 
 // affinity says where an agent's data is cached. All of it is a hint.
 type affinity struct {
-	// Both are indexes of the routing.Table, and valid if routeVersion is its version. hashedIndex is chosen by
-	// rendezvous hashing, so a new coordinator computes the same. lastIndex belongs to the latest call.
-	hashedIndex, lastIndex, routeVersion int32
+	// lastIndex is the index in the routing.Table of the latest call, and valid if routeVersion is the table's
+	// version. Its initial value comes from rendezvous hashing, so a new coordinator finds most agents' endpoints.
+	lastIndex, routeVersion int32
 	// heldStep is the step of the value that workers[0] has announced or is computing.
 	heldStep world.Step
 	// workers[0] made the latest call, and workers[1] is the one before it, which lacks only some deltas.
@@ -47,10 +47,10 @@ func (queue *Queue) getAffinity(agent world.AgentIndex, state *Agent) *affinity 
 		var maxWeight uint64
 		for index := range queue.config.Routes.List() {
 			if weight := computeWeight(agent, queue.config.Routes.List()[index].Hash); weight >= maxWeight {
-				affinity.hashedIndex, maxWeight = int32(index), weight
+				affinity.lastIndex, maxWeight = int32(index), weight
 			}
 		}
-		affinity.lastIndex, affinity.routeVersion = affinity.hashedIndex, queue.config.Routes.GetVersion()
+		affinity.routeVersion = queue.config.Routes.GetVersion()
 	}
 	return affinity
 }

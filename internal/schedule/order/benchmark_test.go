@@ -11,7 +11,7 @@ import (
 func BenchmarkBlockQueue(b *testing.B) {
 	const agentCount = 1_000_000
 	queue, random, lastUse := blockQueue{}, rand.New(rand.NewPCG(1, 1)), int64(1<<60)
-	queue.AddBlock(1, 2, 0, nil)
+	queue.AddBlock(block{1, 2, 1, nil}, 0)
 	pushStep := func() {
 		lastUse--
 		queue.Push(world.AgentStep{Step: 2}, world.Position{}, lastUse-random.Int64N(agentCount))

@@ -17,7 +17,9 @@ type entry struct {
 
 type block struct {
 	firstStep, lastStep world.Step
-	sweep               *sweep
+	// startTick is on the clock of lastUse.
+	startTick int64
+	sweep     *sweep
 }
 
 // blockQueue orders steps so that each agent's calls follow one another closely, which keeps its prompt prefix in a
@@ -36,11 +38,11 @@ type blockQueue struct {
 	entries entryHeap
 }
 
-// AddBlock begins the sweep of the steps from firstStep to lastStep, which exceed GetLastStep.
+// AddBlock begins the sweep of a block whose steps exceed GetLastStep.
 // It forgets the blocks that end at or below lowestClock.
-func (queue *blockQueue) AddBlock(firstStep, lastStep, lowestClock world.Step, sweep *sweep) {
+func (queue *blockQueue) AddBlock(added block, lowestClock world.Step) {
 	queue.blocks = slices.DeleteFunc(queue.blocks, func(old block) bool { return old.lastStep <= lowestClock })
-	queue.blocks = append(queue.blocks, block{firstStep, lastStep, sweep})
+	queue.blocks = append(queue.blocks, added)
 }
 
 // GetLastStep returns the last step of the latest block, or 0.
@@ -56,7 +58,8 @@ func (queue *blockQueue) GetLastStep() world.Step {
 func (queue *blockQueue) Push(step world.AgentStep, position world.Position, lastUse int64) {
 	owner := queue.blocks[slices.IndexFunc(queue.blocks, func(other block) bool { return other.lastStep >= step.Step })]
 	rank := -lastUse
-	if step.Step <= owner.firstStep || lastUse == 0 {
+	// An agent that passed firstStep before the block began must also wait for the sweep.
+	if step.Step <= owner.firstStep || lastUse < owner.startTick {
 		rank = owner.sweep.getRank(position)
 	}
 	queue.entries.push(entry{step, rank, owner.lastStep})
@@ -64,6 +67,18 @@ func (queue *blockQueue) Push(step world.AgentStep, position world.Position, las
 
 // IsEmpty reports whether the queue has no step.
 func (queue *blockQueue) IsEmpty() bool { return len(queue.entries) == 0 }
+
+// IsFirstWarm reports whether Pop would return a warm step.
+func (queue *blockQueue) IsFirstWarm() bool {
+	return len(queue.entries) > 0 && queue.entries[0].rank < 0
+}
+
+// IsInterior reports whether step is in a block, and not its first.
+func (queue *blockQueue) IsInterior(step world.Step) bool {
+	return slices.ContainsFunc(queue.blocks, func(other block) bool {
+		return other.firstStep < step && step <= other.lastStep
+	})
+}
 
 // Peek returns the first step, which must exist.
 func (queue *blockQueue) Peek() world.AgentStep { return queue.entries[0].AgentStep }

@@ -48,7 +48,7 @@ func TestBlockQueue_MatchesASortedList(t *testing.T) {
 				}
 				firstStep := queue.GetLastStep() + world.Step(rapid.IntRange(1, 3).Draw(t, "gap"))
 				lastStep := firstStep + world.Step(rapid.IntRange(1, 4).Draw(t, "depth"))
-				queue.AddBlock(firstStep, lastStep, lowestClock, sweep)
+				queue.AddBlock(block{firstStep, lastStep, 1, sweep}, lowestClock)
 				blocks = append(blocks, [2]world.Step{firstStep, lastStep})
 			},
 			"push": func(t *rapid.T) {

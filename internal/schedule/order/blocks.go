@@ -7,27 +7,27 @@ import (
 // From minCacheGain, where a hit takes 0.8 of a miss, a cache is worth giving up other optimizations for.
 const minCacheGain = 0.1
 
-// From minCostlyBlockAgentCount agents on, the queue of a block exceeds the CPU caches, and slows the coordinator.
-const minCostlyBlockAgentCount = 100_000
-
-// getUsableGain ignores the gain of a large run whose calls spend most of their time in outstep.
-func (queue *Queue) getUsableGain() float64 {
-	if queue.config.AgentCount >= minCostlyBlockAgentCount && queue.isMostlyOverhead {
-		return 0
-	}
-	return queue.sampler.estimator.GetGain()
-}
-
 // ReliesOnCache reports whether the order serves a prefix cache. A task that waits at a worker or an
 // endpoint then does harm, because the agents that depend on it are evicted meanwhile.
 func (queue *Queue) ReliesOnCache() bool {
-	return queue.allowsBlocks && queue.getUsableGain() >= minCacheGain
+	return queue.allowsBlocks && queue.sampler.getGain() >= minCacheGain
+}
+
+// needsTrial reports whether the model server limits the run, and may have a cache whose gain is understated.
+func (queue *Queue) needsTrial() bool {
+	estimator := &queue.sampler.estimator
+	return queue.config.Routes.HasSaturatedRoute() && queue.sampler.trial.isDue(queue.config.AgentCount) &&
+		queue.movePacer.modelLatency.Value >= queue.movePacer.otherOverhead.Value &&
+		!estimator.HasCachedTokens() && depthPerGain*estimator.GetGain() < float64(queue.rules.MaxSkew/2)
 }
 
 // chooseBlockDepth returns the number of steps of a block that begins at firstStep, or 1 if it would gain nothing.
 func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
-	gain := queue.getUsableGain()
-	if gain == 0 || !queue.allowsBlocks {
+	gain := queue.sampler.getGain()
+	if gain == 0 && queue.needsTrial() {
+		gain = 1.0 / depthPerGain
+	}
+	if gain == 0 || !queue.allowsBlocks || queue.sampler.trial.lastStep > 0 {
 		return 1
 	}
 	return chooseDepth(depthConditions{
@@ -39,7 +39,11 @@ func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
 // startBlock begins a block with first, which was the lowest step in the buckets.
 func (queue *Queue) startBlock(first world.AgentStep, depth world.Step) {
 	sweep := newSweep(queue.rules, depth, queue.config.AgentCount, queue.board.GetState)
-	queue.blocks.AddBlock(first.Step, first.Step+depth-1, queue.board.GetLowestClock(), sweep)
+	added := block{firstStep: first.Step, lastStep: first.Step + depth - 1, startTick: queue.tick, sweep: sweep}
+	queue.blocks.AddBlock(added, queue.board.GetLowestClock())
+	if queue.needsTrial() {
+		queue.sampler.trial.lastStep, queue.sampler.trial.depth = added.lastStep, depth
+	}
 	queue.pushInOrder(first)
 	queue.fillBlock(initialFillCount)
 }

@@ -7,10 +7,8 @@ import (
 )
 
 const (
-	// Snapshots lag by about half the depth. Twice maxDepth would gain 3%.
-	maxDepth = 16
-	// A small gain gets shallow blocks: the one miss that each block leaves then costs about 2% of the time.
-	depthPerGain = 96
+	// A small gain gets shallow blocks: the one miss that each block leaves then costs about 1.5% of the time.
+	depthPerGain = 128
 	// A block may always take minRemainingShare of the remaining steps.
 	minRemainingShare = 0.25
 	// idleShare is the share of slot time that is lost while the last agents of a run finish their block.
@@ -42,5 +40,5 @@ func chooseDepth(conditions depthConditions) world.Step {
 		limit *= max(1-chainTime/stepTime, minRemainingShare)
 	}
 	// The other half of the skew lets a crowd finish one block while the rest of the town runs the next.
-	return max(1, min(world.Step(limit), world.Step(depthPerGain*conditions.Gain), maxDepth, conditions.MaxSkew/2))
+	return max(1, min(world.Step(limit), 1+world.Step(depthPerGain*conditions.Gain), conditions.MaxSkew/2))
 }

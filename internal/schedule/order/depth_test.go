@@ -13,8 +13,8 @@ func TestChooseDepth(t *testing.T) {
 		modify   func(*depthConditions)
 		expected world.Step
 	}{
-		"large gain":         {func(*depthConditions) {}, 16},
-		"small gain":         {func(c *depthConditions) { c.Gain = 0.05 }, 4},
+		"large gain":         {func(*depthConditions) {}, 32},
+		"small gain":         {func(c *depthConditions) { c.Gain = 0.05 }, 7},
 		"no gain":            {func(c *depthConditions) { c.Gain = 0 }, 1},
 		"small skew":         {func(c *depthConditions) { c.MaxSkew = 8 }, 4},
 		"lockstep":           {func(c *depthConditions) { c.MaxSkew = 1 }, 1},

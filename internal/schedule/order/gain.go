@@ -1,33 +1,32 @@
 package order
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
 const (
 	// pairWindow is the number of pairs after which a sample's weight has fallen to 1/e.
 	pairWindow = 1024
-	// A gain counts from startScore standard errors until it falls below stopScore.
+	// A gain counts from startScore standard errors until it falls below stopScore, if it suffices for a block.
 	startScore = 3.5
 	stopScore  = 2
 
 	// cachedTokenCost is the assumed cost of a cached prompt token, in time or in money, relative to an uncached one.
-	cachedTokenCost = 0.5
+	cachedTokenCost = 0.2
 	// Token counts have no noise, so two clear pairs reach minTokenGainSum. Prompts of
 	// different lengths that share a prefix stay below minTokenGain.
-	minTokenGainSum, minTokenGain = 0.5, 0.05
+	minTokenGainSum, minTokenGain = 0.9, 0.08
 )
 
 // gainEstimator measures whether a call is faster if its agent was called recently. It compares pairs of a
 // warm and a cold call that started together, so the load on the service cancels out. Without a
 // cache the two are exchangeable, so each sample is symmetric about 0 under any latency distribution, and a
 // sum of such samples exceeds startScore times their norm with probability below exp(-startScore^2 / 2).
-// That bounds one test, and each pair repeats it, so a long run has a few brief periods with a small false gain.
+// That bounds one test. The test is repeated as the window moves, so the threshold rises until the probability in the
+// nth window is lower by a factor of n^2. Their sum over a run of any length is then below twice that of one test.
 type gainEstimator struct {
 	// Weighted sums. squareSum has the squares of the weighted samples.
 	weight, sum, squareSum float64
 	isSignificant          bool
+	totalPairCount         int
 	// The weighted sums of the pairs that report cached tokens.
 	tokenWeight, tokenSum float64
 }
@@ -42,17 +41,22 @@ func (estimator *gainEstimator) AddCachedShares(cold, warm float64) {
 	estimator.tokenSum = pairDecay*estimator.tokenSum + (coldCost-warmCost)/(coldCost+warmCost)
 }
 
-// AddPair records the latencies of two successful calls.
-func (estimator *gainEstimator) AddPair(cold, warm time.Duration) {
-	sample := float64(cold-warm) / float64(max(cold+warm, 1))
+// AddPair compares the time for each output token, which removes most of the variance. The difference is relative to
+// the time in a slot, because a faster model gains nothing for calls that spend their time elsewhere.
+func (estimator *gainEstimator) AddPair(cold, warm callResult) {
+	coldScale := max(1, warm.outputTokenCount) / max(1, cold.outputTokenCount)
+	sample := (coldScale*float64(cold.latency) - float64(warm.latency)) /
+		(coldScale*float64(cold.slotTime) + float64(warm.slotTime))
+	estimator.totalPairCount++
 	estimator.weight = pairDecay*estimator.weight + 1
 	estimator.sum = pairDecay*estimator.sum + sample
 	estimator.squareSum = pairDecay*pairDecay*estimator.squareSum + sample*sample
-	minScore := startScore
+	minScore := math.Sqrt(startScore*startScore + 4*math.Log1p(float64(estimator.totalPairCount)/pairWindow))
 	if estimator.isSignificant {
 		minScore = stopScore
 	}
-	estimator.isSignificant = estimator.sum > minScore*math.Sqrt(estimator.squareSum)
+	estimator.isSignificant = estimator.sum >
+		max(minScore*math.Sqrt(estimator.squareSum), estimator.weight/depthPerGain)
 }
 
 // GetGain returns the mean of (cold - warm) / (cold + warm), or 0 unless that is significantly positive.
@@ -66,6 +70,9 @@ func (estimator *gainEstimator) GetGain() (gain float64) {
 	}
 	return gain
 }
+
+// HasCachedTokens reports whether the server has reported cached tokens.
+func (estimator *gainEstimator) HasCachedTokens() bool { return estimator.tokenSum != 0 }
 
 // CountPairs returns the number of pairs that the estimate rests on.
 func (estimator *gainEstimator) CountPairs() int { return int(estimator.weight) }

@@ -14,20 +14,40 @@ func addPairs(estimator *gainEstimator, random *rand.Rand, count int, hitRatio f
 	for range count {
 		load := float64(time.Second) * (1 + 99*random.Float64())
 		drawLatency := func() float64 { return load * (0.3 + math.Exp(1.1*random.NormFloat64()-0.95)) }
-		estimator.AddPair(time.Duration(drawLatency()), time.Duration(hitRatio*drawLatency()))
+		cold, warm := time.Duration(drawLatency()), time.Duration(hitRatio*drawLatency())
+		estimator.AddPair(callResult{latency: cold, slotTime: cold}, callResult{latency: warm, slotTime: warm})
 	}
 }
 
-func TestGainEstimator_RarelyMistakesNoiseForACache(t *testing.T) {
-	var estimator gainEstimator
-	random, mistakeCount := rand.New(rand.NewPCG(1, 1)), 0
-	for range 1_000_000 {
-		addPairs(&estimator, random, 1, 1)
-		if estimator.GetGain() > 0 {
-			mistakeCount++
+// A million agents yield 100,000 pairs in about 6 steps.
+func TestGainEstimator_DoesNotMistakeNoiseForACacheInLongRuns(t *testing.T) {
+	mistakeCount := 0
+	for seed := range uint64(20) {
+		var estimator gainEstimator
+		random := rand.New(rand.NewPCG(seed, 1))
+		for range 100_000 {
+			addPairs(&estimator, random, 1, 1)
+			if estimator.GetGain() > 0 {
+				mistakeCount++
+				break
+			}
 		}
 	}
-	require.Less(t, mistakeCount, 10_000)
+	require.Zero(t, mistakeCount)
+}
+
+func TestGainEstimator_ComparesTheTimePerTokenWithTheTimeInASlot(t *testing.T) {
+	measureGain := func(cold, warm callResult) float64 {
+		var estimator gainEstimator
+		for range 100 {
+			estimator.AddPair(cold, warm)
+		}
+		return estimator.GetGain()
+	}
+	require.InDelta(t, 0.5, measureGain(callResult{latency: 3, slotTime: 3}, callResult{latency: 1, slotTime: 1}), 1e-9)
+	require.Zero(t, measureGain(callResult{latency: 3, slotTime: 500}, callResult{latency: 1, slotTime: 500}))
+	require.Zero(t, measureGain(callResult{latency: 3, slotTime: 3, outputTokenCount: 30},
+		callResult{latency: 1, slotTime: 1, outputTokenCount: 10}))
 }
 
 func TestGainEstimator_FollowsACacheThatComesAndGoes(t *testing.T) {
@@ -49,7 +69,7 @@ func TestGainEstimator_TrustsReportedCachedTokensAfterTwoPairs(t *testing.T) {
 		require.Zero(t, estimator.GetGain())
 		estimator.AddCachedShares(0, 0.9)
 	}
-	require.InDelta(t, 0.29, estimator.GetGain(), 0.01)
+	require.InDelta(t, 0.56, estimator.GetGain(), 0.01)
 	for range 20 {
 		estimator.AddCachedShares(0.9, 0.9)
 	}

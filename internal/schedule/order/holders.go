@@ -137,10 +137,9 @@ func (queue *Queue) placeHeldStep(
 	queue.byWorker.cursor++
 	target.Route, _ = queue.config.Routes.FindRouteFrom(now, held.worker, isPrefetch)
 	affinity := queue.getAffinity(step.Agent, queue.config.GetAgent(step.Agent))
-	hashed := queue.config.Routes.List()[affinity.hashedIndex]
-	if queue.usesHashedRoutes() &&
-		hashed.IsReachableFrom(held.worker) && hashed.CanReplace(now, target.Route, isPrefetch) {
-		target.Route = hashed
+	last := queue.config.Routes.List()[affinity.lastIndex]
+	if queue.keepsEndpoints() && last.IsReachableFrom(held.worker) && last.CanReplace(now, target.Route, isPrefetch) {
+		target.Route = last
 	}
 	return step, target
 }

@@ -53,12 +53,13 @@ type Queue struct {
 	board *scoreboard.Scoreboard
 	rules world.Rules
 
-	// The steps are in five parts, listed in order of priority. Each queued step has at least one
+	// The steps are in six parts, listed in order of priority. Each queued step has at least one
 	// entry. Entries are validated lazily: one is stale unless its agent is queued for that step.
 
 	// repeats have had a call that failed or was lost, so they are already late.
 	repeats []world.AgentStep
-	waiting waitList
+	// waiting has warm steps. Those of waitingCold yield to the warm steps in blocks.
+	waiting, waitingCold waitList
 	// samples start out of turn for the gainSampler.
 	samples []world.AgentStep
 	// blocks has the other steps up to blocks.GetLastStep, and buckets those above it.
@@ -75,9 +76,9 @@ type Queue struct {
 	movePacer movePacer
 	// tick is the number of calls started, plus 1. It is the clock by which an LRU cache ages.
 	// A mean latency lasts runningCount ticks.
-	tick                           int64
-	runningCount                   int
-	allowsBlocks, isMostlyOverhead bool
+	tick         int64
+	runningCount int
+	allowsBlocks bool
 }
 
 // NewQueue returns an empty queue. It takes no step before SetBoard.
@@ -100,11 +101,6 @@ func (queue *Queue) SetDispatchOrder(order pb.DispatchOrder) {
 
 // SetRunningCount follows each change in the number of the run's calls that occupy a slot.
 func (queue *Queue) SetRunningCount(count int) { queue.runningCount = count }
-
-// SetMostlyOverhead says whether the model takes less than half of the time for which calls occupy their slots.
-func (queue *Queue) SetMostlyOverhead(isMostlyOverhead bool) {
-	queue.isMostlyOverhead = isMostlyOverhead
-}
 
 // Len returns the number of queued steps.
 func (queue *Queue) Len() int { return queue.count }
@@ -138,6 +134,8 @@ type Measurement struct {
 	pair *callPair
 	// isMove is set if the call's worker must fetch the private value.
 	isMove bool
+	// expectsHit is set if the agent was called on the same endpoint within maxActiveLatencies mean latencies.
+	expectsHit bool
 }
 
 // CanTake is false while the queued steps wait for the workers that have their private values.
@@ -155,7 +153,9 @@ func (queue *Queue) Take(now time.Duration, isPrefetch bool) (world.AgentStep, r
 	if isMove {
 		queue.countMove(now, state.affinity.workers[0])
 	}
-	return step, target, Measurement{pair: queue.pairCall(step, state, target.Route), isMove: isMove}
+	measurement := queue.measureCall(now, step, state, target.Route)
+	measurement.isMove = isMove
+	return step, target, measurement
 }
 
 // ObserveAttempt processes every new call: taken, speculative or announced by a worker.
@@ -185,8 +185,24 @@ func (queue *Queue) CountStart() { queue.tick++ }
 func (queue *Queue) ObserveReport(
 	step world.AgentStep, measurement Measurement, report *pb.CallReport, slotTime time.Duration, isSlotTimeExact bool,
 ) {
-	queue.sampler.observeReport(step, measurement.pair, report, slotTime)
+	if report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED {
+		callTime := float64(slotTime) / float64(queue.runningCount+1)
+		queue.sampler.trial.addCallTime(step.Step, callTime, queue.config.AgentCount)
+		if measurement.pair != nil {
+			queue.sampler.addPairedResult(step, measurement.pair, newCallResult(report, slotTime))
+		}
+		if measurement.expectsHit {
+			queue.sampler.activeShare.AddSample(newCallResult(report, 0).getCachedShare(), latencyWindow)
+		}
+	}
 	queue.movePacer.observeReport(report, slotTime, isSlotTimeExact, measurement.isMove)
+}
+
+// WasEvicted reports whether a call of a recently called agent found less than half of the usual
+// share of its prompt cached. It is false for a server that does not report cached tokens.
+func (queue *Queue) WasEvicted(measurement Measurement, report *pb.CallReport) bool {
+	return measurement.expectsHit && report.GetUsage()["prompt_tokens"] > 0 &&
+		newCallResult(report, 0).getCachedShare() < queue.sampler.activeShare.Value/2
 }
 
 // ObserveSave resets the agent for its next step. hadCall is false if the step was saved without a known call.
@@ -200,7 +216,7 @@ func (queue *Queue) ObserveSave(agent *Agent, hadCall bool) {
 
 // Statistics describes the mechanisms of a Queue.
 type Statistics struct {
-	// CacheGain is the mean of (cold - warm) / (cold + warm) over PairCount pairs of calls, or 0 unless significant.
+	// CacheGain is (cold - warm) / (cold + warm) in PairCount pairs of calls or in a trial, or 0 unless significant.
 	CacheGain                     float64
 	PairCount                     int
 	HasFoundCache, IsFillingBlock bool
@@ -213,8 +229,8 @@ type Statistics struct {
 // GetStatistics affects no decision.
 func (queue *Queue) GetStatistics() Statistics {
 	return Statistics{
-		CacheGain: queue.sampler.estimator.GetGain(), PairCount: queue.sampler.estimator.CountPairs(),
+		CacheGain: queue.sampler.getGain(), PairCount: queue.sampler.estimator.CountPairs(),
 		HasFoundCache: queue.sampler.hasFoundCache, IsFillingBlock: queue.isFillingBlock,
-		LastBlockStep: queue.blocks.GetLastStep(), WaitListLength: len(queue.waiting.all),
+		LastBlockStep: queue.blocks.GetLastStep(), WaitListLength: len(queue.waiting.all) + len(queue.waitingCold.all),
 	}
 }

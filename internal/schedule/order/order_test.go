@@ -60,7 +60,7 @@ func TestAffinity_HashedRouteSurvivesAFailoverAndTheRemovalOfOtherEndpoints(t *t
 	listHashedURLs := func(urls []string) (hashedURLs []string) {
 		queue, _ := buildQueue(1000, urls)
 		for agent := range world.AgentIndex(1000) {
-			hashedURLs = append(hashedURLs, urls[queue.getAffinity(agent, queue.config.GetAgent(agent)).hashedIndex])
+			hashedURLs = append(hashedURLs, urls[queue.getAffinity(agent, queue.config.GetAgent(agent)).lastIndex])
 		}
 		return hashedURLs
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A step stays in the waitList for at most maxWaitLatencies mean latencies, and then runs anywhere.
+	// A step stays in a waitList for at most maxWaitLatencies mean latencies, and then runs anywhere.
 	maxWaitLatencies = 4
 	// One step may wait for each slotsPerWaitingStep slots of a worker, so it waits a fraction of a latency.
 	slotsPerWaitingStep = 8
@@ -18,7 +18,7 @@ const (
 )
 
 // placeStep implements Take. In order of preference, an agent gets its latest endpoint if it is warm,
-// one on its holder's machine, its hashed one, or the next in rotation.
+// one on its holder's machine, its latest one if that has no excess load, or the next in rotation.
 func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, routing.Placement) {
 	target, isProbe := queue.config.Routes.TakeProbe(now, isPrefetch)
 	if isProbe {
@@ -35,13 +35,13 @@ func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentSt
 	affinity, target := queue.getAffinity(step.Agent, state), routing.Placement{Route: next}
 	// The endpoint or the worker of a repeated step may be why it is repeated.
 	if !state.wasAttempted {
-		last, hashed := routes[affinity.lastIndex], routes[affinity.hashedIndex]
+		last := routes[affinity.lastIndex]
 		if isWarm && last.IsUsable(now, isPrefetch) {
 			target.Route = last
 		} else if local, ok := queue.findHolderRoute(now, state, next, isPrefetch); ok {
 			target.Route = local
-		} else if queue.usesHashedRoutes() && hashed.CanReplace(now, next, isPrefetch) {
-			target.Route = hashed
+		} else if queue.keepsEndpoints() && last.CanReplace(now, next, isPrefetch) {
+			target.Route = last
 		}
 		target.Worker = state.selectWorker(target.Route, isPrefetch)
 	}
@@ -86,11 +86,11 @@ func (state *Agent) selectWorker(target routing.Route, isPrefetch bool) *routing
 	return nil
 }
 
-// usesHashedRoutes reports whether an agent prefers the endpoint that rendezvous hashing assigns to it. That pays
+// keepsEndpoints reports whether a cold agent prefers its latest endpoint, where it may still be cached. That pays
 // only with a cache, because it balances less evenly than rotation. Lowest step first cannot measure a cache,
 // since it takes no samples, so it assumes one.
-func (queue *Queue) usesHashedRoutes() bool {
-	return !queue.allowsBlocks || queue.sampler.hasFoundCache || queue.sampler.estimator.GetGain() > 0
+func (queue *Queue) keepsEndpoints() bool {
+	return !queue.allowsBlocks || queue.sampler.hasFoundCache || queue.sampler.getGain() > 0
 }
 
 // takeStep dequeues the step to start at a moment when next is open. A step must be queued.
@@ -101,8 +101,13 @@ func (queue *Queue) takeStep(now time.Duration, next routing.Route, isPrefetch b
 			continue
 		}
 		if canWait {
-			if busy, ok := queue.findBusyResource(now, step.Agent, isPrefetch); ok {
+			busy, isBusy := queue.findBusyResource(now, step.Agent, isPrefetch)
+			if isBusy && isWarm {
 				queue.waiting.add(step, queue.tick, busy)
+				continue
+			}
+			if busy.endpoint != nil {
+				queue.waitingCold.add(step, queue.tick, busy)
 				continue
 			}
 		}
@@ -111,7 +116,7 @@ func (queue *Queue) takeStep(now time.Duration, next routing.Route, isPrefetch b
 	}
 }
 
-// findBusyResource returns the endpoint or the worker of a warm agent, if that is busy and worth waiting for.
+// findBusyResource returns the endpoint or the worker of an agent, if that is busy and worth waiting for.
 func (queue *Queue) findBusyResource(now time.Duration, agent world.AgentIndex, isPrefetch bool) (resource, bool) {
 	state := queue.config.GetAgent(agent)
 	affinity := queue.getAffinity(agent, state)
@@ -134,10 +139,8 @@ func (queue *Queue) popEntry(next routing.Route, isPrefetch bool) (step world.Ag
 		step, queue.repeats = queue.repeats[0], queue.repeats[1:]
 		return step, false, false
 	}
-	step, ok := queue.waiting.popOldest(queue.tick - maxWaitLatencies*int64(queue.runningCount))
-	if !ok {
-		step, ok = queue.waiting.popFor(resource{endpoint: next.Endpoint})
-	}
+	maxWaitTicks := maxWaitLatencies * int64(queue.runningCount)
+	step, ok := queue.waiting.popForEndpoint(next.Endpoint, queue.tick-maxWaitTicks)
 	if ok {
 		return step, true, false
 	}
@@ -150,9 +153,23 @@ func (queue *Queue) popEntry(next routing.Route, isPrefetch bool) (step world.Ag
 	if ok {
 		return step, false, false
 	}
-	step, isWarm, ok = queue.popInOrder()
+	// A cold step that overtook a warm one would enlarge the working set.
+	if !queue.blocks.IsFirstWarm() {
+		step, ok = queue.waitingCold.popForEndpoint(next.Endpoint, queue.tick-maxWaitTicks)
+		if ok {
+			return step, false, false
+		}
+	}
+	if queue.blocks.IsFirstWarm() || int64(len(queue.waitingCold.all)) <= maxWaitTicks {
+		step, isWarm, ok = queue.popInOrder()
+		if ok {
+			return step, isWarm, isWarm || queue.keepsEndpoints()
+		}
+	}
+	// next has too few agents, so it takes one from another endpoint.
+	step, ok = queue.waitingCold.popOldest(math.MaxInt64)
 	if ok {
-		return step, isWarm, isWarm
+		return step, false, false
 	}
 	step, _ = queue.waiting.popOldest(math.MaxInt64)
 	return step, true, false

@@ -70,7 +70,7 @@ func (queue *Queue) ListSteps() iter.Seq[world.AgentStep] {
 		for _, steps := range [][2]world.Step{{lowestStep, lowestStep}, {lowestStep + 1, highestStep}} {
 			for _, part := range []iter.Seq[world.AgentStep]{
 				slices.Values(queue.repeats), queue.waiting.listSteps(), slices.Values(queue.samples),
-				queue.blocks.ListSteps(), queue.buckets.listSteps(steps[0], steps[1]),
+				queue.waitingCold.listSteps(), queue.blocks.ListSteps(), queue.buckets.listSteps(steps[0], steps[1]),
 			} {
 				for step := range part {
 					if steps[0] <= step.Step && step.Step <= steps[1] && queue.isQueued(step) && !yield(step) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
@@ -18,6 +19,8 @@ const (
 	sampleDelaysPerLatency = 4
 	// With conclusivePairCount pairs, minCacheGain is more than 4 standard errors.
 	conclusivePairCount = 256
+	// An agent in a crowd waits up to maxActiveLatencies mean latencies for its slowest neighbor.
+	maxActiveLatencies = 12
 )
 
 // gainSampler measures whether the model caches prompts. It compares warm calls, which closely follow the agent's
@@ -26,33 +29,52 @@ const (
 // Blocks make enough warm calls without samples.
 type gainSampler struct {
 	estimator gainEstimator
+	trial     blockTrial
+	// activeShare is the cached share of the calls with Measurement.expectsHit.
+	activeShare numeric.RunningMean
 	// unmatched has a recent cold call that no warm call has joined, or is nil.
 	unmatched      *callPair
 	lastSampleTick int64
 	// The queued samples start from dueTick on.
 	dueTick int64
+	// The latest batch of calls began at batchTime and batchTick. In a block, each batch has its warm calls first,
+	// which makes them faster even without a cache. So there the calls of a pair need equal indexes in their batches.
+	batchTime time.Duration
+	batchTick int64
 	// hasFoundCache stays set when the gain returns to 0, as it does if the endpoints together cache all agents.
 	hasFoundCache bool
+}
+
+func (sampler *gainSampler) getGain() float64 {
+	return max(sampler.estimator.GetGain(), sampler.trial.gain)
 }
 
 // callPair is a cold call and a warm call that started soon after it. Both are chosen regardless of their latencies.
 // They are at most one step apart, because latency changes with the time of day in the town.
 type callPair struct {
-	cold, warm world.AgentStep
-	startTick  int64
+	cold, warm            world.AgentStep
+	startTick, batchIndex int64
 	// A result is zero until its call succeeds.
-	coldResult, warmResult pairedResult
+	coldResult, warmResult callResult
 }
 
-// pairedResult describes a successful call. The token counts are 0 unless it reported them.
-type pairedResult struct {
-	latency                            time.Duration
-	promptTokenCount, cachedTokenCount float64
+// callResult describes a successful call. The token counts are 0 unless it reported them.
+type callResult struct {
+	latency, slotTime                                    time.Duration
+	promptTokenCount, cachedTokenCount, outputTokenCount float64
+}
+
+func newCallResult(report *pb.CallReport, slotTime time.Duration) callResult {
+	// The time in the slot includes fetches, so a worker's cache of private values would pass for one of the model.
+	usage, latency := report.GetUsage(), cmp.Or(report.GetModelLatency(), slotTime)
+	return callResult{
+		latency, max(latency, slotTime), usage["prompt_tokens"], usage["cached_tokens"], usage["completion_tokens"],
+	}
 }
 
 // getCachedShare is at most 1, although some servers leave the cached tokens out of promptTokenCount.
-func (result pairedResult) getCachedShare() float64 {
-	return min(1, result.cachedTokenCount/result.promptTokenCount)
+func (result callResult) getCachedShare() float64 {
+	return min(1, result.cachedTokenCount/max(1, result.promptTokenCount))
 }
 
 // isRecentlyUsed reports whether the agent is still in any cache that is large enough to be of use.
@@ -82,37 +104,49 @@ func (queue *Queue) pushSample(step world.AgentStep) {
 
 func (queue *Queue) isSampleDue() bool { return queue.tick >= queue.sampler.dueTick }
 
-// pairCall returns the pair that a call joins before ObserveAttempt, or nil.
-func (queue *Queue) pairCall(step world.AgentStep, state *Agent, target routing.Route) *callPair {
+// measureCall precedes ObserveAttempt.
+func (queue *Queue) measureCall(
+	now time.Duration, step world.AgentStep, state *Agent, target routing.Route,
+) Measurement {
+	if now != queue.sampler.batchTime {
+		queue.sampler.batchTime, queue.sampler.batchTick = now, queue.tick
+	}
 	if state.wasAttempted || !target.IsHealthy() {
-		return nil
+		return Measurement{}
 	}
 	lastRoute := queue.config.Routes.List()[queue.getAffinity(step.Agent, state).lastIndex]
 	keepsEndpoint := target.Endpoint == lastRoute.Endpoint
-	sampler, tick, lastUseTick := &queue.sampler, queue.tick, state.affinity.lastUseTick
+	lastUseTick := state.affinity.lastUseTick
+	return Measurement{
+		pair: queue.pairCall(step, lastUseTick, keepsEndpoint),
+		expectsHit: keepsEndpoint && lastUseTick > 0 && queue.sampler.estimator.HasCachedTokens() &&
+			queue.tick-lastUseTick < maxActiveLatencies*int64(queue.runningCount),
+	}
+}
+
+// pairCall returns the pair that a call joins, or nil.
+func (queue *Queue) pairCall(step world.AgentStep, lastUseTick int64, keepsEndpoint bool) *callPair {
+	sampler, tick := &queue.sampler, queue.tick
+	batchIndex := tick - sampler.batchTick
 	pair, latencyTicks := sampler.unmatched, int64(queue.runningCount+1)
-	if isCold := !keepsEndpoint || lastUseTick == 0 || tick-lastUseTick > int64(queue.config.AgentCount/2); isCold {
+	// Within a block, most calls hit and evict nothing, so an agent can stay cached for many ticks.
+	isOld := tick-lastUseTick > int64(queue.config.AgentCount/2) && !queue.blocks.IsInterior(step.Step)
+	// Once agents keep their endpoints, the miss of one that moves says nothing about the order.
+	if isCold := lastUseTick == 0 || keepsEndpoint && isOld || !keepsEndpoint && !sampler.hasFoundCache; isCold {
 		if pair == nil || tick-pair.startTick > latencyTicks/maxPairsPerLatency {
-			sampler.unmatched = &callPair{cold: step, startTick: tick}
+			sampler.unmatched = &callPair{cold: step, startTick: tick, batchIndex: batchIndex}
 			return sampler.unmatched
 		}
-	} else if pair != nil && tick-pair.startTick <= latencyTicks && queue.isRecentlyUsed(step.Agent) &&
-		max(step.Step-pair.cold.Step, pair.cold.Step-step.Step) <= 1 {
+	} else if pair != nil && tick-pair.startTick <= latencyTicks && keepsEndpoint && queue.isRecentlyUsed(step.Agent) &&
+		max(step.Step-pair.cold.Step, pair.cold.Step-step.Step) <= 1 &&
+		(batchIndex >= pair.batchIndex || step.Step > queue.blocks.GetLastStep()) {
 		pair.warm, sampler.unmatched = step, nil
 		return pair
 	}
 	return nil
 }
 
-func (sampler *gainSampler) observeReport(
-	step world.AgentStep, pair *callPair, report *pb.CallReport, slotTime time.Duration,
-) {
-	if pair == nil || report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
-		return
-	}
-	// The time in the slot includes fetches, so a worker's cache of private values would look like the model's cache.
-	usage, latency := report.GetUsage(), cmp.Or(report.GetModelLatency(), slotTime)
-	result := pairedResult{latency, usage["prompt_tokens"], usage["cached_tokens"]}
+func (sampler *gainSampler) addPairedResult(step world.AgentStep, pair *callPair, result callResult) {
 	if step == pair.warm {
 		pair.warmResult = result
 	} else {
@@ -120,11 +154,11 @@ func (sampler *gainSampler) observeReport(
 	}
 	if cold, warm := pair.coldResult, pair.warmResult; cold.latency > 0 && warm.latency > 0 {
 		estimator := &sampler.estimator
-		estimator.AddPair(cold.latency, warm.latency)
+		estimator.AddPair(cold, warm)
 		if cold.promptTokenCount > 0 && warm.promptTokenCount > 0 {
 			estimator.AddCachedShares(cold.getCachedShare(), warm.getCachedShare())
 		}
-		if estimator.GetGain() >= minCacheGain && estimator.CountPairs() >= conclusivePairCount {
+		if sampler.getGain() >= minCacheGain && estimator.CountPairs() >= conclusivePairCount {
 			sampler.hasFoundCache = true
 		}
 	}

@@ -9,8 +9,10 @@ import (
 	"outstep/internal/world"
 )
 
+const testDepth = 16
+
 func buildSweep(rules world.Rules, positions []world.Position) *sweep {
-	return newSweep(rules, maxDepth, len(positions), func(agent world.AgentIndex) world.State {
+	return newSweep(rules, testDepth, len(positions), func(agent world.AgentIndex) world.State {
 		return world.State{Position: positions[agent]}
 	})
 }
@@ -43,9 +45,9 @@ func TestSweep_BeginsWithACrowdAndEveryAgentThatCanBlockIt(t *testing.T) {
 	sweep := buildSweep(rules, positions)
 	curveStartRank := sweep.getRank(world.Position{})
 	for _, position := range positions {
-		if rules.Metric.IsWithin(center, position, rules.GetReach(maxDepth)) {
+		if rules.Metric.IsWithin(center, position, rules.GetReach(testDepth)) {
 			require.Less(t, sweep.getRank(position), curveStartRank, position)
-		} else if !rules.Metric.IsWithin(center, position, 3*rules.GetReach(maxDepth)) {
+		} else if !rules.Metric.IsWithin(center, position, 3*rules.GetReach(testDepth)) {
 			require.GreaterOrEqual(t, sweep.getRank(position), curveStartRank, position)
 		}
 	}

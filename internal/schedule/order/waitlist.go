@@ -62,6 +62,14 @@ func (waiting *waitList) popOldest(maxTick int64) (step world.AgentStep, ok bool
 	return waiting.popFor(waiting.all[0].resource)
 }
 
+// popForEndpoint removes a step that was added at or before maxTick, or else one that waits for endpoint.
+func (waiting *waitList) popForEndpoint(endpoint *routing.Endpoint, maxTick int64) (step world.AgentStep, ok bool) {
+	if step, ok := waiting.popOldest(maxTick); ok || len(waiting.all) == 0 {
+		return step, ok
+	}
+	return waiting.popFor(resource{endpoint: endpoint})
+}
+
 func (waiting *waitList) countFor(busy resource) int { return len(waiting.byResource[busy]) }
 
 func (waiting *waitList) listSteps() iter.Seq[world.AgentStep] {
