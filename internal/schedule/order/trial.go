@@ -1,0 +1,62 @@
+package order
+
+import (
+	"math"
+
+	"outstep/internal/schedule/numeric"
+	"outstep/internal/world"
+)
+
+const (
+	// With a cache, a trial costs each agent one miss. So the interval until the next is trialIntervalFactor times
+	// the number of calls so far, and at most maxTrialInterval calls for each agent.
+	trialIntervalFactor, maxTrialInterval = 16, 512
+	minCallsBeforeTrial                   = 1024
+	// For calls whose deviation equals their mean, the gain's standard error is trialError / sqrt(agentCount).
+	trialError = 0.6
+)
+
+// blockTrial measures a cache that pairs of calls cannot show. On a saturated server that batches, a miss delays all
+// running calls alike, so a warm call is hardly faster than a cold one. A trial instead compares the throughput of a
+// block with that of one step without blocks. The block is first, so neither the growth of an
+// admission window nor steps that get faster with time look like a cache.
+type blockTrial struct {
+	// The mean call times of the block and of the calls after it. Both are empty between trials.
+	blockTime, laterTime numeric.RunningMean
+	// The next trial may begin when callCount reaches dueCallCount.
+	callCount, dueCallCount int64
+	// lastStep is the last step of the block, or 0 between trials.
+	lastStep, depth world.Step
+	// gain is the result of the latest trial, or 0 unless that was large and significant.
+	gain float64
+}
+
+// isDue first leaves time for pairs to show a cache at no cost.
+func (trial *blockTrial) isDue(agentCount int) bool {
+	return trial.callCount >= max(trial.dueCallCount, int64(agentCount/2), minCallsBeforeTrial)
+}
+
+// addCallTime takes a call's time in its slot, divided by the number of running calls.
+// By Little's law, the mean of those is the inverse of the throughput.
+func (trial *blockTrial) addCallTime(step world.Step, callTime float64, agentCount int) {
+	trial.callCount++
+	if trial.lastStep == 0 {
+		return
+	}
+	if step <= trial.lastStep {
+		trial.blockTime.AddSample(callTime, math.Inf(1))
+	} else {
+		trial.laterTime.AddSample(callTime, math.Inf(1))
+	}
+	if trial.laterTime.SampleCount < float64(agentCount) {
+		return
+	}
+	block, later := trial.blockTime.Value, trial.laterTime.Value
+	gain := (later - block) / max(1, later+block)
+	if block == 0 || gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
+		gain = 0
+	}
+	gain = min(1, gain*float64(trial.depth)/float64(trial.depth-1)) // a block's first step misses
+	interval := min(trialIntervalFactor*trial.callCount, maxTrialInterval*int64(agentCount))
+	*trial = blockTrial{callCount: trial.callCount, dueCallCount: trial.callCount + interval, gain: gain}
+}
