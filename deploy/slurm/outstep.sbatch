@@ -10,6 +10,7 @@ umask 077
 usage="usage: sbatch outstep.sbatch SCENARIO RUN_ID"
 scenario=${1:?$usage} run_id=${2:?$usage}
 : "${SERVER_COUNT:=4}" "${SLOTS:=64}" "${BASE_PORT:=7400}" "${LOCAL_DIRECTORY:=/var/tmp}" "${BACKUP_SECONDS:=3600}"
+: "${BUDGET_PARTS:=20}"
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ((SERVER_COUNT < 3 || SERVER_COUNT > ${#hosts[@]})); then
@@ -22,20 +23,18 @@ trap is_stop_requested=true USR1
 # read_field prints the value of a field in outstep's JSON output, or nothing if the field is absent.
 read_field() { sed -nE "s/^ *\"$1\": \"?([^\",]+).*/\1/p"; }
 
+# read_amounts prints each member of an object in that output: the quoted name, a tab and the number.
+read_amounts() { sed -nE "/^  \"$1\": \{$/,/^  \}/ s/^    (\".*\"): ([^,]+),?$/\1\t\2/p"; }
+
 backup_file=$run_id.backup
-# This file exists from before a job's first call until a backup counts all of its calls. It has the latest status.
-unsettled_file=$run_id.unsettled
+# spent_file has an upper bound of what all jobs have spent of each budget, whether or not a backup counts it.
+spent_file=$run_id.spent
 summary=$(outstep submit "$scenario" --run-id "$run_id" --check)
+budgets=$(read_amounts budget <<<"$summary")
 origin=$(read_field origin <<<"$summary")
 if [[ -n $origin && ! -e $origin.backup && ! -e $backup_file ]]; then
 	echo "$scenario forks the run $origin, so $PWD needs its backup, $origin.backup" >&2
 	exit 2
-fi
-if [[ -e $unsettled_file && -n $(read_field budget <<<"$summary") ]]; then
-	echo "Another job of $run_id is running, or ended without its last backup, so its calls would not count against" \
-		"the budget. $unsettled_file has the usage that it last reported. To continue, lower model.budget by" \
-		"what it spent after its latest backup, if any, and remove $unsettled_file." >&2
-	exit 1
 fi
 job_directory=$(mktemp -d "$PWD/outstep-$SLURM_JOB_ID-XXXXXX")
 data_prefix=$LOCAL_DIRECTORY/${job_directory##*/}
@@ -94,15 +93,53 @@ run_command() { outstep "$@" "${tls[@]}" --timeout 5m; }
 
 read_status_field() { run_command status "$run_id" --json | read_field "$1"; }
 
-record_status() {
-	run_command status "$run_id" --json >"$job_directory/status.json" &&
-		mv "$job_directory/status.json" "$unsettled_file"
+write_backup() { run_command backup "$run_id" --output "$backup_file"; }
+
+# A job that dies takes its latest usage with it. So the run gets its budgets in BUDGET_PARTS parts, each of which is
+# in spent_file first. The next job counts as lost whatever that file has beyond the usage in the backup.
+status="" lost_amounts="" limits=""
+
+# compute_amounts evaluates an awk expression for each budget. "available" is the budget without the lost amount.
+compute_amounts() {
+	awk -F '\t' -v "part_count=$BUDGET_PARTS" '
+		function min(first, second) { return first < second ? first : second }
+		function max(first, second) { return first > second ? first : second }
+		NF { amounts[source, $1] = $2 + 0 }
+		NF && source == "budgets" {
+			spent = amounts["spent", $1]; lost = amounts["lost", $1]
+			usage = amounts["usage", $1]; limit = amounts["limits", $1]
+			available = $2 - lost
+			part = $1 == "\"calls\"" ? int(($2 + part_count - 1) / part_count) : $2 / part_count
+			printf "%s\t%.15g\n", $1, ('"$1"')
+		}' source=spent <([[ ! -e $spent_file ]] || cat "$spent_file") source=lost <(echo "$lost_amounts") \
+		source=usage <(read_amounts usage <<<"$status") source=limits <(echo "$limits") \
+		source=budgets <(echo "$budgets")
 }
 
-# write_backup prints the usage just before the backup, for comparison with unsettled_file after a crash.
-write_backup() {
-	record_status && run_command backup "$run_id" --output "$backup_file" &&
-		sed -n '/^  "usage"/,/}/p' "$unsettled_file"
+record_spending() {
+	[[ -z $budgets ]] || {
+		compute_amounts "$1" >"$job_directory/spent" && sync "$job_directory/spent" &&
+			mv "$job_directory/spent" "$spent_file" && sync .
+	}
+}
+
+# submit_run replaces the scenario's budgets with the given amounts.
+submit_run() {
+	local members=${1//$'\t'/: }
+	run_command submit "$scenario" --run-id "$run_id" ${members:+--set "model.budget={${members//$'\n'/, }}"}
+}
+
+# raise_limits adds a part to each limit of which less than half a part remains, or that has paused the run.
+# It fails if the limits did not rise.
+raise_limits() {
+	local previous_limits=$limits
+	limits=$(REASON=$(read_field reason <<<"$status") compute_amounts 'min(available, \
+		index(ENVIRON["REASON"], "the budget for " substr($1, 2, length($1) - 2) " is reached") ? \
+			max(limit, usage) + part : usage + part / 2 > limit ? usage + part : limit)')
+	if [[ $limits == "$previous_limits" ]] || ! record_spending 'lost + max(limit, usage)' || ! submit_run "$limits"; then
+		limits=$previous_limits
+		return 1
+	fi
 }
 
 # parse_seconds converts [DAYS-][HOURS:]MINUTES:SECONDS, and fails for a word such as UNLIMITED.
@@ -130,15 +167,24 @@ is_near_time_limit() {
 	((remaining <= margin_seconds))
 }
 
+is_stopping() { $is_stop_requested || is_near_time_limit; }
+
 # follow_run returns once the run starts no more calls. Errors do not end it, since the cluster heals.
 follow_run() {
 	local backup_time=$SECONDS
-	until record_status && [[ $(read_field state <"$unsettled_file") =~ ^(paused|completed|canceled) ]]; do
-		if $is_stop_requested || is_near_time_limit; then
+	while true; do
+		if ! status=$(run_command status "$run_id" --json); then
+			sleep 2
+		elif [[ $(read_field reason <<<"$status") == "the budget for "*" is reached"* ]] && ! is_stopping; then
+			# A resume is refused until the limits allow a call.
+			run_command resume "$run_id" 2>/dev/null || raise_limits || return 0
+		elif [[ $(read_field state <<<"$status") != running ]]; then
+			return 0
+		elif is_stopping; then
 			run_command pause "$run_id" || sleep 2 # It may have completed meanwhile.
 		elif ((SECONDS - backup_time >= BACKUP_SECONDS)) && write_backup; then
 			backup_time=$SECONDS
-		else
+		elif ! raise_limits; then
 			sleep 2
 		fi
 	done
@@ -161,17 +207,27 @@ for file in ${origin:+"$origin.backup"} "$backup_file"; do
 		run_command restore "$file"
 	fi
 done
-run_command submit "$scenario" --run-id "$run_id"
+if [[ -e $backup_file ]]; then
+	status=$(run_command status "$run_id" --json)
+fi
+lost_amounts=$(compute_amounts 'max(0, spent - usage)')
+if [[ $(compute_amounts 'available > 0' | cut -f2) == *0* ]]; then
+	echo "Earlier jobs may have spent a whole budget; see $spent_file. Raise model.budget to continue." >&2
+	exit 1
+fi
+limits=$(compute_amounts 'min(available, usage + part)')
+record_spending 'lost + max(limit, usage)'
+submit_run "$limits"
 if [[ $(read_status_field state) == paused* ]]; then
 	run_command resume "$run_id" || true # With a spent budget, the run stays paused.
 fi
-record_status
-sync "$unsettled_file" .
 start_workers
 follow_run
 wait_for_calls
+[[ -z $budgets ]] || submit_run "$(compute_amounts available)" || true # The backup has the whole budgets.
 write_backup
-rm -f "$unsettled_file"
+status=$(run_command status "$run_id" --json)
+record_spending 'lost + usage'
 
 # An error before this point leaves the data directories, which may hold steps that the backup lacks.
 exit_status=0

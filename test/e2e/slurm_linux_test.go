@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -32,13 +34,15 @@ func findBasePort(portCount int) int {
 type slurmSite struct {
 	t                                              *testing.T
 	toolDirectory, submitDirectory, localDirectory string
+	// variables override the environment of each job.
+	variables []string
 }
 
 func newSlurmSite(t *testing.T) *slurmSite {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipWithoutOpenSSL(t)
-	site := &slurmSite{t, t.TempDir(), t.TempDir(), t.TempDir()}
+	site := &slurmSite{t, t.TempDir(), t.TempDir(), t.TempDir(), nil}
 	for name, script := range map[string]string{
 		"srun":     `while [ "${1#--}" != "$1" ]; do shift; done; exec "$@"`,
 		"scontrol": `for node in 1 2 3 4; do echo localhost; done`,
@@ -61,6 +65,7 @@ func (site *slurmSite) startShell(arguments ...string) *process {
 	command.Env = append(os.Environ(), "PATH="+site.toolDirectory+":"+os.Getenv("PATH"),
 		"SLURM_JOB_ID=1", "SLURM_JOB_NODELIST=node[1-4]", "SLURM_CPUS_PER_TASK=1", "LISTEN_HOST=127.0.0.1",
 		"LOCAL_DIRECTORY="+site.localDirectory, fmt.Sprint("BASE_PORT=", findBasePort(4)), "BACKUP_SECONDS=1")
+	command.Env = append(command.Env, site.variables...)
 	shell := startProcess(site.t, command)
 	site.t.Cleanup(func() {
 		if !shell.hasExited() {
@@ -121,26 +126,41 @@ func TestTheSlurmScriptCarriesARunOverATimeLimitWithoutRepeatingACall(t *testing
 	require.Empty(t, remaining)
 }
 
-func TestTheSlurmScriptMakesNoCallUnderABudgetAfterAJobLostItsCount(t *testing.T) {
-	site := newSlurmSite(t)
-	release := make(chan struct{})
-	model := startModel(t, func(call *call) {
-		call.waitForRelease(release)
-		respondIdle(call)
-	})
-	scenarioPath := editScenario(t, model.writeScenario(t, 2, buildAgentLines(1)...),
-		"kind: http", "kind: http\n  budget: {calls: 4}")
-	job := site.startJob(scenarioPath, "town")
-	model.waitForCalls(t, 1)
-	job.signalGroup(syscall.SIGKILL)
-	<-job.exited
-	close(release)
+func TestTheSlurmScriptContinuesWithinTheBudgetAfterAJobDies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const stepCount, lostCallCount = 12, 5
+	for name, budget := range map[string]string{
+		"calls":   "{calls: 12}",
+		"dollars": "{'US dollars': 0.000012}\n  max_usage_per_call: {'US dollars': 0.000001}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			site, release := newSlurmSite(t), make(chan struct{})
+			site.variables = []string{"BUDGET_PARTS=4", "BACKUP_SECONDS=3600"}
+			var callCount atomic.Int64
+			model := startModel(t, func(call *call) {
+				if callCount.Add(1) == lostCallCount {
+					call.waitForRelease(release)
+				}
+				call.sendResponse(http.StatusOK, `{"usage":{"US dollars":0.000001}}`)
+			})
+			scenarioPath := editScenario(t, model.writeScenario(t, stepCount, buildAgentLines(1)...),
+				"kind: http", "kind: http\n  budget: "+budget)
+			job := site.startJob(scenarioPath, "town")
+			model.waitForCalls(t, lostCallCount)
+			job.signalGroup(syscall.SIGKILL)
+			<-job.exited
+			close(release)
 
-	site.startJob(scenarioPath, "town").requireExit(1, "budget", "remove town.unsettled")
-	require.Len(t, model.getCalls(), 1)
-	require.NoError(t, os.Remove(filepath.Join(site.submitDirectory, "town.unsettled")))
-	site.startJob(scenarioPath, "town").requireExit(0)
-	require.NoFileExists(t, filepath.Join(site.submitDirectory, "town.unsettled"))
+			site.startJob(scenarioPath, "town").requireExit(1, "is reached")
+			require.LessOrEqual(t, callCount.Load(), int64(stepCount))
+			require.GreaterOrEqual(t, callCount.Load(), int64(stepCount*3/4), "a job forfeits at most one part")
+
+			scenarioPath = editScenario(t, scenarioPath, "12}", "21}")
+			site.startJob(scenarioPath, "town").requireExit(0)
+			require.EqualValues(t, lostCallCount+stepCount, callCount.Load())
+		})
+	}
 }
 
 func TestTheSlurmScriptRestoresTheOriginOfAFork(t *testing.T) {
