@@ -2,14 +2,17 @@ package openai
 
 import "slices"
 
-// Equal counts for the longest prompts are no coincidence once those have minPlateauLengthCount different lengths, and
-// that number times the range of the lengths reaches minPlateauScore. Lengths that are closer together suffice if no call has
-// another count in between: minStreakLengthCount of them, with minStreakChangeCount changes from one call to the next.
 const (
+	// Equal counts for the longest prompts are no coincidence once those have minPlateauLengthCount
+	// different lengths, and that number times the range of the lengths reaches minPlateauScore.
 	minPlateauLengthCount = 5
 	minPlateauScore       = 200
-	minStreakLengthCount  = 4
-	minStreakChangeCount  = 12
+	// Few honest counts are a usual context size, so such a count has lower thresholds.
+	minContextLengthCount = 3
+	minContextScore       = 120
+	// Lengths that are closer together suffice if no call in between has another count.
+	minStreakLengthCount = 4
+	minStreakChangeCount = 12
 )
 
 // plateauDetector finds a token count that all prompts have from some length on.
@@ -24,7 +27,8 @@ type plateauDetector struct {
 type streak struct {
 	tokenCount, lastLength int64
 	// lengths has up to minStreakLengthCount distinct lengths.
-	lengths     []int64
+	lengths []int64
+	// changeCount is the number of prompts whose length differed from the previous one.
 	changeCount int
 }
 
@@ -32,9 +36,12 @@ type streak struct {
 func (detector *plateauDetector) addPrompt(length, tokenCount int64) bool {
 	detector.updateLengths(length, tokenCount)
 	isStreak := detector.streak.addPrompt(length, tokenCount)
-	lengthCount := len(detector.lengths)
-	return isStreak || tokenCount == detector.tokenCount && lengthCount >= minPlateauLengthCount &&
-		int64(lengthCount)*(detector.lengths[lengthCount-1]-detector.lengths[0]) >= minPlateauScore
+	lengthCount, minLengthCount, minScore := len(detector.lengths), minPlateauLengthCount, int64(minPlateauScore)
+	if isContextSize(tokenCount) {
+		minLengthCount, minScore = minContextLengthCount, minContextScore
+	}
+	return isStreak || tokenCount == detector.tokenCount && lengthCount >= minLengthCount &&
+		int64(lengthCount)*(detector.lengths[lengthCount-1]-detector.lengths[0]) >= minScore
 }
 
 func (detector *plateauDetector) updateLengths(length, tokenCount int64) {

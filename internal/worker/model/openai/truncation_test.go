@@ -26,7 +26,9 @@ func completePrompt(t *testing.T, adapter *Adapter, history *PromptHistory, word
 
 func TestBuildResponse_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testing.T) {
 	adapter := newTestAdapter(t, "{{.Agent.Private.diary}}")
-	for _, test := range []struct{ contextTokens, keptTokens int }{{2048, 2048}, {3000, 2744}, {4096, 2500}} {
+	for _, test := range []struct{ contextTokens, keptTokens, expectedCount int }{
+		{2048, 2048, 4}, {3000, 2744, 5}, {4096, 2500, 5},
+	} {
 		var history PromptHistory
 		var err error
 		wordCount, truncatedCount := 500, 0
@@ -40,7 +42,7 @@ func TestBuildResponse_RefusesATokenCountThatStopsGrowingWithThePrompt(t *testin
 		}
 		require.ErrorIs(t, err, ErrServerSettings, "%+v", test)
 		require.ErrorContains(t, err, "all of the longest prompts")
-		require.Equal(t, minPlateauLengthCount, truncatedCount)
+		require.Equal(t, test.expectedCount, truncatedCount)
 
 		wordCount -= 10
 		require.Error(t, completePrompt(t, adapter, &history, wordCount, test.keptTokens), "a resume without a fix")
