@@ -23,8 +23,6 @@ type submission struct {
 	flags            scenarioFlags
 	runID            string
 	allowModelChange bool
-	// latestRevisionError, unless nil, restricts the scenario to an existing run with revision 0.
-	latestRevisionError error
 }
 
 func (submission *submission) register(command *cobra.Command) {
@@ -35,7 +33,7 @@ func (submission *submission) register(command *cobra.Command) {
 	command.Flags().BoolVar(&submission.allowModelChange, "allow-model-change", false,
 		"continue an existing run with model settings that can change answers")
 	command.Args = cobra.ExactArgs(1)
-	command.PreRunE = func(command *cobra.Command, arguments []string) error {
+	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
 		path := arguments[0]
 		if !command.Flags().Changed("run-id") {
 			submission.runID = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
@@ -43,7 +41,8 @@ func (submission *submission) register(command *cobra.Command) {
 		if err := settings.ValidateRunName(submission.runID); err != nil {
 			return newInputError("%w; choose another with --run-id", err)
 		}
-		return submission.loadScenario(path)
+		submission.Scenario, err = submission.flags.loadScenario(path)
+		return err
 	}
 }
 
@@ -105,8 +104,8 @@ func newSubmitCommand() *cobra.Command {
 		if err := settings.CheckNoCredentials(submission.Spec.GetModel()); err != nil {
 			return inputError{err}
 		}
-		if *isCheck && submission.latestRevisionError != nil {
-			return submission.latestRevisionError
+		if *isCheck && submission.flags.latestRevisionError != nil {
+			return submission.flags.latestRevisionError
 		}
 		if *isCheck {
 			return printJSON(command.OutOrStdout(), submission.buildSummary())

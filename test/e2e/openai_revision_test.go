@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -40,6 +41,7 @@ func TestARunAndItsForksKeepTheRevisionOfTheAdapter(t *testing.T) {
 	startRun("town", agents).requireExit(2, "would count as true")
 	startRun("town", agents, "model.openai.revision=0").requireExit(0)
 	startRun("town", agents, "steps=6", "model.openai.prompt_cache_key=true").requireExit(0)
+	runOutstep(t, "plan", filepath.Join(directory, "town.yaml"), "--run-id", "town", "--data-dir", dataDirectory)
 	startRun("fork", "from: {run: town, step: 1, reuse: true}", "steps=7").requireExit(0)
 
 	mutex.Lock()
