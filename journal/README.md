@@ -28,6 +28,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.
 - [cost-forecast](cost-forecast.md): extrapolating a pilot's usage when prompts grow.
 - [model-attempts](model-attempts.md): idempotency keys that follow the body, and which failures count as billed.
+- [stable-prompts](stable-prompts.md): dropping memories in batches, revisions of the adapter, and the cached share.
 - [openai-adapter](openai-adapter.md): refusing ambiguous replies and detecting truncated prompts.
 
 ## Workers and the network

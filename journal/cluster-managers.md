@@ -38,8 +38,12 @@ again, and then replaced the other two in turn.
 limit, so the script asks `squeue`.
 
 A requeued job started from its last backup with the whole remaining budget of that time. Its predecessor's data is on other nodes, and a
-backup on SIGTERM would not cover a failed node. A count on the shared file system would be exact only if written before every call. So a
-file marks a job whose calls no backup counts, and a run with a budget then waits for its owner.
+backup on SIGTERM would not cover a failed node. A count on the shared file system would be exact only if written before every call. At first
+(cb98875) a file marked such a job, and a run with a budget waited for its owner, who had to estimate the loss from a count that lagged by seconds.
 
-The script first ran under a real Slurm, 22.05 with four `slurmd` on one machine, for these changes. The test with substitutes found another
+Now the script reserves before it spends, as the coordinator does: it records a twentieth of the budget on the shared file system, and then raises the
+run's budget by that much. The next job takes the recorded total as spent. A job that dies forfeits at most one part. This version has run only
+with substitutes for Slurm's commands.
+
+The script first ran under a real Slurm, 22.05 with four `slurmd` on one machine, at cb98875. The test with substitutes found another
 fault: workers and servers were stopped together, and a worker then waited forever for the acknowledgment of its last record.

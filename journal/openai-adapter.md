@@ -44,8 +44,8 @@ an ordinary prompt has such a length now and then. Cached tokens are added to th
 ### Milder truncations
 
 That margin saved a prompt of 2,614 words that was cut to 2,048 tokens. Tokenizers split at whitespace before they merge, so a spaced word
-now counts as a whole token; the table above was not measured again. Within 4 of a power of two the count gets no allowance, for rounding
-or for OpenAI's `cached_tokens`. An honest prompt of that length still passes, because it has fewer words.
+now counts as a whole token; the table above was not measured again. Within 4 of a power of two the count gets no allowance for rounding.
+An honest prompt of that length still passes, because it has fewer words.
 
 Below the word count, only several calls give evidence: all prompts from some length on have one count.
 
@@ -66,7 +66,13 @@ worker until its alarm, as a range over the growth rates.
 | 30 | 7 | 8 to 9 | 12 to 19 | 59 to 702, and at times never |
 | 3 | 39 to 822 | 55 to 1,634 | 103 to never | 274 to never |
 
-So a mild truncation of prompts of nearly one length can still pass.
+Two more rules came later, and the table was not measured again. Near a power of two, three lengths suffice. And four lengths suffice, however
+close, if consecutive calls have one count through 12 changes of length. The same 360 million honest calls, drawn anew, raised no alarm.
+A mild truncation of prompts with at most three lengths can still pass.
+
+The first version ignored `cached_tokens` near a power of two and in the plateau. That paused an honest server that omits them from
+`prompt_tokens`, whose uncached suffix can well be constant. One response cannot tell the two conventions apart: 2,048 tokens with 1,024 cached
+may be 3,072. A worker now adds the cached tokens until a response shows that the server includes them, by a sum that no tokenizer could reach.
 
 ## Usage
 

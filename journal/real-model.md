@@ -1,7 +1,7 @@
 # Measuring a real model server
 
 The planner's figures assume that a cache hit takes 0.35 of a miss, and that a hedge redraws half of the log-latency variance.
-`tools/llama/benchmark` measures both on llama.cpp 9222 with the trained weights of SmolLM2-135M-Instruct. Except in the last section, every time is from one run
+At eff135c, `tools/llama/benchmark` measured both on llama.cpp 9222 with the trained weights of SmolLM2-135M-Instruct. Up to "On an idle machine", every time is from one run
 with 6 threads, on a 32-core machine with a load average of 15 to 145, so only the token counts and hit shares are reliable.
 
 ## The server
@@ -68,3 +68,13 @@ calls. Repeats were not counted for `auto`.
 With one call at a time, a hit took 0.65 s and a miss 1.65 s, a ratio of 0.40. The redraw share was 0.93 from 63 pairs, with a standard error
 of about 0.13. Two other servers were running on other cores meanwhile. These replies hardly vary in length, so the little variance that there is comes from the
 machine. It does not confirm the assumed 0.5 for replies of varying length.
+
+## Default flags
+
+The server's flags, the separate households, the short replies and the lack of memories all favored the cache. The benchmark was therefore defined
+again, before any timing: no flag but the model and the port, 16 agents that form one connected town, a new memory in each of 12 steps, and
+replies of about 39 tokens. Lockstep repeats the run's own requests on a new server, in reversing order, with 4 and with 16 calls at once. It saves
+nothing, whereas outstep's time includes starting its cluster.
+
+The default cache of 8 GiB holds hundreds of these prompts, so any town that a CPU finishes in minutes fits, and lockstep hits too. We expect little
+or no gain. `-llama-flags '--cache-ram 100'` gives a cache that is smaller than the town.

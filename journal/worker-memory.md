@@ -53,10 +53,13 @@ The coordinator holds each agent's path, so paths also needed a limit on their t
 | --- | --- |
 | Pause the run when the total is reached | The point would depend on the order of calls, and a resume could free nothing. |
 | End long periods early | Changes the results silently. |
-| Read the rest of a path from its shard when it is needed | Refuses nothing, but adds a read to every copy of the scoreboard. Not built. |
-| **An equal share of 2 GiB for each agent, checked by the worker** | Chosen. It refuses one very long path among many agents although the total is small. |
+| An equal share of 2 GiB for each agent, checked by the worker (ee9d8da) | Removed. It refused legal responses, depending on the number of agents. |
+| Read the rest of one path from its shard when it is needed | Not built. It adds a waiting state to the scoreboard, its regions and each standby. |
+| **Hold a prefix of each path beyond 2 GiB, and load the run again before one ends** | Chosen. A load already reads the remaining moves, and an extension already restarts the coordinator. |
 
-Moves past the last step do not count, since the coordinator drops them. So raising `steps` later can exceed the limit.
+The price is a restart about every 500 steps while the limit is exceeded. 20,000 agents with 5,000 steps cannot exceed it. To check the mechanism,
+we built it with a budget of 0, about 100 steps between loads and standbys for every run. 60 agents with random paths of up to 1,200 moves then gave
+the same export after 1,500 steps as the normal build, with the same 709 calls. A fork with reuse and the check of a backup still hold whole paths.
 
 ## What is not bounded
 
