@@ -64,6 +64,11 @@ after every torn write would make a power loss on two servers wait for the third
 Its replica keeps its Raft id, votes and acknowledges, so the quorum does not shrink during a long copy. It skips the entries to apply, and
 applies them to the checkpoint afterwards. A Raft snapshot could not do that: the library ignores one below the commit index.
 
+## Copies on slow disks
+
+With fsyncs of 300 ms, a store of under 1 MB took 25 s to move, and then over 30 s, because every round of the copy lasted longer than the one
+second that ends it. The manifest's copy adds an fsync to each flush, but the rounds were useless anyway. A round of at most 2 MiB is now the last.
+
 ## Checks
 
 `go test ./internal/storage/store -run BitFlips -repair-seeds 400` damages three stores at different indexes, with one to three flips each,

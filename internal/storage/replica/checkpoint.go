@@ -92,9 +92,9 @@ func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (
 	directory := g.host.directory.GetStatePath(g.shard, fetch.StateNumber)
 	receiver := transfer.NewReceiver(g.host.config.FS, directory, g.machines.getCurrent().VerifyCheckpointFile)
 	for pacer := newRoundPacer(fetch.IsUrgent); ; {
-		startTime := time.Now()
+		startTime, previousBytes := time.Now(), receiver.GetReceivedBytes()
 		manifest, err := g.copyCheckpoint(ctx, client, receiver, pacer.rateExponent)
-		if err != nil || pacer.finishRound(time.Since(startTime)) {
+		if err != nil || pacer.finishRound(time.Since(startTime), receiver.GetReceivedBytes()-previousBytes) {
 			return manifest, err
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	// A checkpoint that took at most finalRoundDuration to copy is recent enough
 	// for the leader's log to continue it.
 	finalRoundDuration = time.Second
+	// A round of at most finalRoundBytes is slow only because of its fsyncs, which another would repeat.
+	finalRoundBytes = 2 << 20
 )
 
 // transferLimiter bounds the rates at which one server sends and receives checkpoints, over all shards.
@@ -51,10 +53,10 @@ func newRoundPacer(isUrgent bool) *roundPacer {
 }
 
 // finishRound reports whether another round would gain nothing.
-func (p *roundPacer) finishRound(duration time.Duration) (isFinal bool) {
+func (p *roundPacer) finishRound(duration time.Duration, copiedBytes int64) (isFinal bool) {
 	previousDuration := p.previousDuration
 	switch p.previousDuration = duration; {
-	case duration <= finalRoundDuration:
+	case duration <= finalRoundDuration, copiedBytes <= finalRoundBytes:
 		return true
 	case p.rateExponent == unlimitedExponent:
 		return duration >= previousDuration

@@ -30,7 +30,8 @@ type Receiver struct {
 	directory string
 	verify    Verifier
 	// complete has the files that are durable and verified, by name.
-	complete map[string]*pb.CheckpointFile
+	complete      map[string]*pb.CheckpointFile
+	receivedBytes int64
 }
 
 // DiskError is a failure of the receiver's own disk.
@@ -54,6 +55,9 @@ func wrapDiskError(err error) error {
 func NewReceiver(fileSystem vfs.FS, directory string, verify Verifier) *Receiver {
 	return &Receiver{fs: fileSystem, directory: directory, verify: verify, complete: map[string]*pb.CheckpointFile{}}
 }
+
+// GetReceivedBytes returns the total size of the chunks of all calls of Receive.
+func (r *Receiver) GetReceivedBytes() int64 { return r.receivedBytes }
 
 // download is a requested file, of which digest covers the first offset bytes.
 type download struct {
@@ -160,6 +164,7 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 	}
 	defer syncs.Go(func() error { return r.finishFile(file, path, progress.offset >= progress.file.Size) })
 	for {
+		r.receivedBytes += int64(len(chunk.Data))
 		_, _ = progress.digest.Write(chunk.Data)
 		if chunk.Offset != progress.offset || chunk.Checksum != progress.digest.Sum64() {
 			return fmt.Errorf("checksum mismatch in the chunk at offset %d", progress.offset)
