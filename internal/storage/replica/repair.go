@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	damagePollInterval = 100 * time.Millisecond
+	damagePollInterval   = 100 * time.Millisecond
+	verifiedBytesPerPoll = 16 << 20
 	// logTruncationDelay lets the followers receive the entries of a damaged segment, or they would need a checkpoint.
 	logTruncationDelay = time.Second
 	// After a failed repair, the next one waits for a backoff plus retryDelayFactor times the duration of the failed
@@ -47,6 +48,9 @@ type repairer[M statemachine.StateMachine] struct {
 	foundAt, retryAt time.Time
 	backoff          *routing.Backoff
 	failureCount     int
+	// cursor is that of the verification of all files, unless isVerified.
+	cursor     string
+	isVerified bool
 }
 
 func (g *Group[M]) runRepairs(ctx context.Context) error {
@@ -64,7 +68,7 @@ func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
 	r.host.foundDamageCount.Add(1)
 	r.host.reporter.isStale.Notify()
 	r.events.push(func(core *consensus.Core) { core.SetDamaged(true) })
-	for r.GetDamage() != nil {
+	for r.GetDamage() != nil || !r.continueVerification() {
 		if index, cause := r.log.GetDamage(); cause != nil && time.Since(r.foundAt) > logTruncationDelay {
 			r.events.push(func(core *consensus.Core) { core.TruncateLog(index) })
 		}
@@ -76,6 +80,17 @@ func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
 	r.events.push(func(core *consensus.Core) { core.SetDamaged(false) })
 	r.host.repairedDamageCount.Add(1)
 	r.logger.Info("repaired the replica", "duration", time.Since(r.foundAt))
+}
+
+// continueVerification reports whether the repair is complete. A disk that has damaged one file has probably damaged
+// others, so the replica counts as intact only once all are verified.
+func (r *repairer[M]) continueVerification() bool {
+	for remainingBytes := int64(verifiedBytesPerPoll); remainingBytes > 0 && !r.isVerified; {
+		next, readBytes, _ := r.VerifyFiles(r.cursor, remainingBytes) // GetDamage returns what it finds.
+		r.cursor, r.isVerified = next, next == ""
+		remainingBytes -= readBytes
+	}
+	return r.isVerified && r.GetDamage() == nil
 }
 
 func (r *repairer[M]) repairStateMachine(ctx context.Context) {

@@ -276,3 +276,14 @@ func TestRepair_RandomFlipsOnAllReplicasDuringWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestRepair_OneFindingCausesAVerificationOfAllFiles(t *testing.T) {
+	t.Parallel()
+	c := startStoreCluster(t, consensus.Limits{})
+	c.stop(1)
+	c.flipBit(1, manifestFiles, 50)
+	c.flipBit(1, blobFiles, 50)
+	c.start(1)
+	c.waitForRepair(1)
+	require.NoError(t, verifyHost(c.hosts[1]))
+}
