@@ -1,5 +1,6 @@
 # CONTRIBUTING.md describes these tasks.
-.PHONY: build test test-long test-python race lint lint-python generate check-generated alerts llama faults simulate
+.PHONY: build test test-long test-python race lint lint-python generate check-generated alerts llama faults simulate \
+	planted-bugs worker-memory
 
 SEED_COUNT ?= 100000
 
@@ -57,3 +58,9 @@ simulate:
 	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run TestSeeds -timeout 0 -keep-going \
 		-seed-count $(SEED_COUNT) -idle-seed-count $(SEED_COUNT) -membership-seed-count $(SEED_COUNT) \
 		-region-seed-count $(SEED_COUNT) -disk-seed-count $(SEED_COUNT)
+
+planted-bugs:
+	OUTSTEP_LONG_TESTS=1 go test ./test/simulation -run Planted -plant-bugs -count 1 -timeout 0
+
+worker-memory:
+	go test ./test/memory -bench . -benchtime 1x -timeout 0

@@ -42,7 +42,7 @@ type Service struct {
 	changed chan struct{} // closed when current changes
 }
 
-// Tuning holds the fields of coordinator.Config that tests change.
+// Tuning holds the fields of coordinator.Config that tests change. RegionPolicy must be zero or complete.
 type Tuning struct {
 	StandbyStepCount int64
 	RegionPolicy     coordinator.RegionPolicy
