@@ -51,8 +51,8 @@ func planGPUs(
 }
 
 func printGPUPlan(writer io.Writer, plan *planner.GPUPlan) error {
-	fmt.Fprintf(writer, "%s agents, %s steps, prompts of about 2,500 tokens and outputs of 50\n%s\n\n",
-		formatCount(plan.AgentCount), formatCount(plan.StepCount), plan.Notice)
+	fmt.Fprintf(writer, "%s agents, %s steps, %s\n%s\n\n",
+		formatCount(plan.AgentCount), formatCount(plan.StepCount), plan.TokenSizes, plan.Notice)
 	printExtrapolation(writer, plan.SimulatedStepCount, plan.StepCount)
 	rows := [][]string{{
 		"GPUS", "SLOTS", "S/STEP", "WALL TIME", "CACHED TOKENS", "GPU-HOURS", "LOWER BOUND", "BEST LOCKSTEP",

@@ -27,8 +27,8 @@ type Call struct {
 	PrefixKey uint64
 	// Latency is the duration of a cache miss on an idle endpoint at time scale 1. Settings.GPU ignores it.
 	Latency time.Duration
-	// NeighborCount and OutputTokenCount apply only with Settings.GPU, where PrefixKey determines the rest
-	// of the prompt's length. Submission limits OutputTokenCount to the range from 1 to MaxOutputTokenCount.
+	// These apply only with Settings.GPU. If Prompt is zero, PrefixKey and NeighborCount determine the prompt's size.
+	Prompt                          PromptSize
 	NeighborCount, OutputTokenCount int
 	// Owner is opaque to the endpoint.
 	Owner any

@@ -196,7 +196,7 @@ func (engine *gpuEngine) removeSequence(call *Call) {
 func (settings GPU) ComputeMinTimes(call *Call, isHit bool) (latency, gpuTime time.Duration) {
 	promptCount, computedCount := call.countPromptTokens(), sharedTokenCount
 	if isHit {
-		computedCount += CountPrefixTokens(call.PrefixKey) / blockTokenCount * blockTokenCount
+		computedCount += call.CountPrefixTokens() / blockTokenCount * blockTokenCount
 	}
 	decodeCount := call.countOutputTokens() - 1
 	total := batch{

@@ -93,7 +93,7 @@ func (gpu *referenceGPU) executeIteration(settings GPU, admitNext func() bool) t
 			break
 		}
 		sequence := gpu.running[index]
-		promptCount, prefixCount := sequence.countPromptTokens(), CountPrefixTokens(sequence.PrefixKey)
+		promptCount, prefixCount := sequence.countPromptTokens(), sequence.CountPrefixTokens()
 		if sequence.generatedCount > 0 {
 			sequence.computedCount++
 			tokenCount++
@@ -191,6 +191,9 @@ func generateScript(seed uint64) (GPU, []scriptedCall) {
 			PrefixKey: random.Uint64N(agentCount), NeighborCount: random.IntN(14),
 			OutputTokenCount: 1 + random.IntN(1<<random.IntN(9)),
 		}}
+		if key := int(script[index].PrefixKey); key%4 == 1 {
+			script[index].Prompt = PromptSize{TokenCount: 100 * key, StableTokenCount: 100 * key * (key % 3) / 2}
+		}
 		if random.IntN(5) == 0 {
 			script[index].abandonTime = now + time.Duration(1+random.Int64N(int64(time.Millisecond)<<random.IntN(12)))
 		}
@@ -206,7 +209,7 @@ func TestGPUMatchesPerIterationReference(t *testing.T) {
 		require.Equal(t, simulateReference(settings, script), results, "seed %d", seed)
 		for index, result := range results {
 			count := result.cachedTokenCount - sharedTokenCount
-			if count > 0 && count+blockTokenCount <= CountPrefixTokens(script[index].PrefixKey) {
+			if count > 0 && count+blockTokenCount <= script[index].CountPrefixTokens() {
 				partialHitCount++
 			}
 		}

@@ -64,7 +64,7 @@ func (pool *blockPool) canAllocate(call *Call) bool {
 func (pool *blockPool) allocateBlocks(call *Call) {
 	prefix := pool.prefixes[call.PrefixKey]
 	if prefix == nil {
-		prefix = &cachedPrefix{key: call.PrefixKey, blockCount: CountPrefixTokens(call.PrefixKey) / blockTokenCount}
+		prefix = &cachedPrefix{key: call.PrefixKey, blockCount: call.CountPrefixTokens() / blockTokenCount}
 		pool.prefixes[call.PrefixKey] = prefix
 	}
 	reusedCount := prefix.blockCount

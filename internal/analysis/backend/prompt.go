@@ -15,11 +15,11 @@ const (
 	neighborTokenCount  = 32
 	// MaxPromptNeighborCount is the most neighbors that a prompt describes.
 	MaxPromptNeighborCount = 10
-	// MaxOutputTokenCount is the max_tokens of every call. It truncates 0.2% of the stub town's outputs,
-	// about as many as reach the town's maximum latency.
-	MaxOutputTokenCount = 512
-	meanGPUTokenCount   = 2550
+	meanGPUTokenCount      = 2550
 )
+
+// PromptSize describes a prompt whose first StableTokenCount tokens are equal in all calls of its agent.
+type PromptSize struct{ TokenCount, StableTokenCount int }
 
 // CountPrefixTokens returns the length of an agent's stable prefix.
 // Over all agents, its probability density rises linearly, with a mean of 2,211.
@@ -28,11 +28,23 @@ func CountPrefixTokens(prefixKey uint64) int {
 	return minPrefixTokenCount + int((maxPrefixTokenCount-minPrefixTokenCount+1)*math.Sqrt(fraction))
 }
 
+// CountPrefixTokens returns the length of the stable prefix, without the shared tokens.
+func (call *Call) CountPrefixTokens() int {
+	if call.Prompt.TokenCount > 0 {
+		return max(0, call.Prompt.StableTokenCount-sharedTokenCount)
+	}
+	return CountPrefixTokens(call.PrefixKey)
+}
+
 func (call *Call) countPromptTokens() int {
+	if call.Prompt.TokenCount > 0 {
+		// A server computes at least the last token.
+		return max(call.Prompt.TokenCount, sharedTokenCount+call.CountPrefixTokens()+1)
+	}
 	return sharedTokenCount + CountPrefixTokens(call.PrefixKey) + changingTokenCount +
 		neighborTokenCount*min(call.NeighborCount, MaxPromptNeighborCount)
 }
 
 func (call *Call) countOutputTokens() int {
-	return min(max(1, call.OutputTokenCount), MaxOutputTokenCount)
+	return max(1, call.OutputTokenCount)
 }

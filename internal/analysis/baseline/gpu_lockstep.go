@@ -90,7 +90,7 @@ func (simulation *lockstepSimulation) buildQueues(step world.Step) (hits, misses
 		agent, latest := world.AgentIndex(index), &simulation.agents[index]
 		call := simulation.trace.BuildGPUCall(world.AgentStep{Agent: agent, Step: step}, 0, 0)
 		call.Owner = latest
-		queue, sortKey := &misses[index%len(misses)], float64(backend.CountPrefixTokens(call.PrefixKey))
+		queue, sortKey := &misses[index%len(misses)], float64(call.CountPrefixTokens())
 		if simulation.endpoints[latest.endpointIndex].HasGPUPrefix(call.PrefixKey) {
 			queue, sortKey = &hits[latest.endpointIndex], float64(latest.responseIndex)
 		}

@@ -13,7 +13,9 @@ import (
 
 // GPUPlan compares numbers of GPUs for one scenario.
 type GPUPlan struct {
-	Notice             string `json:"notice"`
+	Notice string `json:"notice"`
+	// TokenSizes says in words which prompts and outputs the plan assumes.
+	TokenSizes         string `json:"token_sizes"`
 	AgentCount         int    `json:"agent_count"`
 	StepCount          int    `json:"step_count"`
 	SimulatedStepCount int    `json:"simulated_step_count"`
@@ -43,7 +45,7 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 		return nil, errNoCompleteStep
 	}
 	plan := &GPUPlan{
-		Notice: backend.GPUNotice, AgentCount: trace.AgentCount,
+		Notice: backend.GPUNotice, TokenSizes: trace.DescribeTokens(), AgentCount: trace.AgentCount,
 		StepCount: max(options.StepCount, simulatedStepCount), SimulatedStepCount: simulatedStepCount,
 		Forecasts: make([]GPUForecast, len(gpuCounts)*len(options.SlotCounts)),
 	}

@@ -20,9 +20,12 @@ type requestSizes struct {
 	neighborCounts [][]uint8
 }
 
-// BuildGPUCall returns the call that the stub submits to a GPU backend for one attempt at a step. Saved
-// records contribute only their neighbor counts: prefixes and outputs have the sizes of the stub town.
+// BuildGPUCall returns the call that the stub submits to a GPU backend for one attempt at a step.
+// Saved records without token counts contribute only their neighbor counts, and get the sizes of the stub town.
 func (trace *Trace) BuildGPUCall(call world.AgentStep, attempt uint64, redrawShare float64) backend.Call {
+	if trace.tokens.hasCounts() {
+		return trace.tokens.buildCall(int(call.Step-trace.FirstStep), call.Agent)
+	}
 	trace.sizesOnce.Do(trace.computeRequestSizes)
 	sizes := &trace.sizes
 	return backend.Call{

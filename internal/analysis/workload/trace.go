@@ -78,6 +78,7 @@ type Trace struct {
 	// sizes is computed at its first use, since only a GPU backend needs it.
 	sizes     requestSizes
 	sizesOnce sync.Once
+	tokens    recordedTokens
 }
 
 // GetFrame returns the frame of a step from FirstStep to LastStep.
@@ -150,6 +151,7 @@ func (recorder *Recorder) AddRecord(record *world.Record) error {
 	period := &recorder.periods[record.Agent]
 	frame.Kinds[record.Agent] = getStepKind(record.Step, record.IsSpan(), period)
 	*period, period.Path = record.Idle, nil
+	trace.tokens.addRecord(record, int(record.Step-trace.FirstStep), trace.AgentCount)
 	recorder.totalBytes += recorder.meter.measureRecord(*record)
 
 	recorder.expected.Agent++

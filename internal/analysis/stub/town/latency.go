@@ -22,7 +22,8 @@ const (
 	slownessHours   = 4
 )
 
-const meanOutputTokenCount = 50
+// maxOutputTokenCount truncates 0.2% of the outputs, about as many as reach maxSeconds; see journal/gpu-model.md.
+const meanOutputTokenCount, maxOutputTokenCount = 50, 512
 
 // IdleLatency is the duration, at time scale 1, of the calls that Settings.IdleShare selects.
 const IdleLatency = time.Millisecond
@@ -48,7 +49,7 @@ func (town *Town) CountOutputTokens(resident Resident, step world.Step, attempt 
 		return 1
 	}
 	deviate := town.drawDeviate(resident, step, attempt, redrawShare)
-	return max(1, int(math.Round(meanOutputTokenCount*math.Exp(deviate-0.5))))
+	return min(max(1, int(math.Round(meanOutputTokenCount*math.Exp(deviate-0.5)))), maxOutputTokenCount)
 }
 
 // drawDeviate returns the standard normal deviate that determines the duration of an attempt.
