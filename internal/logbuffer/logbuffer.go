@@ -1,5 +1,5 @@
 // Package logbuffer keeps a blocked standard error, such as a file on a hung disk or a full pipe, from blocking every
-// goroutine that logs.
+// goroutine that logs. While standard error works, logging stays synchronous, so a panic or an exit loses no line.
 package logbuffer
 
 import (
@@ -14,6 +14,8 @@ import (
 const (
 	// maxQueuedCount lines wait for the destination. Later ones are dropped.
 	maxQueuedCount = 8192
+	// writeTimeout is the wait for one line after which the destination counts as blocked.
+	writeTimeout = 100 * time.Millisecond
 	// flushTimeout bounds the delay of an exit.
 	flushTimeout = 2 * time.Second
 )
@@ -30,6 +32,8 @@ type writer struct {
 	// operations run in order on the only goroutine that uses destination.
 	operations   chan func()
 	droppedCount atomic.Int64
+	// unwrittenCount includes the line that is being written.
+	unwrittenCount atomic.Int64
 }
 
 func newWriter(destination io.Writer) *writer {
@@ -42,13 +46,27 @@ func newWriter(destination io.Writer) *writer {
 	return w
 }
 
-// Write never blocks or fails.
+// Write never fails. Package log serializes the calls, so an earlier line is unwritten only after a timeout. Write then
+// does not wait.
 func (w *writer) Write(line []byte) (int, error) {
-	copied := bytes.Clone(line)
+	copied, written := bytes.Clone(line), make(chan struct{})
+	isBlocked := w.unwrittenCount.Add(1) > 1
+	operation := func() {
+		w.writeLine(copied)
+		w.unwrittenCount.Add(-1)
+		close(written)
+	}
 	select {
-	case w.operations <- func() { w.writeLine(copied) }:
+	case w.operations <- operation:
 	default:
+		w.unwrittenCount.Add(-1)
 		w.droppedCount.Add(1)
+	}
+	if !isBlocked {
+		select {
+		case <-written:
+		case <-time.After(writeTimeout):
+		}
 	}
 	return len(line), nil
 }

@@ -3,6 +3,7 @@ package logbuffer
 import (
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,5 +40,41 @@ func TestWriter_QueuesAndThenDropsLinesWhileTheDestinationBlocks(t *testing.T) {
 		expected := "first\ndropped 3 log lines while the output was blocked\n" +
 			strings.Repeat("next\n", maxQueuedCount)
 		require.Equal(t, expected, string(output))
+	})
+}
+
+// slowWriter takes delay for each write.
+type slowWriter struct {
+	delay     atomic.Int64
+	lineCount atomic.Int64
+}
+
+func (w *slowWriter) Write(line []byte) (int, error) {
+	time.Sleep(time.Duration(w.delay.Load()))
+	w.lineCount.Add(1)
+	return len(line), nil
+}
+
+// A panic or os.Exit may follow any line, and neither flushes.
+func TestWriter_WritesEachLineBeforeReturningUnlessTheDestinationBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := &slowWriter{}
+		buffer := newWriter(destination)
+		defer close(buffer.operations)
+		writeLine := func(delay time.Duration) (writtenCount int) {
+			destination.delay.Store(int64(delay))
+			_, _ = buffer.Write([]byte("line\n"))
+			return int(destination.lineCount.Load())
+		}
+		require.Equal(t, 1, writeLine(time.Millisecond))
+
+		startTime := time.Now()
+		for range 100 {
+			require.Equal(t, 1, writeLine(time.Minute))
+		}
+		require.LessOrEqual(t, time.Since(startTime), 100*time.Millisecond, "only the first blocked line waits")
+
+		time.Sleep(2 * time.Hour)
+		require.Equal(t, 102, writeLine(time.Millisecond))
 	})
 }
