@@ -23,4 +23,12 @@ The coordinator asks only once no worker has arrived for 500 ms. After an outage
 connections too, and need time to return. That case now pauses for 0.57 s, in one run. The longest pause in 40 runs of the random faults, with the
 same seeds as before, was 0.52 s.
 
-A worker whose machine loses power closes no connection, and restarted servers have no record. Both still cost the 2 s.
+The first version had only that delay. If the workers' network returned 500 ms after the servers', all workers counted as crashed, and the first
+to arrive was given the steps that the others held. So no crash is now reported while more than half of the roster is missing. A server
+that misses one query also keeps its previous answer, because it may be a worker's only relay.
+
+A closed connection cannot prove a crash. A live worker that has been without any connection for 500 ms, while most others are back, still counts
+as crashed, as it does under a running coordinator.
+
+A worker whose machine loses power closes no connection, and restarted servers have no record. Both still cost the 2 s, as does the crash
+of most workers at once.

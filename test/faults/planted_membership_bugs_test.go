@@ -75,7 +75,7 @@ var membershipBugs = []caseBug{
 	},
 	{
 		plantBug("wait_for_crashed_workers",
-			replaceCode("server/coordinatorserver", "service.go", "go driver.detectCrashedWorkers()", "")),
+			replaceCode("server/coordinatorserver", "presence.go", "reportCrashes(listCrashedWorkers(answers))", "")),
 		"coordinator_and_worker_crash", oneOnThree, "saved_steps stayed at",
 	},
 }

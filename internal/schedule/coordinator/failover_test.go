@@ -77,6 +77,16 @@ func TestCrashedWorkerDelaysNoCall(t *testing.T) {
 	require.Equal(t, []uint64{1}, f.roster.WorkerIds)
 }
 
+func TestOutdatedCrashReportLeavesAWorkerItsReconnectTimeout(t *testing.T) {
+	f := newFixture(t)
+	f.roster = &pb.Roster{WorkerIds: []uint64{1}}
+	f.startCore()
+	f.openSession(1)
+	f.handleEvents(SessionClosed{Session: 1}, WorkersCrashed{IDs: []uint64{1}})
+	f.advanceTime(0)
+	require.Equal(t, []uint64{1}, f.roster.WorkerIds)
+}
+
 func TestAbsentWorkerDelaysCallsButNotRechecks(t *testing.T) {
 	f := newFixture(t)
 	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2}}

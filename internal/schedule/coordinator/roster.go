@@ -91,7 +91,8 @@ type WorkersCrashed struct{ IDs []uint64 }
 func (event WorkersCrashed) applyTo(core *Core) {
 	for _, number := range event.IDs {
 		id := dispatch.WorkerID(number)
-		if _, isAbsent := core.absentWorkers[id]; isAbsent {
+		_, isAwaited := core.awaitedWorkers[id] // It may have returned since the servers were asked.
+		if _, isAbsent := core.absentWorkers[id]; isAbsent && isAwaited {
 			core.absentWorkers[id], core.nextExpiry = core.now, min(core.nextExpiry, core.now)
 		}
 	}

@@ -2,6 +2,7 @@ package coordinatorserver
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -90,20 +91,33 @@ func (service *Service) FindWorkers(_ context.Context, request *pb.FindWorkersRe
 	return service.presence.findWorkers(request.GetWorkerIds()), nil
 }
 
-// detectCrashedWorkers runs until the core awaits no worker. It reports none while others keep arriving, because after
-// an outage of the network the live workers have lost their connections too.
-func (driver *driver) detectCrashedWorkers() {
+// detectCrashedWorkers runs until the core awaits none of the rosterSize workers of the previous coordinator.
+func (driver *driver) detectCrashedWorkers(rosterSize int) {
+	pollAwaitedWorkers(driver.ctx, rosterSize, driver.listAwaitedWorkers, driver.queryPresence, func(ids []uint64) {
+		driver.postEvent(coordinator.WorkersCrashed{IDs: ids})
+	})
+}
+
+// pollAwaitedWorkers reports no crash while workers keep arriving, or while most are missing. After an outage of the
+// network, the live workers have lost their connections too.
+func pollAwaitedWorkers(
+	ctx context.Context, rosterSize int, listAwaited func() []uint64,
+	queryPresence func(workerIDs []uint64) map[uint64]*pb.WorkerPresence, reportCrashes func(workerIDs []uint64),
+) {
+	// A server that misses one query may still relay a worker, so its previous answer counts.
+	answers := map[uint64]*pb.WorkerPresence{}
 	previousCount, timeSinceArrival := 0, time.Duration(0)
-	for contexts.Sleep(driver.ctx, presencePollInterval) {
-		awaitedIDs := driver.listAwaitedWorkers()
+	for contexts.Sleep(ctx, presencePollInterval) {
+		awaitedIDs := listAwaited()
 		timeSinceArrival += presencePollInterval
 		switch {
 		case len(awaitedIDs) == 0:
 			return
 		case len(awaitedIDs) != previousCount:
 			previousCount, timeSinceArrival = len(awaitedIDs), 0
-		case timeSinceArrival >= dispatch.MaxReconnectTimeout:
-			driver.postEvent(coordinator.WorkersCrashed{IDs: listCrashedWorkers(driver.queryPresence(awaitedIDs))})
+		case timeSinceArrival >= dispatch.MaxReconnectTimeout && 2*len(awaitedIDs) <= rosterSize:
+			maps.Copy(answers, queryPresence(awaitedIDs))
+			reportCrashes(listCrashedWorkers(answers))
 		}
 	}
 }

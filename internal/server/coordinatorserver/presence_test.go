@@ -1,6 +1,7 @@
 package coordinatorserver
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/schedule/dispatch"
 )
 
@@ -31,4 +33,36 @@ func TestListCrashedWorkers_RequiresADepartureAndNoRemainingConnection(t *testin
 		}
 		require.Equal(t, []uint64{crashed}, listCrashedWorkers(answers))
 	})
+}
+
+func TestPollAwaitedWorkers_ReportsNoWorkerThatIsLikelyAlive(t *testing.T) {
+	const rosterSize = 4
+	for name, test := range map[string]struct {
+		// Server 1 has lost awaitedIDs. Server 2 has relayedIDs, and answers only the first query.
+		awaitedIDs, relayedIDs []uint64
+		isCrashExpected        bool
+	}{
+		"one worker has left":         {[]uint64{1}, nil, true},
+		"most workers have left":      {[]uint64{1, 2, 3}, nil, false},
+		"a relay misses some queries": {[]uint64{1}, []uint64{1}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), coordinator.SessionTimeout)
+				defer cancel()
+				queryCount, crashCount := 0, 0
+				queryPresence := func(workerIDs []uint64) map[uint64]*pb.WorkerPresence {
+					answers := map[uint64]*pb.WorkerPresence{1: {DisconnectedIds: workerIDs}}
+					if queryCount == 0 {
+						answers[2] = &pb.WorkerPresence{ConnectedIds: test.relayedIDs}
+					}
+					queryCount++
+					return answers
+				}
+				pollAwaitedWorkers(ctx, rosterSize, func() []uint64 { return test.awaitedIDs }, queryPresence,
+					func(workerIDs []uint64) { crashCount += len(workerIDs) })
+				require.Equal(t, test.isCrashExpected, crashCount > 0)
+			})
+		})
+	}
 }

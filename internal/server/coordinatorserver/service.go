@@ -90,7 +90,7 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 	service.setDriver(driver)
 	defer service.setDriver(nil)
 	go driver.monitorDisks()
-	go driver.detectCrashedWorkers()
+	go driver.detectCrashedWorkers(len(driver.core.ListAwaitedWorkers()))
 	return driver.runLoop()
 }
 
