@@ -15,6 +15,8 @@ const never = Time(math.MaxInt64)
 type Limits struct {
 	// MaxStall applies to min_step, and MaxSavingPause, unless it is 0, to saved_steps.
 	MaxStall, MaxSavingPause time.Duration
+	// ShardCount, unless it is 0, applies MaxSavingPause to each shard too. That needs Initial, and no speculation.
+	ShardCount int
 	// MaxDuplicateCount is 0 only if no worker was lost, and then the reported usage must be exact.
 	MaxDuplicateCount int
 	// SlotCount is the number of calls that may be in flight when a token budget is reached.

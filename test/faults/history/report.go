@@ -53,6 +53,8 @@ type Report struct {
 	LongestStall time.Duration
 	// LongestSavingPause is the same for saved_steps.
 	LongestSavingPause time.Duration
+	// LongestShardPause is an upper bound on the same for any one shard, or 0 without Limits.ShardCount.
+	LongestShardPause time.Duration
 }
 
 func (report *Report) addViolation(property Property, format string, arguments ...any) {
@@ -71,6 +73,9 @@ func (report *Report) String() string {
 		report.ServedRecordCount, report.SnapshotCount, report.RefusalCount, report.StatusCount, report.MaxSkew,
 		report.LongestStall.Round(time.Millisecond))
 	fmt.Fprintf(&text, " longest_saving_pause=%v", report.LongestSavingPause.Round(time.Millisecond))
+	if report.LongestShardPause > 0 {
+		fmt.Fprintf(&text, " longest_shard_pause=%v", report.LongestShardPause.Round(time.Millisecond))
+	}
 	if report.IdleStepCount > 0 {
 		fmt.Fprintf(&text, " %+v", report.IdleCounts)
 	}
