@@ -11,11 +11,12 @@ it for 54 s. The planner counted the server as up, so nothing was healed, and `c
 
 | Question | Choice | Not built, and why |
 | --- | --- | --- |
-| What is timed? | Each write of a Raft log, and a probe that overwrites and syncs one small file four times a second | Log writes alone miss a server that is idle, is copying a checkpoint or has no replica. Pebble's `WithDiskHealthChecks` checks every 2 s, and the sync of a large table can take seconds on a healthy disk. |
-| When does a disk hang? | A write is pending for 1 s, and for over four times the latency of most peers | A fixed timeout alone. When all disks are slow, each leader in turn would resign. |
+| What is timed? | Every file operation, through one wrapper of the file system, and a probe that overwrites and syncs one small file four times a second | Without the probe, an idle server is missed. Pebble's `WithDiskHealthChecks` checks every 2 s, and only writes. |
+| And large operations? | A sync gets another second for each 8 MiB that it covers, and the removal of a directory a minute | The same timeout for all. The sync of a received table can take seconds on a healthy disk. |
+| When does a disk hang? | An operation is pending for 1 s, and for over four times the latency of most peers | A fixed timeout alone. When all disks are slow, each leader in turn would resign. |
 | What does the replica do? | It stops Raft and refuses reads, if the other voters with healthy disks are a quorum | A handover needs a suitable successor, so each state needs its own rule. Stopping needs no write and no peer. |
 | | | An exit needs a supervisor, and a thread that waits for a frozen file system prevents it. A brief hang of shared storage would stop the whole cluster. |
-| What about the log on standard error? | A queue of 8,192 lines, which then drops lines | Nothing else unblocks an event loop that logs. The price is that a panic can lose the last lines. |
+| What about the log on standard error? | Each line is awaited for 100 ms. After a timeout, up to 8,192 lines are queued, and the rest dropped | A queue that is never awaited, as in e5af545, loses the last lines before a panic or an exit. |
 
 The handover of a slow leader remains, for delays from 15 ms to 1 s.
 
@@ -37,6 +38,9 @@ With the real freeze, `cluster decommission` of the frozen server returned after
 - **Counting ticks would keep a busy CPU from looking like a hung disk.** A goroutine that a timer wakes runs next, but one that returns
   from a system call waits in the global queue. With 20 busy goroutines on one core, a tick-counting clock still advanced 1.0 to 1.2 s in about
   1.3 s. Each tick now yields, and so waits in the same queue.
+- **Log writes and the probe would reveal every hang** (f473b9f). A hang of only reads, or of only the store's files, left the server in its roles.
+- **Probes show how slow a peer is.** Under load only large writes are slow, and a peer between two of them reported no latency at all. Every slow
+  operation is now remembered for four probes.
 - **One flag would do.** A disk must stay marked until it is fast again, or one with syncs of 1.5 s alternates between the states. But when all
   voters' disks return together, the followers can lose the mark before the leader does. So only a write that is overdue now begins a suspension.
 - **The next leader always commits within 2 s.** In the simulation, the previous leader had just returned and needed a checkpoint before the
@@ -44,7 +48,8 @@ With the real freeze, `cluster decommission` of the frozen server returned after
 
 ## Limits
 
-- A hang that affects only reads, or only files other than the log and the probe, is not detected. A leader that cannot apply entries for that
-  reason still depends on the handover.
+- A disk whose every operation ends within 1 s is slow, not hung. Its leader hands over only after a configuration change has been applied, and
+  not to a replica that was slow in the last minute.
+- One operation that never ends suspends all replicas of the server, even if the other files work.
 - A server whose disk hangs before it has opened its directory accepts no connection, and is shown as down.
 - If half of a server's peers are as slow, it is shown as hung and not ready, but keeps its replicas.

@@ -178,9 +178,9 @@ func openHost(
 			return connection, err
 		},
 		MayHaveRuns: (*store.Store).MayHaveRuns,
-		OpenStateMachine: func(shard int, directory string) (*store.Store, error) {
+		OpenStateMachine: func(shard int, fs vfs.FS, directory string) (*store.Store, error) {
 			return store.Open(store.Config{
-				Directory: directory, FS: config.FS, Shard: shard, ShardCount: config.ShardCount,
+				Directory: directory, FS: fs, Shard: shard, ShardCount: config.ShardCount,
 				Resources: budget.stores, OnFatal: onFatal,
 			})
 		},

@@ -110,6 +110,10 @@ type options struct {
 	// hasMoves permits replicas to end on other servers than those of listInitialVoters.
 	hasMoves                               bool
 	hasDirectWorkers, startsOnFirstRelease bool
+	// limitsShardPauses applies maxSavingPause to each shard.
+	limitsShardPauses bool
+	// holdsMoves enables holdMoves.
+	holdsMoves bool
 }
 
 // harness is a cluster with one observed run.
@@ -165,6 +169,9 @@ func (h *harness) getInitialBinaryPath() string {
 // startCluster starts the servers of h.topology in a new directory.
 func (h *harness) startCluster() {
 	h.directory = createDirectory(h.t)
+	if h.holdsMoves {
+		h.tuning.Replica.HoldDirectory = h.directory
+	}
 	events, err := os.Create(filepath.Join(h.directory, "events.log"))
 	require.NoError(h.t, err)
 	h.t.Cleanup(func() { _ = events.Close() })
@@ -210,13 +217,17 @@ func (h *harness) startRun(backupPath string) {
 	scenario := h.startModel()
 	h.StartWorkers(h.workerCount)
 	h.WaitUntilReady()
-	var err error
-	h.observer, err = observer.Start(h.t.Context(), h.recorder, observer.Config{
+	config := observer.Config{
 		Binary: h.getInitialBinaryPath(), GetServers: h.GetAddresses, Directory: h.directory,
 		GetActiveServers: func() []string { return cluster.ListAddresses(h.GetActiveServers()) },
 		RunID:            runID, Scenario: scenario, BackupPath: backupPath, MaxSavingPause: h.maxSavingPause,
 		MaxStall: maxStall, HasVariableSize: h.isBenchmark(), SlotCount: h.workerCount * h.getSlotsPerWorker(),
-	})
+	}
+	if h.limitsShardPauses {
+		config.ShardCount = h.shardCount
+	}
+	var err error
+	h.observer, err = observer.Start(h.t.Context(), h.recorder, config)
 	require.NoError(h.t, err)
 }
 

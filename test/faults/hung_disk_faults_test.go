@@ -50,7 +50,17 @@ func listHungDiskCases() []targetedFault {
 			cases = append(cases, targetedFault{row.fault, listPlazas(varyingModel, topology{2, 7, 3})})
 		}
 	}
+	for index := range cases {
+		cases[index].options.limitsShardPauses = true
+	}
 	return cases
+}
+
+var partialHangCases = []targetedFault{
+	{fault{"hung_reads_or_store_files", hangSomeOperations, options{
+		serverBinary: faultyServerBinary, tuning: shortLogTuning, outputBytes: 2048, hasLargeValues: true,
+		maxSavingPause: maxHungDiskPause, limitsShardPauses: true,
+	}}, listPlazas(varyingModel, threeOnThree)},
 }
 
 var randomHangCases = []targetedFault{
@@ -112,6 +122,15 @@ func hangRandomDisks(h *harness) {
 		}
 		hangDiskDuring(h, server, diskHangs[round%len(diskHangs)], func() { requireReportedHang(h, server) })
 		time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
+	}
+}
+
+// hangSomeOperations lets the writes of logs and probes succeed. The hang begins with the next flush or compaction.
+func hangSomeOperations(h *harness) {
+	for _, hang := range []faultyfs.Fault{faultyfs.HungStore, faultyfs.HungReads} {
+		server := h.findLeader()
+		hangDiskDuring(h, server, hang, func() { requireReportedHang(h, server) })
+		h.WaitUntilReady()
 	}
 }
 

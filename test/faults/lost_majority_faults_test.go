@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/test/faults/cluster"
+	"outstep/test/faults/faultyfs"
 )
 
 var lostMajorityCases = []targetedFault{
@@ -15,6 +16,11 @@ var lostMajorityCases = []targetedFault{
 		listPlazas(varyingModel, threeOnThree, fiveOnFive)},
 	{fault{"recover_from_greatest_log", recoverFromGreatestLog, withGrowth},
 		listPlazas(varyingModel, topology{3, 5, 5})},
+}
+
+var hungMajorityCases = []targetedFault{
+	{fault{"recover_from_hung_majority", recoverFromHungMajority,
+		options{serverBinary: faultyServerBinary, hasMoves: true}}, listPlazas(varyingModel, fiveOnFive)},
 }
 
 // recoverCluster requires that survivor waits for the command, which must refuse to count it as lost.
@@ -71,6 +77,26 @@ func recoverFromGreatestLog(h *harness) {
 		cluster.Kill(h.Servers[2:4]...)
 		lagging.Start()
 		recoverCluster(h, lagging, lost)
+	})
+	replaceLostServers(h, lost)
+}
+
+// recoverFromHungMajority hangs two of the three disks of shard 0. Those servers could commit again if their disks
+// returned, so the recovery must be refused until they have stopped.
+func recoverFromHungMajority(h *harness) {
+	lost, survivor, keptStep := h.Servers[:2], h.Servers[2], h.getStatus().MinStep
+	h.requireProgress()
+	h.recordOutageUntilProgress(func() {
+		for _, server := range lost {
+			server.SetDiskFault(faultyfs.Hung)
+		}
+		sleepThroughTimeouts()
+		require.ErrorContains(h.t, h.runClusterCommand("recover", "--yes", "1", "2"), "node 1 still runs")
+		cluster.Kill(lost...)
+		setDiskFaults(h, faultyfs.NoFault)
+		h.recorder.RecordRollback(keptStep)
+		recoverCluster(h, survivor, lost)
+		repairCut(h, keptStep, rewindRun)
 	})
 	replaceLostServers(h, lost)
 }

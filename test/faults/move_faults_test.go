@@ -67,17 +67,6 @@ type moveRound struct {
 // With shortLogTuning, a Raft log is truncated after 2 MiB, so a new replica needs a checkpoint, which takes seconds.
 var shortLogTuning = server.Tuning{Replica: replica.Tuning{LogBudgetDivisor: 96, TransferBytesPerSecond: 2 << 20}}
 
-// In heldMovesBinary, a leader keeps a configuration while the file of holdMoves exists beside its --fault-file.
-var heldMovesBinary = &binary{name: "faultyserver-held-moves", mainPackage: faultyServerPackage,
-	substitutions: []substitution{
-		insertAfter("storage/consensus", "reconfigure.go", "package consensus", `import ("flag"; "fmt"; "os"; "path")`),
-		insertAfter("storage/consensus", "reconfigure.go", "self, current := r.self, r.self.configuration", `
-			if _, err := os.Stat(fmt.Sprintf("%s/hold-%d-%d", path.Dir(flag.Lookup("fault-file").Value.String()),
-				len(current.Members), len(makeConfState(current).Voters))); err == nil {
-				return
-			}`),
-	}}
-
 var moveSettings = listPlazas(varyingModel, topology{2, 6, 3})
 
 func listMoveCases() (cases []targetedFault) {
@@ -105,7 +94,7 @@ func listMoveCases() (cases []targetedFault) {
 func buildMoveCase(name string, interrupt func(*harness, move)) targetedFault {
 	return targetedFault{fault{name + "_during_moves", func(h *harness) {
 		interruptMoves(h, interrupt, []moveRound{{false, additionPhase}, {false, removalPhase}, {true, removalPhase}})
-	}, options{serverBinary: heldMovesBinary, hasMoves: true}}, moveSettings}
+	}, options{serverBinary: faultyServerBinary, hasMoves: true, holdsMoves: true}}, moveSettings}
 }
 
 func buildCopyCase(name string, interrupt func(*harness, move)) targetedFault {
@@ -113,7 +102,8 @@ func buildCopyCase(name string, interrupt func(*harness, move)) targetedFault {
 		h.WaitUntil("each shard has 3 MB", func() bool { return h.getStatus().CountSavedCalls() >= 3000 })
 		interruptMoves(h, interrupt, []moveRound{{false, copyPhase}, {true, copyPhase}})
 	}, options{
-		serverBinary: heldMovesBinary, tuning: shortLogTuning, hasMoves: true, outputBytes: 2048, slotCount: 10,
+		serverBinary: faultyServerBinary, tuning: shortLogTuning, hasMoves: true, holdsMoves: true,
+		outputBytes: 2048, slotCount: 10,
 	}}, moveSettings}
 }
 

@@ -157,7 +157,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func listBinaries() []*binary {
 	binaries := []*binary{
-		productBinary, faultyServerBinary, heldMovesBinary, firstReleaseBinary,
+		productBinary, faultyServerBinary, firstReleaseBinary,
 		clockJumpBinary, noWindowBinary, smallTilesBinary,
 	}
 	for _, bug := range plantedBugs {

@@ -42,7 +42,7 @@ func (h *host) probeDisk() {
 		return
 	}
 	h.isProbing = true
-	startTime := h.diskTimer.StartWrite()
+	startTime := h.diskTimer.StartOperation(0)
 	h.sendToDisk(h.server, new(pipe), h.server.diskDelay, func() {
 		h.diskTimer.FinishProbe(startTime)
 		h.isProbing = false

@@ -41,6 +41,7 @@ type fakeGroup struct {
 	leadershipEnded   chan struct{}
 	electionCount     atomic.Uint64
 	otherReplicaCount atomic.Int64
+	isSuspended       atomic.Bool
 
 	mutex sync.Mutex
 	// unapplied holds committed entries, which a read barrier applies.
@@ -59,7 +60,9 @@ func newFakeGroup(t *testing.T) *fakeGroup {
 
 func (group *fakeGroup) CountLocalReplicas() int { return 1 + int(group.otherReplicaCount.Load()) }
 
-func (group *fakeGroup) GetStateMachine() (*store.Store, bool) { return group.store, true }
+func (group *fakeGroup) GetStateMachine() (*store.Store, bool) {
+	return group.store, !group.isSuspended.Load()
+}
 
 func (group *fakeGroup) GetLeadership() (uint64, bool, <-chan struct{}) {
 	select {

@@ -153,3 +153,16 @@ func TestProgressOmitsTheStepsAboveTheRequestedOne(t *testing.T) {
 		require.Equal(t, expected, progress.GetMaxStep())
 	}
 }
+
+func TestFollowEndsWhenTheReplicaIsSuspended(t *testing.T) {
+	client, group := startService(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	stream, err := client.Follow(ctx, &pb.FollowRequest{Run: testRun})
+	require.NoError(t, receiveFirst(stream, err))
+	group.isSuspended.Store(true)
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	require.Equal(t, codes.Unavailable, status.Code(err))
+}

@@ -54,6 +54,8 @@ type Config struct {
 	Logger *slog.Logger
 	// IsDiscardable reports whether the data of an entry has no user data. With nil, no branch is ever abandoned.
 	IsDiscardable func(data []byte) bool
+	// IsChangeHeld, unless nil, keeps a leader from changing a configuration of that size. It is for tests.
+	IsChangeHeld func(memberCount, voterCount int) bool
 
 	Log raftlog.Contents
 	// AppliedIndex is the state machine's, and is durable.

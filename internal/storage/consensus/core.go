@@ -95,7 +95,9 @@ func New(config Config) (*Core, error) {
 	c.memberView = &memberView{self: self, sessions: c.sessions}
 	c.handover = &handoverPolicy{self: self, sessions: c.sessions, isRebalancing: config.Rebalance}
 	c.election = newElectionTimer(self, c.sessions, c.handover, hasInheritedID)
-	c.reconfigurer = &reconfigurer{self: self, sessions: c.sessions, memberView: c.memberView, handover: c.handover}
+	c.reconfigurer = &reconfigurer{
+		self: self, sessions: c.sessions, memberView: c.memberView, handover: c.handover, isHeld: config.IsChangeHeld,
+	}
 	c.founding = &founding{self: self, sessions: c.sessions, memberView: c.memberView}
 	c.memberView.refresh()
 	c.startRaft()

@@ -13,6 +13,8 @@ type reconfigurer struct {
 	sessions   *sessionTable
 	memberView *memberView
 	handover   *handoverPolicy
+	// isHeld is Config.IsChangeHeld.
+	isHeld func(memberCount, voterCount int) bool
 }
 
 // memberHealth is ordered from the member that is removed first to the one that is removed last.
@@ -88,6 +90,9 @@ func planChange(members []memberState, newReplicas []*pb.ShardMember, desiredCou
 func (r *reconfigurer) proposeNextChange() {
 	self, current := r.self, r.self.configuration
 	if !self.placement.isKnown() || r.isSettled() || self.isDraining || r.handover.isTransferring() {
+		return
+	}
+	if r.isHeld != nil && r.isHeld(len(current.Members), len(makeConfState(current).Voters)) {
 		return
 	}
 	next := &pb.ShardConfiguration{Members: slices.Clone(current.Members)}

@@ -14,9 +14,9 @@ type DiskState int
 const (
 	// DiskHealthy includes a disk that is as slow as those of the other servers.
 	DiskHealthy DiskState = iota
-	// DiskBlocked means that a write is overdue now.
+	// DiskBlocked means that a file operation is overdue now.
 	DiskBlocked
-	// DiskRecovering follows DiskBlocked until writes are fast again. It prolongs a suspension but begins none, so a
+	// DiskRecovering follows DiskBlocked until the disk is fast again. It prolongs a suspension but begins none, so a
 	// leader stays if its disk returns together with those of its followers.
 	DiskRecovering
 )

@@ -9,7 +9,7 @@ import (
 )
 
 // A server whose disk hangs keeps answering on the network, so no timeout of a peer detects it. Instead it times its
-// own synchronous writes, and reports the hang. From then on it counts as failed: its replicas are suspended (see
+// own file operations, and reports the hang. From then on it counts as failed: its replicas are suspended (see
 // package consensus), and are rebuilt elsewhere after the healing delay.
 //
 // A disk hangs only in comparison with the others. If they are slow together, no election or move would help.
@@ -24,62 +24,67 @@ const (
 	hungDiskFactor = 4
 	// diskLatencyResolution keeps the report of a healthy server constant.
 	diskLatencyResolution = 200 * time.Millisecond
-	// recentProbeCount fast probes end a hang, so a disk that stays slow does not alternate between the two states.
+	// A slow operation is reported until recentProbeCount further probes have ended. So a disk that stays slow does
+	// not alternate between hung and healthy, and does not look fast to its peers between two operations.
 	recentProbeCount = 4
 )
 
 // DiskDelays is a measurement of one disk, in multiples of diskLatencyResolution.
 type DiskDelays struct {
-	// Pending is the age of the oldest unfinished write.
+	// Pending is the age of the oldest unfinished operation.
 	Pending time.Duration
-	// Latency is the maximum of Pending and the durations of the recent probes.
+	// Latency is the maximum of Pending and the durations of the recent operations.
 	Latency time.Duration
 }
 
 // DiskTimer measures DiskDelays on a clock that its caller advances. It is not safe for concurrent use.
 type DiskTimer struct {
 	now time.Duration
-	// startTimes has an element for each unfinished write, in ascending order.
-	startTimes     []time.Duration
-	probeDurations [recentProbeCount]time.Duration
-	probeCount     int
+	// startTimes has an element for each unfinished operation.
+	startTimes []time.Duration
+	// longestDurations has the longest operation of each recent period. A period ends with each probe.
+	longestDurations [recentProbeCount + 1]time.Duration
+	periodIndex      int
 }
 
 // AdvanceClock must omit the time in which the process could not run.
 func (t *DiskTimer) AdvanceClock(elapsed time.Duration) { t.now += elapsed }
 
-// StartWrite returns the argument for FinishWrite or FinishProbe.
-func (t *DiskTimer) StartWrite() (startTime time.Duration) {
-	t.startTimes = append(t.startTimes, t.now)
-	return t.now
+// StartOperation returns the argument for FinishOperation or FinishProbe. Timing starts only after allowance, which a
+// healthy disk may need for a large operation.
+func (t *DiskTimer) StartOperation(allowance time.Duration) (startTime time.Duration) {
+	startTime = t.now + allowance
+	t.startTimes = append(t.startTimes, startTime)
+	return startTime
 }
 
-// FinishWrite ends a write that has succeeded or failed.
-func (t *DiskTimer) FinishWrite(startTime time.Duration) {
+// FinishOperation ends an operation that has succeeded or failed.
+func (t *DiskTimer) FinishOperation(startTime time.Duration) {
 	index := slices.Index(t.startTimes, startTime)
 	t.startTimes = slices.Delete(t.startTimes, index, index+1)
+	t.longestDurations[t.periodIndex] = max(t.longestDurations[t.periodIndex], t.now-startTime)
 }
 
-// FinishProbe is FinishWrite for a probe.
+// FinishProbe is FinishOperation for a probe.
 func (t *DiskTimer) FinishProbe(startTime time.Duration) {
-	t.FinishWrite(startTime)
-	t.probeDurations[t.probeCount%recentProbeCount] = t.now - startTime
-	t.probeCount++
+	t.FinishOperation(startTime)
+	t.periodIndex = (t.periodIndex + 1) % len(t.longestDurations)
+	t.longestDurations[t.periodIndex] = 0
 }
 
 // GetDelays returns the current measurement.
 func (t *DiskTimer) GetDelays() (delays DiskDelays) {
-	if len(t.startTimes) > 0 {
-		delays.Pending = (t.now - t.startTimes[0]).Truncate(diskLatencyResolution)
+	for _, startTime := range t.startTimes {
+		delays.Pending = max(delays.Pending, (t.now - startTime).Truncate(diskLatencyResolution))
 	}
-	delays.Latency = max(delays.Pending, slices.Max(t.probeDurations[:]).Truncate(diskLatencyResolution))
+	delays.Latency = max(delays.Pending, slices.Max(t.longestDurations[:]).Truncate(diskLatencyResolution))
 	return delays
 }
 
 // detectHungDisk reports whether this server's disk is much slower than those of most peers that it hears.
 //
-// Only a pending write begins a hang. After a common outage, the disk that returns last has the highest latency for a
-// moment, although it works.
+// Only a pending operation begins a hang. After a common outage, the disk that returns last has the highest latency
+// for a moment, although it works.
 func (c *Core) detectHungDisk(delays DiskDelays) bool {
 	delay := delays.Pending
 	if c.hasHungDisk(c.config.NodeID) {

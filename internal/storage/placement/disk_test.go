@@ -11,21 +11,34 @@ import (
 
 func TestDiskTimer_ReportsTheOldestWriteAndTheRecentProbes(t *testing.T) {
 	var timer DiskTimer
-	probe := timer.StartWrite()
+	probe := timer.StartOperation(0)
 	timer.AdvanceClock(time.Second)
-	write := timer.StartWrite()
+	write := timer.StartOperation(0)
 	timer.AdvanceClock(time.Second + time.Millisecond)
 	require.Equal(t, DiskDelays{Pending: 2 * time.Second, Latency: 2 * time.Second}, timer.GetDelays())
 
 	timer.FinishProbe(probe)
 	require.Equal(t, DiskDelays{Pending: time.Second, Latency: 2 * time.Second}, timer.GetDelays())
 
-	timer.FinishWrite(write)
+	timer.FinishOperation(write)
 	for range recentProbeCount {
 		require.Equal(t, DiskDelays{Latency: 2 * time.Second}, timer.GetDelays())
-		timer.FinishProbe(timer.StartWrite())
+		timer.FinishProbe(timer.StartOperation(0))
 	}
+	require.Equal(t, DiskDelays{Latency: time.Second}, timer.GetDelays(), "the write ended after the slow probe")
+	timer.FinishProbe(timer.StartOperation(0))
 	require.Zero(t, timer.GetDelays())
+}
+
+// Under load the large writes of all servers are slow, but do not end together. A peer that is between two of them
+// must not look fast.
+func TestDiskTimer_RemembersASlowWriteAlthoughProbesAreFast(t *testing.T) {
+	var timer DiskTimer
+	write := timer.StartOperation(0)
+	timer.AdvanceClock(time.Second)
+	timer.FinishOperation(write)
+	timer.FinishProbe(timer.StartOperation(0))
+	require.Equal(t, DiskDelays{Latency: time.Second}, timer.GetDelays())
 }
 
 func TestDetectHungDisk(t *testing.T) {

@@ -277,8 +277,8 @@ func (c *testCluster) tryStart(id uint64) error {
 		return config.GetConnection(id), nil
 	}
 	config.MayHaveRuns = func(*digestMachine) bool { return false }
-	config.OpenStateMachine = func(_ int, directory string) (*digestMachine, error) {
-		return openDigestMachine(config.FS, directory)
+	config.OpenStateMachine = func(_ int, fs vfs.FS, directory string) (*digestMachine, error) {
+		return openDigestMachine(fs, directory)
 	}
 	host, err := Open(config)
 	if err != nil {

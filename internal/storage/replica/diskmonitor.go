@@ -30,16 +30,13 @@ func (m *diskMonitor) getDelays() (delays placement.DiskDelays) {
 	return delays
 }
 
-// timeWrite runs write, which must take a healthy disk only a few system calls.
-func (m *diskMonitor) timeWrite(write func() error) error {
-	return m.timeOperation(write, (*placement.DiskTimer).FinishWrite)
+func (m *diskMonitor) startOperation(allowance time.Duration) (startTime time.Duration) {
+	m.useTimer(func(timer *placement.DiskTimer) { startTime = timer.StartOperation(allowance) })
+	return startTime
 }
 
-func (m *diskMonitor) timeOperation(operation func() error, finish func(*placement.DiskTimer, time.Duration)) error {
-	var startTime time.Duration
-	m.useTimer(func(timer *placement.DiskTimer) { startTime = timer.StartWrite() })
-	defer m.useTimer(func(timer *placement.DiskTimer) { finish(timer, startTime) })
-	return operation()
+func (m *diskMonitor) finishOperation(startTime time.Duration) {
+	m.useTimer(func(timer *placement.DiskTimer) { timer.FinishOperation(startTime) })
 }
 
 // runClock advances the timer until ctx ends, and notifies changed of each new measurement.
@@ -64,8 +61,9 @@ func (m *diskMonitor) runClock(ctx context.Context, changed contexts.Signal) {
 // runProbes times probe until ctx ends.
 func (m *diskMonitor) runProbes(ctx context.Context, probe func() error) {
 	for ctx.Err() == nil {
-		// An error is a response. Only the failure of a write that has data stops the server.
-		_ = m.timeOperation(probe, (*placement.DiskTimer).FinishProbe)
+		startTime := m.startOperation(0)
+		_ = probe() // An error is a response. Only the failure of a write that has data stops the server.
+		m.useTimer(func(timer *placement.DiskTimer) { timer.FinishProbe(startTime) })
 		contexts.Sleep(ctx, placement.DiskProbeInterval)
 	}
 }

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -41,6 +43,52 @@ func TestHost_LeaderWhoseLogHangsIsSuspendedUntilItResponds(t *testing.T) {
 	c.requireConverged()
 }
 
+// The log and the probes work, so the leader keeps committing.
+func TestHost_LeaderIsSuspendedIfAnyFileOperationHangs(t *testing.T) {
+	t.Parallel()
+	for name, kind := range map[string]errorfs.OpKind{
+		"create": errorfs.OpCreate, "write": errorfs.OpFileWrite, "sync": errorfs.OpFileSync,
+		"link": errorfs.OpLink, "read": errorfs.OpFileReadAt,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			hang, endHang := context.WithCancel(t.Context())
+			defer endHang()
+			c, faultyID := startClusterWithFault(t, func(op errorfs.Op) error {
+				if op.Kind == kind && strings.HasSuffix(op.Path, ".table") {
+					<-hang.Done()
+				}
+				return nil
+			})
+			hungID, _ := c.waitForLeader(0)
+			host := c.nodes[hungID].host
+			faultyID.Store(hungID)
+			result := make(chan error, 1)
+			go func() { result <- writeAndReadTable(host.config.FS, host.config.Directory) }()
+			c.waitUntil("the replica refuses reads", func() bool {
+				_, isServing := host.GetGroup(0).GetStateMachine()
+				return !isServing
+			})
+			c.write(0, 10)
+			endHang()
+			require.NoError(t, <-result)
+			c.requireConverged()
+		})
+	}
+}
+
+// writeAndReadTable uses fs as a state machine does in a flush, a checkpoint and a read.
+func writeAndReadTable(fs vfs.FS, directory string) error {
+	path := fs.PathJoin(directory, "1.table")
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, writeError := file.Write([]byte{1})
+	_, readError := file.ReadAt([]byte{0}, 0)
+	return errors.Join(writeError, readError, file.Sync(), file.Close(), fs.Link(path, path+".table"))
+}
+
 // The write only waits for the CPU, as it would after each system call. The test is not parallel, because it
 // starves the whole process.
 func TestDiskMonitor_DoesNotBlameTheDiskForABusyCPU(t *testing.T) {
@@ -60,11 +108,28 @@ func TestDiskMonitor_DoesNotBlameTheDiskForABusyCPU(t *testing.T) {
 		})
 	}
 	startTime := time.Now()
-	_ = monitor.timeWrite(func() error {
-		for time.Since(startTime) < 1200*time.Millisecond {
-			runtime.Gosched()
+	monitor.startOperation(0)
+	for time.Since(startTime) < 1200*time.Millisecond {
+		runtime.Gosched()
+	}
+	require.Less(t, monitor.getDelays().Pending, time.Second)
+}
+
+func TestTimedFS_AllowsASyncTimeForItsUnsyncedBytes(t *testing.T) {
+	const syncDuration = 2 * time.Second
+	var monitor diskMonitor
+	slowFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSync(op) {
+			monitor.timer.AdvanceClock(syncDuration)
 		}
-		require.Less(t, monitor.getDelays().Pending, time.Second)
 		return nil
-	})
+	}))
+	file, err := timedFS{slowFS, &monitor}.Create("table", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, 2*minSyncBytesPerSecond))
+	require.NoError(t, errors.Join(err, file.Sync()))
+	require.Zero(t, monitor.getDelays())
+
+	require.NoError(t, errors.Join(file.Sync(), file.Close()))
+	require.Equal(t, syncDuration, monitor.getDelays().Latency)
 }

@@ -145,7 +145,7 @@ func (g *Group[M]) publishStatus(status consensus.Status) {
 // saveWrites makes all the writes that queued during the previous fsync durable with one more.
 func (g *Group[M]) saveWrites(writes []raftlog.Write) error {
 	startTime, writeCount := time.Now(), len(writes)
-	if err := g.host.diskMonitor.timeWrite(func() error { return g.log.Save(writes...) }); err != nil {
+	if err := g.log.Save(writes...); err != nil {
 		return err
 	}
 	logWriteSeconds.Observe(time.Since(startTime).Seconds())

@@ -112,6 +112,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		Limits:        g.host.getLimits(),
 		Logger:        g.logger,
 		IsDiscardable: isDiscardableCommand,
+		IsChangeHeld:  g.host.config.Tuning.isChangeHeld,
 		Log:           contents,
 		AppliedIndex:  appliedIndex,
 	})

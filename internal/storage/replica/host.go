@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,8 +57,9 @@ type Config[M statemachine.StateMachine] struct {
 	DialRemovedServer func(ctx context.Context, nodeID uint64, address string) (Connection, error)
 	// Resize is called before the number of servers or local replicas changes, and returns the most replicas that the
 	// server can have. It must not block. Its first call precedes OpenStateMachine, and only that one may fail.
-	Resize           func(serverCount, replicaCount int) (maxReplicaCount int, err error)
-	OpenStateMachine func(shard int, directory string) (M, error)
+	Resize func(serverCount, replicaCount int) (maxReplicaCount int, err error)
+	// OpenStateMachine must use fs for all files, so that a hang of any of them is detected.
+	OpenStateMachine func(shard int, fs vfs.FS, directory string) (M, error)
 	// LoadClusterMap returns the map of the last pb.Command with put_cluster_map that machine has applied, or nil.
 	LoadClusterMap func(machine M) (*pb.ClusterMap, error)
 	// MayHaveRuns returns false if machine is known to store no run.
@@ -72,6 +74,16 @@ type Tuning struct {
 	// LogBudgetDivisor divides the byte budgets from which the replicas' limits are computed.
 	LogBudgetDivisor       uint64
 	TransferBytesPerSecond float64
+	// While HoldDirectory has a file hold-M-V, a shard with M members and V voters keeps its configuration.
+	HoldDirectory string
+}
+
+func (tuning Tuning) isChangeHeld(memberCount, voterCount int) bool {
+	if tuning.HoldDirectory == "" {
+		return false
+	}
+	_, err := os.Stat(fmt.Sprintf("%s/hold-%d-%d", tuning.HoldDirectory, memberCount, voterCount))
+	return err == nil
 }
 
 func (config Config[M]) validate() error {
@@ -120,6 +132,7 @@ func Open[M statemachine.StateMachine](config Config[M]) (*Host[M], error) {
 	}
 	config.NewClusterID = max(rand.Uint64(), 1)
 	h := &Host[M]{config: config, transferLimiter: newTransferLimiter(config.Tuning.TransferBytesPerSecond)}
+	h.config.FS = timedFS{config.FS, &h.diskMonitor}
 	h.links = &peerLinks{
 		nodeID: config.NodeID, getConnection: config.GetConnection, getState: h.getState,
 		adoptMap: func(clusterMap *pb.ClusterMap) { h.reporter.adoptMap(clusterMap) }, refusals: map[uint64]refusal{},

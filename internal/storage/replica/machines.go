@@ -43,7 +43,7 @@ func openMachineSet[M statemachine.StateMachine](host *Host[M], shard int, state
 
 func (s *machineSet[M]) open(stateNumber uint64) (*machine[M], error) {
 	directory := s.host.directory.GetStatePath(s.shard, stateNumber)
-	stateMachine, err := s.host.config.OpenStateMachine(s.shard, directory)
+	stateMachine, err := s.host.config.OpenStateMachine(s.shard, s.host.config.FS, directory)
 	if err != nil {
 		return nil, err
 	}

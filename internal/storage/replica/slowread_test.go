@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/storage/placement"
 )
 
 // This test is sequential: under the race detector, other clusters in the process would delay its heartbeats.
@@ -31,6 +33,8 @@ func TestHost_StalledReadForALaggingFollowerDelaysNeitherHeartbeatsNorCommits(t 
 	faultyID.Store(leader)
 	c.start(laggingID)
 	c.waitUntil("the leader reads its log", func() bool { return stalledCount.Load() > 0 })
+	// Only the event loop is under test, so the read must not become overdue and suspend the replica.
+	c.nodes[leader].host.diskMonitor.useTimer(func(timer *placement.DiskTimer) { timer.AdvanceClock(-time.Hour) })
 
 	require.Never(t, func() bool {
 		status := c.nodes[laggingID%3+1].host.GetGroup(0).view.Load()

@@ -84,9 +84,9 @@ func (c *storeCluster) start(ids ...uint64) {
 			Config: template.Config, Directory: template.Directory, FS: template.FS, Limits: c.limits,
 			SetAddresses: template.SetAddresses, Resize: template.Resize, LoadClusterMap: (*store.Store).GetClusterMap,
 			GetConnection: func(id uint64) Connection { return connections[id] },
-			OpenStateMachine: func(_ int, directory string) (*store.Store, error) {
+			OpenStateMachine: func(_ int, fs vfs.FS, directory string) (*store.Store, error) {
 				return store.Open(store.Config{
-					Directory: directory, FS: template.FS, ShardCount: 1, Resources: resources,
+					Directory: directory, FS: fs, ShardCount: 1, Resources: resources,
 					OnFatal: func(err error) { assert.NoError(c.t, err) },
 				})
 			},

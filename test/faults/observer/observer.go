@@ -39,6 +39,8 @@ type Config struct {
 	MaxStall time.Duration
 	// MaxSavingPause, unless 0, is the longest permitted period in which saved_steps does not grow.
 	MaxSavingPause time.Duration
+	// ShardCount is as in history.Limits.
+	ShardCount int
 	// HasVariableSize exempts two periods whose length grows with the agent count: the wait for
 	// a straggler's skew limit from MaxStall, and the wait for the last steps from checkTimeout.
 	// Each single step of either period must still take at most MaxStall.
@@ -170,7 +172,7 @@ func (observer *Observer) Check(ctx context.Context, maxDuplicateCount int) (*hi
 	recorded.Export, recorded.IsUnreadable = export, isUnreadable
 	config.Scenario.describe(recorded)
 	limits := history.Limits{MaxStall: config.MaxStall, MaxDuplicateCount: maxDuplicateCount,
-		MaxSavingPause: config.MaxSavingPause, SlotCount: config.SlotCount}
+		MaxSavingPause: config.MaxSavingPause, ShardCount: config.ShardCount, SlotCount: config.SlotCount}
 	return history.Check(*recorded, limits), err
 }
 
