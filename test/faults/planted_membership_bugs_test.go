@@ -74,6 +74,11 @@ var membershipBugs = []caseBug{
 		"hung_disk_is_healed", fiveOnFive, stallPattern + "|none has to move",
 	},
 	{
+		&binary{name: "untimed_files", mainPackage: faultyServerPackage, substitutions: []substitution{
+			replaceCode("storage/replica", "host.go", "timedFS{config.FS, &h.diskMonitor}", "config.FS")}},
+		"hung_reads_or_store_files", threeOnThree, stallPattern + "|a peer reports the hung disk",
+	},
+	{
 		plantBug("wait_for_crashed_workers",
 			replaceCode("server/coordinatorserver", "presence.go", "reportCrashes(listCrashedWorkers(answers))", "")),
 		"coordinator_and_worker_crash", oneOnThree, "saved_steps stayed at",
