@@ -41,7 +41,9 @@ func (fs timedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error)
 	return fs.wrapFile(fs.FS.Open(path, options...))
 }
 
-func (fs timedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs timedFS) OpenReadWrite(
+	path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	defer fs.monitor.finishOperation(fs.monitor.startOperation(0))
 	return fs.wrapFile(fs.FS.OpenReadWrite(path, category, options...))
 }
