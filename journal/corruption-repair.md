@@ -72,7 +72,7 @@ second that ends it. The manifest's copy adds an fsync to each flush, but the ro
 ## Checks
 
 `go test ./internal/storage/store -run BitFlips -repair-seeds 400` damages three stores at different indexes, with one to three flips each,
-and compares every key afterwards. In 7 seeds a key was unreadable on all three, which the test confirms key by key; the stores are small, and
+and compares every key afterwards. In 7 and 8 seeds of two runs, a key was unreadable on all three, which the test confirms key by key; the stores are small, and
 a flip in a footer or index loses a whole file. All other seeds ended with three intact stores.
 
 Eight safeguards were removed in turn, and a test failed each time: verification by the sender and by the receiver, the sync mark, the
