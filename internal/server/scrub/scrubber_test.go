@@ -277,6 +277,7 @@ func TestVerificationContinuesAfterAFindingAndReportsValidText(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.servers[2].corruptFile = "50"
 		cluster.runRequest(t, &pb.ScrubRequest{Id: 1, IsFast: true})
+		cluster.runFor(pollInterval) // Server 3 learns of the result at its next poll.
 		pass := cluster.servers[3].scrubber.GetStates()[2].GetVerifications()[0].GetPrevious()
 		require.Equal(t, map[uint64]string{2: "file 50? is corrupt"}, pass.GetCorruptionCauses())
 		require.EqualValues(t, partCount, pass.GetReadBytes())
