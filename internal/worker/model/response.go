@@ -71,8 +71,12 @@ func validateMove(rules world.Rules, from world.Position, x, y int64) (world.Pos
 	}
 	to := world.Position{X: int32(x), Y: int32(y)}
 	if !rules.Metric.IsWithin(from, to, rules.MaxSpeed) {
-		return from, fmt.Errorf("move from (%d, %d) to (%d, %d) exceeds max_speed %d",
-			from.X, from.Y, x, y, rules.MaxSpeed)
+		metricName := "euclidean"
+		if rules.Metric == world.Chebyshev {
+			metricName = "chebyshev"
+		}
+		return from, fmt.Errorf("move from (%d, %d) to (%d, %d) exceeds max_speed %d with metric %s",
+			from.X, from.Y, x, y, rules.MaxSpeed, metricName)
 	}
 	return to, nil
 }

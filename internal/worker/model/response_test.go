@@ -76,7 +76,7 @@ var invalidResponses = map[string]string{
 	`{"x":4294967496}`:                   "outside the world",
 	`{"x":204}`:                          "outside the world",
 	`{"y":-1}`:                           "outside the world",
-	`{"x":196,"y":6}`:                    "exceeds max_speed 5",
+	`{"x":196,"y":6}`:                    "exceeds max_speed 5 with metric euclidean",
 	`{"usage":3}`:                        "usage: expected a JSON object",
 	`{"usage":{"tokens":"3"}}`:           `"tokens" must be a number`,
 	`{"usage":{"tokens":1e999}}`:         `"tokens" must be a number`,
