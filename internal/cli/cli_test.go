@@ -172,5 +172,5 @@ func TestTheEstimateFollowsCallsWhileMostStepsAreIdle(t *testing.T) {
 	meter.addSample(start.Add(time.Minute), latest)
 	require.Contains(t, meter.formatLine(), "50%  ETA 10m0s  5,000 steps/s")
 	require.Contains(t, buildStatusRows(latest),
-		[]string{"Idle steps", "440,000 (88% of the saved steps took no call)"})
+		[]string{"Idle steps", "440,000 (88% of the saved steps)"})
 }

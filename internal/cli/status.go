@@ -132,7 +132,7 @@ func formatStepsWithoutCalls(stepCount int64, status *api.RunStatus) string {
 	if stepCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s (%d%% of the saved steps took no call)",
+	return fmt.Sprintf("%s (%d%% of the saved steps)",
 		formatCount(stepCount), 100*stepCount/status.SavedSteps)
 }
 
