@@ -134,7 +134,7 @@ type Measurement struct {
 	pair *callPair
 	// isMove is set if the call's worker must fetch the private value.
 	isMove bool
-	// expectsHit is set if the agent was called on the same endpoint within maxActiveLatencies mean latencies.
+	// expectsHit is set if the call is in a block, after its first step, and keeps the agent's endpoint.
 	expectsHit bool
 }
 
@@ -198,7 +198,7 @@ func (queue *Queue) ObserveReport(
 	queue.movePacer.observeReport(report, slotTime, isSlotTimeExact, measurement.isMove)
 }
 
-// WasEvicted reports whether a call of a recently called agent found less than half of the usual
+// WasEvicted reports whether a call that a block should have kept warm found less than half of the usual
 // share of its prompt cached. It is false for a server that does not report cached tokens.
 func (queue *Queue) WasEvicted(measurement Measurement, report *pb.CallReport) bool {
 	return measurement.expectsHit && report.GetUsage()["prompt_tokens"] > 0 &&

@@ -19,8 +19,6 @@ const (
 	sampleDelaysPerLatency = 4
 	// With conclusivePairCount pairs, minCacheGain is more than 4 standard errors.
 	conclusivePairCount = 256
-	// An agent in a crowd waits up to maxActiveLatencies mean latencies for its slowest neighbor.
-	maxActiveLatencies = 12
 )
 
 // gainSampler measures whether the model caches prompts. It compares warm calls, which closely follow the agent's
@@ -120,7 +118,7 @@ func (queue *Queue) measureCall(
 	return Measurement{
 		pair: queue.pairCall(step, lastUseTick, keepsEndpoint),
 		expectsHit: keepsEndpoint && lastUseTick > 0 && queue.sampler.estimator.HasCachedTokens() &&
-			queue.tick-lastUseTick < maxActiveLatencies*int64(queue.runningCount),
+			queue.blocks.IsInterior(step.Step),
 	}
 }
 
