@@ -401,7 +401,9 @@ type GetProgressRequest struct {
 	WaitForStep    int32                `protobuf:"varint,3,opt,name=wait_for_step,json=waitForStep,proto3" json:"wait_for_step,omitempty"`
 	IncludeLineage bool                 `protobuf:"varint,4,opt,name=include_lineage,json=includeLineage,proto3" json:"include_lineage,omitempty"`
 	// If positive, the response is what a rewind to this step would leave.
-	HighestStep   int32 `protobuf:"varint,5,opt,name=highest_step,json=highestStep,proto3" json:"highest_step,omitempty"`
+	HighestStep int32 `protobuf:"varint,5,opt,name=highest_step,json=highestStep,proto3" json:"highest_step,omitempty"`
+	// If set, the replica answers without a quorum, so the response may lag.
+	AllowStale    bool `protobuf:"varint,6,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *GetProgressRequest) GetHighestStep() int32 {
 		return x.HighestStep
 	}
 	return 0
+}
+
+func (x *GetProgressRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 // Progress covers one shard's agents. A shard without agents reports the run's
@@ -1464,13 +1473,15 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12+\n" +
 	"\x11rewind_generation\x18\x03 \x01(\x06R\x10rewindGeneration\"\x1c\n" +
 	"\bAgentIDs\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xdb\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xfc\x01\n" +
 	"\x12GetProgressRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\"\n" +
 	"\rwait_for_step\x18\x03 \x01(\x05R\vwaitForStep\x12'\n" +
 	"\x0finclude_lineage\x18\x04 \x01(\bR\x0eincludeLineage\x12!\n" +
-	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\"\xcb\x03\n" +
+	"\fhighest_step\x18\x05 \x01(\x05R\vhighestStep\x12\x1f\n" +
+	"\vallow_stale\x18\x06 \x01(\bR\n" +
+	"allowStale\"\xcb\x03\n" +
 	"\bProgress\x12\x19\n" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12\x1f\n" +

@@ -21,6 +21,8 @@ var unusableHistoryCases = []targetedFault{
 	{fault{"mixed_ended_runs", mixEndedRuns, options{stepCount: 10}}, listPlazas(varyingModel, sixOnSix)},
 	{fault{"restored_before_submission", restoreBeforeSubmission, options{stepCount: 10}},
 		listPlazas(varyingModel, fiveOnFive)},
+	{fault{"reads_without_a_majority", readWithoutMajority, options{stepCount: 10}},
+		listPlazas(varyingModel, fiveOnFive)},
 }
 
 // otherRuns submits and inspects runs that the observer does not check.
@@ -164,4 +166,28 @@ func restoreBeforeSubmission(h *harness) {
 	runs.requireSuccess("delete", "running")
 	runs.requireSuccess("restore", backupPath)
 	runs.requireSuccess("verify", "running")
+}
+
+// readWithoutMajority requires that the comparison of histories needs no quorum. Servers 1 and 2 keep that of shard 0.
+func readWithoutMajority(h *harness) {
+	prepareOtherRuns(h).advanceRun("other", 2, 2)
+	assertServed := func(path string) {
+		for _, server := range h.Servers[:2] {
+			statusCode, body := server.FetchPath("/v1/runs/other" + path)
+			assert.Equal(h.t, http.StatusOK, statusCode, "%s on %s: %.200s", path, server.Name, body)
+		}
+	}
+	h.recorder.RecordOutage(func() {
+		sleepThroughTimeouts() // The followers apply the last steps.
+		cluster.Kill(h.Servers[3:]...)
+		sleepThroughTimeouts()
+		assertServed("/snapshots/2")
+		assertServed("/agents/4/steps/2?by=index")
+
+		cluster.Kill(h.Servers[2]) // Shard 4 has no replica left.
+		sleepThroughTimeouts()
+		assertServed("/agents/0/steps/2?by=index")
+		startProcesses(h.Servers[2:]...)
+		h.WaitUntilReady()
+	})
 }

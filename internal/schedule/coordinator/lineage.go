@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"outstep/internal/pb"
@@ -27,9 +28,17 @@ type Inconsistency struct {
 // A generation can also branch at a reopening (reopen.go). A shard is then older than a reopening
 // that another shard lists for it.
 func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
-	firstStep := world.Step(spec.GetFirstStep())
+	return CheckLineageSubset(spec, maps.Collect(slices.All(shards)))
+}
+
+// CheckLineageSubset is CheckLineages for some of the shards, by index. Its result says nothing about the others.
+func CheckLineageSubset(spec *pb.RunSpec, shards map[int]*pb.Progress) *Inconsistency {
+	firstStep, indexes := world.Step(spec.GetFirstStep()), slices.Sorted(maps.Keys(shards))
+	found := Inconsistency{CommonStep: world.MaxStep}
 	shardCounts := map[uint64]int{}
-	for shard, progress := range shards {
+	for _, shard := range indexes {
+		progress := shards[shard]
+		found.CommonStep = min(found.CommonStep, world.Step(progress.GetMinStep()))
 		if progress == nil || world.Step(progress.GetMinStep()) < firstStep {
 			return &Inconsistency{fmt.Sprintf("shard %d lacks the initial states", shard), firstStep - 1}
 		}
@@ -37,10 +46,9 @@ func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
 			shardCounts[generation.GetId()]++
 		}
 	}
-	found := Inconsistency{CommonStep: world.Step(pb.SumProgress(shards).GetMinStep())}
-	for shard, progress := range shards {
-		generations := progress.GetLineage().GetGenerations()
-		if progress.GetLineage().GetTruncated() {
+	for _, shard := range indexes {
+		generations := shards[shard].GetLineage().GetGenerations()
+		if shards[shard].GetLineage().GetTruncated() {
 			dropped := &pb.Generation{MinStep: int32(firstStep), HasRecords: true}
 			generations = slices.Concat([]*pb.Generation{dropped}, generations)
 		}
@@ -62,13 +70,14 @@ func CheckLineages(spec *pb.RunSpec, shards []*pb.Progress) *Inconsistency {
 }
 
 // addLostReopenings compares one shard's list of reopenings with the number that each shard has in that generation.
-func (found *Inconsistency) addLostReopenings(common *pb.Generation, shards []*pb.Progress) {
+func (found *Inconsistency) addLostReopenings(common *pb.Generation, shards map[int]*pb.Progress) {
 	hasID := func(generation *pb.Generation) bool { return generation.GetId() == common.GetId() }
-	for shard, progress := range shards {
-		generations := progress.GetLineage().GetGenerations()
-		number := generations[slices.IndexFunc(generations, hasID)].GetReopeningNumber()
-		if lost := common.FindReopeningAfter(shard, number); lost != nil {
-			found.CommonStep = min(found.CommonStep, world.Step(lost.GetMinStep()))
+	for _, listed := range common.GetReopenings() {
+		shard := int(listed.GetShard())
+		generations := shards[shard].GetLineage().GetGenerations()
+		index := slices.IndexFunc(generations, hasID) // It is -1 only for a shard outside the subset.
+		if index >= 0 && generations[index].GetReopeningNumber() < listed.GetNumber() {
+			found.CommonStep = min(found.CommonStep, world.Step(listed.GetMinStep()))
 			found.Cause = fmt.Sprintf("shard %d has no record of a period on which other shards depend", shard)
 		}
 	}

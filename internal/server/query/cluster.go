@@ -81,7 +81,7 @@ func (cluster *Cluster) GetAddresses() map[uint64]string { return cluster.config
 
 // GetCoordinator returns a client for the leader of shard 0. It fails at once if none is known.
 func (cluster *Cluster) GetCoordinator() (rpc.CoordinatorServiceClient, error) {
-	if cluster.GetRouting().GetShards()[0].GetLeader() == 0 {
+	if !cluster.hasLeader(0) {
 		return nil, status.Error(codes.Unavailable, "shard 0 has no known leader")
 	}
 	return rpc.NewCoordinatorServiceClient(cluster.config.Router.GetLeaderConnection(0)), nil

@@ -80,12 +80,16 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, cause error, failur
 		return newUnavailableError(cursor.shard, cause)
 	}
 	cursor.cluster.avoidReplica(cursor.shard, cursor.stream.reader)
-	openErr := cursor.openStream(ctx)
-	return cmp.Or(cursor.checkHistory(ctx), openErr) // The shard may have been restored since the last check.
+	return cursor.checkHistory(ctx, cursor.openStream(ctx)) // The shard may have been restored since the last check.
 }
 
-func (cursor *scanCursor) checkHistory(ctx context.Context) error {
-	return cursor.cluster.CheckHistory(ctx, cursor.run, cursor.selection.LastStep)
+// checkHistory follows the opening of streams, so it sees each replica at least as far as its stream has. An
+// inconsistency takes precedence over openErr, which it may explain.
+func (cursor *scanCursor) checkHistory(ctx context.Context, openErr error) error {
+	if status.Code(openErr) == codes.Unavailable {
+		return openErr
+	}
+	return cmp.Or(cursor.cluster.checkReadHistory(ctx, cursor.run, cursor.selection.LastStep), openErr)
 }
 
 func (cursor *scanCursor) buildRequest() *pb.ScanRecordsRequest {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,16 +19,29 @@ import (
 // After some shards were restored from old copies, each can hold valid records that do not belong to one history. The
 // coordinator follows only active runs, so it cannot protect the readers of the others. Every read of records
 // therefore compares the shards' lineages itself, and is refused above the last step on which they agree.
+//
+// Any replica may serve a record, so any replica may also supply a lineage. Only a refusal needs the quorums.
 
-const maxCachedHistories = 1024
+const (
+	maxCachedHistories = 1024
+	// leaderlessTimeout is the time to ask each of five replicas. After it, a comparison omits a shard without a leader.
+	leaderlessTimeout = 5 * fallbackDelay
+)
 
-// checkedHistory is a reading of a run's shards that was consistent.
+// checkedHistory is a comparison that found no inconsistency.
 type checkedHistory struct {
+	conditions historyConditions
+	// openings has an entry for each shard that answered.
+	openings map[int]pb.Opening
+}
+
+// historyConditions holds the values whose change invalidates a checkedHistory.
+type historyConditions struct {
+	// A restored shard loses its leader, which replaces the table.
+	routing *pb.Routing
 	// The coordinator pauses an active run with a new reason when it finds an inconsistency.
 	state  pb.RunState
 	reason string
-	// openings is indexed by shard.
-	openings []pb.Opening
 }
 
 // CheckHistory returns an *api.Error unless the shards hold one history up to and including lastStep.
@@ -41,17 +56,78 @@ func (cluster *Cluster) CheckHistory(ctx context.Context, run *pb.Run, lastStep 
 	return &api.Error{Code: api.CodeInvalidState, Message: inconsistency.FormatReason(run)}
 }
 
-// checkRecordHistory is CheckHistory for one record, from a replica with the given opening. It asks no other shard if
-// the last consistent reading had that opening, because all records that pass in this way belong to that reading.
-func (cluster *Cluster) checkRecordHistory(
-	ctx context.Context, run *pb.Run, shard int, opening pb.Opening, step world.Step,
-) error {
-	checked, isCached := cluster.histories.Get(world.RunUID(run.GetUid()))
-	if isCached && checked.openings[shard] == opening &&
-		checked.state == run.GetState() && checked.reason == run.GetReason() {
-		return nil
+// checkReadHistory is CheckHistory, but needs no quorum if the replicas that answer first agree.
+func (cluster *Cluster) checkReadHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error {
+	openings, err := cluster.compareReplicas(ctx, run)
+	if err != nil || openings != nil {
+		return err
 	}
-	return cluster.CheckHistory(ctx, run, step)
+	return cluster.CheckHistory(ctx, run, lastStep)
+}
+
+// startCachedComparison sends the latest valid result of compareReplicas, or nil after an error. All records that
+// replicas serve under those openings belong to one history.
+func (cluster *Cluster) startCachedComparison(ctx context.Context, run *pb.Run) <-chan map[int]pb.Opening {
+	result := make(chan map[int]pb.Opening, 1)
+	checked, _ := cluster.histories.Get(world.RunUID(run.GetUid()))
+	if checked.conditions == cluster.getHistoryConditions(run) {
+		result <- checked.openings
+		return result
+	}
+	go func() {
+		openings, _ := cluster.compareReplicas(ctx, run)
+		result <- openings
+	}()
+	return result
+}
+
+func (cluster *Cluster) getHistoryConditions(run *pb.Run) historyConditions {
+	return historyConditions{cluster.GetRouting(), run.GetState(), run.GetReason()}
+}
+
+// compareReplicas returns the opening of one replica of each shard that still has one. It returns nil if their lineages
+// disagree, which may only mean that a replica lags.
+func (cluster *Cluster) compareReplicas(ctx context.Context, run *pb.Run) (map[int]pb.Opening, error) {
+	checked := checkedHistory{cluster.getHistoryConditions(run), map[int]pb.Opening{}}
+	shards := map[int]*pb.Progress{}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range cluster.GetShardCount() {
+		group.Go(func() error {
+			progress, err := cluster.readStaleLineage(ctx, shard, run)
+			switch code := status.Code(err); {
+			case code == codes.Unavailable && !cluster.hasLeader(shard):
+				return nil
+			case code != codes.OK && code != codes.NotFound:
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			shards[shard], checked.openings[shard] = progress, progress.GetOpening()
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil || coordinator.CheckLineageSubset(run.GetSpec(), shards) != nil {
+		return nil, err
+	}
+	cluster.histories.Add(world.RunUID(run.GetUid()), checked)
+	return checked.openings, nil
+}
+
+func (cluster *Cluster) hasLeader(shard int) bool {
+	return cluster.GetRouting().GetShards()[shard].GetLeader() != 0
+}
+
+func (cluster *Cluster) readStaleLineage(ctx context.Context, shard int, run *pb.Run) (*pb.Progress, error) {
+	if !cluster.hasLeader(shard) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, leaderlessTimeout)
+		defer cancel()
+	}
+	request := &pb.GetProgressRequest{Run: newRecordSource(shard, run), IncludeLineage: true, AllowStale: true}
+	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
+		return reader.GetProgress(ctx, request)
+	})
 }
 
 // GetHistoryID returns a value that changes if the selected records may have changed, so that a client can resume a
@@ -78,7 +154,6 @@ func (cluster *Cluster) GetHistoryID(ctx context.Context, run *pb.Run, selection
 func (cluster *Cluster) readHistory(
 	ctx context.Context, run *pb.Run,
 ) ([]*pb.Progress, *coordinator.Inconsistency, error) {
-	uid := world.RunUID(run.GetUid())
 	var previousOpenings []pb.Opening
 	for {
 		shards, err := cluster.readAllShards(ctx, run, progressOptions{includesLineage: true})
@@ -91,10 +166,9 @@ func (cluster *Cluster) readHistory(
 		}
 		inconsistency := coordinator.CheckLineages(run.GetSpec(), shards)
 		if inconsistency == nil {
-			cluster.histories.Add(uid, checkedHistory{run.GetState(), run.GetReason(), openings})
 			return shards, nil, nil
 		}
-		cluster.histories.Remove(uid)
+		cluster.histories.Remove(world.RunUID(run.GetUid()))
 		if slices.Equal(openings, previousOpenings) {
 			return shards, inconsistency, nil
 		}

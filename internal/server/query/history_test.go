@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 	"outstep/test/fixtures/fakeshards"
@@ -62,5 +64,43 @@ func TestARunThatAShardLacksIsNotFoundOnlyAfterItsDeletion(t *testing.T) {
 		f.state.SubmitRun(testUID+1, testAgentCount)
 		_, err = f.GetProgress(t.Context(), f.run)
 		require.Equal(t, codes.NotFound, status.Code(err))
+	})
+}
+
+// setLeader publishes a new routing table.
+func (f *fixture) setLeader(shard int, leader uint64) {
+	table := proto.CloneOf(f.GetRouting())
+	table.Shards[shard].Leader = leader
+	f.config.GetRouting = func() *pb.Routing { return table }
+}
+
+func TestAPointReadNoticesTheRestoreOfAnotherShard(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.requireRead(t, testClock, 0, codes.OK, 0)
+		f.setLeader(2, 0)
+		f.state.Generations[2].Store(9)
+		f.setLeader(2, 3)
+		_, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: 4, Step: testClock}, 0)
+		require.ErrorContains(t, err, rewindAdvice)
+	})
+}
+
+func TestAPointReadComparesOnlyTheOtherShardsWhileOneIsLost(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.setLeader(2, 0)
+		for _, node := range []*fakeshards.Node{&f.local, &f.follower, &f.leader} {
+			node.Intercept = func(_ context.Context, shard int32) error {
+				if shard == 2 {
+					return errNoQuorum
+				}
+				return nil
+			}
+		}
+		f.requireRead(t, testClock, 0, codes.OK, leaderlessTimeout)
+		f.requireRead(t, testClock, 0, codes.OK, 0)
+
+		f.state.Generations[1].Store(9)
+		_, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: 4, Step: testClock}, 0)
+		require.Equal(t, codes.Unavailable, status.Code(err))
 	})
 }

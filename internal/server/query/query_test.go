@@ -121,7 +121,6 @@ func TestAHealthyLocalReplicaServesEveryRead(t *testing.T) {
 
 func TestASilentReplicaDelaysOneReadInEachFallbackDuration(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
-		f.requireRead(t, 0, 0, codes.OK, 0) // Only the first read of a run asks the other shards.
 		f.local.Intercept = staySilent
 		for range 2 {
 			f.requireRead(t, 1, 0, codes.OK, fallbackDelay)

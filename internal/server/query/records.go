@@ -30,6 +30,7 @@ func (cluster *Cluster) GetRecord(
 func (cluster *Cluster) readRecord(
 	ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration, maxBytes int32,
 ) (*world.Record, error) {
+	checkedOpenings := cluster.startCachedComparison(ctx, run)
 	shard := key.Agent.GetShard(cluster.GetShardCount())
 	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*pb.RecordBatch, error) {
 		return reader.GetRecord(ctx, &pb.GetRecordRequest{
@@ -47,8 +48,11 @@ func (cluster *Cluster) readRecord(
 		return nil, err
 	}
 	opening := pb.Opening{Generation: batch.GetGeneration(), ReopeningNumber: batch.GetReopeningNumber()}
-	if err := cluster.checkRecordHistory(ctx, run, shard, opening, key.Step); err != nil {
-		return nil, err
+	checked, isChecked := (<-checkedOpenings)[shard]
+	if !isChecked || checked != opening {
+		if err := cluster.checkReadHistory(ctx, run, key.Step); err != nil {
+			return nil, err
+		}
 	}
 	record := &world.Record{}
 	_, err = world.DecodeRecord(batch.GetRecords(), record)

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,8 +103,7 @@ func mergeShards(
 		group.Go(func() error { return cursor.openStream(ctx) })
 		sources = append(sources, func(record *world.Record) ([]byte, error) { return cursor.readRecord(ctx, record) })
 	}
-	historyErr := cursors[0].checkHistory(ctx)
-	if err := cmp.Or(historyErr, group.Wait()); err != nil {
+	if err := cursors[0].checkHistory(ctx, group.Wait()); err != nil {
 		return next, err
 	}
 	err := world.MergeRecords(sources, func(record *world.Record, encoded []byte) error {

@@ -121,7 +121,7 @@ func (server *server) GetProgress(ctx context.Context, request *pb.GetProgressRe
 		return nil, err
 	}
 	var progress *pb.Progress
-	err := server.readLinearizable(ctx, run.GetShard(), func(local *store.Store) (err error) {
+	read := func(local *store.Store) (err error) {
 		if highestStep := world.Step(request.GetHighestStep()); highestStep > 0 {
 			progress, err = local.GetProgressUpTo(getUID(run), highestStep)
 		} else {
@@ -131,7 +131,13 @@ func (server *server) GetProgress(ctx context.Context, request *pb.GetProgressRe
 			progress.Lineage = nil
 		}
 		return err
-	})
+	}
+	var err error
+	if request.GetAllowStale() {
+		err = server.readImmutable(ctx, run, read)
+	} else {
+		err = server.readLinearizable(ctx, run.GetShard(), read)
+	}
 	return progress, err
 }
 
