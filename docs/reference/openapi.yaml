@@ -621,6 +621,7 @@ components:
         cluster_id: {type: string, description: '"0" until the server has joined a cluster'}
         map_version: {type: integer}
         loopback_id: {type: string, description: Equal for processes that share a loopback interface}
+        has_leader: {type: boolean, description: Whether the server knows a leader of any shard}
         former_addresses: {type: array, items: {type: string}, description: The addresses of removed servers}
         servers: &addresses {type: array, items: {$ref: "#/components/schemas/ServerAddress"}}
     MembershipChange:

@@ -71,6 +71,9 @@ func (run *Run) HasLostCompletion(progress *Progress) bool {
 	return run.GetState() == RunState_RUN_STATE_COMPLETED && progress.GetMinStep() < run.GetSpec().GetSteps()
 }
 
+// HasLeader reports whether the route names a leader.
+func (route *ShardRoute) HasLeader() bool { return route.GetLeader() != 0 }
+
 // FindReopeningAfter returns the first listed reopening of shard with a number above the given one, or nil.
 func (generation *Generation) FindReopeningAfter(shard int, number uint64) *Reopening {
 	for _, reopening := range generation.GetReopenings() {

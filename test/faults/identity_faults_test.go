@@ -27,6 +27,7 @@ var identityCases = []targetedFault{
 	{buildFounderFault("emptied_founders_of_seven", 7, rejoinOlderCluster), listPlazas(varyingModel, threeOnThree)},
 	{buildFounderFault("emptied_founders_with_a_run", 5, keepNewerRun), listPlazas(varyingModel, oneOnThree)},
 	{fault{"emptied_retired_servers", emptyRetiredServers, withGrowth}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"leftover_server", startLeftoverServer, withGrowth}, listPlazas(varyingModel, threeOnThree)},
 }
 
 // buildFounderFault grows the cluster to serverCount, and lets its first three servers create a second one.
@@ -147,4 +148,49 @@ func emptyRetiredServers(h *harness) {
 		server.WaitForExit()
 	}
 	require.Regexp(h.t, removalPattern, retired[0].ReadLog()[logLength:])
+}
+
+// startLeftoverServer starts all servers on empty volumes, adds a server to the cluster that they create, and then
+// returns them to their own volumes. The added server lists them as members, and must not interrupt their run.
+func startLeftoverServer(h *harness) {
+	servers := h.Servers[:h.serverCount]
+	h.allowOneDuplicatePerAgent()
+	h.observer.SetClusterID(fetchClusterID(servers[0]))
+	createLeftoverServer := func() {
+		cluster.Kill(servers...)
+		for _, server := range servers {
+			server.BackUpDisk()
+			server.SwapDisk()
+			server.EraseDisk()
+			server.Start()
+		}
+		added := h.CreateServer(servers...)
+		h.addServer(added)
+		added.Start()
+		h.WaitUntil(added.Name+" has saved the map and created a replica", func() bool {
+			return slices.ContainsFunc([]int{0, 1, 2}, added.HasReplica)
+		})
+		cluster.Retire(added)
+		cluster.Kill(h.Servers...)
+		for _, server := range servers {
+			server.SwapDisk()
+			server.Start()
+		}
+	}
+	h.recordOutageUntilProgress(func() { pauseDuring(createLeftoverServer, h.Workers...) })
+	h.observer.SetClusterID("")
+
+	leftover := h.Servers[h.serverCount]
+	leftover.Start()
+	sleepThroughTimeouts()
+	for _, server := range servers {
+		require.True(h.t, server.IsReady(), "%s has stopped serving for a server without a quorum", server.Name)
+	}
+	h.requireProgress()
+	h.controlRun("status")
+	h.WaitUntil("the log names the leftover server", func() bool {
+		return strings.Contains(servers[0].ReadLog(), "servers of another cluster list this server")
+	})
+	crashActiveServers(h, cluster.Kill)
+	cluster.Kill(leftover)
 }

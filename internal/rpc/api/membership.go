@@ -33,6 +33,8 @@ type ServerList struct {
 	MapVersion uint64 `json:"map_version"`
 	// LoopbackID is as in pb.Routing.
 	LoopbackID uint64 `json:"loopback_id,string"`
+	// HasLeader tells whether that server knows a leader of any shard.
+	HasLeader bool `json:"has_leader"`
 	// Servers omits the removed ones.
 	Servers []ServerAddress `json:"servers"`
 	// FormerAddresses has the addresses of the removed servers.

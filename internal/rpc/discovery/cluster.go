@@ -29,14 +29,18 @@ func (directory *Directory) chooseCluster(isInitial bool) {
 		if list.ClusterID == 0 || list.ClusterID == directory.clusterID {
 			continue
 		}
-		if directory.clusterID == 0 || directory.isReplacedBy(list) || isInitial && directory.isOutnumberedBy(list) {
+		// A cluster without a leader may be one leftover server, so it neither takes a process nor keeps a new one.
+		isPreferred := !directory.hasSeenLeader || directory.isReplacedBy(list) ||
+			isInitial && directory.isOutnumberedBy(list)
+		if directory.clusterID == 0 || list.HasLeader && isPreferred {
 			directory.adoptCluster(list.ClusterID)
 		}
 	}
 }
 
 func (directory *Directory) adoptCluster(clusterID uint64) {
-	directory.clusterID, directory.newest, directory.sharesLoopback = clusterID, &api.ServerList{}, false
+	directory.clusterID, directory.newest = clusterID, &api.ServerList{}
+	directory.hasSeenLeader, directory.sharesLoopback = false, false
 	directory.addresses, directory.isPermitted = map[uint64]string{}, map[string]bool{}
 	for _, address := range slices.Sorted(maps.Keys(directory.lists)) {
 		directory.mergeList(address)

@@ -68,3 +68,18 @@ func TestANewProcessChoosesTheSameClusterInAnyOrderOfAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestALeftoverServerWithoutAQuorumTakesNoProcess(t *testing.T) {
+	leftover := buildOtherList(3, "a:1", "b:1", "c:1")
+	leftover.HasLeader = false
+	lists := map[string]*api.ServerList{"a:1": buildList(1, 1, "a:1", "b:1"), "c:1": leftover}
+	for _, order := range [][]string{{"a:1", "c:1"}, {"c:1", "a:1"}} {
+		directory := NewDirectory(order, transport.Security{})
+		for _, address := range order {
+			directory.AddList(address, lists[address])
+		}
+		require.EqualValues(t, testClusterID, directory.GetClusterID(), order)
+		directory.RecordFailure("a:1")
+		require.EqualValues(t, testClusterID, directory.GetClusterID(), "during an outage")
+	}
+}

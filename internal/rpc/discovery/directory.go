@@ -27,7 +27,8 @@ type Directory struct {
 	lists map[string]*api.ServerList
 
 	// The other fields describe the chosen cluster.
-	clusterID uint64
+	clusterID     uint64
+	hasSeenLeader bool
 	// newest is the list with the highest map version.
 	newest    *api.ServerList
 	addresses map[uint64]string
@@ -53,6 +54,7 @@ func BuildServerList(table *pb.Routing) *api.ServerList {
 	list := &api.ServerList{
 		ServerID: table.GetNodeId(), ClusterID: table.GetClusterId(), MapVersion: table.GetMapVersion(),
 		LoopbackID: table.GetLoopbackId(), FormerAddresses: table.GetFormerAddresses(),
+		HasLeader: slices.ContainsFunc(table.GetShards(), (*pb.ShardRoute).HasLeader),
 	}
 	for _, server := range table.GetServers() {
 		list.Servers = append(list.Servers, api.ServerAddress{ID: server.GetId(), Address: server.GetAddress()})
@@ -84,7 +86,11 @@ func (directory *Directory) AddList(address string, list *api.ServerList) {
 // mergeList adds the servers that address has listed, if they are those of the chosen cluster.
 func (directory *Directory) mergeList(address string) {
 	list := directory.lists[address]
-	if list.ClusterID == 0 || list.ClusterID != directory.clusterID || len(list.Servers) == 0 {
+	if list.ClusterID == 0 || list.ClusterID != directory.clusterID {
+		return
+	}
+	directory.hasSeenLeader = directory.hasSeenLeader || list.HasLeader
+	if len(list.Servers) == 0 {
 		return
 	}
 	// Through a tunnel, the cluster's loopback addresses would name unrelated processes, which would get the token.

@@ -15,6 +15,7 @@ const testClusterID = 7
 func buildList(senderID, version uint64, addresses ...string) *api.ServerList {
 	list := &api.ServerList{
 		ServerID: senderID, ClusterID: testClusterID, MapVersion: version, LoopbackID: transport.GetLoopbackID(),
+		HasLeader: true,
 	}
 	for index, address := range addresses {
 		if address != "" {

@@ -65,7 +65,7 @@ type Input struct {
 	DiskDelays                    DiskDelays
 	// MaxReplicaCount is the number of replicas for which the server has file descriptors.
 	MaxReplicaCount int
-	// HoldsRun tells whether a local replica stores a run. It is needed only while State.Refusal is set.
+	// HoldsRun tells whether a local replica stores a run. It is needed only while State.OlderCluster is set.
 	HoldsRun bool
 	// CorruptionCount is as in pb.ServerReport.
 	CorruptionCount uint64
@@ -89,7 +89,9 @@ type State struct {
 	Addresses map[uint64]string
 	// RemovedAddresses has the removed servers to which this one sends its report, for their HandleRemovalNotice.
 	RemovedAddresses map[uint64]string
-	// Refusal, unless nil, is the answer to every request, because an older cluster supersedes this one.
+	// OlderCluster, unless nil, has recently contacted a founder of this cluster.
+	OlderCluster *pb.OlderCluster
+	// Refusal, unless nil, is the answer to every request, because OlderCluster supersedes this one.
 	Refusal error
 	// RequiredShards lists the replicas to create, unless they exist. A replica is deleted only when its own status
 	// has IsRemoved, because the map may be stale.

@@ -23,13 +23,18 @@ import (
 // The order needs no clock. A founder's directory was empty when its cluster was created. If another cluster lists the
 // same node at the same address as having joined, the node did so with an earlier directory, so that cluster is older.
 // A server that joined an existing cluster proves no such order. It only follows the founders' reports.
+//
+// One server that is left over from an abandoned cluster gives the same evidence. So a cluster in which no shard has a
+// leader never stops one that holds a run.
 
 const (
 	// olderClusterLifetime is how long one contact by an older cluster stays in force. It expires, so that an operator
 	// can keep the new cluster by stopping the servers of the older one.
 	olderClusterLifetime = 10 * time.Second
-	// rejoinDelay lets the peers learn of the older cluster and report their runs, and ends the requests in progress.
-	rejoinDelay = ReportTimeout
+	// runReportDelay lets the peers learn of the older cluster and report their runs.
+	runReportDelay = ReportTimeout
+	// rejoinDelay adds the time to report a run that was being submitted when the cluster stopped serving.
+	rejoinDelay = 2 * runReportDelay
 )
 
 var (
@@ -75,13 +80,14 @@ func describeOlderCluster(olderID uint64, older *pb.NodeReport, newerID uint64, 
 	if len(outsideIDs) == 0 {
 		return nil
 	}
-	return &pb.OlderCluster{ClusterId: older.Map.GetClusterId(), NodeIds: outsideIDs}
+	hasLeader := slices.ContainsFunc(slices.Collect(maps.Values(older.Routes)), (*pb.ShardRoute).HasLeader)
+	return &pb.OlderCluster{ClusterId: older.Map.GetClusterId(), NodeIds: outsideIDs, HasLeader: hasLeader}
 }
 
 // recordOlderCluster reports whether the peer's cluster supersedes this one.
 func (c *Core) recordOlderCluster(peerID uint64, report *pb.NodeReport) bool {
 	older := describeOlderCluster(peerID, report, c.config.NodeID, c.reports[c.config.NodeID])
-	if older != nil {
+	if older != nil && (older.HasLeader || !c.supersession.direct.GetHasLeader()) {
 		c.supersession.direct, c.supersession.contactUptime = older, c.uptime
 	}
 	return older != nil
@@ -147,7 +153,9 @@ func (c *Core) updateSupersession(state *State, holdsRun bool, elapsed time.Dura
 	state.Report.HoldsRun = holdsRun
 	var older *pb.OlderCluster
 	for _, id := range slices.Sorted(maps.Keys(c.reports)) {
-		older = cmp.Or(older, c.reports[id].GetOlderCluster())
+		if reported := c.reports[id].GetOlderCluster(); older == nil || reported.GetHasLeader() {
+			older = reported
+		}
 		holdsRun = holdsRun || c.reports[id].GetHoldsRun()
 	}
 	if older == nil || holdsRun {
@@ -155,7 +163,8 @@ func (c *Core) updateSupersession(state *State, holdsRun bool, elapsed time.Dura
 	} else {
 		c.supersession.durationWithoutRun += elapsed
 	}
-	if older == nil {
+	state.OlderCluster = older
+	if !older.GetHasLeader() && c.supersession.durationWithoutRun <= runReportDelay {
 		return
 	}
 	state.Refusal = newSupersededError(older, holdsRun)

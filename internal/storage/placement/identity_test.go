@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -64,5 +65,33 @@ func TestCore_AServerDropsAMapThatItsCreatorLostBeforeAnyShardExisted(t *testing
 		require.NoError(t, err)
 		require.Error(t, core.HandleReport(1, c.nodes[1].state.Report))
 		require.Equal(t, expected, core.Update(Input{}).Err)
+	}
+}
+
+func TestCore_AClusterWithoutALeaderStopsOnlyOneWithoutARun(t *testing.T) {
+	for _, holdsRun := range []bool{true, false} {
+		older, newer := startGrownCluster(t, 4), startCluster(t, 3, 1, 0)
+		older.stopNodes(1, 2, 3)
+		older.advanceTime(2 * ReportTimeout)
+		newer.nodes[3].input.HoldsRun = holdsRun
+		var refusal, stopCause error
+		for elapsed := time.Duration(0); elapsed < olderClusterLifetime && stopCause == nil; elapsed += UpdateInterval {
+			require.ErrorIs(t, newer.receiveReport(1, older, 4), ErrOtherCluster)
+			refusal, stopCause = cmp.Or(refusal, newer.nodes[1].state.Refusal), newer.nodes[1].state.Err
+		}
+		require.Equal(t, holdsRun, refusal == nil, refusal)
+		require.Equal(t, holdsRun, stopCause == nil, stopCause)
+	}
+}
+
+func TestCore_AnElectionInTheOlderClusterDoesNotResumeTheNewerOne(t *testing.T) {
+	older, newer := startGrownCluster(t, 4), startCluster(t, 3, 1, 0)
+	newer.nodes[3].input.HoldsRun = true
+	require.ErrorIs(t, newer.receiveReport(2, older, 4), ErrOtherCluster)
+	older.stopNodes(1, 2, 3)
+	older.advanceTime(2 * ReportTimeout)
+	for _, id := range listNodeIDs(3) {
+		require.ErrorIs(t, newer.receiveReport(id, older, 4), ErrOtherCluster)
+		require.Error(t, newer.nodes[id].state.Refusal)
 	}
 }

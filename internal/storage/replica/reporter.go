@@ -110,7 +110,7 @@ func (r *reporter[M]) gatherInput() placement.Input {
 		input.Replicas[shard] = placement.Replica{
 			Status: group.view.Load().Status, SizeBytes: usage.replicaBytes[shard], Damage: group.GetDamage(),
 		}
-		if r.state.Load().Refusal != nil && r.host.config.MayHaveRuns(group.machines.getCurrent()) {
+		if r.state.Load().OlderCluster != nil && r.host.config.MayHaveRuns(group.machines.getCurrent()) {
 			input.HoldsRun = true
 		}
 	}
@@ -132,6 +132,10 @@ func (r *reporter[M]) publishState(state *placement.State) (err error) {
 		}
 	}
 	logDiskChange(previous.Report.GetServer(), state.Report.Server)
+	if older := state.OlderCluster; older != nil && previous.OlderCluster == nil {
+		slog.Warn("servers of another cluster list this server; stop them if that cluster is no longer in use",
+			"other_cluster", older.ClusterId, "servers", older.NodeIds)
+	}
 	if state.Refusal != nil && fmt.Sprint(previous.Refusal) != state.Refusal.Error() {
 		slog.Error(state.Refusal.Error())
 	}
