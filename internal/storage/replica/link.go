@@ -55,6 +55,8 @@ type peerLinks struct {
 	mutex sync.Mutex
 	// refusals has each peer's latest refusal of this node's configuration.
 	refusals map[uint64]refusal
+	// hadLeaderWhileOutnumbered keeps a later election from stopping a server that a majority refuses.
+	hadLeaderWhileOutnumbered bool
 	// deniedAt is when a cluster last answered that this node is not a member.
 	deniedAt time.Time
 }
@@ -187,7 +189,9 @@ func (l *peerLinks) recordRefusal(peerID uint64, reason string) error {
 			refusalCount++
 		}
 	}
-	if refusalCount > nodeCount/2 && state.Routing.Shards[0].Leader == 0 && state.Refusal == nil {
+	isOutnumbered := refusalCount > nodeCount/2
+	l.hadLeaderWhileOutnumbered = isOutnumbered && (l.hadLeaderWhileOutnumbered || state.Routing.Shards[0].HasLeader())
+	if isOutnumbered && !l.hadLeaderWhileOutnumbered && state.Refusal == nil {
 		return fmt.Errorf("%w: %s", errRefusedByMajority, reason)
 	}
 	return nil

@@ -23,5 +23,7 @@ func TestRecordRefusal_StopsOnlyAServerWithoutALeaderAndOnlyWhenRepeated(t *test
 		}
 		require.NoError(t, recordMajority())
 		require.ErrorIs(t, recordMajority(), expected)
+		state.Routing.Shards[0].Leader = 0
+		require.ErrorIs(t, recordMajority(), expected, "during an election")
 	}
 }
