@@ -4,6 +4,7 @@ package faults
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,8 @@ var lostMajorityCases = []targetedFault{
 		listPlazas(varyingModel, threeOnThree, fiveOnFive)},
 	{fault{"recover_from_greatest_log", recoverFromGreatestLog, withGrowth},
 		listPlazas(varyingModel, topology{3, 5, 5})},
+	{fault{"recover_during_decommission", recoverDuringDecommission, withGrowth},
+		listPlazas(varyingModel, topology{2, 7, 3})},
 }
 
 var hungMajorityCases = []targetedFault{
@@ -99,4 +102,24 @@ func recoverFromHungMajority(h *harness) {
 		repairCut(h, keptStep, rewindRun)
 	})
 	replaceLostServers(h, lost)
+}
+
+// recoverDuringDecommission loses the majority of shard 1 while server 7, which has no replica, is being removed.
+// The recovery cannot know whether that removal was reported, so it must not choose that server.
+func recoverDuringDecommission(h *harness) {
+	lost, survivor, drained, keptStep := h.Servers[3:5], h.Servers[5], h.Servers[6], h.getStatus().MinStep
+	h.requireProgress()
+	cluster.Retire(drained)
+	h.recordOutageUntilProgress(func() {
+		cluster.Kill(lost...)
+		sleepThroughTimeouts()
+		h.recorder.RecordRollback(keptStep)
+		h.controlCluster(h.Servers[6:], "decommission", "--no-wait")
+		recoverCluster(h, survivor, lost)
+		repairCut(h, keptStep, rewindRun)
+	})
+	h.decommissionServers(drained)
+	const creationText = "creating a replica"
+	require.Contains(h.t, survivor.ReadLog(), creationText)
+	require.False(h.t, strings.Contains(drained.ReadLog(), creationText), "the drained server was given a replica")
 }
