@@ -47,6 +47,11 @@ obsolete directory would stop the rest.
 The evidence expires after 10 s. A permanent mark would let a forgotten server of a deliberately replaced cluster disable its successor by
 booting once. In exchange, a second cluster that holds a run serves again during a new partition.
 
+At first any such server was enough. But one that is left over from an abandoned cluster gives the same evidence. In `leftover_server`, three
+servers start on empty volumes, a fourth is added, and the three return to their own volumes. The fourth, alone, stopped their run. So a cluster
+in which no shard has a leader now supersedes only one without a run, and takes no worker. The price: if the original cluster has lost the
+majority of every shard and the second one holds a run, the second keeps answering 404 for the original's runs.
+
 A server rejoins only if none of its replicas, and none of those of the peers that it hears, stores a run. It renames its shard directories
 anyway, because a run could be in a log that it has not applied. It then restarts within its process. A first version only refused the maps of
 peers with direct evidence. Reading the simulation's scenario, in which links return one by one, showed that a server could join the second

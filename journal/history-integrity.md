@@ -86,7 +86,11 @@ branches. The header that a client compares now names the last generation that b
 A shard that lacked a run was taken for a deletion, and the status answered "does not exist". A deletion hides the catalog entry first,
 so a second read of the catalog tells the two apart.
 
-- A server's first point read of a run, and its first after an election, fails with 503 while any shard has no majority.
-- A server with a cached verdict continues to serve single records of the unchanged shards of a canceled run, until a read finds the mix.
+The first version read every lineage through its shard's quorum. With two of five servers down, it answered 503 for snapshots and records
+that the remaining replicas held (`reads_without_a_majority`). Now any replica supplies a lineage, as it supplies a record, and only a refusal
+needs the quorums. A verdict also ends with the routing table, since a restored shard loses its leader. Before that, a server kept serving
+single records of a mixed canceled run.
+
+- A shard with no running replica is not compared, so the other shards' records are served although it may return on another branch.
 - A scan that allows unsaved steps is not protected against a restore of all shards between its requests.
 - A proposal that the network delivers twice, before and after a rollback, could open two branches under one number.

@@ -53,7 +53,10 @@ which that worker never existed and the servers lost power at the time of the sn
 coordinator starts the step at the same time in both. To avoid the repetition it would have to wait for the whole session timeout, 2 s,
 after every start of a cluster, for workers of which it has no evidence.
 
-So the repetition is unavoidable unless every restart pays that delay, and we kept the exemption. The guarantees permit it, since the
+That argument covers only a snapshot that the servers cannot detect. After a detected copy or a founding, the coordinator could wait at no
+cost to other starts. That is not built, and the exemption covers both cases.
+
+So after a snapshot the repetition is unavoidable unless every restart pays that delay. The guarantees permit it, since the
 rollback also lost the call's assignment. It now covers only a call that is assigned after a rollback of shard 0 and before any roster
 lists the earlier call's worker. `TestRollbackRepeatsARunningCallOnlyIfItsWorkerJoinedAfterTheSnapshot` shows both sides. None of 4,000
 seeds needed it.

@@ -85,7 +85,8 @@ func isDrained(clusterMap *pb.ClusterMap, id uint64) bool {
 }
 
 // isRemovalFinal reports whether every server that could run a recovery knows that this one is drained.
-// A server that has been down for ReportTimeout must hear from the others again before it can run one.
+// A server that has been down for ReportTimeout must hear from every survivor again before it can run one. If no
+// survivor has this map, the recovery loses the removal like any other entry that only the lost servers held.
 func (c *Core) isRemovalFinal(id uint64) bool {
 	mayHaveOlderMap := func(server *pb.Server) bool {
 		hasMap := server.Id == c.config.NodeID || CompareMaps(c.reports[server.Id].GetMap(), c.clusterMap) >= 0
