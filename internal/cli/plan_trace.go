@@ -36,7 +36,8 @@ func isUsedByPlan(key string, loaded *scenario.Scenario, hasPilot bool) bool {
 	default:
 		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
 			"agents", "from.step", "model.kind", "model.timeout", "model.max_calls_per_second",
-			"model.max_concurrent_calls", "model.hedging", "model.prediction", "model.dispatch_order")
+			"model.max_concurrent_calls", "model.calls_per_endpoint", "model.hedging", "model.prediction",
+			"model.dispatch_order")
 	}
 }
 

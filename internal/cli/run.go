@@ -82,6 +82,7 @@ func chooseTotalSlotCount(spec *pb.RunSpec) int {
 	if spec.GetModel().GetKind() == pb.ModelKind_MODEL_KIND_STUB {
 		limit = defaultStubSlotCount
 	}
+	limit = max(limit, int(spec.GetModel().GetCallsPerEndpoint())*max(1, len(spec.GetModel().GetUrls())))
 	limit = cmp.Or(int(spec.GetModel().GetMaxConcurrentCalls()), limit)
 	usefulCount := cmp.Or(int(spec.GetAgentCount()), limit) // not yet known with `from`
 	if spec.GetModel().GetHedgeBudget() > 0 {

@@ -1060,7 +1060,9 @@ type Model struct {
 	RetryTimeout       *durationpb.Duration `protobuf:"bytes,7,opt,name=retry_timeout,json=retryTimeout,proto3" json:"retry_timeout,omitempty"`
 	MaxCallsPerSecond  float64              `protobuf:"fixed64,8,opt,name=max_calls_per_second,json=maxCallsPerSecond,proto3" json:"max_calls_per_second,omitempty"`
 	MaxConcurrentCalls int32                `protobuf:"varint,9,opt,name=max_concurrent_calls,json=maxConcurrentCalls,proto3" json:"max_concurrent_calls,omitempty"`
-	Budget             map[string]float64   `protobuf:"bytes,10,rep,name=budget,proto3" json:"budget,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Unless 0, this replaces the measured limit on the concurrent calls of each endpoint.
+	CallsPerEndpoint int32              `protobuf:"varint,18,opt,name=calls_per_endpoint,json=callsPerEndpoint,proto3" json:"calls_per_endpoint,omitempty"`
+	Budget           map[string]float64 `protobuf:"bytes,10,rep,name=budget,proto3" json:"budget,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Extra calls allowed per ordinary call; 0 turns the feature off.
 	HedgeBudget       float64            `protobuf:"fixed64,11,opt,name=hedge_budget,json=hedgeBudget,proto3" json:"hedge_budget,omitempty"`
 	PredictionBudget  float64            `protobuf:"fixed64,12,opt,name=prediction_budget,json=predictionBudget,proto3" json:"prediction_budget,omitempty"`
@@ -1161,6 +1163,13 @@ func (x *Model) GetMaxCallsPerSecond() float64 {
 func (x *Model) GetMaxConcurrentCalls() int32 {
 	if x != nil {
 		return x.MaxConcurrentCalls
+	}
+	return 0
+}
+
+func (x *Model) GetCallsPerEndpoint() int32 {
+	if x != nil {
+		return x.CallsPerEndpoint
 	}
 	return 0
 }
@@ -1320,7 +1329,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\x12\x16\n" +
 	"\x06params\x18\x1e \x01(\tR\x06params\x12\x1d\n" +
 	"\n" +
-	"reused_run\x18\x1f \x01(\tR\treusedRun\"\xb6\a\n" +
+	"reused_run\x18\x1f \x01(\tR\treusedRun\"\xe4\a\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +
@@ -1330,7 +1339,8 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\atimeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12>\n" +
 	"\rretry_timeout\x18\a \x01(\v2\x19.google.protobuf.DurationR\fretryTimeout\x12/\n" +
 	"\x14max_calls_per_second\x18\b \x01(\x01R\x11maxCallsPerSecond\x120\n" +
-	"\x14max_concurrent_calls\x18\t \x01(\x05R\x12maxConcurrentCalls\x125\n" +
+	"\x14max_concurrent_calls\x18\t \x01(\x05R\x12maxConcurrentCalls\x12,\n" +
+	"\x12calls_per_endpoint\x18\x12 \x01(\x05R\x10callsPerEndpoint\x125\n" +
 	"\x06budget\x18\n" +
 	" \x03(\v2\x1d.outstep.v1.Model.BudgetEntryR\x06budget\x12!\n" +
 	"\fhedge_budget\x18\v \x01(\x01R\vhedgeBudget\x12+\n" +

@@ -25,12 +25,12 @@ func (fixed *fixedController) ObserveStart(now time.Duration, _ admission.Start)
 	return admission.Snapshot{}
 }
 
-func (*fixedController) ObserveEnd(time.Duration, admission.End)                      {}
-func (*fixedController) ObserveTimer(time.Duration)                                   {}
-func (*fixedController) AssumeCapacity(float64)                                       {}
-func (*fixedController) CancelRetryAfter()                                            {}
-func (*fixedController) Export(time.Duration) *pb.EndpointLimits                      { return nil }
-func (*fixedController) Import(time.Duration, *pb.EndpointLimits, time.Duration) bool { return false }
+func (*fixedController) ObserveEnd(time.Duration, admission.End)       {}
+func (*fixedController) FixConcurrency(int)                            {}
+func (*fixedController) AssumeCapacity(float64)                        {}
+func (*fixedController) CancelRetryAfter()                             {}
+func (*fixedController) Export(time.Duration) *pb.EndpointLimits       { return nil }
+func (*fixedController) Import(time.Duration, *pb.EndpointLimits) bool { return false }
 
 // listConcurrencyFactors returns the fixed limits to try, as multiples of each endpoint's true capacity.
 func (test *scenario) listConcurrencyFactors() []float64 {
@@ -95,12 +95,12 @@ func (test *scenario) measureFixedLimit(
 	steady, duration := *test, numeric.ConvertSeconds(test.getPhaseSeconds())
 	steady.phases, steady.brokenRun, steady.instantStepCount = []phase{{state, duration}}, "", 0
 	endpointIndex := 0
-	result := simulateScenario(&steady, dispatch.NewWithControllers(1, func() admission.Controller {
+	result := simulateScenario(&steady, dispatch.NewWithControllers(1, func(admission.Controller) admission.Controller {
 		own := state.selectFor(endpointIndex)
 		endpointIndex++
 		limits := admission.Limits{
 			MaxRunningCount: concurrencyFactor * test.scaleCapacity(own),
-			CallsPerSecond:  rateFactor * test.getRateLimit(own), SaturatingCount: math.Inf(1),
+			CallsPerSecond:  rateFactor * test.getRateLimit(own), SaturatingCount: math.Inf(1), IsFixed: true,
 		}
 		if own.FailureShare == 1 {
 			limits.MaxRunningCount = 0

@@ -81,7 +81,7 @@ var plantedBugs = []plantedBug{
 		"held_arrivals", getScriptedTown(oneOnThree), history.ExactReads,
 	},
 	{
-		plantBug("no_recheck", windowRemoval,
+		plantBug("no_recheck",
 			replaceCode("worker/calltable", "recheck.go", "requestDigest != call.requestDigest", "false")),
 		"rolled_back_neighbors", getPlaza(oneOnThree), history.Lockstep,
 	},
@@ -91,7 +91,7 @@ var plantedBugs = []plantedBug{
 		"rolled_back_shards", getPlaza(sixOnSix), history.Lockstep,
 	},
 	{
-		plantBug("no_lineage_check", windowRemoval,
+		plantBug("no_lineage_check",
 			replaceCode("schedule/coordinator", "lineage.go", "generation.GetHasRecords()", "false")),
 		"mixed_histories", getPlaza(sixOnSix), history.Lockstep,
 	},
@@ -158,7 +158,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 func listBinaries() []*binary {
 	binaries := []*binary{
 		productBinary, faultyServerBinary, firstReleaseBinary,
-		clockJumpBinary, noWindowBinary, smallTilesBinary,
+		clockJumpBinary, smallTilesBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)

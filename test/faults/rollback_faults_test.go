@@ -19,24 +19,13 @@ import (
 
 const rewindAdvice = "outstep rewind"
 
-var (
-	// windowRemoval is for a case that needs progress while the model holds a call of nearly every agent. The
-	// window of admission control depends on measured latencies, and is at times so small that those calls fill it.
-	windowRemoval = replaceCode("schedule/admission", "adaptive.go",
-		"MaxRunningCount: window.limit,", "MaxRunningCount: math.Inf(1),")
-	noWindowBinary = &binary{
-		name: "outstep-no-window", mainPackage: productPackage, substitutions: []substitution{windowRemoval},
-	}
-	withoutWindow = options{binary: noWindowBinary, slotCount: withFreeSlots.slotCount}
-)
-
 // rollbackCases lose saved steps, which is beyond promise 2. Whatever is saved afterwards must still be right.
 var rollbackCases = []targetedFault{
 	{fault{"restored_cluster", restoreCluster, options{}}, listPlazas(cachingModel, oneOnThree, fiveOnFive)},
 	{fault{"rolled_back_cluster", rollBackCluster, withFreeSlots}, slices.Concat(
 		listPlazas(varyingModel, fiveOnFive), listPlazas(deterministicModel, oneOnThree),
 		[]setting{getSpeculativePlaza(threeOnThree)})},
-	{fault{"rolled_back_neighbors", rollBackNeighbors, withoutWindow},
+	{fault{"rolled_back_neighbors", rollBackNeighbors, withFreeSlots},
 		append(listPlazas(varyingModel, oneOnThree, fiveOnFive), listPlazas(deterministicModel, threeOnThree)...)},
 	// The first server has a replica of shard 0, and the last has none.
 	{fault{"restored_all_but_first_server", func(h *harness) { restoreServers(h, h.Servers[1:], rewindRun) },
@@ -56,11 +45,10 @@ var rollbackCases = []targetedFault{
 	{fault{"two_empty_disks_beyond_skew", func(h *harness) { eraseTwoDisks(h, modelservice.TownRules.MaxSkew+3) },
 		options{latency: 10 * time.Millisecond}}, listPlazas(varyingModel, fiveOnFive)},
 	{fault{"rolled_back_shards", rollBackShards, options{}}, listPlazas(varyingModel, sixOnSix)},
-	{fault{"mixed_histories", mixHistories, withoutWindow}, listPlazas(varyingModel, sixOnSix)},
+	{fault{"mixed_histories", mixHistories, withFreeSlots}, listPlazas(varyingModel, sixOnSix)},
 }
 
-// pauseStepRollbackCases repeat the cases of withoutWindow on the product. A pause step
-// aligns the clocks, so held calls cannot fill the window before the other agents have caught up.
+// pauseStepRollbackCases repeat two of those cases with a pause step, which aligns the clocks.
 var pauseStepRollbackCases = []targetedFault{
 	{fault{"rolled_back_aligned_neighbors", rollBackAlignedNeighbors, withFreeSlots},
 		append(listPlazas(varyingModel, oneOnThree, fiveOnFive), listPlazas(deterministicModel, threeOnThree)...)},

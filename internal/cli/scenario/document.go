@@ -46,6 +46,7 @@ type modelSection struct {
 	Version            string             `json:"version"`
 	MaxCallsPerSecond  float64            `json:"max_calls_per_second"`
 	MaxConcurrentCalls int32              `json:"max_concurrent_calls"`
+	CallsPerEndpoint   int32              `json:"calls_per_endpoint"`
 	MaxUsagePerSecond  map[string]float64 `json:"max_usage_per_second"`
 	MaxUsagePerCall    map[string]float64 `json:"max_usage_per_call"`
 	DispatchOrder      string             `json:"dispatch_order"`
@@ -189,6 +190,7 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		Kind: kind, Version: section.Version, Urls: section.URLs, DispatchOrder: dispatchOrder,
 		Timeout: durationpb.New(section.Timeout), RetryTimeout: durationpb.New(section.RetryTimeout),
 		MaxCallsPerSecond: section.MaxCallsPerSecond, MaxConcurrentCalls: section.MaxConcurrentCalls,
+		CallsPerEndpoint:  section.CallsPerEndpoint,
 		MaxUsagePerSecond: section.MaxUsagePerSecond, MaxUsagePerCall: section.MaxUsagePerCall,
 		Budget: section.Budget, HedgeBudget: section.Hedging.Budget,
 		PredictionBudget: section.Prediction.Budget,

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -8,171 +9,204 @@ import (
 	"outstep/internal/schedule/numeric"
 )
 
-// On its way to the endpoint, a call is assumed to overtake at most maxOvertakenCount others.
-const maxOvertakenCount = InitialWindow
-
-// Adaptive is the Controller that needs no configuration. It combines
-// a window, for an endpoint that queues, and a throttle, for one that rejects.
+// Adaptive is the Controller that needs no configuration. Too many calls do harm in three ways, and
+// each has a limit of its own:
+//
+//	calls time out                         ceiling
+//	calls only wait, or evict a cache      search
+//	calls are rejected, or fail at once    throttle
+//
+// All three measure intervals in calls and latencies, so the speed of the model changes nothing.
 type Adaptive struct {
-	window   window
+	ceiling  ceiling
+	search   *search
 	throttle throttle
-	// burstSize counts the calls that have started since the latest End.
-	burstSize int32
+	// meanSeconds is the latency of the successes that were not instant.
+	meanSeconds numeric.RunningMean
+	// fixedCount, unless 0, replaces the ceiling and the search.
+	fixedCount float64
+	// hasMeasurements is set once a call has ended or a state has been imported.
+	hasMeasurements bool
+
+	// weight multiplies the window of the search. successGap is the mean increase of
+	// search.successCount between two successes of this endpoint, at the last of which it was successIndex.
+	weight, successIndex float64
+	successGap           numeric.RunningMean
 }
 
 // Snapshot is the state of a controller when a call started.
 type Snapshot struct {
-	delivery deliveryCounts
+	delivery
 	// concurrency includes the call.
 	concurrency int32
-	// burstIndex counts the calls that started before it with no End in between.
-	burstIndex  int32
-	cycleNumber uint32
+	index       int64
 }
 
-// getMinArrivalConcurrency returns a lower bound on the calls that the endpoint held once this one had arrived.
-// The calls of a burst take different workers and connections, so a late one may be the first in the endpoint's queue.
-// The successCount calls that succeeded during it were not behind it.
-func (snapshot *Snapshot) getMinArrivalConcurrency(successCount float64) float64 {
-	overtakenCount := max(0, float64(min(snapshot.burstIndex, maxOvertakenCount))-successCount)
-	return float64(snapshot.concurrency) - overtakenCount
+// NewAdaptive returns the controller of an endpoint about which nothing is known. peer, unless nil, is
+// the Adaptive of another endpoint of the same run. They share one search: their calls together
+// measure a window sooner, and separate trials would move agents away from their cached prefixes.
+func NewAdaptive(peer Controller) Controller {
+	controller := &Adaptive{ceiling: ceiling{limit: InitialWindow}, search: newSearch(), weight: 1}
+	if peer != nil {
+		controller.search = peer.(*Adaptive).search
+		controller.successIndex = controller.search.successCount
+	}
+	return controller
 }
-
-// NewAdaptive returns the controller of an endpoint about which nothing is known.
-func NewAdaptive() *Adaptive { return &Adaptive{window: window{limit: InitialWindow}} }
 
 // SetWindow replaces the current limit on concurrent calls, which then continues to adapt.
-func (controller *Adaptive) SetWindow(callCount float64) { controller.window.limit = callCount }
+func (controller *Adaptive) SetWindow(callCount float64) { controller.ceiling.limit = callCount }
+
+func (controller *Adaptive) getWindow() float64 {
+	return min(controller.ceiling.limit, controller.weight*controller.search.window)
+}
 
 // GetLimits implements Controller.
 func (controller *Adaptive) GetLimits() Limits {
-	window, throttle := &controller.window, &controller.throttle
+	search, window := controller.search, cmp.Or(controller.fixedCount, controller.getWindow())
 	limits := Limits{
-		MaxRunningCount: window.limit, NextStartTime: throttle.nextStartTime, TimerDeadline: window.batch.deadline,
-		SaturatingCount: math.Inf(1), CallsPerSecond: math.Inf(1), HasQueue: window.hasQueue(),
+		MaxRunningCount: window, MaxAssignedCount: window, CallsPerSecond: math.Inf(1),
+		HasQueue: search.hasQueue, IsFixed: controller.fixedCount > 0,
+		// The margin of the search leaves a window of up to 3 times the calls that saturate the endpoint.
+		SaturatingCount: controller.weight * search.window / 3,
 	}
-	if window.phase == phaseGrowing && limits.HasQueue {
+	if search.hasQueue && !search.isSaturated() {
 		limits.SaturatingCount = 0
-	} else if window.phase != phaseGrowing && !window.lacksQueue() {
-		// A window is held at up to margin / decrease times the calls that saturate the endpoint.
-		limits.SaturatingCount = window.limit * coarseSteps.decrease / coarseSteps.margin
 	}
-	switch throttle.mode {
-	case throttleOff:
-		limits.MaxAssignedCount, limits.SpareCount = window.limit, min(window.limit/2, limits.SaturatingCount)
-	case throttleConcurrency:
-		limits.MaxRunningCount = min(limits.MaxRunningCount, throttle.getConcurrencyLimit())
-	case throttleSlowStart, throttleRate:
-		limits.CallsPerSecond = throttle.getRate()
+	limits.SpareCount = min(window/2, limits.SaturatingCount)
+	limits.NextStartTime = controller.throttle.pauseEndTime
+	if controller.throttle.isOn() {
+		controller.throttle.restrictLimits(&limits)
 	}
 	return limits
 }
 
 // ObserveStart implements Controller.
 func (controller *Adaptive) ObserveStart(now time.Duration, start Start) Snapshot {
-	window, throttle, runningCount := &controller.window, &controller.throttle, start.RunningCount+1
-	window.advanceTime(now, start.RunningCount)
-	snapshot := Snapshot{
-		delivery: window.delivery, concurrency: int32(runningCount),
-		burstIndex: controller.burstSize, cycleNumber: throttle.cycleNumber,
-	}
-	controller.burstSize++
-	if start.MayAwaitBatch && !window.batch.isOver {
-		window.scheduleBatchSearch(now, runningCount, start.Timeout.Seconds())
-	}
 	if !start.IsAdopted {
-		throttle.observeStart(now, runningCount)
+		controller.search.current.startCount++
+		controller.throttle.observeStart(now, controller.search.meanSeconds.Value)
 	}
-	return snapshot
+	return Snapshot{controller.ceiling.delivery, int32(start.RunningCount + 1), controller.throttle.startCount}
 }
 
 // ObserveEnd implements Controller.
 func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
-	window := &controller.window
-	window.advanceTime(now, end.RunningCount)
-	window.timeout = end.Timeout.Seconds()
-	controller.burstSize = 0
-	if !window.batch.isOver {
-		window.endBatchSearch(now, end.RunningCount, end.Outcome)
-	}
-	if end.HasPrefixCache {
-		window.observeCache()
-	}
-	window.current.endedSlotTime += (now - end.StartTime).Seconds()
+	search, seconds := controller.search, convertToSeconds(now-end.StartTime)
+	isFull := float64(end.RunningCount)*fineStep > controller.getWindow()
+	controller.hasMeasurements = true
 	switch {
+	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && isInstant(seconds, controller.meanSeconds.Value):
+		controller.meanSeconds.Value *= 1 - 1.0/trustedResponseCount
+		controller.throttle.skipCall(end.Snapshot.index)
+		return
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED:
-		window.observeSuccess(now, &end)
+		controller.meanSeconds.AddSample(seconds, minRoundSize)
+		controller.ceiling.observeSuccess(now, &end, seconds, search)
+		controller.throttle.observeSuccess(end.Snapshot.index)
+		controller.updateWeight()
 	case end.HasTimedOut:
-		window.observeTimeout(&end)
-	case end.Outcome == pb.Outcome_OUTCOME_REJECTED:
-		controller.throttle.observeRejection(now, &end, window.reference.getGoodput())
+		controller.ceiling.observeTimeout(&end)
+	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED:
+		controller.throttle.observeFailure(now, &end, search.meanSeconds.Value)
+		return
+	default:
+		controller.throttle.skipCall(end.Snapshot.index)
+		return
 	}
+	if !end.IsStartTimeKnown || controller.fixedCount > 0 {
+		return
+	}
+	if end.HasPrefixCache && !search.hasCache {
+		search.hasCache, search.nextDecreaseTime = true, 0
+	}
+	search.timeoutSeconds = convertToSeconds(end.Timeout)
+	search.observeCall(now, &sample{
+		startTime: end.StartTime, seconds: cmp.Or(convertToSeconds(end.ModelLatency), seconds),
+		startConcurrency: float64(end.Snapshot.concurrency) / controller.weight,
+		concurrency:      float64(end.RunningCount) / controller.weight,
+		hasTimedOut:      end.HasTimedOut, isFull: isFull,
+		isThrottled: controller.throttle.isOn() && controller.throttle.factor < coarseStep,
+	})
 }
 
-// ObserveTimer implements Controller.
-func (controller *Adaptive) ObserveTimer(deadline time.Duration) {
-	controller.window.continueBatchSearch(deadline)
+// updateWeight gives a larger window to an endpoint whose goodput is clearly above the mean, and the same one to all
+// others. An endpoint with a share s of the goodput has a mean gap of 1/s, so the mean of all gaps is their number.
+func (controller *Adaptive) updateWeight() {
+	search := controller.search
+	search.successCount++
+	gap := search.successCount - controller.successIndex
+	if controller.successGap.SampleCount > 0 {
+		gap = min(gap, 8*max(controller.successGap.Value, search.endpointCount.Value)) // longer ones are outages
+	}
+	controller.successIndex = search.successCount
+	controller.successGap.AddSample(gap, fullRoundSize/4)
+	search.endpointCount.AddSample(gap, fullRoundSize)
+	if controller.successGap.SampleCount >= minRoundSize {
+		controller.weight = max(1, search.endpointCount.Value/controller.successGap.Value/fineStep)
+	}
 }
 
 // AssumeCapacity implements Controller. Any measurement overrides the assumption.
 func (controller *Adaptive) AssumeCapacity(callCount float64) {
-	if !controller.hasMeasurements() {
-		controller.SetWindow(max(controller.window.limit, callCount))
+	if !controller.hasMeasurements {
+		controller.SetWindow(max(controller.ceiling.limit, callCount))
 	}
 }
 
-// CancelRetryAfter implements Controller.
-func (controller *Adaptive) CancelRetryAfter() { controller.throttle.nextStartTime = 0 }
+// FixConcurrency implements Controller.
+func (controller *Adaptive) FixConcurrency(callCount int) { controller.fixedCount = float64(callCount) }
 
-// hasMeasurements is false until a call has ended or a state has been imported.
-func (controller *Adaptive) hasMeasurements() bool { return controller.window.timeout > 0 }
+// CancelRetryAfter implements Controller.
+func (controller *Adaptive) CancelRetryAfter() {
+	controller.throttle.pauseEndTime, controller.throttle.paceTime = 0, 0
+}
 
 // Export implements Controller.
 func (controller *Adaptive) Export(now time.Duration) *pb.EndpointLimits {
-	if !controller.hasMeasurements() {
+	if !controller.hasMeasurements {
 		return nil
 	}
-	window, throttle := &controller.window, &controller.throttle
+	search, throttle := controller.search, &controller.throttle
 	state := &pb.EndpointLimits{
-		Window: float32(window.limit), SaturatedLatencySeconds: float32(window.heldLatency),
-		RejectionTolerance: float32(throttle.tolerance), PauseSeconds: float32(throttle.pauseSeconds),
-		RemainingPauseSeconds: float32(max(0, throttle.nextStartTime-now).Seconds()),
+		Window:                float32(min(controller.ceiling.limit, search.acceptedWindow)),
+		RejectionTolerance:    float32(throttle.detector.backgroundShare),
+		PauseSeconds:          float32(throttle.retryAfterSeconds),
+		RemainingPauseSeconds: float32(max(0, throttle.pauseEndTime-now).Seconds()),
 	}
-	if window.phase == phaseDecreasing || window.phase == phaseIncreasing {
-		state.Window = float32(window.fallbackLimit)
+	if search.acceptedWindow <= controller.ceiling.limit {
+		state.SaturatedLatencySeconds = float32(search.meanSeconds.Value)
 	}
-	if throttle.mode != throttleOff {
-		// The present rate may be a probe far above the limit.
-		state.CallsPerSecond = float32(max(throttle.baseRate, throttle.getRate()/2))
-	}
-	if throttle.mode == throttleConcurrency {
-		state.ConcurrentCalls = float32(throttle.level)
+	if throttle.isPacing() {
+		state.CallsPerSecond = float32(throttle.rate * max(1, throttle.factor/coarseStep))
+	} else if throttle.isOn() {
+		state.ConcurrentCalls = float32(throttle.concurrency * max(1, throttle.factor/coarseStep))
 	}
 	return state
 }
 
 // Import implements Controller.
-func (controller *Adaptive) Import(now time.Duration, state *pb.EndpointLimits, timeout time.Duration) bool {
-	if isValid := state.GetWindow() >= 1; !isValid || controller.hasMeasurements() {
+func (controller *Adaptive) Import(now time.Duration, state *pb.EndpointLimits) bool {
+	if isValid := state.GetWindow() >= 1; !isValid || controller.hasMeasurements {
 		return false
 	}
-	window, throttle := &controller.window, &controller.throttle
-	window.limit, window.timeout = float64(state.GetWindow()), timeout.Seconds()
-	window.batch.isOver = window.limit != InitialWindow // Only a response or a timeout has changed it.
-	window.heldLatency = float64(state.GetSaturatedLatencySeconds())
-	if window.heldLatency > 0 {
-		window.endDecrease(now, window.limit)
+	search, window := controller.search, float64(state.GetWindow())
+	controller.hasMeasurements, controller.ceiling.limit = true, window
+	if latency := float64(state.GetSaturatedLatencySeconds()); latency > 0 && !search.isSaturated() {
+		search.window, search.acceptedWindow = window, window
+		search.nextDecreaseTime = now + numeric.ConvertSeconds(latency/trialCostShare)
 	}
-	if rate := float64(state.GetCallsPerSecond()); rate > 0 {
-		throttle.throttleLimits = newRateLimits(rate)
-		throttle.level = float64(state.GetConcurrentCalls())
-		if throttle.level >= 1 {
-			throttle.mode = throttleConcurrency
-		}
+	throttle := &controller.throttle
+	throttle.rate = float64(state.GetCallsPerSecond())
+	throttle.concurrency = max(1, float64(state.GetConcurrentCalls()))
+	throttle.detector.backgroundShare = min(float64(state.GetRejectionTolerance()), maxBackgroundShare)
+	throttle.retryAfterSeconds, throttle.cycleTime = float64(state.GetPauseSeconds()), now
+	throttle.cutTime, throttle.depth, throttle.cycleSize = now, 2.0/cycleCallCount, cycleCallCount
+	throttle.pauseEndTime = now + numeric.ConvertSeconds(float64(state.GetRemainingPauseSeconds()))
+	if state.GetConcurrentCalls() > 0 {
+		throttle.factor = 1
+	} else if throttle.rate > 0 {
+		throttle.factor, throttle.rateEvidence = 1, 1
 	}
-	throttle.tolerance = float64(state.GetRejectionTolerance())
-	throttle.pauseSeconds = float64(state.GetPauseSeconds())
-	throttle.nextStartTime = now + numeric.ConvertSeconds(float64(state.GetRemainingPauseSeconds()))
-	throttle.lastActiveTime, throttle.current.startTime = throttle.nextStartTime, now
 	return true
 }

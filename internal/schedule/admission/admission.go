@@ -19,27 +19,27 @@ type Controller interface {
 	ObserveStart(now time.Duration, start Start) Snapshot
 	// ObserveEnd is omitted for a call that is lost with its worker.
 	ObserveEnd(now time.Duration, end End)
-	// ObserveTimer reports that deadline, an earlier Limits.TimerDeadline, has passed.
-	ObserveTimer(deadline time.Duration)
 	// AssumeCapacity reports that a user expects the endpoint to take callCount concurrent calls.
 	AssumeCapacity(callCount float64)
+	// FixConcurrency replaces the measured limit on concurrent calls by callCount, or restores it if that is 0.
+	FixConcurrency(callCount int)
 	// CancelRetryAfter reports that an operator has resumed a run, for example after raising a quota.
 	CancelRetryAfter()
 	// Export returns the state with which a successor neither overloads the endpoint nor starts slowly, or nil.
 	Export(now time.Duration) *pb.EndpointLimits
-	// Import adopts a predecessor's state unless that is nil or the controller has its own. timeout is model.timeout.
-	Import(now time.Duration, state *pb.EndpointLimits, timeout time.Duration) (isAdopted bool)
+	// Import adopts a predecessor's state unless that is nil or the controller has its own.
+	Import(now time.Duration, state *pb.EndpointLimits) (isAdopted bool)
 }
+
+// Factory returns the controller of a new endpoint. peer is that of another endpoint of the same run, or nil.
+type Factory func(peer Controller) Controller
 
 // Start describes a call that is being sent to the endpoint.
 type Start struct {
 	// RunningCount is the number of other calls at the endpoint.
 	RunningCount int
-	Timeout      time.Duration
 	// IsAdopted is set for a call that a worker has announced. It started earlier, at an unknown time.
 	IsAdopted bool
-	// MayAwaitBatch is set if the service might answer only once it has a number of open calls.
-	MayAwaitBatch bool
 }
 
 // End describes the report of a call.
@@ -54,13 +54,16 @@ type End struct {
 	RetryAfter time.Duration
 	// StepRetryAfter is the delay that the rejection has stated. The caller applies it to the rejected step.
 	StepRetryAfter time.Duration
-	// StepFailureCount is, for a call that timed out, the number of earlier billed failures of its step.
-	StepFailureCount int
+	// ModelLatency is the part of a successful call that the service took, or 0 if that is unknown.
+	ModelLatency     time.Duration
 	Outcome          pb.Outcome
 	IsStartTimeKnown bool
 	HasTimedOut      bool
 	// HasPrefixCache is set if the call's run has measured a prefix cache, which queued calls would evict.
 	HasPrefixCache bool
+	// With a cache, these say whether the response reports cached tokens, and whether
+	// it lacks the prefix that a recent call of its agent had left.
+	HasCachedTokens, WasEvicted bool
 }
 
 // Limits holds until the controller's next event. Each count of calls is an exclusive bound: a
@@ -79,8 +82,8 @@ type Limits struct {
 	SaturatingCount float64
 	// CallsPerSecond is the rate that NextStartTime enforces, or +Inf. It is only reported.
 	CallsPerSecond float64
-	// TimerDeadline, unless 0, requests a call of ObserveTimer. Only the Observe methods may set it.
-	TimerDeadline time.Duration
+	// IsFixed is set if a user has chosen MaxRunningCount, so that no call may exceed it.
+	IsFixed bool
 	// HasQueue is set if there is evidence that calls wait at the endpoint.
 	HasQueue bool
 }

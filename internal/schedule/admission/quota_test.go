@@ -73,18 +73,8 @@ func TestPeriodicOutagesAreNotMistakenForAQuota(t *testing.T) {
 func TestTheRateRecoversAfterAQuotaIsLifted(t *testing.T) {
 	service := quotaCase{size: 1000, interval: 10 * time.Second}.startService()
 	service.serveCalls(2 * time.Minute)
-	require.InDelta(t, 100, service.controller.throttle.quota.rate, 10)
+	require.True(t, service.controller.throttle.isPacing())
 	service.respond = respondInASecond
 	service.serveCalls(3 * time.Minute)
 	require.Greater(t, service.serveCalls(10*time.Second), 1900)
-}
-
-func TestAResumeDuringALongPauseGivesNoNegativeQuota(t *testing.T) {
-	quota := quotaDetector{acceptedCount: 600}
-	quota.beginOutage(time.Second)
-	quota.extendOutage(time.Hour)
-	quota.acceptedCount = 600
-	quota.beginOutage(time.Minute)
-	require.False(t, quota.extendOutage(time.Minute+time.Second))
-	require.Zero(t, quota.rate)
 }

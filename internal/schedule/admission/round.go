@@ -1,70 +1,84 @@
 package admission
 
 import (
-	"cmp"
 	"math"
+	"time"
 )
 
-// round measures an endpoint over an interval. Durations are in seconds.
+// sample describes a call that has succeeded or timed out. Its concurrency is in the unit of the window.
+type sample struct {
+	startTime                              time.Duration
+	seconds, startConcurrency, concurrency float64
+	hasTimedOut, isFull, isThrottled       bool
+}
+
+// round totals the calls that ended under one window.
 type round struct {
-	// The responses are divided into idle steps, which took idleTime in all, and model calls.
-	modelCallCount, idleStepCount, idleTime float64
-	// activeTime is the time with a call in flight, and slotTime the integral of the calls in flight.
-	activeTime, slotTime float64
-	// endedSlotTime is the total slot time of the calls that ended, including their time before the round.
-	endedSlotTime float64
-	// minLatency and maxLatency leave out idle steps.
-	minLatency, maxLatency float64
-	// wasFull is set if the calls in flight reached the window.
-	wasFull bool
+	startTime, endTime                                 time.Duration
+	callCount, successCount, fullCount, throttledCount float64
+	totalSeconds, minSeconds, maxSeconds               float64
+	totalStartConcurrency, totalConcurrency            float64
+	// startCount counts the calls that started meanwhile.
+	startCount float64
+	// These are the moments of log(concurrency / latency), over the calls that also started under that window.
+	newCount, totalLogRate, totalSquare float64
 }
 
-func (round *round) addTime(elapsed float64, callCount int, limit float64) {
-	round.activeTime += elapsed
-	round.slotTime += elapsed * float64(callCount)
-	round.wasFull = round.wasFull || float64(callCount) >= limit
-}
-
-func (round *round) addModelCall(latency float64) {
-	round.modelCallCount++
-	round.minLatency, round.maxLatency = min(cmp.Or(round.minLatency, latency), latency), max(round.maxLatency, latency)
-}
-
-// countResponses leaves out idle steps unless they are much of the load. They arrive in clusters, which add only noise.
-func (round *round) countResponses() float64 {
-	if round.idleTime > round.slotTime/4 {
-		return round.modelCallCount + round.idleStepCount
+func (round *round) addSample(now time.Duration, call *sample, isNew bool) {
+	if round.callCount == 0 || call.seconds < round.minSeconds {
+		round.minSeconds = call.seconds
 	}
-	return round.modelCallCount
+	round.endTime, round.maxSeconds = now, max(round.maxSeconds, call.seconds)
+	round.callCount++
+	round.totalSeconds += call.seconds
+	round.totalStartConcurrency += call.startConcurrency
+	round.totalConcurrency += call.concurrency
+	if !call.hasTimedOut {
+		round.successCount++
+	}
+	if call.isFull {
+		round.fullCount++
+	}
+	if call.isThrottled {
+		round.throttledCount++
+	}
+	if isNew {
+		logRate := math.Log(call.startConcurrency / (call.seconds + 1e-9))
+		round.newCount++
+		round.totalLogRate += logRate
+		round.totalSquare += logRate * logRate
+	}
 }
 
-// addCounts makes a round that measured the same goodput part of this one's estimate.
-func (round *round) addCounts(other *round) {
-	factor := 1 + other.activeTime/round.activeTime
-	round.modelCallCount, round.idleStepCount = round.countResponses()+other.countResponses(), 0
-	round.activeTime, round.slotTime = factor*round.activeTime, factor*round.slotTime
+func (round *round) getSeconds() float64     { return (round.endTime - round.startTime + 1).Seconds() }
+func (round *round) getLatency() float64     { return round.totalSeconds / round.callCount }
+func (round *round) getConcurrency() float64 { return round.totalConcurrency / round.callCount }
+func (round *round) getLogRate() float64     { return round.totalLogRate / round.newCount }
+func (round *round) wasFull() bool           { return 2*round.fullCount > round.callCount }
+func (round *round) wasThrottled() bool      { return 2*round.throttledCount > round.callCount }
+
+// isStationary is false while concurrency grows or falls, which biases latency and goodput.
+func (round *round) isStationary() bool {
+	return isWithinFactor(round.totalStartConcurrency, round.totalConcurrency, fineStep)
 }
 
-// hasTypicalMinimum is false if the fastest call was of another kind than most, or mere noise.
-func (round *round) hasTypicalMinimum() bool { return round.minLatency > round.getLatency()/8 }
+// hasTypicalMinimum is false if the fastest call is an outlier, whose latency says little about the others.
+func (round *round) hasTypicalMinimum() bool { return 8*round.minSeconds > round.getLatency() }
 
-func (round *round) getGoodput() float64 { return round.countResponses() / max(round.activeTime, 1e-9) }
+// hasPreciseMinimum is true if latencies are so similar that a few calls measure their minimum.
+func (round *round) hasPreciseMinimum() bool { return 3*round.minSeconds > round.getLatency() }
 
-func (round *round) getConcurrency() float64 { return round.slotTime / max(round.activeTime, 1e-9) }
+// getLogGoodput is exact only up to a constant. It averages two estimates, the successes per second and Little's
+// law. After a decrease, the long calls that remain bias them in opposite directions.
+func (round *round) getLogGoodput() float64 {
+	return math.Log(round.successCount+0.5) + (round.getLogRate()-math.Log(round.callCount*round.getSeconds()))/2
+}
 
-// getLatency applies Little's law. Unlike a mean over responses, it includes the calls that have not ended.
-func (round *round) getLatency() float64 { return round.slotTime / round.countResponses() }
+func (round *round) getVariance() float64 {
+	mean := round.getLogRate()
+	return round.totalSquare/round.newCount - mean*mean
+}
 
-// getEndedLatency covers only the calls that ended, so it lags behind a change of concurrency.
-func (round *round) getEndedLatency() float64 { return round.endedSlotTime / round.countResponses() }
-
-// isStationary is false while the calls that end are much faster than those that accumulate,
-// as when idle steps pass through a window that is filling with model calls.
-func (round *round) isStationary() bool { return round.endedSlotTime >= 0.75*round.slotTime }
-
-// compareGoodput returns the number of standard errors by which the goodput exceeds
-// ratio times that of reference. It takes responses to be a Poisson process.
-func (round *round) compareGoodput(reference *round, ratio float64) float64 {
-	standardError := math.Sqrt(1/round.countResponses() + 1/reference.countResponses())
-	return math.Log(round.getGoodput()/reference.getGoodput()/ratio) / standardError
+func isWithinFactor(first, second, factor float64) bool {
+	return first <= factor*second && second <= factor*first
 }

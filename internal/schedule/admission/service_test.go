@@ -22,7 +22,6 @@ type service struct {
 	respond               func(*call) (time.Duration, *pb.CallReport)
 	slotCount, agentCount int
 	timeout               time.Duration
-	mayAwaitBatch         bool
 
 	now    time.Duration
 	random *rand.Rand
@@ -41,17 +40,17 @@ type event struct {
 }
 
 type call struct {
-	agent, step, failureCount, billedFailureCount int
-	startTime                                     time.Duration
-	snapshot                                      Snapshot
-	isOpen                                        bool
+	agent, step, failureCount int
+	startTime                 time.Duration
+	snapshot                  Snapshot
+	isOpen                    bool
 }
 
 // newService has an agent for each slot.
 func newService(slotCount int) *service {
 	service := &service{
-		controller: NewAdaptive(), respond: respondInASecond, slotCount: slotCount, timeout: defaultTimeout,
-		mayAwaitBatch: true, now: time.Hour, random: rand.New(rand.NewPCG(1, 0)),
+		controller: NewAdaptive(nil).(*Adaptive), respond: respondInASecond, slotCount: slotCount,
+		timeout: defaultTimeout, now: time.Hour, random: rand.New(rand.NewPCG(1, 0)),
 	}
 	service.addAgents(slotCount)
 	return service
@@ -90,10 +89,8 @@ func (service *service) serveCalls(duration time.Duration) int {
 
 // advanceTime moves to the next deadline, or to endTime if that is earlier.
 func (service *service) advanceTime(limits Limits, endTime time.Duration) {
-	for _, deadline := range []time.Duration{limits.NextStartTime, limits.TimerDeadline} {
-		if deadline > service.now {
-			endTime = min(endTime, deadline)
-		}
+	if limits.NextStartTime > service.now {
+		endTime = min(endTime, limits.NextStartTime)
 	}
 	if len(service.events) > 0 {
 		endTime = min(endTime, service.events[len(service.events)-1].deadline)
@@ -104,17 +101,13 @@ func (service *service) advanceTime(limits Limits, endTime time.Duration) {
 		service.events = service.events[:len(service.events)-1]
 		due.callback()
 	}
-	if service.now == limits.TimerDeadline {
-		service.controller.ObserveTimer(limits.TimerDeadline)
-	}
 }
 
 func (service *service) startCall() {
 	started := service.ready[0]
 	service.ready = service.ready[1:]
 	started.startTime, started.isOpen = service.now, true
-	started.snapshot = service.controller.ObserveStart(service.now,
-		Start{RunningCount: service.openCount, Timeout: service.timeout, MayAwaitBatch: service.mayAwaitBatch})
+	started.snapshot = service.controller.ObserveStart(service.now, Start{RunningCount: service.openCount})
 	service.openCount++
 	latency, report := service.respond(&started)
 	service.scheduleReport(&started, latency, report)
@@ -134,8 +127,7 @@ func (service *service) endCall(ended *call, report *pb.CallReport) {
 	service.controller.ObserveEnd(service.now, End{
 		Snapshot: ended.snapshot, StartTime: ended.startTime, IsStartTimeKnown: true, RunningCount: service.openCount,
 		Timeout: service.timeout, Outcome: report.Outcome, RetryAfter: report.RetryAfter.AsDuration(),
-		HasTimedOut:      hasFailed && service.now-ended.startTime >= service.timeout,
-		StepFailureCount: ended.billedFailureCount,
+		HasTimedOut: hasFailed && service.now-ended.startTime >= service.timeout,
 	})
 	ended.isOpen = false
 	service.openCount--
@@ -146,9 +138,6 @@ func (service *service) endCall(ended *call, report *pb.CallReport) {
 	}
 	retry := *ended
 	retry.failureCount++
-	if hasFailed {
-		retry.billedFailureCount++
-	}
 	maxBackoff := min(5*time.Second, 50*time.Millisecond<<min(ended.failureCount, 16))
 	backoff := maxBackoff/2 + time.Duration(service.random.Int64N(int64(maxBackoff/2)))
 	service.schedule(report.RetryAfter.AsDuration()+backoff, func() {

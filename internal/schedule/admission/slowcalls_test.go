@@ -27,7 +27,6 @@ var slowLatencies = map[string]func(*rand.Rand) float64{
 func measureSlowServer(name string, capacity int) (share, timeoutShare float64) {
 	const slotCount, duration = 400, 20 * time.Minute
 	service, random := newService(slotCount), rand.New(rand.NewPCG(1, 1))
-	service.mayAwaitBatch = false
 	freeTimes := make([]time.Duration, capacity)
 	var unloadedTime, unloadedSuccessCount time.Duration
 	service.respond = func(started *call) (time.Duration, *pb.CallReport) {

@@ -1,281 +1,246 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
+	"outstep/internal/pb"
 	"outstep/internal/schedule/numeric"
 )
 
-// journal/admission-control.md has the measurements behind these constants.
 const (
-	// An unthrottled endpoint may reject minRejectionTolerance of its calls, and rejectionBurst at once.
-	minRejectionTolerance, rejectionBurst = 0.025, 8
-	// Slow start exceeds this tolerance at twice a true limit.
-	maxRejectionTolerance = 0.5
-
-	// Slow start doubles the rate, from at least minInitialRate, in periods of at least this many calls and seconds.
-	minInitialRate, slowStartCallCount, minSlowStartSeconds = 16, 8, 0.125
-	// A rejection lowers the rate by a share between these two.
-	minRateCut, maxRateCut = 0.03, 0.4
-	// A cycle takes at least cycleCallCount calls, minCycleSeconds, and pausesPerCycle times Retry-After.
-	cycleCallCount, minCycleSeconds, pausesPerCycle = 48, 0.5, 32
-	// The calls and Retry-After each count for at most this long, which bounds the recovery from any rate or pause.
-	maxCycleTermSeconds = 60
-	// A throttle ends after this many cycles in which it delayed no call and none was rejected.
-	idleCycleCount = 16
-
-	// This many rejections at the same, highest concurrency indicate a concurrency limit.
-	minEqualLevelCount = 2
-
-	maxOutageBackoff = time.Second
-	// Paced calls may catch up on rateBurst of idle time, so that late timers do not lower the rate.
-	rateBurst = 10 * time.Millisecond
+	// A cycle has a nominal length of at least cycleCallCount calls and cycleLatencyCount latencies.
+	cycleCallCount, cycleLatencyCount = 48, 3
+	// A few calls measure little, so the previous rate counts as this many.
+	priorCallCount = 8
+	// A cycle whose limit is a guess, or has just risen, begins at this progress.
+	earlyProbeProgress = 0.9
+	// The throttle is off once it has allowed this multiple of the limit.
+	maxFactor = 10_000
+	// Starts are paced if more than this share of recent cycles were evidence of a limit on the rate.
+	minRateEvidence = 0.3
+	// Longer quota intervals and values of Retry-After do not lengthen a cycle further.
+	maxPause = time.Minute
+	// Timers and batches of events may delay a start by pacingSlack without lowering the rate.
+	pacingSlack = 2 * time.Millisecond
 )
 
-type throttleMode uint8
-
-const (
-	throttleOff throttleMode = iota
-	throttleSlowStart
-	throttleRate
-	throttleConcurrency
-)
-
-// throttle keeps an endpoint just below a limit at which it rejects calls.
+// throttle keeps one endpoint near the load above which it rejects calls, or fails them at once.
 //
-// A rejection does not say which limit was reached. Limits on calls and on tokens both need evenly paced starts, since
-// their buckets may be small. A limit on concurrency needs the opposite, a start right after each response. Pacing
-// is tried first, and it exposes a concurrency limit: every rejection then meets the same, highest concurrency.
+// It works in cycles, each of which ends with overload and a cut. The endpoint was at its limit at both ends, so
+// a cycle measures that limit in two units: the rate of accepted calls, and the concurrency at the cut. The
+// concurrency is enforced, unless it varies between cuts. The next cycle multiplies the limit by
 //
-// Each rejection begins a cycle, in which the limit starts a little lower, returns to where it failed, and then
-// rises ever faster, as in TCP CUBIC. A cycle is long enough to make its rejection and its pause cheap.
+//	factor = 1 + depth * (7 * progress^6 - 1),
+//
+// where progress is 1 after the cycle's nominal length. The mean factor up to then is 1, so a token bucket returns
+// what the cut has left in it, and a constant limit costs one rejection a cycle. The depth leaves about
+// one call, which fits in any bucket. If the limit has gone, the factor is 25 before a progress of 2.7.
+//
+// A cycle without an accepted call measures nothing. It is an outage, which is polled and leaves the limit as it was.
 type throttle struct {
-	throttleLimits
-	// nextStartTime is the earliest start that pacing and Retry-After allow.
-	nextStartTime time.Duration
-	// pauseSeconds is the latest Retry-After.
-	pauseSeconds float64
-	// lastActiveTime is when a call was last delayed or rejected.
-	lastActiveTime time.Duration
-	// lastWaitEndTime ends the latest interval in which pacing admitted no call.
-	lastWaitEndTime time.Duration
+	// factor is 0 while the throttle is off. rate is 0 until it is measured.
+	factor, depth, initialProgress  float64
+	rate, concurrency, rateEvidence float64
+	// cycleSize is the nominal number of calls. It is lower while the rate is below bestRate, a decaying maximum.
+	cycleSize, bestRate float64
+	// pauseEndTime is the time of the next poll. paceTime is the earliest start at the present rate.
+	pauseEndTime, paceTime time.Duration
 
-	// Calls of the previous cycle are still being rejected. If all are, then the endpoint
-	// is unavailable, which says nothing about its limits, and previousLimits is restored.
-	cycleNumber       uint32
-	current, previous throttleCycle
-	previousLimits    throttleLimits
-	outageCount       int
+	// startCount numbers the calls. The cycle has those after cutIndex, of which refundedCount have used none
+	// of the limit. Its rate is measured from cycleTime, and its progress from the last cut or poll, at cutTime.
+	startCount, cycleIndex, cutIndex, refundedCount int64
+	cycleTime, cutTime, lastStartTime               time.Duration
+	isBelowLimit, hadOutage                         bool
+	retryAfterSeconds, minCycleSeconds              float64
+	// pollCount counts the consecutive cycles without an accepted call. The latest failure took failureDelay.
+	pollCount    int
+	failureDelay time.Duration
 
-	tolerance, toleranceCredit float64
-	trend                      rejectionTrend
-	quota                      quotaDetector
+	detector overloadDetector
 }
 
-type throttleLimits struct {
-	mode throttleMode
-	// progress is 1 when a cycle has returned from baseRate to rejectedRate.
-	progress, baseRate, rejectedRate float64
-	cut                              float64
-	// level is the number of calls in flight at the latest rejection, and equalLevelCount the number in a row there.
-	level           float64
-	equalLevelCount int
-	// lowerLevelCount counts those in a row below a presumed concurrency limit, and refutedCount the refuted limits.
-	lowerLevelCount, refutedCount int
+func (throttle *throttle) isOn() bool { return throttle.factor > 0 }
+
+func (throttle *throttle) isPacing() bool {
+	return throttle.isOn() && throttle.rate > 0 && throttle.rateEvidence > minRateEvidence
 }
 
-func newRateLimits(baseRate float64) throttleLimits {
-	return throttleLimits{
-		mode: throttleRate, baseRate: baseRate, rejectedRate: baseRate / (1 - minRateCut), cut: minRateCut,
-	}
+func (throttle *throttle) getInterval() time.Duration {
+	return numeric.ConvertSeconds(1 / (throttle.rate * throttle.factor))
 }
 
-type throttleCycle struct {
-	startTime                 time.Duration
-	callCount, rejectionCount float64
-	maxConcurrency            int
-}
-
-func (limits *throttleLimits) getRate() float64 {
-	if limits.mode == throttleSlowStart {
-		return limits.baseRate * math.Exp2(limits.progress)
-	}
-	recovered := limits.baseRate + (limits.rejectedRate-limits.baseRate)*limits.progress
-	return recovered + limits.rejectedRate*limits.getProbeShare()
-}
-
-// getProbeShare returns the share by which a cycle has raised a limit beyond the last one that failed.
-func (limits *throttleLimits) getProbeShare() float64 {
-	excess := max(0, limits.progress-1)
-	return excess * excess * (0.5 + 2*excess*excess)
-}
-
-func (limits *throttleLimits) getConcurrencyLimit() float64 {
-	return limits.level * (1 + limits.getProbeShare())
-}
-
-func (throttle *throttle) getCycleSeconds(rate float64) float64 {
-	return max(min(cycleCallCount/rate, maxCycleTermSeconds), minCycleSeconds,
-		pausesPerCycle*min(throttle.pauseSeconds, maxCycleTermSeconds),
-		quotaIntervalsPerCycle*throttle.quota.intervalSeconds)
-}
-
-// observeStart processes a call that callCount includes.
-func (throttle *throttle) observeStart(now time.Duration, callCount int) {
-	current := &throttle.current
-	current.callCount++
-	throttle.quota.acceptedCount++
-	current.maxConcurrency = max(current.maxConcurrency, callCount)
-	if throttle.mode == throttleOff || throttle.tolerance > 0 {
-		tolerance := max(throttle.tolerance, minRejectionTolerance)
-		maxCredit := rejectionBurst + tolerance*float64(max(callCount, cycleCallCount))
-		throttle.toleranceCredit = min(throttle.toleranceCredit+tolerance, maxCredit)
-	}
-	if throttle.mode == throttleOff {
+// restrictLimits applies a throttle that is on to the limits of the window.
+func (throttle *throttle) restrictLimits(limits *Limits) {
+	limits.MaxAssignedCount, limits.SpareCount = 0, 0
+	if throttle.isPacing() {
+		limits.NextStartTime = max(throttle.pauseEndTime, throttle.paceTime)
+		limits.CallsPerSecond = throttle.rate * throttle.factor
 		return
 	}
-	// Only a limit that delays calls is being tested, so only then does it rise.
-	rate, elapsed := throttle.getRate(), (now - throttle.lastActiveTime).Seconds()
-	// Calls that start together follow each other closely at any rate, so the burst must also have been exhausted.
-	isDelayed := throttle.nextStartTime > now-rateBurst && (now-throttle.lastWaitEndTime).Seconds() < minCycleSeconds
-	switch {
-	case throttle.mode == throttleConcurrency && float64(callCount) >= throttle.getConcurrencyLimit():
-		throttle.progress += min(1.0/cycleCallCount, elapsed/throttle.getCycleSeconds(math.Inf(1)))
-		throttle.lastActiveTime = now
-	case throttle.mode == throttleSlowStart && isDelayed:
-		throttle.progress += 1 / max(slowStartCallCount, rate*min(max(minSlowStartSeconds, throttle.pauseSeconds/2), 1))
-		throttle.lastActiveTime = now
-	case throttle.mode == throttleRate && isDelayed:
-		// The deeper the cut, the more it costs to stay there.
-		speed := math.Sqrt(throttle.cut / minRateCut)
-		throttle.progress += speed / rate / throttle.getCycleSeconds(rate)
-		throttle.lastActiveTime = now
-	case elapsed > idleCycleCount*throttle.getCycleSeconds(rate):
-		throttle.mode, throttle.quota = throttleOff, quotaDetector{}
-	}
-	if throttle.mode == throttleSlowStart || throttle.mode == throttleRate {
-		throttle.nextStartTime = max(throttle.nextStartTime, now-rateBurst) + numeric.ConvertSeconds(1/rate)
-		if throttle.nextStartTime > now {
-			throttle.lastWaitEndTime = throttle.nextStartTime
-		}
-	}
+	// No bucket returns unused concurrency, so the depth does not apply.
+	count := math.Round(throttle.concurrency * min(1, throttle.factor+throttle.depth))
+	count = max(1, count, math.Floor(throttle.concurrency*throttle.factor))
+	limits.MaxRunningCount = min(limits.MaxRunningCount, count)
 }
 
-// observeRejection processes a call that was rejected while the endpoint's goodput was as given.
-func (throttle *throttle) observeRejection(now time.Duration, call *End, goodput float64) {
-	retryAfter := max(call.RetryAfter, call.StepRetryAfter)
-	throttle.nextStartTime = max(throttle.nextStartTime, now+call.RetryAfter)
-	if throttle.mode == throttleRate { // A known rate limit explains even a single rejection.
-		throttle.nextStartTime = max(throttle.nextStartTime, now+min(retryAfter, time.Minute))
-	}
-	throttle.lastActiveTime = max(now, throttle.nextStartTime)
-	throttle.quota.acceptedCount = max(0, throttle.quota.acceptedCount-1)
-	// Without pacing, a pause would end in a burst.
-	if throttle.toleranceCredit >= 1 && (retryAfter == 0 || throttle.tolerance > 0) {
-		throttle.toleranceCredit--
+// observeStart takes the mean latency in seconds, or 0 if that is unknown.
+func (throttle *throttle) observeStart(now time.Duration, latency float64) {
+	throttle.startCount++
+	throttle.lastStartTime = now
+	if !throttle.isOn() {
 		return
 	}
-	throttle.trend.span.rejectionCount++
-	if call.Snapshot.cycleNumber == throttle.cycleNumber {
-		throttle.pauseSeconds = retryAfter.Seconds()
-		throttle.beginCycle(now, float64(call.Snapshot.concurrency-1), goodput)
+	acceptedCount := throttle.countAcceptedCalls(throttle.startCount)
+	if throttle.pollCount > 0 && acceptedCount == 1 {
+		throttle.pauseUntil(now + 2*throttle.failureDelay)
 	}
-	previous := &throttle.previous
-	if call.Snapshot.cycleNumber+1 != throttle.cycleNumber {
+	// Each rejection delays a step by its Retry-After, so a long one makes cycles longer.
+	seconds := max(throttle.minCycleSeconds, cycleLatencyCount*latency+throttle.retryAfterSeconds/cycleLatencyCount)
+	progress := throttle.initialProgress +
+		min(acceptedCount/throttle.cycleSize, (now-throttle.cutTime+1).Seconds()/seconds)
+	throttle.factor, throttle.isBelowLimit = 1+throttle.depth*(7*math.Pow(progress, 6)-1), progress < 0.5
+	if throttle.isBelowLimit {
+		// If load causes the failures that are tolerated, this cut is deep enough to end them.
+		throttle.factor /= 1 + 2*throttle.detector.backgroundShare
+		throttle.detector.countCallBelowLimit()
+	}
+	if throttle.factor > maxFactor && throttle.paceTime < now-pacingSlack {
+		throttle.factor, throttle.pollCount = 0, 0
 		return
 	}
-	previous.rejectionCount++
-	if previous.rejectionCount == previous.callCount {
-		throttle.throttleLimits = throttle.previousLimits
-		backoff := min(maxOutageBackoff, rateBurst<<min(throttle.outageCount, 16))
-		throttle.nextStartTime = max(throttle.nextStartTime, now+backoff)
-		throttle.outageCount++
-		if throttle.outageCount >= spanCycleCount/2 {
-			throttle.trend = rejectionTrend{guessCount: throttle.trend.guessCount}
+	// The calls that start before a rejection is reported are rejected too. They must be few beside the accepted ones.
+	blindCount := throttle.rate * convertToSeconds(throttle.failureDelay)
+	throttle.factor = min(throttle.factor, 1+(priorCallCount+acceptedCount/cycleCallCount)/blindCount)
+	if throttle.isPacing() {
+		interval := throttle.getInterval()
+		throttle.paceTime = max(throttle.paceTime, now-pacingSlack-interval/2) + interval
+	}
+}
+
+// countAcceptedCalls covers the cycle up to the call of index. It presumes that calls in flight were accepted.
+func (throttle *throttle) countAcceptedCalls(index int64) float64 {
+	return float64(max(0, index-throttle.cutIndex-throttle.refundedCount))
+}
+
+func (throttle *throttle) pauseUntil(endTime time.Duration) {
+	throttle.pauseEndTime = max(throttle.pauseEndTime, endTime)
+}
+
+// refundCall undoes the start of a call that has used none of the limit. So a failure that
+// load did not cause costs no goodput, whereas above the limit, the next call fails too.
+func (throttle *throttle) refundCall(index int64) {
+	if index <= throttle.cutIndex {
+		return
+	}
+	throttle.refundedCount++
+	if throttle.isPacing() {
+		throttle.paceTime -= throttle.getInterval()
+	}
+}
+
+// skipCall forgets a call that says nothing about the limit, because it has not reached the model.
+func (throttle *throttle) skipCall(index int64) {
+	throttle.refundCall(index)
+	throttle.detector.skippedCount++
+}
+
+func (throttle *throttle) observeSuccess(index int64) {
+	if index > throttle.cycleIndex {
+		throttle.pollCount = 0
+	}
+}
+
+func (throttle *throttle) observeFailure(now time.Duration, end *End, latency float64) {
+	index, otherCount := end.Snapshot.index, float64(end.RunningCount-1)
+	throttle.refundCall(index)
+	isOutage := throttle.isOn() && throttle.countAcceptedCalls(index) == 0
+	// Other steps wait for a Retry-After only if the endpoint accepts no call.
+	if latency == 0 && otherCount == 0 || isOutage && throttle.pollCount >= 4 {
+		throttle.pauseUntil(now + end.RetryAfter)
+	}
+	if index <= throttle.cutIndex {
+		if latency == 0 && otherCount == 0 {
+			throttle.concurrency = InitialWindow // No call has shown a limit yet.
+		} else if throttle.pollCount == 0 { // The cut has counted this call as running.
+			throttle.concurrency = max(1, min(throttle.concurrency, otherCount))
 		}
-		throttle.updateQuota(now)
+		return
 	}
-}
-
-// beginCycle responds to the rejection of a call that met level others in flight.
-func (throttle *throttle) beginCycle(now time.Duration, level, goodput float64) {
-	ended, hasPause := throttle.current, throttle.pauseSeconds > 0
-	seconds := max((now - ended.startTime).Seconds(), 1e-9)
-	share, isIndependent := throttle.trend.addCycle(ended.callCount, seconds, hasPause)
-	if throttle.previous.rejectionCount < throttle.previous.callCount {
-		throttle.outageCount = 0
+	// A few failures must neither turn the throttle on, nor end a cycle of thousands of calls.
+	toleratedCount := otherCount / 64
+	if !throttle.isOn() {
+		toleratedCount += 3
 	}
-	throttle.cycleNumber++
-	throttle.previous, throttle.current = ended, throttleCycle{startTime: now}
-	throttle.previousLimits, throttle.tolerance, throttle.toleranceCredit = throttle.throttleLimits, 0, 0
+	isOverload := throttle.detector.addFailure(index, throttle.isBelowLimit) > toleratedCount
 	switch {
-	case throttle.mode == throttleOff:
-		throttle.throttleLimits = throttleLimits{mode: throttleSlowStart, baseRate: max(minInitialRate, goodput/2)}
-		if hasPause {
-			// The bucket held about level calls. Starting lower would let it overflow
-			// during the slow start, unless it is so slow to fill that further pauses lose nothing.
-			throttle.baseRate = max(throttle.baseRate, level/(1+throttle.pauseSeconds))
+	case isOutage && (isOverload || throttle.pollCount > 1):
+		seconds := math.Exp2(float64(throttle.pollCount)) / max(throttle.rate, 1/(latency+negligibleSeconds))
+		throttle.pauseUntil(now + numeric.ConvertSeconds(min(seconds, max(1, 2*latency))))
+		throttle.pollCount++
+		throttle.hadOutage = throttle.hadOutage || throttle.pollCount > 1
+	case isOverload:
+		throttle.measureLimit(end, latency)
+		throttle.cycleSize = cycleCallCount
+		if throttle.startCount > backgroundCallCount && throttle.rate > 0 {
+			throttle.bestRate = max(throttle.rate, 0.9*throttle.bestRate)
+			throttle.cycleSize = max(priorCallCount, cycleCallCount*min(1, fineStep*throttle.rate/throttle.bestRate))
 		}
-		throttle.previousLimits, throttle.trend = throttle.throttleLimits, rejectionTrend{}
-	case isIndependent && share < maxRejectionTolerance:
-		throttle.mode, throttle.toleranceCredit = throttleSlowStart, rejectionBurst
-		throttle.tolerance = min(3*share, maxRejectionTolerance)
-	case throttle.mode == throttleConcurrency:
-		isSlower := ended.callCount >= cycleCallCount && ended.callCount/seconds < 0.75*throttle.baseRate
-		throttle.checkConcurrencyLimit(level, isSlower && !hasPause)
-	default:
-		throttle.cutRate((ended.callCount-1)/seconds, hasPause)
-		throttle.detectConcurrencyLimit(level, ended.maxConcurrency)
-	}
-	throttle.progress, throttle.level = 0, level
-}
-
-// cutRate takes the mean rate that the endpoint accepted since its last rejection. A token
-// bucket was empty at both ends of that time, so its refill rate is at least as high.
-func (limits *throttleLimits) cutRate(acceptedRate float64, hasPause bool) {
-	rate := limits.getRate()
-	switch {
-	case limits.mode == throttleSlowStart:
-		limits.cut = maxRateCut
-	case limits.progress < 0.25 && hasPause: // Small steps would cost a pause each.
-		limits.cut = min(3*limits.cut, maxRateCut)
-	default:
-		probeShare := limits.getProbeShare()
-		limits.cut = min(minRateCut+probeShare/(1+probeShare), maxRateCut)
-	}
-	limits.baseRate = max(rate*(1-limits.cut), min(rate, acceptedRate)*(1-minRateCut))
-	// A bucket hides an excess for a while, so a rising rate is rejected only well above the limit.
-	limits.mode, limits.rejectedRate = throttleRate, max(limits.baseRate/(1-minRateCut), (limits.baseRate+rate)/2)
-}
-
-func (limits *throttleLimits) detectConcurrencyLimit(level float64, maxConcurrency int) {
-	// The dispatcher's count also includes the calls whose request or report is in transit.
-	const tolerance = 0.03
-	switch {
-	case level < 1 || level+1 < (1-tolerance)*float64(maxConcurrency):
-		limits.equalLevelCount = 0
-	case math.Abs(level-limits.level) > tolerance*level:
-		limits.equalLevelCount = 1
-	default:
-		limits.equalLevelCount++
-		if limits.equalLevelCount >= minEqualLevelCount+min(limits.refutedCount, 3) {
-			limits.mode, limits.lowerLevelCount = throttleConcurrency, 0
+		throttle.cycleIndex, throttle.cycleTime = throttle.startCount, throttle.lastStartTime
+		throttle.pollCount, throttle.hadOutage = 0, false
+		if throttle.isPacing() {
+			throttle.paceTime = now + throttle.getInterval()
 		}
+	default:
+		return
 	}
+	throttle.cutIndex, throttle.cutTime, throttle.refundedCount = throttle.startCount, now, 0
+	throttle.retryAfterSeconds = min(end.StepRetryAfter, maxPause).Seconds()
+	throttle.failureDelay = min(now-end.StartTime, numeric.ConvertSeconds(negligibleSeconds+latency)/8)
+	throttle.detector.resetExcess(throttle.startCount)
 }
 
-// checkConcurrencyLimit returns to pacing if calls are rejected below the presumed limit, or pacing was faster.
-func (limits *throttleLimits) checkConcurrencyLimit(level float64, isSlower bool) {
-	limits.lowerLevelCount++
-	if level >= limits.level {
-		limits.lowerLevelCount = 0
+// measureLimit ends a cycle at the call that has shown overload.
+func (throttle *throttle) measureLimit(end *End, latency float64) {
+	concurrency := float64(max(end.RunningCount, int(end.Snapshot.concurrency)) - 1)
+	previous, acceptedCount := *throttle, throttle.countAcceptedCalls(end.Snapshot.index)
+	throttle.concurrency, throttle.initialProgress = max(1, concurrency), earlyProbeProgress
+	if !throttle.isOn() {
+		throttle.factor, throttle.rate, throttle.depth = 1, 0, 2.0/cycleCallCount
+		if latency > 0 {
+			throttle.rate = throttle.concurrency / latency
+		}
+		return
 	}
-	if isSlower { // Under a true concurrency limit, this makes the rate converge.
-		limits.baseRate, limits.rejectedRate = 0.75*limits.baseRate, 0.75*limits.rejectedRate
+	seconds := (end.StartTime - throttle.cycleTime + 1).Seconds()
+	rate := cmp.Or(throttle.rate, throttle.concurrency/cmp.Or(latency, seconds))
+	throttle.rate = max(rate/2, min(4*rate, (acceptedCount+priorCallCount)/(seconds+priorCallCount/rate)))
+	nominalCount := min(throttle.rate*cycleLatencyCount*latency, 2*acceptedCount, 4*cycleCallCount)
+	throttle.depth = 2 / max(cycleCallCount, nominalCount)
+
+	// A limit on concurrency is refuted by overload below it. Under pacing,
+	// concurrency is about Poisson, so it hardly repeats at a cut by chance.
+	change := concurrency - previous.concurrency
+	limitsRate := 4*math.Abs(change) > 1+math.Sqrt(concurrency) || change < 0 && !previous.isPacing()
+	growth := concurrency / (previous.concurrency + 1)
+	if previous.isPacing() {
+		growth = throttle.rate / rate
 	}
-	if isSlower || level < 0.95*limits.level || float64(limits.lowerLevelCount) > 1+limits.level/64 {
-		limits.mode, limits.equalLevelCount = throttleRate, 0
-		limits.refutedCount++
+	throttle.rateEvidence *= 0.75
+	if throttle.hadOutage || limitsRate && end.Outcome == pb.Outcome_OUTCOME_REJECTED {
+		throttle.rateEvidence += 0.25
+	}
+	if growth < 1+1/math.Sqrt(acceptedCount)+4*throttle.detector.backgroundShare {
+		throttle.initialProgress = 0
+	}
+	// An outage that leaves the mean rate as it was is the rest of a quota's interval. A probe would cause the next.
+	throttle.factor, throttle.minCycleSeconds = 1-throttle.depth, 0
+	if throttle.hadOutage && isWithinFactor(throttle.rate, rate, fineStep) {
+		throttle.rate *= 1 + 1.5*throttle.depth // A quota returns no unused call.
+		throttle.minCycleSeconds = cycleLatencyCount * min(seconds, maxPause.Seconds()/2)
+	}
+	if throttle.detector.addCycle(acceptedCount, seconds, throttle.rate) {
+		throttle.factor, throttle.isBelowLimit = 0, false
 	}
 }

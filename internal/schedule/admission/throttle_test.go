@@ -43,14 +43,16 @@ func TestAThrottleEndsAlthoughCallsStartInBatches(t *testing.T) {
 		return (service.now + latency).Truncate(2*time.Millisecond) - service.now, report
 	}
 	service.respond = func(*call) (time.Duration, *pb.CallReport) {
-		service.respond = respondInBatches
+		if service.openCount == 8 {
+			service.respond = respondInBatches
+		}
 		return rejectCall(time.Millisecond)
 	}
 	throttle := &service.controller.throttle
 	service.serveCalls(time.Second)
-	require.NotEqual(t, throttleOff, throttle.mode)
+	require.True(t, throttle.isOn())
 	service.serveCalls(2 * time.Minute)
-	require.Equal(t, throttleOff, throttle.mode, "a throttle disables prefetching and speculation")
+	require.False(t, throttle.isOn(), "a throttle disables prefetching and speculation")
 }
 
 func TestTheRateRecoversSoonAfterMostCallsWereRejectedForAnHour(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/admission"
-	"outstep/internal/schedule/routing"
 )
 
 // Slots are only a ceiling. A call starts when the admission.Controller of its endpoint admits it. This file
@@ -25,27 +24,12 @@ func (dispatcher *Dispatcher) admitCall(now time.Duration, call *call) {
 	if endpoint == nil {
 		return
 	}
-	previousDeadline := endpoint.GetLimits().TimerDeadline
 	call.isStartTimeKnown = call.kind != kindAnnounced
 	call.snapshot = endpoint.ObserveStart(now, admission.Start{
-		RunningCount: endpoint.RunningCount, Timeout: call.run.timeout, IsAdopted: !call.isStartTimeKnown,
-		// A chat completion server must answer a single client.
-		MayAwaitBatch: call.run.model.GetKind() == pb.ModelKind_MODEL_KIND_HTTP,
+		RunningCount: endpoint.RunningCount, IsAdopted: !call.isStartTimeKnown,
 	})
-	dispatcher.scheduleControllerTimer(endpoint, previousDeadline)
 	if call.isStartTimeKnown {
 		dispatcher.scheduleDecision(now, endpoint.GetLimits().NextStartTime)
-	}
-}
-
-// scheduleControllerTimer follows an event before which the endpoint's TimerDeadline was previousDeadline.
-func (dispatcher *Dispatcher) scheduleControllerTimer(endpoint *routing.Endpoint, previousDeadline time.Duration) {
-	if deadline := endpoint.GetLimits().TimerDeadline; deadline != previousDeadline && deadline != 0 {
-		dispatcher.timers.schedule(deadline, func() {
-			currentDeadline := endpoint.GetLimits().TimerDeadline
-			endpoint.UpdateController(func(controller admission.Controller) { controller.ObserveTimer(deadline) })
-			dispatcher.scheduleControllerTimer(endpoint, currentDeadline)
-		})
 	}
 }
 
@@ -61,26 +45,30 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	end := admission.End{
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
-		HasPrefixCache: run.ready.ReliesOnCache(),
+		HasPrefixCache: run.ready.ReliesOnCache(), ModelLatency: report.GetModelLatency(),
+	}
+	if end.HasPrefixCache {
+		end.HasCachedTokens = report.GetUsage()["cached_tokens"] > 0
+		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}
 	if isCausedByStep { // It is no evidence about the endpoint.
 		end.Outcome = pb.Outcome_OUTCOME_CANCELED
 	}
 	// The start of a prefetched call is known only to within the delay of a report.
 	end.HasTimedOut = end.Outcome == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= run.timeout-run.timeout/16
-	if end.HasTimedOut && run.agents[call.Agent].retry != nil {
-		end.StepFailureCount = run.agents[call.Agent].retry.billed.count
-	}
 	isRejected := end.Outcome == pb.Outcome_OUTCOME_REJECTED
 	if isRejected && report.GetHttpStatus() != statusConflict {
 		end.StepRetryAfter = report.GetRetryAfter().AsDuration()
 	}
 
-	previousDeadline := endpoint.GetLimits().TimerDeadline
+	if report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
+		run.bypass.isActive, run.bypass.startCount = false, 0
+	}
+
+	previousStartTime := endpoint.GetLimits().NextStartTime
 	needsHealthCheck := endpoint.ObserveEnd(now, &end, uint64(call.id), report.GetModelLatency())
-	run.dispatcher.scheduleControllerTimer(endpoint, previousDeadline)
-	if isRejected {
-		run.dispatcher.scheduleDecision(now, endpoint.GetLimits().NextStartTime)
+	if startTime := endpoint.GetLimits().NextStartTime; startTime != previousStartTime {
+		run.dispatcher.scheduleDecision(now, startTime)
 	}
 	if needsHealthCheck {
 		run.dispatcher.nextHealthCheckTime = now
@@ -112,7 +100,7 @@ func (run *Run) inheritLimits(now time.Duration, worker *worker) {
 		return
 	}
 	for _, route := range run.routes.List() {
-		isAdopted := route.ImportLimits(now, run.inheritedLimits[route.Hash], run.timeout)
+		isAdopted := route.ImportLimits(now, run.inheritedLimits[route.Hash])
 		if isAdopted {
 			run.dispatcher.scheduleDecision(now, route.GetLimits().NextStartTime)
 		}

@@ -280,25 +280,13 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 		slotCounts := rapid.SliceOfN(rapid.Int32Range(1, 8), 1, 3).Draw(property, "slots")
 		service := newService(t, model, slotCounts...)
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(property, "seed"), 0))
-		var resumeTimes [3]time.Duration
 		var faultShares [3]float64
-		var rejectionCounts [3]int
 		stepResumeTimes := map[world.AgentStep]time.Duration{}
 		service.observeReport = func(start Start, report *pb.CallReport) {
-			_, hasFailed := stepResumeTimes[start.AgentStep]
-			resumeTime, count := service.now+report.RetryAfter.AsDuration(), &rejectionCounts[start.URLIndex]
-			stepResumeTimes[start.AgentStep] = resumeTime
-			if report.Outcome == pb.Outcome_OUTCOME_SUCCEEDED {
-				*count = 0
-			} else if report.Outcome == pb.Outcome_OUTCOME_REJECTED && !hasFailed {
-				*count++
-				if *count >= routing.FailureThreshold {
-					resumeTimes[start.URLIndex] = max(resumeTimes[start.URLIndex], resumeTime)
-				}
-			}
+			stepResumeTimes[start.AgentStep] = service.now + report.RetryAfter.AsDuration()
 		}
 		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-			resumeTime := max(resumeTimes[start.URLIndex], stepResumeTimes[start.AgentStep])
+			resumeTime := stepResumeTimes[start.AgentStep]
 			if service.now < resumeTime {
 				property.Fatalf("a call started %v before the end of Retry-After", resumeTime-service.now)
 			}
@@ -333,7 +321,7 @@ func TestAdmissionHonorsPausesAndRecoversFromAnyFaults(t *testing.T) {
 	})
 }
 
-func TestAFailoverStartsNoBatchSearchOnAKnownEndpoint(t *testing.T) {
+func TestAFailoverKeepsTheWindowOfAnUnresponsiveEndpoint(t *testing.T) {
 	service := newService(t, nil, 500)
 	service.respond = timeOutCall
 	service.serveCalls(10 * defaultTimeout)
@@ -344,15 +332,21 @@ func TestAFailoverStartsNoBatchSearchOnAKnownEndpoint(t *testing.T) {
 	require.Less(t, service.maxOpenCount, admission.InitialWindow)
 }
 
-func TestAnUnresponsiveEndpointGetsAllSlotsAtMostOnce(t *testing.T) {
-	for kind, expectedCount := range map[pb.ModelKind]int{
-		pb.ModelKind_MODEL_KIND_HTTP: 500, pb.ModelKind_MODEL_KIND_OPENAI: admission.InitialWindow,
-	} {
-		service := newService(t, &pb.Model{Kind: kind}, 500)
-		service.respond = timeOutCall
-		service.serveCalls(2 * defaultTimeout)
-		require.Equal(t, expectedCount, service.maxOpenCount)
-		service.serveCalls(5 * defaultTimeout)
-		require.Equal(t, 2, service.maxOpenCount)
-	}
+func TestAnUnresponsiveEndpointGetsFewCalls(t *testing.T) {
+	service := newService(t, nil, 500)
+	service.respond = timeOutCall
+	service.serveCalls(2 * defaultTimeout)
+	require.Equal(t, admission.InitialWindow, service.maxOpenCount)
+	service.serveCalls(5 * defaultTimeout)
+	require.Equal(t, 2, service.maxOpenCount)
+}
+
+func TestAnEndpointThatRejectsEveryCallGetsOneForEachRetryAfter(t *testing.T) {
+	service := newService(t, nil, 500)
+	service.serveCalls(10 * time.Second)
+	service.respond = func(Start) (time.Duration, *pb.CallReport) { return rejectCall(10 * time.Second) }
+	service.serveCalls(5 * time.Second)
+	require.Less(t, service.counts[pb.Outcome_OUTCOME_REJECTED], 50)
+	service.serveCalls(time.Minute)
+	require.Equal(t, 6, service.counts[pb.Outcome_OUTCOME_REJECTED])
 }

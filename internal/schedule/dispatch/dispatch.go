@@ -117,11 +117,11 @@ type Statistics struct {
 // variants, count up from one of 2^63 origins, so two dispatchers that each issue n
 // of them share one with probability n / 2^62.
 func New(seed uint64) *Dispatcher {
-	return NewWithControllers(seed, func() admission.Controller { return admission.NewAdaptive() })
+	return NewWithControllers(seed, admission.NewAdaptive)
 }
 
 // NewWithControllers is New with another admission controller. It calls newController for each endpoint.
-func NewWithControllers(seed uint64, newController func() admission.Controller) *Dispatcher {
+func NewWithControllers(seed uint64, newController admission.Factory) *Dispatcher {
 	random := rand.New(rand.NewPCG(seed, 0))
 	return &Dispatcher{
 		workers: map[WorkerID]*worker{}, cluster: routing.NewCluster(newController),
@@ -153,6 +153,9 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	if !dispatcher.truncated {
 		dispatcher.reclaimSlots(now)
 		for _, run := range dispatcher.activeRuns {
+			if run.bypass.isActive {
+				run.startLowestSteps(now)
+			}
 			run.speculation.startCalls(now)
 		}
 	}
@@ -214,6 +217,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		step, target, measurement := run.ready.Take(now, isPrefetch)
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		started.measurement = measurement
+		run.bypass.admittedTime, run.bypass.isActive, run.bypass.startCount = now, false, 0
 	}
 	dispatcher.truncated = true
 }

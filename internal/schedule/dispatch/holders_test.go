@@ -27,6 +27,7 @@ func (cluster *cachingCluster) addMachines(count int, slotCount int32) {
 		cluster.AddWorker(cluster.now,
 			&pb.Announcement{WorkerId: uint64(id), Machine: strconv.Itoa(id), SlotCount: slotCount})
 	}
+	setWindows(cluster.run, 1e6)
 }
 
 func TestHolders_KeepAnAgentOnItsMachine(t *testing.T) {

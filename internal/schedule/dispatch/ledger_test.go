@@ -64,11 +64,11 @@ func TestAnnouncedCallReducesTheInheritedReservationOnlyIfItIsBilled(t *testing.
 
 func TestOvercountOfASteadyRunIsAQuarterOfItsSlots(t *testing.T) {
 	fixture := newFixture(t, 1000)
-	run := fixture.addIsolatedAgents(1000, nil)
+	// Responses in order of arrival look like a queue.
+	run := fixture.addIsolatedAgents(1000, &pb.Model{CallsPerEndpoint: 1000})
 	running := fixture.takeStarts(0)
 	for index := range 5000 {
 		fixture.saveSteps(running[0])
-		setWindows(run, 1e6) // responses in order of arrival look like a queue
 		running = append(running[1:], fixture.takeOneStart(time.Millisecond))
 		if index > 2000 {
 			require.LessOrEqual(t, fixture.getStoredCallCount()-run.ledger.CountCalls(), int64(250))

@@ -54,6 +54,7 @@ type Run struct {
 	ledgerWaiters   []ledgerWaiter
 	limiter         budget.RateLimiter
 
+	bypass      windowBypass
 	retries     retryTable
 	stallTrial  stallTrial
 	speculation speculation

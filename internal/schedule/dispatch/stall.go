@@ -137,6 +137,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 			typicalLatency := run.routes.GetTypicalLatency()
 			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
 			run.repeatStalledCalls(now, typicalLatency)
+			run.checkWindows(now, typicalLatency)
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}
 	}
@@ -145,6 +146,6 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 
 // needsHealthCheck reports whether nextHealthCheckTime is a deadline.
 func (run *Run) needsHealthCheck() bool {
-	return run.isRunning() && (len(run.routes.List()) > 1 && run.ready.Len() > 0 ||
+	return run.isRunning() && ((len(run.routes.List()) > 1 || run.callCounts.running > 0) && run.ready.Len() > 0 ||
 		run.callCounts.running > 0 && max(len(run.routes.List()), len(run.dispatcher.workers)) > 1)
 }

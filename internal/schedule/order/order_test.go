@@ -19,7 +19,7 @@ var testURLs = []string{
 
 // buildQueue returns an empty queue of agents at step 0, and its cluster, which has no worker.
 func buildQueue(agentCount int, urls []string) (*Queue, *routing.Cluster) {
-	cluster := routing.NewCluster(func() admission.Controller { return admission.NewAdaptive() })
+	cluster := routing.NewCluster(admission.NewAdaptive)
 	agents := make([]Agent, agentCount)
 	queue := NewQueue(Config{
 		AgentCount: agentCount, Routes: cluster.AddTable(), EstimateLastStep: func() world.Step { return 100 },

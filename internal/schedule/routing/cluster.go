@@ -8,6 +8,7 @@
 package routing
 
 import (
+	"cmp"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -23,7 +24,7 @@ type Cluster struct {
 	machines      map[string]*machine
 	endpoints     map[endpointKey]*Endpoint
 	tables        []*Table
-	newController func() admission.Controller
+	newController admission.Factory
 }
 
 // machine groups the workers that share a loopback interface.
@@ -34,7 +35,7 @@ type machine struct {
 }
 
 // NewCluster returns a cluster without workers. It calls newController for each endpoint.
-func NewCluster(newController func() admission.Controller) *Cluster {
+func NewCluster(newController admission.Factory) *Cluster {
 	return &Cluster{
 		machines: map[string]*machine{}, endpoints: map[endpointKey]*Endpoint{}, newController: newController,
 	}
@@ -48,6 +49,7 @@ func (cluster *Cluster) AddWorker(worker *Worker, machineName string) {
 		for _, table := range cluster.tables {
 			table.addRoutes(added)
 		}
+		cluster.applyFixedLimits()
 	}
 	worker.machine = cluster.machines[machineName]
 	worker.sharedPaths = [scopeCount]path{{worker: worker}, {worker: worker}}
@@ -114,6 +116,23 @@ func (cluster *Cluster) deleteUnusedEndpoints() {
 		if cluster.endpoints[key] == nil {
 			endpoint.rejoinSharedPool()
 		}
+	}
+	cluster.applyFixedLimits()
+}
+
+// applyFixedLimits gives each endpoint the lowest Model.CallsPerEndpoint of the tables that set one.
+func (cluster *Cluster) applyFixedLimits() {
+	limits := map[*Endpoint]int32{}
+	for _, table := range cluster.tables {
+		if limit := table.model.GetCallsPerEndpoint(); limit > 0 {
+			for _, route := range table.routes {
+				limits[route.Endpoint] = min(limit, cmp.Or(limits[route.Endpoint], limit))
+			}
+		}
+	}
+	for _, endpoint := range cluster.endpoints {
+		endpoint.controller.FixConcurrency(int(limits[endpoint]))
+		endpoint.limits = endpoint.controller.GetLimits()
 	}
 }
 

@@ -63,8 +63,8 @@ func (endpoint *Endpoint) ExportLimits(now time.Duration) *pb.EndpointLimits {
 }
 
 // ImportLimits is admission.Controller.Import.
-func (endpoint *Endpoint) ImportLimits(now time.Duration, state *pb.EndpointLimits, timeout time.Duration) bool {
-	isAdopted := endpoint.controller.Import(now, state, timeout)
+func (endpoint *Endpoint) ImportLimits(now time.Duration, state *pb.EndpointLimits) bool {
+	isAdopted := endpoint.controller.Import(now, state)
 	endpoint.limits = endpoint.controller.GetLimits()
 	return isAdopted
 }

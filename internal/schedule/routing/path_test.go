@@ -15,11 +15,12 @@ import (
 type unusedController struct{ admission.Controller }
 
 func (unusedController) AssumeCapacity(float64)      {}
+func (unusedController) FixConcurrency(int)          {}
 func (unusedController) GetLimits() admission.Limits { return admission.Limits{} }
 
 // buildCluster has one worker with two slots for each of machineNames.
 func buildCluster(urls []string, machineNames ...string) (cluster *Cluster, table *Table, workers []*Worker) {
-	cluster = NewCluster(func() admission.Controller { return unusedController{} })
+	cluster = NewCluster(func(admission.Controller) admission.Controller { return unusedController{} })
 	table = cluster.AddTable()
 	table.SetModel(&pb.Model{Urls: urls})
 	for _, name := range machineNames {

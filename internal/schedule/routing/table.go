@@ -44,6 +44,7 @@ func (table *Table) SetModel(model *pb.Model) {
 		model.GetOpenai().GetModel() != table.model.GetOpenai().GetModel()
 	table.model = model
 	if !hasNewEndpoints {
+		table.cluster.applyFixedLimits()
 		return
 	}
 	table.routes, table.dueProbes, table.hasHealthyRoute = nil, nil, false
@@ -69,9 +70,13 @@ func (table *Table) addRoutes(host *machine) {
 			key.machine, pool = host.name, &host.pool
 		}
 		if cluster.endpoints[key] == nil {
+			var peer admission.Controller
+			if len(table.routes) > 0 {
+				peer = table.routes[0].controller
+			}
 			cluster.endpoints[key] = &Endpoint{
 				endpointKey: key, Hash: world.ComputeDigest([]byte(key.machine + " " + key.url)),
-				shared: pool, pool: &pool.workerPool, controller: cluster.newController(),
+				shared: pool, pool: &pool.workerPool, controller: cluster.newController(peer),
 			}
 		}
 		// A user who limits the concurrency has stated what the service can take.
@@ -140,6 +145,19 @@ func (table *Table) TakeOpenRoute(now time.Duration, isPrefetch bool) Route {
 	selected, _ := table.FindOpenRoute(now, isPrefetch)
 	table.cursor++
 	return selected
+}
+
+// FindFullRoute returns the least loaded healthy route that only a measured limit on concurrent calls closes.
+func (table *Table) FindFullRoute(now time.Duration) (best Route, ok bool) {
+	for _, candidate := range table.routes {
+		limits := &candidate.limits
+		if float64(candidate.RunningCount) >= limits.MaxRunningCount && !limits.IsFixed &&
+			now >= limits.NextStartTime && candidate.IsHealthy() && candidate.pool.peek() != nil &&
+			(!ok || candidate.CallCount < best.CallCount) {
+			best, ok = candidate, true
+		}
+	}
+	return best, ok
 }
 
 // FindRouteFrom returns the least loaded usable route that worker can reach.

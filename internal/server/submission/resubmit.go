@@ -23,7 +23,7 @@ var (
 	operationalSettings = []string{
 		"model.urls", "model.timeout", "model.retry_timeout", "model.max_calls_per_second",
 		"model.max_concurrent_calls", "model.budget", "model.hedge_budget", "model.prediction_budget",
-		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call",
+		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call", "model.calls_per_endpoint",
 		"model.openai.prompt_cache_key",
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}

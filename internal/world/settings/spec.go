@@ -61,6 +61,7 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		CheckRange("model.kind", model.GetKind(), pb.ModelKind_MODEL_KIND_HTTP, pb.ModelKind_MODEL_KIND_STUB),
 		CheckRange("model.max_calls_per_second", model.GetMaxCallsPerSecond(), 0, 1e9),
 		CheckRange("model.max_concurrent_calls", model.GetMaxConcurrentCalls(), 0, math.MaxInt32),
+		CheckRange("model.calls_per_endpoint", model.GetCallsPerEndpoint(), 0, math.MaxInt32),
 		CheckRange("model.hedging.budget", model.GetHedgeBudget(), 0, maxExtraCallBudget),
 		CheckRange("model.prediction.budget", model.GetPredictionBudget(), 0, maxExtraCallBudget),
 		CheckRange("model.dispatch_order", model.GetDispatchOrder(),
