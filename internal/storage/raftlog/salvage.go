@@ -53,7 +53,7 @@ func (l *Log) salvage(cause error) error {
 		segment.damage, segment.maxIndex = cause, l.state.LastIndex
 	}
 	l.lastSerial++ // After this gap, load takes no entry from an earlier frame.
-	return l.Save(Write{State: l.state, History: l.history})
+	return datadir.WrapIOError("writing the Raft log", l.appendFrame(Write{State: l.state, History: l.history}))
 }
 
 // findFrames returns the intact frames anywhere in file, those of its earlier uses included.

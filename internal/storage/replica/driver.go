@@ -173,6 +173,7 @@ func (g *Group[M]) runTasks(ctx context.Context, tasks []consensus.Task) error {
 		var err error
 		switch task.Kind {
 		case consensus.InstallCheckpoint:
+			g.recordDamage(g.GetDamage())
 			err = g.machines.installFetched()
 		case consensus.DiscardCheckpoint:
 			err = g.machines.discardFetched()

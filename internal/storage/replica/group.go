@@ -45,6 +45,8 @@ type Group[M statemachine.StateMachine] struct {
 	// fetchBackoff belongs to fetchCheckpoint, of which the core requests one at a time.
 	fetchBackoff *routing.Backoff
 
+	// firstDamage is the first damage that was found since the last repair, or nil.
+	firstDamage atomic.Pointer[error]
 	// repairMutex is held while a state machine is being repaired.
 	repairMutex      sync.Mutex
 	repairFailureLog rate.Sometimes
@@ -103,6 +105,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 			"copied while in use, or restored over newer ones", appliedIndex, state.TruncatedIndex, state.LastIndex))
 		appliedIndex = state.TruncatedIndex
 	}
+	g.recordDamage(g.GetDamage())
 	contents := g.log.GetContents()
 	g.core, err = consensus.New(consensus.Config{
 		NodeID: g.host.config.NodeID,

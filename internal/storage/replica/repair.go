@@ -12,6 +12,7 @@ import (
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/storage/consensus"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 )
 
@@ -42,6 +43,13 @@ func (g *Group[M]) ReplaceStateMachine(cause error) {
 	g.machines.getCurrent().Halt(fmt.Errorf("%w: %w", statemachine.ErrInvalid, cause))
 }
 
+// recordDamage makes runRepairs report the corruption in err, if any, even if that is gone before its next poll.
+func (g *Group[M]) recordDamage(err error) {
+	if errors.Is(err, datadir.ErrCorrupt) {
+		g.firstDamage.CompareAndSwap(nil, &err)
+	}
+}
+
 // repairer removes the damage that any operation has found in one replica.
 type repairer[M statemachine.StateMachine] struct {
 	*Group[M]
@@ -55,9 +63,10 @@ type repairer[M statemachine.StateMachine] struct {
 
 func (g *Group[M]) runRepairs(ctx context.Context) error {
 	for ; ctx.Err() == nil; contexts.Sleep(ctx, damagePollInterval) {
-		if damage := g.GetDamage(); damage != nil {
+		g.recordDamage(g.GetDamage())
+		if damage := g.firstDamage.Load(); damage != nil {
 			r := repairer[M]{Group: g, foundAt: time.Now(), backoff: routing.NewBackoff(minRepairDelay, maxRepairDelay)}
-			r.repairReplica(ctx, damage)
+			r.repairReplica(ctx, *damage)
 		}
 	}
 	return nil
@@ -77,6 +86,7 @@ func (r *repairer[M]) repairReplica(ctx context.Context, damage error) {
 			return
 		}
 	}
+	r.firstDamage.Store(nil)
 	r.events.push(func(core *consensus.Core) { core.SetDamaged(false) })
 	r.host.repairedDamageCount.Add(1)
 	r.logger.Info("repaired the replica", "duration", time.Since(r.foundAt))

@@ -287,3 +287,19 @@ func TestRepair_OneFindingCausesAVerificationOfAllFiles(t *testing.T) {
 	c.waitForRepair(1)
 	require.NoError(t, verifyHost(c.hosts[1]))
 }
+
+func TestRepair_DamageThatTheNextWriteRemovesIsCounted(t *testing.T) {
+	t.Parallel()
+	c := startStoreCluster(t, consensus.Limits{})
+	group := c.hosts[1].GetGroup(0)
+	c.network.waitUntil("the log is empty", func() bool {
+		state := group.log.GetState()
+		group.callCore(func(core *consensus.Core) { core.TruncateLog(state.LastIndex) })
+		return state.TruncatedIndex == state.LastIndex
+	})
+	c.flipBit(1, logFiles, 50)
+	_, _, err := group.VerifyFiles("", 1)
+	require.ErrorIs(t, err, datadir.ErrCorrupt)
+	group.callCore(func(core *consensus.Core) { core.TruncateLog(0) })
+	c.waitForRepair(1)
+}

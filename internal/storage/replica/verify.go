@@ -16,6 +16,7 @@ const stateCursorPrefix = "state/"
 // maxBytes, or with datadir.ErrCorrupt after a damaged file, whose repair then starts by itself. A pass begins and
 // ends with an empty cursor, and a cursor stays valid after a restart.
 func (g *Group[M]) VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error) {
+	defer func() { g.recordDamage(err) }()
 	stateCursor, isInState := strings.CutPrefix(cursor, stateCursorPrefix)
 	if !isInState {
 		next, readBytes, err = g.log.VerifySegment(cursor)
