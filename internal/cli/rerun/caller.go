@@ -2,6 +2,7 @@
 package rerun
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -27,7 +28,7 @@ type Caller struct {
 	uid   world.RunUID
 	pacer *pacer
 	meter *meter
-	// hasFreeResponses is true if a valid response without usage costs nothing. It is false for kind openai.
+	// hasFreeResponses is true if a valid response without usage may cost nothing. It is false for kind openai.
 	hasFreeResponses bool
 	// urlIndexes has the URL of each agent index modulo its length. A failure moves those agents to the next URL.
 	urlIndexes []atomic.Int32
@@ -95,12 +96,15 @@ func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (mo
 		return model.Result{}, err
 	}
 	result, err := rerun.caller.Call(ctx, attempt)
-	spent := cost{usage: result.Usage, isMeasured: rerun.hasFreeResponses}
+	spent := cost{
+		usage: result.Usage, latency: result.Latency, mayBeFree: rerun.hasFreeResponses,
+		hasContent: result.Output != nil || !bytes.Equal(result.Public, attempt.Request.Agent.Public) ||
+			!bytes.Equal(result.Private, attempt.Request.Agent.Private),
+	}
 	if failure, ok := errors.AsType[*model.Error](err); ok {
 		spent = cost{usage: failure.Usage, isUnbilled: !failure.MayBeBilled()}
 	}
 	rerun.pacer.addUsage(spent.usage)
-	spent.isMeasured = spent.isMeasured || len(spent.usage) > 0
 	rerun.meter.endCall(spent)
 	return result, err
 }

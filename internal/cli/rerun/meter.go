@@ -2,27 +2,62 @@ package rerun
 
 import (
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
-// meter keeps concurrent calls within a reservation. A call of unknown cost, in flight or failed, is charged the
-// higher of the run's mean cost and the rerun's.
+// meter keeps concurrent calls within a reservation. A call of unknown cost, in flight, failed or without usage, is
+// charged the higher of the run's mean cost and the rerun's.
 type meter struct {
 	reservation *pb.Reservation
 
 	mutex sync.Mutex
 	// callEnded is signaled whenever runningCount falls.
 	callEnded *sync.Cond
-	// billedCount includes the running calls. totals holds what measuredCount of the calls reported.
-	billedCount, runningCount, measuredCount int64
-	totals                                   map[string]float64
+	// billedCount includes the running calls.
+	billedCount, runningCount int64
+	// totals has an element for each allowance.
+	totals map[string]*usageTotal
+}
+
+// usageTotal sums the known costs for one name.
+type usageTotal struct {
+	sample pb.CostSample
+	// measuredCount includes the free responses.
+	measuredCount int64
+	// earlyLatencies belong to the responses without the name that came before any paid one could classify them.
+	earlyLatencies []time.Duration
+}
+
+func (total *usageTotal) addCall(name string, cost cost) {
+	sample := &total.sample
+	index := slices.IndexFunc(cost.usage, func(usage world.Usage) bool { return usage.Name == name })
+	switch {
+	case index >= 0 && cost.usage[index].Amount > 0:
+		sample.AddPaidResponse(cost.usage[index].Amount, cost.latency)
+		total.measuredCount++
+		for _, latency := range total.earlyLatencies {
+			if !sample.MayBePaid(true, latency) {
+				total.measuredCount++
+			}
+		}
+		total.earlyLatencies = nil
+	case index >= 0, cost.mayBeFree && !sample.MayBePaid(cost.hasContent, cost.latency):
+		total.measuredCount++
+	case cost.mayBeFree && sample.ResponseCount == 0:
+		total.earlyLatencies = append(total.earlyLatencies, cost.latency)
+	}
 }
 
 func newMeter(reservation *pb.Reservation) *meter {
-	meter := &meter{reservation: reservation, totals: map[string]float64{}}
+	meter := &meter{reservation: reservation, totals: map[string]*usageTotal{}}
+	for name := range reservation.GetAllowances() {
+		meter.totals[name] = &usageTotal{}
+	}
 	meter.callEnded = sync.NewCond(&meter.mutex)
 	return meter
 }
@@ -48,7 +83,7 @@ func (meter *meter) findExhausted() string {
 		total, meanCost := meter.estimateSpending(name)
 		// Until any cost is known, calls start one at a time.
 		if total >= allowance || total+meanCost > allowance*(1+roundingMargin) ||
-			meanCost == 0 && meter.measuredCount == 0 && meter.runningCount > 0 {
+			meanCost == 0 && meter.totals[name].measuredCount == 0 && meter.runningCount > 0 {
 			return name
 		}
 	}
@@ -62,14 +97,18 @@ func (meter *meter) estimateSpending(name string) (total, meanCost float64) {
 	if name == pb.CallsUsage {
 		return float64(meter.billedCount), 1
 	}
-	meanCost = max(meter.reservation.GetMeanCosts()[name], meter.totals[name]/float64(max(meter.measuredCount, 1)))
-	return meter.totals[name] + meanCost*float64(meter.billedCount-meter.measuredCount), meanCost
+	total, measuredCount := meter.totals[name].sample.Total, meter.totals[name].measuredCount
+	meanCost = max(meter.reservation.GetMeanCosts()[name], total/float64(max(measuredCount, 1)))
+	return total + meanCost*float64(meter.billedCount-measuredCount), meanCost
 }
 
 // cost describes a call that has ended.
 type cost struct {
-	isUnbilled, isMeasured bool
-	usage                  []world.Usage
+	isUnbilled bool
+	usage      []world.Usage
+	latency    time.Duration
+	// mayBeFree marks a valid response of a kind other than openai. hasContent marks an output or a changed value.
+	mayBeFree, hasContent bool
 }
 
 func (meter *meter) endCall(cost cost) {
@@ -78,10 +117,9 @@ func (meter *meter) endCall(cost cost) {
 	meter.runningCount--
 	if cost.isUnbilled {
 		meter.billedCount--
-	} else if cost.isMeasured {
-		meter.measuredCount++
-		for _, usage := range cost.usage {
-			meter.totals[usage.Name] += usage.Amount
+	} else {
+		for name, total := range meter.totals {
+			total.addCall(name, cost)
 		}
 	}
 	meter.callEnded.Broadcast()

@@ -34,7 +34,7 @@ func TestASampleHasItsSizeAndIsUniform(t *testing.T) {
 
 func TestTheMeterAdmitsOnlyTheCallsThatItsAllowanceCovers(t *testing.T) {
 	costTokens := func(amount float64) cost {
-		return cost{isMeasured: true, usage: []world.Usage{{Name: "tokens", Amount: amount}}}
+		return cost{usage: []world.Usage{{Name: "tokens", Amount: amount}}}
 	}
 	for description, testCase := range map[string]struct {
 		name          string
@@ -71,4 +71,18 @@ func TestTheMeterAdmitsOnlyTheCallsThatItsAllowanceCovers(t *testing.T) {
 			require.InDelta(t, 95, meter.getSpending()[testCase.name], 5, description)
 		})
 	}
+}
+
+func TestTheMeterChargesOnlyTheSlowResponsesWithoutUsage(t *testing.T) {
+	meter := newMeter(&pb.Reservation{
+		Allowances: map[string]float64{"tokens": 100}, MeanCosts: map[string]float64{"tokens": 10},
+	})
+	fast := cost{mayBeFree: true, hasContent: true, latency: time.Millisecond}
+	slow := cost{mayBeFree: true, hasContent: true, latency: time.Second}
+	paid := cost{usage: []world.Usage{{Name: "tokens", Amount: 10}}, latency: time.Second}
+	for _, ended := range []cost{fast, slow, paid, fast, slow} {
+		require.NoError(t, meter.startCall())
+		meter.endCall(ended)
+	}
+	require.Equal(t, map[string]float64{"tokens": 30}, meter.getSpending())
 }

@@ -52,19 +52,7 @@ func (ledger *Ledger) ObserveReport(
 	return usage
 }
 
-const (
-	// A response is free if it takes less than freeLatencyShare of the latency of the paid ones.
-	freeLatencyShare = 0.25
-	// paidLatencyWindow is the number of responses that their average covers.
-	paidLatencyWindow = 64
-)
-
 // sampleCosts adds a response to the sample of each budget.
-//
-// A response without the budget's name is a free step, or comes from a service that has stopped
-// reporting. No count tells these apart, since a whole town may sleep for a thousand steps. But
-// a language model takes time and produces content, so a response that lacks either is free. The
-// others are of unknown cost.
 func (ledger *Ledger) sampleCosts(report *pb.CallReport, latency time.Duration, isCompletion bool) {
 	for name, sample := range ledger.totals.CostSamples {
 		switch amount, isReported := report.GetUsage()[name]; {
@@ -72,13 +60,9 @@ func (ledger *Ledger) sampleCosts(report *pb.CallReport, latency time.Duration, 
 			if ledger.wereUnreportedResponsesFree(name, sample) {
 				sample.UnreportedCount = 0
 			}
-			sample.Total += amount
-			sample.ResponseCount++
-			sample.HighestCost = max(sample.HighestCost, amount)
-			weight := 1 / float64(min(sample.ResponseCount, paidLatencyWindow))
-			sample.PaidLatencySeconds += weight * (latency.Seconds() - sample.PaidLatencySeconds)
+			sample.AddPaidResponse(amount, latency)
 		case isReported:
-		case isCompletion, report.GetHasContent() && latency.Seconds() >= freeLatencyShare*sample.PaidLatencySeconds:
+		case isCompletion, sample.MayBePaid(report.GetHasContent(), latency):
 			sample.UnreportedCount++
 		}
 	}
