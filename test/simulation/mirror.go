@@ -78,7 +78,7 @@ func (r *replica) followRoster() {
 			continue
 		}
 		if minStep, ok := r.readMinStep(world.RunUID(run.Uid)); ok {
-			config := coordinator.NewStandbyConfig(roster, run, r.shardCount, minStep)
+			config := coordinator.NewStandbyConfig(roster, run, r.shardCount, minStep, r.pathPolicy)
 			config.Execution = drawExecution(r.random.Uint64())
 			r.standbys = append(r.standbys, r.startFeeder(world.RunUID(run.Uid), config, r.drawStandbySource))
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"outstep/internal/schedule/coordinator"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
@@ -46,6 +47,7 @@ type Simulation struct {
 	towns   []*town
 	history history
 
+	pathPolicy    coordinator.PathPolicy
 	privateCaches map[privateCacheKey]delta.Version
 	// referenceRate is the probability that a worker must fetch a value of an input.
 	referenceRate float64
@@ -71,18 +73,20 @@ type Result struct {
 // Run simulates one seed. It returns the first violation of a promise as an
 // error, and writes the events to log unless that is nil.
 func Run(seed uint64, log io.Writer) (Result, error) {
-	return runScript(seed, log, func(s *Simulation) {
-		switch {
-		case s.hasDiskFaults:
-			s.injectDiskFaults()
-		case s.hasMembershipChanges:
-			s.injectMembershipFaults()
-		case s.hasRegions:
-			s.injectRegionFaults()
-		default:
-			s.injectFaults(faultDuration, faults, s.interruptElection)
-		}
-	})
+	return runScript(seed, log, (*Simulation).injectSeedFaults)
+}
+
+func (s *Simulation) injectSeedFaults() {
+	switch {
+	case s.hasDiskFaults:
+		s.injectDiskFaults()
+	case s.hasMembershipChanges:
+		s.injectMembershipFaults()
+	case s.hasRegions:
+		s.injectRegionFaults()
+	default:
+		s.injectFaults(faultDuration, faults, s.interruptElection)
+	}
 }
 
 // runScript starts a cluster, runs script, ends all faults and requires the run to complete.

@@ -36,6 +36,7 @@ type Config struct {
 	StandbyStepCount int64
 	// The zero value selects defaultRegionPolicy.
 	RegionPolicy RegionPolicy
+	PathPolicy   PathPolicy
 	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
 	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
@@ -63,6 +64,7 @@ type Core struct {
 	advancedRuns     []*activeRun
 	reusingRuns      []*activeRun
 	valueBudgets     valueBudgets
+	pathPolicy       PathPolicy
 	standbyStepCount int64
 
 	// largeRuns may have regions, on regionNodes.
@@ -83,10 +85,11 @@ func New(config Config) *Core {
 		shardCount: config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
 		runs:         map[world.RunUID]*activeRun{},
-		valueBudgets: totalValueBudgets, standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
-		requestState: requestState{operations: map[OperationID]*operation{}},
-		rosterState:  newRosterState(config.Roster),
-		sessionState: newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
+		valueBudgets: newValueBudgets(config.PathPolicy), pathPolicy: config.PathPolicy,
+		standbyStepCount: cmp.Or(config.StandbyStepCount, defaultStandbyStepCount),
+		requestState:     requestState{operations: map[OperationID]*operation{}},
+		rosterState:      newRosterState(config.Roster),
+		sessionState:     newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
 	var completedUIDs []world.RunUID
 	for _, uid := range core.catalog.ListUIDs() {

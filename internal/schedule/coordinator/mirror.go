@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,7 +21,8 @@ type MirrorConfig struct {
 	Generation uint64
 	Execution  scoreboard.Execution
 	// budgets is the mirror's allowance for values.
-	budgets valueBudgets
+	budgets    valueBudgets
+	pathPolicy PathPolicy
 }
 
 // Mirror builds a run's scoreboard from one unbroken Follow stream for each shard. Its cost grows with the number of
@@ -48,9 +50,11 @@ func NewMirror(config MirrorConfig) *Mirror {
 	// Whether an agent at MinStep wakes depends on its neighbors one step earlier.
 	firstStep := max(config.MinStep-1, world.Step(config.Spec.GetFirstStep()))
 	agentCount := int(config.Spec.GetAgentCount())
+	values := newValueTable(new(config.budgets), agentCount, firstStep, world.Step(config.Spec.GetSteps()))
+	values.pathMargin = 2*world.Step(config.Spec.GetMaxSkew()) + 1
+	values.prefixMoveCount = values.pathMargin + cmp.Or(config.pathPolicy, defaultPathPolicy).StepsPerLoad
 	return &Mirror{
-		values: newValueTable(new(config.budgets), agentCount, firstStep, world.Step(config.Spec.GetSteps())),
-		config: config, shards: make([]shardView, config.ShardCount), missingCount: agentCount,
+		values: values, config: config, shards: make([]shardView, config.ShardCount), missingCount: agentCount,
 		initialUpdates: make([]boardUpdate, agentCount),
 	}
 }

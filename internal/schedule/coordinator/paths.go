@@ -14,12 +14,16 @@ import (
 // Invariant: no step above pathHorizon is derived. One Decide derives steps up to MaxSkew above the lowest saved clock,
 // which can then rise by as much, and one more Decide follows the restart's cause. The margin covers both.
 
-const (
-	pathByteBudget = 2 << 30
-	pathMargin     = 2*world.MaxSkew + 1
-	// prefixMoveCount allows about 500 steps between two loads, for at most 6.4 KB an agent.
-	prefixMoveCount = pathMargin + 512
-)
+// PathPolicy bounds the memory for idle paths. The zero value selects defaultPathPolicy.
+type PathPolicy struct {
+	// ByteBudget is for the whole paths of all runs.
+	ByteBudget int64
+	// StepsPerLoad is the length of a prefix without the margin. It must be at least 2.
+	StepsPerLoad world.Step
+}
+
+// A prefix takes at most 6.4 KB.
+var defaultPathPolicy = PathPolicy{ByteBudget: 2 << 30, StepsPerLoad: 512}
 
 // admitPath charges the budget for the path that saved declares, in place of the agent's previous one,
 // and returns the charge. The cursor and the scoreboard share the moves that it leaves in saved.
@@ -27,9 +31,9 @@ func (table *valueTable) admitPath(saved *SavedStep) int32 {
 	table.budgets.path += byteBudget(table.cursors[saved.Agent].pathBytes)
 	truncatePath(&saved.Idle.Path, table.lastStep-saved.Step)
 	if len(saved.Idle.Path) > int(table.budgets.path) {
-		isTruncated := truncatePath(&saved.Idle.Path, prefixMoveCount)
+		isTruncated := truncatePath(&saved.Idle.Path, table.prefixMoveCount)
 		if isTruncated {
-			table.pathHorizon = min(table.pathHorizon, saved.Step+prefixMoveCount)
+			table.pathHorizon = min(table.pathHorizon, saved.Step+table.prefixMoveCount)
 		}
 	}
 	table.budgets.path -= byteBudget(len(saved.Idle.Path))
@@ -51,7 +55,7 @@ func truncatePath(path *world.Path, moveCount world.Step) bool {
 
 // checkPathHorizon returns an error once the table must be replaced by that of a new load.
 func (table *valueTable) checkPathHorizon(lowestClock world.Step) error {
-	if lowestClock+pathMargin <= table.pathHorizon {
+	if lowestClock+table.pathMargin <= table.pathHorizon {
 		return nil
 	}
 	return fmt.Errorf("the idle paths after step %d exceeded their memory budget, and must be read again",

@@ -9,13 +9,17 @@ import (
 	"outstep/internal/world"
 )
 
-const walkStepCount = 1000
+const (
+	walkStepCount   = 1000
+	pathMargin      = 2*world.MaxSkew + 1
+	prefixMoveCount = pathMargin + 512
+)
 
 // newWalkFixture returns a run whose agents move by (1, 0) in every step, and a Mirror with this budget for paths.
 func newWalkFixture(t *testing.T, pathBudget byteBudget) *fixture {
 	f := newFixture(t)
 	spec := f.entry.Spec
-	spec.Steps, spec.Width, spec.MaxSpeed = walkStepCount, 2*walkStepCount, 1
+	spec.Steps, spec.Width, spec.MaxSpeed, spec.MaxSkew = walkStepCount, 2*walkStepCount, 1, world.MaxSkew
 	for index := range f.shards {
 		path := bytes.Repeat([]byte{2, 0}, walkStepCount)
 		f.shards[index].idle = world.IdlePeriod{LastStep: walkStepCount, NeverWakes: true, Path: path}
@@ -30,14 +34,14 @@ func TestCoreEndsBeforeItDerivesAStepBeyondAPathsPrefix(t *testing.T) {
 		f := newWalkFixture(t, budget)
 		f.startCore()
 		run := f.core.runs[runUID]
-		heldBytes := pathByteBudget - f.core.valueBudgets.path
+		heldBytes := byteBudget(defaultPathPolicy.ByteBudget) - f.core.valueBudgets.path
 		for f.sent.Err == nil && f.entry.State == running {
 			require.EqualValues(t, run.schedule.GetClock(1), run.schedule.GetState(1).Position.X)
 			f.handleEvents(f.readFeed(0), f.readFeed(1))
 		}
 		if budget == 2*pathBytes {
 			require.Equal(t, completed, f.entry.State)
-			require.Equal(t, totalValueBudgets, f.core.valueBudgets)
+			require.Equal(t, newValueBudgets(PathPolicy{}), f.core.valueBudgets)
 			continue
 		}
 		require.EqualValues(t, pathBytes+2*prefixMoveCount, heldBytes)

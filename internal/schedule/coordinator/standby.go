@@ -26,10 +26,12 @@ const defaultStandbyStepCount = 200_000
 const maxStandbyLagStepCount = 4_000_000
 
 // NewStandbyConfig returns the configuration of a standby for run, which is one of roster.StandbyRuns.
-func NewStandbyConfig(roster *pb.Roster, run *pb.Run, shardCount int, minStep world.Step) MirrorConfig {
+func NewStandbyConfig(
+	roster *pb.Roster, run *pb.Run, shardCount int, minStep world.Step, pathPolicy PathPolicy,
+) MirrorConfig {
 	return MirrorConfig{
 		Spec: run.GetSpec(), ShardCount: shardCount, MinStep: minStep,
-		budgets: totalValueBudgets.divide(len(roster.GetStandbyRuns())),
+		budgets: newValueBudgets(pathPolicy).divide(len(roster.GetStandbyRuns())), pathPolicy: pathPolicy,
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (f *fixture) startStandby() *Mirror {
 	f.standbyStepCount = 1
 	f.startCore()
-	standby := NewMirror(NewStandbyConfig(f.roster, f.roster.StandbyRuns[0], len(f.shards), 0))
+	standby := NewMirror(NewStandbyConfig(f.roster, f.roster.StandbyRuns[0], len(f.shards), 0, PathPolicy{}))
 	for shard := range f.shards {
 		message := f.readFeed(shard).(StepsReceived)
 		require.NoError(f, standby.ApplySteps(shard, message.Steps, message.Progress))

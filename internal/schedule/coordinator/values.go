@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
 
 	"outstep/internal/world"
@@ -26,7 +27,9 @@ func (budget *byteBudget) admit(value *world.Value) {
 
 type valueBudgets struct{ public, private, path byteBudget }
 
-var totalValueBudgets = valueBudgets{publicByteBudget, privateByteBudget, pathByteBudget}
+func newValueBudgets(paths PathPolicy) valueBudgets {
+	return valueBudgets{publicByteBudget, privateByteBudget, byteBudget(cmp.Or(paths, defaultPathPolicy).ByteBudget)}
+}
 
 func (budgets valueBudgets) divide(count int) valueBudgets {
 	divisor := byteBudget(count)
@@ -42,9 +45,10 @@ type valueTable struct {
 	// lastStep is the run's. No retained path has a move past it.
 	firstStep, lastStep world.Step
 	// pathHorizon is the last step up to which every path is complete. It never rises.
-	pathHorizon world.Step
-	agents      []agentValues
-	publics     publicTable
+	pathHorizon                 world.Step
+	pathMargin, prefixMoveCount world.Step
+	agents                      []agentValues
+	publics                     publicTable
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.
 	cursors []spanCursor
 	// replacedBytes[s] is the size of the public values that were replaced at step

@@ -81,7 +81,8 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 	driver.core = coordinator.New(coordinator.Config{
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
-		Execution: execution, GetNeighborBuffer: getNeighborBuffer,
+		PathPolicy: service.tuning.PathPolicy,
+		Execution:  execution, GetNeighborBuffer: getNeighborBuffer,
 	})
 	return driver, nil
 }

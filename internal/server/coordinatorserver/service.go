@@ -46,13 +46,14 @@ type Service struct {
 type Tuning struct {
 	StandbyStepCount int64
 	RegionPolicy     coordinator.RegionPolicy
+	PathPolicy       coordinator.PathPolicy
 }
 
 // New returns a service that refuses requests until Run gains leadership. group is shard 0.
 func New(group *replica.Handle[*store.Store], cluster *query.Cluster, tuning Tuning) *Service {
 	return &Service{
 		group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{}),
-		standbys: &standbySet{group: group, cluster: cluster}, tuning: tuning,
+		standbys: &standbySet{group: group, cluster: cluster, pathPolicy: tuning.PathPolicy}, tuning: tuning,
 		presence: newPresenceTable(),
 	}
 }

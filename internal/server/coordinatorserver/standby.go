@@ -20,8 +20,9 @@ const rosterPollInterval = time.Second
 
 // standbySet keeps a Mirror of each of the roster's standby runs, while this server follows in shard 0.
 type standbySet struct {
-	group   *replica.Handle[*store.Store]
-	cluster *query.Cluster
+	group      *replica.Handle[*store.Store]
+	cluster    *query.Cluster
+	pathPolicy coordinator.PathPolicy
 	// feeders maps a world.RunUID to a *mirrorFeeder.
 	feeders sync.Map
 }
@@ -67,7 +68,8 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 		if _, isLeader, _ := set.group.GetLeadership(); err == nil && !isLeader {
 			slog.Info("standby started", "run_uid", uid)
 			shardCount := len(set.cluster.GetRouting().GetShards())
-			config := coordinator.NewStandbyConfig(roster, run, shardCount, world.Step(progress.GetMinStep()))
+			minStep := world.Step(progress.GetMinStep())
+			config := coordinator.NewStandbyConfig(roster, run, shardCount, minStep, set.pathPolicy)
 			config.Execution = execution
 			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica))
 		}
