@@ -21,15 +21,16 @@ all workers for all runs. One `Retry-After` stopped the whole endpoint. Eight sl
 A failure belongs to a step, a path (one worker and one endpoint) or an endpoint. `dispatch/attribution.go` has the table.
 
 **Steps.** Only first attempts are independent evidence about an endpoint. From its third failure, a step is the cause if first attempts
-have succeeded since it began. Such a failure reaches neither the path nor the admission controller. Two simpler rules fail on paper:
+that began no earlier have succeeded. Such a failure reaches neither the path nor the admission controller. Two simpler rules fail on paper:
 
 - "Another call has succeeded since." When an outage begins, rejections are immediate, and the calls in flight succeed after them. So calls
   are compared in the order of their starts.
 - Counting successful retries as evidence. Under a rate limit one retry succeeds, and the rejections of all the others would be hidden.
 
 A step that alone is rejected pauses its run after `model.retry_timeout`, counted from the run's last success, and at least 70 s.
-If its first attempt was the run's only call, as after a failover, there is no evidence, and it is retried without limit. The opposite
-error remains possible: a long outage that begins with the last one or two calls that a run can make is attributed to those steps.
+If its first attempt was the run's only call, as after a failover, there is no evidence, and it is retried without limit. At first,
+any success that arrived later counted, so an outage that began with the last two calls of a step paused the run. That now requires an
+outage that begins between calls that were started together.
 
 **Paths.** A pool of workers for each endpoint would make each freed slot cost one operation for each endpoint. So the endpoints share
 a pool, and one gets its own only while it has a failing path. A worker that fails at two endpoints of a run in a row is treated as
@@ -45,11 +46,18 @@ Attribution alone does not protect a run from a neighbor that hangs, because fai
 timeout. A lower priority would not suffice either: a connected town frees all slots at the end of each step. So a run without a working
 endpoint gets 1/64 of the slots, or those that no other run can use. A run that joins a busy cluster pays one latency for this.
 
+This does not cover the first `model.timeout` of a hang that begins in mid-run. By the time that the hang is evident, its calls hold the
+slots that a connected neighbor freed at the end of a step. On 40 slots, such a neighbor made 58 calls in 50 s instead of 310, or 88 instead
+of 855; one with isolated agents lost nothing. Two remedies were rejected without being built. Never lending those slots would cost a healthy
+run a calculated 11 to 13% in these cases, permanently. Canceling the calls would pay twice whenever a model merely becomes slower.
+
 ## Slow agents or a hung worker
 
-Rotation puts every fourth agent on the same worker of four, and a full worker cannot be probed. In the first step, the two cases are
-identical. So a call is evidence of a stall only if its agent has succeeded before, or after 60 s. A worker that hangs from the start
-now costs 60 s once, instead of 8. Later stalls are confirmed by repeating one call: the others follow only if it overtakes them.
+Rotation put every fourth agent on the same worker of four, and a full worker cannot be probed. In the first step, the two cases were
+identical. So a call became evidence of a stall only if its agent had succeeded before, or after 60 s. A worker that hung from the start,
+or from a failover, then cost 60 s instead of 8. No rule separates identical observations, so the placement had to change: the first calls
+shift the rotation at irregular rounds. A worker that has never answered is evidence again after 8 s, and with 2 to 20 workers no call is
+repeated if every Nth agent is slow. Each stall is confirmed by repeating one call: the others follow only if it overtakes them.
 
 Wrong guess: that endpoints could use the same rule. With one of four hung from the start, throughput fell to 88% of the ideal, below
 the test's 90%. An endpoint gets probes with other agents, so those count as evidence.

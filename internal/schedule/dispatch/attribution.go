@@ -31,7 +31,7 @@ func (run *Run) attributeOutcome(now time.Duration, call *call, report *pb.CallR
 	switch outcome := report.GetOutcome(); outcome {
 	case pb.Outcome_OUTCOME_SUCCEEDED:
 		if retry == nil {
-			attempts.AddSuccess(now, uint64(call.id))
+			attempts.AddSuccess(now, call.startTime, uint64(call.id))
 		}
 		run.observeSuccess(now, call)
 	case pb.Outcome_OUTCOME_UNREACHABLE, pb.Outcome_OUTCOME_REJECTED, pb.Outcome_OUTCOME_FAILED:

@@ -113,6 +113,9 @@ func (run *Run) startCall(
 	}
 	dispatcher.setCallState(started, callRunning)
 	dispatcher.offerWorker(worker)
+	if !run.hasSucceeded[step.Agent] {
+		shiftRotation(target)
+	}
 	run.recordStart(now, started)
 
 	start := Start{Assignment: started.getAssignment(), Run: run.uid, AgentStep: step, URLIndex: target.URLIndex}

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -23,6 +24,16 @@ const (
 	// An endpoint may be this many times slower than the typical one, even before its first response.
 	maxSlowLatencyRatio = 6
 )
+
+// shiftRotation must be called after an agent's first call has started. Strict rotation would give each of N workers
+// every Nth agent, and agent files often repeat roles at such an interval. So one worker is skipped after some rounds.
+// The parity of the round's bits selects them, since that sequence has no period.
+func shiftRotation(started routing.Placement) {
+	round, next := started.Worker.BusySlotCount, started.PeekWorker(false)
+	if next != nil && next.BusySlotCount == round && bits.OnesCount(uint(round))%2 == 1 {
+		started.SkipWorker(next)
+	}
+}
 
 // stallTrial is the latest step that was repeated to test whether a stall is real.
 type stallTrial struct {
@@ -71,14 +82,16 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 		endpoint, worker := call.endpoint, call.worker
 		mayBeQueued := !endpoint.HasAnsweredFrom(uint64(call.id)) || endpoint.GetLimits().HasQueue
 		// Until an agent has succeeded, longestLatency does not cover it, and it may just be slower than the others.
-		// Rotation can put all such agents on one endpoint or worker, but does not select the agents of later probes.
+		// Rotation can put all such agents on one endpoint, but does not select the agents of later probes.
 		isUnexplained := run.hasSucceeded[call.Agent] || now-call.startTime > defaultTimeout
 		isProbe := call.startTime > endpoint.ResponseGap.StartTime+minAge
 		isEndpointStalled := endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) &&
 			(endpoint.ResponseGap.IsStalled || (isUnexplained || isProbe) && 2*endpointCount <= routeCount) &&
 			run.routes.HasHealthyRoute()
+		// Because of shiftRotation, a worker's first agents are all slow only by chance.
+		hasNeverSucceeded := worker.lastSuccess.endpoint == nil
 		isWorkerStalled := worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold) &&
-			(worker.ResponseGap.IsStalled || isUnexplained && areWorkersFew && !mayBeQueued)
+			(worker.ResponseGap.IsStalled || (isUnexplained || hasNeverSucceeded) && areWorkersFew && !mayBeQueued)
 		gap := &worker.ResponseGap
 		if isEndpointStalled {
 			gap = &endpoint.ResponseGap

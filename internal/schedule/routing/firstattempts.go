@@ -11,16 +11,17 @@ import (
 // It compares calls by id, which is the order of their starts. Reports arrive in another order: when
 // an outage begins, the calls in flight still succeed after the first rejections.
 type FirstAttempts struct {
-	newestSuccessID uint64
-	lastSuccessTime time.Duration
+	newestSuccessID                         uint64
+	newestSuccessStartTime, lastSuccessTime time.Duration
 	// newestFailureIDs is in ascending order.
 	newestFailureIDs       [FailureThreshold]uint64
 	newestFailureStartTime time.Duration
 }
 
 // AddSuccess records a call that has succeeded now.
-func (attempts *FirstAttempts) AddSuccess(now time.Duration, callID uint64) {
+func (attempts *FirstAttempts) AddSuccess(now, startTime time.Duration, callID uint64) {
 	attempts.newestSuccessID, attempts.lastSuccessTime = max(attempts.newestSuccessID, callID), now
+	attempts.newestSuccessStartTime = max(attempts.newestSuccessStartTime, startTime)
 }
 
 // AddFailure records a call that has failed or was rejected.
@@ -30,10 +31,10 @@ func (attempts *FirstAttempts) AddFailure(startTime time.Duration, callID uint64
 	slices.Sort(attempts.newestFailureIDs[:])
 }
 
-// HaveSucceededSince reports whether the endpoint has served a new step after startTime, and nothing
+// HaveSucceededSince reports whether the endpoint has served a new step that began at or after startTime, and nothing
 // suggests that it has stopped: no failed call began after the latest success, and fewer than
 // FailureThreshold began after the newest call that succeeded.
 func (attempts *FirstAttempts) HaveSucceededSince(startTime time.Duration) bool {
-	return attempts.lastSuccessTime > max(startTime, attempts.newestFailureStartTime) &&
+	return attempts.newestSuccessStartTime >= startTime && attempts.lastSuccessTime > attempts.newestFailureStartTime &&
 		attempts.newestSuccessID > attempts.newestFailureIDs[0]
 }
