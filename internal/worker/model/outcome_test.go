@@ -89,6 +89,16 @@ func TestCall_InsufficientQuotaMayBeALimitPerMinuteOnlyWithStatus429(t *testing.
 	_ = requireFailure(t, newTestCaller(t, spec, nil), pb.Outcome_OUTCOME_FATAL)
 }
 
+func TestCall_InsufficientQuotaIsRecognizedInEveryEnvelope(t *testing.T) {
+	for _, body := range []string{
+		`{"error":{"code":"insufficient_quota"}}`, `{"detail":{"error":{"code":"insufficient_quota"}}}`,
+		`{"error":"Error code: 429 - {'code': 'insufficient_quota'}"}`,
+	} {
+		caller := newTestCaller(t, newTestSpec(startFixedService(t, http.StatusTooManyRequests, body)), nil)
+		require.True(t, requireFailure(t, caller, pb.Outcome_OUTCOME_REJECTED).MayBeQuotaExhausted, body)
+	}
+}
+
 func TestCall_ARequestAboveTheWholeTokenLimitIsInvalid(t *testing.T) {
 	for message, expected := range map[string]pb.Outcome{
 		"Request too large on tokens per min (TPM): Limit 3000, Requested 4000": pb.Outcome_OUTCOME_INVALID,
