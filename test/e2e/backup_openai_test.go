@@ -21,7 +21,8 @@ func TestARestoredRunKeepsItsPrompts(t *testing.T) {
 	t.Parallel()
 	mock := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
-		openaitest.WriteCompletion(writer, fmt.Sprintf(`{"say": "%x", "remember": "%[1]x"}`, sha256.Sum256(body)), "stop")
+		reply := fmt.Sprintf(`{"say": "%x", "remember": "%[1]x"}`, sha256.Sum256(body))
+		openaitest.WriteCompletion(writer, reply, "stop")
 	}))
 	t.Cleanup(mock.Close)
 	for _, name := range []string{"backup-1-openai", "backup-2-openai"} {
