@@ -50,7 +50,8 @@ booting once. In exchange, a second cluster that holds a run serves again during
 At first any such server was enough. But one that is left over from an abandoned cluster gives the same evidence. In `leftover_server`, three
 servers start on empty volumes, a fourth is added, and the three return to their own volumes. The fourth, alone, stopped their run. So a cluster
 in which no shard has a leader now supersedes only one without a run, and takes no worker. The price: if the original cluster has lost the
-majority of every shard and the second one holds a run, the second keeps answering 404 for the original's runs.
+majority of every shard and the second one holds a run, the second keeps answering 404 for the original's runs. A server without a
+replica cannot tell alone, so it also stays while one of its peers runs in neither cluster.
 
 A server rejoins only if none of its replicas, and none of those of the peers that it hears, stores a run. It renames its shard directories
 anyway, because a run could be in a log that it has not applied. It then restarts within its process. A first version only refused the maps of

@@ -49,6 +49,8 @@ type supersession struct {
 	// direct is the cluster that contacted this server when its uptime was contactUptime, or nil.
 	direct        *pb.OlderCluster
 	contactUptime time.Duration
+	// olderNodeIDs has the nodes that the sender of that contact heard.
+	olderNodeIDs []uint64
 	// durationWithoutRun is how long the cluster has been superseded without any known server holding a run.
 	durationWithoutRun time.Duration
 }
@@ -89,6 +91,7 @@ func (c *Core) recordOlderCluster(peerID uint64, report *pb.NodeReport) bool {
 	older := describeOlderCluster(peerID, report, c.config.NodeID, c.reports[c.config.NodeID])
 	if older != nil && (older.HasLeader || !c.supersession.direct.GetHasLeader()) {
 		c.supersession.direct, c.supersession.contactUptime = older, c.uptime
+		c.supersession.olderNodeIDs = report.HeardNodeIds
 	}
 	return older != nil
 }
@@ -158,13 +161,14 @@ func (c *Core) updateSupersession(state *State, holdsRun bool, elapsed time.Dura
 		}
 		holdsRun = holdsRun || c.reports[id].GetHoldsRun()
 	}
-	if older == nil || holdsRun {
+	isServing := !older.GetHasLeader() && c.supersession.durationWithoutRun <= runReportDelay
+	if older == nil || holdsRun || isServing && c.hasUnreachableMember() {
 		c.supersession.durationWithoutRun = 0
 	} else {
 		c.supersession.durationWithoutRun += elapsed
 	}
 	state.OlderCluster = older
-	if !older.GetHasLeader() && c.supersession.durationWithoutRun <= runReportDelay {
+	if older == nil || isServing {
 		return
 	}
 	state.Refusal = newSupersededError(older, holdsRun)
@@ -174,6 +178,13 @@ func (c *Core) updateSupersession(state *State, holdsRun bool, elapsed time.Dura
 	if c.supersession.durationWithoutRun > rejoinDelay {
 		state.Err = ErrRejoin
 	}
+}
+
+// hasUnreachableMember reports whether a server, which may hold a run, is running in neither cluster.
+func (c *Core) hasUnreachableMember() bool {
+	return slices.ContainsFunc(listMembers(c.clusterMap), func(server *pb.Server) bool {
+		return c.reports[server.Id] == nil && !slices.Contains(c.supersession.olderNodeIDs, server.Id)
+	})
 }
 
 func newSupersededError(older *pb.OlderCluster, holdsRun bool) error {

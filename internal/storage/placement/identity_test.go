@@ -95,3 +95,21 @@ func TestCore_AnElectionInTheOlderClusterDoesNotResumeTheNewerOne(t *testing.T) 
 		require.Error(t, newer.nodes[id].state.Refusal)
 	}
 }
+
+// Node 1 stores no run, as when its replicas have moved away, and cannot ask the peers that may store one.
+func TestCore_AServerRejoinsAClusterWithoutALeaderOnlyIfNoPeerIsUnreachable(t *testing.T) {
+	older, newer := startGrownCluster(t, 4), startCluster(t, 3, 1, 0)
+	older.stopNodes(1, 2, 3)
+	older.advanceTime(2 * ReportTimeout)
+	newer.stopNodes(2, 3)
+	newer.advanceTime(2 * ReportTimeout)
+	receiveReports := func() error {
+		for elapsed := time.Duration(0); elapsed < 2*rejoinDelay; elapsed += UpdateInterval {
+			require.ErrorIs(t, newer.receiveReport(1, older, 4), ErrOtherCluster)
+		}
+		return newer.nodes[1].state.Err
+	}
+	require.NoError(t, receiveReports())
+	older.nodes[4].state.Report.HeardNodeIds = []uint64{2, 3} // The peers have rejoined.
+	require.ErrorIs(t, receiveReports(), ErrRejoin)
+}
