@@ -24,7 +24,7 @@ import (
 
 const (
 	maxCachedHistories = 1024
-	// leaderlessTimeout is the time to ask each of five replicas. After it, a comparison omits a shard without a leader.
+	// leaderlessTimeout is the time to ask five replicas. After it, a comparison omits a shard without a leader.
 	leaderlessTimeout = 5 * fallbackDelay
 )
 

@@ -17,7 +17,8 @@ func isDiscardableCommand(encoded []byte) bool {
 		return len(encoded) == 0
 	}
 	switch field.Name() {
-	case "drop_run", "put_run", "put_roster", "open_run", "rewind_run", "put_ledger", "put_cluster_map", "put_reopenings":
+	case "drop_run", "put_run", "put_roster", "open_run", "rewind_run", "put_ledger", "put_cluster_map",
+		"put_reopenings":
 		return true
 	default:
 		return false
