@@ -570,7 +570,7 @@ components:
         ready: {type: boolean, description: This and the byte counts are zero unless the server is heard directly}
         stored_bytes: {type: integer}
         free_disk_bytes: {type: integer}
-        disk_hung: {type: boolean, description: A write takes a second or more}
+        disk_hung: {type: boolean, description: A file operation takes a second or more}
         corruption_count: {type: integer, description: Times that the server has found corruption since it started}
     ShardHealth:
       type: object

@@ -717,7 +717,7 @@ type ServerReport struct {
 	CorruptShards map[int32]string `protobuf:"bytes,8,rep,name=corrupt_shards,json=corruptShards,proto3" json:"corrupt_shards,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The number of times that it has found corruption since it started.
 	CorruptionCount uint64 `protobuf:"varint,9,opt,name=corruption_count,json=corruptionCount,proto3" json:"corruption_count,omitempty"`
-	// The longest duration of its recent and unfinished synchronous writes, rounded down.
+	// The longest duration of its recent and unfinished file operations, rounded down.
 	DiskLatencyNanoseconds int64 `protobuf:"varint,20,opt,name=disk_latency_nanoseconds,json=diskLatencyNanoseconds,proto3" json:"disk_latency_nanoseconds,omitempty"`
 	// Its disk has stopped responding while those of most servers respond, so it counts as failed.
 	IsDiskHung    bool `protobuf:"varint,21,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`

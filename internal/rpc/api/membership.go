@@ -119,7 +119,7 @@ type ServerHealth struct {
 	IsReady       bool   `json:"ready"`
 	StoredBytes   uint64 `json:"stored_bytes"`
 	FreeDiskBytes uint64 `json:"free_disk_bytes"`
-	// IsDiskHung holds while writes take a second or more. IsUp is then false, unless most disks are as slow.
+	// IsDiskHung holds while disk I/O takes a second or more. IsUp is then false, unless most disks are as slow.
 	IsDiskHung bool `json:"disk_hung"`
 	// CorruptionCount is the number of times that the server has found corruption since it started.
 	CorruptionCount uint64 `json:"corruption_count"`
