@@ -19,7 +19,9 @@ func (run *localRun) startWorkers(ctx context.Context) error {
 		for range suspensions {
 			resume := run.cluster.SuspendWorkers()
 			fmt.Fprintln(run.stderr, "\nNo new call starts until fg or bg. The calls in flight are still saved.")
-			stopUntilContinued()
+			for isSuspended := true; isSuspended; {
+				isSuspended = stopUntilContinued(suspensions)
+			}
 			resume()
 		}
 	}()
@@ -27,10 +29,16 @@ func (run *localRun) startWorkers(ctx context.Context) error {
 }
 
 // stopUntilContinued uses SIGSTOP, since SIGTSTP no longer stops a process that handles it.
-func stopUntilContinued() {
+// It also returns at another suspension, for which the kernel discards a SIGCONT that is still pending.
+func stopUntilContinued(suspensions <-chan os.Signal) (isSuspendedAgain bool) {
 	continued := make(chan os.Signal, 1)
 	signal.Notify(continued, syscall.SIGCONT)
 	defer signal.Stop(continued)
 	_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP) // cannot fail, but may return before the process stops
-	<-continued
+	select {
+	case <-continued:
+		return false
+	case <-suspensions:
+		return true
+	}
 }

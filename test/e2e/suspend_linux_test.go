@@ -49,6 +49,12 @@ func TestCtrlZStartsNoCallAndRepeatsNone(t *testing.T) {
 		command.signalGroup(signal)
 		waitForState(signal == syscall.SIGTSTP)
 	}
+	// The kernel discards a SIGCONT that is still pending when SIGTSTP is sent.
+	for range 20 {
+		command.signalGroup(syscall.SIGCONT)
+		command.signalGroup(syscall.SIGTSTP)
+		waitForState(true)
+	}
 	close(release)
 	waitUntil(t, "the worker has saved its calls and exited", func() bool {
 		hasExited := countWorkers(t, parent.PID) == 0
