@@ -126,6 +126,7 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		startConcurrency: float64(end.Snapshot.concurrency) / controller.weight,
 		concurrency:      float64(end.RunningCount) / controller.weight,
 		hasTimedOut:      end.HasTimedOut, isFull: isFull,
+		outputTokenCount: end.OutputTokenCount, evictedShare: end.estimateEvictedShare(),
 		isThrottled: controller.throttle.isOn() && controller.throttle.factor < coarseStep,
 	})
 }

@@ -64,6 +64,8 @@ type End struct {
 	// With a cache, these say whether the response reports cached tokens, and whether
 	// it lacks the prefix that a recent call of its agent had left.
 	HasCachedTokens, WasEvicted bool
+	// OutputTokenCount is 0 unless the response reports it.
+	OutputTokenCount float64
 }
 
 // Limits holds until the controller's next event. Each count of calls is an exclusive bound: a

@@ -9,6 +9,7 @@ import (
 type sample struct {
 	startTime                              time.Duration
 	seconds, startConcurrency, concurrency float64
+	outputTokenCount, evictedShare         float64
 	hasTimedOut, isFull, isThrottled       bool
 }
 
@@ -22,6 +23,8 @@ type round struct {
 	startCount float64
 	// These are the moments of log(concurrency / latency), over the calls that also started under that window.
 	newCount, totalLogRate, totalSquare float64
+	// These are the moments of the output tokens, and the total of their products with the latency.
+	totalTokens, totalTokenSquare, totalTokenSeconds float64
 }
 
 func (round *round) addSample(now time.Duration, call *sample, isNew bool) {
@@ -31,6 +34,9 @@ func (round *round) addSample(now time.Duration, call *sample, isNew bool) {
 	round.endTime, round.maxSeconds = now, max(round.maxSeconds, call.seconds)
 	round.callCount++
 	round.totalSeconds += call.seconds
+	round.totalTokens += call.outputTokenCount
+	round.totalTokenSquare += call.outputTokenCount * call.outputTokenCount
+	round.totalTokenSeconds += call.outputTokenCount * call.seconds
 	round.totalStartConcurrency += call.startConcurrency
 	round.totalConcurrency += call.concurrency
 	if !call.hasTimedOut {
@@ -64,6 +70,19 @@ func (round *round) isStationary() bool {
 
 // hasTypicalMinimum is false if the fastest call is an outlier, whose latency says little about the others.
 func (round *round) hasTypicalMinimum() bool { return 8*round.minSeconds > round.getLatency() }
+
+// isShared reports whether load multiplies the latencies, as in a batch, instead of adding to them, as in a queue.
+// Then a regression on the output tokens explains most of the mean latency, and short calls remain very fast.
+func (round *round) isShared() bool {
+	const minExplainedShare = 0.7
+	meanTokens := round.totalTokens / round.callCount
+	variation := round.totalTokenSquare - meanTokens*round.totalTokens
+	if variation < round.callCount {
+		return !round.hasTypicalMinimum()
+	}
+	secondsPerToken := (round.totalTokenSeconds - meanTokens*round.totalSeconds) / variation
+	return secondsPerToken*meanTokens > minExplainedShare*round.getLatency()
+}
 
 // hasPreciseMinimum is true if latencies are so similar that a few calls measure their minimum.
 func (round *round) hasPreciseMinimum() bool { return 3*round.minSeconds > round.getLatency() }

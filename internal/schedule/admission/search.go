@@ -52,6 +52,8 @@ type search struct {
 	// successCount and endpointCount cover the endpoints that share the search. See Adaptive.updateWeight.
 	successCount  float64
 	endpointCount numeric.RunningMean
+
+	batching batching
 }
 
 func newSearch() *search { return &search{window: math.Inf(1), acceptedWindow: math.Inf(1)} }
@@ -75,6 +77,8 @@ func (search *search) observeCall(now time.Duration, call *sample) {
 		(current.callCount >= fullRoundSize || current.callCount >= fullRoundSize/8 && search.isNearTimeout(current))
 	switch {
 	case current.newCount < minRoundSize:
+	case search.isBatching():
+		search.observeBatchedCall(now, call, length)
 	case search.step == 0 && length >= 1.0/8:
 		search.considerTrial(now, length, isComplete)
 	case search.step != 0 && length >= 1:

@@ -46,6 +46,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		Snapshot: call.snapshot, StartTime: call.startTime, IsStartTimeKnown: call.isStartTimeKnown,
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
 		HasPrefixCache: run.ready.ReliesOnCache(), ModelLatency: report.GetModelLatency(),
+		OutputTokenCount: report.GetUsage()[pb.CompletionTokensUsage],
 	}
 	if end.HasPrefixCache {
 		end.HasCachedTokens = report.GetUsage()["cached_tokens"] > 0

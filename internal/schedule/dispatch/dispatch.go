@@ -215,6 +215,9 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			return
 		}
 		step, target, measurement := run.ready.Take(now, isPrefetch)
+		if target.Worker == nil {
+			continue
+		}
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		started.measurement = measurement
 		run.bypass.admittedTime, run.bypass.isActive, run.bypass.startCount = now, false, 0

@@ -68,9 +68,9 @@ func (queue *blockQueue) Push(step world.AgentStep, position world.Position, las
 // IsEmpty reports whether the queue has no step.
 func (queue *blockQueue) IsEmpty() bool { return len(queue.entries) == 0 }
 
-// IsFirstWarm reports whether Pop would return a warm step.
-func (queue *blockQueue) IsFirstWarm() bool {
-	return len(queue.entries) > 0 && queue.entries[0].rank < 0
+// HasRecentStep reports whether Pop would return a warm step whose lastUse is at least minUse.
+func (queue *blockQueue) HasRecentStep(minUse int64) bool {
+	return len(queue.entries) > 0 && -queue.entries[0].rank >= max(1, minUse)
 }
 
 // IsInterior reports whether step is in a block, and not its first.

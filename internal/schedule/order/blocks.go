@@ -13,10 +13,12 @@ func (queue *Queue) ReliesOnCache() bool {
 	return queue.allowsBlocks && queue.sampler.getGain() >= minCacheGain
 }
 
-// needsTrial reports whether the model server limits the run, and may have a cache whose gain is understated.
+// needsTrial reports whether calls spend most of their time in a server whose cache the pairs may understate.
 func (queue *Queue) needsTrial() bool {
 	estimator := &queue.sampler.estimator
-	return queue.config.Routes.HasSaturatedRoute() && queue.sampler.trial.isDue(queue.config.AgentCount) &&
+	routes := queue.config.Routes
+	mayBatch := routes.HasSaturatedRoute() || routes.List()[0].GetLimits().IsFixed || queue.sampler.omitsCachedTokens
+	return mayBatch && queue.sampler.trial.isDue(queue.config.AgentCount) &&
 		queue.movePacer.modelLatency.Value >= queue.movePacer.otherOverhead.Value &&
 		!estimator.HasCachedTokens() && depthPerGain*estimator.GetGain() < float64(queue.rules.MaxSkew/2)
 }

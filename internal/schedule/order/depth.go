@@ -12,7 +12,7 @@ const (
 	// A block may always take minRemainingShare of the remaining steps.
 	minRemainingShare = 0.25
 	// idleShare is the share of slot time that is lost while the last agents of a run finish their block.
-	idleShare = 0.25
+	idleShare = 0.1
 )
 
 // depthConditions holds what the depth of a block depends on.

@@ -70,7 +70,8 @@ type Queue struct {
 	// byWorker repeats some entries of buckets.
 	byWorker workerQueues
 	// count is the number of queued steps.
-	count int
+	count        int
+	nextTakeTime time.Duration
 
 	sampler   gainSampler
 	movePacer movePacer
@@ -78,7 +79,9 @@ type Queue struct {
 	// A mean latency lasts runningCount ticks.
 	tick         int64
 	runningCount int
-	allowsBlocks bool
+	// peakRunningCount is a decaying maximum. When a window shrinks, the steps that wait must not all expire.
+	peakRunningCount float64
+	allowsBlocks     bool
 }
 
 // NewQueue returns an empty queue. It takes no step before SetBoard.
@@ -138,16 +141,24 @@ type Measurement struct {
 	expectsHit bool
 }
 
-// CanTake is false while the queued steps wait for the workers that have their private values.
+// CanTake is false while the queued steps wait for the endpoints or workers that have their data.
 func (queue *Queue) CanTake(now time.Duration, isPrefetch bool) bool {
+	if now < queue.nextTakeTime {
+		return false
+	}
 	held, allowsMove := queue.selectHolder(now, isPrefetch)
 	return held != nil || allowsMove
 }
 
 // Take removes a step, and selects its endpoint and worker. The caller must start the call.
 // It requires a queued step, CanTake, and an open route or a due probe.
+// If every step should wait for a busy endpoint, the placement is zero, and CanTake is false until time advances.
 func (queue *Queue) Take(now time.Duration, isPrefetch bool) (world.AgentStep, routing.Placement, Measurement) {
 	step, target := queue.placeStep(now, isPrefetch)
+	if target.Worker == nil {
+		queue.nextTakeTime = now + 1
+		return step, target, Measurement{}
+	}
 	state := queue.config.GetAgent(step.Agent)
 	isMove := state.FetchesPrivate && state.affinity.workers[0] != target.Worker
 	if isMove {
@@ -179,7 +190,11 @@ func (queue *Queue) ObserveAttempt(step world.AgentStep, endpoint *routing.Endpo
 }
 
 // CountStart follows ObserveAttempt, unless the call was announced.
-func (queue *Queue) CountStart() { queue.tick++ }
+func (queue *Queue) CountStart() {
+	const decayLatencyCount = 64
+	queue.tick++
+	queue.peakRunningCount = max(float64(queue.runningCount), queue.peakRunningCount-1.0/decayLatencyCount)
+}
 
 // ObserveReport processes the end of a call that occupied its slot for slotTime, which may be only an estimate.
 func (queue *Queue) ObserveReport(
@@ -189,6 +204,8 @@ func (queue *Queue) ObserveReport(
 		callTime := float64(slotTime) / float64(queue.runningCount+1)
 		queue.sampler.trial.addCallTime(step.Step, callTime, queue.config.AgentCount)
 		if measurement.pair != nil {
+			_, hasCachedCount := report.GetUsage()["cached_tokens"]
+			queue.sampler.omitsCachedTokens = !hasCachedCount && report.GetUsage()["prompt_tokens"] > 0
 			queue.sampler.addPairedResult(step, measurement.pair, newCallResult(report, slotTime))
 		}
 		if measurement.expectsHit {

@@ -10,7 +10,11 @@ import (
 
 const (
 	// A step stays in a waitList for at most maxWaitLatencies mean latencies, and then runs anywhere.
-	maxWaitLatencies = 4
+	maxWaitLatencies = 2
+	// An agent that has had no call for maxRecentLatencies mean latencies waits with the cold ones.
+	maxRecentLatencies = 48
+	// With minBusyCallCount running calls, the next response is soon enough to wait for.
+	minBusyCallCount = 16
 	// One step may wait for each slotsPerWaitingStep slots of a worker, so it waits a fraction of a latency.
 	slotsPerWaitingStep = 8
 	// Reading a chain of deltas takes about as long as a worker's part of callsPerFetch calls.
@@ -22,7 +26,7 @@ const (
 func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentStep, routing.Placement) {
 	target, isProbe := queue.config.Routes.TakeProbe(now, isPrefetch)
 	if isProbe {
-		step, _ := queue.takeStep(now, target.Route, isPrefetch)
+		step, _, _ := queue.takeStep(now, target.Route, isPrefetch, true)
 		return step, target
 	}
 	held, _ := queue.selectHolder(now, isPrefetch)
@@ -30,7 +34,16 @@ func (queue *Queue) placeStep(now time.Duration, isPrefetch bool) (world.AgentSt
 		return queue.placeHeldStep(now, held, isPrefetch)
 	}
 	next := queue.config.Routes.TakeOpenRoute(now, isPrefetch)
-	step, isWarm := queue.takeStep(now, next, isPrefetch)
+	step, isWarm, ok := queue.takeStep(now, next, isPrefetch, queue.needsAgents(next))
+	for index := 0; !ok; index++ {
+		if index == len(queue.config.Routes.List()) {
+			return step, routing.Placement{}
+		}
+		next = queue.config.Routes.List()[index]
+		if next.IsOpen(now, isPrefetch) {
+			step, isWarm, ok = queue.takeStep(now, next, isPrefetch, queue.needsAgents(next))
+		}
+	}
 	state, routes := queue.config.GetAgent(step.Agent), queue.config.Routes.List()
 	affinity, target := queue.getAffinity(step.Agent, state), routing.Placement{Route: next}
 	// The endpoint or the worker of a repeated step may be why it is repeated.
@@ -93,16 +106,30 @@ func (queue *Queue) keepsEndpoints() bool {
 	return !queue.allowsBlocks || queue.sampler.hasFoundCache || queue.sampler.getGain() > 0
 }
 
+// needsAgents reports whether an open endpoint would lose more by idling than another's agent would by a miss there.
+func (queue *Queue) needsAgents(open routing.Route) bool {
+	runningCount := min(open.RunningCount, queue.runningCount/len(queue.config.Routes.List()))
+	return float64(runningCount) < max(minBusyCallCount, open.GetLimits().MaxRunningCount/3) ||
+		!queue.sampler.hasFoundCache
+}
+
 // takeStep dequeues the step to start at a moment when next is open. A step must be queued.
-func (queue *Queue) takeStep(now time.Duration, next routing.Route, isPrefetch bool) (_ world.AgentStep, isWarm bool) {
+// It fails if all steps wait for other endpoints or workers, unless mayMove is set.
+func (queue *Queue) takeStep(
+	now time.Duration, next routing.Route, isPrefetch, mayMove bool,
+) (_ world.AgentStep, isWarm, ok bool) {
 	for {
-		step, isWarm, canWait := queue.popEntry(next, isPrefetch)
+		step, isWarm, canWait := queue.popEntry(next, isPrefetch, mayMove)
+		if step.Step == 0 {
+			return step, false, false
+		}
 		if !queue.isQueued(step) {
 			continue
 		}
 		if canWait {
 			busy, isBusy := queue.findBusyResource(now, step.Agent, isPrefetch)
-			if isBusy && isWarm {
+			isRecent := queue.config.GetAgent(step.Agent).affinity.lastUseTick >= queue.getMinRecentTick()
+			if isBusy && isWarm && isRecent {
 				queue.waiting.add(step, queue.tick, busy)
 				continue
 			}
@@ -112,8 +139,12 @@ func (queue *Queue) takeStep(now time.Duration, next routing.Route, isPrefetch b
 			}
 		}
 		queue.Remove(queue.config.GetAgent(step.Agent))
-		return step, isWarm
+		return step, isWarm, true
 	}
+}
+
+func (queue *Queue) getMinRecentTick() int64 {
+	return queue.tick - maxRecentLatencies*int64(queue.runningCount+1)
 }
 
 // findBusyResource returns the endpoint or the worker of an agent, if that is busy and worth waiting for.
@@ -133,13 +164,15 @@ func (queue *Queue) findBusyResource(now time.Duration, agent world.AgentIndex, 
 	}
 }
 
-// popEntry removes the first entry of the ready queue that next can serve, which may be stale.
-func (queue *Queue) popEntry(next routing.Route, isPrefetch bool) (step world.AgentStep, isWarm, canWait bool) {
+// popEntry removes the first entry of the ready queue that next can serve, which may be stale, or returns step 0.
+func (queue *Queue) popEntry(
+	next routing.Route, isPrefetch, mayMove bool,
+) (step world.AgentStep, isWarm, canWait bool) {
 	if len(queue.repeats) > 0 {
 		step, queue.repeats = queue.repeats[0], queue.repeats[1:]
 		return step, false, false
 	}
-	maxWaitTicks := maxWaitLatencies * int64(queue.runningCount)
+	maxWaitTicks := maxWaitLatencies * int64(queue.peakRunningCount)
 	step, ok := queue.waiting.popForEndpoint(next.Endpoint, queue.tick-maxWaitTicks)
 	if ok {
 		return step, true, false
@@ -153,16 +186,17 @@ func (queue *Queue) popEntry(next routing.Route, isPrefetch bool) (step world.Ag
 	if ok {
 		return step, false, false
 	}
-	// A cold step that overtook a warm one would enlarge the working set.
-	if !queue.blocks.IsFirstWarm() {
+	// A step that overtook those of recently called agents would enlarge the working set.
+	hasRecentStep := queue.blocks.HasRecentStep(queue.getMinRecentTick())
+	if !hasRecentStep {
 		step, ok = queue.waitingCold.popForEndpoint(next.Endpoint, queue.tick-maxWaitTicks)
 		if ok {
 			return step, false, false
 		}
 	}
-	if queue.blocks.IsFirstWarm() || int64(len(queue.waitingCold.all)) <= maxWaitTicks {
+	if hasRecentStep || int64(len(queue.waitingCold.all)) <= maxWaitTicks {
 		step, isWarm, ok = queue.popInOrder()
-		if ok {
+		if ok || !mayMove {
 			return step, isWarm, isWarm || queue.keepsEndpoints()
 		}
 	}

@@ -41,6 +41,8 @@ type gainSampler struct {
 	batchTick int64
 	// hasFoundCache stays set when the gain returns to 0, as it does if the endpoints together cache all agents.
 	hasFoundCache bool
+	// omitsCachedTokens is set if the latest paired call reported its prompt tokens, but not how many were cached.
+	omitsCachedTokens bool
 }
 
 func (sampler *gainSampler) getGain() float64 {

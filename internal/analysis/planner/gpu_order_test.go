@@ -1,0 +1,47 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/analysis/workload"
+	"outstep/test/fixtures/longtest"
+)
+
+// loadGPUTown returns 2,000 agents on two GPUs. A pool of 900,000 tokens holds about 360 of them.
+func loadGPUTown(t *testing.T, poolTokenCount int, overrides ...string) (*workload.Trace, Config) {
+	return loadTown(t, append([]string{
+		"agents.generate.count=2000", "steps=64", "world={width: 63000, height: 63000}",
+		fmt.Sprintf("model.stub={venues: 100, backend: {endpoints: 2, gpu: {pool_tokens: %d}}}", poolTokenCount),
+	}, overrides...)...)
+}
+
+func TestGPUs_DefaultsApproachTheBestFixedLimitAfterTheStartUp(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for poolTokenCount, bestLimit := range map[int]int{400_000: 32, 900_000: 64} {
+		// The difference of two runs leaves out the start-up, in which the window is far too large.
+		measureSeconds := func(overrides ...string) float64 {
+			short, config := loadGPUTown(t, poolTokenCount, overrides...)
+			long, _ := loadGPUTown(t, poolTokenCount, "steps=192")
+			return simulateTrace(t, long, config).WallSeconds - simulateTrace(t, short, config).WallSeconds
+		}
+		fixedSeconds := measureSeconds(fmt.Sprint("model.calls_per_endpoint=", bestLimit))
+		require.Less(t, measureSeconds(), 1.08*fixedSeconds, poolTokenCount)
+	}
+}
+
+func TestGPUs_ATrialFindsACacheThatIsNotReported(t *testing.T) {
+	t.Parallel()
+	trace, config := loadGPUTown(t, 900_000, "model.stub.backend.omit_usage=true", "model.calls_per_endpoint=64")
+	outcome := simulateTrace(t, trace, config)
+	require.Greater(t, outcome.GetHitShare(), 0.8)
+}
+
+func TestGPUs_AgentsKeepTheirEndpointsIfThePoolsHoldTheTown(t *testing.T) {
+	t.Parallel()
+	trace, config := loadGPUTown(t, 1e9, "model.stub.backend.endpoints=4")
+	require.Less(t, simulateTrace(t, trace, config).MissCount, int64(2*trace.AgentCount))
+}
