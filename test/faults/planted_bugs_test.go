@@ -112,10 +112,10 @@ var plantedBugs = []plantedBug{
 		"idle_none", getSpeculativePlaza(oneOnThree), history.IdleCalls,
 	},
 	{
-		plantBug("unsaved_input", replaceCode("schedule/scoreboard", "check.go", "tile.requestInput(current)",
+		plantBug("unsaved_input", replaceCode("schedule/scoreboard", "check.go", "board.requestInput(current)",
 			`func() world.AgentIndex {
 				if status.savedClock == current.step { return noAgent }
-				return tile.requestInput(current)
+				return board.requestInput(current)
 			}()`),
 			// The periodic save would precede most reads of the state.
 			replaceCode("schedule/dispatch", "idle.go", "max(minIdleSaveInterval,", "max(time.Hour,")),
@@ -157,8 +157,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func listBinaries() []*binary {
 	binaries := []*binary{
-		productBinary, faultyServerBinary, firstReleaseBinary,
-		clockJumpBinary, smallTilesBinary,
+		productBinary, faultyServerBinary, firstReleaseBinary, clockJumpBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)

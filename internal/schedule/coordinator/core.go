@@ -20,7 +20,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
 	"outstep/internal/schedule/dispatch"
-	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
 
@@ -36,10 +35,9 @@ type Config struct {
 	StandbyStepCount int64
 	// The zero value selects defaultRegionPolicy.
 	RegionPolicy RegionPolicy
-	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
-	Execution scoreboard.Execution
+	// WorkLimit is that of every scoreboard.
+	WorkLimit int
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
-	// The Executor's tasks call it.
 	GetNeighborBuffer func() []world.Neighbor
 }
 
@@ -53,7 +51,7 @@ type Core struct {
 	// restartCause, unless nil, becomes the Err of the output after the next, so that the next one's replies are sent.
 	restartCause error
 
-	execution         scoreboard.Execution
+	workLimit         int
 	getNeighborBuffer func() []world.Neighbor
 
 	catalog    *catalog.Catalog
@@ -79,7 +77,7 @@ type Core struct {
 // New returns a Core that continues the unfinished operations of earlier coordinators.
 func New(config Config) *Core {
 	core := &Core{
-		execution: config.Execution, getNeighborBuffer: config.GetNeighborBuffer,
+		workLimit: config.WorkLimit, getNeighborBuffer: config.GetNeighborBuffer,
 		shardCount: config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
 		runs:         map[world.RunUID]*activeRun{},

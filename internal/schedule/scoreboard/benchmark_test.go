@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"outstep/internal/forkjoin"
 	"outstep/internal/world"
 )
 
@@ -131,7 +130,7 @@ func measureLoad(b *testing.B, rules world.Rules, states []world.State) {
 	runtime.GC()
 	runtime.ReadMemStats(&before)
 	startTime, config := time.Now(), Config{Rules: rules, LastStep: world.MaxStep}
-	config.Execution = Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
+	config.WorkLimit = DefaultWorkLimit
 	board := New(config, states)
 	for clock := range rules.MaxSkew {
 		minDistance := int64(clock) * rules.GetReach(3)
@@ -178,8 +177,7 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 		maxDurations[name] = max(maxDurations[name], time.Since(startTime))
 		b.ReportMetric(maxDurations[name].Seconds()*1000, name+"-ms")
 	}
-	execution := Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
-	board := New(Config{Rules: rules, LastStep: world.MaxStep, Execution: execution}, states)
+	board := New(Config{Rules: rules, LastStep: world.MaxStep, WorkLimit: DefaultWorkLimit}, states)
 	board.DrainReady(nil) // No later step is checked, so no agent is clear, and each keeps all its states.
 	var blocked world.AgentIndex
 	for agent := range world.AgentIndex(len(states)) {

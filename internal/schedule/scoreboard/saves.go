@@ -80,19 +80,20 @@ func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentS
 
 // requestInput requests the unsaved states in the input of the agent's next step. It returns the agent of one of
 // them, or noAgent if there is none.
-func (tile *tile) requestInput(current location) world.AgentIndex {
-	board, unsaved := tile.board, noAgent
+func (board *Scoreboard) requestInput(current location) world.AgentIndex {
 	if board.unsavedStepCount == 0 || current.step == board.lowestSavedClock {
 		return noAgent
 	}
+	unsaved := noAgent
 	requestState := func(agent world.AgentIndex) {
 		if status := &board.agents[agent]; status.savedClock < current.step {
-			if unsaved = agent; status.requestedClock < current.step && !status.isInSaveQueue {
-				tile.neededSaves = append(tile.neededSaves, agent)
+			unsaved = agent
+			if status.requestedClock < current.step {
+				board.enqueueSave(agent)
 			}
 		}
 	}
-	for _, neighbor := range tile.findNeighbors(current, 0) {
+	for _, neighbor := range board.findNeighbors(current, 0) {
 		requestState(neighbor.Agent)
 	}
 	requestState(current.agent)

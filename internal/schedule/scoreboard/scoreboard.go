@@ -10,12 +10,16 @@
 // The cutoff is Radius, or the distance of A's k-th nearest known neighbor at t
 // once k = MaxNeighbors of them are known. journal/readiness-rule.md has the proofs.
 //
-// Advance only records a step. DrainReady then updates the index (index.go) and checks
-// the affected agents (check.go), both in tiles that can run in parallel (tile.go).
+// Advance only records a step. DrainReady then updates the index (index.go) and checks the affected agents (check.go).
 // That work can also be delegated to regions on other servers (delegation.go).
 package scoreboard
 
-import "outstep/internal/world"
+import (
+	"cmp"
+	"math"
+
+	"outstep/internal/world"
+)
 
 // Config holds the constants of one run.
 type Config struct {
@@ -23,7 +27,9 @@ type Config struct {
 	// FirstStep is the step of the initial states, and LastStep the last step to compute. No neighbor wakes
 	// an agent at step FirstStep+1, so unless the run begins at FirstStep, that step must be saved for every agent.
 	FirstStep, LastStep world.Step
-	Execution           Execution
+	// WorkLimit, unless 0, bounds the work of one DrainReady or DrainIdleSteps (work.go). It affects when steps are
+	// released, but not which. HasWork and HasRequestedSteps report whether any work remains.
+	WorkLimit int
 }
 
 const noAgent world.AgentIndex = -1
@@ -50,7 +56,7 @@ type agentStatus struct {
 	neverWakes, isOutdated, isInSaveQueue            bool
 }
 
-// Scoreboard tracks every agent of one run. It is not safe for concurrent use, except as AppendNeighbors describes.
+// Scoreboard tracks every agent of one run. It is not safe for concurrent use.
 type Scoreboard struct {
 	rules               world.Rules
 	firstStep, lastStep world.Step
@@ -82,7 +88,13 @@ type Scoreboard struct {
 	blockerChain []location
 
 	idleSaves
-	tiling
+
+	workLimit int
+	// totalWork counts the work of all checks. It also seeds the traversal order of blocker searches.
+	totalWork int
+	// checkBuffer and neighborBuffer back the results of takeDueChecks and findNeighbors.
+	checkBuffer    []location
+	neighborBuffer []world.Neighbor
 }
 
 // New returns a scoreboard in which agent i has states[i] at config.FirstStep.
@@ -98,7 +110,7 @@ func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *
 		rules: config.Rules, firstStep: config.FirstStep, lastStep: config.LastStep, strip: wholeWorld,
 		lowestClock: lowestClock, lowestSavedClock: lowestClock,
 		agents: make([]agentStatus, agentCount), indexedCount: agentCount, frontier: newQuadtree(config.Rules),
-		layers: []layer{{archive: newArchive(config.Rules)}}, tiling: newTiling(config.Execution),
+		layers: []layer{{archive: newArchive(config.Rules)}}, workLimit: cmp.Or(config.WorkLimit, math.MaxInt),
 	}
 	board.unchecked.firstStep, board.ready.firstStep, board.deferred.firstStep = lowestClock, lowestClock, lowestClock
 	board.addLayers(lowestClock)

@@ -20,8 +20,9 @@ const rosterPollInterval = time.Second
 
 // standbySet keeps a Mirror of each of the roster's standby runs, while this server follows in shard 0.
 type standbySet struct {
-	group   *replica.Handle[*store.Store]
-	cluster *query.Cluster
+	group     *replica.Handle[*store.Store]
+	cluster   *query.Cluster
+	workLimit int
 	// feeders maps a world.RunUID to a *mirrorFeeder.
 	feeders sync.Map
 }
@@ -68,7 +69,7 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 			slog.Info("standby started", "run_uid", uid)
 			shardCount := len(set.cluster.GetRouting().GetShards())
 			config := coordinator.NewStandbyConfig(roster, run, shardCount, world.Step(progress.GetMinStep()))
-			config.Execution = execution
+			config.WorkLimit = set.workLimit
 			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica))
 		}
 	}
