@@ -30,6 +30,7 @@ linters:
             - {pkg: sync, desc: *pure}
             - {pkg: outstep/internal/contexts, desc: *pure}
             - {pkg: outstep/internal/filelimit, desc: *pure}
+            - {pkg: outstep/internal/forkjoin, desc: *pure}
             - {pkg: outstep/internal/logbuffer, desc: *pure}
             - {pkg: outstep/internal/rpc, desc: *pure}
         world:
@@ -74,6 +75,7 @@ linters:
             - "**/internal/contexts/**"
             - "**/internal/cpucache/**"
             - "**/internal/filelimit/**"
+            - "**/internal/forkjoin/**"
             - "**/internal/logbuffer/**"
             - "!$test"
           deny: *other-layers

@@ -112,10 +112,10 @@ var plantedBugs = []plantedBug{
 		"idle_none", getSpeculativePlaza(oneOnThree), history.IdleCalls,
 	},
 	{
-		plantBug("unsaved_input", replaceCode("schedule/scoreboard", "check.go", "board.requestInput(current)",
+		plantBug("unsaved_input", replaceCode("schedule/scoreboard", "check.go", "tile.requestInput(current)",
 			`func() world.AgentIndex {
 				if status.savedClock == current.step { return noAgent }
-				return board.requestInput(current)
+				return tile.requestInput(current)
 			}()`),
 			// The periodic save would precede most reads of the state.
 			replaceCode("schedule/dispatch", "idle.go", "max(minIdleSaveInterval,", "max(time.Hour,")),
@@ -157,7 +157,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func listBinaries() []*binary {
 	binaries := []*binary{
-		productBinary, faultyServerBinary, firstReleaseBinary, clockJumpBinary,
+		productBinary, faultyServerBinary, firstReleaseBinary,
+		clockJumpBinary, smallTilesBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)

@@ -79,7 +79,7 @@ func (r *replica) followRoster() {
 		}
 		if minStep, ok := r.readMinStep(world.RunUID(run.Uid)); ok {
 			config := coordinator.NewStandbyConfig(roster, run, r.shardCount, minStep)
-			config.WorkLimit = drawWorkLimit(r.random.Uint64())
+			config.Execution = drawExecution(r.random.Uint64())
 			r.standbys = append(r.standbys, r.startFeeder(world.RunUID(run.Uid), config, r.drawStandbySource))
 		}
 	}

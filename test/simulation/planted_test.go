@@ -124,7 +124,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	{"idle: no wake by max_neighbors", "schedule/scoreboard/idle.go", "MaxNeighbors == 0", "Width > 0", "missed wake"},
 	{
 		"idle: no wait for a save", "schedule/scoreboard/check.go",
-		"if unsaved != noAgent", "if false", "unsaved input",
+		"requestInput(current); unsaved != noAgent", "requestInput(current); false", "unsaved input",
 	},
 	{
 		"idle: predicted step", "schedule/dispatch/prediction.go",

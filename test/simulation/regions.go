@@ -27,8 +27,8 @@ type hostedRegion struct {
 // applyUpdate returns nil if the host lacks the region.
 func (h *regionHost) applyUpdate(update *pb.RegionUpdate) *pb.RegionReport {
 	if config := update.Config; config != nil {
-		rules, workLimit := config.Spec.GetRules(), drawWorkLimit(h.random.Uint64())
-		created := scoreboard.NewRegion(config, rules, int(config.Spec.AgentCount), workLimit)
+		rules, execution := config.Spec.GetRules(), drawExecution(h.random.Uint64())
+		created := scoreboard.NewRegion(config, rules, int(config.Spec.AgentCount), execution)
 		h.regions[update.RegionId] = &hostedRegion{created, h.now}
 	}
 	hosted := h.regions[update.RegionId]

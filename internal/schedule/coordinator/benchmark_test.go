@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"outstep/internal/analysis/workload"
+	"outstep/internal/forkjoin"
+	"outstep/internal/schedule/scoreboard"
 )
 
 // BenchmarkCore replays the example towns, and times only the Core and its Mirror. Use -benchtime 1x.
@@ -27,7 +29,9 @@ func BenchmarkCore(b *testing.B) {
 		b.Run(town.name, func(b *testing.B) {
 			spec, trace := loadTrace(b, town.path, town.overrides...)
 			for b.Loop() {
-				replay := newReplay(b, spec, trace)
+				replay := newReplay(b, spec, trace, scoreboard.Execution{
+					Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit,
+				})
 				if strings.HasSuffix(town.name, "_regions") {
 					replay.allowRegions()
 				}
@@ -46,6 +50,7 @@ func (r *replay) reportMetrics(b *testing.B) {
 	slices.Sort(r.decideDurations)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(total)/stepCount, "ns/step")
+	b.ReportMetric(float64(total-r.forkDuration)/stepCount, "serial-ns/step")
 	b.ReportMetric(float64(r.handleDuration)/stepCount, "handle-ns/step")
 	b.ReportMetric(100*float64(r.trace.CountSteps(workload.Call, workload.WakingCall))/stepCount, "calls-%")
 	b.ReportMetric(r.decideDurations[len(r.decideDurations)*999/1000].Seconds()*1000, "p99.9-decide-ms")

@@ -20,6 +20,7 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/schedule/catalog"
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
 
@@ -35,9 +36,10 @@ type Config struct {
 	StandbyStepCount int64
 	// The zero value selects defaultRegionPolicy.
 	RegionPolicy RegionPolicy
-	// WorkLimit is that of every scoreboard.
-	WorkLimit int
+	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
+	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
+	// The Executor's tasks call it.
 	GetNeighborBuffer func() []world.Neighbor
 }
 
@@ -51,7 +53,7 @@ type Core struct {
 	// restartCause, unless nil, becomes the Err of the output after the next, so that the next one's replies are sent.
 	restartCause error
 
-	workLimit         int
+	execution         scoreboard.Execution
 	getNeighborBuffer func() []world.Neighbor
 
 	catalog    *catalog.Catalog
@@ -77,7 +79,7 @@ type Core struct {
 // New returns a Core that continues the unfinished operations of earlier coordinators.
 func New(config Config) *Core {
 	core := &Core{
-		workLimit: config.WorkLimit, getNeighborBuffer: config.GetNeighborBuffer,
+		execution: config.Execution, getNeighborBuffer: config.GetNeighborBuffer,
 		shardCount: config.ShardCount, logger: config.Logger, random: rand.New(rand.NewPCG(config.Seed, 1)),
 		catalog: catalog.New(config.Runs), dispatcher: dispatch.New(config.Seed),
 		runs:         map[world.RunUID]*activeRun{},

@@ -155,7 +155,7 @@ func (core *Core) requestMirror(run *activeRun) {
 	}
 	request := Operation{Kind: Load, Run: run.uid, IDs: load.ids, Mirror: MirrorConfig{
 		Spec: run.description.GetSpec(), ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
-		Generation: load.generation.GetId(), WorkLimit: core.workLimit, budgets: core.valueBudgets.divide(loadingCount),
+		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),
 	}}
 	request.PauseStep = world.Step(core.catalog.Get(run.uid).GetPauseStep())
 	core.repeatUntilAnswered(load, request, func(result OperationEnded) {

@@ -18,7 +18,7 @@ type MirrorConfig struct {
 	MinStep world.Step
 	// Generation, unless 0, is the only one that a feed may report.
 	Generation uint64
-	WorkLimit  int
+	Execution  scoreboard.Execution
 	// budgets is the mirror's allowance for values.
 	budgets valueBudgets
 }
@@ -115,7 +115,7 @@ func (mirror *Mirror) buildBoard() {
 	}
 	mirror.board = scoreboard.New(scoreboard.Config{
 		Rules: spec.GetRules(), FirstStep: mirror.GetFirstStep(), LastStep: world.Step(spec.GetSteps()),
-		WorkLimit: mirror.config.WorkLimit,
+		Execution: mirror.config.Execution,
 	}, states)
 	for _, update := range mirror.initialUpdates {
 		if update.idle != nil {

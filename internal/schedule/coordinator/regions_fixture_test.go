@@ -142,7 +142,7 @@ func (f *regionFixture) updateRegion(node uint64, update *pb.RegionUpdate) (*pb.
 	}
 	if config := update.Config; config != nil {
 		rules := config.Spec.GetRules()
-		f.regions[update.RegionId] = scoreboard.NewRegion(config, rules, rowAgentCount, 0)
+		f.regions[update.RegionId] = scoreboard.NewRegion(config, rules, rowAgentCount, scoreboard.Execution{})
 	}
 	report, err := f.regions[update.RegionId].ApplyUpdate(update)
 	require.NoError(f, err)

@@ -55,9 +55,9 @@ type replay struct {
 	// onOutput, unless nil, sees every output.
 	onOutput func(*Output)
 
-	loadDuration, handleDuration time.Duration
-	decideDurations              []time.Duration
-	initialHeapBytes, heapBytes  int64
+	loadDuration, handleDuration, forkDuration time.Duration
+	decideDurations                            []time.Duration
+	initialHeapBytes, heapBytes                int64
 }
 
 type arrivals struct {
@@ -73,11 +73,17 @@ func measureHeapBytes() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-func newReplay(tb testing.TB, spec *pb.RunSpec, trace *workload.Trace) *replay {
+func newReplay(tb testing.TB, spec *pb.RunSpec, trace *workload.Trace, execution scoreboard.Execution) *replay {
 	r := &replay{TB: tb, trace: trace, random: rand.New(rand.NewPCG(1, 2)), initialHeapBytes: measureHeapBytes()}
+	executor := execution.Executor
+	execution.Executor = func(taskCount int, runTask func(index int)) {
+		startTime := time.Now()
+		executor.Run(taskCount, runTask)
+		r.forkDuration += time.Since(startTime)
+	}
 	r.core = New(Config{
 		ShardCount: replayShardCount, Runs: []*pb.Run{{Uid: runUID, State: running, Spec: spec}},
-		Logger: slog.New(slog.DiscardHandler), WorkLimit: scoreboard.DefaultWorkLimit,
+		Logger: slog.New(slog.DiscardHandler), Execution: execution,
 		GetNeighborBuffer: func() []world.Neighbor { return *replayBuffers.Get().(*[]world.Neighbor) },
 	})
 	for worker := range uint64(replayWorkerCount) {
@@ -203,7 +209,8 @@ func (r *replay) allowRegions() {
 
 func (r *replay) updateRegion(update *pb.RegionUpdate) *pb.RegionReport {
 	if config := update.Config; config != nil {
-		r.regions[update.RegionId] = scoreboard.NewRegion(config, config.Spec.GetRules(), r.trace.AgentCount, scoreboard.DefaultWorkLimit)
+		execution := scoreboard.Execution{WorkLimit: scoreboard.DefaultWorkLimit}
+		r.regions[update.RegionId] = scoreboard.NewRegion(config, config.Spec.GetRules(), r.trace.AgentCount, execution)
 	}
 	report, err := r.regions[update.RegionId].ApplyUpdate(update)
 	require.NoError(r, err)
@@ -228,6 +235,7 @@ func (r *replay) loadMirror(operation Operation) *Mirror {
 		}
 		r.loadDuration += time.Since(startTime)
 	}
+	r.forkDuration = 0
 	return mirror
 }
 

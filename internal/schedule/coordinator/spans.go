@@ -17,7 +17,9 @@ const (
 // sealed shard ignores it, and a rollback can lose it. Only the first batch is in flight, because a shard also ignores
 // a span that arrives before its predecessor. The reused records of a fork use the same queue.
 type spanQueue struct {
-	batches []spanBatch
+	// unencoded is scratch space of saveIdleSteps.
+	unencoded []world.AgentStep
+	batches   []spanBatch
 	// proposal is 0 until the first batch has been proposed. From then on the batch is immutable.
 	proposal  OperationID
 	isApplied bool
@@ -85,10 +87,19 @@ func (queue *spanQueue) addSpans(values *valueTable, last world.AgentStep) {
 
 func (core *Core) saveIdleSteps(run *activeRun, steps []world.AgentStep) {
 	values, feeds := run.load.values, run.load.feeds
-	for index, last := range steps {
-		values.preloadCursors(steps, index)
-		feeds[last.Agent.GetShard(core.shardCount)].spans.addSpans(values, last)
+	for _, last := range steps {
+		queue := &feeds[last.Agent.GetShard(core.shardCount)].spans
+		queue.unencoded = append(queue.unencoded, last)
 	}
+	// Shards share neither a queue nor an agent.
+	core.execution.SelectExecutor(len(steps)).Run(core.shardCount, func(shard int) {
+		queue := &feeds[shard].spans
+		for index, last := range queue.unencoded {
+			values.preloadCursors(queue.unencoded, index)
+			queue.addSpans(values, last)
+		}
+		queue.unencoded = queue.unencoded[:0]
+	})
 	core.proposeNewBatches(run)
 }
 

@@ -6,17 +6,23 @@ import (
 	"outstep/internal/schedule/dispatch"
 )
 
+// buildTasks only reads the runs, so it can use several cores.
 func (core *Core) buildTasks(starts []dispatch.Start) {
-	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
-	var run *activeRun
-	for index := range starts {
-		start := &starts[index]
-		if run == nil || start.Run != run.uid {
-			run = core.runs[start.Run]
-		}
-		run.preloadInputs(starts, index)
-		core.buildTask(&core.output.Tasks[index], run, start)
+	if len(starts) == 0 {
+		return
 	}
+	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
+	core.execution.RunRanges(len(starts), func(first, end int) {
+		run := core.runs[starts[first].Run]
+		for index := first; index < end; index++ {
+			start := &starts[index]
+			if start.Run != run.uid {
+				run = core.runs[start.Run]
+			}
+			run.preloadInputs(starts, index)
+			core.buildTask(&core.output.Tasks[index], run, start)
+		}
+	})
 }
 
 func (core *Core) buildTask(task *Task, run *activeRun, start *dispatch.Start) {

@@ -18,7 +18,7 @@ func buildLimitedRow(agentCount int32, model *pb.Model) (*pb.RunSpec, *scoreboar
 		states = append(states, unlimited.GetState(agent))
 	}
 	return spec, scoreboard.New(scoreboard.Config{
-		Rules: spec.GetRules(), LastStep: world.Step(spec.Steps), WorkLimit: 1,
+		Rules: spec.GetRules(), LastStep: world.Step(spec.Steps), Execution: scoreboard.Execution{WorkLimit: 1},
 	}, states)
 }
 

@@ -36,6 +36,13 @@ func (board *Scoreboard) getFirstUnarchivedStep(status *agentStatus) world.Step 
 	return max(step, status.archivedStep+1)
 }
 
+func (tile *tile) listIfUnarchived(agent world.AgentIndex) {
+	board := tile.board
+	if status := &board.agents[agent]; board.getFirstUnarchivedStep(status) < board.getFirstIndexedStep(status) {
+		tile.unarchived = append(tile.unarchived, agent)
+	}
+}
+
 func (board *Scoreboard) archiveStates(agent world.AgentIndex) (entryCount int) {
 	status := &board.agents[agent]
 	for step := board.getFirstUnarchivedStep(status); step < board.getFirstIndexedStep(status); entryCount++ {

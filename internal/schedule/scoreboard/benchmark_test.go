@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/forkjoin"
 	"outstep/internal/world"
 )
 
@@ -130,7 +131,7 @@ func measureLoad(b *testing.B, rules world.Rules, states []world.State) {
 	runtime.GC()
 	runtime.ReadMemStats(&before)
 	startTime, config := time.Now(), Config{Rules: rules, LastStep: world.MaxStep}
-	config.WorkLimit = DefaultWorkLimit
+	config.Execution = Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
 	board := New(config, states)
 	for clock := range rules.MaxSkew {
 		minDistance := int64(clock) * rules.GetReach(3)
@@ -177,7 +178,8 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 		maxDurations[name] = max(maxDurations[name], time.Since(startTime))
 		b.ReportMetric(maxDurations[name].Seconds()*1000, name+"-ms")
 	}
-	board := New(Config{Rules: rules, LastStep: world.MaxStep, WorkLimit: DefaultWorkLimit}, states)
+	execution := Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
+	board := New(Config{Rules: rules, LastStep: world.MaxStep, Execution: execution}, states)
 	board.DrainReady(nil) // No later step is checked, so no agent is clear, and each keeps all its states.
 	var blocked world.AgentIndex
 	for agent := range world.AgentIndex(len(states)) {

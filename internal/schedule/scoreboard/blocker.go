@@ -40,19 +40,19 @@ func isProductAtMost(a, b, c, d uint64) bool {
 
 // findBlocker returns a laggard that blocks the step after center until that laggard advances, whatever other
 // agents do, or noAgent if none blocks it. It also reports whether center is clear.
-func (board *Scoreboard) findBlocker(center location) (blocker world.AgentIndex, isClear bool) {
-	rules := &board.rules
-	if center.step <= board.getClearStep(&board.agents[center.agent]) {
+func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex, isClear bool) {
+	rules := &searcher.board.rules
+	if center.step <= searcher.board.getClearStep(&searcher.board.agents[center.agent]) {
 		return noAgent, true
 	}
 	search := blockerSearch{ceiling: rules.Radius, findsLeast: rules.MaxNeighbors > 0}
-	if board.searchLaggards(center, &search); search.blocker == noAgent {
-		return noAgent, rules.MaxNeighbors == 0 || board.isClear(center)
+	if searcher.searchLaggards(center, &search); search.blocker == noAgent {
+		return noAgent, rules.MaxNeighbors == 0 || searcher.isClear(center)
 	}
 	// No later arrival can be closer than the least distance bound, so if the cutoff
 	// admits this laggard now, it does so until the laggard advances.
 	if rules.MaxNeighbors == 0 || search.least.isAtMost(distanceBound{}) ||
-		search.least.isAtMost(distanceBound{squaredDistance: board.findCutoff(center).squaredDistance}) {
+		search.least.isAtMost(distanceBound{squaredDistance: searcher.findCutoff(center).squaredDistance}) {
 		return search.blocker, false
 	}
 	return noAgent, false
@@ -63,9 +63,9 @@ func (board *Scoreboard) findBlocker(center location) (blocker world.AgentIndex,
 // Under MaxNeighbors, those states also determine two cutoffs. That of a laggard's previous input
 // depends on agents that are now up to 2*MaxSpeed farther from it. That of a saved step within
 // a laggard's reach, which FindMissingDependency needs, depends on agents up to Radius farther.
-func (board *Scoreboard) isClear(center location) bool {
-	search := blockerSearch{ceiling: board.getClearCeiling()}
-	board.searchLaggards(center, &search)
+func (searcher *searcher) isClear(center location) bool {
+	search := blockerSearch{ceiling: searcher.board.getClearCeiling()}
+	searcher.searchLaggards(center, &search)
 	return search.blocker == noAgent
 }
 
@@ -77,7 +77,8 @@ func (board *Scoreboard) getClearCeiling() int64 {
 }
 
 // searchLaggards runs a search of which the caller has set ceiling, and optionally findsLeast or visitLaggard.
-func (board *Scoreboard) searchLaggards(center location, search *blockerSearch) {
+func (searcher *searcher) searchLaggards(center location, search *blockerSearch) {
+	board := searcher.board
 	order := (uint64(board.totalWork)<<agentIndexBits + uint64(center.agent)) * 0x9e3779b97f4a7c15
 	search.rules, search.maxSpeed, search.blocker = &board.rules, board.rules.MaxSpeed, noAgent
 	search.center, search.clock, search.order = center.Position, center.step, order^order>>32
@@ -85,7 +86,7 @@ func (board *Scoreboard) searchLaggards(center location, search *blockerSearch) 
 	if enclosing, area := board.frontier.findEnclosingNode(center.Position, reach); enclosing.lowestStep < center.step {
 		search.visit(enclosing, area)
 	}
-	board.totalWork += search.scannedCount
+	searcher.work += search.scannedCount
 }
 
 // blockerSearch finds any laggard whose distance bound is at most ceiling or, with

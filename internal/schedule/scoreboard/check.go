@@ -1,6 +1,7 @@
 package scoreboard
 
 import (
+	"math"
 	"slices"
 
 	"outstep/internal/world"
@@ -15,7 +16,7 @@ func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentInde
 		board.rebuildIndex()
 	}
 	remainingCount := board.getResultLimit()
-	board.checkAgents(board.workLimit)
+	board.checkAgents(board.execution.WorkLimit)
 	for remainingCount > 0 && board.ready.count > 0 {
 		clock, agents := board.ready.takeLowest(remainingCount)
 		for _, agent := range agents {
@@ -47,78 +48,96 @@ func (board *Scoreboard) hasDueChecks() bool {
 // do not see the steps that it derives. That only shows agents as slower, and their advance repeats the checks.
 func (board *Scoreboard) checkAgents(remainingWork int) {
 	for remainingWork > 0 && board.hasDueChecks() {
-		initialWork := board.totalWork
 		batch := board.takeDueChecks(min(maxChecksPerRound, 1+remainingWork/(2*workPerCheck)))
-		board.deriveIdleSteps(board.checkBatch(batch, remainingWork))
-		remainingWork -= board.totalWork - initialWork
+		board.splitIntoTiles(batch)
+		for _, tile := range board.tiles {
+			// Most tiles use far less than their share, so a crowded one may have twice that.
+			tile.workLimit = min(remainingWork/len(batch), math.MaxInt/2/len(batch)) * 2 * len(tile.pending)
+		}
+		board.runPhase((*tile).checkAgents)
+		idleCount := 0
+		for _, tile := range board.tiles {
+			board.mergeChecks(tile)
+			remainingWork -= tile.work
+			idleCount += len(tile.pending)
+		}
+		if idleCount > 0 {
+			board.runPhase((*tile).deriveIdleSteps)
+		}
+		if board.mergeUpdates(); remainingWork < board.execution.WorkLimit/4 {
+			return // Ever smaller rounds would not repay their forks.
+		}
 	}
 }
 
-// takeDueChecks dequeues up to limit agents, lowest clock first. It adds the agents of a further clock only if all of
-// them fit, because a part of them would mostly be blocked by the rest. The result is valid until the next call.
+// takeDueChecks begins a further clock only if all of it fits. Its agents would mostly wait for the rest.
 func (board *Scoreboard) takeDueChecks(limit int) []location {
-	batch := board.checkBuffer[:0]
+	board.batch = board.batch[:0]
 	for board.hasDueChecks() {
-		if _, count := board.unchecked.peekLowest(); len(batch) > 0 && len(batch)+count > limit {
+		if _, count := board.unchecked.peekLowest(); len(board.batch) > 0 && len(board.batch)+count > limit {
 			break
 		}
 		_, agents := board.unchecked.takeLowest(limit)
-		batch = append(batch, agents...)
+		board.batch = append(board.batch, agents...)
 	}
-	board.checkBuffer = batch
-	return batch
+	return board.batch
 }
 
-// checkBatch overwrites batch with the agents whose next step is idle. It requeues those that exceed workLimit.
-func (board *Scoreboard) checkBatch(batch []location, workLimit int) (idleAgents []location) {
-	initialWork := board.totalWork
-	board.totalWork += len(batch)
-	// Stale items are removed in a separate loop, which is so short that its cache misses overlap.
-	batch = slices.DeleteFunc(batch, func(queued location) bool {
-		status := &board.agents[queued.agent]
+// checkAgents is a search phase. It leaves the agents whose next step is idle in tile.pending.
+func (tile *tile) checkAgents() {
+	tile.work = len(tile.pending)
+	// The cache misses of this short loop overlap.
+	agents := slices.DeleteFunc(takeAll(&tile.pending), func(queued location) bool {
+		status := &tile.board.agents[queued.agent]
 		return max(status.clock, status.savedClock) != queued.step // This reads both cache lines.
 	})
-	idleAgents = batch[:0]
-	for index, current := range batch {
-		if index > 0 && board.totalWork-initialWork > workLimit {
-			board.enqueueCheck(current)
-		} else if board.checkAgent(current) {
-			idleAgents = append(idleAgents, current)
+	for index, current := range agents {
+		if tile.checkAgent(current) {
+			tile.pending = append(tile.pending, current)
+		}
+		if tile.work += workPerCheck; tile.work > tile.workLimit {
+			tile.unchecked = append(tile.unchecked, agents[index+1:]...)
+			return
 		}
 	}
-	return idleAgents
 }
 
-// checkAgent applies the readiness rule to the step after current. Unless that step is idle, the agent
-// then either waits for another one or is in the ready queue.
-func (board *Scoreboard) checkAgent(current location) (isIdle bool) {
-	board.totalWork += workPerCheck
-	status := &board.agents[current.agent]
+func (tile *tile) checkAgent(current location) (isIdle bool) {
+	status := &tile.board.agents[current.agent]
 	if status.isIdle() && status.neverWakes {
 		if status.idlePath != nil {
-			board.totalWork += workPerMove * min(len(*status.idlePath)/2, int(board.getThrottledClock()-current.step))
+			tile.work += workPerMove * min(len(*status.idlePath)/2, int(tile.board.getThrottledClock()-current.step))
 		}
 		return true
 	}
-	blocker, isClear := board.findBlocker(current)
+	blocker, isClear := tile.findBlocker(current)
 	if blocker != noAgent {
-		board.linkWaiter(current.agent, blocker, waitForAdvance)
+		tile.addWait(wait{current.agent, blocker, waitForAdvance})
 		return false
 	}
 	if isClear {
 		status.clearStep = current.step
 	}
 	if status.isIdle() {
-		if !board.isWoken(current) {
+		if !tile.isWoken(current) {
 			return true
 		}
 		status.endIdlePeriod()
 	}
-	unsaved := board.requestInput(current)
-	if unsaved != noAgent {
-		board.linkWaiter(current.agent, unsaved, waitForSave)
+	if unsaved := tile.requestInput(current); unsaved != noAgent {
+		tile.addWait(wait{current.agent, unsaved, waitForSave})
 	} else {
-		board.ready.push(current.step, current.agent)
+		tile.ready = append(tile.ready, current)
 	}
 	return false
+}
+
+func (board *Scoreboard) mergeChecks(tile *tile) {
+	board.totalWork += tile.work
+	for _, current := range takeAll(&tile.ready) {
+		board.ready.push(current.step, current.agent)
+	}
+	for _, added := range takeAll(&tile.foreignWaits) {
+		board.linkWaiter(added)
+	}
 }

@@ -18,7 +18,7 @@ func newLineBoard(radius int64, workLimit int, coordinates ...int32) *Scoreboard
 		states = append(states, world.State{Position: world.Position{X: x}, Public: &world.Value{}})
 	}
 	rules := world.Rules{Width: 1000, Height: 1, Radius: radius, MaxSpeed: 1, MaxSkew: 10}
-	return New(Config{Rules: rules, LastStep: world.MaxStep, WorkLimit: workLimit}, states)
+	return New(Config{Rules: rules, LastStep: world.MaxStep, Execution: Execution{WorkLimit: workLimit}}, states)
 }
 
 func createRegions(board *Scoreboard, borders ...int64) []remoteRegion {

@@ -64,29 +64,28 @@ func (status *agentStatus) followIdlePeriod(lastStep, clearStep world.Step) {
 	status.trim(clearStep)
 }
 
-// deriveIdleSteps advances agents whose next step is idle. Those that never wake advance to the step limit.
-func (board *Scoreboard) deriveIdleSteps(agents []location) {
-	for _, current := range agents {
+// deriveIdleSteps is an update phase. The next step of each pending agent must be idle.
+func (tile *tile) deriveIdleSteps() {
+	board := tile.board
+	for _, current := range tile.pending {
 		status, lastStep := &board.agents[current.agent], current.step+1
 		if status.neverWakes {
 			lastStep = min(status.lastIdleStep, board.getStepLimit())
 		}
+		tile.derivations = append(tile.derivations,
+			derivation{current.agent, current.step, lastStep, status.requestedClock == current.step})
 		status.followIdlePeriod(lastStep, board.getClearStep(status))
-		board.moveClock(current.step, lastStep)
-		board.updateAgent(current)
-		if status.requestedClock == current.step {
-			board.deferred.push(current.step, current.agent)
-		}
-		if board.mayBlockOtherRegion(status) {
-			board.enqueueSave(current.agent)
+		if tile.updateAgent(current); board.mayBlockOtherRegion(status) {
+			tile.neededSaves = append(tile.neededSaves, current.agent)
 		}
 	}
-	board.frontier.root.refresh()
+	tile.root.refresh()
 }
 
 // isWoken reports whether the input of the agent's next step, which no laggard blocks, has a neighbor that the
 // previous input lacked or showed with another public value.
-func (board *Scoreboard) isWoken(current location) bool {
+func (searcher *searcher) isWoken(current location) bool {
+	board := searcher.board
 	if current.step == board.firstStep || current.step > board.frontier.root.highestChangeStep {
 		return false
 	}
@@ -96,8 +95,8 @@ func (board *Scoreboard) isWoken(current location) bool {
 	if previous.Position == current.Position && board.rules.MaxNeighbors == 0 {
 		minChangeStep = current.step
 	}
-	previousCutoff := board.findCutoff(previous)
-	for _, neighbor := range board.findNeighbors(current, minChangeStep) {
+	previousCutoff := searcher.findCutoff(previous)
+	for _, neighbor := range searcher.findNeighbors(current, minChangeStep) {
 		other := &board.agents[neighbor.Agent]
 		position := other.findState(previous.step).Position
 		previousRank := rank{board.rules.Metric.GetSquaredDistance(previous.Position, position), neighbor.Agent}

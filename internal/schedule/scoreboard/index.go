@@ -2,6 +2,14 @@ package scoreboard
 
 import "outstep/internal/world"
 
+// derivation reports that a tile has derived an agent's idle steps above from.
+type derivation struct {
+	agent    world.AgentIndex
+	from, to world.Step
+	// isFirstUnrequested is set if every step up to from has been requested.
+	isFirstUnrequested bool
+}
+
 func (board *Scoreboard) markOutdated(agent world.AgentIndex) {
 	if status := &board.agents[agent]; !status.isOutdated && int(agent) < board.indexedCount {
 		status.isOutdated = true
@@ -26,7 +34,7 @@ func (board *Scoreboard) buildEntry(agent world.AgentIndex) entry {
 	}
 }
 
-// prepareSearches brings the frontier, the archives and the queues up to date.
+// prepareSearches brings the frontier, the archives and the queues up to date. If they are, it writes nothing.
 func (board *Scoreboard) prepareSearches() {
 	if board.isLoaded {
 		board.updateFrontier()
@@ -36,35 +44,73 @@ func (board *Scoreboard) prepareSearches() {
 }
 
 func (board *Scoreboard) updateFrontier() {
-	// This loop is separate so that its cache misses overlap.
-	for _, indexed := range board.outdated {
-		board.agents[indexed.agent].isOutdated = false
+	if len(board.outdated) > 0 {
+		board.splitIntoTiles(takeAll(&board.outdated))
+		board.runPhase((*tile).updateOutdatedAgents)
+		board.mergeUpdates()
 	}
-	for _, indexed := range board.outdated {
-		if board.agents[indexed.agent].clock > indexed.step {
-			board.updateAgent(indexed)
+}
+
+func (tile *tile) updateOutdatedAgents() {
+	// The cache misses of this short loop overlap.
+	for _, indexed := range tile.pending {
+		tile.board.agents[indexed.agent].isOutdated = false
+	}
+	for _, indexed := range tile.pending {
+		if tile.board.agents[indexed.agent].clock > indexed.step {
+			tile.updateAgent(indexed)
 		} else {
-			board.uncheckSaveWaiters(indexed.agent)
+			tile.uncheckSaveWaiters(indexed.agent)
 		}
 	}
-	board.outdated = board.outdated[:0]
+	tile.root.refresh()
+}
+
+// updateAgent replaces the entry of an agent that has advanced from indexed.
+func (tile *tile) updateAgent(indexed location) {
+	board := tile.board
+	current := board.buildEntry(indexed.agent)
+	switch {
+	case tile.root.replaceInLeaf(indexed.Position, &current, tile.level):
+	case tile.contains(current.Position):
+		tile.root.insert(&current, tile.level)
+	default:
+		tile.emigrants = append(tile.emigrants, current)
+	}
+	if board.isLoaded {
+		tile.unchecked = append(tile.unchecked, current.location)
+		tile.uncheckWaiters(indexed.agent)
+		tile.listIfUnarchived(indexed.agent)
+	}
+}
+
+// mergeUpdates ends the work of the current tiles.
+func (board *Scoreboard) mergeUpdates() {
+	for _, tile := range board.tiles {
+		for _, derived := range takeAll(&tile.derivations) {
+			if board.moveClock(derived.from, derived.to); derived.isFirstUnrequested {
+				board.deferred.push(derived.from, derived.agent)
+			}
+		}
+		for _, emigrant := range takeAll(&tile.emigrants) {
+			board.frontier.insert(&emigrant)
+		}
+		board.enqueueChecks(takeAll(&tile.unchecked))
+		for _, agent := range takeAll(&tile.unarchived) {
+			board.archiveStates(agent)
+		}
+		for _, agent := range takeAll(&tile.neededSaves) {
+			board.enqueueSave(agent)
+		}
+	}
 	board.frontier.root.refresh()
 }
 
-// updateAgent replaces the entry of an agent that has advanced from indexed. The frontier then needs a refresh.
-func (board *Scoreboard) updateAgent(indexed location) {
-	current := board.buildEntry(indexed.agent)
-	board.frontier.replace(indexed.Position, &current)
-	if board.isLoaded {
-		board.enqueueCheck(current.location)
-		board.uncheckWaiters(indexed.agent)
-		board.archiveStates(indexed.agent)
-	}
-}
-
-func (board *Scoreboard) enqueueCheck(current location) {
-	if current.step < board.lastStep && int(current.agent) < board.indexedCount &&
-		board.strip.getDepth(current.Position) >= 0 {
-		board.unchecked.push(current.step, current)
+func (board *Scoreboard) enqueueChecks(agents []location) {
+	for _, current := range agents {
+		if current.step < board.lastStep && int(current.agent) < board.indexedCount &&
+			board.strip.getDepth(current.Position) >= 0 {
+			board.unchecked.push(current.step, current)
+		}
 	}
 }

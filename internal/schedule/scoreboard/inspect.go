@@ -97,11 +97,11 @@ func (board *Scoreboard) CountWaiters(agent world.AgentIndex) (count float64) {
 // agent, until visit returns false. Without MaxNeighbors the set is exact.
 func (board *Scoreboard) VisitLaggards(agent world.AgentIndex, visit func(laggard world.AgentIndex) bool) {
 	board.prepareSearches()
-	center, ceiling := board.getLocation(agent), board.rules.Radius
+	center, searcher, ceiling := board.getLocation(agent), searcher{board: board}, board.rules.Radius
 	if board.rules.MaxNeighbors > 0 {
-		ceiling = min(ceiling, getRootCeiling(board.findCutoff(center).squaredDistance))
+		ceiling = min(ceiling, getRootCeiling(searcher.findCutoff(center).squaredDistance))
 	}
-	board.searchLaggards(center, &blockerSearch{ceiling: ceiling, visitLaggard: visit})
+	searcher.searchLaggards(center, &blockerSearch{ceiling: ceiling, visitLaggard: visit})
 }
 
 // HasState reports whether neighbor is the state that its agent has reached at step.

@@ -24,7 +24,7 @@ func (board *Scoreboard) SetLastStep(step world.Step) {
 	for agent := range world.AgentIndex(len(board.agents)) {
 		if board.GetClock(agent) == boundary {
 			board.unlinkWaiter(agent)
-			board.enqueueCheck(board.getLocation(agent))
+			board.enqueueChecks([]location{board.getLocation(agent)})
 		}
 	}
 }

@@ -14,14 +14,37 @@ import (
 const trimInterval = 8
 
 func (board *Scoreboard) insertAgents(states []world.State) {
-	step := board.firstStep
+	step, agents := board.firstStep, make([]location, len(states))
 	for agent, state := range states {
-		board.agents[agent] = agentStatus{
-			history: newHistory(step, state), requestedClock: step, savedClock: step,
-			archivedStep: step - 1, firstWaiter: noAgent,
-		}
-		board.frontier.insert(new(board.buildEntry(world.AgentIndex(agent))))
+		agents[agent] = location{state.Position, world.AgentIndex(agent), step}
 	}
+	board.execution.RunRanges(len(states), func(first, end int) {
+		for agent := first; agent < end; agent++ {
+			board.agents[agent] = agentStatus{
+				history: newHistory(step, states[agent]), requestedClock: step, savedClock: step,
+				archivedStep: step - 1, firstWaiter: noAgent,
+			}
+		}
+	})
+	board.runBulkPhase(agents, func(tile *tile) {
+		for _, initial := range tile.pending {
+			tile.root.insert(&entry{initial, initial.Position, step, step}, tile.level)
+		}
+	})
+}
+
+// runBulkPhase returns the agents that the phase leaves pending. It frees the buffers, which later batches
+// would not fill.
+func (board *Scoreboard) runBulkPhase(agents []location, runTile func(*tile)) (remaining []location) {
+	board.splitIntoTiles(agents)
+	board.runPhase(runTile)
+	board.mergeUpdates()
+	remaining = agents[:0]
+	for _, tile := range board.tiles {
+		remaining = append(remaining, tile.pending...)
+	}
+	board.tiles, board.partitionBuffer, board.outdated = nil, nil, nil
+	return remaining
 }
 
 // TrimHistories keeps the memory of a loading scoreboard independent of the skew. The caller invokes it after
@@ -29,7 +52,7 @@ func (board *Scoreboard) insertAgents(states []world.State) {
 func (board *Scoreboard) TrimHistories() {
 	if !board.isLoaded && board.untrimmedStepCount >= trimInterval*len(board.agents) {
 		board.untrimmedStepCount = 0
-		board.removeClearAgents(board.listAgents())
+		board.runBulkPhase(board.listAgents(), (*tile).removeClearAgents)
 	}
 }
 
@@ -38,34 +61,32 @@ func (board *Scoreboard) finishLoad() []location {
 	agents := board.listAgents()
 	if !board.isLoaded {
 		board.isLoaded = true
-		for _, current := range agents {
-			board.enqueueCheck(current)
-		}
+		board.enqueueChecks(agents)
 	}
-	return board.removeClearAgents(agents)
+	return board.runBulkPhase(agents, (*tile).removeClearAgents)
 }
 
 // listAgents updates the frontier, and lists nearby agents together.
 func (board *Scoreboard) listAgents() []location {
 	board.updateFrontier()
-	board.outdated = nil // Later batches are far smaller.
 	return board.frontier.root.appendLocations(make([]location, 0, len(board.agents)))
 }
 
-// removeClearAgents tests the state from which each agent's latest dependent step was computed.
-func (board *Scoreboard) removeClearAgents(agents []location) []location {
-	return slices.DeleteFunc(agents, func(current location) bool {
+// removeClearAgents is a search phase. It tests the state from which each agent's latest dependent step was computed.
+func (tile *tile) removeClearAgents() {
+	board := tile.board
+	tile.pending = slices.DeleteFunc(tile.pending, func(current location) bool {
 		if current.step <= board.lowestClock+1 && board.rules.MaxNeighbors == 0 {
 			return true // without a cache miss
 		}
 		status := &board.agents[current.agent]
 		step := current.step - world.Step(bits.TrailingZeros64(^status.independentSteps)) - 1
-		if step > board.getClearStep(status) && board.isClear(board.getPastLocation(current.agent, step)) {
+		if step > board.getClearStep(status) && tile.isClear(board.getPastLocation(current.agent, step)) {
 			status.clearStep = step
-			status.trim(step)
+			status.trim(step) // No search of this phase reads a history.
 		}
 		if board.isLoaded {
-			board.archiveStates(current.agent)
+			tile.listIfUnarchived(current.agent)
 		}
 		return step <= board.getClearStep(status)
 	})

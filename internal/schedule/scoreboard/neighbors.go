@@ -8,7 +8,8 @@ import (
 )
 
 // AppendNeighbors appends, in any order, the agent's neighbors at its clock among the agents that have reached
-// that step. For a ready agent, these are its lockstep neighbors.
+// that step. For a ready agent, these are its lockstep neighbors. From a DrainReady until the next change of the
+// scoreboard, it may be called concurrently with itself, GetClock and GetState.
 func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
 	if board.indexedCount < len(board.agents) {
 		return board.appendListedNeighbors(buffer, agent)
@@ -28,23 +29,31 @@ func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.Ag
 	return search.found
 }
 
+// searcher holds what one goroutine's searches write.
+type searcher struct {
+	board *Scoreboard
+	// work is in the unit of Execution.WorkLimit.
+	work      int
+	neighbors []world.Neighbor
+}
+
 // findNeighbors returns the known neighbors of center without their public values, valid until the next search.
 // It may omit those whose state has not changed since before minChangeStep, which must be 0 under MaxNeighbors.
-func (board *Scoreboard) findNeighbors(center location, minChangeStep world.Step) []world.Neighbor {
+func (searcher *searcher) findNeighbors(center location, minChangeStep world.Step) []world.Neighbor {
 	search := neighborSearch{
-		board: board, center: center, minChangeStep: minChangeStep, found: board.neighborBuffer[:0],
+		board: searcher.board, center: center, minChangeStep: minChangeStep, found: searcher.neighbors[:0],
 	}
 	search.run()
-	board.totalWork += search.scannedCount
-	board.neighborBuffer = search.found
+	searcher.work += search.scannedCount
+	searcher.neighbors = search.found
 	return search.found
 }
 
 // findCutoff returns the highest rank that a neighbor of center can have.
-func (board *Scoreboard) findCutoff(center location) rank {
-	rules := &board.rules
+func (searcher *searcher) findCutoff(center location) rank {
+	rules := &searcher.board.rules
 	if rules.MaxNeighbors > 0 {
-		if nearest := board.findNeighbors(center, 0); len(nearest) == rules.MaxNeighbors {
+		if nearest := searcher.findNeighbors(center, 0); len(nearest) == rules.MaxNeighbors {
 			return rank{rules.Metric.GetSquaredDistance(center.Position, nearest[0].Position), nearest[0].Agent}
 		}
 	}

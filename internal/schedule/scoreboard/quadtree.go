@@ -74,7 +74,7 @@ type node struct {
 	entries []entry // nil in an inner node
 	// isDirty is set while bounds awaits a refresh, and then also in every ancestor.
 	isDirty bool
-	_       [15]byte // A node fills exactly one cache line.
+	_       [15]byte // Sibling tiles share no cache line.
 }
 
 func newQuadtree(rules world.Rules) quadtree {
@@ -137,44 +137,29 @@ func (current *node) split(level int32) {
 	current.entries = nil
 }
 
-// findForUpdate returns the leaf that holds the entry of an agent at position, with its level and the entry's index.
-// It marks the path to that leaf as dirty.
-func (tree *quadtree) findForUpdate(
-	position world.Position, agent world.AgentIndex,
-) (leaf *node, level int32, index int) {
-	leaf, level = &tree.root, tree.level
-	leaf.isDirty = true
-	for ; leaf.children != nil; level-- {
-		leaf = &leaf.children[getQuadrant(position, agent, level)]
-		leaf.isDirty = true
+// replaceInLeaf removes the entry of added's agent, which is at indexed, and reports whether added took
+// its index in the same leaf. The node then needs a refresh.
+func (current *node) replaceInLeaf(indexed world.Position, added *entry, level int32) bool {
+	for current.isDirty = true; current.children != nil; level-- {
+		current = &current.children[getQuadrant(indexed, added.agent, level)]
+		current.isDirty = true
 	}
-	for leaf.entries[index].agent != agent {
+	entries, index := current.entries, 0
+	for entries[index].agent != added.agent {
 		index++
 	}
-	return leaf, level, index
-}
-
-// replace replaces the entry of added's agent, which is at indexed. The tree then needs a refresh.
-func (tree *quadtree) replace(indexed world.Position, added *entry) {
-	leaf, level, index := tree.findForUpdate(indexed, added.agent)
 	if isInSameSquare(indexed, added.Position, level) {
-		leaf.entries[index] = *added
-		return
+		entries[index] = *added
+		return true
 	}
-	leaf.removeEntry(index)
-	tree.insert(added)
+	entries[index], current.entries = entries[len(entries)-1], entries[:len(entries)-1]
+	return false
 }
 
 func (tree *quadtree) remove(removed location) {
-	leaf, _, index := tree.findForUpdate(removed.Position, removed.agent)
-	leaf.removeEntry(index)
+	outside := entry{location: location{Position: world.Position{X: -1}, agent: removed.agent}} // in no leaf
+	tree.root.replaceInLeaf(removed.Position, &outside, tree.level)
 	tree.root.refresh()
-}
-
-func (current *node) removeEntry(index int) {
-	lastIndex := len(current.entries) - 1
-	current.entries[index] = current.entries[lastIndex]
-	current.entries = current.entries[:lastIndex]
 }
 
 // refresh recomputes the bounds of the dirty nodes, once for a batch of changes.

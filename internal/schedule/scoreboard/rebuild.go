@@ -8,7 +8,7 @@ func (board *Scoreboard) dropIndex() {
 		board.agents[indexed.agent].isOutdated = false
 	}
 	board.indexedCount, board.outdated, board.frontier = 0, nil, newQuadtree(board.rules)
-	board.unchecked = stepQueue[location]{firstStep: board.lowestSavedClock}
+	board.unchecked, board.tiles = stepQueue[location]{firstStep: board.lowestSavedClock}, nil
 	board.layers[0].archive = newArchive(board.rules)
 	for step := board.lowestSavedClock; step <= board.GetHighestClock(); step++ {
 		board.getLayer(step).archive = board.getLayer(step - 1).archive.createNext(step)
@@ -17,7 +17,7 @@ func (board *Scoreboard) dropIndex() {
 
 // rebuildIndex adds a bounded number of the entries that the index lacks.
 func (board *Scoreboard) rebuildIndex() {
-	for work := 0; work < board.workLimit && board.indexedCount < len(board.agents); {
+	for work := 0; work < board.execution.WorkLimit && board.indexedCount < len(board.agents); {
 		agent := world.AgentIndex(board.indexedCount)
 		board.indexedCount++
 		board.unlinkWaiter(agent)
@@ -33,6 +33,6 @@ func (board *Scoreboard) rebuildIndex() {
 func (board *Scoreboard) indexAgent(agent world.AgentIndex) (entryCount int) {
 	added := board.buildEntry(agent)
 	board.frontier.insert(&added)
-	board.enqueueCheck(added.location)
+	board.enqueueChecks([]location{added.location})
 	return 1 + board.archiveStates(agent)
 }

@@ -38,11 +38,11 @@ type Region struct {
 }
 
 // NewRegion returns a region without agents.
-func NewRegion(config *pb.RegionConfig, rules world.Rules, agentCount, workLimit int) *Region {
+func NewRegion(config *pb.RegionConfig, rules world.Rules, agentCount int, execution Execution) *Region {
 	lowestClock := world.Step(config.GetLowestSavedClock())
 	board := newEmptyScoreboard(Config{
 		Rules: rules, FirstStep: world.Step(config.GetFirstStep()), LastStep: world.Step(config.GetLastStep()),
-		WorkLimit: workLimit,
+		Execution: execution,
 	}, agentCount, lowestClock)
 	board.isLoaded, board.strip = true, strip{config.GetAxis(), config.GetLow(), config.GetHigh()}
 	// One placeholder, at the run's lowest saved clock, is counted for all the agents that the region lacks.

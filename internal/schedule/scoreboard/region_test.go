@@ -26,7 +26,7 @@ func drawStreetTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
 		position := world.Position{X: int32(random.Int64N(rules.Width)), Y: int32(random.Int64N(rules.Height))}
 		states[agent] = world.State{Position: position, Public: &world.Value{}}
 	}
-	config := Config{Rules: rules, LastStep: stepCount, WorkLimit: drawWorkLimit(t)}
+	config := Config{Rules: rules, LastStep: stepCount, Execution: drawExecution(t)}
 	return &pairwiseReference{config, [][]world.State{states}, make([]world.Step, agentCount)}
 }
 
@@ -43,7 +43,7 @@ func (remote *remoteRegion) deliverMessage(t require.TestingT, board *Scoreboard
 	switch {
 	case remote.update != nil:
 		if config := remote.update.GetConfig(); config != nil {
-			remote.Region = NewRegion(config, board.rules, len(board.agents), board.workLimit)
+			remote.Region = NewRegion(config, board.rules, len(board.agents), board.execution)
 		}
 		remote.report, err = remote.ApplyUpdate(remote.update)
 		remote.update = nil

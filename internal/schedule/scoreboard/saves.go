@@ -80,20 +80,19 @@ func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentS
 
 // requestInput requests the unsaved states in the input of the agent's next step. It returns the agent of one of
 // them, or noAgent if there is none.
-func (board *Scoreboard) requestInput(current location) world.AgentIndex {
+func (tile *tile) requestInput(current location) world.AgentIndex {
+	board, unsaved := tile.board, noAgent
 	if board.unsavedStepCount == 0 || current.step == board.lowestSavedClock {
 		return noAgent
 	}
-	unsaved := noAgent
 	requestState := func(agent world.AgentIndex) {
 		if status := &board.agents[agent]; status.savedClock < current.step {
-			unsaved = agent
-			if status.requestedClock < current.step {
-				board.enqueueSave(agent)
+			if unsaved = agent; status.requestedClock < current.step && !status.isInSaveQueue {
+				tile.neededSaves = append(tile.neededSaves, agent)
 			}
 		}
 	}
-	for _, neighbor := range board.findNeighbors(current, 0) {
+	for _, neighbor := range tile.findNeighbors(current, 0) {
 		requestState(neighbor.Agent)
 	}
 	requestState(current.agent)

@@ -10,16 +10,12 @@
 // The cutoff is Radius, or the distance of A's k-th nearest known neighbor at t
 // once k = MaxNeighbors of them are known. journal/readiness-rule.md has the proofs.
 //
-// Advance only records a step. DrainReady then updates the index (index.go) and checks the affected agents (check.go).
+// Advance only records a step. DrainReady then updates the index (index.go) and checks
+// the affected agents (check.go), both in tiles that can run in parallel (tile.go).
 // That work can also be delegated to regions on other servers (delegation.go).
 package scoreboard
 
-import (
-	"cmp"
-	"math"
-
-	"outstep/internal/world"
-)
+import "outstep/internal/world"
 
 // Config holds the constants of one run.
 type Config struct {
@@ -27,9 +23,7 @@ type Config struct {
 	// FirstStep is the step of the initial states, and LastStep the last step to compute. No neighbor wakes
 	// an agent at step FirstStep+1, so unless the run begins at FirstStep, that step must be saved for every agent.
 	FirstStep, LastStep world.Step
-	// WorkLimit, unless 0, bounds the work of one DrainReady or DrainIdleSteps (work.go). It affects when steps are
-	// released, but not which. HasWork and HasRequestedSteps report whether any work remains.
-	WorkLimit int
+	Execution           Execution
 }
 
 const noAgent world.AgentIndex = -1
@@ -56,7 +50,7 @@ type agentStatus struct {
 	neverWakes, isOutdated, isInSaveQueue            bool
 }
 
-// Scoreboard tracks every agent of one run. It is not safe for concurrent use.
+// Scoreboard tracks every agent of one run. It is not safe for concurrent use, except as AppendNeighbors describes.
 type Scoreboard struct {
 	rules               world.Rules
 	firstStep, lastStep world.Step
@@ -88,13 +82,7 @@ type Scoreboard struct {
 	blockerChain []location
 
 	idleSaves
-
-	workLimit int
-	// totalWork counts the work of all checks. It also seeds the traversal order of blocker searches.
-	totalWork int
-	// checkBuffer and neighborBuffer back the results of takeDueChecks and findNeighbors.
-	checkBuffer    []location
-	neighborBuffer []world.Neighbor
+	tiling
 }
 
 // New returns a scoreboard in which agent i has states[i] at config.FirstStep.
@@ -110,7 +98,7 @@ func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *
 		rules: config.Rules, firstStep: config.FirstStep, lastStep: config.LastStep, strip: wholeWorld,
 		lowestClock: lowestClock, lowestSavedClock: lowestClock,
 		agents: make([]agentStatus, agentCount), indexedCount: agentCount, frontier: newQuadtree(config.Rules),
-		layers: []layer{{archive: newArchive(config.Rules)}}, workLimit: cmp.Or(config.WorkLimit, math.MaxInt),
+		layers: []layer{{archive: newArchive(config.Rules)}}, tiling: newTiling(config.Execution),
 	}
 	board.unchecked.firstStep, board.ready.firstStep, board.deferred.firstStep = lowestClock, lowestClock, lowestClock
 	board.addLayers(lowestClock)

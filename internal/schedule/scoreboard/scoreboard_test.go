@@ -115,7 +115,7 @@ func drawReference(t *rapid.T, random *rand.Rand) *pairwiseReference {
 	reference := &pairwiseReference{
 		config: Config{
 			Rules: rules, FirstStep: firstStep, LastStep: firstStep + world.Step(stepCount),
-			WorkLimit: drawWorkLimit(t),
+			Execution: drawExecution(t),
 		},
 		clocks: slices.Repeat([]world.Step{firstStep}, agentCount),
 	}

@@ -2,6 +2,9 @@ package scoreboard
 
 import "outstep/internal/world"
 
+// During a phase, a list of waiters and the links in its members belong to the tile that contains the blocker.
+// A member's own tile does not touch those links, because an agent that waits is neither checked nor advanced.
+
 type waitReason uint8
 
 const (
@@ -10,14 +13,27 @@ const (
 	waitForSave               // of a derived state in the waiter's input
 )
 
-func (board *Scoreboard) linkWaiter(waiter, blocker world.AgentIndex, reason waitReason) {
-	status, next := &board.agents[waiter], board.agents[blocker].firstWaiter
-	status.waitReason, status.blocker = reason, blocker
+type wait struct {
+	waiter, blocker world.AgentIndex
+	reason          waitReason
+}
+
+func (tile *tile) addWait(added wait) {
+	if tile.contains(tile.board.GetState(added.blocker).Position) {
+		tile.board.linkWaiter(added)
+	} else {
+		tile.foreignWaits = append(tile.foreignWaits, added)
+	}
+}
+
+func (board *Scoreboard) linkWaiter(added wait) {
+	status, next := &board.agents[added.waiter], board.agents[added.blocker].firstWaiter
+	status.waitReason, status.blocker = added.reason, added.blocker
 	status.previousWaiter, status.nextWaiter = noAgent, next
 	if next != noAgent {
-		board.agents[next].previousWaiter = waiter
+		board.agents[next].previousWaiter = added.waiter
 	}
-	board.agents[blocker].firstWaiter = waiter
+	board.agents[added.blocker].firstWaiter = added.waiter
 }
 
 // unlinkWaiter ends the agent's wait, if it has one.
@@ -37,21 +53,21 @@ func (board *Scoreboard) unlinkWaiter(agent world.AgentIndex) {
 	}
 }
 
-func (board *Scoreboard) uncheckWaiters(blocker world.AgentIndex) {
-	agents := board.agents
+func (tile *tile) uncheckWaiters(blocker world.AgentIndex) {
+	agents := tile.board.agents
 	for waiter := agents[blocker].firstWaiter; waiter != noAgent; waiter = agents[waiter].nextWaiter {
 		agents[waiter].waitReason = notWaiting
-		board.enqueueCheck(board.getLocation(waiter))
+		tile.unchecked = append(tile.unchecked, tile.board.getLocation(waiter))
 	}
 	agents[blocker].firstWaiter = noAgent
 }
 
-func (board *Scoreboard) uncheckSaveWaiters(blocker world.AgentIndex) {
-	agents := board.agents
+func (tile *tile) uncheckSaveWaiters(blocker world.AgentIndex) {
+	agents := tile.board.agents
 	for waiter := agents[blocker].firstWaiter; waiter != noAgent; waiter = agents[waiter].nextWaiter {
 		if agents[waiter].waitReason == waitForSave {
-			board.unlinkWaiter(waiter)
-			board.enqueueCheck(board.getLocation(waiter))
+			tile.board.unlinkWaiter(waiter)
+			tile.unchecked = append(tile.unchecked, tile.board.getLocation(waiter))
 		}
 	}
 }

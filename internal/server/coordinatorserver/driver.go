@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
+	"outstep/internal/forkjoin"
 	"outstep/internal/schedule/coordinator"
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/server/query"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
@@ -20,6 +22,8 @@ const (
 	actionQueueLength = 256
 	maxHandleDuration = 4 * time.Millisecond
 )
+
+var execution = scoreboard.Execution{Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit}
 
 // driver runs one Core, for at most one term of shard 0.
 type driver struct {
@@ -77,7 +81,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 	driver.core = coordinator.New(coordinator.Config{
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
-		WorkLimit: service.tuning.WorkLimit, GetNeighborBuffer: getNeighborBuffer,
+		Execution: execution, GetNeighborBuffer: getNeighborBuffer,
 	})
 	return driver, nil
 }

@@ -133,7 +133,7 @@ func (run *delegatedRun) performOperation(operation coordinator.Operation) coord
 		id := operation.Update.RegionId
 		if config := operation.Update.Config; config != nil {
 			rules := config.Spec.GetRules()
-			run.regions[id] = scoreboard.NewRegion(config, rules, len(run.groups), 0)
+			run.regions[id] = scoreboard.NewRegion(config, rules, len(run.groups), scoreboard.Execution{})
 		}
 		result.Report, result.Err = run.regions[id].ApplyUpdate(operation.Update)
 	}

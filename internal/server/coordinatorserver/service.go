@@ -3,7 +3,6 @@
 package coordinatorserver
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/schedule/coordinator"
-	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/server/query"
 	"outstep/internal/server/submission"
 	"outstep/internal/storage/replica"
@@ -46,17 +44,15 @@ type Service struct {
 
 // Tuning holds the fields of coordinator.Config that tests change. RegionPolicy must be zero or complete.
 type Tuning struct {
-	WorkLimit        int
 	StandbyStepCount int64
 	RegionPolicy     coordinator.RegionPolicy
 }
 
 // New returns a service that refuses requests until Run gains leadership. group is shard 0.
 func New(group *replica.Handle[*store.Store], cluster *query.Cluster, tuning Tuning) *Service {
-	tuning.WorkLimit = cmp.Or(tuning.WorkLimit, scoreboard.DefaultWorkLimit)
 	return &Service{
 		group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{}),
-		standbys: &standbySet{group: group, cluster: cluster, workLimit: tuning.WorkLimit}, tuning: tuning,
+		standbys: &standbySet{group: group, cluster: cluster}, tuning: tuning,
 		presence: newPresenceTable(),
 	}
 }

@@ -20,9 +20,8 @@ const rosterPollInterval = time.Second
 
 // standbySet keeps a Mirror of each of the roster's standby runs, while this server follows in shard 0.
 type standbySet struct {
-	group     *replica.Handle[*store.Store]
-	cluster   *query.Cluster
-	workLimit int
+	group   *replica.Handle[*store.Store]
+	cluster *query.Cluster
 	// feeders maps a world.RunUID to a *mirrorFeeder.
 	feeders sync.Map
 }
@@ -69,7 +68,7 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 			slog.Info("standby started", "run_uid", uid)
 			shardCount := len(set.cluster.GetRouting().GetShards())
 			config := coordinator.NewStandbyConfig(roster, run, shardCount, world.Step(progress.GetMinStep()))
-			config.WorkLimit = set.workLimit
+			config.Execution = execution
 			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica))
 		}
 	}

@@ -27,6 +27,8 @@ var (
 	})
 )
 
+var execution = scoreboard.Execution{Executor: runTasks, WorkLimit: scoreboard.DefaultWorkLimit}
+
 // Service implements rpc.RegionServiceServer. The zero value is ready for use.
 type Service struct {
 	rpc.UnimplementedRegionServiceServer
@@ -72,7 +74,7 @@ func (service *Service) createRegion(id uint64, config *pb.RegionConfig) error {
 			"agent_count is %d, expected 1 to %d", agentCount, world.MaxAgentCount)
 	}
 	created := &hostedRegion{
-		region: scoreboard.NewRegion(config, config.GetSpec().GetRules(), agentCount, scoreboard.DefaultWorkLimit),
+		region: scoreboard.NewRegion(config, config.GetSpec().GetRules(), agentCount, execution),
 		expiry: time.AfterFunc(coordinator.RegionExpiry, func() { service.deleteRegion(id) }),
 	}
 	if _, exists := service.regions.LoadOrStore(id, created); !exists {

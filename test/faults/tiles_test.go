@@ -8,8 +8,15 @@ import (
 	"outstep/test/faults/modelservice"
 )
 
-// With a small work limit, the coordinator leaves checks and saves for later decisions, as it does in a large town.
-func TestFaultsWithSmallWorkLimit(t *testing.T) {
+// In smallTilesBinary, the coordinator treats a small town as it does a large one: it
+// runs every batch in concurrent tiles, and leaves checks and saves for later decisions.
+var smallTilesBinary = &binary{name: "outstep-small-tiles", mainPackage: productPackage, substitutions: []substitution{
+	replaceCode("server/coordinatorserver", "driver.go",
+		"WorkLimit: scoreboard.DefaultWorkLimit", "WorkLimit: 4096, MinSplitLoad: 2"),
+	replaceCode("forkjoin", "forkjoin.go", "remainingWork/minWorkPerGoroutine", "remainingWork"),
+}}
+
+func TestFaultsWithSmallTiles(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	for name, selected := range map[string]setting{
@@ -21,7 +28,7 @@ func TestFaultsWithSmallWorkLimit(t *testing.T) {
 		"rolled_back_shards":          getPlaza(sixOnSix),
 	} {
 		injected := findFault(name)
-		injected.options.tuning.Coordinator.WorkLimit = 4096
+		injected.options.binary = smallTilesBinary
 		injected.options.hasIdlePeriods = selected.topology == threeOnThree
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -9,10 +9,17 @@ import (
 	"pgregory.net/rapid"
 
 	"outstep/internal/world"
+	"outstep/test/fixtures/executors"
 )
 
-// drawWorkLimit makes every property test of the package stop at a work limit.
-func drawWorkLimit(t *rapid.T) int { return rapid.SampledFrom([]int{0, 3000, 1}).Draw(t, "work_limit") }
+// drawExecution makes every property test of the package run concurrent tiles, and stop at a work limit.
+func drawExecution(t *rapid.T) Execution {
+	return Execution{
+		Executor:     executors.RunConcurrently,
+		MinSplitLoad: rapid.SampledFrom([]int{2, 8, 0}).Draw(t, "min_split_load"),
+		WorkLimit:    rapid.SampledFrom([]int{0, 3000, 1}).Draw(t, "work_limit"),
+	}
+}
 
 func drainUntilSettled(board *Scoreboard, ready []world.AgentIndex) []world.AgentIndex {
 	for !board.IsSettled() {
@@ -21,14 +28,14 @@ func drainUntilSettled(board *Scoreboard, ready []world.AgentIndex) []world.Agen
 	return ready
 }
 
-// drawCornerTown has a crowd at the center of the world, where four nodes of every size meet. Every
+// drawCornerTown has a crowd at the center of the world, where four tiles of every size meet. Every
 // third agent instead runs along an axis at MaxSpeed, through the crowd or past it.
 func drawCornerTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
 	const agentCount, stepCount, side = 60, 12, 1024
 	rules := drawRules(t)
 	rules.Width, rules.Height, rules.Radius, rules.MaxSpeed = side, side, 1+random.Int64N(24), 1+random.Int64N(12)
 	reference := &pairwiseReference{
-		config: Config{Rules: rules, LastStep: stepCount, WorkLimit: drawWorkLimit(t)},
+		config: Config{Rules: rules, LastStep: stepCount, Execution: drawExecution(t)},
 		clocks: make([]world.Step, agentCount), history: make([][]world.State, stepCount+1),
 	}
 	for agent := range agentCount {
@@ -54,10 +61,15 @@ func drawCornerTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
 
 // Two scoreboards follow the same saves. The first releases the steps. The second has a delayed feed for each shard,
 // so it also receives steps before those that they depend on, as it does after a failover.
-func TestReleasesWhatThePairwiseRuleDoesWithDelayedFeeds(t *testing.T) {
+func TestTilesReleaseWhatThePairwiseRuleDoesWithDelayedFeeds(t *testing.T) {
+	maxTileCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		reference := drawCornerTown(t, random)
+		reference.config.Execution.Executor = func(taskCount int, runTask func(index int)) {
+			maxTileCount = max(maxTileCount, taskCount)
+			executors.RunConcurrently(taskCount, runTask)
+		}
 		feeds, leader := make([][]world.AgentIndex, 3), New(reference.config, reference.history[0])
 		for ready := drainUntilSettled(leader, nil); len(ready) > 0; ready = drainUntilSettled(leader, ready) {
 			index := random.IntN(len(ready))
@@ -80,22 +92,38 @@ func TestReleasesWhatThePairwiseRuleDoesWithDelayedFeeds(t *testing.T) {
 		}
 		require.Equal(t, reference.config.LastStep, board.GetLowestClock())
 	})
+	require.Greater(t, maxTileCount, 4)
 }
 
 // buildGrid returns side*side agents, 10 apart, that see the 4 nearest.
-func buildGrid(side int32, workLimit int) *Scoreboard {
+func buildGrid(side int32, execution Execution) *Scoreboard {
 	states := make([]world.State, side*side)
 	for agent := range side * side {
 		position := world.Position{X: agent % side * 10, Y: agent / side * 10}
 		states[agent] = world.State{Position: position, Public: &world.Value{}}
 	}
 	rules := world.Rules{Width: 1024, Height: 1024, Radius: 10, MaxSpeed: 1, MaxSkew: world.MaxSkew}
-	return New(Config{Rules: rules, LastStep: 1000, WorkLimit: workLimit}, states)
+	return New(Config{Rules: rules, LastStep: 1000, Execution: execution}, states)
+}
+
+func TestTilesSplitWhereTheLoadIs(t *testing.T) {
+	board := buildGrid(64, Execution{MinSplitLoad: 8})
+	for _, agent := range board.DrainReady(nil) {
+		if state := board.GetState(agent); max(state.Position.X, state.Position.Y) < 100 || agent == 64*64-1 {
+			board.Advance(agent, state)
+		}
+	}
+	board.updateFrontier()
+	busy, quiet := board.tiles[:len(board.tiles)-1], board.tiles[len(board.tiles)-1]
+	require.Equal(t, board.frontier.level-1, quiet.level)
+	for _, tile := range busy {
+		require.Less(t, len(tile.pending), 8)
+	}
 }
 
 func TestWorkLimitBoundsEachCallAndKeepsSpansLong(t *testing.T) {
 	const agentCount, workLimit = 32 * 32, 10_000
-	board := buildGrid(32, workLimit)
+	board := buildGrid(32, Execution{WorkLimit: workLimit})
 	for agent := range world.AgentIndex(agentCount) {
 		board.SetIdlePeriod(agent, world.IdlePeriod{LastStep: 500, NeverWakes: agent%2 == 0})
 	}
@@ -113,7 +141,7 @@ func TestWorkLimitBoundsEachCallAndKeepsSpansLong(t *testing.T) {
 }
 
 func TestWorkLimitReleasesTheLowestStepsFirst(t *testing.T) {
-	board := buildGrid(32, 10_000)
+	board := buildGrid(32, Execution{WorkLimit: 10_000})
 	for agent := range world.AgentIndex(32 * 31) {
 		board.Advance(agent, board.GetState(agent))
 	}
