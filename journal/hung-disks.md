@@ -12,13 +12,15 @@ it for 54 s. The planner counted the server as up, so nothing was healed, and `c
 | Question | Choice | Not built, and why |
 | --- | --- | --- |
 | What is timed? | Every file operation, through one wrapper of the file system, and a probe that overwrites and syncs one small file four times a second | Without the probe, an idle server is missed. Pebble's `WithDiskHealthChecks` checks every 2 s, and only writes. |
-| And large operations? | A sync gets another second for each 8 MiB that it covers, and the removal of a directory a minute | The same timeout for all. The sync of a received table can take seconds on a healthy disk. |
+| And large operations? | A read, write or sync gets another second for each 8 MiB that it covers, and the removal of a directory a minute | The same timeout for all. The sync of a received table can take seconds on a healthy disk. |
 | When does a disk hang? | An operation is pending for 1 s, and for over four times the latency of most peers | A fixed timeout alone. When all disks are slow, each leader in turn would resign. |
 | What does the replica do? | It stops Raft and refuses reads, if the other voters with healthy disks are a quorum | A handover needs a suitable successor, so each state needs its own rule. Stopping needs no write and no peer. |
 | | | An exit needs a supervisor, and a thread that waits for a frozen file system prevents it. A brief hang of shared storage would stop the whole cluster. |
 | What about the log on standard error? | Each line is awaited for 100 ms. After a timeout, up to 8,192 lines are queued, and the rest dropped | A queue that is never awaited, as in e5af545, loses the last lines before a panic or an exit. |
 
-The handover of a slow leader remains, for delays from 15 ms to 1 s.
+The handover of a slow leader remains, for delays from 15 ms to 1 s. It had the same two gaps. It now needs only the successor to have
+applied a configuration change. From a delay of 100 ms, it also accepts a successor that was slow in the last minute. Each replica does that at
+most once a minute, because leadership would otherwise rotate without end if leading is what makes a disk slow.
 
 ## Results
 
@@ -48,8 +50,8 @@ With the real freeze, `cluster decommission` of the frozen server returned after
 
 ## Limits
 
-- A disk whose every operation ends within 1 s is slow, not hung. Its leader hands over only after a configuration change has been applied, and
-  not to a replica that was slow in the last minute.
+- A disk whose every operation ends within 1 s is slow, not hung. If it follows the leadership through four or five handovers, the
+  last leader stays for up to a minute.
 - One operation that never ends suspends all replicas of the server, even if the other files work.
 - A server whose disk hangs before it has opened its directory accepts no connection, and is shown as down.
 - If half of a server's peers are as slow, it is shown as hung and not ready, but keeps its replicas.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,9 @@ type scriptedGroup struct {
 	limits     Limits
 	lastBootID uint64
 	roundCount int
-	isDropped  func(*pb.ReplicaMessage) bool
+	// Unless hasClock, no time passes, so a stalled disk does not count as slow.
+	hasClock  bool
+	isDropped func(*pb.ReplicaMessage) bool
 	// appliedTerms has the term of each index that any replica has applied, except founding entries: until
 	// the next entry commits, only the founder has one.
 	appliedTerms map[uint64]uint64
@@ -180,6 +183,9 @@ func (group *scriptedGroup) runUntil(maxTicks int, isDone func() bool) bool {
 	for range maxTicks * roundsPerTick {
 		group.roundCount++
 		for _, replica := range group.listRunning() {
+			if group.hasClock {
+				replica.SetTime(time.Duration(group.roundCount) * time.Second / time.Duration(ticksPerSecond*roundsPerTick))
+			}
 			if group.roundCount%roundsPerTick == 0 {
 				replica.Tick()
 			}

@@ -20,6 +20,8 @@ const (
 	applyDelayDivisor = 16
 	// slowPenaltyTicks is how long the replica then ranks last as a successor, so that leadership cannot oscillate.
 	slowPenaltyTicks = 60 * ticksPerSecond
+	// With verySlowDelay, a leader hands over even to such a replica, but only once in slowPenaltyTicks.
+	verySlowDelay = 100 * time.Millisecond
 	// rebalanceTimeoutTicks is how long the preferred leader must keep up before it leads again.
 	rebalanceTimeoutTicks = 3 * ticksPerSecond
 )
@@ -37,6 +39,8 @@ type handoverPolicy struct {
 	// slowTicks and rebalanceTicks count for how long each condition has held.
 	slowTicks, rebalanceTicks int
 	slowUntilTick             int
+	// nextOverrideTick is the earliest tick for another handover to a successor that was slow.
+	nextOverrideTick int
 	// retryTick delays the next handOverToDesiredNode, since a failed handover blocks proposals until it times out.
 	retryTick int
 	// recentCommit is the commit index of one heartbeat interval ago.
@@ -50,11 +54,12 @@ func (h *handoverPolicy) isDrained() bool {
 	return self.isDraining && (hasOtherLeader || !self.isVoter() || !slices.ContainsFunc(h.sessions.peers, isStaying))
 }
 
-// canLead requires that the peer has applied the configuration. The library ignores a handover to a follower with an
-// unapplied change, and the leader then accepts no proposal for an election timeout.
+// canLead requires that the peer has applied the last configuration, which it may do before a slow leader. The library
+// ignores a handover to a follower with an unapplied change, and then accepts no proposal for an election timeout.
 func (h *handoverPolicy) canLead(peer *peer) bool {
+	last := h.self.log.getLastConfiguration()
 	return h.sessions.isLive(peer) && peer.status.MayCampaign && (!peer.status.IsDamaged || h.self.isDraining) &&
-		peer.status.AppliedIndex >= h.self.configuration.Index &&
+		peer.status.AppliedIndex >= last.Index && findMember(last, peer.raftID).GetIsVoter() &&
 		findMember(h.self.configuration, peer.raftID).GetIsVoter()
 }
 
@@ -126,7 +131,8 @@ func (h *handoverPolicy) isSlow(successors []*peer) bool {
 			fasterCount++
 		}
 	}
-	return len(successors) > 0 && !successors[0].status.WasSlow &&
+	overridesPenalty := h.storageDelay >= verySlowDelay && h.self.tick >= h.nextOverrideTick
+	return len(successors) > 0 && (!successors[0].status.WasSlow || overridesPenalty) &&
 		fasterCount >= min(len(successors), getQuorum(len(h.self.configuration.Members)))
 }
 
@@ -139,13 +145,16 @@ func (h *handoverPolicy) considerHandover() {
 	h.rebalanceTicks = advanceTimer(h.rebalanceTicks, shouldRebalance)
 
 	switch {
-	case len(successors) == 0 || h.isTransferring() || h.self.log.getLastConfiguration() != h.self.configuration:
+	case len(successors) == 0 || h.isTransferring():
 	case h.self.isDraining:
 		h.transferLeadership(successors[0], "the server is stopping")
 	case h.self.isDamaged:
 		h.transferLeadership(successors[0], "the replica is corrupt")
 	case h.slowTicks >= slowTimeoutTicks:
 		h.slowUntilTick = h.self.tick + slowPenaltyTicks
+		if successors[0].status.WasSlow {
+			h.nextOverrideTick = h.slowUntilTick
+		}
 		h.transferLeadership(successors[0], "storage is slow")
 	case h.rebalanceTicks >= rebalanceTimeoutTicks:
 		h.transferLeadership(successors[0], "the preferred leader is back")

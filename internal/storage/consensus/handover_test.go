@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// delayLeaderWrites lets the leader's disk complete its writes only every 900 ms, which is too fast for a suspension.
+// It reports whether another replica leads within 2 s.
+func (group *scriptedGroup) delayLeaderWrites() bool {
+	leader := group.findLeader()
+	startTick, proposalTick := leader.self.tick, -1
+	defer func() { leader.isDiskStalled = false }()
+	leader.isDiskStalled = true
+	return group.runUntil(2*ticksPerSecond, func() bool {
+		if tick := leader.self.tick; tick != proposalTick {
+			proposalTick, leader.isDiskStalled = tick, (tick-startTick+1)%(ticksPerSecond*9/10) != 0
+			leader.proposeRecord()
+		}
+		return group.findLeader() != nil && group.findLeader() != leader
+	})
+}
+
+func TestVerySlowLeadersInTurnHandOverButDoNotOscillate(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.hasClock = true
+	handoverCount := 0
+	for ; handoverCount < 10 && group.delayLeaderWrites(); handoverCount++ {
+		require.True(t, group.commitEntry())
+	}
+	require.GreaterOrEqual(t, handoverCount, 4)
+	require.LessOrEqual(t, handoverCount, 5)
+}
+
+func TestSlowLeaderHandsOverBeforeItHasAppliedAConfigurationChange(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.hasClock = true
+	leader := group.findLeader()
+	group.startEmpty(4)
+	group.setPlacement(Placement{Nodes: []uint64{1, 2, 4}})
+	leader.isDiskStalled = true
+	require.True(t, group.runUntil(2*ticksPerSecond, group.replicas[2].isLeading))
+	require.Len(t, leader.self.log.getLastConfiguration().Members, 4)
+	leader.isDiskStalled = false
+	group.requireSettled()
+}
