@@ -42,3 +42,22 @@ func TestReplicaWithoutAStateMachineKeepsTheQuorumButServesNothing(t *testing.T)
 	require.ErrorIs(t, readErr, ErrUnavailable)
 	require.False(t, lost.GetStatus().IsServing)
 }
+
+// Otherwise the log could drop entries that the new state machine has not flushed, and a crash would lose it again.
+func TestOlderCheckpointLowersTheFlushedIndex(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.stopReplica(3) // The logs now retain flushed entries, so a checkpoint below the flushed index is usable.
+	lost := group.replicas[2]
+	term, history := lost.DescribeLog()
+	checkpoint := &Checkpoint{AppliedIndex: lost.applier.appliedIndex, SourceTerm: term, History: history}
+	require.True(t, group.commitEntry())
+	group.runTicks(ticksPerSecond)
+	flushedIndex := lost.applier.appliedIndex
+	lost.HandleFlushed(flushedIndex)
+	lost.HandleStateMachineLoss()
+	lost.HandleFetched(checkpoint)
+	group.runTicks(ticksPerSecond)
+	require.True(t, lost.GetStatus().IsServing)
+	lost.TruncateLog(flushedIndex)
+	require.LessOrEqual(t, lost.self.log.truncatedIndex, checkpoint.AppliedIndex)
+}
