@@ -126,10 +126,39 @@ func TestTimedFS_AllowsASyncTimeForItsUnsyncedBytes(t *testing.T) {
 	}))
 	file, err := timedFS{slowFS, &monitor}.Create("table", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.Write(make([]byte, 2*minSyncBytesPerSecond))
+	_, err = file.Write(make([]byte, 2*minDiskBytesPerSecond))
 	require.NoError(t, errors.Join(err, file.Sync()))
 	require.Zero(t, monitor.getDelays())
 
 	require.NoError(t, errors.Join(file.Sync(), file.Close()))
 	require.Equal(t, syncDuration, monitor.getDelays().Latency)
+}
+
+// The sequence is that of Pebble, which starts the writeback of a table with SyncTo, and of a scrub.
+func TestTimedFS_AllowsTimeForEveryLargeTransfer(t *testing.T) {
+	var monitor diskMonitor
+	slowFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpCreate {
+			monitor.timer.AdvanceClock(2 * time.Second)
+		}
+		return nil
+	}))
+	file, err := timedFS{slowFS, &monitor}.Create("table", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	content := make([]byte, 2*minDiskBytesPerSecond)
+	_, writeError := file.Write(content)
+	_, syncError := file.SyncTo(int64(len(content)))
+	_, readError := file.ReadAt(content, 0)
+	require.NoError(t, errors.Join(writeError, syncError, readError, file.Sync()))
+	require.Zero(t, monitor.getDelays())
+}
+
+// A commit costs each replica two operations, a write and a sync.
+func BenchmarkDiskMonitor_Operation(b *testing.B) {
+	var monitor diskMonitor
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			monitor.finishOperation(monitor.startOperation(0))
+		}
+	})
 }

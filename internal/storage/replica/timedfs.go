@@ -10,8 +10,8 @@ import (
 
 // These keep large operations on a healthy disk from looking like a hang.
 const (
-	// minSyncBytesPerSecond is low, because the files of a checkpoint are synced concurrently.
-	minSyncBytesPerSecond = 8 << 20
+	// minDiskBytesPerSecond is low, because the files of a checkpoint are synced concurrently.
+	minDiskBytesPerSecond = 8 << 20
 	// removeAllAllowance covers the thousands of files of a replica.
 	removeAllAllowance = time.Minute
 )
@@ -100,33 +100,39 @@ func (fs timedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 type timedFile struct {
 	vfs.File
-	monitor       *diskMonitor
-	unsyncedBytes atomic.Int64
+	monitor *diskMonitor
+	// unsyncedBytes were written since the last sync of any kind. SyncTo only starts the writeback of its
+	// bytes, so the next sync waits for those writebackBytes too.
+	unsyncedBytes, writebackBytes atomic.Int64
 }
 
-// takeSyncAllowance returns the time for the bytes that were written since the previous call.
+func computeAllowance(byteCount int64) time.Duration {
+	return time.Duration(byteCount) * (time.Second / minDiskBytesPerSecond)
+}
+
+// takeSyncAllowance returns the time for the bytes that may not be on the disk yet.
 func (file *timedFile) takeSyncAllowance() time.Duration {
-	return time.Duration(file.unsyncedBytes.Swap(0)) * (time.Second / minSyncBytesPerSecond)
+	return computeAllowance(file.unsyncedBytes.Swap(0) + file.writebackBytes.Swap(0))
 }
 
 func (file *timedFile) Read(buffer []byte) (int, error) {
-	defer file.monitor.finishOperation(file.monitor.startOperation(0))
+	defer file.monitor.finishOperation(file.monitor.startOperation(computeAllowance(int64(len(buffer)))))
 	return file.File.Read(buffer)
 }
 
 func (file *timedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	defer file.monitor.finishOperation(file.monitor.startOperation(0))
+	defer file.monitor.finishOperation(file.monitor.startOperation(computeAllowance(int64(len(buffer)))))
 	return file.File.ReadAt(buffer, offset)
 }
 
 func (file *timedFile) Write(data []byte) (int, error) {
-	defer file.monitor.finishOperation(file.monitor.startOperation(0))
+	defer file.monitor.finishOperation(file.monitor.startOperation(computeAllowance(int64(len(data)))))
 	file.unsyncedBytes.Add(int64(len(data)))
 	return file.File.Write(data)
 }
 
 func (file *timedFile) WriteAt(data []byte, offset int64) (int, error) {
-	defer file.monitor.finishOperation(file.monitor.startOperation(0))
+	defer file.monitor.finishOperation(file.monitor.startOperation(computeAllowance(int64(len(data)))))
 	file.unsyncedBytes.Add(int64(len(data)))
 	return file.File.WriteAt(data, offset)
 }
@@ -142,7 +148,9 @@ func (file *timedFile) SyncData() error {
 }
 
 func (file *timedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	startedBytes := file.unsyncedBytes.Load()
 	defer file.monitor.finishOperation(file.monitor.startOperation(file.takeSyncAllowance()))
+	file.writebackBytes.Store(startedBytes)
 	return file.File.SyncTo(length)
 }
 
