@@ -40,6 +40,16 @@ Three first attempts were wrong:
 
 The first two were found by reasoning, and have unit tests.
 
+## Which store has voted
+
+At first, votes and findings belonged to a node id. A review found three consequences. A checkpoint of a wrong leader voted with it, and the
+correct replica was rebuilt. A store that was replaced during a pass was rebuilt for the content of its predecessor. And a divergent replica
+that restarted during its rebuild served again, in a `healthy` cluster, because only its memory held the finding.
+
+Each answer now names its store by Raft id and state directory. A store from a checkpoint counts toward a majority only after a pass in which
+all voters agreed with it. A report names the store too, so it can be saved in `SCRUB` and repeated at each start. The cost is a conflict for
+the operator where the third replica really is the wrong one, but one original against another cannot be decided.
+
 ## Pacing
 
 A limit in bytes a second is wrong for every disk but one, and ignores that small records cost far more CPU time for each byte. Instead, a step
@@ -66,11 +76,12 @@ marks a store as damaged or lost, and the fault harness flips the bits.
 
 Two of the first three planted bugs survived 495 seeds. One takes damage for an interrupted write. The fault spares a log's last write, and
 recognized it by exactly that outcome, so it skipped every flip that would have shown the bug. It now fails if a log keeps its Raft id after
-losing more than one write. The other bug keeps the flushed index when an older checkpoint replaces a lost store. No seed shows an effect of
-that, and it is no longer planted.
+losing more than one write. The other bug keeps the flushed index when an older checkpoint replaces a lost store. That needs a lagging third
+replica, without which the log is already truncated past such a checkpoint. Even then, a crash only makes the replica fetch its store again,
+which no oracle forbids in a seed with corruption. `TestOlderCheckpointLowersTheFlushedIndex` catches it instead.
 
 ## Limits
 
-- A replica with wrong content in intact files serves it until a comparison has ended, and a new replica can copy it meanwhile. If that makes
-  a majority, the correct replica is the one that is replaced. Its files are kept.
+- A replica with wrong content in intact files serves it until a comparison has ended, and a new replica can copy it meanwhile. If all correct
+  replicas are replaced by such copies within one pass, nothing shows the error.
 - The run metadata of a busy shard is compared only when the replicas answer at the same index.

@@ -258,7 +258,11 @@ type ChecksumResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Checksum *ContentChecksum       `protobuf:"bytes,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The time spent on reading, without the wait for the quorum.
-	ReadDuration  *durationpb.Duration `protobuf:"bytes,2,opt,name=read_duration,json=readDuration,proto3" json:"read_duration,omitempty"`
+	ReadDuration *durationpb.Duration `protobuf:"bytes,2,opt,name=read_duration,json=readDuration,proto3" json:"read_duration,omitempty"`
+	// Changes when the replica's record store is replaced, but not at a restart.
+	StoreId string `protobuf:"bytes,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The store began as a checkpoint, so it may have copied wrong content from another replica.
+	IsCopy        bool `protobuf:"varint,4,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,10 +311,26 @@ func (x *ChecksumResponse) GetReadDuration() *durationpb.Duration {
 	return nil
 }
 
+func (x *ChecksumResponse) GetStoreId() string {
+	if x != nil {
+		return x.StoreId
+	}
+	return ""
+}
+
+func (x *ChecksumResponse) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 type DivergenceReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Cause         string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard int32                  `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Cause string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The report has no effect on any other store.
+	StoreId       string `protobuf:"bytes,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +375,13 @@ func (x *DivergenceReport) GetShard() int32 {
 func (x *DivergenceReport) GetCause() string {
 	if x != nil {
 		return x.Cause
+	}
+	return ""
+}
+
+func (x *DivergenceReport) GetStoreId() string {
+	if x != nil {
+		return x.StoreId
 	}
 	return ""
 }
@@ -420,7 +447,9 @@ type ScrubState struct {
 	// The verification of the files of each local replica, by shard. The key -1 stands for the server's own files.
 	Verifications map[int32]*ScrubTask `protobuf:"bytes,1,rep,name=verifications,proto3" json:"verifications,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The comparison of the replicas of each shard, which its leader advances and every server passes on.
-	Comparisons   map[int32]*ScrubTask `protobuf:"bytes,2,rep,name=comparisons,proto3" json:"comparisons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Comparisons map[int32]*ScrubTask `protobuf:"bytes,2,rep,name=comparisons,proto3" json:"comparisons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The last report about each local replica, by shard. It is applied again after a restart.
+	Divergences   map[int32]*DivergenceReport `protobuf:"bytes,3,rep,name=divergences,proto3" json:"divergences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +498,13 @@ func (x *ScrubState) GetComparisons() map[int32]*ScrubTask {
 	return nil
 }
 
+func (x *ScrubState) GetDivergences() map[int32]*DivergenceReport {
+	if x != nil {
+		return x.Divergences
+	}
+	return nil
+}
+
 // ScrubTask is an endless series of passes.
 type ScrubTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -477,9 +513,14 @@ type ScrubTask struct {
 	// Absent between passes.
 	Current *ScrubPass `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
 	// The last pass that has ended.
-	Previous      *ScrubPass `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Previous *ScrubPass `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The fields below belong to a comparison.
+	// The last conflict of any pass. Only a pass that has compared all voters clears it.
+	Conflict string `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// The store_ids of the last pass in which all voters agreed.
+	AgreedStoreIds map[uint64]string `protobuf:"bytes,5,rep,name=agreed_store_ids,json=agreedStoreIds,proto3" json:"agreed_store_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScrubTask) Reset() {
@@ -533,6 +574,20 @@ func (x *ScrubTask) GetPrevious() *ScrubPass {
 	return nil
 }
 
+func (x *ScrubTask) GetConflict() string {
+	if x != nil {
+		return x.Conflict
+	}
+	return ""
+}
+
+func (x *ScrubTask) GetAgreedStoreIds() map[uint64]string {
+	if x != nil {
+		return x.AgreedStoreIds
+	}
+	return nil
+}
+
 type ScrubPass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requests that were active when it began.
@@ -556,8 +611,12 @@ type ScrubPass struct {
 	AbsentNodeIds []uint64 `protobuf:"varint,10,rep,packed,name=absent_node_ids,json=absentNodeIds,proto3" json:"absent_node_ids,omitempty"`
 	// Ranges that were skipped, because they changed during every attempt to compare them.
 	ChangingRangeCount uint64 `protobuf:"varint,11,opt,name=changing_range_count,json=changingRangeCount,proto3" json:"changing_range_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last store_id of each replica that has answered, by node id.
+	StoreIds map[uint64]string `protobuf:"bytes,12,rep,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The replicas that are copies and not in agreed_store_ids. Their agreement with their source proves nothing.
+	CopiedNodeIds []uint64 `protobuf:"varint,13,rep,packed,name=copied_node_ids,json=copiedNodeIds,proto3" json:"copied_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScrubPass) Reset() {
@@ -667,6 +726,20 @@ func (x *ScrubPass) GetChangingRangeCount() uint64 {
 	return 0
 }
 
+func (x *ScrubPass) GetStoreIds() map[uint64]string {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *ScrubPass) GetCopiedNodeIds() []uint64 {
+	if x != nil {
+		return x.CopiedNodeIds
+	}
+	return nil
+}
+
 var File_outstep_v1_scrub_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_scrub_proto_rawDesc = "" +
@@ -692,30 +765,42 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\x0fChecksumRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x121\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x19.outstep.v1.ContentCursorR\x06cursor\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"\x8b\x01\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"\xbf\x01\n" +
 	"\x10ChecksumResponse\x127\n" +
 	"\bchecksum\x18\x01 \x01(\v2\x1b.outstep.v1.ContentChecksumR\bchecksum\x12>\n" +
-	"\rread_duration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\freadDuration\">\n" +
+	"\rread_duration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\freadDuration\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\tR\astoreId\x12\x17\n" +
+	"\ais_copy\x18\x04 \x01(\bR\x06isCopy\"Y\n" +
 	"\x10DivergenceReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\"7\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\tR\astoreId\"7\n" +
 	"\fScrubRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\ais_fast\x18\x02 \x01(\bR\x06isFast\"\xd8\x02\n" +
+	"\ais_fast\x18\x02 \x01(\bR\x06isFast\"\x81\x04\n" +
 	"\n" +
 	"ScrubState\x12O\n" +
 	"\rverifications\x18\x01 \x03(\v2).outstep.v1.ScrubState.VerificationsEntryR\rverifications\x12I\n" +
-	"\vcomparisons\x18\x02 \x03(\v2'.outstep.v1.ScrubState.ComparisonsEntryR\vcomparisons\x1aW\n" +
+	"\vcomparisons\x18\x02 \x03(\v2'.outstep.v1.ScrubState.ComparisonsEntryR\vcomparisons\x12I\n" +
+	"\vdivergences\x18\x03 \x03(\v2'.outstep.v1.ScrubState.DivergencesEntryR\vdivergences\x1aW\n" +
 	"\x12VerificationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.outstep.v1.ScrubTaskR\x05value:\x028\x01\x1aU\n" +
 	"\x10ComparisonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.outstep.v1.ScrubTaskR\x05value:\x028\x01\"\x8b\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.outstep.v1.ScrubTaskR\x05value:\x028\x01\x1a\\\n" +
+	"\x10DivergencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.outstep.v1.DivergenceReportR\x05value:\x028\x01\"\xbf\x02\n" +
 	"\tScrubTask\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12/\n" +
 	"\acurrent\x18\x02 \x01(\v2\x15.outstep.v1.ScrubPassR\acurrent\x121\n" +
-	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bprevious\"\xd4\x05\n" +
+	"\bprevious\x18\x03 \x01(\v2\x15.outstep.v1.ScrubPassR\bprevious\x12\x1a\n" +
+	"\bconflict\x18\x04 \x01(\tR\bconflict\x12S\n" +
+	"\x10agreed_store_ids\x18\x05 \x03(\v2).outstep.v1.ScrubTask.AgreedStoreIdsEntryR\x0eagreedStoreIds\x1aA\n" +
+	"\x13AgreedStoreIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x06\n" +
 	"\tScrubPass\x12\x1f\n" +
 	"\vrequest_ids\x18\x01 \x03(\x06R\n" +
 	"requestIds\x129\n" +
@@ -732,11 +817,16 @@ const file_outstep_v1_scrub_proto_rawDesc = "" +
 	"\bconflict\x18\t \x01(\tR\bconflict\x12&\n" +
 	"\x0fabsent_node_ids\x18\n" +
 	" \x03(\x04R\rabsentNodeIds\x120\n" +
-	"\x14changing_range_count\x18\v \x01(\x04R\x12changingRangeCount\x1aC\n" +
+	"\x14changing_range_count\x18\v \x01(\x04R\x12changingRangeCount\x12@\n" +
+	"\tstore_ids\x18\f \x03(\v2#.outstep.v1.ScrubPass.StoreIdsEntryR\bstoreIds\x12&\n" +
+	"\x0fcopied_node_ids\x18\r \x03(\x04R\rcopiedNodeIds\x1aC\n" +
 	"\x15CorruptionCausesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
 	"\x15DivergenceCausesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rStoreIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x15Z\x13outstep/internal/pbb\x06proto3"
 
@@ -752,7 +842,7 @@ func file_outstep_v1_scrub_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_scrub_proto_rawDescData
 }
 
-var file_outstep_v1_scrub_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_outstep_v1_scrub_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_outstep_v1_scrub_proto_goTypes = []any{
 	(*ContentCursor)(nil),         // 0: outstep.v1.ContentCursor
 	(*ContentChecksum)(nil),       // 1: outstep.v1.ContentChecksum
@@ -765,32 +855,39 @@ var file_outstep_v1_scrub_proto_goTypes = []any{
 	(*ScrubPass)(nil),             // 8: outstep.v1.ScrubPass
 	nil,                           // 9: outstep.v1.ScrubState.VerificationsEntry
 	nil,                           // 10: outstep.v1.ScrubState.ComparisonsEntry
-	nil,                           // 11: outstep.v1.ScrubPass.CorruptionCausesEntry
-	nil,                           // 12: outstep.v1.ScrubPass.DivergenceCausesEntry
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	nil,                           // 11: outstep.v1.ScrubState.DivergencesEntry
+	nil,                           // 12: outstep.v1.ScrubTask.AgreedStoreIdsEntry
+	nil,                           // 13: outstep.v1.ScrubPass.CorruptionCausesEntry
+	nil,                           // 14: outstep.v1.ScrubPass.DivergenceCausesEntry
+	nil,                           // 15: outstep.v1.ScrubPass.StoreIdsEntry
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_outstep_v1_scrub_proto_depIdxs = []int32{
 	0,  // 0: outstep.v1.ContentChecksum.next:type_name -> outstep.v1.ContentCursor
 	0,  // 1: outstep.v1.ChecksumRequest.cursor:type_name -> outstep.v1.ContentCursor
 	1,  // 2: outstep.v1.ChecksumResponse.checksum:type_name -> outstep.v1.ContentChecksum
-	13, // 3: outstep.v1.ChecksumResponse.read_duration:type_name -> google.protobuf.Duration
+	16, // 3: outstep.v1.ChecksumResponse.read_duration:type_name -> google.protobuf.Duration
 	9,  // 4: outstep.v1.ScrubState.verifications:type_name -> outstep.v1.ScrubState.VerificationsEntry
 	10, // 5: outstep.v1.ScrubState.comparisons:type_name -> outstep.v1.ScrubState.ComparisonsEntry
-	8,  // 6: outstep.v1.ScrubTask.current:type_name -> outstep.v1.ScrubPass
-	8,  // 7: outstep.v1.ScrubTask.previous:type_name -> outstep.v1.ScrubPass
-	14, // 8: outstep.v1.ScrubPass.start_time:type_name -> google.protobuf.Timestamp
-	14, // 9: outstep.v1.ScrubPass.end_time:type_name -> google.protobuf.Timestamp
-	11, // 10: outstep.v1.ScrubPass.corruption_causes:type_name -> outstep.v1.ScrubPass.CorruptionCausesEntry
-	0,  // 11: outstep.v1.ScrubPass.content_cursor:type_name -> outstep.v1.ContentCursor
-	12, // 12: outstep.v1.ScrubPass.divergence_causes:type_name -> outstep.v1.ScrubPass.DivergenceCausesEntry
-	7,  // 13: outstep.v1.ScrubState.VerificationsEntry.value:type_name -> outstep.v1.ScrubTask
-	7,  // 14: outstep.v1.ScrubState.ComparisonsEntry.value:type_name -> outstep.v1.ScrubTask
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 6: outstep.v1.ScrubState.divergences:type_name -> outstep.v1.ScrubState.DivergencesEntry
+	8,  // 7: outstep.v1.ScrubTask.current:type_name -> outstep.v1.ScrubPass
+	8,  // 8: outstep.v1.ScrubTask.previous:type_name -> outstep.v1.ScrubPass
+	12, // 9: outstep.v1.ScrubTask.agreed_store_ids:type_name -> outstep.v1.ScrubTask.AgreedStoreIdsEntry
+	17, // 10: outstep.v1.ScrubPass.start_time:type_name -> google.protobuf.Timestamp
+	17, // 11: outstep.v1.ScrubPass.end_time:type_name -> google.protobuf.Timestamp
+	13, // 12: outstep.v1.ScrubPass.corruption_causes:type_name -> outstep.v1.ScrubPass.CorruptionCausesEntry
+	0,  // 13: outstep.v1.ScrubPass.content_cursor:type_name -> outstep.v1.ContentCursor
+	14, // 14: outstep.v1.ScrubPass.divergence_causes:type_name -> outstep.v1.ScrubPass.DivergenceCausesEntry
+	15, // 15: outstep.v1.ScrubPass.store_ids:type_name -> outstep.v1.ScrubPass.StoreIdsEntry
+	7,  // 16: outstep.v1.ScrubState.VerificationsEntry.value:type_name -> outstep.v1.ScrubTask
+	7,  // 17: outstep.v1.ScrubState.ComparisonsEntry.value:type_name -> outstep.v1.ScrubTask
+	4,  // 18: outstep.v1.ScrubState.DivergencesEntry.value:type_name -> outstep.v1.DivergenceReport
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_scrub_proto_init() }
@@ -804,7 +901,7 @@ func file_outstep_v1_scrub_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_scrub_proto_rawDesc), len(file_outstep_v1_scrub_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,7 @@ var corruptionCases = []targetedFault{
 	{fault{"random_bit_flips", injectRandomBitFlips, withFaultyDisks}, listPlazas(varyingModel, threeOnThree)},
 	{fault{"divergent_replica", divergeReplica, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
 	{fault{"divergent_majority", divergeMajority, withSlowRun}, listPlazas(varyingModel, oneOnThree)},
+	{fault{"divergent_copy", copyDuringConflict, withSlowRunAndMoves}, listPlazas(varyingModel, oneOnThree)},
 }
 
 func TestCorruption(t *testing.T) {
@@ -242,22 +243,26 @@ func flipBitsOfCopy(h *harness, current move) {
 	const pattern = "shard-0/state-*/*" + blobKind
 	h.WaitUntil("the target has a blob file", func() bool { return len(current.target.FindFiles(pattern)) > 0 })
 	leader := h.Servers[cmp.Or(current.target.WaitForHealth().Shards[0].Leader, current.source.ID)-1]
+	var flips []*cluster.BitFlip
 	for _, server := range []*cluster.Process{current.target, leader} {
 		random := h.newRandom(server.Name)
 		for _, path := range server.FindFiles(pattern) {
-			server.FlipBit(path, random.Float64())
+			flips = append(flips, server.FlipBit(path, random.Float64()))
 		}
 	}
+	require.NotNil(h.t, cmp.Or(flips...), "no bit was flipped")
 }
 
 // flipBitsOfMove damages a different kind of file on each of the servers.
 func flipBitsOfMove(h *harness, current move) {
 	random := h.newRandom(current.source.Name)
 	order := random.Perm(len(essentialKinds))
+	var flips []*cluster.BitFlip
 	for index, role := range moveRoles {
 		server := role.findServer(current)
-		server.FlipBit(findLargestFiles(server)[essentialKinds[order[index]]], random.Float64())
+		flips = append(flips, server.FlipBit(findLargestFiles(server)[essentialKinds[order[index]]], random.Float64()))
 	}
+	require.NotNil(h.t, cmp.Or(flips...), "no bit was flipped")
 }
 
 // addRepairCheck gives a case files to damage, and requires their repair.
@@ -313,8 +318,10 @@ func divergeReplica(h *harness) {
 	}
 }
 
-// divergeMajority gives each replica another version of one record.
-func divergeMajority(h *harness) {
+const conflictPattern = "exit status 1(?s:.*)the replicas of shard 0 differ, and none is rebuilt"
+
+// createConflict gives each replica another version of one record, and returns the servers that it has changed.
+func createConflict(h *harness) []*cluster.Process {
 	_, followers := h.FindReplicas(0)
 	h.recordOutageUntilProgress(func() {
 		for _, follower := range followers {
@@ -324,14 +331,30 @@ func divergeMajority(h *harness) {
 		startProcesses(followers...)
 	})
 	h.WaitUntilReady()
-	const expected = "exit status 1(?s:.*)the replicas of shard 0 differ, and none is rebuilt"
-	require.Regexp(h.t, expected, h.scrubCluster())
+	require.Regexp(h.t, conflictPattern, h.scrubCluster())
 	sleepThroughTimeouts()
-	require.Regexp(h.t, expected+"(?s:.*)no further failure", h.runClusterCommand("status"))
+	require.Regexp(h.t, conflictPattern+"(?s:.*)no further failure", h.runClusterCommand("status"))
 	for _, server := range h.Servers {
 		require.Empty(h.t, server.FindFiles("shard-0/damaged/*"))
 	}
-	// The operator chooses a version by emptying another server. Its new copy completes a majority.
+	return followers
+}
+
+// divergeMajority empties a changed server. It replays the whole log, and then completes a majority.
+func divergeMajority(h *harness) {
+	replaceDisks(h, createConflict(h)[0])
+	h.requireRepair()
+}
+
+// copyDuringConflict requires that a checkpoint of the leader does not complete a majority for the leader's version.
+func copyDuringConflict(h *harness) {
+	h.flushStores() // This also truncates the logs.
+	createConflict(h)
+	_, followers := h.FindReplicas(0)
 	replaceDisks(h, followers[0])
+	h.WaitUntilReady()
+	require.Regexp(h.t, conflictPattern, h.scrubCluster())
+	require.Empty(h.t, followers[1].FindFiles("shard-0/damaged/*"))
+	replaceDisks(h, followers[1])
 	h.requireRepair()
 }

@@ -32,7 +32,7 @@ func (states ScrubStates) getVerification(nodeID uint64, shard int) *pb.ScrubTas
 // assessIntegrity sets the fields of shard that describe corruption and scrubs.
 func assessIntegrity(shard *api.ShardHealth, observations map[uint64]*pb.ServerHealth, states ScrubStates) {
 	comparison := states.findComparison(shard.ID)
-	shard.Conflict = cmp.Or(comparison.GetCurrent().GetConflict(), comparison.GetPrevious().GetConflict())
+	shard.Conflict = comparison.GetConflict()
 	for _, id := range slices.Sorted(maps.Keys(observations)) {
 		cause := cmp.Or(observations[id].GetReport().GetCorruptShards()[int32(shard.ID)],
 			comparison.GetCurrent().GetDivergenceCauses()[id])

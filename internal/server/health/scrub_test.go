@@ -45,7 +45,7 @@ func TestCorruptReplicasAreProblemsAndDoNotCount(t *testing.T) {
 			task.Current = &pb.ScrubPass{DivergenceCauses: map[uint64]string{1: "it differs"}}
 		},
 		"the replicas of shard 0 differ, and none is rebuilt: a tie": func(_ *pb.ClusterHealth, task *pb.ScrubTask) {
-			task.Current, task.Previous.Conflict = &pb.ScrubPass{}, "a tie"
+			task.Current, task.Conflict = &pb.ScrubPass{}, "a tie"
 		},
 	} {
 		view, table, states := buildScrubbedCluster()

@@ -27,29 +27,33 @@ const (
 
 // comparison is one step of the comparison of a shard's voters.
 type comparison struct {
-	config   Config
-	shard    int32
+	config Config
+	shard  int32
+	task   *pb.ScrubTask
+	// pass is task.Current.
 	pass     *pb.ScrubPass
 	voterIDs []uint64
 	cost     time.Duration
 }
 
 // compareRange is the stepFunc of a comparison.
-func (scrubber *Scrubber) compareRange(ctx context.Context, shard int32, pass *pb.ScrubPass) (time.Duration, bool) {
+func (scrubber *Scrubber) compareRange(ctx context.Context, shard int32, task *pb.ScrubTask) (time.Duration, bool) {
 	step := &comparison{
-		config: scrubber.config, shard: shard, pass: pass,
+		config: scrubber.config, shard: shard, task: task, pass: task.Current,
 		voterIDs: scrubber.config.GetRouting().GetShards()[shard].GetVoters(),
 	}
 	result, absentIDs := step.reachVerdict(ctx)
 	if result.outcome == noQuorum {
 		return step.cost, false
 	}
-	pass.AbsentNodeIds = append(pass.AbsentNodeIds, absentIDs...)
+	pass := step.pass
+	pass.AbsentNodeIds = addNodeIDs(pass.AbsentNodeIds, absentIDs...)
 	step.recordVerdict(result)
 	if result.shortest.GetNext() == nil {
 		if !step.reportDivergences(ctx) {
 			return 0, false
 		}
+		step.recordResult()
 		return step.cost, true
 	}
 	pass.ContentCursor = result.shortest.GetNext()
@@ -98,9 +102,52 @@ func (step *comparison) fetchChecksums(ctx context.Context, cursor *pb.ContentCu
 	checksums := map[uint64]*pb.ContentChecksum{}
 	for nodeID, response := range responses {
 		checksums[nodeID] = response.GetChecksum()
+		step.recordStore(nodeID, response)
 		step.cost += max(response.GetReadDuration().AsDuration(), minStepCost)
 	}
 	return checksums
+}
+
+// recordStore notes which store has answered for a node. A new one has missed the earlier ranges of the pass, and the
+// findings in them do not apply to it.
+func (step *comparison) recordStore(nodeID uint64, response *pb.ChecksumResponse) {
+	pass, storeID := step.pass, response.GetStoreId()
+	if pass.StoreIds[nodeID] != storeID {
+		if pass.StoreIds == nil {
+			pass.StoreIds = map[uint64]string{}
+		}
+		pass.StoreIds[nodeID] = storeID
+		delete(pass.DivergenceCauses, nodeID)
+		if pass.ContentCursor != nil {
+			pass.AbsentNodeIds = addNodeIDs(pass.AbsentNodeIds, nodeID)
+		}
+	}
+	if response.GetIsCopy() && step.task.AgreedStoreIds[nodeID] != storeID {
+		pass.CopiedNodeIds = addNodeIDs(pass.CopiedNodeIds, nodeID)
+	}
+}
+
+// addNodeIDs returns the union in ascending order.
+func addNodeIDs(nodeIDs []uint64, addedIDs ...uint64) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(append(nodeIDs, addedIDs...))))
+}
+
+// recordResult updates the task at the end of a pass.
+func (step *comparison) recordResult() {
+	task, pass := step.task, step.pass
+	if pass.Conflict != "" || len(pass.AbsentNodeIds) > 0 {
+		return
+	}
+	task.Conflict = ""
+	if len(pass.CorruptionCauses) == 0 {
+		task.AgreedStoreIds = pass.StoreIds
+	}
+}
+
+// recordConflict keeps the first conflict of the pass.
+func (step *comparison) recordConflict(conflict string) {
+	step.pass.Conflict = cmp.Or(step.pass.Conflict, conflict)
+	step.task.Conflict = step.pass.Conflict
 }
 
 func (step *comparison) recordVerdict(result verdict) {
@@ -112,7 +159,7 @@ func (step *comparison) recordVerdict(result verdict) {
 	case changing:
 		pass.ChangingRangeCount++
 	case noMajority:
-		pass.Conflict = cmp.Or(pass.Conflict, "no majority agrees on "+content)
+		step.recordConflict("no majority agrees on " + content)
 	default:
 	}
 }
@@ -121,6 +168,7 @@ func (step *comparison) recordVerdict(result verdict) {
 //
 // It waits for the end of the pass, and requires a majority that has agreed in every range. Otherwise a replica could
 // be rebuilt from one that is wrong in a later range, and the two would outvote the last intact copy of that range.
+// For the same reason, a new copy does not count toward that majority.
 func (step *comparison) reportDivergences(ctx context.Context) bool {
 	pass := step.pass
 	maps.DeleteFunc(pass.DivergenceCauses, func(nodeID uint64, _ string) bool {
@@ -128,11 +176,12 @@ func (step *comparison) reportDivergences(ctx context.Context) bool {
 	})
 	divergentIDs := slices.Sorted(maps.Keys(pass.DivergenceCauses))
 	intactIDs := slices.DeleteFunc(slices.Clone(step.voterIDs), func(nodeID uint64) bool {
-		return slices.Contains(divergentIDs, nodeID) || slices.Contains(pass.AbsentNodeIds, nodeID)
+		return slices.Contains(slices.Concat(divergentIDs, pass.AbsentNodeIds, pass.CopiedNodeIds), nodeID)
 	})
 	if len(divergentIDs) > 0 && len(intactIDs) < step.getMajority() {
-		pass.Conflict = cmp.Or(pass.Conflict, fmt.Sprintf(
-			"servers %v each differ from the others, and no majority is known to be intact", divergentIDs))
+		step.recordConflict(fmt.Sprintf(
+			"servers %v differ from the others, of which only %v were compared completely and are not new copies",
+			divergentIDs, intactIDs))
 	}
 	if pass.Conflict != "" {
 		slog.Error("replicas differ, and none is rebuilt", "shard", step.shard, "conflict", pass.Conflict)
@@ -141,7 +190,9 @@ func (step *comparison) reportDivergences(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	responses, failures := callNodes(divergentIDs, func(nodeID uint64) (*emptypb.Empty, error) {
-		report := &pb.DivergenceReport{Shard: step.shard, Cause: pass.DivergenceCauses[nodeID]}
+		report := &pb.DivergenceReport{
+			Shard: step.shard, Cause: pass.DivergenceCauses[nodeID], StoreId: pass.StoreIds[nodeID],
+		}
 		return step.config.GetClient(nodeID).ReportDivergence(ctx, report)
 	})
 	for nodeID := range responses {

@@ -19,7 +19,7 @@ import (
 	"outstep/internal/rpc"
 )
 
-// NodeFiles takes the place of a shard in the verification of the files that belong to no replica.
+// NodeFiles is the shard number for the files that belong to no replica.
 const NodeFiles = -1
 
 // idleInterval separates the rounds in which no pass has advanced.
@@ -36,7 +36,8 @@ type Storage interface {
 	// ComputeChecksum is as in rpc.ScrubService.
 	ComputeChecksum(ctx context.Context, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error)
 	// RebuildReplica stops the reads of a replica whose content is wrong, and replaces it by a copy of another.
-	RebuildReplica(shard int32, cause error)
+	// It does nothing if the reported store has been replaced already.
+	RebuildReplica(report *pb.DivergenceReport)
 
 	LoadScrubState() (*pb.ScrubState, error)
 	SaveScrubState(state *pb.ScrubState) error
@@ -65,9 +66,14 @@ type Scrubber struct {
 	applyTime      time.Time
 }
 
-// New returns a Scrubber that continues the saved passes once it runs.
+// New returns a Scrubber that continues the saved passes once it runs. Call it before the replicas serve reads, since
+// it resumes the rebuilds that a restart has interrupted.
 func New(config Config) *Scrubber {
-	return &Scrubber{config: config, states: loadStateTable(config), requests: newRequestSet()}
+	states := loadStateTable(config)
+	for _, report := range states.getOwnState().GetDivergences() {
+		config.Storage.RebuildReplica(report)
+	}
+	return &Scrubber{config: config, states: states, requests: newRequestSet()}
 }
 
 // Run returns when ctx ends, unless the disk hangs.
@@ -85,8 +91,8 @@ func (scrubber *Scrubber) Run(ctx context.Context) {
 	}
 }
 
-// stepFunc advances pass. It returns the time that it has cost all servers together, which is 0 if it could do nothing.
-type stepFunc func(ctx context.Context, shard int32, pass *pb.ScrubPass) (cost time.Duration, isComplete bool)
+// stepFunc advances task.Current. cost is the time that all servers together have spent, or 0 if nothing was done.
+type stepFunc func(ctx context.Context, shard int32, task *pb.ScrubTask) (cost time.Duration, isComplete bool)
 
 // runRound gives one step to each pass that is due, so a large replica does not delay the others. The order is
 // random, so every pass advances even if restarts interrupt every round.
@@ -120,13 +126,13 @@ func (scrubber *Scrubber) runStep(ctx context.Context, kind taskKind, shard int3
 		task.Current = &pb.ScrubPass{
 			RequestIds: demand.requestIDs, StartTime: timestamppb.Now(),
 			// A request must not hide what the interrupted pass has found.
-			DivergenceCauses: task.GetCurrent().GetDivergenceCauses(),
+			DivergenceCauses: task.GetCurrent().GetDivergenceCauses(), StoreIds: task.GetCurrent().GetStoreIds(),
 		}
 	}
 	if task.Current == nil || ctx.Err() != nil {
 		return 0
 	}
-	cost, isComplete := step(ctx, shard, task.Current)
+	cost, isComplete := step(ctx, shard, task)
 	if ctx.Err() != nil { // The server may have released its data directory.
 		return 0
 	}

@@ -53,6 +53,10 @@ type fakeServer struct {
 	savedState   *pb.ScrubState
 	busyTime     time.Duration
 	rebuildCount int
+	// copyCount is the number of installed checkpoints.
+	copyCount int
+	// While isCopyBlocked, a rebuild does not end.
+	isCopyBlocked bool
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
@@ -63,8 +67,10 @@ func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
 		defer cluster.runFor(time.Second)
 		for _, id := range []uint64{1, 2, 3} {
 			cluster.servers[id] = &fakeServer{cluster: cluster, id: id}
-			cluster.servers[id].start()
-			defer cluster.servers[id].stop()
+		}
+		for _, server := range cluster.servers {
+			server.start()
+			defer server.stop()
 		}
 		test(t, cluster)
 	})
@@ -106,12 +112,15 @@ func getDuration(pass *pb.ScrubPass) time.Duration {
 
 func (server *fakeServer) start() {
 	ctx, cancel := context.WithCancel(context.Background())
-	server.cancel, server.scrubber = cancel, New(Config{
+	server.cluster.mutex.Unlock() // New may call RebuildReplica.
+	scrubber := New(Config{
 		NodeID: server.id, Storage: server, GetRouting: server.cluster.getRouting,
 		GetAddresses: func() map[uint64]string { return map[uint64]string{1: "", 2: "", 3: ""} },
 		GetClient:    func(id uint64) rpc.ScrubServiceClient { return fakeClient{server.cluster, id} },
 	})
-	go server.scrubber.Run(ctx)
+	server.cluster.mutex.Lock()
+	server.cancel, server.scrubber = cancel, scrubber
+	go scrubber.Run(ctx)
 }
 
 func (server *fakeServer) stop() {
@@ -161,16 +170,32 @@ func (server *fakeServer) ComputeChecksum(
 	if index < partCount-1 {
 		checksum.Next = &pb.ContentCursor{LastStep: index + 1}
 	}
-	return &pb.ChecksumResponse{Checksum: checksum, ReadDuration: durationpb.New(readDuration)}, nil
+	return &pb.ChecksumResponse{
+		Checksum: checksum, ReadDuration: durationpb.New(readDuration),
+		StoreId: strconv.Itoa(server.copyCount), IsCopy: server.copyCount > 0,
+	}, nil
 }
 
-func (server *fakeServer) RebuildReplica(int32, error) {
+func (server *fakeServer) RebuildReplica(report *pb.DivergenceReport) {
 	defer server.lock()()
+	if report.GetStoreId() != strconv.Itoa(server.copyCount) {
+		return
+	}
 	server.rebuildCount++
-	server.ranges = server.cluster.servers[server.id%3+1].ranges
+	if !server.isCopyBlocked {
+		server.copyFrom(server.id%3 + 1)
+	}
 }
 
-func (server *fakeServer) LoadScrubState() (*pb.ScrubState, error) { return server.savedState, nil }
+func (server *fakeServer) copyFrom(sourceID uint64) {
+	server.copyCount++
+	server.ranges = server.cluster.servers[sourceID].ranges
+}
+
+func (server *fakeServer) LoadScrubState() (*pb.ScrubState, error) {
+	defer server.lock()()
+	return server.savedState, nil
+}
 
 func (server *fakeServer) SaveScrubState(state *pb.ScrubState) error {
 	defer server.lock()()
@@ -317,4 +342,81 @@ func TestOnlyAnIntactMajorityCausesARebuild(t *testing.T) {
 			require.Empty(t, cluster.getTask(2, comparisons).GetPrevious().GetConflict(), name)
 		})
 	}
+}
+
+// runUntil polls the leader's comparison.
+func (cluster *fakeCluster) runUntil(t *testing.T, isDone func(*pb.ScrubTask) bool) {
+	for deadline := time.Now().Add(time.Hour); !isDone(cluster.getTask(1, comparisons)); cluster.runFor(readDuration) {
+		require.True(t, time.Now().Before(deadline))
+	}
+}
+
+func hasDivergence(task *pb.ScrubTask) bool { return len(task.GetCurrent().GetDivergenceCauses()) > 0 }
+
+func hasConflict(task *pb.ScrubTask) bool { return task.GetConflict() != "" }
+
+func TestCopyOfAWrongReplicaDoesNotOutvoteTheCorrectOne(t *testing.T) {
+	for _, isCopiedDuringPass := range []bool{false, true} {
+		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+			cluster.servers[1].ranges[10] = 1
+			if isCopiedDuringPass {
+				cluster.runUntil(t, hasDivergence)
+			}
+			cluster.servers[2].copyFrom(1)
+			cluster.runFor(20 * time.Minute)
+			require.Equal(t, []int{0, 0, 0}, cluster.listRebuildCounts())
+			require.Contains(t, cluster.getTask(1, comparisons).GetConflict(), "servers [3] differ")
+		})
+	}
+}
+
+func TestCopyCountsOnceAllReplicasHaveAgreedWithIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.servers[2].copyFrom(1)
+		cluster.runFor(20 * time.Minute)
+		cluster.servers[3].ranges[10] = 1
+		cluster.runFor(20 * time.Minute)
+		require.Equal(t, []int{0, 0, 1}, cluster.listRebuildCounts())
+	})
+}
+
+func TestStoreIsNotRebuiltForTheContentOfItsPredecessor(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.servers[2].ranges[10] = 1
+		cluster.runUntil(t, hasDivergence)
+		cluster.servers[2].copyFrom(1)
+		cluster.runUntil(t, func(task *pb.ScrubTask) bool { return task.GetPrevious() != nil })
+		require.Equal(t, []int{0, 0, 0}, cluster.listRebuildCounts())
+		require.Equal(t, []uint64{2}, cluster.getTask(1, comparisons).GetPrevious().GetAbsentNodeIds())
+	})
+}
+
+func TestRestartResumesOnlyAnUnfinishedRebuild(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		server := cluster.servers[2]
+		server.ranges[10], server.isCopyBlocked = 1, true
+		cluster.runUntil(t, func(*pb.ScrubTask) bool { return server.rebuildCount == 1 })
+		server.isCopyBlocked = false
+		for range 2 {
+			server.stop()
+			server.start()
+			require.Equal(t, 2, server.rebuildCount)
+		}
+	})
+}
+
+func TestConflictOutlastsAnInterruptedOrIncompletePass(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.servers[2].ranges[10], cluster.servers[3].ranges[10] = 2, 3
+		cluster.runUntil(t, hasConflict)
+		cluster.servers[2].copyFrom(1)
+		cluster.servers[3].stop()
+		require.Empty(t, cluster.runRequest(t, &pb.ScrubRequest{Id: 1}).GetConflict())
+		require.True(t, hasConflict(cluster.getTask(1, comparisons)))
+
+		cluster.servers[3].copyFrom(1)
+		cluster.servers[3].start()
+		cluster.runRequest(t, &pb.ScrubRequest{Id: 2})
+		require.False(t, hasConflict(cluster.getTask(1, comparisons)))
+	})
 }

@@ -3,7 +3,6 @@ package scrub
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -88,7 +87,8 @@ func (scrubber *Scrubber) ComputeChecksum(
 
 // ReportDivergence implements rpc.ScrubService.
 func (scrubber *Scrubber) ReportDivergence(_ context.Context, report *pb.DivergenceReport) (*emptypb.Empty, error) {
-	cause := fmt.Errorf("the record store %w: %s", datadir.ErrCorrupt, report.GetCause())
-	scrubber.config.Storage.RebuildReplica(report.GetShard(), cause)
+	scrubber.config.Storage.RebuildReplica(report)
+	scrubber.states.storeDivergence(report)
+	scrubber.states.saveIfDueWithin(saveInterval)
 	return &emptypb.Empty{}, nil
 }

@@ -27,8 +27,9 @@ var (
 // stateTable holds this server's state, and the last one received from each other server. Stored tasks are immutable.
 type stateTable struct {
 	config Config
-	// saveTime belongs to the goroutine of Scrubber.Run.
-	saveTime time.Time
+	// saveMutex guards saveTime, and is held during a save.
+	saveMutex sync.Mutex
+	saveTime  time.Time
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -46,13 +47,19 @@ func loadStateTable(config Config) *stateTable {
 
 // copyState returns maps that are not nil, with the same tasks.
 func copyState(state *pb.ScrubState) *pb.ScrubState {
-	copied := &pb.ScrubState{Verifications: map[int32]*pb.ScrubTask{}, Comparisons: map[int32]*pb.ScrubTask{}}
+	copied := &pb.ScrubState{
+		Verifications: map[int32]*pb.ScrubTask{}, Comparisons: map[int32]*pb.ScrubTask{},
+		Divergences: map[int32]*pb.DivergenceReport{},
+	}
 	maps.Copy(copied.Verifications, state.GetVerifications())
 	maps.Copy(copied.Comparisons, state.GetComparisons())
+	maps.Copy(copied.Divergences, state.GetDivergences())
 	return copied
 }
 
 func (table *stateTable) saveIfDueWithin(duration time.Duration) {
+	table.saveMutex.Lock()
+	defer table.saveMutex.Unlock()
 	if time.Since(table.saveTime) < saveInterval-duration {
 		return
 	}
@@ -95,6 +102,12 @@ func (table *stateTable) adoptTask(kind taskKind, shard int32, task *pb.ScrubTas
 	if tasks := kind(table.own); task.GetSequence() > tasks[shard].GetSequence() {
 		tasks[shard] = task
 	}
+}
+
+func (table *stateTable) storeDivergence(report *pb.DivergenceReport) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.own.Divergences[report.GetShard()] = report
 }
 
 func (table *stateTable) storePeerState(nodeID uint64, state *pb.ScrubState) {

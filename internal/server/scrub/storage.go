@@ -2,6 +2,7 @@ package scrub
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -44,16 +45,23 @@ func (host HostStorage) ComputeChecksum(
 	if err := handle.WaitReadBarrier(ctx); err != nil {
 		return nil, err
 	}
+	// The id is read first, so that a new store is never rebuilt for the content of the replaced one.
+	storeID, isCopy := handle.IdentifyStateMachine()
 	local, isServing := handle.GetStateMachine()
 	if !isServing {
 		return nil, replica.ErrUnavailable
 	}
 	startTime := time.Now()
 	checksum, err := local.ComputeChecksum(request.GetCursor(), request.GetMaxBytes())
-	return &pb.ChecksumResponse{Checksum: checksum, ReadDuration: durationpb.New(time.Since(startTime))}, err
+	return &pb.ChecksumResponse{
+		Checksum: checksum, ReadDuration: durationpb.New(time.Since(startTime)), StoreId: storeID, IsCopy: isCopy,
+	}, err
 }
 
 // RebuildReplica implements Storage.
-func (host HostStorage) RebuildReplica(shard int32, cause error) {
-	host.GetHandle(int(shard)).ReplaceStateMachine(cause)
+func (host HostStorage) RebuildReplica(report *pb.DivergenceReport) {
+	handle := host.GetHandle(int(report.GetShard()))
+	if storeID, _ := handle.IdentifyStateMachine(); storeID == report.GetStoreId() {
+		handle.ReplaceStateMachine(errors.New(report.GetCause()))
+	}
 }

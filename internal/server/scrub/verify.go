@@ -14,8 +14,8 @@ import (
 const verifiedBytesPerStep = 16 << 20
 
 // verifyFiles is the stepFunc of a verification. It continues after a finding, since other files may be damaged too.
-func (scrubber *Scrubber) verifyFiles(_ context.Context, shard int32, pass *pb.ScrubPass) (time.Duration, bool) {
-	startTime := time.Now()
+func (scrubber *Scrubber) verifyFiles(_ context.Context, shard int32, task *pb.ScrubTask) (time.Duration, bool) {
+	pass, startTime := task.Current, time.Now()
 	next, readBytes, err := scrubber.config.Storage.VerifyFiles(shard, pass.GetFileCursor(), verifiedBytesPerStep)
 	cost := max(time.Since(startTime), minStepCost)
 	switch {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 
@@ -47,6 +48,18 @@ func (h *Handle[M]) GetDamage() error {
 		return group.GetDamage()
 	}
 	return nil
+}
+
+// IdentifyStateMachine returns an id that survives restarts, and changes when a checkpoint or a new disk replaces the
+// state machine. isCopy is false if the state machine was built only from the log.
+func (h *Handle[M]) IdentifyStateMachine() (id string, isCopy bool) {
+	group := h.host.GetGroup(h.shard)
+	if group == nil {
+		return "", false
+	}
+	directory := group.machines.current.Load().directory
+	id = fmt.Sprintf("%x/%s", group.log.GetState().GetRaftId(), h.host.config.FS.PathBase(directory))
+	return id, directory != h.host.directory.GetStatePath(h.shard, 0)
 }
 
 // ReplaceStateMachine is Group.ReplaceStateMachine.
