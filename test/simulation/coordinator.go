@@ -32,7 +32,7 @@ type coordinatorDriver struct {
 	isDecisionDue     bool
 	timerDeadline     time.Duration
 	idleDecisionCount int
-	// maxClockSum is the greatest result of sumClocks since the last event. It is bounded, so every loop is found.
+	// maxClockSum is the greatest result of SumClocks since the last event. It is bounded, so every loop is found.
 	maxClockSum int64
 
 	unappliedCommandCount int

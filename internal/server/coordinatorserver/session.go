@@ -84,7 +84,7 @@ func (driver *driver) receiveMessages(session *session, receive func() (*pb.Work
 	for {
 		timer.Reset()
 		message, err := receive()
-		timer.Stop() // Waiting for the loop is not the worker's silence.
+		timer.Stop() // Waiting for the loop does not count toward the inactivity timeout.
 		if err != nil {
 			return err
 		}

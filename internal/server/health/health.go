@@ -115,8 +115,8 @@ func assessServer(listed *pb.Server, observed *pb.ServerHealth, table *pb.Routin
 	return server
 }
 
-// assessShard errs on the low side, since operators switch servers off on the strength of it. A voter counts only if
-// its server is ready, although the replica that is not ready may be that of another shard.
+// assessShard never overstates the tolerated failures, since operators rely on them to stop servers. A voter counts
+// only if its server is ready, although the replica that is not ready may be that of another shard.
 func assessShard(
 	index int, placement *pb.ShardPlacement, route *pb.ShardRoute, observations map[uint64]*pb.ServerHealth,
 	scrubs ScrubStates,

@@ -163,7 +163,7 @@ func TestSlowReadersUpToTheStreamLimitAreAllServed(t *testing.T) {
 				})
 			}
 			readers.Wait()
-			require.Positive(t, interimCount.Load(), "a queued client must not reach its silence timeout")
+			require.Positive(t, interimCount.Load(), "a queued client must not reach its inactivity timeout")
 		})
 	}
 }

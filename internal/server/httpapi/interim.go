@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// interimInterval separates interim responses. It is below a client's silence timeout.
+// interimInterval separates interim responses. It is below a client's inactivity timeout.
 const interimInterval = time.Second
 
 // runWithInterimResponses sends "102 Processing" while work runs. The progress of an upload does not show a client

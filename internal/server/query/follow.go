@@ -20,8 +20,8 @@ const followReceiveTimeout = 1500 * time.Millisecond
 const replicaFollowInterval = 20 * time.Millisecond
 
 // FollowShard passes the messages of one Follow stream to handle. It reads from the shard's leader, so that a slow
-// follower does not set the pace. It always ends with an error: that of handle, or a new leader, or silence.
-// Time spent in handle does not count as silence. It requires SetLocalService.
+// follower does not set the pace. It always ends with an error: that of handle, a new leader or a timeout.
+// Time spent in handle does not count toward that inactivity timeout. It requires SetLocalService.
 func (cluster *Cluster) FollowShard(
 	ctx context.Context, request *pb.FollowRequest, handle func(*pb.FollowResponse) error,
 ) error {

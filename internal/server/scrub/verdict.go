@@ -44,7 +44,7 @@ func judgeRange(checksums map[uint64]*pb.ContentChecksum, majority int) (result 
 	}
 	var trusted []*pb.ContentChecksum
 	for _, nodeID := range slices.Sorted(maps.Keys(checksums)) {
-		if countOpponents(checksums[nodeID], checksums) >= majority {
+		if countContradictions(checksums[nodeID], checksums) >= majority {
 			result.divergentIDs = append(result.divergentIDs, nodeID)
 		} else {
 			trusted = append(trusted, checksums[nodeID])
@@ -64,8 +64,8 @@ func judgeRange(checksums map[uint64]*pb.ContentChecksum, majority int) (result 
 	return result
 }
 
-// countOpponents returns the size of the largest group that contradicts subject with one and the same checksum.
-func countOpponents(subject *pb.ContentChecksum, checksums map[uint64]*pb.ContentChecksum) (largestCount int) {
+// countContradictions returns the size of the largest group that contradicts subject with one and the same checksum.
+func countContradictions(subject *pb.ContentChecksum, checksums map[uint64]*pb.ContentChecksum) (largestCount int) {
 	counts := map[uint64]int{}
 	for _, other := range checksums {
 		if areContradictory(subject, other) {

@@ -6,7 +6,7 @@ import "go.etcd.io/raft/v3"
 //
 // A founding continues from the greatest log that is present. If a majority of the disks was rolled back, the replaced
 // disks may hold a greater one, and the operator may put them back. The new epoch and those disks are then two branches
-// from one prefix. The replica gives up its branch if that loses nothing: it has no user data since the founding, and
+// from one prefix. The replica discards its branch if that loses nothing: it has no user data since the founding, and
 // the peer's log, being greater than the founder's, contains every entry that was committed before. It then starts
 // empty, like any replica that has lost its disk.
 //

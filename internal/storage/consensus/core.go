@@ -142,7 +142,7 @@ func (c *Core) RequestRead(done func(error)) {
 	c.reads.add(done)
 }
 
-// Drain makes the replica give up leadership and never seek it again.
+// Drain makes the replica hand over its leadership and never campaign again.
 func (c *Core) Drain() {
 	c.drainReady()
 	c.self.isDraining = true

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	maxNodeID     = 7
-	roundsPerTick = 8
+	maxNodeID       = 7
+	roundsPerTick   = 8
+	roundsPerSecond = roundsPerTick * ticksPerSecond
 )
 
 // scriptedGroup runs cores in orders of events that random faults are too unlikely to produce.
@@ -184,7 +185,7 @@ func (group *scriptedGroup) runUntil(maxTicks int, isDone func() bool) bool {
 		group.roundCount++
 		for _, replica := range group.listRunning() {
 			if group.hasClock {
-				replica.SetTime(time.Duration(group.roundCount) * time.Second / time.Duration(ticksPerSecond*roundsPerTick))
+				replica.SetTime(time.Duration(group.roundCount) * time.Second / time.Duration(roundsPerSecond))
 			}
 			if group.roundCount%roundsPerTick == 0 {
 				replica.Tick()

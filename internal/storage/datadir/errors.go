@@ -10,7 +10,7 @@ import (
 // ErrCorrupt reports that data which was once durable is damaged or missing.
 var ErrCorrupt = errors.New("is corrupt")
 
-// WrapIOError names the activity that failed, and blames the disk unless the cause is a lack of file descriptors.
+// WrapIOError names the activity that failed, and reports a disk failure unless file descriptors ran out.
 func WrapIOError(activity string, err error) error {
 	switch {
 	case err == nil:

@@ -13,7 +13,7 @@ import (
 var (
 	// ErrNotMember refuses a server that an operator may still add.
 	ErrNotMember = errors.New("is not a member of the cluster")
-	// ErrRemoved refuses a server for good. The refusal should carry the map, for the server's AdoptMap.
+	// ErrRemoved refuses a server permanently. The refusal should carry the map, for the server's AdoptMap.
 	ErrRemoved = errors.New("was removed from the cluster")
 )
 

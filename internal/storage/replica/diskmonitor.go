@@ -42,7 +42,7 @@ func (m *diskMonitor) finishOperation(startTime time.Duration) {
 // runClock advances the timer until ctx ends, and notifies changed of each new measurement.
 //
 // The clock counts ticks, so it stops while the process is paused. A goroutine that returns from a system call on a
-// busy CPU waits in the scheduler's global queue. Each tick waits there too, so that wait is not blamed on the disk.
+// busy CPU waits in the scheduler's global queue. Each tick waits there too, so that wait is not disk latency.
 func (m *diskMonitor) runClock(ctx context.Context, changed contexts.Signal) {
 	ticker := time.NewTicker(diskClockInterval)
 	defer ticker.Stop()
