@@ -136,7 +136,7 @@ func hangSomeOperations(h *harness) {
 
 // hangLeadersInTurn leaves the last leader only successors whose own disks have just hung.
 func hangLeadersInTurn(h *harness) {
-	for range h.serverCount + 1 {
+	for range 2*h.serverCount + 1 { // The handover of a slow leader can replace each server twice a minute.
 		hangDiskDuring(h, h.findLeader(), faultyfs.Frozen, func() {})
 	}
 }
