@@ -178,8 +178,11 @@ func buildCopyOfCorruptLeader(replace func(*harness) []*cluster.Process) func(*h
 		flip := h.flipBit(h.findLeader(), blobKind, 0.5)
 		for _, server := range replace(h) {
 			require.Contains(h.t, server.ReadLog(), "fetching a checkpoint")
-			require.False(h.t, slices.ContainsFunc(server.FindFiles("shard-0/state-*/*"+blobKind), flip.IsIn),
-				"%s has copied the flipped bit", server.Name)
+			// The server's first scrub may have repaired a bad copy already, which moves it to damaged/.
+			for _, pattern := range []string{"state-*/*" + blobKind, "damaged/*", "damaged/*/*"} {
+				require.False(h.t, slices.ContainsFunc(server.FindFiles("shard-0/"+pattern), flip.IsIn),
+					"%s has copied the flipped bit", server.Name)
+			}
 		}
 		h.requireRepair()
 	}
