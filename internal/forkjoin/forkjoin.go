@@ -40,7 +40,8 @@ func runConcurrently(goroutineCount, firstIndex, endIndex int, runTask func(inde
 	finished := make(chan struct{})
 	runTasks := func() {
 		for index := int(nextIndex.Add(1)) - 1; index < endIndex; index = int(nextIndex.Add(1)) - 1 {
-			if runTask(index); unfinishedCount.Add(-1) == 0 {
+			runTask(index)
+			if unfinishedCount.Add(-1) == 0 {
 				close(finished)
 			}
 		}

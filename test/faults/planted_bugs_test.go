@@ -42,7 +42,7 @@ var plantedBugs = []plantedBug{
 	{
 		// Past states are kept, because an input that needs a discarded one crashes the coordinator.
 		plantBug("off_by_one_reach",
-			replaceCode("schedule/scoreboard", "check.go", "if isClear {", "if isClear && false {"),
+			replaceCode("schedule/scoreboard", "check.go", "if isOutOfReach {", "if isOutOfReach && false {"),
 			replaceCode("schedule/scoreboard", "blocker.go", "lag*search.maxSpeed", "lag*search.maxSpeed-1")),
 		"held_arrivals", getScriptedTown(oneOnThree), history.Lockstep,
 	},

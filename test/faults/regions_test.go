@@ -33,10 +33,10 @@ var regionTuning = server.Tuning{Coordinator: coordinatorserver.Tuning{RegionPol
 }}}
 
 var (
-	regionEventPattern = regexp.MustCompile(`(run loaded|regions created|regions recalled)"? run=` + runID)
+	regionEventPattern = regexp.MustCompile(`(run loaded|regions created|regions revoked)"? run=` + runID)
 	regionTimePattern  = regexp.MustCompile(`\noutstep_region_busy_seconds_total .*`)
-	// A recall hides these errors from the history checker.
-	regionErrorPattern = regexp.MustCompile(`regions recalled.*(disagrees|out of range|the update|panicked).*`)
+	// A revocation hides these errors from the history checker.
+	regionErrorPattern = regexp.MustCompile(`regions revoked.*(disagrees|out of range|the update|panicked).*`)
 )
 
 var (
@@ -104,7 +104,7 @@ func runRegionFault(t *testing.T, injected fault, selected setting) {
 	}
 }
 
-// findRegionServer waits until a server has answered several updates. A single one may belong to a recalled region.
+// findRegionServer waits until a server has answered several updates. A single one may belong to a revoked region.
 func (h *harness) findRegionServer(unreachable ...*cluster.Process) (found *cluster.Process) {
 	h.t.Helper()
 	const minSampleCount = 6
@@ -179,7 +179,7 @@ func blockReportsDuring(h *harness, server *cluster.Process, action func()) {
 
 func restartRegionServer(h *harness) { restartProcess(h, h.findRegionServer()) }
 
-// disruptRegionWorker repeats the filling of the slots if that stopped the run for long enough to recall its regions.
+// disruptRegionWorker repeats the filling of the slots if that stopped the run for long enough to revoke its regions.
 func disruptRegionWorker(disrupt func(*harness, []*cluster.Process)) func(*harness) {
 	return func(h *harness) {
 		h.WaitUntil("the worker's slots are full while the run has regions", func() bool {

@@ -250,8 +250,8 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 		"board.agents[agent].archivedStep = board.firstStep - 1", "", "",
 	},
 	{
-		"regions: no recall at a pause step", "schedule/coordinator/pausestep.go",
-		`core.recallRegions(run, "the pause step has changed")`, "", "",
+		"regions: no revocation at a pause step", "schedule/coordinator/pausestep.go",
+		`core.revokeRegions(run, "the pause step has changed")`, "", "",
 	},
 	{
 		"corruption: damage taken for an interrupted write", "storage/raftlog/load.go",

@@ -27,7 +27,7 @@ var regionFaults = slices.Concat(faults, []fault{
 	{"stalled update", (*Simulation).stallUpdate},
 })
 
-// drawRegionSettings includes intervals below the model's latency, with which regions are recalled after a few steps.
+// drawRegionSettings includes intervals below the model's latency, with which regions are revoked after a few steps.
 func (s *Simulation) drawRegionSettings() {
 	s.agentCount += 8
 	s.regionSettings = regionSettings{

@@ -11,28 +11,28 @@ import (
 	"outstep/internal/world"
 )
 
-// A recall repairs a stalled region or a malformed report, so the other checks would notice neither.
+// A revocation repairs a stalled region or a malformed report, so the other checks would notice neither.
 // This file checks for both, and counts what the regions went through, from the core's messages and its log.
 
 const (
-	regionsCreated  stage = "regions created"
-	indexDropped    stage = "index dropped"
-	regionsRecalled stage = "regions recalled"
+	regionsCreated stage = "regions created"
+	indexDropped   stage = "index dropped"
+	regionsRevoked stage = "regions revoked"
 
-	missingRegionEvent = "update of a missing region"
-	regionTimeoutEvent = "region timeout"
-	earlyRecallEvent   = "recall before the index was dropped"
-	rebuildEvent       = "index rebuilt"
-	releaseEvent       = "release without an index"
-	idleSaveEvent      = "idle save without an index"
-	haloEntryEvent     = "entry into a halo"
-	haloExitEvent      = "exit from a halo"
-	crossingEvent      = "border crossing"
-	failedUpdateCause  = "an update failed"
-	silentServerCause  = "the server does not answer"
+	missingRegionEvent   = "update of a missing region"
+	regionTimeoutEvent   = "region timeout"
+	earlyRevocationEvent = "revocation before the index was dropped"
+	rebuildEvent         = "index rebuilt"
+	releaseEvent         = "release without an index"
+	idleSaveEvent        = "idle save without an index"
+	haloEntryEvent       = "entry into a halo"
+	haloExitEvent        = "exit from a halo"
+	crossingEvent        = "border crossing"
+	failedUpdateCause    = "an update failed"
+	silentServerCause    = "the server does not answer"
 )
 
-var regionStages = []stage{regionsCreated, indexDropped, regionsRecalled}
+var regionStages = []stage{regionsCreated, indexDropped, regionsRevoked}
 
 // delegation is what the driver has seen of a run's latest regions.
 type delegation struct {
@@ -68,8 +68,8 @@ func (observer regionLogObserver) Handle(ctx context.Context, record slog.Record
 		delete(c.delegations, runName)
 	case string(regionsCreated):
 		c.observeDelegation(runName, int(values["count"].Int64()))
-	case string(regionsRecalled):
-		c.observeRecall(runName, values["cause"].String())
+	case string(regionsRevoked):
+		c.observeRevocation(runName, values["cause"].String())
 	}
 	return observer.Handler.Handle(ctx, record)
 }
@@ -88,7 +88,7 @@ func (c *coordinatorDriver) observeDelegation(runName string, regionCount int) {
 	c.reachRegionStage(regionsCreated, drawElement(c.Simulation, c.servers).id)
 }
 
-func (c *coordinatorDriver) observeRecall(runName, cause string) {
+func (c *coordinatorDriver) observeRevocation(runName, cause string) {
 	if strings.HasSuffix(cause, errUnavailable.Error()) {
 		cause = failedUpdateCause
 	} else if strings.HasSuffix(cause, silentServerCause) {
@@ -96,11 +96,11 @@ func (c *coordinatorDriver) observeRecall(runName, cause string) {
 	} else if strings.HasPrefix(cause, "node ") {
 		fail("refused report: %s", cause)
 	}
-	c.counts["recall: "+cause]++
+	c.counts["revocation: "+cause]++
 	if !c.delegations[runName].isIndexDropped {
-		c.counts[earlyRecallEvent]++
+		c.counts[earlyRevocationEvent]++
 	}
-	c.reachRegionStage(regionsRecalled, c.node)
+	c.reachRegionStage(regionsRevoked, c.node)
 }
 
 // observeUpdate must directly follow the decision that made operation.

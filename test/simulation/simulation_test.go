@@ -86,7 +86,7 @@ func TestSeedsWithMembershipChanges(t *testing.T) {
 
 func TestSeedsWithRegions(t *testing.T) {
 	events := []string{
-		missingRegionEvent, regionTimeoutEvent, earlyRecallEvent, rebuildEvent, releaseEvent, idleSaveEvent,
+		missingRegionEvent, regionTimeoutEvent, earlyRevocationEvent, rebuildEvent, releaseEvent, idleSaveEvent,
 		haloEntryEvent, haloExitEvent, crossingEvent, string(arrivalWake), string(publicWake), string(selectionWake),
 		"reached pause step", "raised budget", "passed recheck", "failed recheck", "refused run", "standby takeover",
 	}
@@ -96,7 +96,7 @@ func TestSeedsWithRegions(t *testing.T) {
 	for _, cause := range []string{
 		failedUpdateCause, silentServerCause, "the run is slow", "the run speculates", "the pause step has changed",
 	} {
-		events = append(events, "recall: "+cause)
+		events = append(events, "revocation: "+cause)
 	}
 	runSeeds(t, firstRegionSeed+*firstSeed, *regionSeedCount, regionFaults, events)
 }

@@ -99,7 +99,8 @@ func (mirror *Mirror) addUpdate(update boardUpdate) {
 	switch {
 	case update.Step == mirror.GetFirstStep():
 		mirror.initialUpdates[update.Agent] = update.clone()
-		if mirror.missingCount--; mirror.missingCount == 0 {
+		mirror.missingCount--
+		if mirror.missingCount == 0 {
 			mirror.buildBoard()
 		}
 	case mirror.board == nil:

@@ -81,7 +81,7 @@ func (core *Core) savePauseStep(run *activeRun, step world.Step) {
 }
 
 func (core *Core) setLastStep(run *activeRun, step world.Step) {
-	core.recallRegions(run, "the pause step has changed")
+	core.revokeRegions(run, "the pause step has changed")
 	run.schedule.SetLastStep(step)
 }
 

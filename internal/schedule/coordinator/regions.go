@@ -11,11 +11,11 @@ import (
 
 // Regions are soft state that only saves the coordinator CPU time. They release steps, but the dispatcher starts
 // the calls and the coordinator saves the spans, so budgets, pauses and the skew limit stay exact. They learn only what
-// this load has seen, so load.go holds for them. Whatever goes wrong, the remedy is the same: all regions of the
-// run are recalled, and its own scoreboard continues. journal/regions.md has the measurements.
+// this load has seen, so the proof in load.go covers them. Every failure has the same remedy: all regions of the
+// run are revoked, and its own scoreboard continues. journal/regions.md has the measurements.
 
 // RegionTimeout is the time after which the driver fails an UpdateRegion operation.
-// A recall costs a large run seconds, so a server that is only slow gets as long.
+// A revocation costs a large run seconds, so a server that is only slow gets as long.
 const RegionTimeout = 5 * time.Second
 
 // RegionExpiry is the time without an update after which a server frees a region.
@@ -28,7 +28,7 @@ const (
 	silentRegionTimeout = time.Second
 	// A few servers share minRegionCount regions, each of which uses about one core.
 	minRegionCount, maxRegionCount = 4, 16
-	// Regions are recalled after maxSlowIntervalCount consecutive intervals below 1/slowRateDivisor of MinStepRate.
+	// Regions are revoked after maxSlowIntervalCount consecutive intervals below 1/slowRateDivisor of MinStepRate.
 	maxSlowIntervalCount, slowRateDivisor = 5, 5
 	// Every balanceIntervalCount intervals, regions are drawn again if the busiest has maxImbalance times its due load.
 	balanceIntervalCount, maxImbalance = 10, 1.5
@@ -41,7 +41,7 @@ type RegionPolicy struct {
 	// A run gets regions once it has saved MinStepRate steps a second for one Interval.
 	MinStepRate float64
 	Interval    time.Duration
-	// MaxCopyCount limits the mean number of regions that follow an agent.
+	// MaxCopyCount limits the mean number of regions that cover an agent.
 	MaxCopyCount float64
 	// The wait after a failure doubles up to 2^MaxBackoffExponent intervals.
 	MaxBackoffExponent int
@@ -54,12 +54,13 @@ var defaultRegionPolicy = RegionPolicy{
 
 // regionState belongs to a run that is large enough for regions.
 type regionState struct {
-	// regions is nil unless the scoreboard is delegated.
-	regions []*region
+	// Both are nil unless the scoreboard is delegated.
+	delegation *scoreboard.Delegation
+	regions    []*region
 	// The current interval began at intervalStartTime, when the run had intervalStepCount saved steps.
 	intervalStartTime time.Duration
 	intervalStepCount int64
-	// intervalCount counts from the latest delegation or recall.
+	// intervalCount counts from the latest delegation or revocation.
 	intervalCount, slowIntervalCount int
 	failureCount                     int
 	// failedNode is left out of the next delegation.
@@ -97,7 +98,7 @@ func (core *Core) updateRegions() {
 		}
 		// Hedging and prediction search the index, and serve runs that wait for the model.
 		if model := run.description.GetSpec().GetModel(); model.GetHedgeBudget()+model.GetPredictionBudget() > 0 {
-			core.recallRegions(run, "the run speculates")
+			core.revokeRegions(run, "the run speculates")
 		} else if core.now >= run.intervalStartTime+core.regionPolicy.Interval {
 			core.endRegionInterval(run)
 		}
@@ -118,9 +119,10 @@ func (core *Core) startRegionInterval(run *activeRun) (stepRate float64) {
 func (core *Core) endRegionInterval(run *activeRun) {
 	stepRate := core.startRegionInterval(run)
 	run.intervalCount++
-	// A long copy itself slows the run. If that caused a recall, the next delegation would repeat it forever.
+	// A long copy itself slows the run. If that caused a revocation, the next delegation would repeat it forever.
 	run.slowIntervalCount++
-	if stepRate*slowRateDivisor >= core.regionPolicy.MinStepRate || run.load.board.IsCopying() {
+	isCopying := run.delegation != nil && run.delegation.IsCopying()
+	if stepRate*slowRateDivisor >= core.regionPolicy.MinStepRate || isCopying {
 		run.slowIntervalCount = 0
 	}
 	switch {
@@ -131,18 +133,19 @@ func (core *Core) endRegionInterval(run *activeRun) {
 		}
 	case run.slowIntervalCount >= maxSlowIntervalCount:
 		// Some decisions wait for a settled scoreboard, so this also keeps a stopped run from waiting forever.
-		core.recallRegions(run, "the run is slow")
+		core.revokeRegions(run, "the run is slow")
 	case run.intervalCount%balanceIntervalCount == 0:
 		run.failureCount = max(0, run.failureCount-1)
 		alternative, _ := core.planRegions(run)
-		if run.load.board.MeasureImbalance(alternative) > maxImbalance {
-			core.recallRegions(run, "their loads are uneven")
+		if run.delegation.MeasureImbalance(alternative) > maxImbalance {
+			core.revokeRegions(run, "their loads are uneven")
 		}
 	}
 }
 
 func (core *Core) planRegions(run *activeRun) (partition scoreboard.Partition, nodes []uint64) {
-	if nodes = core.regionNodes; len(nodes) > 1 {
+	nodes = core.regionNodes
+	if len(nodes) > 1 {
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool { return node == run.failedNode })
 	}
 	policy := &core.regionPolicy
@@ -155,7 +158,7 @@ func (core *Core) createRegions(run *activeRun) {
 	if len(nodes) == 0 {
 		return
 	}
-	run.load.board.Delegate(partition)
+	run.delegation = run.load.board.Delegate(partition)
 	for index := range partition.CountRegions() {
 		run.regions = append(run.regions, &region{id: core.random.Uint64(), node: nodes[index%len(nodes)]})
 	}
@@ -163,28 +166,27 @@ func (core *Core) createRegions(run *activeRun) {
 	core.logger.Info("regions created", "run", run.description.GetName(), "count", len(run.regions))
 }
 
-func (core *Core) recallRegions(run *activeRun, cause string) {
+func (core *Core) revokeRegions(run *activeRun, cause string) {
 	if run.regions == nil {
 		return
 	}
-	core.logger.Info("regions recalled", "run", run.description.GetName(), "cause", cause)
-	for _, recalled := range run.regions {
-		core.cancelOperation(recalled.update)
+	core.logger.Info("regions revoked", "run", run.description.GetName(), "cause", cause)
+	for _, revoked := range run.regions {
+		core.cancelOperation(revoked.update)
 	}
-	run.regions, run.intervalCount = nil, 0
-	run.load.board.Recall()
+	run.delegation.Revoke()
+	run.delegation, run.regions, run.intervalCount = nil, nil, 0
 	run.schedule.ObserveScoreboardWork()
 }
 
 func (core *Core) failRegion(run *activeRun, failed *region, cause string) {
 	run.failureCount, run.failedNode = run.failureCount+1, failed.node
-	core.recallRegions(run, fmt.Sprintf("node %d: %s", failed.node, cause))
+	core.revokeRegions(run, fmt.Sprintf("node %d: %s", failed.node, cause))
 }
 
 // sendRegionUpdates keeps at most one update in flight for each region, so the batches grow with the load.
 func (core *Core) sendRegionUpdates(run *activeRun) {
-	board := run.load.board
-	board.CopyAgents()
+	run.delegation.CopyAgents()
 	// No slot waits for an update that this delays, so it needs no timer either.
 	minInterval := core.dispatcher.GetSaveDelay()
 	for index, target := range run.regions {
@@ -194,23 +196,25 @@ func (core *Core) sendRegionUpdates(run *activeRun) {
 			return
 		}
 		if target.update == 0 &&
-			(elapsed >= regionHeartbeatInterval || elapsed >= minInterval && board.HasUpdate(index)) {
+			(elapsed >= regionHeartbeatInterval || elapsed >= minInterval && run.delegation.HasUpdate(index)) {
 			core.sendRegionUpdate(run, index)
 		}
 	}
 }
 
 func (core *Core) sendRegionUpdate(run *activeRun, index int) {
-	target, update := run.regions[index], run.load.board.TakeUpdate(index)
-	if update.RegionId = target.id; update.Config != nil {
+	target, update := run.regions[index], run.delegation.TakeUpdate(index)
+	update.RegionId = target.id
+	if update.Config != nil {
 		update.Config.Spec = removeModel(run.description.GetSpec())
 	}
 	core.startOperation(&operation{
 		load:      run.load,
 		Operation: Operation{Kind: UpdateRegion, Run: run.uid, IDs: run.load.ids, Node: target.node, Update: update},
 		onEnd: func(result OperationEnded) {
-			if target.update = 0; result.Err == nil {
-				result.Err = run.load.board.ApplyReport(index, result.Report)
+			target.update = 0
+			if result.Err == nil {
+				result.Err = run.delegation.ApplyReport(index, result.Report)
 				run.schedule.ObserveScoreboardWork()
 			}
 			if result.Err != nil {

@@ -20,7 +20,7 @@ func TestAnIntervalOfCopyingIsNotSlow(t *testing.T) {
 	f.silentNodes = []uint64{2, 3}
 	f.runInterval(rowAgentCount)
 	run := f.core.runs[runUID]
-	require.True(t, run.load.board.IsCopying())
+	require.True(t, run.delegation.IsCopying())
 	run.slowIntervalCount = maxSlowIntervalCount - 1
 	f.runInterval(0)
 	require.True(t, f.hasRegions())

@@ -54,7 +54,7 @@ func TestNoRegionsAreCreatedForAPausedRun(t *testing.T) {
 	require.Empty(t, f.updates)
 }
 
-func TestRegionsAreRecalledAfterConsecutiveSlowIntervals(t *testing.T) {
+func TestRegionsAreRevokedAfterConsecutiveSlowIntervals(t *testing.T) {
 	const minStepCount = rowAgentCount/slowRateDivisor + 1
 	f := startDelegatedRun(t)
 	for _, lastStepCount := range []int{minStepCount, minStepCount - 1} {
@@ -78,7 +78,7 @@ func TestUnchangedRegionsGetHeartbeats(t *testing.T) {
 	require.Len(t, f.updates, minRegionCount)
 }
 
-func TestFailedUpdateRecallsAllRegionsAndRepeatsNoCall(t *testing.T) {
+func TestFailedUpdateRevokesAllRegionsAndRepeatsNoCall(t *testing.T) {
 	f := startDelegatedRun(t)
 	f.openSession()
 	f.silentNodes, f.updates = []uint64{3}, nil
@@ -99,7 +99,7 @@ func TestFailedUpdateRecallsAllRegionsAndRepeatsNoCall(t *testing.T) {
 	require.Equal(t, rowAgentCount, f.finishCalls())
 }
 
-func TestMalformedReportRecallsTheRegions(t *testing.T) {
+func TestMalformedReportRevokesTheRegions(t *testing.T) {
 	for name, report := range map[string]*pb.RegionReport{
 		"truncated release":        {Releases: []int32{0, 1}, NeighborLists: [][]byte{nil}},
 		"unknown agent":            {Releases: []int32{rowAgentCount, 1, 0}, NeighborLists: [][]byte{nil}},
@@ -272,7 +272,7 @@ func (f *regionFixture) answerWithMisses() (lookupCount int) {
 	return lookupCount
 }
 
-func TestSlowRegionIsRecalledEarlyOnlyIfItsServerIsSilent(t *testing.T) {
+func TestSlowRegionIsRevokedEarlyOnlyIfItsServerIsSilent(t *testing.T) {
 	f := startDelegatedRun(t)
 	f.silentNodes = []uint64{2}
 	f.advanceTime(regionHeartbeatInterval)

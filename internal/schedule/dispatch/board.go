@@ -7,7 +7,7 @@ import "outstep/internal/world"
 // isSettled reports whether every step that the saved steps allow has been released or derived.
 func (run *Run) isSettled() bool { return run.board.IsSettled() }
 
-// ObserveScoreboardWork follows a report or a recall of regions, which the caller passes to the scoreboard itself.
+// ObserveScoreboardWork follows a change that the caller has made through a scoreboard.Delegation.
 func (run *Run) ObserveScoreboardWork() { run.activate() }
 
 // GetClock returns the agent's highest step that is saved or derived.

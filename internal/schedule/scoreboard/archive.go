@@ -29,7 +29,7 @@ func (previous *archive) createNext(step world.Step) archive {
 
 // getFirstUnarchivedStep returns the first step at which searches may need the agent and no archive has it.
 func (board *Scoreboard) getFirstUnarchivedStep(status *agentStatus) world.Step {
-	step := board.getClearStep(status)
+	step := board.getOutOfReachStep(status)
 	if board.rules.MaxNeighbors > 0 {
 		step-- // A wake test searches for the previous input's cutoff.
 	}

@@ -156,7 +156,7 @@ func measureLoad(b *testing.B, rules world.Rules, states []world.State) {
 	b.ReportMetric(0, "ns/op")
 }
 
-// BenchmarkDelegation reports the longest call of each method that a delegation and its recall add to the coordinator's
+// BenchmarkDelegation reports the longest call of each method that a delegation adds to the coordinator's
 // loop. One agent has stopped at step 0, and the clocks rise by two steps for each Radius from it. Use -benchtime 1x.
 func BenchmarkDelegation(b *testing.B) {
 	town := benchmarkTown{agentCount: 1_000_000, crowdCount: 3000, crowdRadius: 400, maxSpeed: 200}
@@ -180,7 +180,7 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 	}
 	execution := Execution{Executor: forkjoin.Run, WorkLimit: DefaultWorkLimit}
 	board := New(Config{Rules: rules, LastStep: world.MaxStep, Execution: execution}, states)
-	board.DrainReady(nil) // No later step is checked, so no agent is clear, and each keeps all its states.
+	board.DrainReady(nil) // No later step is checked, so each agent keeps all its states.
 	var blocked world.AgentIndex
 	for agent := range world.AgentIndex(len(states)) {
 		state := states[agent]
@@ -198,7 +198,7 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 
 	measureCall("delegate", func() { board.Delegate(board.PlanPartition(4, 1.5)) })
 	for regions := make([]remoteRegion, 4); board.indexedCount > 0; {
-		measureCall("copy", board.CopyAgents)
+		measureCall("copy", getDelegation(board).CopyAgents)
 		for index := range regions {
 			deliverMessage := func() { regions[index].deliverMessage(b, board, index) }
 			if regions[index].update != nil {
@@ -213,10 +213,11 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 		}
 	})
 	for agent := range board.agents {
-		board.agents[agent].clearStep = 0 // Regions with unsaved idle steps report none.
+		board.agents[agent].outOfReachStep = 0 // Regions with unsaved idle steps report none.
 	}
-	measureCall("recall", func() {
-		for board.Recall(); !board.HasIndex(); {
+	measureCall("revocation", func() {
+		getDelegation(board).Revoke()
+		for !board.HasIndex() {
 			measureCall("rebuild", func() { board.DrainReady(nil) })
 		}
 	})

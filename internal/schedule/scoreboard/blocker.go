@@ -39,15 +39,16 @@ func isProductAtMost(a, b, c, d uint64) bool {
 }
 
 // findBlocker returns a laggard that blocks the step after center until that laggard advances, whatever other
-// agents do, or noAgent if none blocks it. It also reports whether center is clear.
-func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex, isClear bool) {
+// agents do, or noAgent if none blocks it. It also reports whether center is out of reach.
+func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex, isOutOfReach bool) {
 	rules := &searcher.board.rules
-	if center.step <= searcher.board.getClearStep(&searcher.board.agents[center.agent]) {
+	if center.step <= searcher.board.getOutOfReachStep(&searcher.board.agents[center.agent]) {
 		return noAgent, true
 	}
 	search := blockerSearch{ceiling: rules.Radius, findsLeast: rules.MaxNeighbors > 0}
-	if searcher.searchLaggards(center, &search); search.blocker == noAgent {
-		return noAgent, rules.MaxNeighbors == 0 || searcher.isClear(center)
+	searcher.searchLaggards(center, &search)
+	if search.blocker == noAgent {
+		return noAgent, rules.MaxNeighbors == 0 || searcher.isOutOfReach(center)
 	}
 	// No later arrival can be closer than the least distance bound, so if the cutoff
 	// admits this laggard now, it does so until the laggard advances.
@@ -58,18 +59,18 @@ func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex
 	return noAgent, false
 }
 
-// isClear reports whether no laggard is near enough to need the states before center (history.go).
+// isOutOfReach reports whether no laggard is near enough to need the states before center (history.go).
 //
 // Under MaxNeighbors, those states also determine two cutoffs. That of a laggard's previous input
 // depends on agents that are now up to 2*MaxSpeed farther from it. That of a saved step within
 // a laggard's reach, which FindMissingDependency needs, depends on agents up to Radius farther.
-func (searcher *searcher) isClear(center location) bool {
-	search := blockerSearch{ceiling: searcher.board.getClearCeiling()}
+func (searcher *searcher) isOutOfReach(center location) bool {
+	search := blockerSearch{ceiling: searcher.board.getHistoryRadius()}
 	searcher.searchLaggards(center, &search)
 	return search.blocker == noAgent
 }
 
-func (board *Scoreboard) getClearCeiling() int64 {
+func (board *Scoreboard) getHistoryRadius() int64 {
 	if rules := &board.rules; rules.MaxNeighbors > 0 {
 		return rules.Radius + max(2*rules.MaxSpeed, rules.Radius)
 	}

@@ -6,7 +6,7 @@ import (
 	"outstep/internal/world"
 )
 
-// A change in pb.RegionUpdate is its kind, the agent, and then:
+// changeKind is the first number of a change in pb.RegionUpdate. The agent follows, and then:
 //
 //	changeCall    state
 //	changeMove    x, y: a call that keeps the public value, whose step would cost a cache miss
@@ -16,8 +16,10 @@ import (
 //
 //	state   x, y, 1 + the step of the public value or 0 if that is discarded
 //	period  last idle step and, unless that is 0, 1 if it never wakes or else 0, and one of the paths
+type changeKind int32
+
 const (
-	changeCall = iota
+	changeCall changeKind = iota
 	changeMove
 	changePeriod
 	changeSpan
@@ -35,9 +37,10 @@ type changeWriter struct {
 
 func (writer *changeWriter) countBytes() int { return 4*len(writer.numbers) + writer.pathByteCount }
 
-func (writer *changeWriter) writeChange(kind int32, agent world.AgentIndex, board *Scoreboard) {
+func (writer *changeWriter) writeChange(kind changeKind, agent world.AgentIndex, board *Scoreboard) {
 	status := &board.agents[agent]
-	switch writer.numbers = append(writer.numbers, kind, int32(agent)); kind {
+	writer.numbers = append(writer.numbers, int32(kind), int32(agent))
+	switch kind {
 	case changeCall:
 		writer.writeState(status.states[0])
 	case changeMove:
@@ -47,7 +50,7 @@ func (writer *changeWriter) writeChange(kind int32, agent world.AgentIndex, boar
 	case changeSpan:
 		writer.numbers = append(writer.numbers, int32(status.clock))
 	case changeAgent:
-		writer.writeHistory(&status.history, board.getClearStep(status))
+		writer.writeHistory(&status.history, board.getOutOfReachStep(status))
 		writer.writePeriod(status)
 	}
 }
@@ -76,13 +79,13 @@ func (writer *changeWriter) writePeriod(status *agentStatus) {
 	writer.paths, writer.pathByteCount = append(writer.paths, path), writer.pathByteCount+len(path)
 }
 
-func (writer *changeWriter) writeHistory(history *history, clearStep world.Step) {
+func (writer *changeWriter) writeHistory(history *history, outOfReachStep world.Step) {
 	var older []pastState
 	if history.older != nil {
 		older = *history.older
 	}
 	stateCount := len(older) + len(history.states)
-	writer.numbers = append(writer.numbers, int32(history.clock), int32(clearStep), int32(stateCount))
+	writer.numbers = append(writer.numbers, int32(history.clock), int32(outOfReachStep), int32(stateCount))
 	writePastState := func(past pastState) {
 		writer.writeState(past.State)
 		writer.numbers = append(writer.numbers, int32(past.firstStep))
@@ -137,10 +140,12 @@ func (reader *numberReader) readState(board *Scoreboard) world.State {
 }
 
 func (reader *numberReader) readPeriod() (period world.IdlePeriod) {
-	if period.LastStep = reader.readStep(world.MaxStep + world.MaxIdleSteps); !period.IsDeclared() {
+	period.LastStep = reader.readStep(world.MaxStep + world.MaxIdleSteps)
+	if !period.IsDeclared() {
 		return period
 	}
-	if period.NeverWakes = reader.readNumber(2) == 1; len(reader.paths) == 0 {
+	period.NeverWakes = reader.readNumber(2) == 1
+	if len(reader.paths) == 0 {
 		reader.fail()
 		return world.IdlePeriod{}
 	}
@@ -148,9 +153,11 @@ func (reader *numberReader) readPeriod() (period world.IdlePeriod) {
 	return period
 }
 
-func (reader *numberReader) readHistory(board *Scoreboard, maxClock world.Step) (result history, clearStep world.Step) {
+func (reader *numberReader) readHistory(
+	board *Scoreboard, maxClock world.Step,
+) (result history, outOfReachStep world.Step) {
 	result.clock = reader.readStep(maxClock)
-	clearStep = reader.readStep(result.clock)
+	outOfReachStep = reader.readStep(result.clock)
 	var older []pastState
 	for index := int(reader.readNumber(len(reader.numbers))) - 1; index >= 0; index-- {
 		past := pastState{reader.readState(board), reader.readStep(result.clock)}
@@ -163,5 +170,5 @@ func (reader *numberReader) readHistory(board *Scoreboard, maxClock world.Step) 
 	if older != nil {
 		result.older = new(older)
 	}
-	return result, clearStep
+	return result, outOfReachStep
 }

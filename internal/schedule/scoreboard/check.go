@@ -10,10 +10,14 @@ import (
 const maxChecksPerRound = 4096
 
 // DrainReady derives the idle steps that it can, and appends the agents whose next step has become
-// ready for a call since the previous DrainReady, lowest step first. Only Delegate and Recall make it repeat a step.
+// ready for a call since the previous DrainReady, lowest step first. Only Delegate and Revoke make it repeat a step.
 func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentIndex {
-	if board.prepareSearches(); board.delegation == nil {
+	board.prepareSearches()
+	if board.mode == modeRebuilding {
 		board.rebuildIndex()
+	}
+	if board.mode == modeLocal && board.listedBytes == 0 {
+		board.lists = nil
 	}
 	remainingCount := board.getResultLimit()
 	board.checkAgents(board.execution.WorkLimit)
@@ -31,13 +35,13 @@ func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentInde
 
 // HasWork reports whether DrainReady has anything to do. Without a WorkLimit, that is false after each call of it.
 func (board *Scoreboard) HasWork() bool {
-	return !board.isLoaded || len(board.outdated) > 0 || board.ready.count > 0 || board.hasDueChecks() ||
-		board.delegation == nil && !board.HasIndex()
+	return board.mode == modeLoading || board.mode == modeRebuilding ||
+		len(board.outdated) > 0 || board.ready.count > 0 || board.hasDueChecks()
 }
 
 // IsSettled reports whether every step that the saved steps allow is known to be released or derived.
 // It is false while there are regions.
-func (board *Scoreboard) IsSettled() bool { return board.delegation == nil && !board.HasWork() }
+func (board *Scoreboard) IsSettled() bool { return !board.mode.hasRegions() && !board.HasWork() }
 
 func (board *Scoreboard) hasDueChecks() bool {
 	clock, _ := board.unchecked.peekLowest()
@@ -64,7 +68,8 @@ func (board *Scoreboard) checkAgents(remainingWork int) {
 		if idleCount > 0 {
 			board.runPhase((*tile).deriveIdleSteps)
 		}
-		if board.mergeUpdates(); remainingWork < board.execution.WorkLimit/4 {
+		board.mergeUpdates()
+		if remainingWork < board.execution.WorkLimit/4 {
 			return // Ever smaller rounds would not repay their forks.
 		}
 	}
@@ -95,7 +100,8 @@ func (tile *tile) checkAgents() {
 		if tile.checkAgent(current) {
 			tile.pending = append(tile.pending, current)
 		}
-		if tile.work += workPerCheck; tile.work > tile.workLimit {
+		tile.work += workPerCheck
+		if tile.work > tile.workLimit {
 			tile.unchecked = append(tile.unchecked, agents[index+1:]...)
 			return
 		}
@@ -110,13 +116,13 @@ func (tile *tile) checkAgent(current location) (isIdle bool) {
 		}
 		return true
 	}
-	blocker, isClear := tile.findBlocker(current)
+	blocker, isOutOfReach := tile.findBlocker(current)
 	if blocker != noAgent {
 		tile.addWait(wait{current.agent, blocker, waitForAdvance})
 		return false
 	}
-	if isClear {
-		status.clearStep = current.step
+	if isOutOfReach {
+		status.outOfReachStep = current.step
 	}
 	if status.isIdle() {
 		if !tile.isWoken(current) {
@@ -137,7 +143,7 @@ func (board *Scoreboard) mergeChecks(tile *tile) {
 	for _, current := range takeAll(&tile.ready) {
 		board.ready.push(current.step, current.agent)
 	}
-	for _, added := range takeAll(&tile.foreignWaits) {
+	for _, added := range takeAll(&tile.crossTileWaits) {
 		board.linkWaiter(added)
 	}
 }

@@ -38,20 +38,20 @@ func (board *Scoreboard) FindMissingDependency() (dependent world.AgentStep, lag
 // which a dependent step was computed, or removes it.
 //
 // A laggard that is out of an agent's reach at step t is also out of it at t-1: the agent was at most
-// MaxSpeed closer, and the reach is MaxSpeed shorter. So the steps are visited downward until one is clear.
+// MaxSpeed closer, and the reach is MaxSpeed shorter. So the search goes downward until a step is out of reach.
 func (tile *tile) findBlockedStates() {
-	for _, suspect := range takeAll(&tile.pending) {
-		status := &tile.board.agents[suspect.agent]
-		for step := min(suspect.step, status.clock-1); step > tile.board.getClearStep(status); step-- {
+	for _, candidate := range takeAll(&tile.pending) {
+		status := &tile.board.agents[candidate.agent]
+		for step := min(candidate.step, status.clock-1); step > tile.board.getOutOfReachStep(status); step-- {
 			if status.independentSteps>>(status.clock-step-1)&1 == 1 {
 				continue
 			}
-			state := tile.board.getPastLocation(suspect.agent, step)
-			blocker, isClear := tile.findBlocker(state)
+			state := tile.board.getPastLocation(candidate.agent, step)
+			blocker, isOutOfReach := tile.findBlocker(state)
 			if blocker != noAgent {
 				tile.pending = append(tile.pending, state)
 			}
-			if blocker != noAgent || isClear {
+			if blocker != noAgent || isOutOfReach {
 				break
 			}
 		}

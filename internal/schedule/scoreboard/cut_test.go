@@ -40,7 +40,8 @@ func TestFindsAMissingDependencyExactlyIfThePairwiseRuleDoes(t *testing.T) {
 		shardCount, keptCount := 2+random.IntN(4), random.IntN(200)
 		var ready []world.AgentIndex
 		for index := range keptCount + random.IntN(200) {
-			if ready = drainUntilSettled(complete, ready); len(ready) == 0 {
+			ready = drainUntilSettled(complete, ready)
+			if len(ready) == 0 {
 				break
 			}
 			selected := max(0, len(ready)-1-random.IntN(3))

@@ -8,20 +8,6 @@ import (
 	"outstep/internal/world"
 )
 
-// A scoreboard can delegate its index, its checks and its neighbor searches to Regions. It keeps every history, so it
-// still builds the inputs, and can take the work back at any time without the regions' help.
-//
-//  1. Delegate stops the checks, and all derived steps are saved. From then on every clock is a saved one.
-//  2. Each agent is copied to the regions that follow it, and then each of its saved steps.
-//  3. Once every region has been without work, the index is dropped, and inputs are built from neighbor lists.
-//  4. After Recall, DrainReady rebuilds the index and resumes the checks.
-//
-// Both the regions and the rebuilt index release the ready steps again.
-//
-// From phase 3 on, each released step has a list. If the scoreboard released it, phase 1 saved the clocks that allowed
-// that, and a released step stays released, so a region has repeated it. An abandoned region may instead have relied on
-// idle steps that are still unsaved, and now belong to another strip. So a list is kept until its step is saved.
-
 const (
 	// Copying an agent is sequential, so one call copies copiesPerResult times as many as DrainReady returns.
 	copiesPerResult = 8
@@ -33,13 +19,25 @@ const (
 	numbersPerRelease, numbersPerIdleSave = 3, 2
 )
 
-type delegation struct {
+// Delegation is a scoreboard's only interface to its regions, which take over its index, its checks and its
+// neighbor searches. The scoreboard keeps every history, so it can take the work back without the regions' help.
+//
+//  1. Delegate stops the checks, and all derived steps are saved. From then on every clock is a saved one.
+//  2. Each agent is copied to the regions that cover its position, followed by each of its saved steps.
+//  3. Once every region has been without work, the index is dropped, and inputs are built from neighbor lists.
+//  4. After Revoke, DrainReady rebuilds the index and resumes the checks.
+//
+// Both the regions and the rebuilt index release the ready steps again.
+//
+// From phase 3 on, each released step has a list. If the scoreboard released it, phase 1 saved the clocks that allowed
+// that, and a released step stays released, so a region has repeated it. A region of an earlier delegation may instead
+// have relied on idle steps that are still unsaved. So a list is kept until its step is saved.
+type Delegation struct {
+	board     *Scoreboard
 	partition Partition
 	regions   []regionLink
-	// The agents below copiedCount are known to the regions that follow them.
+	// The agents below copiedCount are known to the regions that cover them.
 	copiedCount int
-	// requestedSaves waits for DrainIdleSteps.
-	requestedSaves []world.AgentStep
 }
 
 // regionLink is the scoreboard's side of the exchange with one Region.
@@ -55,41 +53,45 @@ type regionLink struct {
 	hasWork, hasSettled bool
 }
 
-// HasIndex reports whether the scoreboard makes its own checks. Delegate,
-// CountWaiters, VisitLaggards, and AppendNeighbors for a step that is not released require that.
-func (board *Scoreboard) HasIndex() bool {
-	return board.delegation == nil && board.indexedCount == len(board.agents)
-}
-
 // Delegate begins an exchange with one new Region for each strip. It must follow a DrainReady.
-func (board *Scoreboard) Delegate(partition Partition) {
-	board.delegation = &delegation{partition: partition, regions: make([]regionLink, partition.CountRegions())}
+func (board *Scoreboard) Delegate(partition Partition) *Delegation {
+	delegation := &Delegation{board: board, partition: partition, regions: make([]regionLink, partition.CountRegions())}
+	board.mode, board.observer = modeDelegating, delegation
 	if board.lists == nil {
 		board.lists = make([]NeighborList, len(board.agents))
 	}
-	for index := range board.delegation.regions {
+	for index := range delegation.regions {
 		area := partition.getStrip(index)
-		board.delegation.regions[index].config = &pb.RegionConfig{
+		delegation.regions[index].config = &pb.RegionConfig{
 			FirstStep: int32(board.firstStep), LastStep: int32(board.lastStep),
 			LowestSavedClock: int32(board.lowestSavedClock), Axis: area.axis, Low: area.low, High: area.high,
 		}
 	}
+	return delegation
 }
 
-// Recall abandons the regions, if there are any. The steps that they released keep their inputs.
-func (board *Scoreboard) Recall() { board.delegation = nil }
+// Revoke ends the delegation, which must not be used again. The steps that its regions released keep their inputs.
+func (delegation *Delegation) Revoke() {
+	board := delegation.board
+	board.observer, board.reportedSaves = nil, nil
+	if board.mode.hasCompleteIndex() {
+		board.mode = modeLocal
+	} else {
+		board.mode = modeRebuilding
+	}
+}
 
 // CopyAgents adds a bounded number of the agents that the regions still lack to their updates.
-func (board *Scoreboard) CopyAgents() {
+func (delegation *Delegation) CopyAgents() {
+	board := delegation.board
 	if board.unsavedStepCount > 0 {
 		board.RequestDeferredSteps()
 		return
 	}
-	delegation := board.delegation
 	hasBacklog := func(link regionLink) bool { return link.countBytes() > maxCopyBacklogBytes }
 	for range min(len(board.agents)-delegation.copiedCount, copiesPerResult*board.getResultLimit()) {
 		agent := world.AgentIndex(delegation.copiedCount)
-		first, last := delegation.partition.findFollowers(board.GetState(agent).Position)
+		first, last := delegation.partition.findCoveringRegions(board.GetState(agent).Position)
 		if slices.ContainsFunc(delegation.regions[first:last+1], hasBacklog) {
 			return
 		}
@@ -101,23 +103,22 @@ func (board *Scoreboard) CopyAgents() {
 }
 
 // IsCopying reports whether CopyAgents has begun and not finished. No step is checked in that time.
-func (board *Scoreboard) IsCopying() bool {
-	delegation := board.delegation
-	return delegation != nil && 0 < delegation.copiedCount && delegation.copiedCount < len(board.agents)
+func (delegation *Delegation) IsCopying() bool {
+	return 0 < delegation.copiedCount && delegation.copiedCount < len(delegation.board.agents)
 }
 
-// forwardChange follows a change of an agent that was at previous.
-func (board *Scoreboard) forwardChange(kind int32, agent world.AgentIndex, previous world.Position) {
-	delegation := board.delegation
-	if delegation == nil || int(agent) >= delegation.copiedCount {
+// observeChange forwards the change to the regions that have the agent, and copies the agent to those that it entered.
+func (delegation *Delegation) observeChange(kind changeKind, agent world.AgentIndex, previous world.Position) {
+	board := delegation.board
+	if int(agent) >= delegation.copiedCount {
 		return
 	}
-	first, last := delegation.partition.findFollowers(previous)
+	first, last := delegation.partition.findCoveringRegions(previous)
 	for index := first; index <= last; index++ {
 		delegation.regions[index].writeChange(kind, agent, board)
 	}
 	if position := board.GetState(agent).Position; position != previous {
-		for index, newLast := delegation.partition.findFollowers(position); index <= newLast; index++ {
+		for index, newLast := delegation.partition.findCoveringRegions(position); index <= newLast; index++ {
 			if index < first || index > last {
 				delegation.regions[index].writeChange(changeAgent, agent, board)
 			}
@@ -126,16 +127,18 @@ func (board *Scoreboard) forwardChange(kind int32, agent world.AgentIndex, previ
 }
 
 // HasUpdate reports whether the region needs the result of TakeUpdate in order to proceed.
-func (board *Scoreboard) HasUpdate(region int) bool {
-	link := &board.delegation.regions[region]
+func (delegation *Delegation) HasUpdate(region int) bool {
+	board := delegation.board
+	link := &delegation.regions[region]
 	return len(link.numbers) > 0 || link.hasWork || link.lowestSavedClock != board.lowestSavedClock ||
-		!link.hasAllAgents && board.delegation.copiedCount == len(board.agents)
+		!link.hasAllAgents && delegation.copiedCount == len(board.agents)
 }
 
 // TakeUpdate returns the region's next update. ApplyReport must take its report before another one is taken.
-func (board *Scoreboard) TakeUpdate(region int) *pb.RegionUpdate {
-	link := &board.delegation.regions[region]
-	link.lowestSavedClock, link.hasAllAgents = board.lowestSavedClock, board.delegation.copiedCount == len(board.agents)
+func (delegation *Delegation) TakeUpdate(region int) *pb.RegionUpdate {
+	board := delegation.board
+	link := &delegation.regions[region]
+	link.lowestSavedClock, link.hasAllAgents = board.lowestSavedClock, delegation.copiedCount == len(board.agents)
 	update := &pb.RegionUpdate{
 		SequenceNumber: link.updateCount, Config: link.config, Changes: link.numbers, Paths: link.paths,
 		LowestSavedClock: int32(link.lowestSavedClock), HasAllAgents: link.hasAllAgents,
@@ -146,12 +149,12 @@ func (board *Scoreboard) TakeUpdate(region int) *pb.RegionUpdate {
 }
 
 // ApplyReport queues a region's results for DrainReady and DrainIdleSteps. It refuses a step past the skew limit or
-// the last step, and a span outside its agent's idle period. An error requires Recall.
-func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error {
+// the last step, and a span outside its agent's idle period. An error requires Revoke.
+func (delegation *Delegation) ApplyReport(region int, report *pb.RegionReport) error {
+	board := delegation.board
 	if err := board.applyReleases(report); err != nil {
 		return err
 	}
-	delegation := board.delegation
 	for index, reader := 0, (numberReader{numbers: report.GetIdleSaves()}); len(reader.numbers) > 0; index++ {
 		board.preloadReported(reader.numbers, numbersPerIdleSave, index)
 		last := world.AgentStep{Agent: reader.readAgent(board), Step: reader.readStep(board.getStepLimit())}
@@ -160,13 +163,13 @@ func (board *Scoreboard) ApplyReport(region int, report *pb.RegionReport) error 
 			return errMalformed
 		}
 		board.addLayers(last.Step) // GetHighestClock covers every step that may be saved.
-		delegation.requestedSaves = append(delegation.requestedSaves, last)
+		board.reportedSaves = append(board.reportedSaves, last)
 	}
 	link := &delegation.regions[region]
 	link.hasWork = report.GetHasWork()
 	link.hasSettled = link.hasSettled || link.hasAllAgents && !link.hasWork
 	isUnsettled := func(other regionLink) bool { return !other.hasSettled }
-	if board.indexedCount > 0 && !slices.ContainsFunc(delegation.regions, isUnsettled) {
+	if board.mode == modeDelegating && !slices.ContainsFunc(delegation.regions, isUnsettled) {
 		board.dropIndex()
 	}
 	return nil
@@ -181,14 +184,14 @@ func (board *Scoreboard) applyReleases(report *pb.RegionReport) error {
 	for index, list := range report.GetNeighborLists() {
 		board.preloadReported(reader.numbers, numbersPerRelease, index)
 		agent, clock := reader.readAgent(board), reader.readStep(board.getStepLimit()-1)
-		clearStep := reader.readStep(clock)
+		outOfReachStep := reader.readStep(clock)
 		if list == nil {
 			list = []byte{}
 		}
 		// The step may have been saved since the update, after an earlier release.
 		if status := &board.agents[agent]; reader.err == nil && status.clock == clock {
 			board.setNeighborList(agent, list)
-			status.clearStep = max(status.clearStep, clearStep)
+			status.outOfReachStep = max(status.outOfReachStep, outOfReachStep)
 			status.endIdlePeriod()
 			board.ready.push(clock, agent)
 		}

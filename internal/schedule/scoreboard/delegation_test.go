@@ -33,7 +33,7 @@ func delegateUntilSettled(t *testing.T, board *Scoreboard, borders ...int64) (ma
 // settleRegions saves no step. It returns the size of the largest message.
 func settleRegions(t *testing.T, board *Scoreboard, regions []remoteRegion) (maxByteCount int) {
 	for isBusy := true; isBusy; {
-		board.CopyAgents()
+		getDelegation(board).CopyAgents()
 		isBusy = false
 		for index := range regions {
 			remote := &regions[index]
@@ -66,7 +66,8 @@ func TestAStepKeepsItsInputIfOnlyAnAbandonedRegionCouldReleaseIt(t *testing.T) {
 		ready = board.DrainReady(ready)
 	}
 	require.Contains(t, ready, world.AgentIndex(caller))
-	for board.Recall(); !board.HasIndex(); {
+	getDelegation(board).Revoke()
+	for !board.HasIndex() {
 		board.DrainReady(nil)
 	}
 	require.Zero(t, board.GetClock(sleeper))
@@ -151,7 +152,7 @@ func TestAReportCannotExceedTheSkewLimitOrAnIdlePeriod(t *testing.T) {
 		board.SetIdlePeriod(2, world.IdlePeriod{SourceStep: 10, LastStep: 100})
 		board.DrainReady(nil)
 		delegateUntilSettled(t, board)
-		require.Error(t, board.ApplyReport(0, report), name)
+		require.Error(t, getDelegation(board).ApplyReport(0, report), name)
 	}
 }
 

@@ -6,14 +6,14 @@ import (
 	"outstep/internal/world"
 )
 
-// Few past states are ever read. Let agent B be *clear* at step c: no laggard is within reach of its state there.
+// Few past states are ever read. Let agent B be *out of reach* at step c: no laggard can reach its state there.
 // For an agent A with clock a <= t < c, the triangle inequality gives
 //
 //	distance(A at t, B at t) >= distance(A at a, B at c) - (t-a)*MaxSpeed - (c-t)*MaxSpeed > Radius
 //
 // So no input that remains to be built has a state of B below c, and a wake test reads at most its position at c-1.
-// An agent is normally clear before each step, so three states suffice at any skew. More are kept for an agent that
-// advances without being clear: in a period that never wakes, under MaxNeighbors, or while a run is loaded.
+// An agent is normally out of reach before each step, so three states suffice at any skew. More are kept for one that
+// advances within a laggard's reach: in a period that never wakes, under MaxNeighbors, or while a run is loaded.
 
 // history holds an agent's states, run-length encoded.
 type history struct {
@@ -34,13 +34,14 @@ func newHistory(step world.Step, state world.State) history {
 	return history{[3]world.State{state, state, state}, [3]world.Step{step, step, step}, step, nil}
 }
 
-// addStep advances the clock by one step. It may discard a state below clearStep-1, and trim must follow.
-func (history *history) addStep(state world.State, clearStep world.Step) {
+// addStep advances the clock by one step. It may discard a state below outOfReachStep-1, and trim must follow.
+func (history *history) addStep(state world.State, outOfReachStep world.Step) {
 	states, firstSteps := &history.states, &history.firstSteps
-	if history.clock++; state == states[0] {
+	history.clock++
+	if state == states[0] {
 		return
 	}
-	if firstSteps[1] >= clearStep && firstSteps[2] < firstSteps[1] {
+	if firstSteps[1] >= outOfReachStep && firstSteps[2] < firstSteps[1] {
 		if history.older == nil {
 			history.older = new(make([]pastState, 0, 4))
 		}
@@ -50,21 +51,21 @@ func (history *history) addStep(state world.State, clearStep world.Step) {
 	firstSteps[0], firstSteps[1], firstSteps[2] = history.clock, firstSteps[0], firstSteps[1]
 }
 
-// trim discards the states below clearStep-1, and the inline public values below clearStep.
-func (history *history) trim(clearStep world.Step) {
+// trim discards the states below outOfReachStep-1, and the inline public values below outOfReachStep.
+func (history *history) trim(outOfReachStep world.Step) {
 	for index := 1; index < len(history.states); index++ {
-		if history.firstSteps[index-1] <= clearStep {
+		if history.firstSteps[index-1] <= outOfReachStep {
 			history.states[index].Public = nil
 		}
 	}
 	if history.older == nil {
 		return
 	}
-	if history.firstSteps[2] < clearStep {
+	if history.firstSteps[2] < outOfReachStep {
 		history.older = nil
 		return
 	}
-	for older := history.older; len(*older) > 1 && (*older)[1].firstStep < clearStep; {
+	for older := history.older; len(*older) > 1 && (*older)[1].firstStep < outOfReachStep; {
 		(*older)[0], *older = pastState{}, (*older)[1:]
 	}
 }

@@ -10,10 +10,11 @@ import "outstep/internal/world"
 // SetIdlePeriod declares the idle steps that follow the agent's clock. It must directly follow New or Advance.
 func (board *Scoreboard) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
 	if status := &board.agents[agent]; period.Covers(status.clock + 1) {
-		if status.lastIdleStep, status.neverWakes = period.LastStep, period.NeverWakes; len(period.Path) > 0 {
+		status.lastIdleStep, status.neverWakes = period.LastStep, period.NeverWakes
+		if len(period.Path) > 0 {
 			status.idlePath = new(period.Path)
 		}
-		board.forwardChange(changePeriod, agent, status.states[0].Position)
+		board.notifyObserver(changePeriod, agent, status.states[0].Position)
 	}
 }
 
@@ -36,7 +37,7 @@ func (board *Scoreboard) AdvanceIdle(saved world.AgentStep) bool {
 		board.markOutdated(saved.Agent)
 		board.unlinkWaiter(saved.Agent)
 		board.moveClock(status.clock, saved.Step)
-		status.followIdlePeriod(saved.Step, board.getClearStep(status))
+		status.followIdlePeriod(saved.Step, board.getOutOfReachStep(status))
 	case status.firstWaiter != noAgent:
 		board.markOutdated(saved.Agent)
 	}
@@ -44,24 +45,26 @@ func (board *Scoreboard) AdvanceIdle(saved world.AgentStep) bool {
 		board.deferred.push(saved.Step, saved.Agent) // Another scoreboard requested these steps.
 	}
 	board.setSavedClock(status, saved.Step)
-	board.forwardChange(changeSpan, saved.Agent, previous)
+	board.notifyObserver(changeSpan, saved.Agent, previous)
 	return true
 }
 
 // followIdlePeriod advances the clock to lastStep. The steps after the end of the path take constant time.
-func (status *agentStatus) followIdlePeriod(lastStep, clearStep world.Step) {
+func (status *agentStatus) followIdlePeriod(lastStep, outOfReachStep world.Step) {
 	stepCount := lastStep - status.clock
-	if status.independentSteps <<= stepCount; status.neverWakes {
+	status.independentSteps <<= stepCount
+	if status.neverWakes {
 		status.independentSteps |= 1<<stepCount - 1
 	}
 	for state := status.states[0]; status.idlePath != nil && status.clock < lastStep; {
-		if state.Position, *status.idlePath = status.idlePath.Follow(state.Position, 1); *status.idlePath == nil {
+		state.Position, *status.idlePath = status.idlePath.Follow(state.Position, 1)
+		if *status.idlePath == nil {
 			status.idlePath = nil
 		}
-		status.addStep(state, clearStep)
+		status.addStep(state, outOfReachStep)
 	}
 	status.clock = lastStep
-	status.trim(clearStep)
+	status.trim(outOfReachStep)
 }
 
 // deriveIdleSteps is an update phase. The next step of each pending agent must be idle.
@@ -74,8 +77,9 @@ func (tile *tile) deriveIdleSteps() {
 		}
 		tile.derivations = append(tile.derivations,
 			derivation{current.agent, current.step, lastStep, status.requestedClock == current.step})
-		status.followIdlePeriod(lastStep, board.getClearStep(status))
-		if tile.updateAgent(current); board.mayBlockOtherRegion(status) {
+		status.followIdlePeriod(lastStep, board.getOutOfReachStep(status))
+		tile.updateAgent(current)
+		if board.mayBlockOtherRegion(status) {
 			tile.neededSaves = append(tile.neededSaves, current.agent)
 		}
 	}

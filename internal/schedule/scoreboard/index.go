@@ -36,10 +36,10 @@ func (board *Scoreboard) buildEntry(agent world.AgentIndex) entry {
 
 // prepareSearches brings the frontier, the archives and the queues up to date. If they are, it writes nothing.
 func (board *Scoreboard) prepareSearches() {
-	if board.isLoaded {
-		board.updateFrontier()
-	} else {
+	if board.mode == modeLoading {
 		board.finishLoad()
+	} else {
+		board.updateFrontier()
 	}
 }
 
@@ -60,7 +60,7 @@ func (tile *tile) updateOutdatedAgents() {
 		if tile.board.agents[indexed.agent].clock > indexed.step {
 			tile.updateAgent(indexed)
 		} else {
-			tile.uncheckSaveWaiters(indexed.agent)
+			tile.requeueSaveWaiters(indexed.agent)
 		}
 	}
 	tile.root.refresh()
@@ -75,11 +75,11 @@ func (tile *tile) updateAgent(indexed location) {
 	case tile.contains(current.Position):
 		tile.root.insert(&current, tile.level)
 	default:
-		tile.emigrants = append(tile.emigrants, current)
+		tile.outsideEntries = append(tile.outsideEntries, current)
 	}
-	if board.isLoaded {
+	if board.mode != modeLoading {
 		tile.unchecked = append(tile.unchecked, current.location)
-		tile.uncheckWaiters(indexed.agent)
+		tile.requeueWaiters(indexed.agent)
 		tile.listIfUnarchived(indexed.agent)
 	}
 }
@@ -88,12 +88,13 @@ func (tile *tile) updateAgent(indexed location) {
 func (board *Scoreboard) mergeUpdates() {
 	for _, tile := range board.tiles {
 		for _, derived := range takeAll(&tile.derivations) {
-			if board.moveClock(derived.from, derived.to); derived.isFirstUnrequested {
+			board.moveClock(derived.from, derived.to)
+			if derived.isFirstUnrequested {
 				board.deferred.push(derived.from, derived.agent)
 			}
 		}
-		for _, emigrant := range takeAll(&tile.emigrants) {
-			board.frontier.insert(&emigrant)
+		for _, outside := range takeAll(&tile.outsideEntries) {
+			board.frontier.insert(&outside)
 		}
 		board.enqueueChecks(takeAll(&tile.unchecked))
 		for _, agent := range takeAll(&tile.unarchived) {

@@ -28,7 +28,8 @@ func (board *Scoreboard) findUnindexedBlocker(center location) (blocker world.Ag
 	if len(chain) < 2 || chain[0] != center || chain[1] != board.getLocation(chain[1].agent) {
 		chain = board.scanForBlockers(center)
 	}
-	if board.blockerChain = chain; len(chain) < 2 || center.step == board.lastStep {
+	board.blockerChain = chain
+	if len(chain) < 2 || center.step == board.lastStep {
 		return noAgent, false, false
 	}
 	return chain[1].agent, center.step >= board.getThrottledClock(), true
@@ -108,7 +109,7 @@ func (board *Scoreboard) VisitLaggards(agent world.AgentIndex, visit func(laggar
 // It must lie within Radius of an agent whose clock is step.
 func (board *Scoreboard) HasState(step world.Step, neighbor world.Neighbor) bool {
 	status := &board.agents[neighbor.Agent]
-	if step < board.getClearStep(status) || step > status.clock {
+	if step < board.getOutOfReachStep(status) || step > status.clock {
 		return false
 	}
 	state := status.findState(step)

@@ -6,14 +6,14 @@ import "outstep/internal/world"
 func (board *Scoreboard) GetLastStep() world.Step { return board.lastStep }
 
 // SetLastStep replaces Config.LastStep with a step of at least the highest clock. The caller forgets any release
-// above it, which DrainReady repeats once the last step is raised. Regions must have been recalled.
+// above it, which DrainReady repeats once the last step is raised. Regions must have been revoked.
 //
 // An agent at the last step is in no queue and waits for no blocker, and nothing else depends on that step. So only
 // the agents at the lower of the old and the new one change.
 func (board *Scoreboard) SetLastStep(step world.Step) {
 	previous := board.lastStep
 	boundary := min(previous, step)
-	if !board.isLoaded || step == previous || boundary > board.GetHighestClock() {
+	if board.mode == modeLoading || step == previous || boundary > board.GetHighestClock() {
 		board.lastStep = step
 		return
 	}

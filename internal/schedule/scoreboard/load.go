@@ -50,20 +50,20 @@ func (board *Scoreboard) runBulkPhase(agents []location, runTile func(*tile)) (r
 // TrimHistories keeps the memory of a loading scoreboard independent of the skew. The caller invokes it after
 // each batch of steps. Most calls return at once, and the others visit every agent.
 func (board *Scoreboard) TrimHistories() {
-	if !board.isLoaded && board.untrimmedStepCount >= trimInterval*len(board.agents) {
+	if board.mode == modeLoading && board.untrimmedStepCount >= trimInterval*len(board.agents) {
 		board.untrimmedStepCount = 0
-		board.runBulkPhase(board.listAgents(), (*tile).removeClearAgents)
+		board.runBulkPhase(board.listAgents(), (*tile).trimOutOfReachAgents)
 	}
 }
 
-// finishLoad returns the agents that were not clear before their latest dependent step.
+// finishLoad returns the agents that had a laggard within reach before their latest dependent step.
 func (board *Scoreboard) finishLoad() []location {
 	agents := board.listAgents()
-	if !board.isLoaded {
-		board.isLoaded = true
+	if board.mode == modeLoading {
+		board.mode = modeLocal
 		board.enqueueChecks(agents)
 	}
-	return board.runBulkPhase(agents, (*tile).removeClearAgents)
+	return board.runBulkPhase(agents, (*tile).trimOutOfReachAgents)
 }
 
 // listAgents updates the frontier, and lists nearby agents together.
@@ -72,8 +72,9 @@ func (board *Scoreboard) listAgents() []location {
 	return board.frontier.root.appendLocations(make([]location, 0, len(board.agents)))
 }
 
-// removeClearAgents is a search phase. It tests the state from which each agent's latest dependent step was computed.
-func (tile *tile) removeClearAgents() {
+// trimOutOfReachAgents is a search phase. It tests the state from which each agent's latest dependent step was
+// computed. If no laggard is within its reach, it trims the history and removes the agent from tile.pending.
+func (tile *tile) trimOutOfReachAgents() {
 	board := tile.board
 	tile.pending = slices.DeleteFunc(tile.pending, func(current location) bool {
 		if current.step <= board.lowestClock+1 && board.rules.MaxNeighbors == 0 {
@@ -81,13 +82,13 @@ func (tile *tile) removeClearAgents() {
 		}
 		status := &board.agents[current.agent]
 		step := current.step - world.Step(bits.TrailingZeros64(^status.independentSteps)) - 1
-		if step > board.getClearStep(status) && tile.isClear(board.getPastLocation(current.agent, step)) {
-			status.clearStep = step
+		if step > board.getOutOfReachStep(status) && tile.isOutOfReach(board.getPastLocation(current.agent, step)) {
+			status.outOfReachStep = step
 			status.trim(step) // No search of this phase reads a history.
 		}
-		if board.isLoaded {
+		if board.mode != modeLoading {
 			tile.listIfUnarchived(current.agent)
 		}
-		return step <= board.getClearStep(status)
+		return step <= board.getOutOfReachStep(status)
 	})
 }

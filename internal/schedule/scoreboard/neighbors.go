@@ -11,7 +11,7 @@ import (
 // that step. For a ready agent, these are its lockstep neighbors. From a DrainReady until the next change of the
 // scoreboard, it may be called concurrently with itself, GetClock and GetState.
 func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.AgentIndex) []world.Neighbor {
-	if board.indexedCount < len(board.agents) {
+	if !board.mode.hasCompleteIndex() {
 		return board.appendListedNeighbors(buffer, agent)
 	}
 	board.prepareSearches()
@@ -100,7 +100,8 @@ func (search *neighborSearch) run() {
 	if archive.points.root.covers(step) {
 		search.visitTree(&archive.points, 0)
 	}
-	if search.isInSegments = true; archive.segments.root.covers(step) {
+	search.isInSegments = true
+	if archive.segments.root.covers(step) {
 		search.visitTree(archive.segments, int64(step-archive.segments.root.lowestFirstStep)*board.rules.MaxSpeed)
 	}
 }
@@ -113,7 +114,8 @@ func (search *neighborSearch) visitTree(tree *quadtree, slack int64) {
 }
 
 func (search *neighborSearch) setCutoff(cutoff rank) {
-	if search.cutoff, search.entryCutoff = cutoff, cutoff; search.slack > 0 {
+	search.cutoff, search.entryCutoff = cutoff, cutoff
+	if search.slack > 0 {
 		reach := min(getRootCeiling(cutoff.squaredDistance)+search.slack, 2*world.MaxCoordinate)
 		search.entryCutoff = rank{reach * reach, world.MaxAgentCount}
 	}
@@ -125,7 +127,8 @@ func (search *neighborSearch) visit(current *node, area square, firstAgent world
 		return
 	}
 	if current.children == nil {
-		if search.scannedCount += len(current.entries); search.isInSegments {
+		search.scannedCount += len(current.entries)
+		if search.isInSegments {
 			search.scanSegments(current.entries)
 		} else {
 			search.scanStates(current.entries)
@@ -219,7 +222,8 @@ func (search *neighborSearch) offerNeighbor(agent world.AgentIndex, position wor
 	}
 	heap, index := search.found[search.offset:], 0
 	if limit == 0 || len(heap) < limit {
-		if search.found = append(search.found, added); limit == 0 {
+		search.found = append(search.found, added)
+		if limit == 0 {
 			return
 		}
 		heap, index = search.found[search.offset:], len(heap)
@@ -237,7 +241,8 @@ func (search *neighborSearch) offerNeighbor(agent world.AgentIndex, position wor
 			heap[index] = heap[child]
 		}
 	}
-	if heap[index] = added; len(heap) == limit {
+	heap[index] = added
+	if len(heap) == limit {
 		search.setCutoff(search.getRank(&heap[0]))
 	}
 }

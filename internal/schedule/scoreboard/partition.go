@@ -36,10 +36,10 @@ func (area *strip) getDepth(position world.Position) int64 {
 
 // getHaloWidth returns the distance from a strip beyond which an agent affects no search that begins in it.
 //
-// A search has a radius of at most getClearCeiling. Its step differs from the agent's clock by at most MaxSkew. A wake
+// A search has a radius of at most getHistoryRadius. Its step differs from the agent's clock by at most MaxSkew. A wake
 // test looks one step further back, from a position that is one move outside the strip.
 func (board *Scoreboard) getHaloWidth() int64 {
-	return board.getClearCeiling() + int64(board.rules.MaxSkew+2)*board.rules.MaxSpeed
+	return board.getHistoryRadius() + int64(board.rules.MaxSkew+2)*board.rules.MaxSpeed
 }
 
 // Partition divides the world into parallel strips, one for each Region.
@@ -58,8 +58,8 @@ func (partition *Partition) getStrip(region int) strip {
 	return strip{partition.axis, limits[region], limits[region+1]}
 }
 
-// findFollowers returns the inclusive range of the regions whose strip or halo contains position.
-func (partition *Partition) findFollowers(position world.Position) (first, last int) {
+// findCoveringRegions returns the inclusive range of the regions whose strip or halo contains position.
+func (partition *Partition) findCoveringRegions(position world.Position) (first, last int) {
 	coordinate := getCoordinate(position, partition.axis)
 	for _, border := range partition.borders {
 		first += getSignBit(border - 1 - (coordinate - partition.haloWidth))
@@ -68,11 +68,11 @@ func (partition *Partition) findFollowers(position world.Position) (first, last 
 	return first, last
 }
 
-// countFollowedAgents returns the count of the busiest region, and the sum over all regions.
-func (partition *Partition) countFollowedAgents(positions []world.Position) (maxCount, totalCount int) {
+// countCoveredAgents returns the count of the busiest region, and the sum over all regions.
+func (partition *Partition) countCoveredAgents(positions []world.Position) (maxCount, totalCount int) {
 	counts := make([]int, partition.CountRegions())
 	for _, position := range positions {
-		for region, last := partition.findFollowers(position); region <= last; region++ {
+		for region, last := partition.findCoveringRegions(position); region <= last; region++ {
 			counts[region]++
 			totalCount++
 		}
@@ -91,7 +91,7 @@ func (board *Scoreboard) samplePositions() []world.Position {
 }
 
 // PlanPartition returns strips of equal population, on the axis that leaves the busiest region the fewest agents.
-// They are as many as maxRegionCount allows while an agent is followed by at most maxCopyCount regions on average.
+// They are as many as maxRegionCount allows while an agent is covered by at most maxCopyCount regions on average.
 func (board *Scoreboard) PlanPartition(maxRegionCount int, maxCopyCount float64) Partition {
 	positions := board.samplePositions()
 	best, bestCount := Partition{haloWidth: board.getHaloWidth()}, len(positions)+1
@@ -103,7 +103,7 @@ func (board *Scoreboard) PlanPartition(maxRegionCount int, maxCopyCount float64)
 		slices.Sort(coordinates)
 		for regionCount := maxRegionCount; regionCount > 1; regionCount-- {
 			candidate := Partition{axis, listQuantiles(coordinates, regionCount), best.haloWidth}
-			maxCount, totalCount := candidate.countFollowedAgents(positions)
+			maxCount, totalCount := candidate.countCoveredAgents(positions)
 			if float64(totalCount) <= maxCopyCount*float64(len(positions)) {
 				if maxCount < bestCount {
 					best, bestCount = candidate, maxCount
@@ -123,10 +123,10 @@ func listQuantiles(sorted []int64, partCount int) (quantiles []int64) {
 	return slices.Compact(quantiles)
 }
 
-// MeasureImbalance returns the load of the busiest current region over that of alternative. It requires Delegate.
-func (board *Scoreboard) MeasureImbalance(alternative Partition) float64 {
-	positions := board.samplePositions()
-	currentCount, _ := board.delegation.partition.countFollowedAgents(positions)
-	alternativeCount, _ := alternative.countFollowedAgents(positions)
+// MeasureImbalance returns the load of the busiest current region over that of alternative.
+func (delegation *Delegation) MeasureImbalance(alternative Partition) float64 {
+	positions := delegation.board.samplePositions()
+	currentCount, _ := delegation.partition.countCoveredAgents(positions)
+	alternativeCount, _ := alternative.countCoveredAgents(positions)
 	return float64(currentCount) / float64(alternativeCount)
 }

@@ -56,7 +56,7 @@ func TestPlanPartition_SamplesIdsThatAlternateBetweenDistricts(t *testing.T) {
 		return positions[agent]
 	})
 	partition := board.PlanPartition(regionCount, 1.5)
-	maxCount, _ := partition.countFollowedAgents(positions)
+	maxCount, _ := partition.countCoveredAgents(positions)
 	require.InEpsilon(t, agentCount/regionCount, maxCount, 0.06)
 }
 
@@ -68,7 +68,7 @@ func TestFollowersAreTheRegionsWithinAHalo(t *testing.T) {
 		partition := placeAgents(12, drawPosition).PlanPartition(rapid.IntRange(1, 16).Draw(t, "count"), math.Inf(1))
 		for coordinate := range int32(80) {
 			position, ownerCount := world.Position{X: coordinate, Y: coordinate}, 0
-			first, last := partition.findFollowers(position)
+			first, last := partition.findCoveringRegions(position)
 			for region := range partition.CountRegions() {
 				area := partition.getStrip(region)
 				distance := max(0, area.low-int64(coordinate), int64(coordinate)+1-area.high)
@@ -86,5 +86,5 @@ func TestMeasureImbalance_ComparesTheBusiestRegions(t *testing.T) {
 	board := placeAgents(180, getRowPosition)
 	board.DrainReady(nil)
 	board.Delegate(Partition{borders: []int64{140}, haloWidth: 10})
-	require.InDelta(t, 1.5, board.MeasureImbalance(board.PlanPartition(2, 1.5)), 1e-9)
+	require.InDelta(t, 1.5, getDelegation(board).MeasureImbalance(board.PlanPartition(2, 1.5)), 1e-9)
 }

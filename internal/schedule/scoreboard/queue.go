@@ -85,7 +85,8 @@ func (queue *stepQueue[Item]) clearStep(step world.Step) {
 // dropFirstStep discards the items of firstStep, and increments it.
 func (queue *stepQueue[Item]) dropFirstStep() {
 	queue.clearStep(queue.firstStep)
-	if queue.firstStep++; len(queue.buckets) > 0 {
+	queue.firstStep++
+	if len(queue.buckets) > 0 {
 		queue.buckets = queue.buckets[1:]
 		queue.lowestIndex = max(queue.lowestIndex-1, 0)
 	}

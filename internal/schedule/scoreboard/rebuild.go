@@ -4,6 +4,7 @@ import "outstep/internal/world"
 
 // dropIndex leaves the lists of waiters, which are stale but stay consistent until rebuildIndex empties them.
 func (board *Scoreboard) dropIndex() {
+	board.mode = modeDelegated
 	for _, indexed := range board.outdated {
 		board.agents[indexed.agent].isOutdated = false
 	}
@@ -24,8 +25,8 @@ func (board *Scoreboard) rebuildIndex() {
 		board.agents[agent].archivedStep = board.firstStep - 1
 		work += workPerInsertion * board.indexAgent(agent)
 	}
-	if board.listedBytes == 0 {
-		board.lists = nil
+	if board.indexedCount == len(board.agents) {
+		board.mode = modeLocal
 	}
 }
 

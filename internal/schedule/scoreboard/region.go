@@ -44,9 +44,8 @@ func NewRegion(config *pb.RegionConfig, rules world.Rules, agentCount int, execu
 		Rules: rules, FirstStep: world.Step(config.GetFirstStep()), LastStep: world.Step(config.GetLastStep()),
 		Execution: execution,
 	}, agentCount, lowestClock)
-	board.isLoaded, board.strip = true, strip{config.GetAxis(), config.GetLow(), config.GetHigh()}
+	board.mode, board.strip = modeRegion, strip{config.GetAxis(), config.GetLow(), config.GetHigh()}
 	// One placeholder, at the run's lowest saved clock, is counted for all the agents that the region lacks.
-	board.isRegion = true
 	board.countAgents(lowestClock, 1)
 	return &Region{board: board, haloWidth: board.getHaloWidth()}
 }
@@ -79,7 +78,7 @@ func (region *Region) ApplyUpdate(update *pb.RegionUpdate) (*pb.RegionReport, er
 
 func (region *Region) applyChange(reader *numberReader, maxClock world.Step) error {
 	board := region.board
-	kind, agent := reader.readNumber(changeKindCount), reader.readAgent(board)
+	kind, agent := changeKind(reader.readNumber(int(changeKindCount))), reader.readAgent(board)
 	status := &board.agents[agent]
 	if isExpected := kind != changeAgent; reader.err == nil && region.hasAgent(status) != isExpected {
 		return fmt.Errorf("the coordinator disagrees on whether the region has agent %d", agent)
@@ -93,7 +92,8 @@ func (region *Region) applyChange(reader *numberReader, maxClock world.Step) err
 		} else {
 			state = reader.readState(board)
 		}
-		if isConsistent = status.clock == status.savedClock; isConsistent && reader.err == nil {
+		isConsistent = status.clock == status.savedClock
+		if isConsistent && reader.err == nil {
 			board.Advance(agent, state)
 		}
 	case changePeriod:
@@ -115,7 +115,7 @@ func (region *Region) applyChange(reader *numberReader, maxClock world.Step) err
 	return nil
 }
 
-// hasAgent agrees with Partition.findFollowers for the agent's saved state. If it also has
+// hasAgent agrees with Partition.findCoveringRegions for the agent's saved state. If it also has
 // derived ones, then one of its states within MaxSkew steps is in the strip, so all are in the halo.
 func (region *Region) hasAgent(status *agentStatus) bool {
 	state := &status.states[0]
@@ -128,7 +128,7 @@ func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader, max
 	if isNew := status.states[0].Public == nil; isNew {
 		status.archivedStep, status.firstWaiter = board.firstStep-1, noAgent
 	}
-	status.history, status.clearStep = reader.readHistory(board, maxClock)
+	status.history, status.outOfReachStep = reader.readHistory(board, maxClock)
 	status.savedClock, status.requestedClock = status.clock, status.clock
 	status.endIdlePeriod()
 	board.SetIdlePeriod(agent, reader.readPeriod())
@@ -141,7 +141,7 @@ func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader, max
 }
 
 // removeAgent keeps the history and archivedStep, because entries of the archive still refer to them.
-// The agent has just advanced, so it waits for no blocker, and its items in the queues are void.
+// The agent has just advanced, so it waits for no blocker, and its items in the queues are stale.
 func (region *Region) removeAgent(agent world.AgentIndex) {
 	board := region.board
 	board.updateFrontier() // This also releases the agent's waiters.
@@ -154,18 +154,19 @@ func (region *Region) drainInto(report *pb.RegionReport) {
 	board := region.board
 	region.readyAgents = board.DrainReady(region.readyAgents[:0])
 	for _, agent := range region.readyAgents {
-		current, clearStep := board.getLocation(agent), world.Step(0)
+		current, outOfReachStep := board.getLocation(agent), world.Step(0)
 		if region.reportBytes >= maxReportBytes {
 			board.ready.push(current.step, agent)
 			continue
 		}
-		// If the agent is clear only of derived states, whoever derives them again needs its past ones.
+		// If the agent is out of reach only because of unsaved derived steps, a scoreboard that
+		// derives them again needs its past states.
 		if board.unsavedStepCount == 0 {
-			clearStep = board.agents[agent].clearStep
+			outOfReachStep = board.agents[agent].outOfReachStep
 		}
 		region.neighbors = board.AppendNeighbors(region.neighbors[:0], agent)
 		list := encodeNeighbors(region.neighbors)
-		report.Releases = append(report.Releases, int32(agent), int32(current.step), int32(clearStep))
+		report.Releases = append(report.Releases, int32(agent), int32(current.step), int32(outOfReachStep))
 		report.NeighborLists, region.reportBytes = append(report.NeighborLists, list), region.reportBytes+len(list)
 	}
 	region.idleSaves = board.DrainIdleSteps(region.idleSaves[:0])

@@ -18,7 +18,8 @@ func drawStreetTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
 	const agentCount, stepCount = 30, 30
 	rules := drawRules(t)
 	rules.Width, rules.Height, rules.Radius, rules.MaxSpeed = 200, 4, random.Int64N(12), 1+random.Int64N(8)
-	if rules.MaxSkew = min(rules.MaxSkew, 8); random.IntN(2) == 0 {
+	rules.MaxSkew = min(rules.MaxSkew, 8)
+	if random.IntN(2) == 0 {
 		rules.Width, rules.Height = rules.Height, rules.Width
 	}
 	states := make([]world.State, agentCount)
@@ -29,6 +30,8 @@ func drawStreetTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
 	config := Config{Rules: rules, LastStep: stepCount, Execution: drawExecution(t)}
 	return &pairwiseReference{config, [][]world.State{states}, make([]world.Step, agentCount)}
 }
+
+func getDelegation(board *Scoreboard) *Delegation { return board.observer.(*Delegation) }
 
 // remoteRegion has at most one of an update and a report in flight.
 type remoteRegion struct {
@@ -48,9 +51,9 @@ func (remote *remoteRegion) deliverMessage(t require.TestingT, board *Scoreboard
 		remote.report, err = remote.ApplyUpdate(remote.update)
 		remote.update = nil
 	case remote.report != nil:
-		err, remote.report = board.ApplyReport(index, remote.report), nil
-	case board.HasUpdate(index):
-		remote.update = board.TakeUpdate(index)
+		err, remote.report = getDelegation(board).ApplyReport(index, remote.report), nil
+	case getDelegation(board).HasUpdate(index):
+		remote.update = getDelegation(board).TakeUpdate(index)
 	default:
 		return false
 	}
@@ -98,17 +101,17 @@ func (run *regionRun) checkInput(step world.AgentStep) {
 	}
 }
 
-// checkClearSteps requires that no discarded state is within reach of a laggard, whether or not one comes near it.
-func (run *regionRun) checkClearSteps() {
+// checkOutOfReachSteps requires that no discarded state is within reach of a laggard, whether or not one comes near it.
+func (run *regionRun) checkOutOfReachSteps() {
 	board := run.board
 	for agent := range board.agents {
-		step := board.agents[agent].clearStep
+		step := board.agents[agent].outOfReachStep
 		for other := 0; other < len(board.agents) && step > board.lowestClock; other++ {
 			laggard := board.getLocation(world.AgentIndex(other))
-			reach := board.getClearCeiling() + int64(step-laggard.step)*board.rules.MaxSpeed
+			reach := board.getHistoryRadius() + int64(step-laggard.step)*board.rules.MaxSpeed
 			center := run.getState(agent, step).Position
 			if laggard.step < step && board.rules.Metric.IsWithin(center, laggard.Position, reach) {
-				run.t.Fatalf("agent %d is clear at step %d, but %v is within reach", agent, step, laggard)
+				run.t.Fatalf("agent %d is out of reach at step %d, but %v is within reach", agent, step, laggard)
 			}
 		}
 	}
@@ -163,15 +166,16 @@ func (run *regionRun) isReleasable(view *pairwiseReference, call world.AgentStep
 func (run *regionRun) settle() {
 	for isBusy := true; isBusy; {
 		run.drainBoard()
-		if isBusy = false; run.regions != nil {
-			run.board.CopyAgents()
+		isBusy = false
+		if run.regions != nil {
+			getDelegation(run.board).CopyAgents()
 		}
 		for index := range run.regions {
 			isBusy = run.deliverMessage(index) || isBusy
 		}
 		isBusy = isBusy || run.board.HasWork() || run.board.HasRequestedSteps()
 	}
-	run.checkClearSteps()
+	run.checkOutOfReachSteps()
 	require.NotEmpty(run.t, run.listUnsavedAgents(), "the run is deadlocked")
 	if isWaitingForSaves := run.regions != nil && run.board.unsavedStepCount > 0; isWaitingForSaves {
 		return
@@ -201,8 +205,10 @@ func (run *regionRun) saveNextRecord(agent world.AgentIndex) {
 	run.clocks[agent] = saved.Step
 }
 
-func (run *regionRun) recallRegions() {
-	run.board.Recall()
+func (run *regionRun) revokeRegions() {
+	if run.regions != nil {
+		getDelegation(run.board).Revoke()
+	}
 	run.regions = nil
 }
 
@@ -215,21 +221,22 @@ func (run *regionRun) setLastStep(step world.Step) {
 	}
 }
 
-func (run *regionRun) changeRegions(recallInterval int) {
+func (run *regionRun) changeRegions(revocationInterval int) {
 	switch {
 	case slices.Min(run.clocks) == run.board.GetLastStep():
-		run.recallRegions()
+		run.revokeRegions()
 		run.setLastStep(run.config.LastStep)
 	case run.board.HasIndex() && run.random.IntN(3) == 0:
 		partition := run.board.PlanPartition(1+run.random.IntN(6), math.Inf(1))
 		run.board.Delegate(partition)
 		run.regions = make([]remoteRegion, partition.CountRegions())
-	case run.random.IntN(recallInterval) == 0:
-		if run.recallRegions(); run.random.IntN(8) == 0 {
+	case run.random.IntN(revocationInterval) == 0:
+		run.revokeRegions()
+		if run.random.IntN(8) == 0 {
 			run.setLastStep(max(run.board.GetHighestClock(), slices.Min(run.clocks)+1))
 		}
 	case run.regions != nil:
-		run.board.CopyAgents()
+		getDelegation(run.board).CopyAgents()
 	}
 }
 
@@ -240,10 +247,10 @@ func TestRegionsReleaseWhatThePairwiseRuleDoes(t *testing.T) {
 		towns := []func(*rapid.T, *rand.Rand) *pairwiseReference{drawStreetTown, drawCornerTown, drawReference}
 		reference := addIdlePeriods(towns[max(0, random.IntN(5)-2)](t, random), random)
 		run := regionRun{reference, t, random, reference.loadSavedSteps(t), nil, slices.Clone(reference.clocks)}
-		recallInterval := rapid.SampledFrom([]int{40, 1000, 6}).Draw(t, "recall_interval")
+		revocationInterval := rapid.SampledFrom([]int{40, 1000, 6}).Draw(t, "revocation_interval")
 		for slices.Min(run.clocks) < run.config.LastStep {
 			run.drainBoard()
-			run.changeRegions(recallInterval)
+			run.changeRegions(revocationInterval)
 			for range random.IntN(1 + 4*len(run.regions)) {
 				run.deliverMessage(random.IntN(len(run.regions)))
 			}
@@ -253,7 +260,8 @@ func TestRegionsReleaseWhatThePairwiseRuleDoes(t *testing.T) {
 			// The low indexes are rarely chosen, so they straggle and the clocks spread.
 			agents := run.listUnsavedAgents()
 			for _, agent := range agents[random.IntN(len(agents)):] {
-				if run.saveNextRecord(agent); run.board.indexedCount == 0 {
+				run.saveNextRecord(agent)
+				if run.board.indexedCount == 0 {
 					delegatedCount++
 				}
 			}

@@ -8,11 +8,13 @@ type idleSaves struct {
 	unsavedStepCount int
 	// saveQueue lists the agents whose derived states are in the input of a call.
 	saveQueue []world.AgentIndex
-	// deferred lists each agent with unrequested steps under its requestedClock. An item is void once that has risen.
+	// deferred lists each agent with unrequested steps under its requestedClock. An item is stale once that has risen.
 	deferred stepQueue[world.AgentIndex]
 	// The items of deferred are due if they are below dueClock, or among the first dueCount.
 	dueClock world.Step
 	dueCount int
+	// reportedSaves lists the last steps of the spans that regions have requested.
+	reportedSaves []world.AgentStep
 }
 
 // isSavingLowestClock is true while the steps that the lowest clock has requested are in flight. Further deferred
@@ -30,8 +32,7 @@ func (board *Scoreboard) RequestDeferredSteps() { board.dueCount = board.deferre
 
 // HasRequestedSteps reports whether the latest DrainIdleSteps stopped at the WorkLimit.
 func (board *Scoreboard) HasRequestedSteps() bool {
-	return len(board.saveQueue) > 0 || board.hasDueDeferredSteps() ||
-		board.delegation != nil && len(board.delegation.requestedSaves) > 0
+	return len(board.saveQueue) > 0 || board.hasDueDeferredSteps() || len(board.reportedSaves) > 0
 }
 
 func (board *Scoreboard) hasDueDeferredSteps() bool {
@@ -44,8 +45,9 @@ func (board *Scoreboard) hasDueDeferredSteps() bool {
 func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentStep {
 	// While checks remain, they may lengthen the spans. The skew limit ends that wait.
 	if !board.hasDueChecks() && !board.isSavingLowestClock() {
+		board.dueClock = board.lowestClock
 		// A region cannot know the lowest clock, so it saves what the lowest saved clock needs in order to rise.
-		if board.dueClock = board.lowestClock; board.isRegion {
+		if board.mode == modeRegion {
 			board.dueClock++
 		}
 	}
@@ -70,11 +72,9 @@ func (board *Scoreboard) DrainIdleSteps(buffer []world.AgentStep) []world.AgentS
 		board.dueCount = max(0, board.dueCount-len(agents))
 	}
 	board.dueCount = min(board.dueCount, board.deferred.count)
-	if board.delegation != nil {
-		requested := &board.delegation.requestedSaves
-		count := min(remainingCount, len(*requested))
-		buffer, *requested = append(buffer, (*requested)[:count]...), (*requested)[count:]
-	}
+	count := min(remainingCount, len(board.reportedSaves))
+	buffer = append(buffer, board.reportedSaves[:count]...)
+	board.reportedSaves = board.reportedSaves[count:]
 	return buffer
 }
 
@@ -87,7 +87,8 @@ func (tile *tile) requestInput(current location) world.AgentIndex {
 	}
 	requestState := func(agent world.AgentIndex) {
 		if status := &board.agents[agent]; status.savedClock < current.step {
-			if unsaved = agent; status.requestedClock < current.step && !status.isInSaveQueue {
+			unsaved = agent
+			if status.requestedClock < current.step && !status.isInSaveQueue {
 				tile.neededSaves = append(tile.neededSaves, agent)
 			}
 		}

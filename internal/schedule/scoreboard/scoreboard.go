@@ -12,7 +12,7 @@
 //
 // Advance only records a step. DrainReady then updates the index (index.go) and checks
 // the affected agents (check.go), both in tiles that can run in parallel (tile.go).
-// That work can also be delegated to regions on other servers (delegation.go).
+// That work can also be delegated to regions on other servers (delegation.go). mode.go shows the transitions.
 package scoreboard
 
 import "outstep/internal/world"
@@ -40,8 +40,8 @@ type agentStatus struct {
 	// savedClock <= requestedClock <= clock. The steps above savedClock are derived idle steps, and DrainIdleSteps
 	// has returned those up to requestedClock.
 	requestedClock, savedClock world.Step
-	// clearStep is the highest step at which a search found the agent clear (history.go).
-	clearStep world.Step
+	// outOfReachStep is the highest step at which a search found no laggard within reach (history.go).
+	outOfReachStep world.Step
 	// archivedStep is the last step that an entry of the archive covers.
 	archivedStep world.Step
 	// The agents that wait for one blocker form a doubly linked list.
@@ -52,31 +52,31 @@ type agentStatus struct {
 
 // Scoreboard tracks every agent of one run. It is not safe for concurrent use, except as AppendNeighbors describes.
 type Scoreboard struct {
+	mode                mode
 	rules               world.Rules
 	firstStep, lastStep world.Step
 	agents              []agentStatus
 	// layers[i] belongs to step lowestSavedClock-1+i, up to the highest clock. Only isWoken reads the first.
 	layers                        []layer
 	lowestClock, lowestSavedClock world.Step
-	// frontier has one entry for each agent. outdated has those that precede a call of Advance or AdvanceIdle.
+	// frontier is the spatial index of each agent's latest states.
 	frontier quadtree
+	// outdated has the indexed location of each agent that has saved a step since the frontier's last update.
 	outdated []location
-	// The agents from indexedCount on are in no index or queue of checks (rebuild.go).
+	// Only the agents below indexedCount are in the index and can be checked. That is all if mode.hasCompleteIndex.
 	indexedCount int
-
-	// Until isLoaded, neither the queues nor the archives are maintained.
-	isLoaded           bool
+	// untrimmedStepCount is the number of records since the histories were last trimmed in modeLoading.
 	untrimmedStepCount int
-	// Both queues are ordered by clock, and an item is void once its agent has advanced.
+
+	// Both queues are ordered by clock, and an item is stale once its agent has advanced.
 	// An agent that the skew limit throttles stays in unchecked.
 	unchecked stepQueue[location]
 	ready     stepQueue[world.AgentIndex]
 
-	// Only the agents in strip are checked. It is wholeWorld unless isRegion.
-	strip    strip
-	isRegion bool
-	// delegation is nil unless regions make the checks.
-	delegation *delegation
+	// Only the agents in strip are checked. It is wholeWorld except in modeRegion.
+	strip strip
+	// observer is nil unless mode.hasRegions.
+	observer changeObserver
 	neighborLists
 	// blockerChain is the latest result of scanForBlockers.
 	blockerChain []location
@@ -110,20 +110,31 @@ func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *
 // The agent must have no unsaved step.
 func (board *Scoreboard) Advance(agent world.AgentIndex, state world.State) {
 	status := &board.agents[agent]
-	previous, kind := status.states[0].Position, int32(changeCall)
+	previous, kind := status.states[0].Position, changeCall
 	if state.Public == status.states[0].Public {
 		kind = changeMove
 	}
 	board.markOutdated(agent)
 	board.unlinkWaiter(agent)
-	status.addStep(state, board.getClearStep(status))
-	status.trim(board.getClearStep(status))
+	status.addStep(state, board.getOutOfReachStep(status))
+	status.trim(board.getOutOfReachStep(status))
 	status.independentSteps <<= 1
 	status.endIdlePeriod()
 	board.moveClock(status.clock-1, status.clock)
 	board.setSavedClock(status, status.clock)
 	board.setNeighborList(agent, nil)
-	board.forwardChange(kind, agent, previous)
+	board.notifyObserver(kind, agent, previous)
+}
+
+// changeObserver learns of each saved step and declared idle period. previous is the agent's position before it.
+type changeObserver interface {
+	observeChange(kind changeKind, agent world.AgentIndex, previous world.Position)
+}
+
+func (board *Scoreboard) notifyObserver(kind changeKind, agent world.AgentIndex, previous world.Position) {
+	if board.observer != nil {
+		board.observer.observeChange(kind, agent, previous)
+	}
 }
 
 // GetRules returns the rules of the run.
@@ -165,9 +176,10 @@ func (board *Scoreboard) getStepLimit() world.Step {
 	return min(board.lastStep, board.getThrottledClock())
 }
 
-// getClearStep returns the highest step at which the agent is known to be clear. No agent lags the lowest clock.
-func (board *Scoreboard) getClearStep(status *agentStatus) world.Step {
-	return max(status.clearStep, board.lowestClock)
+// getOutOfReachStep returns the highest step at which the agent is known to be out of reach.
+// An agent at the lowest clock always is, since it has no laggards.
+func (board *Scoreboard) getOutOfReachStep(status *agentStatus) world.Step {
+	return max(status.outOfReachStep, board.lowestClock)
 }
 
 func (board *Scoreboard) getLocation(agent world.AgentIndex) location {
@@ -175,7 +187,7 @@ func (board *Scoreboard) getLocation(agent world.AgentIndex) location {
 	return location{status.states[0].Position, agent, status.clock}
 }
 
-// getPastLocation requires a step from getClearStep-1 to the agent's clock.
+// getPastLocation requires a step from getOutOfReachStep-1 to the agent's clock.
 func (board *Scoreboard) getPastLocation(agent world.AgentIndex, step world.Step) location {
 	return location{board.agents[agent].findState(step).Position, agent, step}
 }

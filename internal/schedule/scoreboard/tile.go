@@ -104,12 +104,13 @@ type tile struct {
 	workLimit int
 
 	// The output of search phases.
-	ready        []location
-	foreignWaits []wait
-	neededSaves  []world.AgentIndex
+	ready          []location
+	crossTileWaits []wait
+	neededSaves    []world.AgentIndex
 	// The output of update phases.
 	derivations []derivation
-	emigrants   []entry
+	// outsideEntries belong to agents that have moved out of the tile.
+	outsideEntries []entry
 	// The output of both.
 	unchecked  []location
 	unarchived []world.AgentIndex
@@ -137,7 +138,8 @@ func (board *Scoreboard) splitNode(current *node, level int32, pending []locatio
 		board.addTile(current, level, pending)
 		return
 	}
-	if current.isDirty = true; current.children == nil {
+	current.isDirty = true
+	if current.children == nil {
 		current.split(level)
 	}
 	for quadrant, count := range sortByQuadrant(pending, board.partitionBuffer[:len(pending)], level) {
@@ -166,7 +168,8 @@ func sortByQuadrant(items, buffer []location, level int32) (counts [4]int) {
 
 func (board *Scoreboard) addTile(root *node, level int32, pending []location) {
 	index := len(board.tiles)
-	if board.tiles = slices.Grow(board.tiles, 1)[:index+1]; board.tiles[index] == nil {
+	board.tiles = slices.Grow(board.tiles, 1)[:index+1]
+	if board.tiles[index] == nil {
 		board.tiles[index] = &tile{searcher: searcher{board: board}}
 	}
 	added := board.tiles[index]

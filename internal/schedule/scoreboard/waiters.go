@@ -22,7 +22,7 @@ func (tile *tile) addWait(added wait) {
 	if tile.contains(tile.board.GetState(added.blocker).Position) {
 		tile.board.linkWaiter(added)
 	} else {
-		tile.foreignWaits = append(tile.foreignWaits, added)
+		tile.crossTileWaits = append(tile.crossTileWaits, added)
 	}
 }
 
@@ -53,7 +53,7 @@ func (board *Scoreboard) unlinkWaiter(agent world.AgentIndex) {
 	}
 }
 
-func (tile *tile) uncheckWaiters(blocker world.AgentIndex) {
+func (tile *tile) requeueWaiters(blocker world.AgentIndex) {
 	agents := tile.board.agents
 	for waiter := agents[blocker].firstWaiter; waiter != noAgent; waiter = agents[waiter].nextWaiter {
 		agents[waiter].waitReason = notWaiting
@@ -62,7 +62,7 @@ func (tile *tile) uncheckWaiters(blocker world.AgentIndex) {
 	agents[blocker].firstWaiter = noAgent
 }
 
-func (tile *tile) uncheckSaveWaiters(blocker world.AgentIndex) {
+func (tile *tile) requeueSaveWaiters(blocker world.AgentIndex) {
 	agents := tile.board.agents
 	for waiter := agents[blocker].firstWaiter; waiter != noAgent; waiter = agents[waiter].nextWaiter {
 		if agents[waiter].waitReason == waitForSave {

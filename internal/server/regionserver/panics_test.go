@@ -20,11 +20,11 @@ func buildWalkerUpdate() *pb.RegionUpdate {
 	state := world.State{Public: &world.Value{}}
 	board := scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: world.MaxStep}, []world.State{state})
 	board.DrainReady(nil)
-	board.Delegate(board.PlanPartition(1, 1))
+	delegation := board.Delegate(board.PlanPartition(1, 1))
 	board.Advance(0, state)
 	board.SetIdlePeriod(0, world.IdlePeriod{SourceStep: 1, LastStep: 3, Path: world.Path{2, 0}})
-	board.CopyAgents()
-	update := board.TakeUpdate(0)
+	delegation.CopyAgents()
+	update := delegation.TakeUpdate(0)
 	update.Config.Spec = spec
 	return update
 }
@@ -53,7 +53,8 @@ func TestThePanicOfAConcurrentTaskReachesTheCaller(t *testing.T) {
 	require.Panics(t, func() {
 		runTasks(16, func(index int) {
 			// Slow tasks make forkjoin start goroutines.
-			if time.Sleep(time.Millisecond); index > 0 {
+			time.Sleep(time.Millisecond)
+			if index > 0 {
 				panic("task")
 			}
 		})

@@ -60,7 +60,8 @@ func (service *Service) UpdateRegion(_ context.Context, update *pb.RegionUpdate)
 	hosted.expiry.Reset(coordinator.RegionExpiry)
 	startTime := time.Now()
 	report, err := hosted.applyUpdate(update)
-	if busySeconds.Add(time.Since(startTime).Seconds()); err != nil {
+	busySeconds.Add(time.Since(startTime).Seconds())
+	if err != nil {
 		service.deleteRegion(id)
 		return nil, status.Error(codes.Aborted, err.Error())
 	}

@@ -21,9 +21,9 @@ func buildFirstUpdate(id uint64) *pb.RegionUpdate {
 	states := []world.State{{Public: &world.Value{}}, {Position: world.Position{X: 2}, Public: &world.Value{}}}
 	board := scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: world.Step(spec.Steps)}, states)
 	board.DrainReady(nil)
-	board.Delegate(board.PlanPartition(1, 1))
-	board.CopyAgents()
-	update := board.TakeUpdate(0)
+	delegation := board.Delegate(board.PlanPartition(1, 1))
+	delegation.CopyAgents()
+	update := delegation.TakeUpdate(0)
 	update.RegionId, update.Config.Spec = id, spec
 	return update
 }
