@@ -79,8 +79,6 @@ type call struct {
 	isAdopted bool
 	// wasUnsavedAtScan is set by recheckUnsavedResults.
 	wasUnsavedAtScan bool
-	// isReusable is set if the call began as kindOrdinary. See freeCall.
-	isReusable bool
 	// These two belong to callIndex.
 	indexInWorker int32
 	nextInBucket  *call
@@ -101,10 +99,9 @@ func (run *Run) startCall(
 ) (*call, *Start) {
 	dispatcher, worker := run.dispatcher, target.Worker.Session.(*worker)
 	dispatcher.lastCallID++
-	started := dispatcher.allocateCall()
-	*started = call{
+	started := &call{
 		id: dispatcher.lastCallID, run: run, AgentStep: step, startTime: now, kind: kind,
-		worker: worker, endpoint: target.Endpoint, isReusable: kind == kindOrdinary,
+		worker: worker, endpoint: target.Endpoint,
 	}
 	if worker.BusySlotCount >= worker.SlotCount {
 		worker.waiting, started.isWaiting = routing.AppendToQueue(worker.waiting, started), true
@@ -225,7 +222,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 	if call == nil || !call.state.occupiesSlot() {
 		return
 	}
-	wasWaiting, wasSaved := call.isWaiting, call.state == callSaved
+	wasWaiting := call.isWaiting
 	if call.isWaiting && report.GetOutcome() != pb.Outcome_OUTCOME_CANCELED {
 		// Its report has overtaken that of the call whose slot it took, so its latency is unknown.
 		startTime := call.startTime
@@ -267,9 +264,6 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		dispatcher.startWaitingCall(now, call.worker)
 	}
 	dispatcher.closeAccountsIfDrained(call.worker)
-	if wasSaved {
-		dispatcher.freeCall(call)
-	}
 }
 
 // settleCalls ends the agent's calls up to its clock. A record does not name its
@@ -290,11 +284,7 @@ func (run *Run) settleCalls(agent world.AgentIndex) {
 	}
 	for call := range run.listCalls(agent) {
 		if call == winner || call.Step < clock {
-			wasReported := call.state == callSucceeded
 			run.dispatcher.abortCall(call, callSaved)
-			if wasReported {
-				run.dispatcher.freeCall(call)
-			}
 		} else if call.Step == clock {
 			run.cancelCall(call)
 		}

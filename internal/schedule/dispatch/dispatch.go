@@ -85,7 +85,6 @@ type Dispatcher struct {
 	workers          map[WorkerID]*worker
 	cluster          *routing.Cluster
 	heldCalls        callIndex
-	freeCalls        []*call
 	timers           timerHeap
 	random           *rand.Rand
 	// recheckQueue lists the calls whose recheck is due. Entries are validated lazily.
