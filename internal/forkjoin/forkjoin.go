@@ -33,6 +33,11 @@ func Run(taskCount int, runTask func(index int)) {
 	}
 }
 
+// RunEagerly is Run, but starts goroutines however short the tasks are. It is slower, and exposes races in tests.
+func RunEagerly(taskCount int, runTask func(index int)) {
+	runConcurrently(min(taskCount, maxGoroutineCount, runtime.GOMAXPROCS(0)), 0, taskCount, runTask)
+}
+
 func runConcurrently(goroutineCount, firstIndex, endIndex int, runTask func(index int)) {
 	var nextIndex, unfinishedCount atomic.Int64
 	nextIndex.Store(int64(firstIndex))

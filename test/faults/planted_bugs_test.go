@@ -157,8 +157,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func listBinaries() []*binary {
 	binaries := []*binary{
-		productBinary, faultyServerBinary, firstReleaseBinary,
-		clockJumpBinary, smallTilesBinary,
+		productBinary, faultyServerBinary, firstReleaseBinary, clockJumpBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)

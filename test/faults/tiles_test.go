@@ -8,14 +8,6 @@ import (
 	"outstep/test/faults/modelservice"
 )
 
-// In smallTilesBinary, the coordinator treats a small town as it does a large one: it
-// runs every batch in concurrent tiles, and leaves checks and saves for later decisions.
-var smallTilesBinary = &binary{name: "outstep-small-tiles", mainPackage: productPackage, substitutions: []substitution{
-	replaceCode("server/coordinatorserver", "driver.go",
-		"WorkLimit: scoreboard.DefaultWorkLimit", "WorkLimit: 4096, MinSplitLoad: 2"),
-	replaceCode("forkjoin", "forkjoin.go", "remainingWork/minWorkPerGoroutine", "remainingWork"),
-}}
-
 func TestFaultsWithSmallTiles(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
@@ -28,7 +20,7 @@ func TestFaultsWithSmallTiles(t *testing.T) {
 		"rolled_back_shards":          getPlaza(sixOnSix),
 	} {
 		injected := findFault(name)
-		injected.options.binary = smallTilesBinary
+		injected.options.tuning.Coordinator.HasSmallTiles = true
 		injected.options.hasIdlePeriods = selected.topology == threeOnThree
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

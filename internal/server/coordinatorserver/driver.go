@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
-	"outstep/internal/forkjoin"
 	"outstep/internal/schedule/coordinator"
 	"outstep/internal/schedule/dispatch"
-	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/server/query"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
@@ -22,8 +20,6 @@ const (
 	actionQueueLength = 256
 	maxHandleDuration = 4 * time.Millisecond
 )
-
-var execution = scoreboard.Execution{Executor: forkjoin.Run, WorkLimit: scoreboard.DefaultWorkLimit}
 
 // driver runs one Core, for at most one term of shard 0.
 type driver struct {
@@ -82,7 +78,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		Seed: rand.Uint64(), ShardCount: driver.shardCount, Runs: runs, Roster: roster, Logger: slog.Default(),
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
 		PathPolicy: service.tuning.PathPolicy,
-		Execution:  execution, GetNeighborBuffer: getNeighborBuffer,
+		Execution:  service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
 	})
 	return driver, nil
 }

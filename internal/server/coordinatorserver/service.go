@@ -14,7 +14,6 @@ import (
 	"outstep/internal/contexts"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
-	"outstep/internal/schedule/coordinator"
 	"outstep/internal/server/query"
 	"outstep/internal/server/submission"
 	"outstep/internal/storage/replica"
@@ -42,18 +41,11 @@ type Service struct {
 	changed chan struct{} // closed when current changes
 }
 
-// Tuning holds the fields of coordinator.Config that tests change. RegionPolicy must be zero or complete.
-type Tuning struct {
-	StandbyStepCount int64
-	RegionPolicy     coordinator.RegionPolicy
-	PathPolicy       coordinator.PathPolicy
-}
-
 // New returns a service that refuses requests until Run gains leadership. group is shard 0.
 func New(group *replica.Handle[*store.Store], cluster *query.Cluster, tuning Tuning) *Service {
 	return &Service{
 		group: group, cluster: cluster, uploads: submission.NewAdmission(), changed: make(chan struct{}),
-		standbys: &standbySet{group: group, cluster: cluster, pathPolicy: tuning.PathPolicy}, tuning: tuning,
+		standbys: &standbySet{group: group, cluster: cluster, tuning: tuning}, tuning: tuning,
 		presence: newPresenceTable(),
 	}
 }

@@ -20,9 +20,9 @@ const rosterPollInterval = time.Second
 
 // standbySet keeps a Mirror of each of the roster's standby runs, while this server follows in shard 0.
 type standbySet struct {
-	group      *replica.Handle[*store.Store]
-	cluster    *query.Cluster
-	pathPolicy coordinator.PathPolicy
+	group   *replica.Handle[*store.Store]
+	cluster *query.Cluster
+	tuning  Tuning
 	// feeders maps a world.RunUID to a *mirrorFeeder.
 	feeders sync.Map
 }
@@ -69,8 +69,8 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 			slog.Info("standby started", "run_uid", uid)
 			shardCount := len(set.cluster.GetRouting().GetShards())
 			minStep := world.Step(progress.GetMinStep())
-			config := coordinator.NewStandbyConfig(roster, run, shardCount, minStep, set.pathPolicy)
-			config.Execution = execution
+			config := coordinator.NewStandbyConfig(roster, run, shardCount, minStep, set.tuning.PathPolicy)
+			config.Execution = set.tuning.getExecution()
 			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica))
 		}
 	}
