@@ -1,6 +1,6 @@
 # The festival on 12 GPUs with continuous batching. The model is a roofline estimate for an 8B model on an H200,
 # and was not measured on a GPU.
-#   outstep plan examples/backend/gpu.yaml --gpus 8,12,32 --slots 4000
+#   outstep plan examples/backend/gpu.yaml --gpus 8,12,32
 #   outstep bench examples/backend/gpu.yaml --steps 50 --workers 8 --slots 500 --time-scale 0.05
 seed: 42
 steps: 600

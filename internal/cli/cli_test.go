@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/analysis/backend"
+	"outstep/internal/filelimit"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 )
@@ -89,13 +91,21 @@ func TestProgressUsesTheRecentRateOfThisCommand(t *testing.T) {
 
 func TestDefaultSlotCountFollowsTheScenario(t *testing.T) {
 	for expected, spec := range map[int]*pb.RunSpec{
-		25:   {AgentCount: 25},
-		50:   {AgentCount: 25, Model: &pb.Model{HedgeBudget: 0.1}},
-		256:  {AgentCount: 20_000},
-		1000: {AgentCount: 20_000, Model: &pb.Model{MaxConcurrentCalls: 1000}},
-		4000: {AgentCount: 20_000, Model: &pb.Model{Kind: pb.ModelKind_MODEL_KIND_STUB}},
+		25:     {AgentCount: 25},
+		50:     {AgentCount: 25, Model: &pb.Model{HedgeBudget: 0.1}},
+		256:    {AgentCount: 20_000, Model: &pb.Model{Kind: pb.ModelKind_MODEL_KIND_HTTP}},
+		8192:   {AgentCount: 20_000, Model: &pb.Model{Kind: pb.ModelKind_MODEL_KIND_HTTP, Urls: make([]string, 32)}},
+		3000:   {AgentCount: 20_000, Model: &pb.Model{Kind: pb.ModelKind_MODEL_KIND_HTTP, CallsPerEndpoint: 3000}},
+		10_000: {AgentCount: 20_000, Model: &pb.Model{Kind: pb.ModelKind_MODEL_KIND_OPENAI}},
+		1000:   {AgentCount: 20_000, Model: &pb.Model{MaxConcurrentCalls: 1000}},
+		4000:   {AgentCount: 20_000, Model: &pb.Model{Kind: pb.ModelKind_MODEL_KIND_STUB}},
 	} {
-		require.Equal(t, expected, chooseTotalSlotCount(spec))
+		require.Equal(t, expected, chooseTotalSlotCount(spec, backend.Settings{}, 1<<20))
+	}
+	spec := &pb.RunSpec{AgentCount: 20_000, Model: &pb.Model{Kind: pb.ModelKind_MODEL_KIND_STUB}}
+	gpus := backend.Settings{GPU: backend.GPU{PoolTokenCount: backend.DefaultPoolTokenCount}}
+	for fileLimit, expected := range map[filelimit.Limit]int{256: 256, 1024: 512, 1 << 20: 10_000} {
+		require.Equal(t, expected, chooseTotalSlotCount(spec, gpus, fileLimit))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"outstep/internal/analysis/planner"
 	"outstep/internal/analysis/workload"
+	"outstep/internal/filelimit"
 	"outstep/internal/rpc/api"
 )
 
@@ -20,7 +21,7 @@ func newPlanCommand() *cobra.Command {
 		Use:   "plan SCENARIO",
 		Short: "Predict a run's wall time, calls, cost and size, without calling the model",
 		Example: `  outstep plan examples/festival.yaml --slots 1000,4000,20000
-  outstep plan examples/festival.yaml --gpus 8,12,32 --slots 4000
+  outstep plan examples/festival.yaml --gpus 8,12,32
   outstep plan town.yaml --run-id pilot --slots 50,200
   outstep plan town.yaml --run-id pilot --price prompt_tokens=0.15/1M --price completion_tokens=0.60/1M`,
 		GroupID: groupSimulate,
@@ -34,7 +35,7 @@ func newPlanCommand() *cobra.Command {
 	flags, asJSON := command.Flags(), addJSONFlag(command)
 	flags.IntSliceVar(&options.SlotCounts, "slots", nil,
 		"compare these numbers `N,...` of concurrent calls in the whole cluster "+
-			"(default: 5%, 20% and 100% of the agents)")
+			"(default: that of outstep run and, without --gpus, 5%, 20% and 100% of the agents)")
 	flags.IntVar(&options.WorkerSlotCount, "worker-slots", 20, "divide the slots into workers of `N`")
 	runID := flags.String("run-id", "", "take positions, latencies and record sizes from the saved run `ID`")
 	prices := flags.StringArray("price", nil,
@@ -90,9 +91,12 @@ func newPlanCommand() *cobra.Command {
 			return inputError{err}
 		}
 		if len(options.SlotCounts) == 0 {
-			options.SlotCounts = slices.Compact([]int{
-				max(1, trace.AgentCount/20), max(1, trace.AgentCount/5), trace.AgentCount,
-			})
+			loaded.Spec.AgentCount = int32(trace.AgentCount) // not yet known with `from`
+			counts := []int{chooseTotalSlotCount(loaded.Spec, options.Backend, filelimit.Get())}
+			if len(*gpuCounts) == 0 {
+				counts = append(counts, max(1, trace.AgentCount/20), max(1, trace.AgentCount/5), trace.AgentCount)
+			}
+			options.SlotCounts = slices.Compact(slices.Sorted(slices.Values(counts)))
 		}
 		command.PrintErrf("Simulating %s agent steps for each row...\n",
 			formatCount(trace.AgentCount*(len(trace.Frames)-1)))

@@ -13,9 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/localcluster"
+	"outstep/internal/filelimit"
 	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/storage/replica"
@@ -26,9 +28,12 @@ const (
 	defaultWorkerCount = 4
 	// maxWorkerCount is below Go's limit on threads, of which the supervisor needs one for each child.
 	maxWorkerCount = 5000
-	// The default total of slots is modest for a service whose capacity is unknown.
+	// Slots are only a ceiling, below which admission control finds what a service can take.
+	// defaultFleetSlotCount fills the largest batches of 32 GPUs, or typical batches of 150.
+	defaultFleetSlotCount = 10_000
+	defaultStubSlotCount  = 4000
+	// A service that the user wrote may drop connections instead of queueing calls, so each URL gets few slots.
 	defaultServiceSlotCount = 256
-	defaultStubSlotCount    = 4000
 )
 
 func init() { registerCommand(newRunCommand) }
@@ -64,11 +69,12 @@ Ctrl-C saves the calls in flight and stops. The same command resumes an interrup
 	flags.IntVar(&run.workerCount, "workers", defaultWorkerCount, "start `N` worker processes")
 	flags.IntVar(&run.slotCount, "slots", 0, fmt.Sprintf(
 		"make `N` concurrent calls in each worker (default: in total, one for each agent, "+
-			"up to %d or model.max_concurrent_calls; %d for the stub)",
-		defaultServiceSlotCount, defaultStubSlotCount))
+			"up to model.max_concurrent_calls, or else %d, %d for each URL of kind http, or %d for the stub)",
+		defaultFleetSlotCount, defaultServiceSlotCount, defaultStubSlotCount))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("slots") {
-			run.slotCount = min(1+(chooseTotalSlotCount(run.Spec)-1)/max(run.workerCount, 1), worker.MaxSlotCount)
+			totalCount := chooseTotalSlotCount(run.Spec, run.Backend, filelimit.Get())
+			run.slotCount = min(1+(totalCount-1)/max(run.workerCount, 1), worker.MaxSlotCount)
 		}
 		signal.Ignore(syscall.SIGPIPE) // a run outlives the reader of its progress
 		run.stdout, run.stderr = command.OutOrStdout(), command.ErrOrStderr()
@@ -77,9 +83,14 @@ Ctrl-C saves the calls in flight and stops. The same command resumes an interrup
 	return command
 }
 
-func chooseTotalSlotCount(spec *pb.RunSpec) int {
-	limit := defaultServiceSlotCount
-	if spec.GetModel().GetKind() == pb.ModelKind_MODEL_KIND_STUB {
+// chooseTotalSlotCount leaves half of fileLimit free, since a service on this machine has a socket for each call.
+func chooseTotalSlotCount(spec *pb.RunSpec, settings backend.Settings, fileLimit filelimit.Limit) int {
+	limit := min(defaultFleetSlotCount, max(defaultServiceSlotCount, int(fileLimit)/2))
+	switch model := spec.GetModel(); {
+	case model.GetKind() == pb.ModelKind_MODEL_KIND_HTTP && !settings.HasGPU():
+		slotsPerURL := max(defaultServiceSlotCount, int(model.GetCallsPerEndpoint()))
+		limit = min(limit, slotsPerURL*max(1, len(model.GetUrls())))
+	case model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && !settings.HasGPU():
 		limit = defaultStubSlotCount
 	}
 	limit = max(limit, int(spec.GetModel().GetCallsPerEndpoint())*max(1, len(spec.GetModel().GetUrls())))
