@@ -28,6 +28,10 @@ A removal takes one more version of the map. It waits for a server that is up bu
 has been down for 1.5 s. That bound is the one use of time: a process that was frozen for a whole decommission, and runs a recovery
 before it has read any report, still has the old map.
 
+Skipping drained servers has a cost, which the "small quorum" check found in 1 of 200 region seeds. Three of six servers were lost and a
+fourth was drained, so a shard of five replicas continued with three, as it does with any two survivors. The check had counted the
+drained server as usable. It now requires a quorum of three exactly if three servers survive that are not drained.
+
 ## Refunds
 
 The argument was that equal reports need a count of 27 after a crash and 28 after a rollback. But the count need not be exact there: a

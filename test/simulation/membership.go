@@ -163,6 +163,7 @@ func (s *Simulation) recoverLostMajority() {
 	if len(request.LostIds) == 0 || s.haveIntactVoters(hasQuorum) {
 		return
 	}
+	usableCount := s.countUsableServers(h.core.GetMap())
 	response, err := h.core.RecoverCluster(request)
 	s.logger.Info("recovery", "node", h.node, "lost", request.LostIds, "shards", response.GetShards(), "error", err)
 	if len(response.GetShards()) == 0 {
@@ -172,9 +173,23 @@ func (s *Simulation) recoverLostMajority() {
 		s.counts["recovery command after minority faults"]++
 	}
 	h.scheduleUpdate()
-	if survivorCount := len(h.core.GetMap().Servers) - len(request.LostIds); 2*survivorCount < s.minReplicaCount {
+	if 2*usableCount < s.minReplicaCount {
 		s.minReplicaCount = placement.MinReplicaCount
 	}
+}
+
+// countUsableServers counts the survivors to which a recovery from clusterMap may assign a replica. That excludes a
+// decommissioned one without replicas, because the lost servers may have committed its removal.
+func (s *Simulation) countUsableServers(clusterMap *pb.ClusterMap) (count int) {
+	for _, listed := range clusterMap.GetServers() {
+		hasReplica := slices.ContainsFunc(clusterMap.Shards, func(shard *pb.ShardPlacement) bool {
+			return slices.Contains(slices.Concat(shard.NodeIds, shard.PreviousNodeIds), listed.Id)
+		})
+		if !s.isGone(listed.Id) && (listed.State == pb.ServerState_SERVER_STATE_ACTIVE || hasReplica) {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *Simulation) haveAllShardsLeaders() bool {

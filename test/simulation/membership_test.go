@@ -16,8 +16,14 @@ const maxCommitPause = 2 * time.Second
 
 // runMembershipScenario runs script on a settled cluster with three replicas of each shard.
 func runMembershipScenario(t *testing.T, serverCount, shardCount int, script func(*Simulation)) map[string]int {
+	return runScenarioWithReplicas(t, serverCount, shardCount, 3, script)
+}
+
+func runScenarioWithReplicas(
+	t *testing.T, serverCount, shardCount, replicaCount int, script func(*Simulation),
+) map[string]int {
 	seed := findSeedFrom(firstMembershipSeed, func(s *Simulation) bool {
-		return len(s.servers) == serverCount && s.shardCount == shardCount && s.plan.replicaCount == 3 &&
+		return len(s.servers) == serverCount && s.shardCount == shardCount && s.plan.replicaCount == replicaCount &&
 			s.healingDelay == 2*time.Second && s.idleRate == 0 && len(s.zones) == 1
 	})
 	result, err := runScript(seed, getLog(), func(s *Simulation) {
@@ -98,6 +104,31 @@ func TestMembership_RecoveryCoversAShardWhoseRouteStillNamesALeader(t *testing.T
 		s.runFor(5 * time.Second)
 	})
 	require.Equal(t, 1, counts["recovery command"])
+}
+
+// Node 6 has no replica. If it is being decommissioned, the lost servers may have reported it as safe to switch off.
+func TestMembership_RecoveryLowersTheQuorumOnlyWithoutThreeUsableServers(t *testing.T) {
+	for isDrained, expectedCount := range map[bool]int{false: 5, true: 3} {
+		t.Run(fmt.Sprint("drained=", isDrained), func(t *testing.T) {
+			t.Parallel()
+			runScenarioWithReplicas(t, 6, 1, 5, func(s *Simulation) {
+				spare, previousMap := s.getServer(6), s.findLatestMap()
+				if isDrained {
+					s.decommissionServer(spare)
+					require.True(t, s.runUntil(5*time.Second, func() bool {
+						return spare.host.core.GetMap().Version > previousMap.Version
+					}))
+				}
+				leader := s.findLeader(0).server
+				for _, lost := range append(s.listOtherServers(leader, spare)[:2], leader) {
+					s.removeServer(lost, true)
+				}
+				require.True(t, s.runUntil(10*time.Second, func() bool { return s.counts["new epoch"] > 0 }))
+				require.Len(t, listVoters(s.history[0].configuration), expectedCount)
+				require.Equal(t, expectedCount, s.minReplicaCount)
+			})
+		})
+	}
 }
 
 // The other two voters need the vote of the learner, whose log is greater than theirs.
