@@ -13,11 +13,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/dispatch"
+	"outstep/test/fixtures/longtest"
 )
 
 var (
@@ -125,4 +127,24 @@ func TestSweep(t *testing.T) {
 			t.Logf("%-13s %-17s %s", column.name, kind, column.summarizeScores(selected))
 		}
 	}
+}
+
+// The seeds 0 to 21 have each kind twice. The bounds guard against regressions, and are weaker than the targets.
+func TestTheFirstSeedsStayNearTheBestFixedLimits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	var shares []float64
+	for _, result := range scoreSeeds(t, 0, 2*len(backendKinds)) {
+		shares = append(shares, result.share)
+		assert.Greater(t, result.share, 0.5, result)
+		assert.Less(t, result.repeats, 0.005, result)
+		assert.Less(t, result.loadFailures, 1.2, result)
+		assert.False(t, result.isolation < 0.95, result)
+	}
+	slices.Sort(shares)
+	assert.Greater(t, shares[len(shares)/2], 0.96)
+}
+
+func TestEqualSeedsGiveEqualHistories(t *testing.T) {
+	test := generateScenario(8)
+	require.Equal(t, simulateScenario(test, dispatch.New(1)), simulateScenario(generateScenario(8), dispatch.New(1)))
 }

@@ -104,3 +104,15 @@ func BenchmarkSmallServer(b *testing.B) {
 		})
 	}
 }
+
+func TestAFastServerKeepsTheHitsOfAFixedLimit(t *testing.T) {
+	test := backendCase{
+		backend:   "concurrency: 16, cache: {agents: 200, hit_latency_ratio: 0.35}",
+		slotCount: 256, timeScale: 0.06, overrides: []string{"agents.generate.count=800", "steps=64"},
+	}
+	measured := test.simulate(t)
+	test.overrides = append(test.overrides, "model.max_concurrent_calls=20")
+	fixed := test.simulate(t)
+	assert.Greater(t, measured.GetHitShare(), fixed.GetHitShare()-0.05)
+	assert.Less(t, measured.SlotUse*256, 40.0, "open calls")
+}

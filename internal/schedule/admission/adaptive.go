@@ -58,7 +58,7 @@ func NewAdaptive(peer Controller) Controller {
 func (controller *Adaptive) SetWindow(callCount float64) { controller.ceiling.limit = callCount }
 
 func (controller *Adaptive) getWindow() float64 {
-	return min(controller.ceiling.limit, controller.weight*controller.search.window)
+	return min(controller.ceiling.limit, math.Floor(controller.weight*controller.search.window))
 }
 
 // GetLimits implements Controller.
@@ -106,8 +106,13 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		controller.throttle.observeSuccess(end.Snapshot.index)
 		controller.updateWeight()
 	case end.HasTimedOut:
-		controller.ceiling.observeTimeout(&end)
-	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED:
+		mayBeOverload := controller.ceiling.observeTimeout(&end, controller.getWindow())
+		if !mayBeOverload {
+			return
+		}
+	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED,
+		// Under overload, a step also fails repeatedly by chance.
+		end.IsStepFailure && controller.throttle.isOn() && end.RunningCount > 1:
 		controller.throttle.observeFailure(now, &end, search.meanSeconds.Value)
 		return
 	default:
@@ -200,6 +205,7 @@ func (controller *Adaptive) Import(now time.Duration, state *pb.EndpointLimits) 
 	throttle := &controller.throttle
 	throttle.rate = float64(state.GetCallsPerSecond())
 	throttle.concurrency = max(1, float64(state.GetConcurrentCalls()))
+	throttle.detector.sampleCount = backgroundCallCount
 	throttle.detector.backgroundShare = min(float64(state.GetRejectionTolerance()), maxBackgroundShare)
 	throttle.retryAfterSeconds, throttle.cycleTime = float64(state.GetPauseSeconds()), now
 	throttle.cutTime, throttle.depth, throttle.cycleSize = now, 2.0/cycleCallCount, cycleCallCount

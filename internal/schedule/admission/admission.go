@@ -59,6 +59,8 @@ type End struct {
 	Outcome          pb.Outcome
 	IsStartTimeKnown bool
 	HasTimedOut      bool
+	// IsStepFailure marks a rejection or error that is attributed to its step, and has OUTCOME_CANCELED.
+	IsStepFailure bool
 	// HasPrefixCache is set if the call's run has measured a prefix cache, which queued calls would evict.
 	HasPrefixCache bool
 	// With a cache, these say whether the response reports cached tokens, and whether

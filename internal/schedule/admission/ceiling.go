@@ -66,19 +66,20 @@ func (ceiling *ceiling) observeSuccess(now time.Duration, end *End, seconds floa
 	}
 }
 
-func (ceiling *ceiling) observeTimeout(end *End) {
+func (ceiling *ceiling) observeTimeout(end *End, window float64) (mayBeOverload bool) {
 	successCount, concurrency := ceiling.successCount-end.Snapshot.successCount, float64(end.Snapshot.concurrency)
 	// Load makes calls slow before it makes them time out. A call that hangs among fast ones only occupies the window.
 	isHung := ceiling.longestSeconds < safeTimeoutShare*end.Timeout.Seconds() && ceiling.successCount > 0 &&
 		ceiling.successTime > end.StartTime-end.Timeout/2
+	isAlone := concurrency < min(window/2, minRoundSize) // Few calls say nothing about the window.
 	switch {
 	case isHung && successCount > 0 && ceiling.limit < 2*concurrency:
 		ceiling.limit++
-	case isHung || concurrency < min(ceiling.limit/2, minRoundSize):
-		// Few calls say nothing about the limit.
+	case isHung || isAlone:
 	case successCount*fineStep < concurrency && concurrency < ceiling.limit*fineStep+1: // once for each window
 		ceiling.limit, ceiling.overloadLimit = min(ceiling.limit, max(2, successCount/2)), successCount
 	}
+	return !isHung && !isAlone
 }
 
 // convertToSeconds is faster than Duration.Seconds, which divides twice.

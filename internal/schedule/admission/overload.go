@@ -10,7 +10,8 @@ const backgroundCallCount, maxBackgroundShare = 128, 0.75
 // A cut must prove itself: failures that continue after it, below a load that the endpoint has
 // accepted, are background. Only an excess over the background is overload.
 type overloadDetector struct {
-	backgroundShare float64
+	// sampleCount calls have started below the limit since the last measurement expired.
+	backgroundShare, sampleCount float64
 	// excess is a cumulative sum (CUSUM) of the failures beyond the background, up to the call of lastIndex.
 	excess    float64
 	lastIndex int64
@@ -48,7 +49,13 @@ func (detector *overloadDetector) addCycle(acceptedCount, seconds, rate float64)
 }
 
 func (detector *overloadDetector) countCallBelowLimit() {
-	detector.backgroundShare -= detector.backgroundShare / backgroundCallCount
+	detector.sampleCount++
+	detector.backgroundShare -= detector.backgroundShare * detector.getWeight()
+}
+
+// getWeight returns that of one call in backgroundShare.
+func (detector *overloadDetector) getWeight() float64 {
+	return 1 / min(backgroundCallCount, backgroundCallCount/4+detector.sampleCount)
 }
 
 // addFailure takes the index of the call in order of start. It returns the failures that chance does not explain.
@@ -63,11 +70,11 @@ func (detector *overloadDetector) addFailure(index int64, isBelowLimit bool) (ex
 	if isBelowLimit {
 		// The share is that among the calls that follow an accepted one. Independent
 		// failures are as frequent there, whereas those of a limit follow each other.
-		increase := (share + min(1, max(0, callCount-1))) / backgroundCallCount
+		increase := (share + min(1, max(0, callCount-1))) * detector.getWeight()
 		detector.backgroundShare = min(share+increase, maxBackgroundShare)
 	}
 	// The background reaches this threshold less than once in 500 calls.
-	return detector.excess - min(12*math.Sqrt(share), 3.5+6*share)
+	return detector.excess - min(12*math.Sqrt(share), 3.5+8*share)
 }
 
 func (detector *overloadDetector) resetExcess(index int64) {

@@ -144,7 +144,8 @@ func (search *search) considerTrial(now time.Duration, length float64, isComplet
 		(current.isStationary() || search.hasQueue) && !current.wasThrottled() &&
 		(current.wasFull() || !search.isSaturated())
 	if search.needsDecrease && isCongested {
-		isComplete = length >= 0.5 && (!search.isSaturated() || current.callCount >= fullRoundSize/4) || isComplete
+		isComplete = isComplete ||
+			length >= 0.5 && (!search.isSaturated() || current.callCount >= fullRoundSize/4 && !search.hasCache)
 	} else if !search.needsDecrease && !search.isSaturated() && now >= search.nextDecreaseTime {
 		isComplete = true // Short rounds find a queue sooner.
 	}
@@ -153,7 +154,7 @@ func (search *search) considerTrial(now time.Duration, length float64, isComplet
 	}
 	search.reference, search.current = *current, round{startTime: now}
 	switch {
-	case search.needsDecrease && (search.hasQueue || !search.isSaturated()):
+	case search.needsDecrease && (search.hasQueue || !search.isSaturated() && (isCongested || isAtCeiling)):
 		search.startDecrease(now, coarseStep)
 	case search.needsDecrease:
 		search.startTrial(now, 1/search.getMinStep())

@@ -59,6 +59,8 @@ type throttle struct {
 	failureDelay time.Duration
 
 	detector overloadDetector
+	// failedConcurrency calls ran beside the first failure of the present excess.
+	failedConcurrency float64
 }
 
 func (throttle *throttle) isOn() bool { return throttle.factor > 0 }
@@ -161,19 +163,24 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 		throttle.pauseUntil(now + end.RetryAfter)
 	}
 	if index <= throttle.cutIndex {
-		if latency == 0 && otherCount == 0 {
-			throttle.concurrency = InitialWindow // No call has shown a limit yet.
+		if otherCount == 0 { // With no call accepted, this is an outage.
+			throttle.concurrency = max(throttle.concurrency, throttle.failedConcurrency)
 		} else if throttle.pollCount == 0 { // The cut has counted this call as running.
 			throttle.concurrency = max(1, min(throttle.concurrency, otherCount))
 		}
 		return
 	}
-	// A few failures must neither turn the throttle on, nor end a cycle of thousands of calls.
-	toleratedCount := otherCount / 64
-	if !throttle.isOn() {
-		toleratedCount += 3
+	// A few failures count neither before the background is measured, nor among thousands of calls.
+	if !throttle.isOn() && throttle.detector.backgroundShare*minRoundSize < 1 {
+		throttle.detector.sampleCount = 0
 	}
+	toleratedCount := otherCount/64 + 3*max(0, 1-throttle.detector.sampleCount/cycleCallCount)
 	isOverload := throttle.detector.addFailure(index, throttle.isBelowLimit) > toleratedCount
+	if !throttle.isOn() {
+		throttle.failedConcurrency = otherCount
+	} else if throttle.detector.excess == 1 { // Later failures count the earlier ones as running.
+		throttle.failedConcurrency = min(otherCount, float64(end.Snapshot.concurrency))
+	}
 	switch {
 	case isOutage && (isOverload || throttle.pollCount > 1):
 		seconds := math.Exp2(float64(throttle.pollCount)) / max(throttle.rate, 1/(latency+negligibleSeconds))
@@ -184,7 +191,7 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 		throttle.measureLimit(end, latency)
 		throttle.cycleSize = cycleCallCount
 		if throttle.startCount > backgroundCallCount && throttle.rate > 0 {
-			throttle.bestRate = max(throttle.rate, 0.9*throttle.bestRate)
+			throttle.bestRate = max(throttle.rate, throttle.bestRate*math.Exp(-throttle.countAcceptedCalls(index)/fullRoundSize))
 			throttle.cycleSize = max(priorCallCount, cycleCallCount*min(1, fineStep*throttle.rate/throttle.bestRate))
 		}
 		throttle.cycleIndex, throttle.cycleTime = throttle.startCount, throttle.lastStartTime
@@ -203,7 +210,7 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 
 // measureLimit ends a cycle at the call that has shown overload.
 func (throttle *throttle) measureLimit(end *End, latency float64) {
-	concurrency := float64(max(end.RunningCount, int(end.Snapshot.concurrency)) - 1)
+	concurrency := throttle.failedConcurrency
 	previous, acceptedCount := *throttle, throttle.countAcceptedCalls(end.Snapshot.index)
 	throttle.concurrency, throttle.initialProgress = max(1, concurrency), earlyProbeProgress
 	if !throttle.isOn() {
@@ -214,8 +221,11 @@ func (throttle *throttle) measureLimit(end *End, latency float64) {
 		return
 	}
 	seconds := (end.StartTime - throttle.cycleTime + 1).Seconds()
-	rate := cmp.Or(throttle.rate, throttle.concurrency/cmp.Or(latency, seconds))
+	littleRate := max(throttle.concurrency, previous.concurrency) / cmp.Or(latency, seconds)
+	rate := min(cmp.Or(throttle.rate, littleRate), 4*littleRate)
 	throttle.rate = max(rate/2, min(4*rate, (acceptedCount+priorCallCount)/(seconds+priorCallCount/rate)))
+	// Cycles are counted in calls, so a lower rate could take hours to recover. Polls serve a lower limit.
+	throttle.rate = max(throttle.rate, 1/(fullRoundLength*(latency+negligibleSeconds)))
 	nominalCount := min(throttle.rate*cycleLatencyCount*latency, 2*acceptedCount, 4*cycleCallCount)
 	throttle.depth = 2 / max(cycleCallCount, nominalCount)
 
@@ -239,6 +249,9 @@ func (throttle *throttle) measureLimit(end *End, latency float64) {
 	if throttle.hadOutage && isWithinFactor(throttle.rate, rate, fineStep) {
 		throttle.rate *= 1 + 1.5*throttle.depth // A quota returns no unused call.
 		throttle.minCycleSeconds = cycleLatencyCount * min(seconds, maxPause.Seconds()/2)
+	} else if !throttle.hadOutage && previous.isPacing() && previous.factor > fineStep {
+		// A small bucket has overflowed, so the limit lies between the mean rate and the last one.
+		throttle.rate *= min(max(1, growth)*(1+2*throttle.depth), math.Pow(previous.factor/fineStep, 1.0/6))
 	}
 	if throttle.detector.addCycle(acceptedCount, seconds, throttle.rate) {
 		throttle.factor, throttle.isBelowLimit = 0, false

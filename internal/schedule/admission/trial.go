@@ -38,7 +38,7 @@ func (search *search) startTrial(now time.Duration, step float64) {
 		window = math.Ceil(search.window * step)
 	}
 	switch {
-	case step < 1 && concurrency <= 1:
+	case step < 1 && window >= min(concurrency, search.window):
 		search.endTrial(now, step, search.reference.getSeconds())
 	case search.hasCache && step > 1/coarseStep:
 		search.setWindow(now, window, step, fullRoundLength*window) // The working set follows slowly.
@@ -51,6 +51,10 @@ func (search *search) startTrial(now time.Duration, step float64) {
 // noise cannot stop a descent across the windows that all give the same goodput.
 func (search *search) getElasticity() float64 {
 	elasticity := usefulElasticity
+	if minSeconds := max(search.reference.minSeconds, search.current.minSeconds); search.hasCache {
+		// Queued calls evict prefixes for longer than a trial lasts.
+		elasticity = congestedElasticity * min(1, 1.0/3+math.Log(minSeconds/search.baseSeconds))
+	}
 	if search.step > 1/coarseStep {
 		return elasticity
 	}
@@ -93,6 +97,9 @@ func (search *search) continueTrial(now time.Duration, length float64, isComplet
 		search.startDecrease(now, min(coarseStep, math.Pow(step, -1.5)))
 	case step > 1 && score > 0.75 && reference.wasFull():
 		search.acceptedWindow, search.reference = search.window, *current
+		if search.hasCache { // A change of the hit rate may have caused the gain.
+			search.nextDecreaseTime = 0
+		}
 		search.startIncrease(now, step*step)
 	case step < 1/minStep && search.window < math.Floor(reference.getConcurrency()/minStep):
 		search.startTrial(now, min(2*step, 1/minStep))
@@ -125,7 +132,7 @@ func (search *search) endTrial(now time.Duration, step, lostSeconds float64) {
 		search.nextIncreaseTime = now + numeric.ConvertSeconds(min(delay, fullRoundLength*reference.getSeconds()))
 	} else {
 		search.nextDecreaseTime = now + numeric.ConvertSeconds(delay)
-		search.baseSeconds = min(reference.minSeconds, search.current.minSeconds)
+		search.baseSeconds = min(reference.minSeconds, search.current.minSeconds, coarseStep*search.baseSeconds)
 		search.hasQueue, search.needsDecrease = false, false
 	}
 	search.heldSeconds = 0

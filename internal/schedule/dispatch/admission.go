@@ -53,7 +53,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}
 	if isCausedByStep { // It is no evidence about the endpoint.
-		end.Outcome = pb.Outcome_OUTCOME_CANCELED
+		end.Outcome, end.IsStepFailure = pb.Outcome_OUTCOME_CANCELED, report.GetHttpStatus() != 0
 	}
 	// The start of a prefetched call is known only to within the delay of a report.
 	end.HasTimedOut = end.Outcome == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= run.timeout-run.timeout/16

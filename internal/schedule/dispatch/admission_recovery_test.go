@@ -112,8 +112,7 @@ func TestTheTimeoutsOfOneAgentLeaveTheWindowOpen(t *testing.T) {
 	for service.runs[0].GetLowestClock() < 5 {
 		service.serveCalls(100 * time.Millisecond)
 	}
-	service.serveCalls(100 * time.Millisecond)
-	require.Equal(t, 40, service.maxOpenCount)
+	require.Greater(t, service.serveCalls(30*time.Second), 40*19, "a step takes at most 1.5 s")
 }
 
 func TestTheLowestStepsRunWhileHeldCallsFillTheWindow(t *testing.T) {
@@ -150,4 +149,17 @@ func TestCallsPerEndpointReplacesTheWindowOfAllRuns(t *testing.T) {
 	require.Len(t, fixture.takeStarts(time.Second), 10+50)
 	other.SetModel(&pb.Model{Urls: urls[:1]})
 	require.Len(t, fixture.takeStarts(time.Second), 40)
+}
+
+func TestAConnectedTownRecoversWithinTenLatenciesOfAnEarlyOutage(t *testing.T) {
+	const latency = 300 * time.Millisecond
+	for _, startTime := range []time.Duration{0, 400 * time.Millisecond, 5 * time.Second} {
+		service := newServiceWithoutRuns(t, 4, 8)
+		service.addColdRun(32, 1, buildModelAt("a"))
+		service.respond = func(Start) (time.Duration, *pb.CallReport) { return latency, &pb.CallReport{} }
+		service.serveCalls(startTime)
+		service.rejectDuring(time.Minute, 0, func() bool { return true })
+		service.serveCalls(10 * latency)
+		assert.GreaterOrEqual(t, service.serveCalls(10*latency), 9*32, "an outage from %v", startTime)
+	}
 }
