@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/dispatch"
 	"outstep/test/fixtures/longtest"
 )
@@ -25,7 +24,6 @@ import (
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "the first seed of TestSweep; tuning used those below 1000000")
 	seedCount       = flag.Int("seed-count", 0, "the number of backends in TestSweep")
-	bbrGain         = flag.Float64("bbr-gain", 0, "measure admission.BBR with this WindowGain")
 	oracleDirectory = flag.String("oracle-directory", "", "an existing directory that caches findBestRates")
 )
 
@@ -47,15 +45,6 @@ func loadBestRates(test *scenario) (rates []float64, err error) {
 	return rates, err
 }
 
-func newDispatcher(seed uint64) *dispatch.Dispatcher {
-	if *bbrGain == 0 {
-		return dispatch.New(seed)
-	}
-	return dispatch.NewWithControllers(seed, func(admission.Controller) admission.Controller {
-		return &admission.BBR{WindowGain: *bbrGain}
-	})
-}
-
 func scoreSeeds(t *testing.T, first uint64, count int) []score {
 	scores := make([]score, count)
 	var group errgroup.Group
@@ -65,7 +54,7 @@ func scoreSeeds(t *testing.T, first uint64, count int) []score {
 			test := generateScenario(first + uint64(index))
 			rates, err := loadBestRates(test)
 			if err == nil {
-				scores[index] = scoreScenario(test, rates, newDispatcher)
+				scores[index] = scoreScenario(test, rates, dispatch.New)
 				t.Log(scores[index])
 			}
 			return err
