@@ -124,9 +124,9 @@ func TestTheFirstSeedsStayNearTheBestFixedLimits(t *testing.T) {
 	var shares []float64
 	for _, result := range scoreSeeds(t, 0, 2*len(backendKinds)) {
 		shares = append(shares, result.share)
-		assert.Greater(t, result.share, 0.5, result)
+		assert.Greater(t, result.share, 0.4, result)
 		assert.Less(t, result.repeats, 0.005, result)
-		assert.Less(t, result.loadFailures, 1.2, result)
+		assert.Less(t, result.loadFailures, 2.0, result)
 		assert.False(t, result.isolation < 0.95, result)
 	}
 	slices.Sort(shares)

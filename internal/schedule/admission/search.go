@@ -44,7 +44,7 @@ type search struct {
 	meanSeconds                         numeric.RunningMean
 	// variance, divided by a round's calls, is the squared relative error of its goodput.
 	variance float64
-	// baseSeconds is the lowest latency since the last failed decrease. heldSeconds is the mean under
+	// baseSeconds is the lowest latency, which failed decreases raise. heldSeconds is the mean under
 	// acceptedWindow after the last trial, or 0 before it is measured.
 	baseSeconds, heldSeconds           float64
 	nextIncreaseTime, nextDecreaseTime time.Duration
@@ -136,13 +136,16 @@ func (search *search) considerTrial(now time.Duration, length float64, isComplet
 	minRatio := 2 + 2*minRoundSize/current.callCount
 	search.hasQueue = current.minSeconds > minRatio*search.baseSeconds && current.hasTypicalMinimum() &&
 		2*current.startCount > current.callCount
+	if search.hasQueue && current.minSeconds > 2*minRatio*search.baseSeconds {
+		search.nextDecreaseTime = 0 // Each failed decrease doubles the base, so this repeats only a few times.
+	}
 	isCongested := search.isNearTimeout(current) || search.hasQueue && latency > negligibleSeconds
 	isAtCeiling := current.wasFull() &&
 		latency > max(safeTimeoutShare/4*search.timeoutSeconds, fineStep*search.baseSeconds)
 	// A round is a reference only if the window has limited it, or could have.
 	search.needsDecrease = (isCongested || isAtCeiling || search.hasCache) && now >= search.nextDecreaseTime &&
-		(current.isStationary() || search.hasQueue) && !current.wasThrottled() &&
-		(current.wasFull() || !search.isSaturated())
+		(current.isStationary() || search.hasQueue || current.successCount*fineStep < current.callCount) &&
+		!current.wasThrottled() && (current.wasFull() || !search.isSaturated())
 	if search.needsDecrease && isCongested {
 		isComplete = isComplete ||
 			length >= 0.5 && (!search.isSaturated() || current.callCount >= fullRoundSize/4 && !search.hasCache)

@@ -43,8 +43,10 @@ type throttle struct {
 	// factor is 0 while the throttle is off. rate is 0 until it is measured.
 	factor, depth, initialProgress  float64
 	rate, concurrency, rateEvidence float64
-	// cycleSize is the nominal number of calls. It is lower while the rate is below bestRate, a decaying maximum.
+	// cycleSize is the nominal number of calls. bestRate is a decaying maximum of rate.
 	cycleSize, bestRate float64
+	// successCount covers the calls of the cycle.
+	successCount float64
 	// pauseEndTime is the time of the next poll. paceTime is the earliest start at the present rate.
 	pauseEndTime, paceTime time.Duration
 
@@ -97,6 +99,9 @@ func (throttle *throttle) observeStart(now time.Duration, latency float64) {
 	acceptedCount := throttle.countAcceptedCalls(throttle.startCount)
 	if throttle.pollCount > 0 && acceptedCount == 1 {
 		throttle.pauseUntil(now + 2*throttle.failureDelay)
+	}
+	if !throttle.isPacing() { // Otherwise each start would admit more at once.
+		acceptedCount = min(acceptedCount, throttle.successCount+throttle.concurrency)
 	}
 	// Each rejection delays a step by its Retry-After, so a long one makes cycles longer.
 	seconds := max(throttle.minCycleSeconds, cycleLatencyCount*latency+throttle.retryAfterSeconds/cycleLatencyCount)
@@ -151,6 +156,7 @@ func (throttle *throttle) skipCall(index int64) {
 func (throttle *throttle) observeSuccess(index int64) {
 	if index > throttle.cycleIndex {
 		throttle.pollCount = 0
+		throttle.successCount++
 	}
 }
 
@@ -189,11 +195,7 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 		throttle.hadOutage = throttle.hadOutage || throttle.pollCount > 1
 	case isOverload:
 		throttle.measureLimit(end, latency)
-		throttle.cycleSize = cycleCallCount
-		if throttle.startCount > backgroundCallCount && throttle.rate > 0 {
-			throttle.bestRate = max(throttle.rate, throttle.bestRate*math.Exp(-throttle.countAcceptedCalls(index)/fullRoundSize))
-			throttle.cycleSize = max(priorCallCount, cycleCallCount*min(1, fineStep*throttle.rate/throttle.bestRate))
-		}
+		throttle.chooseCycleSize(throttle.countAcceptedCalls(index))
 		throttle.cycleIndex, throttle.cycleTime = throttle.startCount, throttle.lastStartTime
 		throttle.pollCount, throttle.hadOutage = 0, false
 		if throttle.isPacing() {
@@ -206,6 +208,16 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 	throttle.retryAfterSeconds = min(end.StepRetryAfter, maxPause).Seconds()
 	throttle.failureDelay = min(now-end.StartTime, numeric.ConvertSeconds(negligibleSeconds+latency)/8)
 	throttle.detector.resetExcess(throttle.startCount)
+}
+
+// chooseCycleSize probes sooner while the limit rises, or is far below a recent one and so probably temporary.
+func (throttle *throttle) chooseCycleSize(acceptedCount float64) {
+	share := 1 - throttle.initialProgress/2
+	if throttle.startCount > backgroundCallCount && throttle.rate > 0 {
+		throttle.bestRate = max(throttle.rate, throttle.bestRate*math.Exp(-acceptedCount/fullRoundSize))
+		share = min(share, fineStep*throttle.rate/throttle.bestRate)
+	}
+	throttle.cycleSize, throttle.successCount = max(priorCallCount, cycleCallCount*share), 0
 }
 
 // measureLimit ends a cycle at the call that has shown overload.

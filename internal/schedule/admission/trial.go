@@ -119,8 +119,10 @@ func (search *search) hasShorterQueue(growth, score, length float64) bool {
 		return true
 	}
 	queueRatio := current.minSeconds / search.baseSeconds
-	return current.hasPreciseMinimum() && score > -1 && queueRatio > fineStep &&
-		(math.Log(current.minSeconds/reference.minSeconds) < growth/2 || score > 1 && queueRatio > 4)
+	if !current.hasPreciseMinimum() || queueRatio < fineStep || score < -1 && current.callCount < fullRoundSize/4 {
+		return false
+	}
+	return math.Log(current.minSeconds/reference.minSeconds) < growth/2 || score > 1 && queueRatio > 4
 }
 
 // endTrial undoes a trial that has lost the goodput of lostSeconds.
