@@ -58,7 +58,7 @@ func NewAdaptive(peer Controller) Controller {
 func (controller *Adaptive) SetWindow(callCount float64) { controller.ceiling.limit = callCount }
 
 func (controller *Adaptive) getWindow() float64 {
-	return min(controller.ceiling.limit, math.Floor(controller.weight*controller.search.window))
+	return min(controller.ceiling.limit, math.Floor(controller.weight*math.Ceil(controller.search.window)))
 }
 
 // GetLimits implements Controller.
@@ -122,9 +122,7 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 	if !end.IsStartTimeKnown || controller.fixedCount > 0 {
 		return
 	}
-	if end.HasPrefixCache && !search.hasCache {
-		search.hasCache, search.nextDecreaseTime = true, 0
-	}
+	search.observeCache(end.HasPrefixCache)
 	search.timeoutSeconds = convertToSeconds(end.Timeout)
 	search.observeCall(now, &sample{
 		startTime: end.StartTime, seconds: cmp.Or(convertToSeconds(end.ModelLatency), seconds),

@@ -41,6 +41,9 @@ func (ceiling *ceiling) observeSuccess(now time.Duration, end *End, seconds floa
 	if !end.IsStartTimeKnown {
 		return
 	}
+	if seconds > 4*negligibleSeconds && isInstant(ceiling.longestSeconds, seconds) && ceiling.longestSeconds > 0 {
+		ceiling.limit = min(ceiling.limit, InitialWindow) // Only instant responses have raised it.
+	}
 	ceiling.longestSeconds = max(seconds, ceiling.longestSeconds*(1-1.0/fullRoundSize))
 	if search.hasQueue && search.needsDecrease {
 		return

@@ -34,7 +34,7 @@ type search struct {
 	// window applies now. It differs from acceptedWindow only during a trial, whose step is not 0.
 	window, acceptedWindow, step      float64
 	hasCache, hasQueue, needsDecrease bool
-	timeoutSeconds                    float64
+	timeoutSeconds, cacheExpiryCount  float64
 
 	// current begins after settlingCount further calls. reference is the round with which a trial is compared.
 	current, reference round
@@ -63,6 +63,17 @@ func (search *search) isSaturated() bool { return search.window <= math.MaxFloat
 // isInstant reports whether a response was so fast that the service has not called its model.
 func isInstant(seconds, meanSeconds float64) bool {
 	return 4*seconds < negligibleSeconds && 32*seconds < meanSeconds
+}
+
+// observeCache takes the opinion of one call's run. A cache is forgotten once no run has measured it for long.
+func (search *search) observeCache(hasCache bool) {
+	if hasCache && !search.hasCache {
+		search.nextDecreaseTime = 0
+	}
+	if hasCache {
+		search.cacheExpiryCount = search.successCount + fullRoundSize*fullRoundLength
+	}
+	search.hasCache = search.successCount < search.cacheExpiryCount
 }
 
 func (search *search) observeCall(now time.Duration, call *sample) {

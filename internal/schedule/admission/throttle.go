@@ -253,7 +253,7 @@ func (throttle *throttle) measureLimit(end *End, latency float64) {
 	if throttle.hadOutage || limitsRate && end.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		throttle.rateEvidence += 0.25
 	}
-	if growth < 1+1/math.Sqrt(acceptedCount)+4*throttle.detector.backgroundShare {
+	if throttle.hadOutage || growth < 1+1/math.Sqrt(acceptedCount)+4*throttle.detector.backgroundShare {
 		throttle.initialProgress = 0
 	}
 	// An outage that leaves the mean rate as it was is the rest of a quota's interval. A probe would cause the next.

@@ -119,10 +119,13 @@ func (search *search) hasShorterQueue(growth, score, length float64) bool {
 		return true
 	}
 	queueRatio := current.minSeconds / search.baseSeconds
+	// Little's law overstates the goodput of a reference during which the queue grew.
+	countRatio := current.successCount / current.getSeconds() * reference.getSeconds() / reference.successCount
 	if !current.hasPreciseMinimum() || queueRatio < fineStep || score < -1 && current.callCount < fullRoundSize/4 {
 		return false
 	}
-	return math.Log(current.minSeconds/reference.minSeconds) < growth/2 || score > 1 && queueRatio > 4
+	return math.Log(current.minSeconds/reference.minSeconds) < growth/2 ||
+		queueRatio > 4 && (score > 1 || math.Log(countRatio) > congestedElasticity*growth)
 }
 
 // endTrial undoes a trial that has lost the goodput of lostSeconds.
