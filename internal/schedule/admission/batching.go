@@ -9,9 +9,9 @@ import (
 
 const (
 	// A batch may be typicalSlowdown times as slow as a small one if typicalEvictedShare of the calls are evicted.
-	typicalSlowdown, typicalEvictedShare = 3.0, 0.03
+	typicalSlowdown, typicalEvictedShare = 3.0, 0.02
 	// assumedEvictedShare applies to a cache that the server does not report.
-	assumedEvictedShare = 0.02
+	assumedEvictedShare = 0.013
 	// Below minSlowdown the server would mostly read its weights. Above maxSlowdown its throughput hardly grows.
 	minSlowdown, maxSlowdown = 2.5, 10.0
 	// The means of goodput and evictions cover batchingMemory rounds, each of which lasts at least a latency.

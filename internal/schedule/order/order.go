@@ -137,7 +137,8 @@ type Measurement struct {
 	pair *callPair
 	// isMove is set if the call's worker must fetch the private value.
 	isMove bool
-	// expectsHit is set if the call is in a block, after its first step, and keeps the agent's endpoint.
+	// expectsHit is set if a recently called agent keeps its endpoint inside a block. An agent that has waited
+	// longer is at the edge of the sweep, and would miss with any number of concurrent calls.
 	expectsHit bool
 }
 

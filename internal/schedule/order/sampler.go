@@ -120,7 +120,7 @@ func (queue *Queue) measureCall(
 	return Measurement{
 		pair: queue.pairCall(step, lastUseTick, keepsEndpoint),
 		expectsHit: keepsEndpoint && lastUseTick > 0 && queue.sampler.estimator.HasCachedTokens() &&
-			queue.blocks.IsInterior(step.Step),
+			queue.blocks.IsInterior(step.Step) && lastUseTick >= queue.getMinRecentTick(),
 	}
 }
 
