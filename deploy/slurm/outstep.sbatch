@@ -47,11 +47,16 @@ start_step() {
 	srun "${step_flags[@]}" "--nodelist=$host" outstep "${@:3}" "${tls[@]}" &>"$job_directory/$name.log" &
 }
 
+# stop_processes repeats SIGTERM every 10 s, because bash can lose a signal between its fork and exec.
 stop_processes() {
-	if (($# > 0)); then
-		kill "$@" 2>/dev/null || true
-		wait "$@" || true
-	fi
+	local signal_time=0
+	while kill -0 "$@" 2>/dev/null; do
+		if ((SECONDS >= signal_time)); then
+			kill "$@" 2>/dev/null || true
+			signal_time=$((SECONDS + 10))
+		fi
+		sleep 0.1
+	done
 }
 
 # A worker does not exit before a server has acknowledged its records.
@@ -78,6 +83,24 @@ start_servers() {
 			--listen "${LISTEN_HOST:-0.0.0.0}:$((BASE_PORT + id))" --data-dir "$data_prefix-$id" \
 			--tls-cert "$job_directory/server.pem" --tls-key "$job_directory/server-key.pem"
 		server_pids+=($!)
+	done
+}
+
+# A new cluster needs every server, so wait_for_cluster fails as soon as one exits, for example on a port in use.
+wait_for_cluster() {
+	local id deadline=$((SECONDS + 300))
+	until outstep runs "${tls[@]}" --timeout 2s &>"$job_directory/startup.log"; do
+		for ((id = 1; id <= SERVER_COUNT; id++)); do
+			if ! kill -0 "${server_pids[id - 1]}" 2>/dev/null; then
+				echo "Server $id exited on ${hosts[id - 1]} before the cluster was ready:" >&2
+				tail "$job_directory/server-$id.log" >&2
+				return 1
+			fi
+		done
+		if ((SECONDS >= deadline)); then
+			tail "$job_directory"/*.log >&2
+			return 1
+		fi
 	done
 }
 
@@ -201,6 +224,7 @@ wait_for_calls() {
 
 trap stop_steps EXIT
 start_servers
+wait_for_cluster
 # An origin is restored as paused. A fork with a backup of its own needs it only for reuse.
 for file in ${origin:+"$origin.backup"} "$backup_file"; do
 	if [[ -e $file ]]; then

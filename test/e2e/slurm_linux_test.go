@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -17,15 +18,32 @@ import (
 	"outstep/test/fixtures/longtest"
 )
 
-// findBasePort returns a port whose next portCount ports are free, and below those that Linux assigns to other tests.
-func findBasePort(portCount int) int {
-	basePort := 10_000 + rand.IntN(20_000)
-	for offset := range portCount {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+1+offset))
-		if err != nil {
-			return findBasePort(portCount)
+const (
+	slurmServerCount = 4
+	// Outgoing connections take their ports from 32,768 on by default, but from 16,000 on some systems.
+	minBasePort, maxBasePort = 10_000, 16_000
+)
+
+func listenOnPort(port int) (net.Listener, error) {
+	return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+}
+
+// reserveBasePort returns a port whose next slurmServerCount ports are free. It listens on that port until the test
+// ends. Base ports are aligned, so that keeps other tests from the whole block, also while no server runs.
+func reserveBasePort(t *testing.T) int {
+	const blockSize = 1 + slurmServerCount
+	basePort := minBasePort + blockSize*rand.IntN((maxBasePort-minBasePort)/blockSize)
+	for offset := range blockSize {
+		switch listener, err := listenOnPort(basePort + offset); {
+		case errors.Is(err, syscall.EADDRINUSE):
+			return reserveBasePort(t)
+		case err != nil:
+			t.Fatal(err)
+		case offset == 0:
+			t.Cleanup(func() { listener.Close() })
+		default:
+			listener.Close()
 		}
-		listener.Close()
 	}
 	return basePort
 }
@@ -34,6 +52,7 @@ func findBasePort(portCount int) int {
 type slurmSite struct {
 	t                                              *testing.T
 	toolDirectory, submitDirectory, localDirectory string
+	basePort                                       int
 	// variables override the environment of each job.
 	variables []string
 }
@@ -42,7 +61,8 @@ func newSlurmSite(t *testing.T) *slurmSite {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	skipWithoutOpenSSL(t)
-	site := &slurmSite{t, t.TempDir(), t.TempDir(), t.TempDir(), nil}
+	site := &slurmSite{t, t.TempDir(), t.TempDir(), t.TempDir(), reserveBasePort(t), nil}
+	t.Cleanup(site.printLogsAfterFailure)
 	for name, script := range map[string]string{
 		"srun":     `while [ "${1#--}" != "$1" ]; do shift; done; exec "$@"`,
 		"scontrol": `for node in 1 2 3 4; do echo localhost; done`,
@@ -55,6 +75,15 @@ func newSlurmSite(t *testing.T) *slurmSite {
 	return site
 }
 
+func (site *slurmSite) printLogsAfterFailure() {
+	if site.t.Failed() {
+		command := exec.Command("sh", "-c", "tail -n 20 outstep-*/*.log")
+		command.Dir = site.submitDirectory
+		logs, _ := command.CombinedOutput() // A job may have ended before its first step.
+		site.t.Logf("%s", logs)
+	}
+}
+
 func (site *slurmSite) setJobTimes(limit, remaining string) {
 	writeFile(site.t, site.submitDirectory, "job-times", "1 "+limit+" "+remaining+"\n")
 }
@@ -64,7 +93,7 @@ func (site *slurmSite) startShell(arguments ...string) *process {
 	command.Dir = site.submitDirectory
 	command.Env = append(os.Environ(), "PATH="+site.toolDirectory+":"+os.Getenv("PATH"),
 		"SLURM_JOB_ID=1", "SLURM_JOB_NODELIST=node[1-4]", "SLURM_CPUS_PER_TASK=1", "LISTEN_HOST=127.0.0.1",
-		"LOCAL_DIRECTORY="+site.localDirectory, fmt.Sprint("BASE_PORT=", findBasePort(4)), "BACKUP_SECONDS=1")
+		"LOCAL_DIRECTORY="+site.localDirectory, fmt.Sprint("BASE_PORT=", site.basePort), "BACKUP_SECONDS=1")
 	command.Env = append(command.Env, site.variables...)
 	shell := startProcess(site.t, command)
 	site.t.Cleanup(func() {
@@ -173,4 +202,24 @@ func TestTheSlurmScriptRestoresTheOriginOfAFork(t *testing.T) {
 	site.startJob(forkPath, "fork").requireExit(0)
 	require.Len(t, model.getCalls(), 3)
 	require.FileExists(t, filepath.Join(site.submitDirectory, "fork.backup"))
+}
+
+func TestTheSlurmScriptEndsIfAServerCannotStart(t *testing.T) {
+	site, model := newSlurmSite(t), startModel(t, respondWithChecksum)
+	listener, err := listenOnPort(site.basePort + 3)
+	require.NoError(t, err)
+	defer listener.Close()
+	job := site.startJob(model.writeScenario(t, 1, buildAgentLines(1)...), "town")
+	job.requireExit(1, "Server 3 exited", "address already in use")
+	require.ErrorIs(t, syscall.Kill(-job.command.Process.Pid, 0), syscall.ESRCH, "a step has outlived the job")
+}
+
+func TestTheSlurmScriptStopsAStepThatMissesTheFirstSignal(t *testing.T) {
+	site, model := newSlurmSite(t), startModel(t, respondWithChecksum)
+	writeFile(t, site.toolDirectory, "srun", `#!/bin/sh
+case "$*" in
+*"--id 2 "*) trap 'trap - TERM' TERM; touch started; while true; do sleep 0.1; done ;;
+*) until [ -e started ]; do sleep 0.1; done ;;
+esac`)
+	site.startJob(model.writeScenario(t, 1, buildAgentLines(1)...), "town").requireExit(1, "exited")
 }
