@@ -44,7 +44,8 @@ rejections a call instead of under 0.05. It now gets the header's value too, as 
 
 Attribution alone does not protect a run from a neighbor that hangs, because fair sharing gives that one half of the slots for a whole
 timeout. A lower priority would not suffice either: a connected town frees all slots at the end of each step. So a run without a working
-endpoint gets 1/64 of the slots, or those that no other run can use. A run that joins a busy cluster pays one latency for this.
+endpoint gets 1/64 of the slots, or those that no other run can use. A run that joins a busy cluster pays one latency for this,
+unless all its agents fit in its equal share. Without that exception, a run of 20 agents with very slow calls got one slot of 80.
 
 This does not cover the first `model.timeout` of a hang that begins in mid-run. By the time that the hang is evident, its calls hold the
 slots that a connected neighbor freed at the end of a step. On 40 slots, such a neighbor made 58 calls in 50 s instead of 310, or 88 instead

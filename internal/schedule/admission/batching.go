@@ -53,8 +53,11 @@ func newBatching(nextEntryCount float64) batching { return batching{nextEntryCou
 // isBatching reports whether the current round belongs to batching.
 func (search *search) isBatching() bool {
 	batching, current := &search.batching, &search.current
-	return batching.roundCount > 0 || search.hasCache && search.successCount >= batching.nextEntryCount &&
-		current.callCount >= fullRoundSize/2 && current.getConcurrency() >= minBatchSize && current.isShared()
+	// A batch slows even the fastest calls.
+	isUnloaded := current.hasTypicalMinimum() && current.minSeconds < fineStep*search.baseSeconds
+	return batching.roundCount > 0 ||
+		search.hasCache && search.successCount >= batching.nextEntryCount && !isUnloaded &&
+			current.callCount >= fullRoundSize/2 && current.getConcurrency() >= minBatchSize && current.isShared()
 }
 
 // observeBatchedCall takes a call of a round that has lasted for length latencies.

@@ -188,6 +188,8 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 		throttle.failedConcurrency = min(otherCount, float64(end.Snapshot.concurrency))
 	}
 	switch {
+	case isOutage && end.Outcome == pb.Outcome_OUTCOME_FAILED:
+		return // Polls would delay the pause that repeated errors must cause. Their steps and paths back off.
 	case isOutage && (isOverload || throttle.pollCount > 1):
 		seconds := math.Exp2(float64(throttle.pollCount)) / max(throttle.rate, 1/(latency+negligibleSeconds))
 		throttle.pauseUntil(now + numeric.ConvertSeconds(min(seconds, max(1, 2*latency))))

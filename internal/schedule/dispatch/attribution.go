@@ -136,7 +136,9 @@ func (dispatcher *Dispatcher) limitSlots() {
 		run.maxSlotCount = math.MaxInt
 		// Runs that start together, as after a failover, get equal shares whichever model answers first.
 		run.wasUncontended = run.isRunning() && (run.wasUncontended || neededCount == 0)
-		if neededCount > 0 && !run.routes.HasWorkingRoute(run.wasUncontended) {
+		// A run that fits in its equal share cannot take more when a neighbor frees slots, so it may be only slow.
+		fitsInShare := int(run.agentCount)*len(dispatcher.activeRuns) <= slotCount
+		if neededCount > 0 && !run.routes.HasWorkingRoute(run.wasUncontended || fitsInShare) {
 			run.maxSlotCount = max(1, slotCount/slotsPerProbe, slotCount-neededCount)
 		}
 	}
