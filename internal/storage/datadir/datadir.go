@@ -88,10 +88,9 @@ func (d *Directory) checkFormat() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.UpgradeFormat()
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		d.version, err = parseFormat(string(content))
 	}
-	d.version, err = parseFormat(string(content))
 	_, recordErr := d.fs.Stat(d.fs.PathJoin(d.path, "NODE"))
 	switch {
 	case string(content) == describeFormat():
@@ -140,7 +139,11 @@ func (d *Directory) readFile(name string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, 1<<20))
+	content, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	if IsDataLoss(err) {
+		return nil, fmt.Errorf("its %s file %w: %w", name, ErrCorrupt, err)
+	}
+	return content, err
 }
 
 func (d *Directory) writeFile(name string, content []byte) error {

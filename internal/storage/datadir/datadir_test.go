@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -80,5 +82,26 @@ func TestOpen_SurvivesAFlipOfAnyBitOfFormatOrNode(t *testing.T) {
 			require.NoError(t, errors.Join(err, directory.VerifyFiles()))
 			require.Equal(t, expected, content)
 		}
+	}
+}
+
+func TestOpen_SurvivesAnUnreadableFormatOrNode(t *testing.T) {
+	for _, path := range []string{"/data/FORMAT", "/data/NODE", "/data/NODE.copy"} {
+		disk, isUnreadable := vfs.NewCrashableMem(), true
+		require.NoError(t, openDirectory(t, disk, "/data").SaveNodeRecord(&pb.NodeRecord{NodeId: 7}))
+		failReads := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isUnreadable && operation.Kind == errorfs.OpFileRead && operation.Path == path {
+				return syscall.EIO
+			}
+			return nil
+		})
+		directory := openDirectory(t, errorfs.Wrap(disk.CrashClone(vfs.CrashCloneCfg{}), failReads), "/data")
+		record, err := directory.LoadNodeRecord()
+		require.NoError(t, err)
+		require.EqualValues(t, 7, record.NodeId)
+		require.NoError(t, errors.Join(directory.UpgradeFormat(), directory.SaveNodeRecord(record)))
+		isUnreadable = false
+		require.ErrorIs(t, directory.VerifyFiles(), ErrCorrupt)
+		require.NoError(t, directory.VerifyFiles())
 	}
 }

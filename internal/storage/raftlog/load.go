@@ -30,18 +30,17 @@ func (l *Log) load() error {
 	frames := map[*segment][]frame{}
 	var maxSerial uint64
 	var file []byte
+	var readErr error
 	for _, name := range names {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
 		}
 		segment := &segment{path: l.fs.PathJoin(l.directory, name)}
 		l.segments = append(l.segments, segment)
-		info, err := l.fs.Stat(segment.path)
-		if err != nil {
-			return err
-		}
-		file = slices.Grow(file[:0], int(info.Size()))[:info.Size()]
-		if err := l.readSegment(segment, file, 0); err != nil {
+		file, err = l.readAroundBadSectors(segment, file)
+		if errors.Is(err, errCorrupt) {
+			readErr = err
+		} else if err != nil {
 			return err
 		}
 		if frames[segment], err = decodeFrames(file, segment); err != nil {
@@ -63,6 +62,9 @@ func (l *Log) load() error {
 		for _, frame := range frames[segment] {
 			l.applyFrame(segment, frame)
 		}
+	}
+	if readErr != nil {
+		return l.salvage(readErr)
 	}
 	if maxSerial > l.lastSerial+1 {
 		return l.salvage(fmt.Errorf("%w: checksum mismatch in write %d in %s", errCorrupt, l.lastSerial+1, l.directory))

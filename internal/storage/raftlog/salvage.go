@@ -3,7 +3,10 @@ package raftlog
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,17 +19,27 @@ import (
 // of some entries is lost. The replica still votes as it has promised, and reads those entries from its peers: an index
 // and a term identify an entry. Without one of the two it has forgotten a promise, so it retires its Raft id.
 
+const (
+	// With more than maxBadPageCount unreadable pages in a segment, the disk has failed as a whole, perhaps briefly.
+	maxBadPageCount = 16
+	// An unreadable page may hold the latest frames. Assuming maxHiddenFrameCount of them retires the Raft id, and keeps
+	// the new frames after them in case they become readable again.
+	maxHiddenFrameCount = 1 << 20
+)
+
 // entryID identifies an entry among all that a log has ever held.
 type entryID struct{ index, term uint64 }
 
 // salvage replaces what load has read, and writes the result to a new segment. All others count as damaged.
 func (l *Log) salvage(cause error) error {
 	var frames []frame
-	var maxSerial uint64
+	var maxSerial, hiddenFrameCount uint64
 	locations := map[entryID]location{}
 	for _, segment := range l.segments {
-		file, err := datadir.ReadUncached(l.fs, segment.path)
-		if err != nil {
+		file, err := l.readAroundBadSectors(segment, nil)
+		if errors.Is(err, errCorrupt) {
+			hiddenFrameCount = maxHiddenFrameCount
+		} else if err != nil {
 			return err
 		}
 		found, err := findFrames(file, segment)
@@ -42,6 +55,7 @@ func (l *Log) salvage(cause error) error {
 		}
 		frames, maxSerial = append(frames, found...), max(maxSerial, findMaxSerial(file, 0))
 	}
+	maxSerial += hiddenFrameCount
 	slices.SortFunc(frames, func(a, b frame) int { return cmp.Compare(a.serial, b.serial) })
 	l.state, l.history = recoverState(frames, maxSerial)
 	l.lastSerial, l.locations = maxSerial, nil
@@ -54,6 +68,31 @@ func (l *Log) salvage(cause error) error {
 	}
 	l.lastSerial++ // After this gap, load takes no entry from an earlier frame.
 	return datadir.WrapIOError("writing the Raft log", l.appendFrame(Write{State: l.state, History: l.history}))
+}
+
+// readAroundBadSectors reads a whole segment into buffer. With errCorrupt, zeros replace the unreadable pages.
+func (l *Log) readAroundBadSectors(segment *segment, buffer []byte) (file []byte, damage error) {
+	info, err := l.fs.Stat(segment.path)
+	if err != nil {
+		return nil, err
+	}
+	file = slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
+	if err := l.readSegment(segment, file, 0); !errors.Is(err, syscall.EIO) {
+		return file, err
+	}
+	badPageCount := 0
+	for offset := 0; offset < len(file); offset += pageSize {
+		page := file[offset:min(offset+pageSize, len(file))]
+		switch err := l.readSegment(segment, page, int64(offset)); {
+		case errors.Is(err, syscall.EIO) && badPageCount < maxBadPageCount:
+			clear(page)
+			badPageCount++
+			damage = fmt.Errorf("%w: %w", errCorrupt, err)
+		case err != nil:
+			return nil, err
+		}
+	}
+	return file, damage
 }
 
 // findFrames returns the intact frames anywhere in file, those of its earlier uses included.

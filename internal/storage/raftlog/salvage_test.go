@@ -3,6 +3,7 @@ package raftlog
 import (
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,4 +109,74 @@ func TestVerifySegment_FindsAnyFlipInAnOpenLog(t *testing.T) {
 		require.ErrorIs(t, verifyLog(log), errCorrupt)
 		requireRepairByTruncation(t, log)
 	}
+}
+
+// badSectorFS fails the reads that include one offset of one file, until that file is renamed.
+type badSectorFS struct {
+	vfs.FS
+	path   string
+	offset int64
+}
+
+type badSectorFile struct {
+	vfs.File
+	offset int64
+}
+
+func (fs *badSectorFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	if err == nil && path == fs.path {
+		file = badSectorFile{file, fs.offset}
+	}
+	return file, err
+}
+
+func (fs *badSectorFS) Rename(path, newPath string) error {
+	if path == fs.path {
+		fs.path = newPath
+	}
+	return fs.FS.Rename(path, newPath)
+}
+
+func (badSectorFile) Read([]byte) (int, error) { return 0, syscall.EIO }
+
+func (file badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset <= file.offset && file.offset < offset+int64(len(buffer)) {
+		return 0, syscall.EIO
+	}
+	return file.File.ReadAt(buffer, offset)
+}
+
+func TestOpen_KeepsTheEntriesAroundAnUnreadableSectorAndRetiresTheRaftID(t *testing.T) {
+	// A page overlaps few frames, of up to 3 entries each.
+	const maxLostCount = 15
+	keptCount := 0
+	for seed := range uint64(200) {
+		random, disk := rand.New(rand.NewPCG(seed, 0)), &badSectorFS{FS: vfs.NewMem()}
+		log := openLog(t, disk)
+		saved := fillLog(t, log, random)
+		segment := log.segments[random.IntN(len(log.segments))]
+		disk.path, disk.offset = segment.path, random.Int64N(segment.size)
+		log = openLog(t, disk)
+		if seed%2 == 0 { // The error was transient.
+			disk.path = ""
+			log = openLog(t, disk)
+		}
+		require.Zero(t, log.GetState().RaftId, seed)
+		if log.GetState().Sequence == saved.state.Sequence {
+			lostCount := 0
+			for _, expected := range saved.entries {
+				if entries, err := log.ReadEntries(expected.GetIndex(), expected.GetIndex()+1); err == nil {
+					require.True(t, proto.Equal(expected, entries[0]), seed)
+					keptCount++
+				} else {
+					require.ErrorIs(t, err, errCorrupt)
+					lostCount++
+				}
+			}
+			require.LessOrEqual(t, lostCount, maxLostCount, seed)
+		}
+		requireRepairByTruncation(t, log)
+	}
+	require.Greater(t, keptCount, 1000)
 }
