@@ -55,7 +55,7 @@ func (store *Store) restoreFile(path string, damaged, intact []byte, cause error
 	_ = store.reportDamage(path, cause)
 	keptPath, err := datadir.PrepareDamagedPath(store.config.FS, path)
 	if err == nil {
-		err = store.createFile(keptPath, damaged)
+		err = datadir.ReplaceFile(store.config.FS, keptPath, damaged)
 	}
 	if err != nil {
 		return err

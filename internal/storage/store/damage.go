@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"outstep/internal/contexts"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 )
@@ -22,8 +23,12 @@ import (
 //   - Apply needed such a block. The store halts, and continues as a checkpoint of itself after Repair.
 //   - The content is invalid, or Pebble cannot open it. The store halts, and only a peer's checkpoint replaces it.
 
-// failedReadDelay slows Pebble's background jobs, which retry a failed read at once.
-const failedReadDelay = 10 * time.Millisecond
+// Pebble retries a failed background job at once, and offers no way to delay it, so the failed read itself waits. The
+// first one after a failed compaction is nearly always that of the retry, and waits longer each time.
+const (
+	failedReadDelay                         = 10 * time.Millisecond
+	compactionDelayStep, maxCompactionDelay = 50 * time.Millisecond, 5 * time.Second
+)
 
 // damageSet records what is known to be corrupt.
 type damageSet struct {
@@ -32,6 +37,23 @@ type damageSet struct {
 	causes map[string]error
 	// invalidity, unless nil, wraps statemachine.ErrInvalid.
 	invalidity error
+	// compactionDelay returns to 0 once nothing is damaged. pendingDelay is that of the next failed read.
+	compactionDelay, pendingDelay time.Duration
+}
+
+func (set *damageSet) countFailedCompaction() {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.compactionDelay = min(set.compactionDelay+compactionDelayStep, maxCompactionDelay)
+	set.pendingDelay = set.compactionDelay
+}
+
+func (set *damageSet) takeReadDelay() time.Duration {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	delay := max(set.pendingDelay, failedReadDelay)
+	set.pendingDelay = 0
+	return delay
 }
 
 func (set *damageSet) listPaths() []string {
@@ -57,6 +79,9 @@ func (set *damageSet) removePath(path string) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	delete(set.causes, path)
+	if len(set.causes) == 0 {
+		set.compactionDelay, set.pendingDelay = 0, 0
+	}
 }
 
 func (set *damageSet) getInvalidity() error {
@@ -104,7 +129,7 @@ func (store *Store) reportDamage(path string, cause error) error {
 }
 
 func (store *Store) reportFailedRead(path string, cause error) error {
-	defer time.Sleep(failedReadDelay)
+	defer contexts.Sleep(store.storageLifetime, store.damage.takeReadDelay())
 	return store.reportDamage(path, cause)
 }
 

@@ -14,19 +14,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 	"outstep/test/disktest"
 )
 
-// listDataFiles returns the sizes of the table and blob files by path.
+// listDataFiles returns the sizes of the table and blob files, and of their second copies, by path.
 func listDataFiles(t testingT, config Config) (sizes map[string]int64, totalBytes int64) {
 	names, err := config.FS.List(config.Directory)
 	require.NoError(t, err)
 	sizes = map[string]int64{}
 	for _, name := range names {
 		path := config.FS.PathJoin(config.Directory, name)
-		isData := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
+		isData := isDataFile(strings.TrimSuffix(name, datadir.CopySuffix))
 		if info, err := config.FS.Stat(path); err == nil && isData {
 			sizes[path] = info.Size()
 			totalBytes += info.Size()

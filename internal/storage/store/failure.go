@@ -54,6 +54,13 @@ func (store *Store) installFailureHandlers(options *pebble.Options) *pebble.Opti
 	options.DisableConsistencyCheck = true // A missing or truncated table is repaired like any damaged one.
 	options.EventListener = &pebble.EventListener{
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { writeStalls.Inc() },
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			if info.Err == nil {
+				store.hasCompacted.Notify()
+			} else if isUnreadable(info.Err) {
+				store.damage.countFailedCompaction()
+			}
+		},
 		BackgroundError: func(err error) {
 			switch {
 			case errors.Is(err, pebble.ErrCancelledCompaction): // Removing files cancels their compactions.

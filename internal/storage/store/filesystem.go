@@ -19,6 +19,9 @@ const (
 	optionsPrefix           = "OPTIONS-"
 )
 
+// compactionCategory is how Pebble labels the files that a compaction creates.
+const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
 func isDataFile(path string) bool {
 	return strings.HasSuffix(path, tableSuffix) || strings.HasSuffix(path, blobSuffix)
 }
@@ -42,8 +45,9 @@ func (fs guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	case strings.HasSuffix(path, blobSuffix):
 		return blobWriter{file, fs.store}, nil
 	case strings.HasSuffix(path, tableSuffix):
-		return fs.store.newTableWriter(file, path)
+		return fs.store.newTableWriter(file, path, category)
 	case fs.isOwnManifest(path):
+		fs.store.removeCopy(path) // A power loss may have left that of an earlier manifest with this number.
 		return &manifestWriter{File: file, store: fs.store, path: path}, nil
 	}
 	return file, nil

@@ -34,6 +34,9 @@ func (file *manifestWriter) Sync() error {
 	file.store.manifestCopyMutex.Lock()
 	defer file.store.manifestCopyMutex.Unlock()
 	err := file.store.writeDurably(file.path+datadir.CopySuffix, file.unsynced, file.syncedBytes)
+	if file.syncedBytes == 0 && err == nil { // Pebble next creates the marker, which must not outlast the manifest.
+		err = datadir.SyncDirectory(file.store.config.FS, file.store.config.Directory)
+	}
 	file.syncedBytes += int64(len(file.unsynced))
 	file.unsynced = nil
 	return err

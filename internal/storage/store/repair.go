@@ -129,8 +129,8 @@ func (s *salvager) keepFile(path string) error {
 	if err == nil {
 		err = vfs.LinkOrCopy(s.store.config.FS, path, keptPath)
 	}
-	if errors.Is(err, fs.ErrExist) {
-		return nil
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		return datadir.SyncDirectory(s.store.config.FS, s.store.config.FS.PathDir(keptPath))
 	}
 	return ignoreDataLoss(err)
 }
@@ -151,6 +151,9 @@ func mergeRanges(ranges []pebble.KeyRange) (merged []pebble.KeyRange) {
 // replaceRange atomically replaces all keys of a range, which deletes the tables within it without reading them.
 func (s *salvager) replaceRange(keys pebble.KeyRange) error {
 	store := s.store
+	if err := s.probeLostKeys(keys); err != nil {
+		return err
+	}
 	store.applyMutex.Lock()
 	defer store.applyMutex.Unlock()
 	// The new tables are durable at once, so the header of their applied index must be too.
@@ -160,6 +163,10 @@ func (s *salvager) replaceRange(keys pebble.KeyRange) error {
 	stager := &tableStager{store: store}
 	defer stager.removeTables()
 	if err := cmp.Or(s.visitRange(keys, stager.addKey), stager.finishTable()); err != nil {
+		// Metadata is left out, since a peer can supply that only while the store applies nothing.
+		if lost, isLost := errors.AsType[lostSectionError](err); isLost && lost.section.run != nil {
+			store.lostKeys[string(lost.section.Start)] = struct{}{}
+		}
 		return err
 	}
 	store.ingestSequence.Add(1)
@@ -169,6 +176,25 @@ func (s *salvager) replaceRange(keys pebble.KeyRange) error {
 	}
 	_, err := s.database.IngestAndExcise(context.Background(), stager.paths, nil, nil, keys)
 	return err
+}
+
+// probeLostKeys fails while no replica supplies a key at which an earlier replacement of the range failed. It does not
+// delay Apply, which every futile replacement would do for as long as it takes to copy the keys below.
+func (s *salvager) probeLostKeys(keys pebble.KeyRange) error {
+	for key := range s.store.lostKeys {
+		if key < string(keys.Start) || key >= string(keys.End) {
+			continue
+		}
+		sections, err := s.listSections(pebble.KeyRange{Start: []byte(key), End: keys.End})
+		if err == nil && len(sections) > 0 && string(sections[0].Start) == key {
+			_, err = s.readPage(sections[0])
+		}
+		if err != nil {
+			return err
+		}
+		delete(s.store.lostKeys, key)
+	}
+	return nil
 }
 
 // tableStager writes ascending keys to tables that Pebble can ingest.

@@ -21,6 +21,7 @@ import (
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 )
 
 var repairSeedCount = flag.Uint64("repair-seeds", 10, "number of seeds of the bit flip test")
@@ -436,21 +437,6 @@ func TestRepair_LeavesAPrefixOfTheLogAfterPowerLoss(t *testing.T) {
 	require.True(t, slices.Equal(readAllKeys(t, store), readAllKeys(t, recovered)))
 }
 
-func TestFlush_KeepsNoCopyOfATableOfFinishedSteps(t *testing.T) {
-	store := openStore(t, makeStrictConfig(t))
-	applyCommands(t, store, makeCreate(1, 2, 0, 9), makeSave(1, append(makeSteps(2, 0, 4, 1), makeRecord(0, 5, 1))...))
-	for _, isUnfinished := range []bool{true, false} {
-		require.NoError(t, errors.Join(compactAll(store), store.Flush()))
-		files, err := store.listLiveFiles(store.database)
-		require.NoError(t, err)
-		require.Len(t, files, 2)
-		for _, file := range files {
-			require.Equal(t, isUnfinished || file.ranges[0].Start[0] != prefixRecord, store.hasCopy(file.path))
-		}
-		applyCommands(t, store, makeSave(1, makeRecord(1, 5, 1)))
-	}
-}
-
 // The clocks of the three agents are 3, 2 and 1, and the peers are one step of the first two behind or ahead.
 func TestRepair_TakesExactlyItsOwnUnfinishedStepsFromAPeer(t *testing.T) {
 	log := []*pb.Command{
@@ -496,4 +482,30 @@ func TestRepair_DoesNotWaitBehindAFailingCompaction(t *testing.T) {
 	}
 	require.ErrorIs(t, store.Repair(t.Context(), []statemachine.PageReader{readOnlyRecords}), datadir.ErrCorrupt)
 	requireRepair(t, store, peer)
+}
+
+// The offsets are spread over each file, and include every byte of its footer.
+func TestRepair_FollowsAFlipInAnyPartOfADataFile(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const footerBytes = 64
+	original, peer := openReplicas(t)
+	for _, path := range slices.Concat(listFiles(t, original, tableSuffix), listFiles(t, original, blobSuffix)) {
+		size := getSize(original, path)
+		for offset := range size {
+			if offset%(size/23) != 0 && offset < size-footerBytes {
+				continue
+			}
+			t.Run(fmt.Sprint(path, "@", offset), func(t *testing.T) {
+				t.Parallel()
+				config := makeStrictConfig(t)
+				config.FS = copyDurably(t, original)
+				flipBit(t, config.FS, path, offset)
+				store := openStore(t, config)
+				requireOnlyCorrectReads(t, peer, store)
+				_ = verifyStore(store)
+				require.ErrorContains(t, store.GetDamage(), path)
+				requireRepair(t, store, peer)
+			})
+		}
+	}
 }

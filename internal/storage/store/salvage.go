@@ -121,9 +121,21 @@ func (s *salvager) readPage(section section) (*pb.Page, error) {
 		}
 		causes = errors.Join(causes, err)
 	}
-	return nil, fmt.Errorf("the store %w, and no reachable replica can supply %s: %q",
-		datadir.ErrCorrupt, section.describeStart(), causes.Error())
+	return nil, lostSectionError{section, causes}
 }
+
+// lostSectionError reports that no replica has supplied the start of a section.
+type lostSectionError struct {
+	section section
+	causes  error
+}
+
+func (err lostSectionError) Error() string {
+	return fmt.Sprintf("the store %v, and no reachable replica can supply %s: %q",
+		datadir.ErrCorrupt, err.section.describeStart(), err.causes)
+}
+
+func (lostSectionError) Unwrap() error { return datadir.ErrCorrupt }
 
 func (section section) describeStart() string {
 	switch {

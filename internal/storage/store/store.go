@@ -84,6 +84,8 @@ type Store struct {
 	manifestCopyMutex, tableCopyMutex sync.Mutex
 
 	damage damageSet
+	// lostKeys belongs to Repair. See probeLostKeys.
+	lostKeys map[string]struct{}
 
 	// mutex guards the fields below and each run's published state. It is never held during I/O.
 	mutex sync.Mutex
@@ -96,7 +98,8 @@ type Store struct {
 
 	// recentlyModified holds the runs that get files of their own.
 	recentlyModified *lru.Cache[world.RunUID, struct{}]
-	hasGarbage       contexts.Signal
+	// These wake runMaintenance.
+	hasGarbage, hasCompacted contexts.Signal
 
 	// storageLifetime ends with the first I/O error or with ErrClosed. lifetime also ends with a halt.
 	storageLifetime, lifetime context.Context
@@ -115,7 +118,8 @@ func Open(config Config) (*Store, error) {
 	}
 	store := &Store{
 		config: config, id: config.Resources.lastStoreID.Add(1),
-		runs: map[world.RunUID]*runEntry{}, recentlyModified: recentlyModified, hasGarbage: contexts.NewSignal(),
+		runs: map[world.RunUID]*runEntry{}, recentlyModified: recentlyModified, lostKeys: map[string]struct{}{},
+		hasGarbage: contexts.NewSignal(), hasCompacted: contexts.NewSignal(),
 	}
 	store.storageLifetime, store.stop = context.WithCancelCause(context.Background())
 	store.lifetime, store.halt = context.WithCancelCause(store.storageLifetime)
@@ -189,6 +193,8 @@ func (store *Store) runMaintenance() {
 		select {
 		case <-store.hasGarbage:
 			_ = store.ReclaimDisk() // An error goes to OnFatal or GetDamage.
+		case <-store.hasCompacted:
+			store.updateTableCopies()
 		case <-ticker.C:
 			store.evictIdleRuns()
 			store.updateTableCopies()

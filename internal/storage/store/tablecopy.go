@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,29 +14,49 @@ import (
 	"outstep/internal/world"
 )
 
-// tableWriter writes a table and its copy, since it cannot know the table's keys. updateTableCopies deletes most copies
-// before the kernel writes them. They are not synced, because they are verified before any use.
+// A compaction's output of more than maxCompactedCopyBytes has no metadata as a rule, and seldom an unfinished step.
+// It is copied only once updateTableCopies has found that necessary.
+const maxCompactedCopyBytes = 512 << 10
+
+// tableWriter writes a table and its copy, since it cannot know the table's keys. updateTableCopies deletes the copies
+// that are not needed. They are not synced, because they are verified before any use.
 type tableWriter struct {
 	vfs.File
-	copy vfs.File
+	store *Store
+	path  string
+	// copy is deleted once remainingCopyBytes is negative.
+	copy               vfs.File
+	remainingCopyBytes int
 }
 
-func (store *Store) newTableWriter(file vfs.File, path string) (vfs.File, error) {
+func (store *Store) newTableWriter(file vfs.File, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	copied, err := store.config.FS.Create(path+datadir.CopySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return tableWriter{file, copied}, nil
+	writer := &tableWriter{File: file, store: store, path: path, copy: copied, remainingCopyBytes: math.MaxInt}
+	if category == compactionCategory {
+		writer.remainingCopyBytes = maxCompactedCopyBytes
+	}
+	return writer, nil
 }
 
-func (file tableWriter) Write(data []byte) (int, error) {
-	if _, err := file.copy.Write(slices.Clone(data)); err != nil { // A vfs.File may modify what it writes.
-		return 0, err
+func (file *tableWriter) Write(data []byte) (int, error) {
+	file.remainingCopyBytes -= len(data)
+	if file.remainingCopyBytes >= 0 {
+		if _, err := file.copy.Write(slices.Clone(data)); err != nil { // A vfs.File may modify what it writes.
+			return 0, err
+		}
 	}
 	return file.File.Write(data)
 }
 
-func (file tableWriter) Close() error { return errors.Join(file.File.Close(), file.copy.Close()) }
+func (file *tableWriter) Close() error {
+	if file.remainingCopyBytes < 0 {
+		defer file.store.removeCopy(file.path)
+	}
+	return errors.Join(file.File.Close(), file.copy.Close())
+}
 
 // updateTableCopies leaves a copy of exactly the tables that need one. An error goes to OnFatal or GetDamage.
 func (store *Store) updateTableCopies() {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/storage/datadir"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
 )
@@ -42,10 +43,7 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 		return errors.Join(validateGeneration(kind.OpenRun.GetGeneration()),
 			layout{}.validateSteps(0, world.Step(kind.OpenRun.GetLastStep())))
 	case *pb.Command_RewindRun:
-		if id := kind.RewindRun.GetGeneration().GetId(); id == kind.RewindRun.GetPreviousGeneration() {
-			return newArgumentError("generation %016x of a rewind equals previous_generation", id)
-		}
-		return validateGeneration(kind.RewindRun.GetGeneration())
+		return store.validateRewind(kind.RewindRun)
 	case *pb.Command_PutRun, *pb.Command_PutLedger, *pb.Command_PutRoster, *pb.Command_PutClusterMap:
 		if store.config.Shard != 0 {
 			return newArgumentError("shard %d stores no catalog, roster or cluster map", store.config.Shard)
@@ -55,6 +53,23 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 	case *pb.Command_DropRun:
 	default:
 		return newArgumentError("command kind is missing or unknown")
+	}
+	return nil
+}
+
+// validateRewind also returns datadir.ErrCorrupt, unless this replica can read the records that the rewind counts.
+// If none could, all would halt at the command.
+func (store *Store) validateRewind(rewind *pb.RewindRun) error {
+	generation := rewind.GetGeneration()
+	if id := generation.GetId(); id == rewind.GetPreviousGeneration() {
+		return newArgumentError("generation %016x of a rewind equals previous_generation", id)
+	}
+	if err := validateGeneration(generation); err != nil {
+		return err
+	}
+	_, err := store.GetProgressUpTo(world.RunUID(rewind.GetRunUid()), world.Step(generation.GetMinStep()))
+	if errors.Is(err, datadir.ErrCorrupt) {
+		return err
 	}
 	return nil
 }
