@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
@@ -198,4 +199,33 @@ func BenchmarkRunAfterFinishedRuns(b *testing.B) {
 			}
 		}), "get-run-µs")
 	}
+}
+
+// A user may delete a run because the disk is nearly full.
+func TestReclaimDisk_NeedsLittleFreeSpaceToRewriteSharedFiles(t *testing.T) {
+	t.Parallel()
+	const fileCount = 100
+	config := makeStrictConfig(t)
+	store := openStore(t, config)
+	applyCommands(t, store, makeCreate(1, 10, 0, fileCount), makeCreate(2, 10, 0, fileCount))
+	for step := range world.Step(fileCount) {
+		records := makeIncompressibleSteps(int(step), 20, step, step, 900)
+		for index := range records[10:] {
+			records[10+index].Agent -= 10
+		}
+		applyCommands(t, store, makeSave(1, records[:10]...), makeSave(2, records[10:]...))
+		store.recentlyModified.Purge()
+		require.NoError(t, store.Flush())
+	}
+	require.NoError(t, errors.Join(compactAll(store), store.Close()))
+	_, initialBytes := listDataFiles(t, config)
+
+	observed := config
+	observed.FS = createHookFS{config.FS, func(string, vfs.DiskWriteCategory) {
+		_, totalBytes := listDataFiles(t, config)
+		assert.Less(t, totalBytes, initialBytes*13/10)
+	}}
+	store = openStore(t, observed)
+	applyCommands(t, store, makeDrop(2))
+	waitForDiskUsage(t, config, initialBytes*6/10)
 }

@@ -13,6 +13,8 @@ const (
 	maxGarbageRatio = 0.05
 	// A batch that rewrites values ends at pageBytes, or once it has examined maxRewriteKeyCount keys.
 	maxRewriteKeyCount = 1 << 16
+	// The values of up to maxRewriteFileCount files are on the disk twice, until a compaction deletes those files.
+	maxRewriteFileCount = 16
 )
 
 // rewriteSparseFiles frees the deleted values that share blob files with others, emptiest file first.
@@ -33,7 +35,12 @@ func (store *Store) rewriteSparseFiles(database *pebble.DB) error {
 	for ; excessBytes > 0 && fileCount < len(files); fileCount++ {
 		excessBytes -= getGarbageBytes(files[fileCount])
 	}
-	return store.newSalvager(store.lifetime, nil).rewriteValues(files[:fileCount]...)
+	for round := range slices.Chunk(files[:fileCount], maxRewriteFileCount) {
+		if err := store.newSalvager(store.lifetime, nil).rewriteValues(round...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rewriteValues writes the values of blob files again, and then compacts the tables that refer to the files, which
