@@ -30,8 +30,8 @@ file would have been one mechanism less, but one table can refer to gigabytes of
 the keys above a run's lowest clock after a restart: the clocks that select a peer's records are loaded from those very keys. At first only
 the manifest and tables of up to 128 KiB had a second local copy. In the property test, whose runs were then mostly unfinished steps, 10 of 24
 seeds left a replica unable to repair itself. The clocks could be derived from the unapplied log, but a repeated record makes that ambiguous. Now
-every table is written twice, and the unsynced copy is deleted at the next flush unless it has metadata or unfinished steps. Blob files,
-which have most of the bytes of large records, are written once.
+every flushed or small table is written twice, and the unsynced copy is deleted unless it has metadata or unfinished steps. A compaction's large
+output is copied afterwards, if it has those. Blob files, which have most of the bytes of large records, are written once.
 
 **"A failed compaction returns an error."** Pebble v2.1.7 panics in a background goroutine when its rewriting of a blob file meets a bad
 checksum. Checking the blocks below Pebble, and returning a plain I/O error, only changed the panic to `Release called on a BufferPool with
@@ -78,10 +78,34 @@ a flip in a footer or index loses a whole file. All other seeds ended with three
 Eight safeguards were removed in turn, and a test failed each time: verification by the sender and by the receiver, the sync mark, the
 retirement of the id, the three rules for a peer's pages, and the guard around an ingestion.
 
+Simulated power loss before each write of a repair and of a deletion (`store/powerloss_test.go`) lost no record, but exposed two missing syncs.
+The kept file was not durable when its original was replaced. And Pebble does not sync the directory between a new manifest and its marker.
+
+## Cost without a fault
+
+`strace` of `BenchmarkRun -steps 150 -stores 3`, one run each. Sizes are MB passed to `write`.
+
+| Record size | Version | Tables | Their copies | Blob files | Syncs |
+| --- | --- | --- | --- | --- | --- |
+| 300 bytes | eff135c | 61 | | 907 | 395 |
+| | Now | 61 | 61 | 907 | 471 |
+| 100 bytes | eff135c | 761 | | | 210 |
+| | Every table copied (49c67b5) | 748 | 748 | | 231 |
+| | Now | 704 | 483 | | 231 |
+
+A write of the log has one `fdatasync` as before, and two calls of `pwrite` instead of one.
+
+## A table that no replica can read
+
+Pebble excludes the inputs of a failed compaction for a while, but not in level 0. There its retries used 80% of a core, and each retry
+took in the newer tables, until 100 overlapping ones stopped all writes, including the deletion of the run. The failed read now waits up to 5 s,
+which left 3% to 5% of a core after half a minute, and level 0 has no limit. Each futile repair also flushed the store and copied the table's readable
+keys while nothing was applied. It now asks for the lost key first.
+
 ## Limits
 
-- A block that no replica can read keeps all of them marked as corrupt, and no new replica can be built until its run is deleted.
-  If a compaction needs that block, its retries occupy up to one core, and the uncompacted tables eventually stall writes.
+- A block that no replica can read keeps all of them marked as corrupt until its run is deleted. Meanwhile no checkpoint can be sent, and a store
+  that halts for other damage stays halted until its server restarts. If the block is in a table, deleting other runs frees no space.
 - If a table with metadata or unfinished steps is damaged together with its copy, the replica needs a peer at the same index, or an intact one.
 - A store that cannot be opened supplies nothing to its peers.
-- Known damage is not stored. After a restart, a read or the next scrub finds it again.
+- Of known damage, only a divergence is stored. After a restart, a read or the next scrub finds the rest again.

@@ -22,8 +22,8 @@ import (
 const (
 	// With more than maxBadPageCount unreadable pages in a segment, the disk has failed as a whole, perhaps briefly.
 	maxBadPageCount = 16
-	// An unreadable page may hold the latest frames. Assuming maxHiddenFrameCount of them retires the Raft id, and keeps
-	// the new frames after them in case they become readable again.
+	// An unreadable page may hold the latest frames. Assuming maxHiddenFrameCount of them retires the Raft id, and
+	// keeps the new frames after them in case they become readable again.
 	maxHiddenFrameCount = 1 << 20
 )
 
