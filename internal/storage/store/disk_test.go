@@ -168,3 +168,20 @@ func TestDurableIndexSurvivesFailureOfAnyDiskOperation(t *testing.T) {
 		require.True(t, hasFailed || failureIndex > 10, "too few operations were intercepted")
 	}
 }
+
+// Open looks for missing files while Pebble's first compactions already run.
+func TestCreateMissingFiles_IgnoresAFileThatACompactionHasJustDeleted(t *testing.T) {
+	var store *Store
+	var isArmed atomic.Bool
+	disk := vfs.NewMem()
+	store = openRun(t, makeConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpStat && isDataFile(operation.Path) && isArmed.Swap(false) {
+			applyCommands(t, store, makeDrop(testUID))
+			waitForDiskUsage(t, makeConfig(disk), 10_000)
+		}
+		return nil
+	}))))
+	require.NoError(t, store.Flush())
+	isArmed.Store(true)
+	require.NoError(t, errors.Join(store.createMissingFiles(), store.GetDamage()))
+}

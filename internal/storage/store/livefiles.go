@@ -69,15 +69,28 @@ func (store *Store) listLiveFiles(database *pebble.DB) (files []*liveFile, err e
 // createMissingFiles fails if a file is missing. It leaves an empty, damaged one, which a reopened Pebble can handle.
 func (store *Store) createMissingFiles() error {
 	files, err := store.listLiveFiles(store.database)
+	var missingPaths []string
 	for _, file := range files {
-		if _, statErr := store.config.FS.Stat(file.path); errors.Is(statErr, fs.ErrNotExist) {
-			if err := store.createFile(file.path, nil); err != nil {
-				return err
-			}
-			err = store.reportDamage(file.path, statErr)
+		if _, err := store.config.FS.Stat(file.path); errors.Is(err, fs.ErrNotExist) {
+			missingPaths = append(missingPaths, file.path)
 		}
 	}
+	if len(missingPaths) == 0 {
+		return err
+	}
+	files, err = store.findLiveFiles(missingPaths...) // A compaction has deleted the others.
+	for _, file := range files {
+		if err := store.createFile(file.path, nil); err != nil {
+			return err
+		}
+		err = store.reportDamage(file.path, fs.ErrNotExist)
+	}
 	return err
+}
+
+func (store *Store) findLiveFiles(paths ...string) ([]*liveFile, error) {
+	files, err := store.listLiveFiles(store.database)
+	return slices.DeleteFunc(files, func(file *liveFile) bool { return !slices.Contains(paths, file.path) }), err
 }
 
 // makeNextKey returns the lowest key above key.

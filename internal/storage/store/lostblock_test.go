@@ -44,21 +44,19 @@ func openWithLostBlock(t *testing.T, onCreate func(string, vfs.DiskWriteCategory
 	return store
 }
 
-// flushOverlappingTables saves runs 1 and 3 in shared tables, whose bounds include the records of run 2.
-func flushOverlappingTables(store *Store, count world.Step) (err error) {
-	for step := range count {
-		err = errors.Join(err,
-			tryCommands(store, makeSave(1, makeRecord(0, step, 1)), makeSave(3, makeRecord(0, step, 1))))
-		store.recentlyModified.Purge()
-		err = errors.Join(err, store.Flush())
-	}
-	return err
+// flushOverlappingTable saves a step of runs 1 and 3 in one table, whose bounds include the records of run 2.
+func flushOverlappingTable(store *Store, step world.Step) error {
+	err := tryCommands(store, makeSave(1, makeRecord(0, step, 1)), makeSave(3, makeRecord(0, step, 1)))
+	store.recentlyModified.Purge()
+	return errors.Join(err, store.Flush())
 }
 
 func TestLostBlock_FailingCompactionBacksOff(t *testing.T) {
 	t.Parallel()
 	store, startTime := openWithLostBlock(t, func(string, vfs.DiskWriteCategory) {}), time.Now()
-	require.NoError(t, flushOverlappingTables(store, 5))
+	for step := range world.Step(5) {
+		require.NoError(t, flushOverlappingTable(store, step))
+	}
 	require.Eventually(t, func() bool { return store.database.Metrics().Compact.FailedCount >= 8 },
 		time.Minute, time.Millisecond)
 	require.Greater(t, time.Since(startTime), time.Second)
@@ -72,12 +70,14 @@ func TestLostBlock_WritesContinueWhileNoCompactionFinishes(t *testing.T) {
 		}
 	})
 	result := make(chan error, 1)
-	go func() { result <- flushOverlappingTables(store, 120) }()
-	select {
-	case err := <-result:
-		require.NoError(t, err)
-	case <-time.After(time.Minute):
-		require.Fail(t, "writes have stalled")
+	for step := range world.Step(120) {
+		go func() { result <- flushOverlappingTable(store, step) }()
+		select {
+		case err := <-result:
+			require.NoError(t, err)
+		case <-time.After(time.Minute):
+			require.Fail(t, "writes have stalled")
+		}
 	}
 }
 

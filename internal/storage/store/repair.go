@@ -34,11 +34,17 @@ func (store *Store) Repair(ctx context.Context, peers []statemachine.PageReader)
 	defer store.hasGarbage.Notify()
 	return store.useStorage(func(*pebble.DB) error {
 		repair := store.newSalvager(ctx, peers)
-		// A round may find further damage, or fail because of damage that it removes later.
+		// A round may find further damage, or fail because of damage that it removes later. A read that began
+		// before a successful round may report the same damage once more.
 		var err error
 		var previous []string
+		repeatCount := 0
 		for paths := store.damage.listPaths(); len(paths) > 0; paths = store.damage.listPaths() {
-			if slices.Equal(paths, previous) || err != nil && !isUnreadable(err) || ctx.Err() != nil {
+			isRepeated := slices.Equal(paths, previous)
+			if isRepeated {
+				repeatCount++
+			}
+			if repeatCount > 1 || err != nil && (isRepeated || !isUnreadable(err)) || ctx.Err() != nil {
 				return cmp.Or(err, store.GetDamage())
 			}
 			previous, err = paths, repair.repairFiles(paths)
@@ -59,12 +65,12 @@ func (s *salvager) repairFiles(paths []string) error {
 			pending = append(pending, path)
 		}
 	}
-	files, err := s.findLiveFiles(pending)
+	files, err := s.store.findLiveFiles(pending...)
 	if err != nil {
 		return err
 	}
 	replaceErr := s.replaceFiles(files)
-	files, err = s.findLiveFiles(pending)
+	files, err = s.store.findLiveFiles(pending...)
 	for _, path := range pending {
 		if err == nil && !slices.ContainsFunc(files, func(file *liveFile) bool { return file.path == path }) {
 			s.store.damage.removePath(path)
@@ -88,11 +94,6 @@ func (s *salvager) repairLocally(path string) (isRepaired bool, err error) {
 	}
 	err = s.store.reconcileManifest(strings.TrimSuffix(path, datadir.CopySuffix))
 	return err == nil, err
-}
-
-func (s *salvager) findLiveFiles(paths []string) ([]*liveFile, error) {
-	files, err := s.store.listLiveFiles(s.database)
-	return slices.DeleteFunc(files, func(file *liveFile) bool { return !slices.Contains(paths, file.path) }), err
 }
 
 // replaceFiles continues after a file that no replica can supply. Tables come first, because they have the keys of the

@@ -37,7 +37,7 @@ func (store *Store) VerifyFiles(cursor string, maxBytes int64) (next string, rea
 		}
 		for ; len(files) > 0 && readBytes < max(maxBytes, 1) && err == nil; files = files[1:] {
 			readBytes += files[0].size
-			err = store.verifyLiveFile(database, files[0].path)
+			err = store.verifyLiveFile(files[0].path)
 		}
 		if len(files) > 0 {
 			next = strconv.FormatUint(files[0].number+1, 10)
@@ -63,7 +63,7 @@ func (store *Store) verifyManifests() error {
 	return err
 }
 
-func (store *Store) verifyLiveFile(database *pebble.DB, path string) error {
+func (store *Store) verifyLiveFile(path string) error {
 	damage := store.VerifyCheckpointFile(path)
 	if damage == nil && store.hasCopy(path) {
 		_, err := store.reconcileTable(path)
@@ -72,8 +72,8 @@ func (store *Store) verifyLiveFile(database *pebble.DB, path string) error {
 	if !errors.Is(damage, datadir.ErrCorrupt) {
 		return damage
 	}
-	files, err := store.listLiveFiles(database)
-	if slices.ContainsFunc(files, func(file *liveFile) bool { return file.path == path }) {
+	files, err := store.findLiveFiles(path)
+	if len(files) > 0 {
 		return store.reportDamage(path, damage)
 	}
 	return err // A compaction has deleted the file.
