@@ -66,6 +66,14 @@ func makePrefixRange(prefix byte) pebble.KeyRange {
 	return pebble.KeyRange{Start: []byte{prefix}, End: []byte{prefix + 1}}
 }
 
+// listMetadataRanges returns the ranges of all keys but ids, records and summaries.
+func listMetadataRanges() []pebble.KeyRange {
+	return []pebble.KeyRange{
+		{Start: []byte{prefixHeader}, End: []byte{prefixIDs}},
+		{Start: []byte{prefixIDs + 1}, End: []byte{prefixRecord}},
+	}
+}
+
 // makeRangeAbove returns the range of the run's records or summaries above step.
 func makeRangeAbove(prefix byte, uid world.RunUID, step world.Step) pebble.KeyRange {
 	start := appendRecordKey(nil, prefix, uid, world.AgentStep{Step: step + 1})

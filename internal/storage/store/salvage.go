@@ -50,8 +50,9 @@ func (s *salvager) listSections(keys pebble.KeyRange) (sections []section, err e
 			sections = append(sections, section{pebble.KeyRange{Start: start, End: end}, run})
 		}
 	}
-	addSection([]byte{prefixHeader}, []byte{prefixIDs}, nil)
-	addSection([]byte{prefixIDs + 1}, []byte{prefixRecord}, nil)
+	for _, metadata := range listMetadataRanges() {
+		addSection(metadata.Start, metadata.End, nil)
+	}
 	if bytes.Compare(keys.End, []byte{prefixIDs}) <= 0 {
 		return sections, nil
 	}

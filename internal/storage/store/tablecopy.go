@@ -62,56 +62,48 @@ func (file *tableWriter) Close() error {
 func (store *Store) updateTableCopies() {
 	_ = store.useDatabase(func(database *pebble.DB) error {
 		files, err := store.listLiveFiles(database)
+		if err != nil {
+			return err
+		}
+		changingRanges, err := store.listChangingRanges(database)
+		isChanging := func(keys pebble.KeyRange) bool {
+			return slices.ContainsFunc(changingRanges, func(changing pebble.KeyRange) bool {
+				return changing.OverlapsKeyRange(bytes.Compare, keys)
+			})
+		}
 		for _, file := range files {
 			if file.blobID == 0 && err == nil {
-				err = store.updateTableCopy(database, file)
+				err = store.updateTableCopy(file.path, slices.ContainsFunc(file.ranges, isChanging))
 			}
 		}
 		return err
 	})
 }
 
-func (store *Store) updateTableCopy(database *pebble.DB, table *liveFile) error {
-	needsCopy := false
-	for _, keys := range table.ranges {
-		isFinal, err := store.hasOnlyFinalKeys(database, keys)
-		if err != nil {
-			return err
-		}
-		needsCopy = needsCopy || !isFinal
-	}
-	switch hasCopy := store.hasCopy(table.path); {
+func (store *Store) updateTableCopy(path string, needsCopy bool) error {
+	switch hasCopy := store.hasCopy(path); {
 	case needsCopy && !hasCopy:
-		_, err := store.reconcileTable(table.path)
+		_, err := store.reconcileTable(path)
 		return err
 	case hasCopy && !needsCopy:
-		store.removeCopy(table.path)
+		store.removeCopy(path)
 	}
 	return nil
 }
 
-// hasOnlyFinalKeys reports whether a range has no metadata, and none of the keys from which clocks are loaded.
-func (store *Store) hasOnlyFinalKeys(database *pebble.DB, keys pebble.KeyRange) (isFinal bool, err error) {
-	prefix := keys.Start[0]
-	if prefix != prefixRecord || keys.End[0] != prefix {
-		return keys.End[0] == prefix && (prefix == prefixIDs || prefix == prefixSummary), nil
-	}
-	runs := pebble.KeyRange{
-		Start: slices.Concat([]byte{prefixRun}, keys.Start[1:min(len(keys.Start), runKeyBytes)]),
-		End:   slices.Concat([]byte{prefixRun}, keys.End[1:]),
-	}
-	isFinal = true
-	err = iterateRange(database, runs, func(iterator *pebble.Iterator) error {
+// listChangingRanges returns the ranges of the metadata, and of the keys from which clocks are loaded.
+func (store *Store) listChangingRanges(database *pebble.DB) ([]pebble.KeyRange, error) {
+	ranges := listMetadataRanges()
+	err := iterateRange(database, makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
 		stored := new(pb.StoredRun)
 		err := decodeMessage(iterator, stored)
 		if progress := stored.GetProgress(); progress.GetMinStep() < stored.GetDefinition().GetLastStep() {
 			run := newRun(store.config, stored, nil)
-			unfinished := run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress)
-			isFinal = isFinal && !unfinished.OverlapsKeyRange(bytes.Compare, keys)
+			ranges = append(ranges, run.makeCoveringRange(world.Step(progress.GetMinStep())+1, progress))
 		}
 		return err
 	})
-	return isFinal, err
+	return ranges, err
 }
 
 func (store *Store) hasCopy(path string) bool {
