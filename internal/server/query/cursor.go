@@ -43,6 +43,8 @@ type scanCursor struct {
 	// maxBatchBytes is the size above which a batch ends the stream with errBatchTooLarge.
 	maxBatchBytes int
 	stream        *scanStream
+	// sources is shared by the cursors of one scan.
+	sources recordSources
 }
 
 // readRecord is a world.RecordSource.
@@ -80,16 +82,22 @@ func (cursor *scanCursor) replaceStream(ctx context.Context, cause error, failur
 		return newUnavailableError(cursor.shard, cause)
 	}
 	cursor.cluster.avoidReplica(cursor.shard, cursor.stream.reader)
-	return cursor.checkHistory(ctx, cursor.openStream(ctx)) // The shard may have been restored since the last check.
+	return checkOpenedCursors(ctx, cursor.openStream(ctx), cursor) // The shard may have been restored meanwhile.
 }
 
-// checkHistory follows the opening of streams, so it sees each replica at least as far as its stream has. An
+// checkOpenedCursors compares the histories, and sees each replica at least as far as its stream has. An
 // inconsistency takes precedence over openErr, which it may explain.
-func (cursor *scanCursor) checkHistory(ctx context.Context, openErr error) error {
+func checkOpenedCursors(ctx context.Context, openErr error, opened ...*scanCursor) error {
 	if status.Code(openErr) == codes.Unavailable {
 		return openErr
 	}
-	return cmp.Or(cursor.cluster.checkReadHistory(ctx, cursor.run, cursor.selection.LastStep), openErr)
+	for _, cursor := range opened {
+		if cursor.stream != nil {
+			cursor.sources[cursor.shard] = cursor.stream.reader
+		}
+	}
+	first := opened[0]
+	return cmp.Or(first.cluster.checkReadHistory(ctx, first.run, first.selection.LastStep, first.sources), openErr)
 }
 
 func (cursor *scanCursor) buildRequest() *pb.ScanRecordsRequest {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,7 +21,8 @@ import (
 // coordinator follows only active runs, so it cannot protect the readers of the others. Every read of records
 // therefore compares the shards' lineages itself, and is refused above the last step on which they agree.
 //
-// Any replica may serve a record, so any replica may also supply a lineage. Only a refusal needs the quorums.
+// A replica that serves records must also supply its shard's lineage, since another may lag behind the branch. For the
+// other shards any replica may. Only a refusal needs the quorums.
 
 const (
 	maxCachedHistories = 1024
@@ -56,13 +58,20 @@ func (cluster *Cluster) CheckHistory(ctx context.Context, run *pb.Run, lastStep 
 	return &api.Error{Code: api.CodeInvalidState, Message: inconsistency.FormatReason(run)}
 }
 
-// checkReadHistory is CheckHistory, but needs no quorum if the replicas that answer first agree.
-func (cluster *Cluster) checkReadHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error {
-	openings, err := cluster.compareReplicas(ctx, run)
-	if err != nil || openings != nil {
-		return err
+// recordSources has, by shard, the replica that has served records.
+type recordSources map[int]shardReader
+
+var errSourceFailed = errors.New("the replica that served the records has not sent its lineage")
+
+// checkReadHistory is CheckHistory, but needs no quorum if sources and one replica of each other shard agree.
+func (cluster *Cluster) checkReadHistory(
+	ctx context.Context, run *pb.Run, lastStep world.Step, sources recordSources,
+) error {
+	openings, err := cluster.compareReplicas(ctx, run, sources)
+	if err == nil && openings == nil || errors.Is(err, errSourceFailed) {
+		return cluster.CheckHistory(ctx, run, lastStep)
 	}
-	return cluster.CheckHistory(ctx, run, lastStep)
+	return err
 }
 
 // startCachedComparison sends the latest valid result of compareReplicas, or nil after an error. All records that
@@ -75,7 +84,7 @@ func (cluster *Cluster) startCachedComparison(ctx context.Context, run *pb.Run) 
 		return result
 	}
 	go func() {
-		openings, _ := cluster.compareReplicas(ctx, run)
+		openings, _ := cluster.compareReplicas(ctx, run, nil)
 		result <- openings
 	}()
 	return result
@@ -87,14 +96,16 @@ func (cluster *Cluster) getHistoryConditions(run *pb.Run) historyConditions {
 
 // compareReplicas returns the opening of one replica of each shard that still has one. It returns nil if their lineages
 // disagree, which may only mean that a replica lags.
-func (cluster *Cluster) compareReplicas(ctx context.Context, run *pb.Run) (map[int]pb.Opening, error) {
+func (cluster *Cluster) compareReplicas(
+	ctx context.Context, run *pb.Run, sources recordSources,
+) (map[int]pb.Opening, error) {
 	checked := checkedHistory{cluster.getHistoryConditions(run), map[int]pb.Opening{}}
 	shards := map[int]*pb.Progress{}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range cluster.GetShardCount() {
 		group.Go(func() error {
-			progress, err := cluster.readStaleLineage(ctx, shard, run)
+			progress, err := cluster.readStaleLineage(ctx, shard, run, sources[shard])
 			switch code := status.Code(err); {
 			case code == codes.Unavailable && !cluster.hasLeader(shard):
 				return nil
@@ -118,13 +129,25 @@ func (cluster *Cluster) hasLeader(shard int) bool {
 	return cluster.GetRouting().GetShards()[shard].GetLeader() != 0
 }
 
-func (cluster *Cluster) readStaleLineage(ctx context.Context, shard int, run *pb.Run) (*pb.Progress, error) {
+// readStaleLineage asks source, or any replica if that is nil.
+func (cluster *Cluster) readStaleLineage(
+	ctx context.Context, shard int, run *pb.Run, source shardReader,
+) (*pb.Progress, error) {
+	request := &pb.GetProgressRequest{Run: newRecordSource(shard, run), IncludeLineage: true, AllowStale: true}
+	if source != nil {
+		ctx, cancel := context.WithTimeout(ctx, scanReceiveTimeout)
+		defer cancel()
+		progress, err := source.GetProgress(ctx, request)
+		if err != nil {
+			return nil, errSourceFailed
+		}
+		return progress, nil
+	}
 	if !cluster.hasLeader(shard) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, leaderlessTimeout)
 		defer cancel()
 	}
-	request := &pb.GetProgressRequest{Run: newRecordSource(shard, run), IncludeLineage: true, AllowStale: true}
 	return readShard(ctx, cluster, shard, 0, func(ctx context.Context, reader shardReader) (*pb.Progress, error) {
 		return reader.GetProgress(ctx, request)
 	})

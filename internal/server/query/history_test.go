@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/rpc"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 	"outstep/test/fixtures/fakeshards"
@@ -103,4 +105,63 @@ func TestAPointReadComparesOnlyTheOtherShardsWhileOneIsLost(t *testing.T) {
 		_, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: 4, Step: testClock}, 0)
 		require.Equal(t, codes.Unavailable, status.Code(err))
 	})
+}
+
+// The local replica of shard 1 has yet to apply the branch, so it can supply a lineage but no later record.
+func TestALaggingReplicaCannotValidateTheRecordsOfAnother(t *testing.T) {
+	for name, read := range map[string]func(*testing.T, *fixture) error{
+		"point read": func(t *testing.T, f *fixture) error {
+			_, err := f.GetRecord(t.Context(), f.run, world.AgentStep{Agent: 4, Step: testClock}, time.Second)
+			return err
+		},
+		"scan": func(t *testing.T, f *fixture) error {
+			_, err := scanInOrder(t, f.Cluster, f.run, testClock)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, f *fixture) {
+				f.local.State = &fakeshards.State{}
+				f.local.State.SubmitRun(testUID, testAgentCount)
+				f.local.State.SetClocks(testClock)
+				f.readers.Store(uint64(1), laggingNode{&f.local})
+				f.state.Generations[1].Store(9)
+				// Once shard 2 answers, the local replica of shard 1 is again the first to be asked.
+				answerTime := time.Now().Add(fallbackDuration + time.Millisecond)
+				for _, node := range []*fakeshards.Node{&f.local, &f.follower, &f.leader} {
+					node.Intercept = func(_ context.Context, shard int32) error {
+						if shard == 2 {
+							time.Sleep(time.Until(answerTime))
+						}
+						return nil
+					}
+				}
+				require.ErrorContains(t, read(t, f), rewindAdvice)
+			})
+		})
+	}
+}
+
+// laggingNode answers only stale reads of progress for shard 1.
+type laggingNode struct{ *fakeshards.Node }
+
+func (node laggingNode) GetProgress(ctx context.Context, request *pb.GetProgressRequest) (*pb.Progress, error) {
+	if request.Run.Shard == 1 && !request.AllowStale {
+		return nil, errNoQuorum
+	}
+	return node.Node.GetProgress(ctx, request)
+}
+
+func (node laggingNode) GetRecord(ctx context.Context, request *pb.GetRecordRequest) (*pb.RecordBatch, error) {
+	if request.Run.Shard == 1 {
+		return nil, errNoQuorum
+	}
+	return node.Node.GetRecord(ctx, request)
+}
+
+func (node laggingNode) ScanRecords(request *pb.ScanRecordsRequest, stream rpc.ShardService_ScanRecordsServer) error {
+	if request.Run.Shard == 1 {
+		return errNoQuorum
+	}
+	return node.Node.ScanRecords(request, stream)
 }

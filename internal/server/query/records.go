@@ -32,13 +32,18 @@ func (cluster *Cluster) readRecord(
 ) (*world.Record, error) {
 	checkedOpenings := cluster.startCachedComparison(ctx, run)
 	shard := key.Agent.GetShard(cluster.GetShardCount())
-	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (*pb.RecordBatch, error) {
-		return reader.GetRecord(ctx, &pb.GetRecordRequest{
+	type servedBatch struct {
+		*pb.RecordBatch
+		source shardReader
+	}
+	read := func(ctx context.Context, reader shardReader, wait *durationpb.Duration) (servedBatch, error) {
+		batch, err := reader.GetRecord(ctx, &pb.GetRecordRequest{
 			Run: newRecordSource(shard, run), Agent: int32(key.Agent), Step: int32(key.Step), Wait: wait,
 			MaxBytes: maxBytes,
 		})
+		return servedBatch{batch, reader}, err
 	}
-	batch, err := pollShard(ctx, cluster, shard, wait, read, func(_ *pb.RecordBatch, err error) bool {
+	batch, err := pollShard(ctx, cluster, shard, wait, read, func(_ servedBatch, err error) bool {
 		return status.Code(err) == codes.FailedPrecondition
 	})
 	if status.Code(err) == codes.NotFound {
@@ -50,7 +55,7 @@ func (cluster *Cluster) readRecord(
 	opening := pb.Opening{Generation: batch.GetGeneration(), ReopeningNumber: batch.GetReopeningNumber()}
 	checked, isChecked := (<-checkedOpenings)[shard]
 	if !isChecked || checked != opening {
-		if err := cluster.checkReadHistory(ctx, run, key.Step); err != nil {
+		if err := cluster.checkReadHistory(ctx, run, key.Step, recordSources{shard: batch.source}); err != nil {
 			return nil, err
 		}
 	}

@@ -58,10 +58,11 @@ func (cluster *Cluster) scanShards(
 	ctx context.Context, run *pb.Run, request *api.ScanRequest, asStored bool, visit world.RecordVisitor,
 ) error {
 	var cursors []*scanCursor
+	sources := recordSources{}
 	for _, shard := range cluster.listScannedShards(run, request.Shards) {
 		cursors = append(cursors, &scanCursor{
 			cluster: cluster, shard: shard, run: run, selection: request.Selection,
-			asStored: asStored, maxBatchBytes: world.MaxBatchBytes,
+			asStored: asStored, maxBatchBytes: world.MaxBatchBytes, sources: sources,
 		})
 	}
 	next, err := mergeShards(ctx, cursors, world.AgentStep{Agent: request.ResumeAgent, Step: request.ResumeStep}, visit)
@@ -103,7 +104,7 @@ func mergeShards(
 		group.Go(func() error { return cursor.openStream(ctx) })
 		sources = append(sources, func(record *world.Record) ([]byte, error) { return cursor.readRecord(ctx, record) })
 	}
-	if err := cursors[0].checkHistory(ctx, group.Wait()); err != nil {
+	if err := checkOpenedCursors(ctx, group.Wait(), cursors...); err != nil {
 		return next, err
 	}
 	err := world.MergeRecords(sources, func(record *world.Record, encoded []byte) error {
