@@ -49,7 +49,7 @@ type supersession struct {
 	// direct is the cluster that contacted this server when its uptime was contactUptime, or nil.
 	direct        *pb.OlderCluster
 	contactUptime time.Duration
-	// olderNodeIDs has the nodes that the sender of that contact heard.
+	// olderNodeIDs has the sender of that contact and the nodes that it heard.
 	olderNodeIDs []uint64
 	// durationWithoutRun is how long the cluster has been superseded without any known server holding a run.
 	durationWithoutRun time.Duration
@@ -91,7 +91,7 @@ func (c *Core) recordOlderCluster(peerID uint64, report *pb.NodeReport) bool {
 	older := describeOlderCluster(peerID, report, c.config.NodeID, c.reports[c.config.NodeID])
 	if older != nil && (older.HasLeader || !c.supersession.direct.GetHasLeader()) {
 		c.supersession.direct, c.supersession.contactUptime = older, c.uptime
-		c.supersession.olderNodeIDs = report.HeardNodeIds
+		c.supersession.olderNodeIDs = sortUnion(report.HeardNodeIds, []uint64{peerID})
 	}
 	return older != nil
 }

@@ -113,3 +113,18 @@ func TestCore_AServerRejoinsAClusterWithoutALeaderOnlyIfNoPeerIsUnreachable(t *t
 	older.nodes[4].state.Report.HeardNodeIds = []uint64{2, 3} // The peers have rejoined.
 	require.ErrorIs(t, receiveReports(), ErrRejoin)
 }
+
+// The older cluster may need node 1 for a leader. Its peers have rejoined, and no report lists its own sender as heard.
+func TestCore_TheLastServerRejoinsWhileItsFormerPeersContactIt(t *testing.T) {
+	older, newer := startGrownCluster(t, 4), startCluster(t, 3, 1, 0)
+	newer.stopNodes(2, 3)
+	newer.advanceTime(2 * ReportTimeout)
+	for id, heardIDs := range map[uint64][]uint64{2: {3, 4}, 3: {2, 4}, 4: {2, 3}} {
+		report := older.nodes[id].state.Report
+		report.HeardNodeIds, report.Routes = heardIDs, nil
+	}
+	for index := range uint64(2 * rejoinDelay / UpdateInterval) {
+		require.ErrorIs(t, newer.receiveReport(1, older, 2+index%3), ErrOtherCluster)
+	}
+	require.ErrorIs(t, newer.nodes[1].state.Err, ErrRejoin)
+}
