@@ -15,11 +15,11 @@ func (queue *Queue) ReliesOnCache() bool {
 
 // needsTrial reports whether calls spend most of their time in a server whose cache the pairs may understate.
 func (queue *Queue) needsTrial() bool {
-	estimator := &queue.sampler.estimator
+	estimator, latency := &queue.sampler.estimator, queue.movePacer.modelLatency.Value
 	routes := queue.config.Routes
 	mayBatch := routes.HasSaturatedRoute() || routes.List()[0].GetLimits().IsFixed || queue.sampler.omitsCachedTokens
 	return mayBatch && queue.sampler.trial.isDue(queue.config.AgentCount) &&
-		queue.movePacer.modelLatency.Value >= queue.movePacer.otherOverhead.Value &&
+		(latency == 0 || latency >= max(float64(minTrialLatency), queue.movePacer.otherOverhead.Value)) &&
 		!estimator.HasCachedTokens() && depthPerGain*estimator.GetGain() < float64(queue.rules.MaxSkew/2)
 }
 

@@ -2,6 +2,7 @@ package order
 
 import (
 	"math"
+	"time"
 
 	"outstep/internal/schedule/numeric"
 	"outstep/internal/world"
@@ -12,6 +13,8 @@ const (
 	// the number of calls so far, and at most maxTrialInterval calls for each agent.
 	trialIntervalFactor, maxTrialInterval = 16, 512
 	minCallsBeforeTrial                   = 1024
+	// No language model answers within minTrialLatency under load, and a block costs a fast run CPU time.
+	minTrialLatency = 100 * time.Millisecond
 	// For calls whose deviation equals their mean, the gain's standard error is trialError / sqrt(agentCount).
 	trialError = 0.6
 )
