@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,7 +14,7 @@ func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = file.Write(slices.Clone(content)) // A vfs.File may modify what it writes.
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
