@@ -18,7 +18,7 @@ test-python:
 	python3 -m pytest -q
 	OUTSTEP_PIP=1 go test ./test/e2e -run Python -count 1
 
-# -short only lowers the number of simulation seeds. The fault cases run separately built binaries,
+# -short only lowers the number of seeds and cases. The fault cases run separately built binaries,
 # in which the detector would see nothing.
 race:
 	OUTSTEP_LONG_TESTS=1 go test -race -short -skip TestSelectedFaults ./...

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -21,6 +23,17 @@ const testUID world.RunUID = 7
 type testingT interface {
 	require.TestingT
 	Cleanup(func())
+}
+
+// sampleCases keeps every tenth case with -short, which the race detector's run sets.
+func sampleCases[T any](cases []T) (sampled []T) {
+	if !testing.Short() {
+		return cases
+	}
+	for chunk := range slices.Chunk(cases, 10) {
+		sampled = append(sampled, chunk[0])
+	}
+	return sampled
 }
 
 // makeConfig uses small memtables, so that small tests reach the files.

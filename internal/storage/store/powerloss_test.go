@@ -28,7 +28,7 @@ func recordPowerLosses(disk *vfs.MemFS, use func(vfs.FS)) (clones []vfs.FS) {
 		}
 		return nil
 	})))
-	return clones
+	return sampleCases(clones)
 }
 
 func TestRepair_SurvivesPowerLossAtEveryWrite(t *testing.T) {

@@ -192,7 +192,11 @@ func hasLostKey(t *testing.T, intact *Store, stores []*Store) bool {
 
 // Three replicas are at different indexes, and all are damaged. Two have also lost the copies of their record tables.
 func TestRepair_RestoresEveryReplicaAfterBitFlips(t *testing.T) {
-	for seed := range *repairSeedCount {
+	seedCount := *repairSeedCount
+	if testing.Short() {
+		seedCount = 3
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -491,10 +495,13 @@ func TestRepair_FollowsAFlipInAnyPartOfADataFile(t *testing.T) {
 	original, peer := openReplicas(t)
 	for _, path := range slices.Concat(listFiles(t, original, tableSuffix), listFiles(t, original, blobSuffix)) {
 		size := getSize(original, path)
+		var offsets []int64
 		for offset := range size {
-			if offset%(size/23) != 0 && offset < size-footerBytes {
-				continue
+			if offset%(size/23) == 0 || offset >= size-footerBytes {
+				offsets = append(offsets, offset)
 			}
+		}
+		for _, offset := range sampleCases(offsets) {
 			t.Run(fmt.Sprint(path, "@", offset), func(t *testing.T) {
 				t.Parallel()
 				config := makeStrictConfig(t)
