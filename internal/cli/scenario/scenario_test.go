@@ -107,6 +107,7 @@ func TestLoadReadsOptionalKeys(t *testing.T) {
   version: 1.10
   max_calls_per_second: 0.5
   max_concurrent_calls: 7
+  calls_per_endpoint: 3
   dispatch_order: lowest_step
   budget: {calls: 1_000, prompt_tokens: 2.5, images: 3}
   hedging: {budget: 0.1}
@@ -122,7 +123,8 @@ max_neighbors: 8
 		Model: &pb.Model{
 			Kind: pb.ModelKind_MODEL_KIND_OPENAI, Urls: []string{"http://127.0.0.1:9000/step"}, Version: "1.10",
 			Timeout: durationpb.New(1500 * time.Millisecond), RetryTimeout: durationpb.New(0),
-			MaxCallsPerSecond: 0.5, MaxConcurrentCalls: 7, HedgeBudget: 0.1, PredictionBudget: 0.2,
+			MaxCallsPerSecond: 0.5, MaxConcurrentCalls: 7,
+			CallsPerEndpoint: 3, HedgeBudget: 0.1, PredictionBudget: 0.2,
 			DispatchOrder: pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP,
 			Budget:        map[string]float64{"calls": 1000, "prompt_tokens": 2.5, "tokens": 9},
 			Openai: &pb.OpenAI{

@@ -61,8 +61,8 @@ type throttle struct {
 	failureDelay time.Duration
 
 	detector overloadDetector
-	// failedConcurrency calls ran beside the first failure of the present excess.
-	failedConcurrency float64
+	// failedConcurrency calls ran beside the first failure of the present excess, and cutConcurrency at the last cut.
+	failedConcurrency, cutConcurrency float64
 }
 
 func (throttle *throttle) isOn() bool { return throttle.factor > 0 }
@@ -73,6 +73,11 @@ func (throttle *throttle) isPacing() bool {
 
 func (throttle *throttle) getInterval() time.Duration {
 	return numeric.ConvertSeconds(1 / (throttle.rate * throttle.factor))
+}
+
+// hasCollapsed reports whether most of the calls that ran at the cut have failed since, as at the start of an outage.
+func (throttle *throttle) hasCollapsed() bool {
+	return 4*throttle.concurrency < throttle.cutConcurrency
 }
 
 // restrictLimits applies a throttle that is on to the limits of the window.
@@ -86,6 +91,9 @@ func (throttle *throttle) restrictLimits(limits *Limits) {
 	// No bucket returns unused concurrency, so the depth does not apply.
 	count := math.Round(throttle.concurrency * min(1, throttle.factor+throttle.depth))
 	count = max(1, count, math.Floor(throttle.concurrency*throttle.factor))
+	if throttle.hasCollapsed() {
+		count++ // The calls that remain may all be held.
+	}
 	limits.MaxRunningCount = min(limits.MaxRunningCount, count)
 }
 
@@ -100,13 +108,17 @@ func (throttle *throttle) observeStart(now time.Duration, latency float64) {
 	if throttle.pollCount > 0 && acceptedCount == 1 {
 		throttle.pauseUntil(now + 2*throttle.failureDelay)
 	}
+	cycleSize := throttle.cycleSize
+	if throttle.hasCollapsed() && !throttle.isPacing() && latency > 0 {
+		cycleSize = priorCallCount
+	}
 	if !throttle.isPacing() { // Otherwise each start would admit more at once.
 		acceptedCount = min(acceptedCount, throttle.successCount+throttle.concurrency)
 	}
 	// Each rejection delays a step by its Retry-After, so a long one makes cycles longer.
 	seconds := max(throttle.minCycleSeconds, cycleLatencyCount*latency+throttle.retryAfterSeconds/cycleLatencyCount)
 	progress := throttle.initialProgress +
-		min(acceptedCount/throttle.cycleSize, (now-throttle.cutTime+1).Seconds()/seconds)
+		min(acceptedCount/cycleSize, (now-throttle.cutTime+1).Seconds()/seconds)
 	throttle.factor, throttle.isBelowLimit = 1+throttle.depth*(7*math.Pow(progress, 6)-1), progress < 0.5
 	if throttle.isBelowLimit {
 		// If load causes the failures that are tolerated, this cut is deep enough to end them.
@@ -164,6 +176,13 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 	index, otherCount := end.Snapshot.index, float64(end.RunningCount-1)
 	throttle.refundCall(index)
 	isOutage := throttle.isOn() && throttle.countAcceptedCalls(index) == 0
+	if isOutage && end.Outcome == pb.Outcome_OUTCOME_FAILED && (otherCount == 0 || index > throttle.cutIndex) {
+		// Polls would delay the pause that repeated errors must cause. Their steps and paths back off instead.
+		if otherCount == 0 {
+			throttle.factor, throttle.isBelowLimit = 0, false
+		}
+		return
+	}
 	// Other steps wait for a Retry-After only if the endpoint accepts no call.
 	if latency == 0 && otherCount == 0 || isOutage && throttle.pollCount >= 4 {
 		throttle.pauseUntil(now + end.RetryAfter)
@@ -188,8 +207,6 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 		throttle.failedConcurrency = min(otherCount, float64(end.Snapshot.concurrency))
 	}
 	switch {
-	case isOutage && end.Outcome == pb.Outcome_OUTCOME_FAILED:
-		return // Polls would delay the pause that repeated errors must cause. Their steps and paths back off.
 	case isOutage && (isOverload || throttle.pollCount > 1):
 		seconds := math.Exp2(float64(throttle.pollCount)) / max(throttle.rate, 1/(latency+negligibleSeconds))
 		throttle.pauseUntil(now + numeric.ConvertSeconds(min(seconds, max(1, 2*latency))))
@@ -225,6 +242,7 @@ func (throttle *throttle) chooseCycleSize(acceptedCount float64) {
 // measureLimit ends a cycle at the call that has shown overload.
 func (throttle *throttle) measureLimit(end *End, latency float64) {
 	concurrency := throttle.failedConcurrency
+	throttle.cutConcurrency = concurrency
 	previous, acceptedCount := *throttle, throttle.countAcceptedCalls(end.Snapshot.index)
 	throttle.concurrency, throttle.initialProgress = max(1, concurrency), earlyProbeProgress
 	if !throttle.isOn() {

@@ -95,7 +95,7 @@ func (search *search) continueTrial(now time.Duration, length float64, isComplet
 		search.acceptedWindow = min(search.acceptedWindow, max(2, math.Round(search.window*math.Sqrt(minStep))))
 		search.reference, search.nextIncreaseTime = *current, 0
 		search.startDecrease(now, min(coarseStep, math.Pow(step, -1.5)))
-	case step > 1 && score > 0.75 && reference.wasFull():
+	case step > 1 && score > 1 && reference.wasFull():
 		search.acceptedWindow, search.reference = search.window, *current
 		if search.hasCache { // A change of the hit rate may have caused the gain.
 			search.nextDecreaseTime = 0

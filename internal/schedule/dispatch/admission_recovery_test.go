@@ -163,3 +163,19 @@ func TestAConnectedTownRecoversWithinTenLatenciesOfAnEarlyOutage(t *testing.T) {
 		assert.GreaterOrEqual(t, service.serveCalls(10*latency), 9*32, "an outage from %v", startTime)
 	}
 }
+
+func TestOneHeldCallDoesNotFillTheLimitAfterAnOutage(t *testing.T) {
+	service, _ := newHeavyTailService(t, 1)
+	respond := service.respond
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		service.respond = respond
+		return timeOutCall(start)
+	}
+	service.serveCalls(time.Second)
+	// Only the held call remains, and then a whole window is rejected at once.
+	service.runs[0].Pause()
+	service.serveCalls(9 * time.Second)
+	service.runs[0].Resume()
+	service.rejectDuring(3*time.Second, 0, func() bool { return true })
+	service.assertRecovery(0)
+}

@@ -9,22 +9,23 @@ import (
 	"outstep/internal/world"
 )
 
-// Calls that a service holds, or that hang, can fill every window until they time out. They may even wait for a
-// lower step, which then has no call. So once a run has started no call for four latencies, its lowest steps start
-// beyond the windows: one at first, and more as those succeed. A server that is only slow gets few more calls.
+// Calls that a service holds, or that hang, can fill every window until they time out. They may even wait for
+// another step, which then has no call. So once a run has started no call for four latencies, its lowest queued steps
+// start beyond the windows: one at first, and more as those succeed. A server that is only slow gets few more calls.
 
 // windowBypass is the state of that rule for one run.
 type windowBypass struct {
 	// admittedTime is that of the latest start within a window.
 	admittedTime time.Duration
-	// isActive is set from the health check that finds the run blocked until that start.
-	// startCount calls have bypassed the windows since then.
+	// isActive is set from the health check that finds the run blocked until
+	// such a start or a failure. startCount calls have bypassed the windows since.
 	isActive   bool
 	startCount int
-	// nextScanTime limits the scans of all agents. nextAgent is where the next one begins.
-	nextScanTime time.Duration
+	// step was the lowest queued one at that check. nextAgent is where the search for it continues.
+	step         world.Step
 	nextAgent    world.AgentIndex
-	// calls has the ids of those calls and of the other running ones of the lowest step. Some may have ended.
+	nextScanTime time.Duration
+	// calls has those that have bypassed the windows. Some may have ended.
 	calls []Assignment
 }
 
@@ -35,14 +36,17 @@ func (run *Run) checkWindows(now, typicalLatency time.Duration) {
 	if now < max(bypass.admittedTime+delay, bypass.nextScanTime) || !run.canBypassWindows(now) {
 		return
 	}
-	bypass.isActive, bypass.nextScanTime, bypass.calls = true, now+delay, bypass.calls[:0]
-	for _, worker := range run.dispatcher.workers {
-		for _, call := range worker.calls {
-			if call.run == run && call.state == callRunning && call.Step == run.board.GetLowestClock()+1 {
-				bypass.calls = append(bypass.calls, call.getAssignment())
-			}
+	lowestRunningStep := run.lastStep + 1
+	bypass.nextScanTime, bypass.step = now+delay, run.lastStep
+	for agent := range world.AgentIndex(len(run.agents)) {
+		if state := &run.agents[agent]; state.IsQueued() {
+			bypass.step = min(bypass.step, run.getNextStep(agent))
+		} else if state.calls != nil {
+			lowestRunningStep = min(lowestRunningStep, state.calls.Step)
 		}
 	}
+	// Before the latency is known, the running calls are probably just slow.
+	bypass.isActive = typicalLatency > 0 || bypass.step < lowestRunningStep
 }
 
 func (run *Run) canBypassWindows(now time.Duration) bool {
@@ -52,15 +56,20 @@ func (run *Run) canBypassWindows(now time.Duration) bool {
 
 // startLowestSteps follows the start of every call that the windows admit.
 func (run *Run) startLowestSteps(now time.Duration) {
-	bypass := &run.bypass
+	// A held call of a higher step must not keep a lower one from starting.
+	bypass, runningCount := &run.bypass, 0
 	bypass.calls = slices.DeleteFunc(bypass.calls, func(assignment Assignment) bool {
 		call := run.dispatcher.findCall(assignment.Worker, assignment.Call)
-		return call == nil || call.state != callRunning
+		isRunning := call != nil && call.state == callRunning
+		if isRunning && call.Step <= bypass.step {
+			runningCount++
+		}
+		return !isRunning
 	})
-	for len(bypass.calls) <= min(bypass.startCount/2, admission.InitialWindow) && run.canBypassWindows(now) {
-		step, ok := run.findLowestStep()
+	for runningCount <= min(bypass.startCount/2, admission.InitialWindow) && run.canBypassWindows(now) {
+		step, ok := run.findQueuedStep(bypass.step)
 		if !ok {
-			bypass.isActive = false
+			bypass.isActive, bypass.nextScanTime = false, now
 			return
 		}
 		route, _ := run.routes.FindFullRoute(now)
@@ -68,18 +77,16 @@ func (run *Run) startLowestSteps(now time.Duration) {
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		bypass.calls = append(bypass.calls, started.getAssignment())
 		bypass.startCount++
+		runningCount++
 	}
-	bypass.isActive = len(bypass.calls) <= admission.InitialWindow+1
 }
 
-// findLowestStep returns a queued step that follows the run's lowest clock.
-func (run *Run) findLowestStep() (world.AgentStep, bool) {
-	lowestStep := run.board.GetLowestClock() + 1
+func (run *Run) findQueuedStep(step world.Step) (world.AgentStep, bool) {
 	for range run.agents {
 		agent := run.bypass.nextAgent
 		run.bypass.nextAgent = (agent + 1) % world.AgentIndex(len(run.agents))
-		if run.agents[agent].IsQueued() && run.getNextStep(agent) == lowestStep {
-			return world.AgentStep{Agent: agent, Step: lowestStep}, true
+		if run.agents[agent].IsQueued() && run.getNextStep(agent) == step {
+			return world.AgentStep{Agent: agent, Step: step}, true
 		}
 	}
 	return world.AgentStep{}, false

@@ -18,7 +18,8 @@ func (queue *Queue) needsTrial() bool {
 	estimator, latency := &queue.sampler.estimator, queue.movePacer.modelLatency.Value
 	routes := queue.config.Routes
 	mayBatch := routes.HasSaturatedRoute() || routes.List()[0].GetLimits().IsFixed || queue.sampler.omitsCachedTokens
-	return mayBatch && queue.sampler.trial.isDue(queue.config.AgentCount) &&
+	return mayBatch && !queue.sampler.reportsCachedTokens &&
+		queue.sampler.trial.isDue(queue.config.AgentCount) &&
 		(latency == 0 || latency >= max(float64(minTrialLatency), queue.movePacer.otherOverhead.Value)) &&
 		!estimator.HasCachedTokens() && depthPerGain*estimator.GetGain() < float64(queue.rules.MaxSkew/2)
 }

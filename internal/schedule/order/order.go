@@ -206,6 +206,7 @@ func (queue *Queue) ObserveReport(
 		queue.sampler.trial.addCallTime(step.Step, callTime, queue.config.AgentCount)
 		if measurement.pair != nil {
 			_, hasCachedCount := report.GetUsage()["cached_tokens"]
+			queue.sampler.reportsCachedTokens = hasCachedCount
 			queue.sampler.omitsCachedTokens = !hasCachedCount && report.GetUsage()["prompt_tokens"] > 0
 			queue.sampler.addPairedResult(step, measurement.pair, newCallResult(report, slotTime))
 		}

@@ -43,6 +43,8 @@ type gainSampler struct {
 	hasFoundCache bool
 	// omitsCachedTokens is set if the latest paired call reported its prompt tokens, but not how many were cached.
 	omitsCachedTokens bool
+	// reportsCachedTokens is set if it did report that, even as 0. A trial would then only measure noise.
+	reportsCachedTokens bool
 }
 
 func (sampler *gainSampler) getGain() float64 {
