@@ -47,7 +47,9 @@ The bound assumes full batches, and that only an agent's first call misses. The 
 still misses once on each endpoint that it visits. There **this dispatcher loses to lockstep**, as its 256 slots do on 32 GPUs.
 
 One run of real processes (20 steps, 12 endpoints, 4,000 slots, time scale 0.1, a loaded machine, outputs up to 4,096) took 90.8 s, against
-101.0 s in virtual time. We did not find out why it was faster.
+101.0 s in virtual time. The probable cause is the admission controller of that time, which was chaotic in short runs:
+a call overhead of 9,999 instead of 10,000 µs changed a similar plan by 12%. With `calls_per_endpoint: 64`, a real run of 3,000 agents on 3 GPUs
+for 32 steps took 493 s after dividing by its time scale of 0.2, and its plan 498 s.
 
 ## The best lockstep on GPUs
 
@@ -67,7 +69,9 @@ showed that the other order had a defect. These are the first 60 steps on 32 GPU
 
 - We had guessed that in LRU order no call evicts a prefix that is still needed. But the oldest prefix is partly evicted. Completing it evicts as
   much of the next, and so on through the queue. Deferring the oldest 1, 2, 4, 6 or 12 agents gives 23.9, 23.8, 24.0, 24.1 or 24.4 s. We defer 2.
-- The longest of 20,000 outputs delays each barrier. A limit of 512 helps lockstep by 4 s and outstep by at most 1 s, so it is the cautious choice.
+- The longest of 20,000 outputs delays each barrier. The limit of 512 departs from a pure lognormal, and **helps both sides**. Without
+  it and with a timeout of 10 minutes, [today's defaults](gpu-order.md) take 45.6 s instead of 42.5 on 8 GPUs, and 10.4 instead of 9.5 on 32. Their
+  speedups are then 3.32x instead of 3.49x, and 2.79x instead of 2.53x. We keep it because real calls have a `max_tokens`.
   With 4,096, an unlimited pool and 20,000 slots, one simulated run also paused after 11 attempts, the last of which timed out.
 
 ## The best lockstep on other backends

@@ -1,5 +1,7 @@
 # Temporal blocking
 
+[gpu-order](gpu-order.md) later doubled the depth, and changed the sampler and the affinity of cold steps.
+
 ## Problem
 
 With an LRU prefix cache of a quarter of the town, lowest step first has no hits: 20,000 other calls separate two calls
