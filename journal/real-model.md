@@ -50,7 +50,7 @@ number of open calls only after much of this short run has passed. At a hit rati
 ## On an idle machine
 
 The planner predicted 1.26x for those 8 steps. The difference was the order in which the first calls arrive; see
-[admission-control.md](admission-control.md#bursts-arrive-out-of-order) and [temporal-blocking.md](temporal-blocking.md#small-towns).
+[first-admission-controller.md](first-admission-controller.md#bursts-arrive-out-of-order) and [temporal-blocking.md](temporal-blocking.md#small-towns).
 The town and the server are unchanged, but the run now has 16 steps, because every order misses throughout the first two. Commit b6008e0:
 
 | Order | Wall time, s | Hits |

@@ -13,7 +13,7 @@ import (
 // each has a limit of its own:
 //
 //	calls time out                         ceiling
-//	calls only wait, or evict a cache      search
+//	calls only wait, or evict a cache      search, or batching on a GPU
 //	calls are rejected, or fail at once    throttle
 //
 // All three measure intervals in calls and latencies, so the speed of the model changes nothing.

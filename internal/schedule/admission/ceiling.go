@@ -16,8 +16,8 @@ const (
 // ceiling bounds the concurrent calls of one endpoint by those that it has shown it can answer within the timeout.
 //
 // At worst an endpoint is saturated, and latency grows in proportion to the calls. So goodput times a share
-// of the timeout is safe, and so is any growth by which the longest call would still take half of the timeout.
-// The first rule fills 20,000 slots in about two latencies. The second serves calls that are very fast or very slow.
+// of the timeout is safe, which fills 20,000 slots in about two latencies. That rule gives nothing for calls
+// that are very fast or near the timeout. Their ceiling at most doubles in each latency, like a slow start.
 type ceiling struct {
 	// overloadLimit is the concurrency at which the mean latency would equal the timeout, or 0 if that is unknown.
 	limit, overloadLimit float64

@@ -35,8 +35,8 @@ const (
 //	factor = 1 + depth * (7 * progress^6 - 1),
 //
 // where progress is 1 after the cycle's nominal length. The mean factor up to then is 1, so a token bucket returns
-// what the cut has left in it, and a constant limit costs one rejection a cycle. The depth leaves about
-// one call, which fits in any bucket. If the limit has gone, the factor is 25 before a progress of 2.7.
+// what the cut has left in it, and a constant limit costs one rejection a cycle. The depth leaves a
+// few calls, which fit in most buckets. If the limit has gone, the factor is 25 before a progress of 2.7.
 //
 // A cycle without an accepted call measures nothing. It is an outage, which is polled and leaves the limit as it was.
 type throttle struct {
