@@ -96,7 +96,7 @@ Seconds in the planner, with the slots that each file names. The first row is fr
 | Slots, time scale | 4,000, 1 | 20,000, 1 | 4,000, 5 | 4,000, 0.1 | 4,000, 0.01 | 20,000, 0 |
 | --- | --- | --- | --- | --- | --- | --- |
 | First | 75.29 | 70.47 | 377.0 | 7.68 | 0.93 | 0.18 |
-| Kept | 75.24 | 70.49 | 377.2 | 8.06 | 1.14 | 0.27 |
+| Kept | 75.24 | 70.49 | 377.2 | 7.73 | 1.14 | 0.27 |
 
 Very fast responses open the window more slowly than before, so that a few instant steps cannot flood a small server.
 

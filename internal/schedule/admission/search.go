@@ -146,7 +146,7 @@ func (search *search) considerTrial(now time.Duration, length float64, isComplet
 	// The last calls of a burst are slow too, but no others replace them.
 	minRatio := 2 + 2*minRoundSize/current.callCount
 	search.hasQueue = current.minSeconds > minRatio*search.baseSeconds && current.hasTypicalMinimum() &&
-		2*current.startCount > current.callCount
+		2*current.startCount > current.callCount && 2*current.totalConcurrency > current.totalStartConcurrency
 	if search.hasQueue && current.minSeconds > 2*minRatio*search.baseSeconds {
 		search.nextDecreaseTime = 0 // Each failed decrease doubles the base, so this repeats only a few times.
 	}
