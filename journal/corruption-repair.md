@@ -99,7 +99,9 @@ A write of the log has one `fdatasync` as before, and two calls of `pwrite` inst
 
 Pebble excludes the inputs of a failed compaction for a while, but not in level 0. There its retries used 80% of a core, and each retry
 took in the newer tables, until 100 overlapping ones stopped all writes, including the deletion of the run. The failed read now waits up to 5 s,
-which left 3% to 5% of a core after half a minute, and level 0 has no limit. Each futile repair also flushed the store and copied the table's readable
+which left 3% to 5% of a core after half a minute, and Pebble's limit on level 0 is off. That first left a healthy store without
+backpressure, so `Apply` now enforces the same limit of 100 sublevels itself, except while damage can block compactions.
+Each futile repair also flushed the store and copied the table's readable
 keys while nothing was applied. It now asks for the lost key first.
 
 ## Limits

@@ -16,6 +16,7 @@ import (
 // Apply applies consecutive entries without syncing. Commands must have passed ValidateCommand.
 func (store *Store) Apply(entries []statemachine.Entry) error {
 	defer prometheus.NewTimer(applySeconds).ObserveDuration()
+	store.waitForCompactions()
 	store.applyMutex.Lock()
 	defer store.applyMutex.Unlock()
 	return store.useDatabase(func(*pebble.DB) (err error) {

@@ -48,6 +48,14 @@ func (set *damageSet) countFailedCompaction() {
 	set.pendingDelay = set.compactionDelay
 }
 
+// mayBlockCompactions ignores a damaged blob file until a compaction fails, since most copy only references to it.
+func (set *damageSet) mayBlockCompactions() bool {
+	hasDamagedTable := set.getCause(tableSuffix) != nil
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return hasDamagedTable || len(set.causes) > 0 && set.compactionDelay > 0
+}
+
 func (set *damageSet) takeReadDelay() time.Duration {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()

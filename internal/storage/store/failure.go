@@ -54,6 +54,7 @@ func (store *Store) installFailureHandlers(options *pebble.Options) *pebble.Opti
 	options.DisableConsistencyCheck = true // A missing or truncated table is repaired like any damaged one.
 	options.EventListener = &pebble.EventListener{
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { writeStalls.Inc() },
+		FlushEnd:        func(pebble.FlushInfo) { store.sublevelEstimate.Add(1) },
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if info.Err == nil {
 				store.hasCompacted.Notify()

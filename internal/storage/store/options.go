@@ -64,9 +64,7 @@ func (store *Store) makeOptions() *pebble.Options {
 		LBaseMaxBytes:               1 << 30,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
-	// A table that no replica can read is never compacted. A limit on the tables above it would stop all writes, even
-	// the deletion of its run.
-	options.L0StopWritesThreshold = math.MaxInt32
+	options.L0StopWritesThreshold = math.MaxInt32 // See waitForCompactions.
 	options.TargetFileSizes[0] = 64 << 20
 	// Each flush of a growing run overlaps its last file in the next level, which a compaction then rewrites whole.
 	// At this size that file holds few flushes, and there are at most about as many such files as blob files.

@@ -79,6 +79,9 @@ type Store struct {
 	isOpen   atomic.Bool
 	// ingestSequence is odd while a repair replaces tables.
 	ingestSequence atomic.Uint64
+	// sublevelEstimate is the last measured number of sublevels in level 0, plus one for each flush since.
+	// It keeps measurements rare, because they wait for any write of the manifest.
+	sublevelEstimate atomic.Int32
 
 	// These are held while a file and its second copy are compared or updated.
 	manifestCopyMutex, tableCopyMutex sync.Mutex
@@ -123,6 +126,7 @@ func Open(config Config) (*Store, error) {
 	}
 	store.storageLifetime, store.stop = context.WithCancelCause(context.Background())
 	store.lifetime, store.halt = context.WithCancelCause(store.storageLifetime)
+	store.sublevelEstimate.Store(maxSublevelCount) // The first Apply measures it.
 	opened := make(chan error, 1)
 	go func() { opened <- store.openDatabase() }()
 	select {
