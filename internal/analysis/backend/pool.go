@@ -32,8 +32,10 @@ type release struct {
 	version         int
 }
 
+func countPoolBlocks(tokenCount int) int { return (tokenCount - sharedTokenCount) / blockTokenCount }
+
 func newBlockPool(tokenCount int) blockPool {
-	blockCount := (tokenCount - sharedTokenCount) / blockTokenCount
+	blockCount := countPoolBlocks(tokenCount)
 	return blockPool{
 		prefixes: map[uint64]*cachedPrefix{}, releases: []release{{staleBlockCount: blockCount}},
 		freeBlockCount: blockCount,

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 )
@@ -47,4 +48,14 @@ func (call *Call) countPromptTokens() int {
 
 func (call *Call) countOutputTokens() int {
 	return max(1, call.OutputTokenCount)
+}
+
+// CheckCallSize fails if the call does not fit in an empty pool.
+func (settings GPU) CheckCallSize(call Call) error {
+	tokenCount := call.countPromptTokens() + call.countOutputTokens()
+	if tokenCount > sharedTokenCount+countPoolBlocks(settings.PoolTokenCount)*blockTokenCount {
+		return fmt.Errorf("a call has %d tokens, but model.stub.backend.gpu.pool_tokens is %d",
+			tokenCount, settings.PoolTokenCount)
+	}
+	return nil
 }

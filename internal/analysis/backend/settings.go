@@ -24,7 +24,7 @@ const (
 	maxCallCount   = 1e9
 	maxFactor      = 1000
 	maxSeconds     = 1e7
-	// minPoolTokenCount holds the longest prompt and output.
+	// minPoolTokenCount holds the stub's longest prompt and output.
 	minPoolTokenCount = 8192
 )
 

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/analysis/workload"
+	"outstep/internal/pb"
+	"outstep/internal/world"
 	"outstep/test/fixtures/longtest"
 )
 
@@ -44,4 +46,25 @@ func TestGPUs_AgentsKeepTheirEndpointsIfThePoolsHoldTheTown(t *testing.T) {
 	t.Parallel()
 	trace, config := loadGPUTown(t, 1e9, "model.stub.backend.endpoints=4")
 	require.Less(t, simulateTrace(t, trace, config).MissCount, int64(2*trace.AgentCount))
+}
+
+func TestGPUs_PlansRefuseAPilotWhoseCallsExceedThePool(t *testing.T) {
+	_, config := loadGPUTown(t, 8192, "agents.generate.count=1", "steps=1")
+	options := Options{Config: config, SlotCounts: []int{1}, IsRecorded: true}
+	for outputTokenCount, fits := range map[float64]bool{192: true, 193: false} {
+		recorder := workload.NewRecorder(world.Rules{Width: 10, Height: 10, MaxSkew: 8}, 0, 1)
+		require.NoError(t, recorder.AddRecord(&world.Record{}))
+		require.NoError(t, recorder.AddRecord(&world.Record{AgentStep: world.AgentStep{Step: 1}, Usage: []world.Usage{
+			{Name: pb.CompletionTokensUsage, Amount: outputTokenCount}, {Name: pb.PromptTokensUsage, Amount: 8000},
+		}}))
+		_, gpuErr := BuildGPUPlan(t.Context(), recorder.GetTrace(), options, []int{1})
+		_, planErr := BuildPlan(t.Context(), recorder.GetTrace(), options)
+		for _, err := range []error{gpuErr, planErr} {
+			if fits {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "has 8193 tokens, but model.stub.backend.gpu.pool_tokens is 8192")
+			}
+		}
+	}
 }

@@ -44,6 +44,9 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 	if simulatedStepCount <= 0 {
 		return nil, errNoCompleteStep
 	}
+	if err := trace.CheckPoolSize(options.Backend); err != nil {
+		return nil, err
+	}
 	plan := &GPUPlan{
 		Notice: backend.GPUNotice, TokenSizes: trace.DescribeTokens(), AgentCount: trace.AgentCount,
 		StepCount: max(options.StepCount, simulatedStepCount), SimulatedStepCount: simulatedStepCount,

@@ -106,6 +106,9 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	if trace.LastStep <= trace.FirstStep {
 		return nil, errNoCompleteStep
 	}
+	if err := trace.CheckPoolSize(options.Backend); err != nil {
+		return nil, err
+	}
 	options.GetLatency = trace.GetLatency
 	if options.IsRecorded {
 		options.GetLatency = newRecordedLatency(trace)

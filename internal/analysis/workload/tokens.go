@@ -49,7 +49,7 @@ func (tokens *recordedTokens) addRecord(record *world.Record, stepIndex, agentCo
 			promptCount = min(usage.Amount, math.MaxInt32)
 		case pb.CompletionTokensUsage:
 			outputCount = min(usage.Amount, math.MaxUint16)
-		case "cached_tokens":
+		case pb.CachedTokensUsage:
 			cachedCount = usage.Amount
 		}
 	}
@@ -87,6 +87,21 @@ func (tokens *recordedTokens) buildCall(stepIndex int, agent world.AgentIndex) b
 		PrefixKey: uint64(agent), OutputTokenCount: outputCount,
 		Prompt: backend.PromptSize{TokenCount: int(promptCount), StableTokenCount: int(stableCount)},
 	}
+}
+
+// CheckPoolSize fails if a recorded call does not fit in the pool of a GPU, where it would wait forever.
+func (trace *Trace) CheckPoolSize(settings backend.Settings) error {
+	if !settings.HasGPU() || !trace.tokens.hasCounts() {
+		return nil
+	}
+	for stepIndex := 1; stepIndex <= int(trace.LastStep-trace.FirstStep); stepIndex++ {
+		for agent := range world.AgentIndex(trace.AgentCount) {
+			if err := settings.GPU.CheckCallSize(trace.tokens.buildCall(stepIndex, agent)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // DescribeTokens says which sizes BuildGPUCall returns, and where they come from.
