@@ -28,7 +28,7 @@ func (queue *Queue) needsTrial() bool {
 func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
 	gain := queue.sampler.getGain()
 	if gain == 0 && queue.needsTrial() {
-		gain = 1.0 / depthPerGain
+		gain = 1.0 / depthPerGain // the lowest gain for which chooseDepth returns 2
 	}
 	if gain == 0 || !queue.allowsBlocks || queue.sampler.trial.lastStep > 0 {
 		return 1

@@ -58,7 +58,8 @@ type Queue struct {
 
 	// repeats have had a call that failed or was lost, so they are already late.
 	repeats []world.AgentStep
-	// waiting has warm steps. Those of waitingCold yield to the warm steps in blocks.
+	// These steps wait for a busy endpoint or worker. Those of waiting are warm. Those of waitingCold have lower
+	// priority than the recent steps in blocks.
 	waiting, waitingCold waitList
 	// samples start out of turn for the gainSampler.
 	samples []world.AgentStep
@@ -205,9 +206,9 @@ func (queue *Queue) ObserveReport(
 		callTime := float64(slotTime) / float64(queue.runningCount+1)
 		queue.sampler.trial.addCallTime(step.Step, callTime, queue.config.AgentCount)
 		if measurement.pair != nil {
-			_, hasCachedCount := report.GetUsage()["cached_tokens"]
+			_, hasCachedCount := report.GetUsage()[pb.CachedTokensUsage]
 			queue.sampler.reportsCachedTokens = hasCachedCount
-			queue.sampler.omitsCachedTokens = !hasCachedCount && report.GetUsage()["prompt_tokens"] > 0
+			queue.sampler.omitsCachedTokens = !hasCachedCount && report.GetUsage()[pb.PromptTokensUsage] > 0
 			queue.sampler.addPairedResult(step, measurement.pair, newCallResult(report, slotTime))
 		}
 		if measurement.expectsHit {
@@ -220,7 +221,7 @@ func (queue *Queue) ObserveReport(
 // WasEvicted reports whether a call that a block should have kept warm found less than half of the usual
 // share of its prompt cached. It is false for a server that does not report cached tokens.
 func (queue *Queue) WasEvicted(measurement Measurement, report *pb.CallReport) bool {
-	return measurement.expectsHit && report.GetUsage()["prompt_tokens"] > 0 &&
+	return measurement.expectsHit && report.GetUsage()[pb.PromptTokensUsage] > 0 &&
 		newCallResult(report, 0).getCachedShare() < queue.sampler.activeShare.Value/2
 }
 

@@ -70,7 +70,8 @@ func newCallResult(report *pb.CallReport, slotTime time.Duration) callResult {
 	// The time in the slot includes fetches, so a worker's cache of private values would pass for one of the model.
 	usage, latency := report.GetUsage(), cmp.Or(report.GetModelLatency(), slotTime)
 	return callResult{
-		latency, max(latency, slotTime), usage["prompt_tokens"], usage["cached_tokens"], usage["completion_tokens"],
+		latency: latency, slotTime: max(latency, slotTime), promptTokenCount: usage[pb.PromptTokensUsage],
+		cachedTokenCount: usage[pb.CachedTokensUsage], outputTokenCount: usage[pb.CompletionTokensUsage],
 	}
 }
 
