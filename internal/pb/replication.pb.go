@@ -621,7 +621,9 @@ type ReplicaStatus struct {
 	// The sender has stopped Raft until its disk responds again.
 	IsSuspended bool `protobuf:"varint,31,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// The sender has corrupt data that is not repaired yet.
-	IsDamaged     bool `protobuf:"varint,40,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	IsDamaged bool `protobuf:"varint,40,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// The replica count is being reduced, and the sender has since verified all of its files.
+	IsVerified    bool `protobuf:"varint,41,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +850,13 @@ func (x *ReplicaStatus) GetIsSuspended() bool {
 func (x *ReplicaStatus) GetIsDamaged() bool {
 	if x != nil {
 		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsVerified() bool {
+	if x != nil {
+		return x.IsVerified
 	}
 	return false
 }
@@ -1512,7 +1521,7 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"ShardEpoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf0\a\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x91\b\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x12\n" +
@@ -1548,7 +1557,9 @@ const file_outstep_v1_replication_proto_rawDesc = "" +
 	"isDiskHung\x12!\n" +
 	"\fis_suspended\x18\x1f \x01(\bR\visSuspended\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18( \x01(\bR\tisDamaged\"\xc7\x03\n" +
+	"is_damaged\x18( \x01(\bR\tisDamaged\x12\x1f\n" +
+	"\vis_verified\x18) \x01(\bR\n" +
+	"isVerified\"\xc7\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +

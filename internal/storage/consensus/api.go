@@ -56,6 +56,8 @@ type Config struct {
 	IsDiscardable func(data []byte) bool
 	// IsChangeHeld, unless nil, keeps a leader from changing a configuration of that size. It is for tests.
 	IsChangeHeld func(memberCount, voterCount int) bool
+	// IsVerified reports whether the driver has verified all files since Role.IsShrinking began. nil means true.
+	IsVerified func() bool
 
 	Log raftlog.Contents
 	// AppliedIndex is the state machine's, and is durable.
@@ -152,6 +154,8 @@ type Role struct {
 	IsBootstrapped bool
 	// IsDrained holds after Drain, once stopping this replica interrupts no handover.
 	IsDrained bool
+	// IsShrinking holds from a reduction of the replica count until the first voter is removed.
+	IsShrinking bool
 	// IsRemoved is final. The shard no longer needs this replica, so the driver can stop it and delete its data.
 	IsRemoved bool
 	// IsSuperseded implies IsRemoved. The driver keeps the data aside, and starts an empty replica instead.

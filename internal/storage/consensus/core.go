@@ -97,6 +97,7 @@ func New(config Config) (*Core, error) {
 	c.election = newElectionTimer(self, c.sessions, c.handover, hasInheritedID)
 	c.reconfigurer = &reconfigurer{
 		self: self, sessions: c.sessions, memberView: c.memberView, handover: c.handover, isHeld: config.IsChangeHeld,
+		isVerified: config.IsVerified,
 	}
 	c.founding = &founding{self: self, sessions: c.sessions, memberView: c.memberView}
 	c.memberView.refresh()
@@ -246,6 +247,7 @@ func (c *Core) GetStatus() Status {
 		IsReady:        c.reads.isCaughtUp,
 		IsBootstrapped: groupID != 0,
 		IsDrained:      c.handover.isDrained(),
+		IsShrinking:    c.reconfigurer.isShrinking(),
 		IsRemoved:      c.isRemoved,
 		IsSuperseded:   c.isSuperseded,
 	}}

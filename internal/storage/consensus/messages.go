@@ -45,7 +45,7 @@ func (c *Core) describeReplica() *pb.ReplicaStatus {
 		WasSlow:                 c.handover.wasSlow(), IsDraining: self.isDraining,
 		MayCampaign: c.election.mayCampaign(),
 		IsDiskHung:  self.diskState != DiskHealthy, IsSuspended: self.isSuspended,
-		IsDamaged: self.isDamaged || self.isStateLost,
+		IsDamaged: self.isDamaged || self.isStateLost, IsVerified: c.reconfigurer.hasVerifiedFiles(),
 	}
 	if self.isStateLost {
 		status.AppliedIndex = 0

@@ -13,8 +13,9 @@ type reconfigurer struct {
 	sessions   *sessionTable
 	memberView *memberView
 	handover   *handoverPolicy
-	// isHeld is Config.IsChangeHeld.
-	isHeld func(memberCount, voterCount int) bool
+	// These are Config.IsChangeHeld and Config.IsVerified.
+	isHeld     func(memberCount, voterCount int) bool
+	isVerified func() bool
 }
 
 // memberHealth is ordered from the member that is removed first to the one that is removed last.
@@ -33,7 +34,8 @@ type memberState struct {
 	// isUndesired holds if the node is not desired or the disk is retired.
 	isUndesired bool
 	// isDamaged holds while the member may need any other's data for a repair.
-	isDamaged bool
+	isDamaged  bool
+	isVerified bool
 }
 
 // memberChange has one non-nil field, or none if nothing can change now.
@@ -95,8 +97,9 @@ func (r *reconfigurer) proposeNextChange() {
 	if r.isHeld != nil && r.isHeld(len(current.Members), len(makeConfState(current).Voters)) {
 		return
 	}
+	members := r.assessMembers()
 	next := &pb.ShardConfiguration{Members: slices.Clone(current.Members)}
-	switch change := planChange(r.assessMembers(), r.listNewReplicas(), len(self.placement.Nodes)); {
+	switch change := planChange(members, r.listNewReplicas(), len(self.placement.Nodes)); {
 	case change.added != nil:
 		self.logger.Info("adding a learner", "peer", change.added.NodeId)
 		next.Members = append(next.Members, change.added)
@@ -105,7 +108,7 @@ func (r *reconfigurer) proposeNextChange() {
 		next.Members[slices.Index(next.Members, change.promoted)] = &pb.ShardMember{
 			RaftId: change.promoted.RaftId, NodeId: change.promoted.NodeId, IsVoter: true,
 		}
-	case change.removed == nil:
+	case change.removed == nil, change.removed.IsVoter && r.isShrinking() && needsVerification(members):
 		return
 	case change.removed.RaftId == self.raftID:
 		r.handover.handOverToDesiredNode()
@@ -117,6 +120,35 @@ func (r *reconfigurer) proposeNextChange() {
 	entry, err := encodeChange(describeChange(current, next), next)
 	self.failOnError(err)
 	self.proposeEntries(entry)
+}
+
+// isShrinking is false for the one extra voter of a move, whose new replica has verified every file that it copied.
+func (r *reconfigurer) isShrinking() bool {
+	voterCount := 0
+	for _, member := range r.self.getCommittedConfiguration().GetMembers() {
+		if member.IsVoter {
+			voterCount++
+		}
+	}
+	return r.self.placement.isKnown() && voterCount > len(r.self.placement.Nodes)+1
+}
+
+func (r *reconfigurer) hasVerifiedFiles() bool { return r.isVerified == nil || r.isVerified() }
+
+// needsVerification reports whether a live undesired member may have the only intact copy of a block, because a live
+// desired one may have undetected damage. planChange handles the damage that is known.
+func needsVerification(members []memberState) bool {
+	hasLiveUndesired, hasUnverified := false, false
+	for _, member := range members {
+		switch {
+		case member.health == memberDown:
+		case member.isUndesired:
+			hasLiveUndesired = true
+		case member.IsVoter && !member.isVerified && !member.isDamaged:
+			hasUnverified = true
+		}
+	}
+	return hasLiveUndesired && hasUnverified
 }
 
 func (r *reconfigurer) isUndesired(member *pb.ShardMember) bool {
@@ -135,9 +167,10 @@ func (r *reconfigurer) assessMembers() (members []memberState) {
 		state := memberState{ShardMember: member, isUndesired: r.isUndesired(member)}
 		peer := r.sessions.findByRaftID(member.RaftId)
 		state.isDamaged = r.sessions.isLive(peer) && peer.status.IsDamaged
+		state.isVerified = r.sessions.isLive(peer) && peer.status.IsVerified
 		switch {
 		case member.RaftId == r.self.raftID:
-			state.health, state.isDamaged = memberLeading, r.self.isDamaged
+			state.health, state.isDamaged, state.isVerified = memberLeading, r.self.isDamaged, r.hasVerifiedFiles()
 		case !r.sessions.isLive(peer) || peer.status.IsDraining:
 			state.health = memberDown
 		case slices.Contains(currentPeers, peer):

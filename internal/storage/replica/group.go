@@ -47,6 +47,8 @@ type Group[M statemachine.StateMachine] struct {
 
 	// firstDamage is the first damage that was found since the last repair, or nil.
 	firstDamage atomic.Pointer[error]
+	// hasVerifiedFiles is consensus.Config.IsVerified.
+	hasVerifiedFiles atomic.Bool
 	// repairMutex is held while a state machine is being repaired.
 	repairMutex      sync.Mutex
 	repairFailureLog rate.Sometimes
@@ -116,6 +118,7 @@ func (g *Group[M]) open(isCopy bool) (err error) {
 		Logger:        g.logger,
 		IsDiscardable: isDiscardableCommand,
 		IsChangeHeld:  g.host.config.Tuning.isChangeHeld,
+		IsVerified:    g.hasVerifiedFiles.Load,
 		Log:           contents,
 		AppliedIndex:  appliedIndex,
 	})

@@ -62,7 +62,13 @@ type repairer[M statemachine.StateMachine] struct {
 }
 
 func (g *Group[M]) runRepairs(ctx context.Context) error {
+	verifier := repairer[M]{Group: g}
 	for ; ctx.Err() == nil; contexts.Sleep(ctx, damagePollInterval) {
+		isShrinking := g.view.Load().IsShrinking
+		if !isShrinking {
+			verifier = repairer[M]{Group: g}
+		}
+		g.hasVerifiedFiles.Store(isShrinking && verifier.continueVerification())
 		g.recordDamage(g.GetDamage())
 		if damage := g.firstDamage.Load(); damage != nil {
 			r := repairer[M]{Group: g, foundAt: time.Now(), backoff: routing.NewBackoff(minRepairDelay, maxRepairDelay)}

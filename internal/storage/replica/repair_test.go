@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -302,4 +303,21 @@ func TestRepair_DamageThatTheNextWriteRemovesIsCounted(t *testing.T) {
 	require.ErrorIs(t, err, datadir.ErrCorrupt)
 	group.callCore(func(core *consensus.Core) { core.TruncateLog(0) })
 	c.waitForRepair(1)
+}
+
+func TestRepair_ReducingTheReplicaCountKeepsTheOnlyIntactCopies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	c, remainingIDs := startStoreReplicas(t, 5, consensus.Limits{}), []uint64{1, 2, 3}
+	for _, id := range remainingIDs {
+		require.NoError(t, c.hosts[id].GetGroup(0).machines.getCurrent().Flush())
+		c.flipBit(id, blobFiles, 50)
+	}
+	change := &pb.MembershipChange{ReplicaCount: 3, DecommissionedIds: []uint64{4, 5}}
+	_, err := c.hosts[c.waitForLeader()].controller.ChangeMembership(t.Context(), change)
+	require.NoError(t, err)
+	c.network.waitUntil("three voters remain", func() bool {
+		return slices.Equal(c.hosts[1].GetGroup(0).view.Load().Voters, remainingIDs)
+	})
+	c.stop(4, 5)
+	c.requireIntact()
 }

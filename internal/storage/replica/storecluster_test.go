@@ -55,8 +55,12 @@ type storeCluster struct {
 
 // startStoreCluster starts three nodes. With the default limits, their logs keep every entry until a restart.
 func startStoreCluster(t *testing.T, limits consensus.Limits) *storeCluster {
+	return startStoreReplicas(t, 3, limits)
+}
+
+func startStoreReplicas(t *testing.T, replicaCount int, limits consensus.Limits) *storeCluster {
 	c := &storeCluster{
-		t: t, network: createCluster(t, 3, 1), limits: limits,
+		t: t, network: createCluster(t, replicaCount, 1), limits: limits,
 		hosts: map[uint64]*Host[*store.Store]{}, stops: map[uint64]func(){},
 	}
 	t.Cleanup(func() {
@@ -64,7 +68,10 @@ func startStoreCluster(t *testing.T, limits consensus.Limits) *storeCluster {
 			c.stop(id)
 		}
 	})
-	c.start(1, 2, 3)
+	for id, node := range c.network.nodes {
+		node.config.ReplicaCount = replicaCount
+		c.start(id)
+	}
 	c.commit(&pb.Command{Kind: &pb.Command_CreateRun{CreateRun: &pb.CreateRun{
 		RunUid: 1, AgentCount: storedAgentCount, LastStep: world.MaxStep,
 	}}})
@@ -77,13 +84,16 @@ func (c *storeCluster) start(ids ...uint64) {
 	for _, id := range ids {
 		template, resources := c.network.nodes[id].config, store.NewResources(1000, 100)
 		connections := map[uint64]*testConnection{}
-		for peerID := range uint64(5) {
+		for peerID := range uint64(6) {
 			connections[peerID] = c.network.dial(peerID)
 		}
 		host, err := Open(Config[*store.Store]{
 			Config: template.Config, Directory: template.Directory, FS: template.FS, Limits: c.limits,
 			SetAddresses: template.SetAddresses, Resize: template.Resize, LoadClusterMap: (*store.Store).GetClusterMap,
 			GetConnection: func(id uint64) Connection { return connections[id] },
+			DialRemovedServer: func(_ context.Context, id uint64, _ string) (Connection, error) {
+				return connections[id], nil
+			},
 			OpenStateMachine: func(_ int, fs vfs.FS, directory string) (*store.Store, error) {
 				return store.Open(store.Config{
 					Directory: directory, FS: fs, ShardCount: 1, Resources: resources,
