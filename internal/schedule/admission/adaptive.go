@@ -119,7 +119,11 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 		controller.throttle.skipCall(end.Snapshot.index)
 		return
 	}
-	if !end.IsStartTimeKnown || controller.fixedCount > 0 {
+	if !end.IsStartTimeKnown {
+		return
+	}
+	if controller.fixedCount > 0 {
+		search.meanSeconds = controller.meanSeconds // The throttle needs it, although the search gets no samples.
 		return
 	}
 	search.observeCache(end.HasPrefixCache)
@@ -139,10 +143,8 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 func (controller *Adaptive) updateWeight() {
 	search := controller.search
 	search.successCount++
-	gap := search.successCount - controller.successIndex
-	if controller.successGap.SampleCount > 0 {
-		gap = min(gap, 8*max(controller.successGap.Value, search.endpointCount.Value)) // longer ones are outages
-	}
+	maxGap := 8 * max(1, controller.successGap.Value, search.endpointCount.Value) // longer ones are outages
+	gap := min(search.successCount-controller.successIndex, maxGap)
 	controller.successIndex = search.successCount
 	controller.successGap.AddSample(gap, fullRoundSize/4)
 	search.endpointCount.AddSample(gap, fullRoundSize)
