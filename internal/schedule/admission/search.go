@@ -110,13 +110,14 @@ func (search *search) admitSample(now time.Duration, call *sample) bool {
 		}
 		search.meanSeconds.AddSample(call.seconds, minRoundSize)
 	}
-	if call.startTime < search.resumeTime {
-		return false
-	}
 	mean := search.meanSeconds.Value
-	// The first responses may turn out to have been instant ones.
+	// The first responses may turn out to have been instant ones. The first slow call then looks like the end of
+	// an outage, but it must replace the base: the calls that start after it have waited for a whole window.
 	if search.baseSeconds == 0 || isInstant(8*search.baseSeconds, mean) || call.seconds < search.baseSeconds {
 		search.baseSeconds = call.seconds
+	}
+	if call.startTime < search.resumeTime {
+		return false
 	}
 	isSettling := search.settlingCount > 0
 	if isSettling || search.current.callCount > 0 && isInstant(4*search.current.minSeconds, mean) {

@@ -83,20 +83,22 @@ func TestAFewRejectionsWithRetryAfterKeepTheRate(t *testing.T) {
 
 func TestInstantStepsDoNotOpenTheWindowForSlowOnes(t *testing.T) {
 	const agentCount, interval = 256, 400 * time.Millisecond
-	service, freeTime := newServiceWithoutRuns(t, 4, 64), time.Duration(0)
-	service.addColdRun(agentCount, 80, buildModelAt("a"))
-	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
-		if start.Step <= 5 {
-			return 10 * time.Millisecond, &pb.CallReport{}
+	for _, instantLatency := range []time.Duration{time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond} {
+		service, freeTime := newServiceWithoutRuns(t, 4, 64), time.Duration(0)
+		service.addColdRun(agentCount, 80, buildModelAt("a"))
+		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+			if start.Step <= 5 {
+				return instantLatency, &pb.CallReport{}
+			}
+			freeTime = max(freeTime, service.now+interval) + interval
+			if freeTime >= service.now+defaultTimeout {
+				return timeOutCall(start)
+			}
+			return freeTime - service.now, &pb.CallReport{}
 		}
-		freeTime = max(freeTime, service.now+interval) + interval
-		if freeTime >= service.now+defaultTimeout {
-			return timeOutCall(start)
-		}
-		return freeTime - service.now, &pb.CallReport{}
+		require.Greater(t, service.serveCalls(240*time.Second), 7*agentCount, instantLatency)
+		require.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED], instantLatency)
 	}
-	require.Greater(t, service.serveCalls(240*time.Second), 7*agentCount)
-	require.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED])
 }
 
 func TestTheTimeoutsOfOneAgentLeaveTheWindowOpen(t *testing.T) {
