@@ -131,6 +131,7 @@ func TestWaitingTask_EndsWithItsSession(t *testing.T) {
 }
 
 func TestSession_SurvivesAnUnknownLeaderAndASlowShard(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster, session := startSession(t, calltable.Limits{})
 	session.completeCall(&pb.Task{CallId: 1})
 	receive(t, cluster.saves)

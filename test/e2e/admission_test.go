@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestMaxUsagePerSecondIsTheBottleneckUntilItIsRemovedExplicitly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const key = "model.max_usage_per_second.tokens"
 	model := startModel(t, respondWithTokens)

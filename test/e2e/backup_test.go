@@ -142,6 +142,7 @@ func TestABackupOfAPausedRunKeepsEveryStepAndTheSpentBudget(t *testing.T) {
 }
 
 func TestABackupStoresAnUnchangedPrivateValueOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	line := fmt.Sprintf(`{"id":"a","x":0,"y":0,"private":%s}`, generateRandomJSON(500<<10))
 	original := getSharedCluster(t, 3).submitRun(t, startModel(t, respondIdle).writeScenario(t, 10, line))
@@ -153,6 +154,7 @@ func TestABackupStoresAnUnchangedPrivateValueOnce(t *testing.T) {
 }
 
 func TestRestoreRefusesDamagedFilesAndExistingRuns(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario := startModel(t, respondRandomly).writeScenario(t, 5, buildAgentLines(20)...)
 	original := getSharedCluster(t, 1).submitRun(t, scenario)
@@ -273,6 +275,7 @@ func TestBackupAndRestoreStartAgainAfterAFailure(t *testing.T) {
 
 // The fixture is a released backup of a paused run, with its scenario and export. It must never be regenerated.
 func TestAReleasedBackupRestoresIntoANewDataDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	fixture, err := filepath.Abs("testdata/backup-1")
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // secretPrefix begins each credential, also those in testdata/format-2-credentials.zip.
@@ -41,6 +42,7 @@ func requireNoFileContains(t *testing.T, directory, text string) {
 }
 
 func TestRunGivesURLCredentialsOnlyToItsWorkers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startProtectedModel(t, func(call *call) {
 		if call.Step == 1 {
@@ -82,6 +84,7 @@ func TestSubmitRefusesURLCredentials(t *testing.T) {
 
 // The archive is a released data directory with the paused run "town". It must never be regenerated.
 func TestReleasedRunHidesItsURLCredentialsAndResumes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	archive, err := zip.OpenReader("testdata/format-2-credentials.zip")
 	require.NoError(t, err)

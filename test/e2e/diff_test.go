@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 type divergence struct {
@@ -27,6 +29,7 @@ func listFirstDifferences(t *testing.T, a, b string) (differences []divergence) 
 }
 
 func TestDiffAgreesWithTheExports(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster, model := getSharedCluster(t, 3), startModel(t, respondWithIdleSteps)
 	path := model.writeScenario(t, 40, buildAgentLines(20)...)

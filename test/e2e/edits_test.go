@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // writeEditedFork returns a scenario with the settings of path, whose edits file, if any, has these lines.
@@ -70,6 +72,7 @@ func TestInvalidEditsAreRefusedWithFileAndLine(t *testing.T) {
 }
 
 func TestForkKeepsIdlePeriodsExceptThoseThatItsEditsEnd(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster, model := getSharedCluster(t, 3), startModel(t, script{"ada/1": `{"idle":{"steps":4}}`}.respond)
 	path := model.writeScenario(t, 6, sleeperAgents...)
@@ -96,6 +99,7 @@ func TestForkKeepsIdlePeriodsExceptThoseThatItsEditsEnd(t *testing.T) {
 }
 
 func TestEditThatUndoesTheCauseOfAWakeKeepsTheIdlePeriod(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, script{"ada/1": `{"idle":{"steps":4}}`, "bo/3": `{"public":2}`}.respond)
 	cluster, path := getSharedCluster(t, 3), model.writeScenario(t, 6, sleeperAgents...)

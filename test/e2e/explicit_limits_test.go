@@ -6,11 +6,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func respondWithTokens(call *call) { call.sendResponse(http.StatusOK, `{"usage":{"tokens":10}}`) }
 
 func TestRunningAgainWithoutALimitDoesNotRemoveIt(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, respondIdle)
 	path, directory := model.writeScenario(t, 5, buildAgentLines(4)...), t.TempDir()
@@ -29,6 +32,7 @@ func TestRunningAgainWithoutALimitDoesNotRemoveIt(t *testing.T) {
 }
 
 func TestRerunsAndTheRunShareItsBudget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, zeros := range map[string]string{"calls": "", "tokens": "0"} {
 		t.Run(name, func(t *testing.T) {

@@ -27,6 +27,7 @@ func startHeldModel(t *testing.T, heldStep int) (model *mockModel, release chan 
 }
 
 func TestExtendedRunEqualsLockstepWithExactlyItsCalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	expected, callCount := diaryRules{}.runLockstep()
 	model, release, waitUntilHeld := startHeldModel(t, 10)
@@ -53,6 +54,7 @@ func TestExtendedRunEqualsLockstepWithExactlyItsCalls(t *testing.T) {
 }
 
 func TestReleasedCompletedRunIsExtended(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	directory := extractArchive(t, "format-2.zip")
 	runAndExport := func(dataDirectory string) string {

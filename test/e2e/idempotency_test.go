@@ -9,9 +9,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestCopiesOfARunShareAKeyOnlyForEqualBodies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var responseCount atomic.Int64
 	model := startModel(t, func(call *call) {

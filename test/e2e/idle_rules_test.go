@@ -111,6 +111,7 @@ func TestIdleStepWaitsForANeighborThatCouldEndItsPeriod(t *testing.T) {
 }
 
 func TestIdleStepsCountTowardNoBudgetOrCallLimit(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, limit := range []string{"budget.calls=3", "budget.tokens=30", "max_calls_per_second=3"} {
 		t.Run(limit, func(t *testing.T) {

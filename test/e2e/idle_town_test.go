@@ -89,6 +89,7 @@ func requireFork(origin *run, scenarioPath string, step int, expected []string) 
 }
 
 func TestIdleTownContinuesAfterARestoreAndPastItsLastStep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	expected, callCount := diaryRules{}.runLockstep()
 	model, backupPath := startModel(t, respondWithDiary), filepath.Join(t.TempDir(), "town.backup")

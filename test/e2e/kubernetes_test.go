@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"outstep/test/fixtures/certificates"
+	"outstep/test/fixtures/longtest"
 )
 
 // manifest has the fields of any kind of Kubernetes object that decide how its processes start.
@@ -48,6 +49,7 @@ func readManifests(t *testing.T, name string) (manifests []manifest) {
 
 // Each pod is a local process. Its DNS name becomes a loopback address, and its mounts become temporary files.
 func TestTheKubernetesCommandLinesFormAClusterThatSurvivesARollingUpdate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	shared := readManifests(t, "cluster.yaml")
 	configMap, service := shared[0], shared[1]

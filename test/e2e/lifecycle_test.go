@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // startBlockingModel holds every call of blockedStep until release is closed.
@@ -116,6 +117,7 @@ func TestEncodingsOfInputFilesGiveTheSameRun(t *testing.T) {
 }
 
 func TestClientCommandsOutliveServerOutages(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{WorkerCount: 1, SlotCount: 8})
 	release := make(chan struct{})

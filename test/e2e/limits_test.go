@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 func TestMaxConcurrentCallsHoldsAcrossWorkers(t *testing.T) {
@@ -28,6 +29,7 @@ func TestMaxConcurrentCallsHoldsAcrossWorkers(t *testing.T) {
 }
 
 func TestMaxCallsPerSecondHoldsAcrossWorkers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, respondIdle)
 	getSharedCluster(t, 3).

@@ -187,6 +187,7 @@ func TestFiveServersDefaultToFiveReplicasAndTheCountCanChange(t *testing.T) {
 }
 
 func TestAddingAServerAgainCancelsItsDecommission(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startElasticCluster(t, 3, nil)
 	cluster.startCommand(1, "cluster", "add", cluster.formatPeers(4)).requireExit(0)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 func fetchMetrics(t *testing.T, server *localcluster.Process) string {
@@ -34,6 +35,7 @@ func (run *run) waitForMetrics(servers []*localcluster.Process, samples ...strin
 }
 
 func TestRunMetricsFollowAPauseALostWorkerAFailoverAndADeletion(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var isRepaired atomic.Bool
 	model := startModel(t, func(call *call) {

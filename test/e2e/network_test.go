@@ -163,6 +163,7 @@ func checkCutOffCoordinator(t *testing.T, replicaCount string, shard int) {
 }
 
 func TestServersRefuseReadersBeyondTheFileLimitAndKeepWorking(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startProxiedCluster(t, 3, 1)
 	for index, address := range cluster.addresses {
@@ -234,6 +235,7 @@ func TestALargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 
 // Without interim responses, the client takes the delay for a dead server, and sends another copy over the same links.
 func TestASmallSubmissionOnSlowLinksGetsInterimResponses(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startProxiedCluster(t, 3, 1)
 	var hasInterimResponse atomic.Bool

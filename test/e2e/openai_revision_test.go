@@ -10,10 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/test/fixtures/longtest"
 	"outstep/test/openaitest"
 )
 
 func TestARunAndItsForksKeepTheRevisionOfTheAdapter(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var mutex sync.Mutex
 	cacheKeysByPrompt := map[string]string{}

@@ -11,10 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/test/fixtures/longtest"
 	"outstep/test/openaitest"
 )
 
 func TestOpenAIExampleSurvivesBadRepliesRateLimitsAndAnExhaustedQuota(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const apiKey, agentCount, stepCount = "test-key-0123456789", 6, 20
 	var requestCount, completionCount, quota atomic.Int64

@@ -6,9 +6,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestPlanPredictsTheCostOfGrowingPromptsWithIdleSteps(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, func(call *call) {
 		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"usage":{"input":%d,"output":20},"idle":{"steps":%d}}`,

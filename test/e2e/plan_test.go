@@ -9,9 +9,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestPlanUsesTheLatenciesOfASavedRun(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	directory := t.TempDir()
 	dataDirectory := filepath.Join(directory, "data")
 	path := writeFile(t, directory, "pilot.yaml", `{seed: 1, steps: 10, world: {width: 5000, height: 5000}, radius: 500,
@@ -38,6 +41,7 @@ func TestPlanUsesTheLatenciesOfASavedRun(t *testing.T) {
 }
 
 func TestPlanFromASavedRunHasItsIdleStepsAndSize(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	directory := t.TempDir()
 	dataDirectory := filepath.Join(directory, "data")
@@ -61,6 +65,7 @@ func TestPlanFromASavedRunHasItsIdleStepsAndSize(t *testing.T) {
 }
 
 func TestPlanFromASavedRunUsesOrRefusesEverySetting(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, func(call *call) {
 		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"x":%d,"y":%d}`, call.Agent.X+2, call.Agent.Y+2))

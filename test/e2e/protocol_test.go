@@ -173,6 +173,7 @@ func TestFailedCallsAreRetriedWithTheSameKey(t *testing.T) {
 }
 
 func TestRetryAfterIsHonoredAndLastErrorShowsTheMessage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	release := make(chan struct{})
 	model := startModel(t, func(call *call) {
@@ -250,6 +251,7 @@ func TestInvalidResponsesAreRetriedWithANewKey(t *testing.T) {
 }
 
 func TestFiveInvalidResponsesPauseTheRunUntilResume(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var isFixed atomic.Bool
 	model := startModel(t, func(call *call) {

@@ -10,11 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 // A worker holds the calls of step 2 while the cluster is restored to step 0. Step 1
 // then differs for a00, which only a01 sees, so the input of a02 is still true.
 func TestRestoreKeepsExactlyTheCallsWithTrueInputs(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{ShardCount: 3, WorkerCount: 1, SlotCount: 8})
 	directory, backup := filepath.Dir(cluster.GetLogDirectory()), t.TempDir()

@@ -10,6 +10,8 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestExportFormatsAndFilters(t *testing.T) {
@@ -75,6 +77,7 @@ func TestFromContinuesARunWithItsStepNumbers(t *testing.T) {
 }
 
 func TestVerifyCallsTheModelOnlyWithRerun(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, func(call *call) {
 		if call.Agent.ID >= "a02" && call.Step >= 3 {

@@ -89,6 +89,7 @@ func requireExactReuse(
 }
 
 func TestReuseCallsTheModelForExactlyTheRequestsThatDiffer(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	forEachShardCount(t, func(t *testing.T, cluster *cluster) {
 		model := startModel(t, respondAndForget)
 		path := model.writeScenario(t, 45, buildAgentLines(30)...)
@@ -114,6 +115,7 @@ func TestReuseCallsTheModelForExactlyTheRequestsThatDiffer(t *testing.T) {
 }
 
 func TestReuseRepeatsANondeterministicOriginWithoutAnyCall(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, func(call *call) {
 		call.sendResponse(http.StatusOK, fmt.Sprintf(`{"private":%d,"output":%[1]d}`, rand.Int()))
@@ -221,6 +223,7 @@ func TestReuseSurvivesAPauseStepABackupAndTheReplacementOfTheOrigin(t *testing.T
 }
 
 func TestReuseContinuesWhenBothRunsAreExtended(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	model := startModel(t, respondWithChecksum)
 	cluster, path := getSharedCluster(t, 3), model.writeScenario(t, 5, buildAgentLines(3)...)

@@ -52,6 +52,7 @@ func (local budgetedRun) rollBackOneShard() {
 }
 
 func TestResumeAndRunFailWithASpentBudget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	local := newBudgetedRun(t)
 	local.startWithBudget(6).requireExit(1, "paused", "budget")
 	local.startCommand("resume").requireExit(1, "budget")
@@ -80,6 +81,7 @@ func TestRewindRepairsADataDirectoryThatCannotResume(t *testing.T) {
 }
 
 func TestRewindAsksForConfirmationOnATerminal(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	local := newBudgetedRun(t)
 	local.rollBackOneShard()
 	servers, err := localcluster.Start(t.Context(), localcluster.Config{Directory: local.directory})

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // listChildren returns the process ids of the children of `outstep run`, by subcommand.
@@ -115,6 +117,7 @@ func TestRunStopsAtOnceOnASecondInterrupt(t *testing.T) {
 }
 
 func TestKilledRunLeavesNoProcessAndItsCopyResumes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	local := startLocalRun(t)
 	children := local.listChildren()
 	require.NoError(t, local.command.Process.Kill())
@@ -139,6 +142,7 @@ func TestAnInterruptedDirectoryIsNotReportedAsRunning(t *testing.T) {
 }
 
 func TestRunRestartsCrashedChildrenAndLocksItsDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	local := startLocalRun(t)
 	waiter := startOutstep(t, "wait", "town", "--data-dir", local.directory)
 	for _, processIDs := range local.listChildren() {
@@ -153,6 +157,7 @@ func TestRunRestartsCrashedChildrenAndLocksItsDirectory(t *testing.T) {
 }
 
 func TestRunDoesNotExecuteAnotherRunOfItsDirectory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	local := startLocalRun(t)
 	require.NoError(t, local.command.Process.Kill())
 	<-local.exited
@@ -162,6 +167,7 @@ func TestRunDoesNotExecuteAnotherRunOfItsDirectory(t *testing.T) {
 }
 
 func TestRunExitsWhenPausedAndTheSameCommandResumes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var isFixed atomic.Bool
 	model := startModel(t, func(call *call) {

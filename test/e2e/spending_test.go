@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/cli/localcluster"
+	"outstep/test/fixtures/longtest"
 )
 
 func respondWith(status int, body string) func(*call) {
@@ -18,6 +19,7 @@ func respondWith(status int, body string) func(*call) {
 }
 
 func TestSpendingStopsAtTheBudgetWhateverTheModelAnswers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	reportTokens := respondWith(http.StatusOK, `{"usage":{"tokens":100}}`)
 	for name, testCase := range map[string]struct {
@@ -79,6 +81,7 @@ func restartDuringStep2(t *testing.T, includesWorkers bool) (*run, *mockModel) {
 }
 
 func TestCallBudgetHoldsWhenEveryProcessIsKilled(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	run, model := restartDuringStep2(t, true)
 	run.startCommand("wait").requireExit(1, "reached: 30 of 30")
 	require.LessOrEqual(t, len(model.getCalls()), 30)
@@ -92,6 +95,7 @@ func TestExactCallBudgetCompletesWhenEveryServerIsKilled(t *testing.T) {
 }
 
 func TestExactCallBudgetCompletesAfterAnInterrupt(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	release := make(chan struct{})
 	model := startModel(t, func(call *call) {

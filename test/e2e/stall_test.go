@@ -22,10 +22,12 @@ import (
 
 	"outstep/internal/cli/localcluster"
 	"outstep/internal/rpc"
+	"outstep/test/fixtures/longtest"
 )
 
 // A request of 6 MB exceeds the socket buffers, so the worker never finishes writing it.
 func TestAModelThatReadsNoRequestDelaysNoCommandAndNoOtherRun(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	// A command that waited for the request would take over 20 s.
 	const commandTimeout = 15 * time.Second

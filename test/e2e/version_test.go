@@ -15,6 +15,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/test/fixtures/longtest"
 )
 
 // firstReleaseServer ignores the metadata of calls, and checks a version only in the header of Deliver.
@@ -66,6 +67,7 @@ func TestAWorkerOpensNoSessionWithTheFirstRelease(t *testing.T) {
 }
 
 func TestAServerStopsAmongAMajorityOfTheFirstRelease(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	second, third, address := startFirstReleaseServer(t), startFirstReleaseServer(t), reserveAddress(t)
 	startOutstep(t, "server", "--id", "1", "--data-dir", t.TempDir(), "--listen", address,

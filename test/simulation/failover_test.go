@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // A standby whose feed of one shard lags has an inconsistent cut, although no shard has lost a step.
 func TestFailoverDoesNotUseAStandbyWithAStalledFeed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const requiredCount, maxSeedCount = 8, 200
 	stalledCount := 0
 	for seed := uint64(0); stalledCount < requiredCount && seed < maxSeedCount; seed++ {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/longtest"
 )
 
 // maxCommitPause is the longest time without a commit that the loss of one server may cause.
@@ -174,6 +175,7 @@ func TestMembership_ShardWhoseDisksAreAllEmptyIsNotCreatedAgain(t *testing.T) {
 
 // The leader's NODE file stalls, so it continues a move that the map has redirected.
 func TestMembership_TargetOfACanceledMoveIsNotRemovedWhileItVotes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	runMembershipScenario(t, 5, 1, func(s *Simulation) {
 		leader, target := s.findLeader(0), s.getServer(4)

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 func TestRecoveryTimeoutGrowsOnlyWithTheSavedCalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const (
 		maxTimePerCall = recoveryTimeout / stepCount

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/schedule/coordinator"
+	"outstep/test/fixtures/longtest"
 )
 
 // findSeed returns the first seed whose settings match.
@@ -72,6 +73,7 @@ func (s *Simulation) restoreShardTwice(shard int) {
 // The first rollback loses only undelivered steps, so the shard saves them again, differently, in the same generation.
 // The second one brings back their first versions, once shard 0 has saved a step that may depend on the second.
 func TestShardThatIsRestoredTwiceInOneGenerationIsRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var seed uint64
 	refusalCount := 0
@@ -108,6 +110,7 @@ func TestRunCompletesAgainAfterItsRepairIsRolledBack(t *testing.T) {
 
 // The worker reconnects late, but within its lease. The coordinator waits for it if the restored roster lists it.
 func TestRollbackRepeatsARunningCallOnlyIfItsWorkerJoinedAfterTheSnapshot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	seed := findSeed(func(s *Simulation) bool { return s.slotCount == 1 && s.agentCount >= 20 && s.failureRate == 0 })
 	for _, joinsAfterSnapshot := range []bool{false, true} {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"outstep/internal/pb"
+	"outstep/test/fixtures/longtest"
 )
 
 var scenarioSeedCount = flag.Uint64("scenario-seed-count", 3, "the number of seeds of each timed scenario")
@@ -183,6 +184,7 @@ func TestWipedReplicaRefusesTheLeaderThatItHelpedToReplace(t *testing.T) {
 }
 
 func TestReplicationResumesAfterTheAcknowledgmentOfACheckpointIsLost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	require.NoError(t, runScenario(1, func(s *Simulation, leader, follower, _ *server) {
 		s.runUntil(time.Hour, func() bool {

@@ -142,6 +142,7 @@ func TestSeedsWithAPrefixCache(t *testing.T) {
 }
 
 func TestRun_IsDeterministic(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var seedsByTrace sync.Map
 	for offset := range *repeatedSeedCount {

@@ -36,6 +36,7 @@ func TestGPUs_DefaultsApproachTheBestFixedLimitAfterTheStartUp(t *testing.T) {
 }
 
 func TestGPUs_ATrialFindsACacheThatIsNotReported(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	trace, config := loadGPUTown(t, 900_000, "model.stub.backend.omit_usage=true", "model.calls_per_endpoint=64")
 	outcome := simulateTrace(t, trace, config)
@@ -43,6 +44,7 @@ func TestGPUs_ATrialFindsACacheThatIsNotReported(t *testing.T) {
 }
 
 func TestGPUs_AgentsKeepTheirEndpointsIfThePoolsHoldTheTown(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	trace, config := loadGPUTown(t, 1e9, "model.stub.backend.endpoints=4")
 	require.Less(t, simulateTrace(t, trace, config).MissCount, int64(2*trace.AgentCount))

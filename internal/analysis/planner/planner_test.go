@@ -9,6 +9,7 @@ import (
 
 	"outstep/internal/analysis/workload"
 	"outstep/internal/cli/scenario"
+	"outstep/test/fixtures/longtest"
 )
 
 const (
@@ -61,6 +62,7 @@ func planTown(t *testing.T, slotCounts []int, overrides ...string) *Plan {
 }
 
 func TestForecastLiesBetweenTheLowerBoundAndLockstep(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	plan := planTown(t, []int{1, 20, 200, 400})
 	require.InEpsilon(t, plan.Forecasts[0].LowerBoundSeconds, plan.Forecasts[0].WallSeconds, 1e-9)
 	for _, forecast := range plan.Forecasts[1:] {
@@ -105,6 +107,7 @@ func TestHedgingBacksOffWhenHedgesNeverWin(t *testing.T) {
 }
 
 func TestHedgingDoesNotBackOffAfterTheEarlyLossesOfABurst(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	hedged := simulateTown(t, "model.hedging.budget=0.25", "model.stub.redraw_share=0.5", "max_skew=1",
 		"agents.generate.count=20000", "steps=15", "radius=0")
 	require.Greater(t, hedged.HedgeCount, int64(0.2*20000*15))

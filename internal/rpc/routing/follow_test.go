@@ -24,6 +24,7 @@ func TestFollowLeader_MovesToANewLeader(t *testing.T) {
 }
 
 func TestFollowLeader_KeepsASlowLeaderThatNobodyKnows(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := startCluster(t, 3)
 	link := receiveLink(t, cluster.startWorker(1, 2, 3), 1, false)
@@ -67,6 +68,7 @@ func TestFollowLeader_BacksOffOnlyFromLinksWithoutAResponse(t *testing.T) {
 }
 
 func TestFollowLeader_RelaysAroundAnUnresponsivePathAndStaysThere(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, isReset := range []bool{false, true} {
 		cluster := startCluster(t, 3)

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"outstep/test/fixtures/longtest"
 )
 
 // writeUntilTruncated makes the log too short to serve an empty replica.
@@ -88,6 +90,7 @@ func TestHost_SeveralRecoveringReplicasAdoptTheGreatestLog(t *testing.T) {
 }
 
 func TestHost_LostShardIsNotBootstrappedAgain(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startCluster(t, 6, 2)
 	c.write(1, 10)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/contexts"
+	"outstep/test/fixtures/longtest"
 )
 
 // Only the log blocks, so the probes do not reveal the hang.
@@ -45,6 +46,7 @@ func TestHost_LeaderWhoseLogHangsIsSuspendedUntilItResponds(t *testing.T) {
 
 // The log and the probes work, so the leader keeps committing.
 func TestHost_LeaderIsSuspendedIfAnyFileOperationHangs(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, kind := range map[string]errorfs.OpKind{
 		"create": errorfs.OpCreate, "write": errorfs.OpFileWrite, "sync": errorfs.OpFileSync,

@@ -10,6 +10,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/placement"
+	"outstep/test/fixtures/longtest"
 )
 
 // addNodes starts nodes that know only themselves and the first two.
@@ -63,6 +64,7 @@ func (c *testCluster) writeUntilPlacedOn(ids ...uint64) {
 }
 
 func TestHost_HealsAfterEachOfThreeLosses(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := createCluster(t, 6, 2)
 	for _, node := range c.nodes {
@@ -79,6 +81,7 @@ func TestHost_HealsAfterEachOfThreeLosses(t *testing.T) {
 }
 
 func TestHost_GrowsAndRetiresItsFirstServers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startCluster(t, 3, 2)
 	c.writeUntilTruncated()
@@ -116,6 +119,7 @@ func TestHost_NewServersWithDifferentPeersDoNotStopEachOther(t *testing.T) {
 }
 
 func TestHost_RestoredReplicasContinueAfterTheirShardHasMoved(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := createCluster(t, 4, 1)
 	c.startAll()
@@ -143,6 +147,7 @@ func TestHost_RestoredReplicasContinueAfterTheirShardHasMoved(t *testing.T) {
 }
 
 func TestHost_RecoversFromALostMajorityOnlyOnRequest(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startCluster(t, 5, 2)
 	c.write(0, 20)
@@ -161,6 +166,7 @@ func TestHost_RecoversFromALostMajorityOnlyOnRequest(t *testing.T) {
 }
 
 func TestHost_RecoversFromASingleSurvivor(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	c.write(0, 20)
@@ -199,6 +205,7 @@ func TestHost_MisconfiguredNewServersCannotStopTheCluster(t *testing.T) {
 }
 
 func TestHost_ANewServerThatKnowsOnlyOtherNewServersWaitsToBeAdded(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	change := &pb.MembershipChange{}

@@ -11,6 +11,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 )
 
 // countMismatches returns the number of ranges of first whose checksum is comparable to that of second, and differs.
@@ -36,6 +37,7 @@ func countMismatches(t testingT, first, second *Store, maxBytes uint64) (count i
 }
 
 func TestCorrectReplicasHaveNoMismatchAtAnyLag(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	rapid.Check(t, func(t *rapid.T) {
 		test := &modelTest{runs: map[world.RunUID]*modelRun{}, dropped: map[world.RunUID]bool{}}
 		test.config = makeConfig(vfs.NewMem())

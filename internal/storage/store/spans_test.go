@@ -14,6 +14,7 @@ import (
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
 	"outstep/internal/world/resolver"
+	"outstep/test/fixtures/longtest"
 )
 
 // historyTest applies one run with spans and deltas to a store and to a modelHistory for each agent.
@@ -257,6 +258,7 @@ func newHistoryTest(t *rapid.T) *historyTest {
 }
 
 func TestSpansAndDeltasEqualModelThroughCrashesAndRewinds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	rapid.Check(t, func(t *rapid.T) {
 		test := newHistoryTest(t)
 		t.Repeat(map[string]func(*rapid.T){
