@@ -38,6 +38,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [worker-memory](worker-memory.md): bounding the memory of large requests, prompts and responses.
 - [worker-overhead](worker-overhead.md): the time and CPU between a response and the next call.
 - [optimizations](optimizations.md): what each optimization gains by itself, and the rate against de8214a.
+- [optional-mechanisms](optional-mechanisms.md): each optimization switched off by itself, and which were deleted.
 - [peak-rate](peak-rate.md): what limited the highest rate, and the changes that recovered it.
 - [crowd-inputs](crowd-inputs.md): sending long neighbor lists as references into a table.
 - [routing](routing.md): one client for leaders and relays; traffic classes and descriptor limits.
