@@ -26,6 +26,14 @@ The generator and the scoring are unchanged. The oracle uses the product's order
 
     go test ./test/admission -run TestSweep -v -timeout 0 -first-seed 1000000 -seed-count 1000
 
+The scores have these limits:
+
+- The oracle may cause 0.05 failures a call, but the controller's share counts however many it causes. On seeds 2,000,000 to 2,000,219 at ea4fd16,
+  12 shares exceeded 103%, and 8 of those exceeded that bound. The median was 98.1% with or without the backends above the bound.
+- Repeated calls count only within a normal phase, so the timeouts after a slowdown or a loss of capacity do not.
+- A paused run is resumed at once and `retry_timeout` never ends, so a needless pause costs nothing.
+- A backend's endpoints are equal except during an event, all agents have the same distribution of latency, and no call hangs alone.
+
 ## Three controllers
 
 These seeds were used for tuning. Recovery is in units of its target, which is 10 latencies or 2 s.
