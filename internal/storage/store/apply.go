@@ -48,6 +48,7 @@ func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statem
 		if err = proto.Unmarshal(entry.Data, &command); offset > 0 && command.GetRewindRun() != nil {
 			return entries[offset:], update.commitBatch()
 		}
+		update.entryBytes += len(entry.Data)
 		if update.index, update.term = entry.Index, entry.Term; err == nil && len(entry.Data) > 0 {
 			err = update.applyCommand(&command)
 		}

@@ -36,8 +36,8 @@ func (store *Store) FetchValueChains(
 		if err := store.callLocked(func() error { return run.checkRequestsSaved(generation, requests) }); err != nil {
 			return err
 		}
-		for len(requests) > 0 {
-			chains, err := store.readChains(run, requests)
+		for limit := findKeyLimit(requests); len(requests) > 0; {
+			chains, err := store.readChains(run, limit, requests)
 			for index := 0; err == nil && index < len(chains); index++ {
 				err = visit(chains[index])
 			}
@@ -62,9 +62,19 @@ func (run *run) checkRequestsSaved(generation uint64, requests []ValueRequest) e
 	return nil
 }
 
+// findKeyLimit returns a key above all that the requests need, since a chain leads only to earlier steps.
+func findKeyLimit(requests []ValueRequest) (limit world.AgentStep) {
+	for _, request := range requests {
+		limit = world.AgentStep{Agent: max(limit.Agent, request.Agent+1), Step: max(limit.Step, request.Step)}
+	}
+	return limit
+}
+
 // readChains answers a prefix of requests, of about chunkBytes, with one iterator.
-func (store *Store) readChains(run *run, requests []ValueRequest) (chains []ValueChain, err error) {
-	err = store.useReader(run, world.AgentStep{Step: run.lastStep + 1}, false, func(reader *recordReader) error {
+func (store *Store) readChains(
+	run *run, limit world.AgentStep, requests []ValueRequest,
+) (chains []ValueChain, err error) {
+	err = store.useReader(run, limit, false, func(reader *recordReader) error {
 		for size := 0; size < chunkBytes && len(chains) < len(requests); {
 			chain, err := reader.readChain(requests[len(chains)])
 			if err != nil {

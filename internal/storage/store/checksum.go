@@ -23,6 +23,9 @@ import (
 func (store *Store) ComputeChecksum(cursor *pb.ContentCursor, maxBytes uint64) (*pb.ContentChecksum, error) {
 	result := new(pb.ContentChecksum)
 	return result, store.useDatabase(func(database *pebble.DB) error {
+		if err := store.commitBuffer(); err != nil {
+			return err
+		}
 		// An iterator reads one snapshot, so the header and the run's progress describe exactly what is hashed.
 		return useIterator(database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
 			return (&rangeHasher{iterator, maxBytes, result}).hashRange(cursor)

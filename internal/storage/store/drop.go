@@ -42,7 +42,7 @@ func (update *update) dropRun(uid world.RunUID) error {
 // deleteRanges deletes keys of a run, and queues the run for reclaimDisk.
 func (update *update) deleteRanges(uid world.RunUID, ranges ...pebble.KeyRange) error {
 	update.hasGarbage = true
-	err := errors.Join(
+	err := errors.Join(update.store.commitBuffer(),
 		update.store.writes.flushRecords(update.batch), update.batch.Set(makeGarbageKey(update.index, uid), nil, nil))
 	for _, keys := range ranges {
 		err = errors.Join(err, update.batch.DeleteRange(keys.Start, keys.End, nil))

@@ -53,7 +53,7 @@ func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, r
 		}
 		return err
 	}
-	err := store.readRun(run, func(database *pebble.DB) error {
+	err := store.readRun(run, limit.Step, func(database *pebble.DB) error {
 		return useCursor(database, prefixRecord, run.uid, limit, func(records *cursor) error {
 			if reader.records = records; isSummary {
 				return useCursor(database, prefixSummary, run.uid, limit, readWith)

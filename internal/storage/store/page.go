@@ -23,6 +23,9 @@ func (store *Store) ReadPage(request *pb.PageRequest) (*pb.Page, error) {
 	}
 	page := new(pb.Page)
 	err := store.useStorage(func(database *pebble.DB) error {
+		if err := store.commitBuffer(); err != nil {
+			return err
+		}
 		return store.checkNoIngest(func() error {
 			return useIterator(database, pebble.KeyRange{}, func(iterator *pebble.Iterator) error {
 				return fillPage(page, iterator, request)

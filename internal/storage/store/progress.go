@@ -31,7 +31,7 @@ func (store *Store) GetProgressUpTo(uid world.RunUID, keptStep world.Step) (prog
 		if clocks == nil {
 			clocks = slices.Repeat([]world.Step{world.Step(progress.GetMinStep())}, run.getLocalAgentCount())
 		}
-		return store.readRun(run, func(database *pebble.DB) error {
+		return store.readRun(run, allSteps, func(database *pebble.DB) error {
 			return run.subtractStepsAbove(database, max(keptStep, run.firstStep), clocks, progress)
 		})
 	})

@@ -39,7 +39,7 @@ func (store *Store) ListAgentIDs(uid world.RunUID, send func(*pb.AgentIDs) error
 func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) error {
 	for first := 0; first < run.agentCount; {
 		chunk := new(pb.AgentIDs)
-		err := store.readRun(run, func(database *pebble.DB) error {
+		err := store.readRun(run, noSteps, func(database *pebble.DB) error {
 			return readMessage(database, makeIDsKey(run.uid, world.AgentIndex(first)), chunk)
 		})
 		if err != nil {
@@ -83,10 +83,13 @@ func (store *Store) readRecord(run *run, step world.AgentStep) ([]byte, error) {
 	return segment.chunk, segment.err
 }
 
-// readRun is useDatabase for the keys of a pinned run. The run may be dropped or rewound
+// readRun is useDatabase for the keys of a pinned run up to lastStep. The run may be dropped or rewound
 // during read. Otherwise a published record that is missing means corruption.
-func (store *Store) readRun(run *run, read func(*pebble.DB) error) error {
+func (store *Store) readRun(run *run, lastStep world.Step, read func(*pebble.DB) error) error {
 	err := store.useDatabase(func(database *pebble.DB) error {
+		if err := store.commitSteps(run.uid, lastStep); err != nil {
+			return err
+		}
 		if err := read(database); run.lifetime.Err() == nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func (scan *scan) sendChunks(send func([]byte) error) error {
 		return err
 	}
 	// A segment cannot tell a missing key from a step that an earlier segment's span covers.
-	return scan.store.readRun(scan.run, func(*pebble.DB) error {
+	return scan.store.readRun(scan.run, noSteps, func(*pebble.DB) error {
 		if count := scan.countSteps() - sender.sentStepCount; count != 0 {
 			return newContentError("%d of steps %d to %d in run %s are missing",
 				count, scan.FirstStep, scan.LastStep, scan.run.uid)

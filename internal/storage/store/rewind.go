@@ -16,6 +16,9 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 	return update.modifyRun(command.GetRunUid(), func(run *run) bool {
 		return run.pending.getGeneration() == command.GetPreviousGeneration()
 	}, func(abandoned *run) error {
+		if err := update.store.commitBuffer(); err != nil { // The steps to delete are counted in the database.
+			return err
+		}
 		abandoned.invalidate(ErrRewound)
 		generation, table := command.GetGeneration(), &abandoned.pending.table
 		// Nothing could recompute the initial records.

@@ -77,6 +77,9 @@ func (s *salvager) rewriteValues(files ...*liveFile) (err error) {
 func (s *salvager) rewriteBatch(keys pebble.KeyRange, blobIDs map[uint64]bool) (next []byte, err error) {
 	s.store.applyMutex.Lock()
 	defer s.store.applyMutex.Unlock()
+	if err := s.store.commitBuffer(); err != nil {
+		return nil, err
+	}
 	batch := s.database.NewBatch()
 	defer batch.Close()
 	addKey := func(key, value []byte) error { return batch.Set(key, value, nil) }

@@ -81,7 +81,7 @@ func (store *Store) pinRun(uid world.RunUID) (*runEntry, *run, error) {
 
 func (store *Store) loadEntry(database *pebble.DB, entry *runEntry) error {
 	stored, lineage := new(pb.StoredRun), new(pb.Lineage)
-	err := errors.Join(
+	err := errors.Join(store.commitSteps(entry.uid, allSteps),
 		readMessage(database, appendRunKey(nil, prefixRun, entry.uid), stored),
 		readMessage(database, appendRunKey(nil, prefixLineage, entry.uid), lineage))
 	if err == nil && stored.GetDefinition() != nil {
@@ -148,7 +148,7 @@ func (store *Store) inspectRun(uid world.RunUID, inspect func(*run) error) error
 func (store *Store) loadClocks(run *run) error {
 	err := run.clocksLoad.ensureLoaded(func() error {
 		var table clockTable
-		err := store.readRun(run, func(database *pebble.DB) (err error) {
+		err := store.readRun(run, allSteps, func(database *pebble.DB) (err error) {
 			table, err = run.readClocks(database)
 			return err
 		})

@@ -21,6 +21,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"outstep/internal/contexts"
+	"outstep/internal/pb"
 	"outstep/internal/storage/statemachine"
 	"outstep/internal/world"
 )
@@ -83,6 +84,8 @@ type Store struct {
 	// It keeps measurements rare, because they wait for any write of the manifest.
 	sublevelEstimate atomic.Int32
 
+	buffer writeBuffer
+
 	// These are held while a file and its second copy are compared or updated.
 	manifestCopyMutex, tableCopyMutex sync.Mutex
 
@@ -93,6 +96,8 @@ type Store struct {
 	// mutex guards the fields below and each run's published state. It is never held during I/O.
 	mutex sync.Mutex
 	runs  map[world.RunUID]*runEntry
+	// bufferedSteps has, for each run with an update in buffer, a lower bound of the steps of its records there.
+	bufferedSteps map[world.RunUID]world.Step
 	// appliedTerm is written under both applyMutex and mutex.
 	appliedTerm uint64
 
@@ -123,6 +128,7 @@ func Open(config Config) (*Store, error) {
 		config: config, id: config.Resources.lastStoreID.Add(1),
 		runs: map[world.RunUID]*runEntry{}, recentlyModified: recentlyModified, lostKeys: map[string]struct{}{},
 		hasGarbage: contexts.NewSignal(), hasCompacted: contexts.NewSignal(),
+		buffer: writeBuffer{runs: map[world.RunUID]*pb.StoredRun{}}, bufferedSteps: map[world.RunUID]world.Step{},
 	}
 	store.storageLifetime, store.stop = context.WithCancelCause(context.Background())
 	store.lifetime, store.halt = context.WithCancelCause(store.storageLifetime)
@@ -178,6 +184,7 @@ func (store *Store) tryOpenDatabase() (err error) {
 		return err
 	}
 	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(options.MemTableSize / 4)))
+	store.buffer.maxBytes = min(int(options.MemTableSize/writeBuffersPerMemtable), maxWriteBufferBytes)
 	err = store.createMissingFiles()
 	if err == nil {
 		err = cmp.Or(store.recoverState(), store.removeOrphanedFiles())
@@ -219,7 +226,9 @@ func (store *Store) Flush() error {
 	index := store.GetAppliedIndex()
 	var flushed <-chan struct{}
 	err := store.useStorage(func(database *pebble.DB) (err error) {
-		flushed, err = database.AsyncFlush()
+		if err = store.commitBuffer(); err == nil {
+			flushed, err = database.AsyncFlush()
+		}
 		return err
 	})
 	if err != nil {

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"outstep/internal/pb"
@@ -12,7 +10,9 @@ import (
 // update accumulates the effects of one call of Apply.
 type update struct {
 	store *Store
-	batch *pebble.Batch
+	// batch has the writes that the write buffer cannot hold.
+	batch      *pebble.Batch
+	entryBytes int
 	// index and term are those of the entry being applied.
 	index, term uint64
 	// runs holds the runs that the batch refers to.
@@ -33,6 +33,8 @@ type runUpdate struct {
 	isModified bool
 	// storedLineage is the lineage before the batch.
 	storedLineage *pb.Lineage
+	// lowestUnsavedStep is at most the first step of any record that the batch adds, unless it rewinds the run.
+	lowestUnsavedStep world.Step
 	// stored is set once the batch is complete, if the run exists and is modified.
 	stored *pb.StoredRun
 }
@@ -44,6 +46,7 @@ func (update *update) findRun(uid world.RunUID) (_ *runUpdate, err error) {
 		update.runs[uid] = found
 		if found.entry, found.run, err = update.store.pinRun(uid); found.run != nil {
 			found.storedLineage = found.run.pending.lineage
+			found.lowestUnsavedStep = world.Step(found.run.published.progress.GetMinStep()) + 1 // Only Apply writes it.
 		}
 	}
 	return found, err
@@ -66,9 +69,8 @@ func (update *update) finishRun(modified *runUpdate) error {
 	run := modified.run
 	modified.stored = run.buildStoredRun()
 	update.store.recentlyModified.Add(run.uid, struct{}{})
-	err := writeMessage(update.batch, appendRunKey(nil, prefixRun, run.uid), modified.stored)
-	if err != nil || run.pending.lineage == modified.storedLineage {
-		return err
+	if run.pending.lineage == modified.storedLineage {
+		return nil
 	}
 	return writeMessage(update.batch, appendRunKey(nil, prefixLineage, run.uid), run.pending.lineage)
 }
@@ -82,13 +84,7 @@ func (update *update) commitBatch() error {
 			}
 		}
 	}
-	// The header is in the same batch as the effects, so a crash leaves a prefix of the log.
-	err := errors.Join(update.store.writes.flushRecords(update.batch),
-		writeMessage(update.batch, []byte{prefixHeader}, update.store.buildHeader(update.index, update.term)))
-	if err != nil {
-		return err
-	}
-	if err := update.batch.Commit(pebble.NoSync); err != nil {
+	if err := update.store.writeUpdate(update); err != nil {
 		return err
 	}
 	update.publishBatch()

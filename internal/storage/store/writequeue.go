@@ -31,6 +31,16 @@ func (queue *writeQueue) addRecord(uid world.RunUID, record *world.Record, encod
 	queue.records = append(queue.records, encoded)
 }
 
+// takeRecords empties source.
+func (queue *writeQueue) takeRecords(source *writeQueue) {
+	for _, queued := range source.order {
+		queued.index += int32(len(queue.records))
+		queue.order = append(queue.order, queued)
+	}
+	queue.records = append(queue.records, source.records...)
+	source.clearRecords()
+}
+
 // flushRecords must precede a deletion of records, and the commit.
 func (queue *writeQueue) flushRecords(batch *pebble.Batch) error {
 	slices.SortFunc(queue.order, func(a, b queuedRecord) int {
