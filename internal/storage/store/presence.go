@@ -6,6 +6,9 @@ import "github.com/cockroachdb/pebble/v2"
 func (store *Store) MayHaveRuns() bool {
 	hasRun := false
 	err := store.useDatabase(func(database *pebble.DB) error {
+		if err := store.commitBuffer(); err != nil {
+			return err
+		}
 		return useIterator(database, makePrefixRange(prefixRun), func(iterator *pebble.Iterator) error {
 			hasRun = iterator.First()
 			return nil
