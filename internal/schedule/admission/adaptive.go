@@ -12,13 +12,14 @@ import (
 // Adaptive is the Controller that needs no configuration. Too many calls do harm in three ways, and
 // each has a limit of its own:
 //
-//	calls time out                         ceiling
+//	calls time out                         ceiling, or hangLimit if the others stay fast
 //	calls only wait, or evict a cache      search, or batching on a GPU
 //	calls are rejected, or fail at once    throttle
 //
 // All three measure intervals in calls and latencies, so the speed of the model changes nothing.
 type Adaptive struct {
 	ceiling  ceiling
+	hangs    hangLimit
 	search   *search
 	throttle throttle
 	// meanSeconds is the latency of the successes that were not instant.
@@ -58,7 +59,8 @@ func NewAdaptive(peer Controller) Controller {
 func (controller *Adaptive) SetWindow(callCount float64) { controller.ceiling.limit = callCount }
 
 func (controller *Adaptive) getWindow() float64 {
-	return min(controller.ceiling.limit, math.Floor(controller.weight*math.Ceil(controller.search.window)))
+	window := min(controller.ceiling.limit, math.Floor(controller.weight*math.Ceil(controller.search.window)))
+	return min(window, cmp.Or(controller.hangs.limit, window))
 }
 
 // GetLimits implements Controller.
@@ -66,7 +68,7 @@ func (controller *Adaptive) GetLimits() Limits {
 	search, window := controller.search, cmp.Or(controller.fixedCount, controller.getWindow())
 	limits := Limits{
 		MaxRunningCount: window, MaxAssignedCount: window, CallsPerSecond: math.Inf(1),
-		HasQueue: search.hasQueue, IsFixed: controller.fixedCount > 0,
+		HasQueue: search.hasQueue, IsFixed: controller.fixedCount > 0, MeanSeconds: controller.meanSeconds.Value,
 		// The margin of the search leaves a window of up to 3 times the calls that saturate the endpoint.
 		SaturatingCount: controller.weight * search.window / 3,
 	}
@@ -103,9 +105,13 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED:
 		controller.meanSeconds.AddSample(seconds, minRoundSize)
 		controller.ceiling.observeSuccess(now, &end, seconds, search)
+		controller.hangs.observeSuccess(now, seconds, controller.meanSeconds.Value)
 		controller.throttle.observeSuccess(end.Snapshot.index)
 		controller.updateWeight()
 	case end.HasTimedOut:
+		if controller.ceiling.isHung(&end) {
+			controller.hangs.observeHang(now, &end, controller.meanSeconds.Value)
+		}
 		mayBeOverload := controller.ceiling.observeTimeout(&end, controller.getWindow())
 		if !mayBeOverload {
 			return
@@ -113,7 +119,8 @@ func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
 	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED,
 		// Under overload, a step also fails repeatedly by chance.
 		end.IsStepFailure && controller.throttle.isOn() && end.RunningCount > 1:
-		controller.throttle.observeFailure(now, &end, search.meanSeconds.Value)
+		successCount := controller.ceiling.successCount - end.Snapshot.successCount
+		controller.throttle.observeFailure(now, &end, search.meanSeconds.Value, successCount)
 		return
 	default:
 		controller.throttle.skipCall(end.Snapshot.index)

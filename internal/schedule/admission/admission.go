@@ -59,11 +59,13 @@ type End struct {
 	Outcome          pb.Outcome
 	IsStartTimeKnown bool
 	HasTimedOut      bool
+	// IsLocal is set if the worker has computed the step itself, so that no server can be overloaded.
+	IsLocal bool
 	// IsStepFailure marks a rejection or error that is attributed to its step, and has OUTCOME_CANCELED.
 	IsStepFailure bool
 	// HasPrefixCache is set if the call's run has measured a prefix cache, which queued calls would evict.
 	HasPrefixCache bool
-	// With a cache, these say whether the response reports cached tokens, and whether
+	// These say whether the response reports cached tokens, and with HasPrefixCache, whether
 	// it lacks the prefix that a recent call of its agent had left.
 	HasCachedTokens, WasEvicted bool
 	// OutputTokenCount is 0 unless the response reports it.
@@ -86,6 +88,8 @@ type Limits struct {
 	SaturatingCount float64
 	// CallsPerSecond is the rate that NextStartTime enforces, or +Inf. It is only reported.
 	CallsPerSecond float64
+	// MeanSeconds is the latency of the recent successes that were not instant, or 0.
+	MeanSeconds float64
 	// IsFixed is set if a user has chosen MaxRunningCount, so that no call may exceed it.
 	IsFixed bool
 	// HasQueue is set if there is evidence that calls wait at the endpoint.

@@ -148,21 +148,26 @@ func (search *search) considerTrial(now time.Duration, length float64, isComplet
 	minRatio := 2 + 2*minRoundSize/current.callCount
 	search.hasQueue = current.minSeconds > minRatio*search.baseSeconds && current.hasTypicalMinimum() &&
 		2*current.startCount > current.callCount && 2*current.totalConcurrency > current.totalStartConcurrency
-	if search.hasQueue && current.minSeconds > 2*minRatio*search.baseSeconds {
+	if search.hasQueue && !search.isSaturated() && current.minSeconds > 2*minRatio*search.baseSeconds {
 		search.nextDecreaseTime = 0 // Each failed decrease doubles the base, so this repeats only a few times.
 	}
 	isCongested := search.isNearTimeout(current) || search.hasQueue && latency > negligibleSeconds
 	isAtCeiling := current.wasFull() &&
 		latency > max(safeTimeoutShare/4*search.timeoutSeconds, fineStep*search.baseSeconds)
+	hasManyTimeouts := current.successCount*fineStep < current.callCount
+	// A queue of so few calls costs less than a trial does.
+	isCongested = isCongested && (search.isSaturated() || hasManyTimeouts || current.getConcurrency() >= minRoundSize)
 	// A round is a reference only if the window has limited it, or could have.
 	search.needsDecrease = (isCongested || isAtCeiling || search.hasCache) && now >= search.nextDecreaseTime &&
-		(current.isStationary() || search.hasQueue || current.successCount*fineStep < current.callCount) &&
+		(current.isStationary() || search.hasQueue || hasManyTimeouts) &&
 		!current.wasThrottled() && (current.wasFull() || !search.isSaturated())
 	if search.needsDecrease && isCongested {
-		isComplete = isComplete ||
+		isComplete = isComplete || (search.hasQueue || hasManyTimeouts || current.callCount >= 3*minRoundSize) &&
 			length >= 0.5 && (!search.isSaturated() || current.callCount >= fullRoundSize/4 && !search.hasCache)
 	} else if !search.needsDecrease && !search.isSaturated() && now >= search.nextDecreaseTime {
 		isComplete = true // Short rounds find a queue sooner.
+	} else if !search.needsDecrease && search.mayNeedIncrease(length) {
+		isComplete, search.nextIncreaseTime = true, 0
 	}
 	if !isComplete {
 		return
@@ -180,4 +185,12 @@ func (search *search) considerTrial(now time.Duration, length float64, isComplet
 
 func (search *search) isNearTimeout(round *round) bool {
 	return round.maxSeconds > search.timeoutSeconds/2 && round.getLatency() > fineStep*search.baseSeconds
+}
+
+// mayNeedIncrease reports whether an increase should not wait for a complete round, which takes hundreds of
+// latencies in a small window. That is so if none has failed yet, or if latency has fallen since.
+func (search *search) mayNeedIncrease(length float64) bool {
+	current := &search.current
+	return search.isSaturated() && !search.hasCache && current.wasFull() && length >= 2*fullRoundLength &&
+		(search.nextIncreaseTime == 0 || fineStep*fineStep*current.getLatency() < search.heldSeconds)
 }

@@ -119,7 +119,7 @@ func (throttle *throttle) observeStart(now time.Duration, latency float64) {
 	seconds := max(throttle.minCycleSeconds, cycleLatencyCount*latency+throttle.retryAfterSeconds/cycleLatencyCount)
 	progress := throttle.initialProgress +
 		min(acceptedCount/cycleSize, (now-throttle.cutTime+1).Seconds()/seconds)
-	throttle.factor, throttle.isBelowLimit = 1+throttle.depth*(7*math.Pow(progress, 6)-1), progress < 0.5
+	throttle.factor, throttle.isBelowLimit = 1+throttle.depth*(7*math.Pow(progress, 6)-1), progress < 0.5 && !throttle.hasCollapsed()
 	if throttle.isBelowLimit {
 		// If load causes the failures that are tolerated, this cut is deep enough to end them.
 		throttle.factor /= 1 + 2*throttle.detector.backgroundShare
@@ -172,8 +172,11 @@ func (throttle *throttle) observeSuccess(index int64) {
 	}
 }
 
-func (throttle *throttle) observeFailure(now time.Duration, end *End, latency float64) {
+// observeFailure takes the number of calls that have succeeded since this one started.
+func (throttle *throttle) observeFailure(now time.Duration, end *End, latency, successCount float64) {
 	index, otherCount := end.Snapshot.index, float64(end.RunningCount-1)
+	// The endpoint had at most loadCount other calls when this one arrived.
+	loadCount := min(otherCount+successCount, float64(end.Snapshot.concurrency-1))
 	throttle.refundCall(index)
 	isOutage := throttle.isOn() && throttle.countAcceptedCalls(index) == 0
 	if isOutage && end.Outcome == pb.Outcome_OUTCOME_FAILED && (otherCount == 0 || index > throttle.cutIndex) {
@@ -191,7 +194,7 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 		if otherCount == 0 { // With no call accepted, this is an outage.
 			throttle.concurrency = max(throttle.concurrency, throttle.failedConcurrency)
 		} else if throttle.pollCount == 0 { // The cut has counted this call as running.
-			throttle.concurrency = max(1, min(throttle.concurrency, otherCount))
+			throttle.concurrency = max(1, min(throttle.concurrency, max(otherCount, loadCount)))
 		}
 		return
 	}
@@ -204,7 +207,7 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency fl
 	if !throttle.isOn() {
 		throttle.failedConcurrency = otherCount
 	} else if throttle.detector.excess == 1 { // Later failures count the earlier ones as running.
-		throttle.failedConcurrency = min(otherCount, float64(end.Snapshot.concurrency))
+		throttle.failedConcurrency = max(loadCount, min(otherCount, float64(end.Snapshot.concurrency)))
 	}
 	switch {
 	case isOutage && (isOverload || throttle.pollCount > 1):

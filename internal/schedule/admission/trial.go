@@ -38,7 +38,7 @@ func (search *search) startTrial(now time.Duration, step float64) {
 		window = math.Ceil(search.window * step)
 	}
 	switch {
-	case step < 1 && window >= min(concurrency, search.window):
+	case step < 1 && window >= min(concurrency, search.acceptedWindow):
 		search.endTrial(now, step, search.reference.getSeconds())
 	case search.hasCache && step > 1/coarseStep:
 		search.setWindow(now, window, step, fullRoundLength*window) // The working set follows slowly.
@@ -81,8 +81,9 @@ func (search *search) continueTrial(now time.Duration, length float64, isComplet
 			score--
 		}
 	}
-	hasShorterQueue := step <= 1/coarseStep && search.hasShorterQueue(growth, score, length)
-	isDecisive := score < -3 || score > 2 && length >= 2 && current.callCount >= fullRoundSize/4
+	hasShorterQueue := step <= 1/coarseStep && search.hasShorterQueue(growth, score, length, standardError)
+	isDecisive := score < -3 ||
+		score > 2 && length >= 2 && (step > 1 && !search.hasCache || current.callCount >= fullRoundSize/4)
 	if !isComplete && !isDecisive && !hasShorterQueue {
 		return
 	}
@@ -101,8 +102,8 @@ func (search *search) continueTrial(now time.Duration, length float64, isComplet
 			search.nextDecreaseTime = 0
 		}
 		search.startIncrease(now, step*step)
-	case step < 1/minStep && search.window < math.Floor(reference.getConcurrency()/minStep):
-		search.startTrial(now, min(2*step, 1/minStep))
+	case step < 1/coarseStep && search.window < math.Floor(reference.getConcurrency()/coarseStep):
+		search.startTrial(now, 1/coarseStep)
 	default:
 		// Only a significant loss counts. It has lasted for the round and for its settling.
 		search.endTrial(now, step, -math.Expm1(gain+2*standardError)*(current.getSeconds()+current.getLatency()))
@@ -111,11 +112,11 @@ func (search *search) continueTrial(now time.Duration, length float64, isComplet
 
 // hasShorterQueue reports whether latency has fallen with the calls, so that
 // they only waited. That shows after far fewer calls than equal goodput does.
-func (search *search) hasShorterQueue(growth, score, length float64) bool {
+func (search *search) hasShorterQueue(growth, score, length, standardError float64) bool {
 	current, reference := &search.current, &search.reference
 	// The earlier calls that time out, and their repeats, hide the gain in the count of successes.
 	if search.isNearTimeout(reference) && length >= 2 && current.callCount >= 2*minRoundSize &&
-		current.getLogRate()-reference.getLogRate() > congestedElasticity*growth {
+		current.getLogRate()-reference.getLogRate() > congestedElasticity*growth+standardError {
 		return true
 	}
 	queueRatio := current.minSeconds / search.baseSeconds

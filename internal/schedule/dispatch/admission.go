@@ -47,9 +47,10 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
 		HasPrefixCache: run.ready.ReliesOnCache(), ModelLatency: report.GetModelLatency(),
 		OutputTokenCount: report.GetUsage()[pb.CompletionTokensUsage],
+		IsLocal:          run.model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(run.model.GetUrls()) == 0,
 	}
+	end.HasCachedTokens = report.GetUsage()["cached_tokens"] > 0
 	if end.HasPrefixCache {
-		end.HasCachedTokens = report.GetUsage()["cached_tokens"] > 0
 		end.WasEvicted = run.ready.WasEvicted(call.measurement, report)
 	}
 	if isCausedByStep { // It is no evidence about the endpoint.
@@ -64,6 +65,8 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 
 	if report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED {
 		run.bypass.isActive, run.bypass.startCount = false, 0
+	} else if !run.bypass.hasCall(call) {
+		endpoint.ProgressTime = now
 	}
 
 	previousStartTime := endpoint.GetLimits().NextStartTime

@@ -5,20 +5,22 @@ import (
 	"time"
 
 	"outstep/internal/schedule/admission"
+	"outstep/internal/schedule/numeric"
 	"outstep/internal/schedule/routing"
 	"outstep/internal/world"
 )
 
 // Calls that a service holds, or that hang, can fill every window until they time out. They may even wait for
-// another step, which then has no call. So once a run has started no call for four latencies, its lowest queued steps
-// start beyond the windows: one at first, and more as those succeed. A server that is only slow gets few more calls.
+// another step, which then has no call. So once no call within the windows has started or succeeded for four
+// latencies, the run's lowest queued steps start beyond them: one at first, and more as those succeed.
+// A server that is only slow gets few more calls.
 
 // windowBypass is the state of that rule for one run.
 type windowBypass struct {
-	// admittedTime is that of the latest start within a window.
+	// admittedTime is that of the run's latest start within a window, or of any run's latest success of such a call.
 	admittedTime time.Duration
 	// isActive is set from the health check that finds the run blocked until
-	// such a start or a failure. startCount calls have bypassed the windows since.
+	// such an event or a failure. startCount calls have bypassed the windows since.
 	isActive   bool
 	startCount int
 	// step was the lowest queued one at that check. nextAgent is where the search for it continues.
@@ -29,10 +31,28 @@ type windowBypass struct {
 	calls []Assignment
 }
 
+func (bypass *windowBypass) hasCall(ended *call) bool {
+	return len(bypass.calls) > 0 && slices.Contains(bypass.calls, ended.getAssignment())
+}
+
+// updateBypass ends the bypass if the windows have made progress. Its own calls would otherwise keep them full.
+// It returns the highest mean latency of an endpoint. Unlike the typical latency, that ignores instant responses.
+func (run *Run) updateBypass() (meanSeconds float64) {
+	bypass := &run.bypass
+	for _, route := range run.routes.List() {
+		meanSeconds = max(meanSeconds, route.GetLimits().MeanSeconds)
+		if route.ProgressTime > bypass.admittedTime {
+			bypass.admittedTime, bypass.isActive, bypass.startCount = route.ProgressTime, false, 0
+		}
+	}
+	return meanSeconds
+}
+
 // checkWindows is part of a health check.
 func (run *Run) checkWindows(now, typicalLatency time.Duration) {
-	bypass := &run.bypass
-	delay := max(routing.MinOverdueTime, 2*routing.OverdueLatencyCount*typicalLatency)
+	bypass, meanSeconds := &run.bypass, run.updateBypass()
+	latency := max(typicalLatency, numeric.ConvertSeconds(meanSeconds))
+	delay := max(routing.MinOverdueTime, 2*routing.OverdueLatencyCount*latency)
 	if now < max(bypass.admittedTime+delay, bypass.nextScanTime) || !run.canBypassWindows(now) {
 		return
 	}
@@ -56,6 +76,10 @@ func (run *Run) canBypassWindows(now time.Duration) bool {
 
 // startLowestSteps follows the start of every call that the windows admit.
 func (run *Run) startLowestSteps(now time.Duration) {
+	run.updateBypass()
+	if !run.bypass.isActive {
+		return
+	}
 	// A held call of a higher step must not keep a lower one from starting.
 	bypass, runningCount := &run.bypass, 0
 	bypass.calls = slices.DeleteFunc(bypass.calls, func(assignment Assignment) bool {
@@ -66,7 +90,9 @@ func (run *Run) startLowestSteps(now time.Duration) {
 		}
 		return !isRunning
 	})
-	for runningCount <= min(bypass.startCount/2, admission.InitialWindow) && run.canBypassWindows(now) {
+	// Linear growth would let a constant share of slow calls accumulate among instant ones.
+	for runningCount <= admission.InitialWindow && 2*runningCount*runningCount <= bypass.startCount &&
+		run.canBypassWindows(now) {
 		step, ok := run.findQueuedStep(bypass.step)
 		if !ok {
 			bypass.isActive, bypass.nextScanTime = false, now

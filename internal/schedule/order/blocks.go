@@ -24,11 +24,24 @@ func (queue *Queue) needsTrial() bool {
 		!estimator.HasCachedTokens() && depthPerGain*estimator.GetGain() < float64(queue.rules.MaxSkew/2)
 }
 
+// chooseTrialDepth needs a deep block while the window adapts, or after a trial has failed, because
+// evictions hide the gain of a shallow one. A deep block idles slots, so it takes a small share of the run.
+func (queue *Queue) chooseTrialDepth(firstStep world.Step) world.Step {
+	if queue.config.Routes.List()[0].GetLimits().IsFixed && queue.sampler.trial.dueCallCount == 0 {
+		return minTrialDepth
+	}
+	return min(maxTrialDepth, max(minTrialDepth, (queue.config.EstimateLastStep()-firstStep)/maxTrialDepth))
+}
+
 // chooseBlockDepth returns the number of steps of a block that begins at firstStep, or 1 if it would gain nothing.
 func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
 	gain := queue.sampler.getGain()
 	if gain == 0 && queue.needsTrial() {
-		gain = 1.0 / depthPerGain // the lowest gain for which chooseDepth returns 2
+		depth := min(maxTrialDepth, max(2, (queue.config.EstimateLastStep()-firstStep)/maxTrialDepth))
+		gain = float64(depth-1) / depthPerGain // the lowest gain for which chooseDepth returns 2
+	}
+	if trial := &queue.sampler.trial; trial.lastStep > 0 && queue.sampler.estimator.HasCachedTokens() {
+		*trial = blockTrial{callCount: trial.callCount} // Token counts measure the cache exactly.
 	}
 	if gain == 0 || !queue.allowsBlocks || queue.sampler.trial.lastStep > 0 {
 		return 1

@@ -207,9 +207,10 @@ func (queue *Queue) ObserveReport(
 		queue.sampler.trial.addCallTime(step.Step, callTime, queue.config.AgentCount)
 		if measurement.pair != nil {
 			_, hasCachedCount := report.GetUsage()[pb.CachedTokensUsage]
-			queue.sampler.reportsCachedTokens = hasCachedCount
-			queue.sampler.omitsCachedTokens = !hasCachedCount && report.GetUsage()[pb.PromptTokensUsage] > 0
-			queue.sampler.addPairedResult(step, measurement.pair, newCallResult(report, slotTime))
+			if hasCachedCount || report.GetUsage()[pb.PromptTokensUsage] > 0 { // An instant response reports neither.
+				queue.sampler.reportsCachedTokens, queue.sampler.omitsCachedTokens = hasCachedCount, !hasCachedCount
+			}
+			queue.sampler.addPairedResult(step, measurement.pair, newCallResult(report, slotTime), queue.runningCount)
 		}
 		if measurement.expectsHit {
 			queue.sampler.activeShare.AddSample(newCallResult(report, 0).getCachedShare(), latencyWindow)

@@ -11,6 +11,8 @@ import (
 const (
 	// A step stays in a waitList for at most maxWaitLatencies mean latencies, and then runs anywhere.
 	maxWaitLatencies = 2
+	// After a window has shrunk, a warm step returns to its block once it has waited for this many of the new latencies.
+	staleWaitLatencies = 4
 	// An agent that has had no call for maxRecentLatencies mean latencies waits with the cold ones.
 	maxRecentLatencies = 48
 	// With minBusyCallCount running calls, the next response is soon enough to wait for.
@@ -164,6 +166,16 @@ func (queue *Queue) findBusyResource(now time.Duration, agent world.AgentIndex, 
 	}
 }
 
+// reorderWaitingSteps takes the warm steps that began to wait at or before maxTick. Serving a long
+// list in order of arrival would keep all of its agents active, so that each call would miss.
+func (queue *Queue) reorderWaitingSteps(maxTick int64) {
+	for step, ok := queue.waiting.popOldest(maxTick); ok; step, ok = queue.waiting.popOldest(maxTick) {
+		if queue.isQueued(step) {
+			queue.pushInOrder(step)
+		}
+	}
+}
+
 // popEntry removes the first entry of the ready queue that next can serve, which may be stale, or returns step 0.
 func (queue *Queue) popEntry(
 	next routing.Route, isPrefetch, mayMove bool,
@@ -173,6 +185,9 @@ func (queue *Queue) popEntry(
 		return step, false, false
 	}
 	maxWaitTicks := maxWaitLatencies * int64(queue.peakRunningCount)
+	if staleTicks := staleWaitLatencies * int64(queue.runningCount+1); staleTicks < maxWaitTicks {
+		queue.reorderWaitingSteps(queue.tick - staleTicks)
+	}
 	step, ok := queue.waiting.popForEndpoint(next.Endpoint, queue.tick-maxWaitTicks)
 	if ok {
 		return step, true, false

@@ -19,6 +19,10 @@ const (
 	sampleDelaysPerLatency = 4
 	// With conclusivePairCount pairs, minCacheGain is more than 4 standard errors.
 	conclusivePairCount = 256
+	// A response within maxInstantLatency has needed no model if others take instantRatio times as long.
+	maxInstantLatency, instantRatio = 50 * time.Millisecond, 16
+	// Pairs without a gain are discarded once the running calls have fallen by outdatedLoadRatio.
+	outdatedLoadRatio = 2.5
 )
 
 // gainSampler measures whether the model caches prompts. It compares warm calls, which closely follow the agent's
@@ -30,6 +34,11 @@ type gainSampler struct {
 	trial     blockTrial
 	// activeShare is the cached share of the calls with Measurement.expectsHit.
 	activeShare numeric.RunningMean
+	// These are the means of the latency and of the running calls over the pairs of the estimator.
+	// recentLoad covers only the latest ones.
+	pairLatency, pairLoad, recentLoad numeric.RunningMean
+	// skippedPairCount counts the latest consecutive pairs that had an instant response.
+	skippedPairCount int
 	// unmatched has a recent cold call that no warm call has joined, or is nil.
 	unmatched      *callPair
 	lastSampleTick int64
@@ -89,9 +98,11 @@ func (queue *Queue) isRecentlyUsed(agent world.AgentIndex) bool {
 // needsSample reports whether a step that has just become ready should overtake those of the previous step number.
 func (queue *Queue) needsSample(step world.AgentStep) bool {
 	sampler := &queue.sampler
-	return queue.tick-sampler.lastSampleTick >= int64(sampler.estimator.CountPairs()/pairsPerIntervalTick) &&
+	interval := sampler.estimator.CountPairs()/pairsPerIntervalTick + sampler.skippedPairCount/2
+	return queue.tick-sampler.lastSampleTick >= int64(min(interval, pairWindow/pairsPerIntervalTick)) &&
 		queue.count > 0 && step.Step == queue.buckets.lowestStep+1 && step.Step > queue.blocks.GetLastStep() &&
-		queue.allowsBlocks && queue.isRecentlyUsed(step.Agent)
+		queue.allowsBlocks && queue.isRecentlyUsed(step.Agent) &&
+		len(queue.samples) <= max(minBusyCallCount, queue.runningCount/sampleDelaysPerLatency) // More would get cold.
 }
 
 func (queue *Queue) pushSample(step world.AgentStep) {
@@ -149,13 +160,39 @@ func (queue *Queue) pairCall(step world.AgentStep, lastUseTick int64, keepsEndpo
 	return nil
 }
 
-func (sampler *gainSampler) addPairedResult(step world.AgentStep, pair *callPair, result callResult) {
+// admitPair reports whether both calls have reached the model. It also discards the pairs that have shown
+// no gain because they could not: those of instant responses, and those among so many calls that all missed.
+func (sampler *gainSampler) admitPair(cold, warm callResult, runningCount int) bool {
+	latency, meanLatency := float64(min(cold.latency, warm.latency)), sampler.pairLatency.Value
+	modelLatency := max(meanLatency, float64(cold.latency+warm.latency))
+	if latency < float64(maxInstantLatency) && instantRatio*latency < modelLatency {
+		sampler.skippedPairCount++
+		return false
+	}
+	sampler.skippedPairCount = 0
+	sampler.recentLoad.AddSample(float64(runningCount), pairsPerIntervalTick)
+	isOutdated := instantRatio*meanLatency < latency ||
+		outdatedLoadRatio*sampler.recentLoad.Value < sampler.pairLoad.Value
+	if isOutdated && sampler.getGain() < minCacheGain {
+		sampler.estimator = gainEstimator{totalPairCount: sampler.estimator.totalPairCount}
+		sampler.pairLatency, sampler.pairLoad = numeric.RunningMean{}, numeric.RunningMean{}
+		sampler.trial.dueCallCount = 0
+	}
+	sampler.pairLatency.AddSample(float64(cold.latency), pairWindow)
+	sampler.pairLoad.AddSample(sampler.recentLoad.Value, pairWindow)
+	return true
+}
+
+func (sampler *gainSampler) addPairedResult(step world.AgentStep, pair *callPair, result callResult, runningCount int) {
 	if step == pair.warm {
 		pair.warmResult = result
 	} else {
 		pair.coldResult = result
 	}
 	if cold, warm := pair.coldResult, pair.warmResult; cold.latency > 0 && warm.latency > 0 {
+		if isAdmitted := sampler.admitPair(cold, warm, runningCount); !isAdmitted {
+			return
+		}
 		estimator := &sampler.estimator
 		estimator.AddPair(cold, warm)
 		if cold.promptTokenCount > 0 && warm.promptTokenCount > 0 {

@@ -17,6 +17,8 @@ const (
 	minTrialLatency = 100 * time.Millisecond
 	// For calls whose deviation equals their mean, the gain's standard error is trialError / sqrt(agentCount).
 	trialError = 0.6
+	// These bound the steps of the block.
+	minTrialDepth, maxTrialDepth = 2, 8
 )
 
 // blockTrial measures a cache that pairs of calls cannot show. On a saturated server that batches, a miss delays all
@@ -61,5 +63,8 @@ func (trial *blockTrial) addCallTime(step world.Step, callTime float64, agentCou
 	}
 	gain = min(1, gain*float64(trial.depth)/float64(trial.depth-1)) // a block's first step misses
 	interval := min(trialIntervalFactor*trial.callCount, maxTrialInterval*int64(agentCount))
+	if gain == 0 { // Too many concurrent calls may have hidden a cache, and without one, a trial causes no miss.
+		interval = min(interval, trial.callCount)
+	}
 	*trial = blockTrial{callCount: trial.callCount, dueCallCount: trial.callCount + interval, gain: gain}
 }

@@ -22,9 +22,11 @@ type Endpoint struct {
 	pool   *workerPool
 	paths  map[*Worker]*path
 	// CallCount counts the calls that occupy a slot. RunningCount leaves out those that wait at their worker.
-	// The caller maintains these three.
+	// The caller maintains these four.
 	CallCount, RunningCount int
 	FirstAttempts           FirstAttempts
+	// ProgressTime is that of the latest success of a call that started within the window.
+	ProgressTime time.Duration
 
 	controller admission.Controller
 	// limits is the controller's latest result.

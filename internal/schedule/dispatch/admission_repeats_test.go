@@ -1,0 +1,58 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/numeric"
+)
+
+// respondInOrder returns the responder of a FIFO server that needs drawInterval() for each call.
+func (service *service) respondInOrder(drawInterval func() time.Duration) func(Start) (time.Duration, *pb.CallReport) {
+	var freeTime time.Duration
+	return func(start Start) (time.Duration, *pb.CallReport) {
+		freeTime = max(freeTime, service.now) + drawInterval()
+		if freeTime >= service.now+defaultTimeout {
+			return timeOutCall(start)
+		}
+		return freeTime - service.now, &pb.CallReport{}
+	}
+}
+
+func TestInstantStepsOfALargeTownDoNotOpenTheWindowForSlowOnes(t *testing.T) {
+	const agentCount = 4000
+	for _, latency := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {
+		service := newServiceWithoutRuns(t, 4, 500)
+		service.addColdRun(agentCount, 250, buildModelAt("a"))
+		respondSlowly, callCount := service.respondInOrder(func() time.Duration { return 400 * time.Millisecond }), 0
+		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+			callCount++
+			if callCount <= 5*agentCount {
+				return latency, &pb.CallReport{}
+			}
+			return respondSlowly(start)
+		}
+		assert.Greater(t, service.serveCalls(240*time.Second), 5*agentCount+550, latency)
+		assert.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED], latency)
+	}
+}
+
+func TestInstantResponsesAmongSlowOnesCauseNoTimeout(t *testing.T) {
+	service, random := newServiceWithoutRuns(t, 4, 64), rand.New(rand.NewPCG(1, 1))
+	for range 3 {
+		service.addColdRun(300, 1000, buildModelAt("a"))
+	}
+	respondSlowly := service.respondInOrder(func() time.Duration { return numeric.ConvertSeconds(0.5 + random.Float64()) })
+	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
+		if random.Float64() < 0.7 {
+			return time.Millisecond, &pb.CallReport{}
+		}
+		return respondSlowly(start)
+	}
+	assert.Greater(t, service.serveCalls(20*time.Minute), 3500)
+	assert.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED])
+}
