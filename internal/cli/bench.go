@@ -122,7 +122,8 @@ func (options *benchOptions) measureLocalCluster(
 		return nil, newInputError("--stub-count cannot be combined with model.stub.backend; set its endpoints")
 	}
 	local.StubCount = cmp.Or(local.StubCount, localcluster.CountStubs(local.WorkerCount*local.SlotCount))
-	if local.Directory, err = os.MkdirTemp(local.Directory, "outstep-bench-"); err != nil {
+	local.Directory, err = os.MkdirTemp(local.Directory, "outstep-bench-")
+	if err != nil {
 		return nil, inputError{err}
 	}
 	defer func() {

@@ -67,7 +67,8 @@ func newPlanCommand() *cobra.Command {
 		}
 		options.Model, options.TimeScale, options.RedrawShare = loaded.Spec.Model, loaded.TimeScale, loaded.RedrawShare
 		options.Backend, options.StepCount = loaded.Backend, int(loaded.Spec.Steps-loaded.Spec.FirstStep)
-		if options.Prices, err = parsePrices(*prices); err != nil {
+		options.Prices, err = parsePrices(*prices)
+		if err != nil {
 			return err
 		}
 		if err := applyGPUCounts(command, &options, *gpuCounts); err != nil {

@@ -49,7 +49,8 @@ func writeTownBackup(b *testing.B, path string) (recordCount float64) {
 		for index, record := range records {
 			record.Latency = rand.N(2 * time.Second)
 			block.Records = world.AppendRecord(block.Records, &record)
-			if recordCount++; len(block.Records) >= backupfile.TargetBlockBytes || index == len(records)-1 {
+			recordCount++
+			if len(block.Records) >= backupfile.TargetBlockBytes || index == len(records)-1 {
 				require.NoError(b, writer.WriteBlock(&pb.BackupBlock{Kind: block}))
 				block.Records = block.Records[:0]
 			}

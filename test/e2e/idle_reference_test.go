@@ -154,8 +154,11 @@ func (rules diaryRules) runLockstep() (lines []string, callCount int) {
 			if period == nil || period.StepCount == 0 || hasChange && period.Wake != "never" {
 				agent, output, periods[index] = computeDiaryStep(diaryRequest{step, agent, neighbors})
 				callCount++
-			} else if period.StepCount--; len(period.Path) > 0 {
-				agent.X, agent.Y, period.Path = period.Path[0][0], period.Path[0][1], period.Path[1:]
+			} else {
+				period.StepCount--
+				if len(period.Path) > 0 {
+					agent.X, agent.Y, period.Path = period.Path[0][0], period.Path[0][1], period.Path[1:]
+				}
 			}
 			agents[index], previousInputs[index] = agent, neighbors
 			addRecord(step, agent, output)

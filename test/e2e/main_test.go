@@ -23,7 +23,8 @@ func TestMain(m *testing.M) {
 		os.Exit(cli.Main(os.Args[1:]))
 	}
 	var err error
-	if sharedDirectory, err = os.MkdirTemp("", "outstep-e2e-"); err != nil {
+	sharedDirectory, err = os.MkdirTemp("", "outstep-e2e-")
+	if err != nil {
 		panic(err)
 	}
 	raceLogPrefix := filepath.Join(sharedDirectory, "race")

@@ -32,7 +32,8 @@ func startElasticCluster(t *testing.T, serverCount int, securityFlags []string, 
 	cluster := &elasticCluster{t, serverFlags, securityFlags, map[int]string{}, map[int]*process{}}
 	var founderIDs []int
 	for id := 1; id <= 6; id++ {
-		if cluster.addresses[id] = reserveAddress(t); id <= serverCount {
+		cluster.addresses[id] = reserveAddress(t)
+		if id <= serverCount {
 			founderIDs = append(founderIDs, id)
 		}
 	}

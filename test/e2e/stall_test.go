@@ -95,7 +95,8 @@ func forwardCall(inbound grpc.ServerStream, connection *grpc.ClientConn, method 
 	responseHeader, _ := outbound.Header()
 	err = inbound.SetHeader(responseHeader)
 	for response := new(emptypb.Empty); err == nil; {
-		if err = outbound.RecvMsg(response); err == nil {
+		err = outbound.RecvMsg(response)
+		if err == nil {
 			err = inbound.SendMsg(response)
 		}
 	}

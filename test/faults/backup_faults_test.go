@@ -59,7 +59,8 @@ func backUpDuring(h *harness, inject func(*harness)) (slowest backup) {
 			if err := h.observer.RunCommand(h.t.Context(), "backup", runID, "--output", taken.path); err != nil {
 				return err
 			}
-			if taken.duration = h.recorder.GetTime() - start; taken.duration > slowest.duration {
+			taken.duration = h.recorder.GetTime() - start
+			if taken.duration > slowest.duration {
 				slowest = taken
 			}
 		}

@@ -32,9 +32,11 @@ const (
 var binaryDirectory string
 
 func TestMain(m *testing.M) {
-	if binaryDirectory = os.Getenv(binariesVariable); binaryDirectory == "" {
+	binaryDirectory = os.Getenv(binariesVariable)
+	if binaryDirectory == "" {
 		var err error
-		if binaryDirectory, err = os.MkdirTemp("", "outstep-binaries"); err != nil {
+		binaryDirectory, err = os.MkdirTemp("", "outstep-binaries")
+		if err != nil {
 			panic(err)
 		}
 		defer os.RemoveAll(binaryDirectory)

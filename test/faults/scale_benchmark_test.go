@@ -126,7 +126,8 @@ func (c *scaleCluster) measureFailover() {
 	leader.SendSignal(syscall.SIGKILL)
 	var elapsed, lastCall, longestGap, firstCall, fullRate time.Duration
 	for ; elapsed < fullRate+2*time.Second; time.Sleep(time.Millisecond) {
-		if elapsed = time.Since(startTime); !isAtFullRate() {
+		elapsed = time.Since(startTime)
+		if !isAtFullRate() {
 			fullRate = elapsed
 			require.Less(c.b, elapsed, time.Minute, "the slots are not busy again")
 		}

@@ -47,7 +47,8 @@ func (t *task) precedesRollback() bool {
 
 func (s *Simulation) observeCall(t *task, outcome pb.Outcome) {
 	s.logger.Debug("call", "worker", t.worker.id, "uid", t.Run, "agent", t.Agent, "step", t.Step, "outcome", outcome)
-	if s.counts["model call"]++; t.Predicted {
+	s.counts["model call"]++
+	if t.Predicted {
 		s.counts["prediction"]++
 	} else if t.isSpeculative() {
 		s.counts["hedge"]++
@@ -173,7 +174,8 @@ type lease struct {
 }
 
 func (c *coordinatorDriver) renewLease(opened *session) {
-	if c.expireLeases(); opened.worker.session == opened {
+	c.expireLeases()
+	if opened.worker.session == opened {
 		c.leases[opened.worker] = lease{opened, math.MaxInt64}
 	}
 }

@@ -12,7 +12,8 @@ import (
 // This file has the faults of workers and streams, and the requests of users.
 
 func (s *Simulation) replaceWorker(w *worker) {
-	if w.exit(s.drawBool(0.7)); !w.isDraining {
+	w.exit(s.drawBool(0.7))
+	if !w.isDraining {
 		s.startWorker(w.node)
 	}
 }
@@ -25,7 +26,8 @@ func (s *Simulation) crashWorker(*server) bool {
 // pauseWorker may make a worker lose its leases, and later send answers that differ from the retries'.
 func (s *Simulation) pauseWorker(*server) bool {
 	w := drawElement(s, s.workers)
-	if w.pauseFor(s.drawOutage()); w.session != nil && s.drawBool(0.5) {
+	w.pauseFor(s.drawOutage())
+	if w.session != nil && s.drawBool(0.5) {
 		s.resetStream(w.session.workerEnd)
 	}
 	return true

@@ -158,7 +158,8 @@ func (c *coordinatorDriver) setTimer(deadline time.Duration) {
 		if sum := c.core.SumClocks(); sum > c.maxClockSum {
 			c.maxClockSum, c.idleDecisionCount = sum, 0
 		}
-		if c.idleDecisionCount++; c.idleDecisionCount > maxIdleDecisionCount {
+		c.idleDecisionCount++
+		if c.idleDecisionCount > maxIdleDecisionCount {
 			fail("busy loop: the deadline of the coordinator on node %d stays in the past", c.node)
 		}
 		c.scheduleDecision()
@@ -243,7 +244,8 @@ func (c *coordinatorDriver) performOperation(
 		return c.followShard(c.drawLeader(operation.Shard), operation, onSteps, endOperation)
 	case coordinator.UpdateRegion:
 		return c.updateRegion(operation, func(report *pb.RegionReport) {
-			if result.Report = report; report == nil {
+			result.Report = report
+			if report == nil {
 				result.Err = errUnavailable
 			}
 			onEnd(result)

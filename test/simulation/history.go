@@ -154,7 +154,8 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	case *pb.Command_RewindRun:
 		rewind, uid := kind.RewindRun, world.RunUID(kind.RewindRun.RunUid)
 		if run := h.runs[uid]; run != nil && run.generation == rewind.PreviousGeneration {
-			if s.counts["rewound shard"]++; s.getPartialRollbackTime() == 0 {
+			s.counts["rewound shard"]++
+			if s.getPartialRollbackTime() == 0 {
 				fail("false rewind: no shard was rolled back alone, but shard %d discards steps of run %d", shard, uid)
 			}
 			rewound := run.copyUpTo(world.Step(rewind.Generation.MinStep))
@@ -207,8 +208,11 @@ func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved
 			if answer := s.responses[string(state.Output)]; state.IsSpan() {
 				state.period = (*saved)[state.Step-1].period
 				state.Public.Bytes = (*saved)[state.Public.Step].Public.Bytes
-			} else if state.period = answer.period; answer.private != nil {
-				state.Private.Bytes, state.PrivateDelta = answer.private, world.Delta{}
+			} else {
+				state.period = answer.period
+				if answer.private != nil {
+					state.Private.Bytes, state.PrivateDelta = answer.private, world.Delta{}
+				}
 			}
 			state.Private.Bytes = (*saved)[state.Private.Step].Private.Bytes
 			onSaved(state)

@@ -42,7 +42,8 @@ func (s *Simulation) startHost(server *server) {
 	h := &host{process: &process{Simulation: s, node: server.id}, server: server, updateTime: s.now}
 	server.config.NewClusterID = uint64(s.now) + 1 // A random draw would change the faults of every seed.
 	var err error
-	if h.core, err = placement.New(server.config, server.disk.record); err != nil {
+	h.core, err = placement.New(server.config, server.disk.record)
+	if err != nil {
 		h.exit(err)
 		return
 	}
@@ -185,7 +186,8 @@ func (h *host) applyState(state *placement.State) {
 
 func (h *host) deleteReplica(r *replica) {
 	h.logger.Info("deleting a replica", "node", h.node, "shard", r.shard)
-	if h.counts["deleted replica"]++; h.history[r.shard].needsNode(h.node) {
+	h.counts["deleted replica"]++
+	if h.history[r.shard].needsNode(h.node) {
 		fail("early deletion: node %d deletes its replica of shard %d, in which it still votes", h.node, r.shard)
 	}
 	r.crash(true)
@@ -214,7 +216,8 @@ func (h *host) sendReports() {
 
 func (h *host) handleReport(sender *host, report *pb.NodeReport) {
 	h.record(sender.node, h.node, report.Map.GetVersion())
-	if h.reportTimes[sender.node] = h.now; h.core.GetReport(sender.node) != report {
+	h.reportTimes[sender.node] = h.now
+	if h.core.GetReport(sender.node) != report {
 		h.scheduleUpdate()
 	}
 	err := h.core.HandleReport(sender.node, report)
@@ -255,7 +258,8 @@ func (h *host) commitMap(change *pb.MembershipChange) {
 	h.reachStage(mapProposed, h.server)
 	command := &pb.Command{Kind: &pb.Command_PutClusterMap{PutClusterMap: next}}
 	leader.propose(leader.status.Term, encodeCommand(command), func(err error) {
-		if h.proposer = nil; err == nil {
+		h.proposer = nil
+		if err == nil {
 			h.reachStage(mapCommitted, h.server)
 			h.adoptMap(next)
 		}

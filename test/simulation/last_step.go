@@ -69,7 +69,8 @@ func (c *coordinatorDriver) requestPauseStep(t *town, step world.Step) {
 	c.sendRequest(func(id coordinator.RequestID) coordinator.Event {
 		return coordinator.PauseStepRequested{Request: id, Run: t.uid, Step: step}
 	}, func(reply coordinator.Reply) {
-		if c.logger.Info("pause step", "uid", t.uid, "step", step, "error", reply.Err); isWrongState(reply.Err) {
+		c.logger.Info("pause step", "uid", t.uid, "step", step, "error", reply.Err)
+		if isWrongState(reply.Err) {
 			c.counts["refused pause step"]++
 		}
 	})

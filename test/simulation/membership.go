@@ -169,7 +169,8 @@ func (s *Simulation) recoverLostMajority() {
 	if len(response.GetShards()) == 0 {
 		return
 	}
-	if s.counts["recovery command"]++; s.hasOnlyMinorityFaults {
+	s.counts["recovery command"]++
+	if s.hasOnlyMinorityFaults {
 		s.counts["recovery command after minority faults"]++
 	}
 	h.scheduleUpdate()
@@ -205,7 +206,8 @@ func (s *Simulation) haveAllShardsLeaders() bool {
 func (s *Simulation) findLatestMap() *pb.ClusterMap {
 	known := []*pb.ClusterMap{s.history[0].clusterMap}
 	for _, server := range s.servers {
-		if known = append(known, server.disk.record.GetMap()); server.host != nil {
+		known = append(known, server.disk.record.GetMap())
+		if server.host != nil {
 			known = append(known, server.host.core.GetMap())
 		}
 	}

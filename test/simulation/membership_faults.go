@@ -55,7 +55,8 @@ func (s *Simulation) injectMembershipFaults() {
 	changes, foundings := s.drawSubset(changeFaults), s.drawSubset(foundingFaults)
 	foundingRate := drawElement(s, []float64{0, 0, 0.05, 0.2, 0.6})
 	faults := membershipFaults
-	if s.hasOnlyMinorityFaults = foundingRate == 0; s.hasOnlyMinorityFaults {
+	s.hasOnlyMinorityFaults = foundingRate == 0
+	if s.hasOnlyMinorityFaults {
 		faults = minorityFaults
 	}
 	s.injectFaults(membershipFaultDuration, faults, func() *server {
@@ -114,7 +115,8 @@ func (s *Simulation) loseOne(target *server) bool {
 	if !s.haveIntactVoters(hasQuorum, target) {
 		return false
 	}
-	if s.removeServer(target, s.drawBool(0.5)); s.drawBool(0.3) {
+	s.removeServer(target, s.drawBool(0.5))
+	if s.drawBool(0.3) {
 		s.decommissionServer(target)
 	}
 	if s.drawBool(0.5) {

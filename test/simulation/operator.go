@@ -67,7 +67,8 @@ func (o *operator) sendNextRequest() bool {
 		o.deleteRun(c, uid, finish)
 	case state == pb.RunState_RUN_STATE_COMPLETED && o.auditTime < o.getPartialRollbackTime():
 		o.resumeRun(c, uid, func(reply coordinator.Reply) {
-			if finish(reply); reply.Err == nil {
+			finish(reply)
+			if reply.Err == nil {
 				o.auditTime = startTime
 			}
 		})

@@ -98,7 +98,8 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 	}
 	s.checkPauseStep(t.uid, saved.Step, "saved")
 	derived := s.deriveHistory(t, saved.Step-1)
-	if derived.checkState(saved, ""); saved.IsSpan() {
+	derived.checkState(saved, "")
+	if saved.IsSpan() {
 		s.checkSkew(t, saved.Step)
 	} else {
 		derived.checkInputIsSaved(saved.AgentStep)
@@ -124,7 +125,8 @@ func (s *Simulation) checkCatalogEntry(entry *pb.Run) {
 		fail("false deletion: nobody requested state %v for run %d", entry.State, entry.Uid)
 	}
 	if strings.Contains(entry.Reason, " lost ") {
-		if s.counts["refused run"]++; s.getPartialRollbackTime() == 0 {
+		s.counts["refused run"]++
+		if s.getPartialRollbackTime() == 0 {
 			fail("false refusal: no shard was rolled back alone, but the run is paused: %s", entry.Reason)
 		}
 	}

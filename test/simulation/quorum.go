@@ -175,7 +175,10 @@ func (s *Simulation) checkConfiguration(shard int, next *pb.ShardConfiguration) 
 	for _, voter := range voters {
 		if findMember(h.configuration, voter.RaftId).GetIsVoter() {
 			changedCount--
-		} else if changedCount++; h.lastIndexes[voter.RaftId] < h.configuration.Index {
+			continue
+		}
+		changedCount++
+		if h.lastIndexes[voter.RaftId] < h.configuration.Index {
 			fail("early promotion: node %d votes in shard %d before it has saved index %d",
 				voter.NodeId, shard, h.configuration.Index)
 		}

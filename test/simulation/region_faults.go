@@ -98,7 +98,8 @@ func (s *Simulation) stallUpdate(*server) bool {
 		return false
 	}
 	stalled := s.sockets[slices.IndexFunc(s.sockets, isUpdate)]
-	if stalled.stalledUntil = s.now + s.drawDuration(time.Second, 2*coordinator.RegionTimeout); s.drawBool(0.7) {
+	stalled.stalledUntil = s.now + s.drawDuration(time.Second, 2*coordinator.RegionTimeout)
+	if s.drawBool(0.7) {
 		s.earliestFaultTime = max(s.earliestFaultTime, min(stalled.stalledUntil, s.now+coordinator.RegionTimeout))
 	}
 	return true

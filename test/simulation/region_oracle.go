@@ -116,7 +116,8 @@ func (c *coordinatorDriver) observeUpdate(operation coordinator.Operation) (obse
 		if report == nil {
 			return
 		}
-		if c.addTargets(d, report); !update.HasAllAgents || report.HasWork {
+		c.addTargets(d, report)
+		if !update.HasAllAgents || report.HasWork {
 			return
 		}
 		c.countMoves(d.regions[index], sentMap)
@@ -140,7 +141,8 @@ func (d *delegation) areAllSettled(isAccepted func(*pb.LiveMap) bool) bool {
 
 func (c *coordinatorDriver) addTargets(d *delegation, report *pb.RegionReport) {
 	addTarget := func(event string, agent, step int32) {
-		if d.targets[agent] = max(d.targets[agent], step); d.isIndexDropped {
+		d.targets[agent] = max(d.targets[agent], step)
+		if d.isIndexDropped {
 			c.counts[event]++
 		}
 	}

@@ -53,7 +53,8 @@ func (s *Simulation) startReplica(server *server, shard int) {
 		Limits: s.limits, Logger: s.logger.With("node", server.id, "shard", shard),
 		Log: log.GetContents(), AppliedIndex: appliedIndex,
 	}
-	if r.core, server.replicas[shard] = must(consensus.New(config)), r; !s.hasMembershipChanges {
+	r.core, server.replicas[shard] = must(consensus.New(config)), r
+	if !s.hasMembershipChanges {
 		r.core.SetPlacement(getFixedPlacement(shard))
 	}
 	if s.hasCorruption {
@@ -203,7 +204,8 @@ func (r *replica) applyEntries(committed []*raftpb.Entry) {
 			Index: entry.GetIndex(), Term: entry.GetTerm(), Data: consensus.GetCommand(entry),
 		}
 	}
-	if check(r.machine.Apply(entries)); deletesRecords {
+	check(r.machine.Apply(entries))
+	if deletesRecords {
 		check(r.machine.ReclaimDisk())
 	}
 	if r.machine.GetAppliedIndex() == history.getAppliedIndex() {
@@ -260,7 +262,8 @@ func (r *replica) fetchCheckpoint(fetch consensus.Fetch) {
 
 func (r *replica) observeStatus(status consensus.Status) {
 	previous := r.status
-	if r.status = status; r.server.host != nil && !status.Equal(previous) {
+	r.status = status
+	if r.server.host != nil && !status.Equal(previous) {
 		r.server.host.scheduleUpdate()
 	}
 	if status.IsLeading == previous.IsLeading && status.Term == previous.Term {

@@ -84,7 +84,8 @@ func (s *Simulation) restoreShard(source *snapshot, shard int, isCopy bool) (las
 	for _, server := range source.servers {
 		server.disk.shards[shard] = copySyncedFiles(source.disks[server.id].shards[shard])
 		s.visitLog(server, shard, func(log *raftlog.Log) {
-			if lastIndex = max(lastIndex, log.GetContents().State.LastIndex); isCopy {
+			lastIndex = max(lastIndex, log.GetContents().State.LastIndex)
+			if isCopy {
 				check(log.RetireRaftID())
 			}
 		})

@@ -67,7 +67,8 @@ func (s *Simulation) startServer(server *server) {
 	if s.hasRegions {
 		server.regionHost = &regionHost{&process{Simulation: s, node: server.id}, map[uint64]*hostedRegion{}}
 	}
-	if server.replicas = make([]*replica, s.shardCount); s.hasMembershipChanges {
+	server.replicas = make([]*replica, s.shardCount)
+	if s.hasMembershipChanges {
 		s.startHost(server)
 		return
 	}

@@ -114,7 +114,8 @@ func (r *replica) serveFollow(end *socket, request coordinator.Operation, onMess
 func (f *feed) sendNextResponse() {
 	response, err, _ := f.getNext()
 	f.progress = response.GetProgress()
-	if f.send(func() { f.onMessage(response, err) }); err != nil {
+	f.send(func() { f.onMessage(response, err) })
+	if err != nil {
 		f.close()
 	}
 }

@@ -154,7 +154,8 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		// A long queue makes the dispatcher prefetch.
 		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
 	}
-	if s.firstRunStepCount = stepCount; hasIdleSteps(seed) {
+	s.firstRunStepCount = stepCount
+	if hasIdleSteps(seed) {
 		s.idleRate = drawElement(s, []float64{0.3, 0.6, 1})
 		s.neverWakeRate, s.longestPeriodRate = drawElement(s, []float64{0, 0.3, 0.3, 0.9}), 0.01
 		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount

@@ -61,7 +61,8 @@ func (end *socket) send(deliver func()) {
 	if end.node != peer.node && end.drawBool(end.faultRate) {
 		delay += end.drawDuration(0, retransmissionDelay)
 	}
-	if peer.inbox = append(peer.inbox, event{end.now + delay, deliver}); len(peer.inbox) == 1 {
+	peer.inbox = append(peer.inbox, event{end.now + delay, deliver})
+	if len(peer.inbox) == 1 {
 		peer.runLater(delay, peer.receiveMessages)
 	}
 }
@@ -92,7 +93,8 @@ func (end *socket) abort() {
 	if end.isClosed {
 		return
 	}
-	if end.close(); end.onFailure != nil {
+	end.close()
+	if end.onFailure != nil {
 		end.onFailure()
 	}
 }

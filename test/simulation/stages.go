@@ -63,7 +63,8 @@ func (s *Simulation) interruptAtStage(cause fault, awaited stage) *server {
 	if actor == nil {
 		return nil
 	}
-	if s.counts["fault after "+string(awaited)]++; s.drawBool(0.7) {
+	s.counts["fault after "+string(awaited)]++
+	if s.drawBool(0.7) {
 		s.runFor(s.drawLogDuration(10*time.Microsecond, 20*time.Millisecond))
 	}
 	if s.drawBool(0.4) {

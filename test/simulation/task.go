@@ -88,7 +88,8 @@ func (t *task) loadInput() {
 	switch w := t.worker; {
 	case t.isReleased:
 	case len(t.missingValues) == 0:
-		if t.requestDigest = world.ComputeRequestDigest(&t.request); t.Recheck {
+		t.requestDigest = world.ComputeRequestDigest(&t.request)
+		if t.Recheck {
 			w.observeRecheck(t)
 			w.table.FinishRecheck(t.handle, t.requestDigest)
 		} else {
@@ -152,7 +153,8 @@ func (t *task) finishCall(outcome pb.Outcome, record []byte) {
 }
 
 func (t *task) release() {
-	if t.isReleased = true; t.isRunning {
+	t.isReleased = true
+	if t.isRunning {
 		t.worker.updateLater(t.worker.drawBatchDelay(), func() { t.finishCall(pb.Outcome_OUTCOME_CANCELED, nil) })
 	}
 }

@@ -126,7 +126,8 @@ func (w *worker) scheduleMessage() {
 }
 
 func (w *worker) sendMessage() {
-	if w.isMessageDue = false; w.getRemainingLease() <= 0 {
+	w.isMessageDue = false
+	if w.getRemainingLease() <= 0 {
 		return
 	}
 	current, message := w.session, w.table.TakeMessage()

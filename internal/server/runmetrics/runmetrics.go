@@ -169,7 +169,8 @@ func (writer seriesWriter) writeOutcomes(calls *pb.CallMetrics) {
 func (writer seriesWriter) writeLatency(calls *pb.CallMetrics) {
 	countsByBound, totalCount := map[float64]uint64{}, uint64(0)
 	for index, count := range calls.GetLatencyCounts() {
-		if totalCount += uint64(count); index < len(calls.GetLatencyCounts())-1 {
+		totalCount += uint64(count)
+		if index < len(calls.GetLatencyCounts())-1 {
 			countsByBound[math.Ldexp(0.001, index)] = totalCount
 		}
 	}

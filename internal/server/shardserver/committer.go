@@ -158,7 +158,8 @@ func (committer *committer) proposeEntry(proposals []proposal, weight int64) {
 		committer.budget.Release(weight)
 		committer.mutex.Lock()
 		defer committer.mutex.Unlock()
-		if committer.unappliedCount--; committer.claimProposer() {
+		committer.unappliedCount--
+		if committer.claimProposer() {
 			go committer.proposeQueued() // The caller is the Raft goroutine.
 		}
 	}

@@ -29,7 +29,8 @@ func (stream *saveStream) receiveAnnounced(
 	release = sync.OnceFunc(func() { shard.grants.Release(weight) })
 	defer time.AfterFunc(grantTimeout, release).Stop()
 	stream.grantDue.Notify()
-	if request, err = stream.Recv(); err != nil {
+	request, err = stream.Recv()
+	if err != nil {
 		release()
 	}
 	return request, release, err

@@ -71,7 +71,8 @@ func sendValues(local *store.Store, request *pb.FetchValuesRequest, send func(*p
 		for _, delta := range chain.Deltas {
 			size += len(delta)
 		}
-		if remainingCount--; size >= valueChunkBytes || remainingCount == 0 {
+		remainingCount--
+		if size >= valueChunkBytes || remainingCount == 0 {
 			err = send(chunk)
 			chunk, size = new(pb.FetchValuesResponse), 0
 		}

@@ -106,7 +106,8 @@ func (server *server) Save(call rpc.ShardService_SaveServer) error {
 func (stream *saveStream) receiveRequests(ctx context.Context, request *pb.SaveRequest) (err error) {
 	var unapplied sync.WaitGroup
 	for ; err == nil; request, err = stream.Recv() {
-		if err = stream.submitRequest(ctx, request, &unapplied); err != nil {
+		err = stream.submitRequest(ctx, request, &unapplied)
+		if err != nil {
 			break
 		}
 	}
@@ -186,7 +187,8 @@ func (stream *saveStream) finishRequest(runs []runGeneration, size int, err erro
 	for _, run := range runs {
 		stream.unacknowledgedRuns[run] = struct{}{}
 	}
-	if stream.unacknowledgedBytes += size; stream.unacknowledgedBytes >= acknowledgmentBytes {
+	stream.unacknowledgedBytes += size
+	if stream.unacknowledgedBytes >= acknowledgmentBytes {
 		stream.timer.Reset(0)
 	} else if stream.appliedCount == stream.acknowledgedCount+1 {
 		stream.timer.Reset(acknowledgmentDelay)

@@ -75,7 +75,8 @@ func (c *Core) handleSnapshotNotice(leader *peer, notice *raftpb.Message) {
 	case notice.GetTerm() >= fetched.SourceTerm && !c.applier.isReadingLog():
 		notice.Snapshot = makeSnapshot(fetched.History, fetched.AppliedIndex)
 		c.self.step(notice)
-		if c.drainReady(); c.fetcher.fetched != nil {
+		c.drainReady()
+		if c.fetcher.fetched != nil {
 			c.fetcher.discard()
 		}
 	}

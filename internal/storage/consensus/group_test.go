@@ -190,7 +190,8 @@ func (group *scriptedGroup) runUntil(maxTicks int, isDone func() bool) bool {
 			if group.roundCount%roundsPerTick == 0 {
 				replica.Tick()
 			}
-			if group.performOutput(replica); isDone() {
+			group.performOutput(replica)
+			if isDone() {
 				return true
 			}
 		}

@@ -36,7 +36,8 @@ func (c *Core) ProposeMap(
 	if CompareMaps(stored, c.clusterMap) == 0 && proto.Equal(next, newSuccessor(c.clusterMap)) {
 		return nil, nil
 	}
-	if next.Term = leader.Term; next.ClusterId == 0 {
+	next.Term = leader.Term
+	if next.ClusterId == 0 {
 		next.ClusterId = leader.GroupID
 	}
 	return next, nil
@@ -57,7 +58,8 @@ func applyChange(next *pb.ClusterMap, change *pb.MembershipChange) error {
 			server.State, needsServers = pb.ServerState_SERVER_STATE_DECOMMISSIONING, true
 		}
 	}
-	if next.ReplicaCount = cmp.Or(change.ReplicaCount, next.ReplicaCount); needsServers {
+	next.ReplicaCount = cmp.Or(change.ReplicaCount, next.ReplicaCount)
+	if needsServers {
 		return CheckReplicaCount(int(next.ReplicaCount), countActiveServers(next))
 	}
 	return nil

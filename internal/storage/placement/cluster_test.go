@@ -211,7 +211,8 @@ func (c *testCluster) changeConfiguration(group *testGroup, desired []uint64) {
 	case group.learner != 0 && !slices.Contains(missing, group.learner):
 		group.learner = 0
 	case group.learner != 0:
-		if group.copiedDuration += UpdateInterval; group.copiedDuration > c.copyDuration &&
+		group.copiedDuration += UpdateInterval
+		if group.copiedDuration > c.copyDuration &&
 			c.nodes[group.learner].core != nil {
 			group.voters, group.learner = sortUnion(group.voters, []uint64{group.learner}), 0
 			c.copyCount++

@@ -131,7 +131,8 @@ func TestHealth_NamesWhatEachTargetOfABlockedMoveLacks(t *testing.T) {
 		}
 		c.nodes[4].input.FreeDiskBytes, c.nodes[5].input.MaxReplicaCount = 3<<30, 0
 		require.Empty(t, listProblems(), "no move is needed")
-		if require.NoError(t, c.commitMap(change)); change == nil {
+		require.NoError(t, c.commitMap(change))
+		if change == nil {
 			c.stopNodes(3)
 		}
 		require.Equal(t, []string{

@@ -141,7 +141,8 @@ func findMaxSerial(file []byte, offset int) (serial uint64) {
 }
 
 func decodeEntry(encoded []byte, location location, index uint64) (*raftpb.Entry, error) {
-	if encoded = encoded[:location.size:location.size]; xxhash.Sum64(encoded) != location.checksum {
+	encoded = encoded[:location.size:location.size]
+	if xxhash.Sum64(encoded) != location.checksum {
 		return nil, fmt.Errorf("%w: checksum mismatch at offset %d of %s",
 			errCorrupt, location.offset, location.segment.path)
 	}

@@ -43,7 +43,8 @@ func (l *Log) load() error {
 		} else if err != nil {
 			return err
 		}
-		if frames[segment], err = decodeFrames(file, segment); err != nil {
+		frames[segment], err = decodeFrames(file, segment)
+		if err != nil {
 			return err
 		}
 		maxSerial = max(maxSerial, findMaxSerial(file, int(segment.size)))

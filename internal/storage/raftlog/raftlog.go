@@ -100,7 +100,8 @@ func Open(fs vfs.FS, directory string, segmentBytes int64) (*Log, error) {
 // Close closes the file that is being written.
 func (l *Log) Close() error {
 	file := l.activeFile
-	if l.activeFile = nil; file == nil {
+	l.activeFile = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()
@@ -216,7 +217,8 @@ func (l *Log) growFile(offset, size int64) error {
 	if offset+size <= l.activeFileBytes {
 		return nil
 	}
-	if l.activeFileBytes = offset + size; size > growthBytes/4 {
+	l.activeFileBytes = offset + size
+	if size > growthBytes/4 {
 		return nil
 	}
 	// One large write would create a large folio in the page cache, and each later frame would dirty all of it.

@@ -159,7 +159,8 @@ func (g *Group[M]) createCheckpoint(source *machine[M], directory string) (*pb.C
 		if current != source {
 			return ErrUnavailable
 		}
-		if _, err = source.state.Checkpoint(directory); err == nil {
+		_, err = source.state.Checkpoint(directory)
+		if err == nil {
 			manifest.Files, err = transfer.ListFiles(g.host.config.FS, directory, source.instanceID)
 		}
 		return err

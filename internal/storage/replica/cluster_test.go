@@ -37,7 +37,8 @@ import (
 const testTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) {
-	if flag.Parse(); !testing.Verbose() {
+	flag.Parse()
+	if !testing.Verbose() {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
 	os.Exit(m.Run())
@@ -89,7 +90,8 @@ func (m *digestMachine) Apply(entries []statemachine.Entry) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, entry := range entries {
-		if m.state.Index++; entry.Index != m.state.Index {
+		m.state.Index++
+		if entry.Index != m.state.Index {
 			return fmt.Errorf("got entry %d, expected %d", entry.Index, m.state.Index)
 		}
 		var command pb.Command

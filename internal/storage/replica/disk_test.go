@@ -56,7 +56,8 @@ func TestHost_LostEntriesKeepReplicaFromVoting(t *testing.T) {
 			c.start(2)
 			c.write(0, 10)
 			c.stop(1, 2)
-			if c.wipe(2); fault == "restored" {
+			c.wipe(2)
+			if fault == "restored" {
 				require.NoError(t, os.Rename(backup, c.nodes[2].config.Directory))
 			}
 			c.start(2, 3)

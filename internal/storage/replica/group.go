@@ -88,11 +88,13 @@ func newGroup[M statemachine.StateMachine](host *Host[M], shard int) *Group[M] {
 
 // open loads the replica. close must follow, even after an error.
 func (g *Group[M]) open(isCopy bool) (err error) {
-	if g.log, err = g.host.openLog(g.shard); err != nil {
+	g.log, err = g.host.openLog(g.shard)
+	if err != nil {
 		return err
 	}
 	state := g.log.GetState()
-	if g.machines, err = openMachineSet(g.host, g.shard, state.StateNumber); err != nil {
+	g.machines, err = openMachineSet(g.host, g.shard, state.StateNumber)
+	if err != nil {
 		return err
 	}
 	appliedIndex := g.machines.getCurrent().GetAppliedIndex()

@@ -61,7 +61,8 @@ func (q *queue[T]) consume(ctx context.Context, handle func([]T) error) error {
 			return nil
 		case <-q.nonEmpty:
 		}
-		if items = q.take(items); len(items) > 0 {
+		items = q.take(items)
+		if len(items) > 0 {
 			if err := handle(items); err != nil {
 				return err
 			}

@@ -55,7 +55,8 @@ func newRoundPacer(isUrgent bool) *roundPacer {
 // finishRound reports whether another round would gain nothing.
 func (p *roundPacer) finishRound(duration time.Duration, copiedBytes int64) (isFinal bool) {
 	previousDuration := p.previousDuration
-	switch p.previousDuration = duration; {
+	p.previousDuration = duration
+	switch {
 	case duration <= finalRoundDuration, copiedBytes <= finalRoundBytes:
 		return true
 	case p.rateExponent == unlimitedExponent:

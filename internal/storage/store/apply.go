@@ -45,11 +45,13 @@ func (store *Store) applyBatch(entries []statemachine.Entry) (remaining []statem
 			return nil, fmt.Errorf("log entry %d has no term", entry.Index)
 		}
 		var command pb.Command
-		if err = proto.Unmarshal(entry.Data, &command); offset > 0 && command.GetRewindRun() != nil {
+		err = proto.Unmarshal(entry.Data, &command)
+		if offset > 0 && command.GetRewindRun() != nil {
 			return entries[offset:], update.commitBatch()
 		}
 		update.entryBytes += len(entry.Data)
-		if update.index, update.term = entry.Index, entry.Term; err == nil && len(entry.Data) > 0 {
+		update.index, update.term = entry.Index, entry.Term
+		if err == nil && len(entry.Data) > 0 {
 			err = update.applyCommand(&command)
 		}
 		if err != nil {

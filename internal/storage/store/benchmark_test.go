@@ -61,7 +61,8 @@ func generateCommands(content []byte, checksums []uint64, commands chan<- *pb.Co
 			if record.Private.Step != step {
 				record.Private.Bytes = nil
 			}
-			if batch = append(batch, record); len(batch) == 500 {
+			batch = append(batch, record)
+			if len(batch) == 500 {
 				commands <- makeSave(testUID, batch...)
 				batch = batch[:0]
 			}
@@ -121,7 +122,8 @@ func measureApply(b *testing.B, store *Store, commands <-chan *pb.Command) {
 	for command := range commands {
 		recordBytes += float64(len(command.GetSaveRecords().GetBatches()[0].GetRecords()))
 		longestSeconds = max(longestSeconds, measureSeconds(func() { applyCommands(b, store, command) }))
-		if finishSeconds = append(finishSeconds, time.Since(start).Seconds()); *rateFlag > 0 {
+		finishSeconds = append(finishSeconds, time.Since(start).Seconds())
+		if *rateFlag > 0 {
 			time.Sleep(time.Duration(500e9*float64(len(finishSeconds)) / *rateFlag) - time.Since(start))
 		}
 	}

@@ -13,7 +13,8 @@ func TestEntryHasTheLatestLedgerOfEitherCommand(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
 	for version := range uint64(4) {
 		ledger, command := &pb.Ledger{Version: version}, makePut(1, "town", pb.RunState_RUN_STATE_RUNNING)
-		if command.GetPutRun().Ledger = ledger; version%2 == 1 {
+		command.GetPutRun().Ledger = ledger
+		if version%2 == 1 {
 			command.Kind = &pb.Command_PutLedger{PutLedger: &pb.PutLedger{RunUid: 1, Ledger: ledger}}
 		}
 		applyCommands(t, store, command)

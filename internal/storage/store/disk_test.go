@@ -57,7 +57,8 @@ func TestDeletionFreesDiskAndSparesConcurrentRuns(t *testing.T) {
 	for _, deletion := range []*pb.Command{makeDrop(2), makeRewind(2, 0, &pb.Generation{Id: 1, MinStep: 2})} {
 		for _, isInterrupted := range []bool{false, true} {
 			store := openStore(t, makeConfig(original.CrashClone(vfs.CrashCloneCfg{})))
-			if applyCommands(t, store, deletion); isInterrupted {
+			applyCommands(t, store, deletion)
+			if isInterrupted {
 				require.NoError(t, store.Close())
 				store = openStore(t, store.config)
 			}
@@ -151,7 +152,8 @@ func TestDurableIndexSurvivesFailureOfAnyDiskOperation(t *testing.T) {
 			save := makeSave(testUID, makeSteps(4, step, step, 3000)...)
 			err = errors.Join(err, tryCommands(store, save), store.Flush())
 		}
-		if hasFailed = err != nil; hasFailed {
+		hasFailed = err != nil
+		if hasFailed {
 			require.ErrorContains(t, <-fatal, errorfs.ErrInjected.Error())
 		}
 

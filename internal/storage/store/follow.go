@@ -82,7 +82,8 @@ func (store *Store) FollowRun(
 		}
 		err = scan.sendChunks(func(chunk []byte) error { return send(&pb.FollowResponse{Records: chunk}) })
 		for err == nil {
-			if err = send(response); err == nil {
+			err = send(response)
+			if err == nil {
 				response, err = store.waitForResponse(ctx, run, subscription)
 			}
 		}

@@ -143,7 +143,8 @@ func TestMigrationSurvivesPowerLoss(t *testing.T) {
 			return nil
 		}))
 		require.NoError(t, openStore(t, config).Close())
-		if hasFailed = len(crashed) > 0; hasFailed {
+		hasFailed = len(crashed) > 0
+		if hasFailed {
 			config.FS = <-crashed
 			recovered := openStore(t, config)
 			require.Equal(t, expected, dumpKeys(t, recovered), "power loss at write %d", failureIndex)

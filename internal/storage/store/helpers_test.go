@@ -59,7 +59,8 @@ func tryCommands(store *Store, commands ...*pb.Command) error {
 		if err != nil {
 			return err
 		}
-		if index++; command == newTerm {
+		index++
+		if command == newTerm {
 			term++
 		}
 		entries[offset] = statemachine.Entry{Index: index, Term: term, Data: data}
@@ -162,7 +163,8 @@ func followStored(
 	var progress *pb.Progress
 	err := store.FollowRun(context.Background(), uid, first, knownClocks, func(response *pb.FollowResponse) error {
 		receive(response.GetRecords())
-		if progress = response.GetProgress(); progress != nil {
+		progress = response.GetProgress()
+		if progress != nil {
 			return errStopFollowing
 		}
 		return nil

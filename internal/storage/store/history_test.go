@@ -102,7 +102,8 @@ func (history *modelHistory) addSpan(last world.Step) world.Record {
 			Position:  previous.resolved.Position, Public: previous.resolved.Public, Private: previous.resolved.Private,
 			IdleStepCount: 1, Idle: previous.resolved.Idle,
 		}}
-		if added.resolved.Idle.Path = nil; len(previous.remainingPath) > 0 {
+		added.resolved.Idle.Path = nil
+		if len(previous.remainingPath) > 0 {
 			added.resolved.Position, added.remainingPath = previous.remainingPath[0], previous.remainingPath[1:]
 		}
 		*history = append(*history, added)
@@ -131,7 +132,8 @@ func (history modelHistory) buildScanned(request ScanRequest, step world.Step) (
 		return record, false
 	}
 	found := history.getStep(step)
-	switch record = found.resolved; {
+	record = found.resolved
+	switch {
 	case !request.AsStored:
 	case step == request.FirstStep:
 		record.Idle.Path = encodePath(record.Position, found.remainingPath)

@@ -104,12 +104,14 @@ func (agent *idleAgent) replaceWithDelta(record *world.Record) {
 	if len(value) <= world.MaxInlineBytes {
 		return
 	}
-	if agent.private = value; previous == nil {
+	agent.private = value
+	if previous == nil {
 		agent.digest, agent.depth = xxhash.New(), int32(record.Agent)%int32(*depthFlag)
 	}
 	_, _ = agent.digest.Write(value[len(previous):])
 	record.Private.Digest = agent.digest.Sum64()
-	if agent.depth = (agent.depth + 1) % int32(*depthFlag+1); agent.depth > 0 && previous != nil {
+	agent.depth = (agent.depth + 1) % int32(*depthFlag+1)
+	if agent.depth > 0 && previous != nil {
 		difference, _ := delta.Append(nil, previous, value, record.Private.Digest, math.MaxInt)
 		base := getCallStep(world.AgentStep{Agent: record.Agent, Step: record.Step - 1})
 		record.Private.Bytes = nil
@@ -138,7 +140,8 @@ func (town idleTown) generateCommands(commands chan<- *pb.Command) {
 			if agent := &agents[rank]; int(agent.next.Step) <= min(round-rank%*spreadFlag, *stepsFlag) {
 				town.buildRecord(random, agent, &record)
 				records = world.AppendRecord(records, &record)
-				if recordCount++; recordCount%*batchFlag == 0 {
+				recordCount++
+				if recordCount%*batchFlag == 0 {
 					sendRecords()
 				}
 			}

@@ -55,7 +55,8 @@ func (store *Store) useReader(run *run, limit world.AgentStep, isSummary bool, r
 	}
 	err := store.readRun(run, limit.Step, func(database *pebble.DB) error {
 		return useCursor(database, prefixRecord, run.uid, limit, func(records *cursor) error {
-			if reader.records = records; isSummary {
+			reader.records = records
+			if isSummary {
 				return useCursor(database, prefixSummary, run.uid, limit, readWith)
 			}
 			return readWith(nil)

@@ -55,7 +55,8 @@ func (run *modelRun) getProgress() *pb.Progress {
 	}
 	for index, agent := range run.agents {
 		clock := int32(run.getClock(agent))
-		if progress.MinStep = min(progress.MinStep, clock); index == 0 || clock > progress.MaxStep {
+		progress.MinStep = min(progress.MinStep, clock)
+		if index == 0 || clock > progress.MaxStep {
 			progress.MaxStep = clock
 		}
 	}
@@ -149,7 +150,8 @@ func (test *modelTest) openRun(t *rapid.T) {
 	}
 	test.log = append(test.log, makeOpen(uid, previous, generation, run.getProgress().GetSavedSteps()+missingSteps))
 	if previous == run.getGeneration() && missingSteps <= 0 {
-		if run.isSealed = false; generation.GetId() != previous {
+		run.isSealed = false
+		if generation.GetId() != previous {
 			run.generations = append(run.generations, proto.CloneOf(generation))
 		}
 	}
@@ -169,7 +171,8 @@ func (test *modelTest) rewindRun(t *rapid.T) {
 		}
 	}
 	run.generations, run.rewindGeneration = append(run.generations, proto.CloneOf(generation)), generation.GetId()
-	if run.isSealed = rapid.Bool().Draw(t, "stays sealed"); !run.isSealed {
+	run.isSealed = rapid.Bool().Draw(t, "stays sealed")
+	if !run.isSealed {
 		test.log = append(test.log, makeOpen(uid, generation.GetId(), generation, 0))
 	}
 }
@@ -208,7 +211,8 @@ func (test *modelTest) saveRecords(t *rapid.T) {
 		record.Public, record.Private = drawValue(previous.Public), drawValue(world.Value{Step: previous.Private.Step})
 		records = append(records, record)
 		if isAccepted && slices.Contains(run.agents, agent) && step == clock+1 && step <= run.last {
-			if run.records[record.AgentStep] = record; generation != 0 {
+			run.records[record.AgentStep] = record
+			if generation != 0 {
 				run.generations[len(run.generations)-1].HasRecords = true
 			}
 		}

@@ -20,7 +20,8 @@ func openChains(t *testing.T, interval world.Step) (store *Store, lastCall world
 	for index := range world.Step(2 * chainLength) {
 		step := chainFirstStep + index*interval
 		call := makeDelta(0, step-interval, step, makeChainValue(step-interval), makeChainValue(step))
-		if call.Output = make([]byte, chainOutputBytes); index%chainLength == 0 {
+		call.Output = make([]byte, chainOutputBytes)
+		if index%chainLength == 0 {
 			call.Private.Bytes = makeChainValue(step)
 		}
 		call.PrivateDelta.Depth = int32(index % chainLength)

@@ -13,7 +13,8 @@ import (
 // The caller must not modify the usage totals or the lineage.
 func (store *Store) GetProgress(uid world.RunUID) (progress *pb.Progress, err error) {
 	err = store.inspectRun(uid, func(run *run) error {
-		if progress = run.buildProgress(store.appliedTerm); progress.GetGeneration() != 0 {
+		progress = run.buildProgress(store.appliedTerm)
+		if progress.GetGeneration() != 0 {
 			progress.Lineage = run.published.lineage
 		}
 		return nil

@@ -59,7 +59,8 @@ func (store *Store) visitAgentIDs(run *run, visit func(*pb.AgentIDs) error) erro
 // GetRecord returns the encoding of one resolved record.
 func (store *Store) GetRecord(uid world.RunUID, step world.AgentStep) (encoded []byte, err error) {
 	err = store.useRunWithClocks(uid, func(run *run) error {
-		if err = store.callLocked(func() error { return run.checkRecordSaved(step) }); err == nil {
+		err = store.callLocked(func() error { return run.checkRecordSaved(step) })
+		if err == nil {
 			encoded, err = store.readRecord(run, step)
 		}
 		return err

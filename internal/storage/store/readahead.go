@@ -75,7 +75,8 @@ func (sender *chunkSender) sendRange(next, end, maxLength int64) error {
 		for ; next < end && len(pending) < readAheadSegments; next += length {
 			added := pendingSegment{result: make(chan *segment, 1)}
 			if len(pending) > 0 {
-				if added.reservedBytes = getMaxSegmentBytes(length); !budget.TryAcquire(added.reservedBytes) {
+				added.reservedBytes = getMaxSegmentBytes(length)
+				if !budget.TryAcquire(added.reservedBytes) {
 					break
 				}
 			}

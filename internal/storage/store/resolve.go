@@ -136,7 +136,8 @@ func (resolution *resolution) readPrivateChains(reader *recordReader) error {
 	cache, history := &resolution.store.config.Resources.privateValues, resolution.getHistoryID()
 	for index := range resolution.records {
 		if record := &resolution.records[index]; resolution.needsPrivate(&record.Record) && !record.isPrivateTooLarge {
-			if record.Private.Bytes = cache.getValue(history, record.getPrivateKey()); record.Private.Bytes == nil {
+			record.Private.Bytes = cache.getValue(history, record.getPrivateKey())
+			if record.Private.Bytes == nil {
 				resolution.addLookup(index, record.Private.Step)
 			}
 		}
@@ -147,7 +148,8 @@ func (resolution *resolution) readPrivateChains(reader *recordReader) error {
 		record := &resolution.records[index]
 		switch {
 		case !source.HasDelta():
-			if record.Private.Bytes = resolution.copyBytes(source.Private.Bytes); record.deltas == nil {
+			record.Private.Bytes = resolution.copyBytes(source.Private.Bytes)
+			if record.deltas == nil {
 				// After a rewind the value may be of the next history, but every read of this one then fails.
 				cache.putValue(history, record.getPrivateKey(), record.Private.Bytes)
 			}
@@ -177,7 +179,8 @@ func (resolution *resolution) mergeRecords() (err error) {
 		record := &resolution.records[index]
 		if record.deltas != nil {
 			slices.Reverse(record.deltas)
-			if value, err = delta.Apply(value[:0], record.Private.Bytes, record.deltas...); err != nil {
+			value, err = delta.Apply(value[:0], record.Private.Bytes, record.deltas...)
+			if err != nil {
 				return newUnresolvableError(&record.Record, err)
 			}
 			record.Private.Bytes = value

@@ -98,7 +98,8 @@ func (scan *scan) selectAgents() error {
 		if agent <= previous || int(agent) >= scan.run.agentCount {
 			return newArgumentError("agent %d is out of order or outside 0 to %d", agent, scan.run.agentCount-1)
 		}
-		if previous = agent; scan.run.hasAgent(agent) {
+		previous = agent
+		if scan.run.hasAgent(agent) {
 			scan.agents = append(scan.agents, agent)
 		}
 	}

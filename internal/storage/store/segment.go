@@ -90,7 +90,8 @@ func (segment *segment) addRecord(record *world.Record, encoded []byte, resoluti
 		if !segment.OmitPrivate {
 			record.Private.Bytes = segment.store.config.Resources.privateValues.getValue(segment.getHistoryID(), source)
 		}
-		if isModified = true; !segment.isComplete(record) {
+		isModified = true
+		if !segment.isComplete(record) {
 			return resolution.addRecord(record)
 		}
 	}
@@ -109,7 +110,8 @@ func (segment *segment) shapeRecord(record *world.Record, step world.Step) (isMo
 		if segment.isResolved(step) {
 			last = step
 		}
-		if isModified = record.IdleStepCount != last-step+1; isModified {
+		isModified = record.IdleStepCount != last-step+1
+		if isModified {
 			record.ClipSpan(step, last)
 		}
 		segment.stepCount += int64(record.IdleStepCount)

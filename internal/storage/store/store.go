@@ -180,7 +180,8 @@ func (store *Store) tryOpenDatabase() (err error) {
 		return err
 	}
 	options := store.installFailureHandlers(store.makeOptions())
-	if store.database, err = pebble.Open(store.config.Directory, options); err != nil {
+	store.database, err = pebble.Open(store.config.Directory, options)
+	if err != nil {
 		return err
 	}
 	store.batch = store.database.NewBatch(pebble.WithMaxRetainedSizeBytes(int(options.MemTableSize / 4)))
@@ -226,7 +227,8 @@ func (store *Store) Flush() error {
 	index := store.GetAppliedIndex()
 	var flushed <-chan struct{}
 	err := store.useStorage(func(database *pebble.DB) (err error) {
-		if err = store.commitBuffer(); err == nil {
+		err = store.commitBuffer()
+		if err == nil {
 			flushed, err = database.AsyncFlush()
 		}
 		return err
@@ -262,7 +264,8 @@ func (store *Store) Close() (err error) {
 		if store.database == nil {
 			return
 		}
-		if err = store.Flush(); err != nil {
+		err = store.Flush()
+		if err != nil {
 			// After a disk failure, calls into Pebble may never return.
 			go func() { _ = store.closeDatabase() }()
 			return

@@ -206,7 +206,8 @@ func TestFollowDeliversEachRecordOnceWhileApplying(t *testing.T) {
 	}
 	var followers errgroup.Group
 	for index, record := range makeSteps(testAgentCount, 10, lastStep, 500) {
-		if applyCommands(t, store, makeSave(testUID, record, record)); index%333 == 0 {
+		applyCommands(t, store, makeSave(testUID, record, record))
+		if index%333 == 0 {
 			followers.Go(followRun)
 		}
 	}

@@ -44,7 +44,8 @@ func (update *update) findRun(uid world.RunUID) (_ *runUpdate, err error) {
 	if found == nil {
 		found = new(runUpdate)
 		update.runs[uid] = found
-		if found.entry, found.run, err = update.store.pinRun(uid); found.run != nil {
+		found.entry, found.run, err = update.store.pinRun(uid)
+		if found.run != nil {
 			found.storedLineage = found.run.pending.lineage
 			found.lowestUnsavedStep = world.Step(found.run.published.progress.GetMinStep()) + 1 // Only Apply writes it.
 		}
@@ -96,7 +97,8 @@ func (update *update) publishBatch() {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	for _, found := range update.runs {
-		if found.entry.run = found.run; found.stored != nil {
+		found.entry.run = found.run
+		if found.stored != nil {
 			found.run.publishBatch(found.stored.GetProgress())
 		}
 	}

@@ -43,7 +43,8 @@ func (store *Store) addWaiter(run *run, step world.AgentStep) (*waiter, error) {
 func (store *Store) removeWaiter(run *run, step world.AgentStep) {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
-	if run.waiters[step].callerCount--; run.waiters[step].callerCount == 0 {
+	run.waiters[step].callerCount--
+	if run.waiters[step].callerCount == 0 {
 		delete(run.waiters, step)
 	}
 }

@@ -85,7 +85,8 @@ func (store *Store) commitBufferWith(batch *pebble.Batch) error {
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
-	if buffer.err = err; err != nil {
+	buffer.err = err
+	if err != nil {
 		return err
 	}
 	buffer.header, buffer.usedBytes = nil, 0

@@ -172,11 +172,13 @@ func (r *Receiver) receiveFile(stream ReceiverStream, progress download, syncs *
 		if _, err := file.WriteAt(chunk.Data, progress.offset); err != nil {
 			return wrapDiskError(err)
 		}
-		if progress.offset += int64(len(chunk.Data)); progress.offset >= progress.file.Size {
+		progress.offset += int64(len(chunk.Data))
+		if progress.offset >= progress.file.Size {
 			r.complete[progress.file.Name] = progress.file
 			return nil
 		}
-		if chunk, err = stream.Recv(); err != nil {
+		chunk, err = stream.Recv()
+		if err != nil {
 			return err
 		}
 	}

@@ -100,7 +100,8 @@ func sendFile(stream SenderStream, fs vfs.FS, path string, size int64, request *
 		if err := stream.Send(chunk); err != nil {
 			return err
 		}
-		if offset += int64(len(data)); offset == size {
+		offset += int64(len(data))
+		if offset == size {
 			return nil
 		}
 	}

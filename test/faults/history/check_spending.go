@@ -42,7 +42,8 @@ func (history *History) computeMaxOvercount() (callCount int) {
 		horizonCallCount = max(horizonCallCount, index-firstIndex+1)
 	}
 	for _, loss := range history.WorkerLosses {
-		if callCount += loss.UnsentCallCount; loss.IncludesCoordinator {
+		callCount += loss.UnsentCallCount
+		if loss.IncludesCoordinator {
 			callCount += max(minReservation, loss.SlotCount/slotsPerReservedCall, horizonCallCount)
 		}
 	}

@@ -163,7 +163,8 @@ func (observer *Observer) Check(ctx context.Context, maxDuplicateCount int) (*hi
 	}
 	export, exportError := observer.compareExports(ctx, min(lastStep, observer.recorder.GetFrontier().Status.MinStep))
 	isUnreadable := err == nil && export == nil
-	if err = errors.Join(err, exportError); err == nil {
+	err = errors.Join(err, exportError)
+	if err == nil {
 		err = errors.Join(observer.RunCommand(ctx, "verify", config.RunID), observer.SampleUsage(ctx, isUsageExact))
 	}
 
