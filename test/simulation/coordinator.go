@@ -277,7 +277,7 @@ func (p *process) followShard(
 	}
 	client := p.dial(source.process)
 	client.onFailure = func() { onEnd(errUnavailable) }
-	client.watchSilence(feedTimeout, client.abort)
+	client.watchInactivity(feedTimeout, client.abort)
 	onMessage := func(message *pb.FollowResponse, err error) {
 		if err != nil {
 			onEnd(err)

@@ -34,7 +34,7 @@ func (r *replica) acceptSession(accepted *session, first *pb.WorkerMessage) {
 	c.renewLease(accepted)
 	c.postEvent(coordinator.SessionOpened{Session: accepted.id, Message: first})
 	accepted.coordinatorEnd.onFailure = func() { c.endSession(accepted, false) }
-	accepted.coordinatorEnd.watchSilence(coordinator.SessionTimeout, func() { c.endSession(accepted, true) })
+	accepted.coordinatorEnd.watchInactivity(coordinator.SessionTimeout, func() { c.endSession(accepted, true) })
 }
 
 func (c *coordinatorDriver) endSession(ended *session, wasSilent bool) {

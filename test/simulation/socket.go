@@ -99,20 +99,20 @@ func (end *socket) abort() {
 	}
 }
 
-// watchSilence calls onSilence once nothing has arrived for timeout. As with silence.Timer,
+// watchInactivity calls onTimeout once nothing has arrived for timeout. As with inactivity.Timer,
 // a process that was paused first gets time to read its messages.
-func (end *socket) watchSilence(timeout time.Duration, onSilence func()) {
+func (end *socket) watchInactivity(timeout time.Duration, onTimeout func()) {
 	receiveTime, finalPeriod := end.receiveTime, timeout/8
 	waitFor := func(delay time.Duration, next func()) {
 		end.runLater(delay, func() {
 			if !end.isClosed && end.receiveTime > receiveTime {
-				end.watchSilence(timeout, onSilence)
+				end.watchInactivity(timeout, onTimeout)
 			} else if !end.isClosed {
 				next()
 			}
 		})
 	}
-	waitFor(max(0, receiveTime+timeout-finalPeriod-end.now), func() { waitFor(finalPeriod, onSilence) })
+	waitFor(max(0, receiveTime+timeout-finalPeriod-end.now), func() { waitFor(finalPeriod, onTimeout) })
 }
 
 // callReplica runs serve on target, which may be nil. onResult is called once, unless the client crashes or cancels.
@@ -125,7 +125,7 @@ func (p *process) callReplica(
 	}
 	client := p.dial(target.process)
 	client.onFailure = func() { onResult(errUnavailable) }
-	client.watchSilence(requestTimeout, client.abort)
+	client.watchInactivity(requestTimeout, client.abort)
 	client.send(func() {
 		serve(target, func(err error) {
 			client.peer.send(func() {

@@ -243,7 +243,7 @@ func (core *Core) observeNewProgress() {
 func (core *Core) observeProgress(run *activeRun) {
 	lowestClock := run.schedule.GetLowestSavedClock()
 	run.load.values.releaseReplaced(lowestClock)
-	if err := run.load.values.checkPathHorizon(lowestClock); err != nil {
+	if err := run.load.values.checkPathCoverage(lowestClock); err != nil {
 		core.restartCause = fmt.Errorf("run %q: %w", run.description.GetName(), err)
 	}
 	progress := run.load.sumProgress()

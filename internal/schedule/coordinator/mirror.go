@@ -89,7 +89,7 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	}
 	mirror.board.TrimHistories()
 	mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
-	if err := mirror.values.checkPathHorizon(mirror.board.GetLowestSavedClock()); err != nil {
+	if err := mirror.values.checkPathCoverage(mirror.board.GetLowestSavedClock()); err != nil {
 		return fmt.Errorf("%w: %w", ErrAbsent, err)
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 // only as a prefix. The saved record has all of it, and a load reads the moves from the agent's clock on, so the run is
 // loaded again before a prefix ends. That ends the Core, as an extension does (submission.go), and repeats no call.
 //
-// Invariant: no step above pathHorizon is derived. One Decide derives steps up to MaxSkew above the lowest saved clock,
+// Invariant: no step above lastCoveredStep is derived. One Decide derives steps up to MaxSkew above the lowest saved clock,
 // which can then rise by as much, and one more Decide follows the restart's cause. The margin covers both.
 
 // PathPolicy bounds the memory for idle paths. The zero value selects defaultPathPolicy.
@@ -33,7 +33,7 @@ func (table *valueTable) admitPath(saved *SavedStep) int32 {
 	if len(saved.Idle.Path) > int(table.budgets.path) {
 		isTruncated := truncatePath(&saved.Idle.Path, table.prefixMoveCount)
 		if isTruncated {
-			table.pathHorizon = min(table.pathHorizon, saved.Step+table.prefixMoveCount)
+			table.lastCoveredStep = min(table.lastCoveredStep, saved.Step+table.prefixMoveCount)
 		}
 	}
 	table.budgets.path -= byteBudget(len(saved.Idle.Path))
@@ -53,11 +53,11 @@ func truncatePath(path *world.Path, moveCount world.Step) bool {
 	return len(unused) > 0
 }
 
-// checkPathHorizon returns an error once the table must be replaced by that of a new load.
-func (table *valueTable) checkPathHorizon(lowestClock world.Step) error {
-	if lowestClock+table.pathMargin <= table.pathHorizon {
+// checkPathCoverage returns an error once the table must be replaced by that of a new load.
+func (table *valueTable) checkPathCoverage(lowestClock world.Step) error {
+	if lowestClock+table.pathMargin <= table.lastCoveredStep {
 		return nil
 	}
 	return fmt.Errorf("the idle paths after step %d exceeded their memory budget, and must be read again",
-		table.pathHorizon)
+		table.lastCoveredStep)
 }

@@ -44,8 +44,8 @@ type valueTable struct {
 	heldBytes valueBudgets
 	// lastStep is the run's. No retained path has a move past it.
 	firstStep, lastStep world.Step
-	// pathHorizon is the last step up to which every path is complete. It never rises.
-	pathHorizon                 world.Step
+	// lastCoveredStep is the last step up to which every path is complete. It never rises.
+	lastCoveredStep             world.Step
 	pathMargin, prefixMoveCount world.Step
 	agents                      []agentValues
 	publics                     publicTable
@@ -77,7 +77,7 @@ func newValueTable(budgets *valueBudgets, agentCount int, firstStep, lastStep wo
 		agents[agent].clock = firstStep - 1
 	}
 	return &valueTable{
-		budgets: budgets, firstStep: firstStep, lastStep: lastStep, pathHorizon: math.MaxInt32, agents: agents,
+		budgets: budgets, firstStep: firstStep, lastStep: lastStep, lastCoveredStep: math.MaxInt32, agents: agents,
 		replacedBytes: map[world.Step]byteBudget{}, releasedStep: firstStep, publics: make(publicTable, agentCount),
 	}
 }

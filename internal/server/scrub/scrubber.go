@@ -25,13 +25,13 @@ const NodeFiles = -1
 // idleInterval separates the rounds in which no pass has advanced.
 const idleInterval = 500 * time.Millisecond
 
-// Storage is a server's data directory. Its methods report a finding with an error that wraps datadir.ErrCorrupt, and
+// Storage is a server's data directory. Its methods report corruption with an error that wraps datadir.ErrCorrupt, and
 // have then begun the repair. After any other error, the call may be repeated.
 type Storage interface {
 	// GetAppliedIndexes has an entry for each local replica, by shard.
 	GetAppliedIndexes() map[int32]uint64
 	// VerifyFiles reads about maxBytes of a replica, or the NodeFiles. The first cursor and the last next are empty.
-	// With a finding, next is past the damaged file.
+	// After corruption, next is past the damaged file.
 	VerifyFiles(shard int32, cursor string, maxBytes int64) (next string, readBytes int64, err error)
 	// ComputeChecksum is as in rpc.ScrubService.
 	ComputeChecksum(ctx context.Context, request *pb.ChecksumRequest) (*pb.ChecksumResponse, error)

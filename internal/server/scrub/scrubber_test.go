@@ -298,7 +298,7 @@ func TestRequestedPassYieldsOnlyToRunningRuns(t *testing.T) {
 	})
 }
 
-func TestVerificationContinuesAfterAFindingAndReportsValidText(t *testing.T) {
+func TestVerificationContinuesAfterCorruptionAndReportsValidText(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.servers[2].corruptFile = "50"
 		cluster.runRequest(t, &pb.ScrubRequest{Id: 1, IsFast: true})

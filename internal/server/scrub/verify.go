@@ -13,7 +13,7 @@ import (
 // verifiedBytesPerStep takes tens of milliseconds to read from a network disk.
 const verifiedBytesPerStep = 16 << 20
 
-// verifyFiles is the stepFunc of a verification. It continues after a finding, since other files may be damaged too.
+// verifyFiles is the stepFunc of a verification. It continues past a corrupt file, since others may be damaged too.
 func (scrubber *Scrubber) verifyFiles(_ context.Context, shard int32, task *pb.ScrubTask) (time.Duration, bool) {
 	pass, startTime := task.Current, time.Now()
 	next, readBytes, err := scrubber.config.Storage.VerifyFiles(shard, pass.GetFileCursor(), verifiedBytesPerStep)

@@ -109,7 +109,7 @@ func TestPlanner_ReplacesATargetThatFails(t *testing.T) {
 	require.Equal(t, map[uint64]int{1: 1, 2: 1, 5: 1}, c.countVoters())
 }
 
-func TestPlanner_WaitsForATargetWithRoom(t *testing.T) {
+func TestPlanner_WaitsForATargetWithFreeSpace(t *testing.T) {
 	c := startCluster(t, 5, 1, 3)
 	c.nodes[4].input.FreeDiskBytes, c.nodes[5].input.MaxReplicaCount = 14<<30, 0
 	c.stopNodes(3)

@@ -18,8 +18,8 @@ import (
 const (
 	minFetchDelay = 100 * time.Millisecond
 	maxFetchDelay = time.Second
-	// fetchSilenceTimeout covers the creation of a checkpoint on a slow disk.
-	fetchSilenceTimeout = time.Minute
+	// fetchInactivityTimeout covers the creation of a checkpoint on a slow disk.
+	fetchInactivityTimeout = time.Minute
 )
 
 // fetchCheckpoint returns only the errors of the local disk. After any other the
@@ -103,7 +103,7 @@ func (g *Group[M]) copyUntilRecent(ctx context.Context, fetch consensus.Fetch) (
 func (g *Group[M]) copyCheckpoint(
 	ctx context.Context, client rpc.ReplicationServiceClient, receiver *transfer.Receiver, rateExponent uint32,
 ) (*pb.CheckpointManifest, error) {
-	ctx, timer, cancel := inactivity.WithTimeout(ctx, fetchSilenceTimeout)
+	ctx, timer, cancel := inactivity.WithTimeout(ctx, fetchInactivityTimeout)
 	defer cancel()
 	stream, err := client.FetchCheckpoint(ctx)
 	if err != nil {

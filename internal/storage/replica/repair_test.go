@@ -278,7 +278,7 @@ func TestRepair_RandomFlipsOnAllReplicasDuringWrites(t *testing.T) {
 	}
 }
 
-func TestRepair_OneFindingCausesAVerificationOfAllFiles(t *testing.T) {
+func TestRepair_OneCorruptFileCausesAVerificationOfAllFiles(t *testing.T) {
 	t.Parallel()
 	c := startStoreCluster(t, consensus.Limits{})
 	c.stop(1)

@@ -36,7 +36,7 @@ func (g *Group[M]) VerifyFiles(cursor string, maxBytes int64) (next string, read
 // VerifyFiles is Group.VerifyFiles.
 func (h *Handle[M]) VerifyFiles(cursor string, maxBytes int64) (next string, readBytes int64, err error) {
 	if group := h.host.GetGroup(h.shard); group != nil {
-		defer h.host.reporter.isStale.Notify() // The cluster's health must show a finding as soon as the scrub does.
+		defer h.host.reporter.isStale.Notify() // The cluster's health must show damage as soon as the scrub does.
 		return group.VerifyFiles(cursor, maxBytes)
 	}
 	return "", 0, ErrUnavailable

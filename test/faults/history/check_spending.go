@@ -33,18 +33,18 @@ func (history *History) countCalls(limit Time) (billedCount, validCount int) {
 
 // computeMaxOvercount applies the bounds in docs/guides/budgets.md to each lost worker.
 func (history *History) computeMaxOvercount() (callCount int) {
-	const minReservation, slotsPerReservedCall, maxHorizon = 16, 4, 2 * time.Second
-	horizonCallCount, firstIndex := 0, 0
+	const minReservation, slotsPerReservedCall, maxWindow = 16, 4, 2 * time.Second
+	windowCallCount, firstIndex := 0, 0
 	for index := range history.Calls {
-		for history.Calls[index].Start-history.Calls[firstIndex].Start > maxHorizon {
+		for history.Calls[index].Start-history.Calls[firstIndex].Start > maxWindow {
 			firstIndex++
 		}
-		horizonCallCount = max(horizonCallCount, index-firstIndex+1)
+		windowCallCount = max(windowCallCount, index-firstIndex+1)
 	}
 	for _, loss := range history.WorkerLosses {
 		callCount += loss.UnsentCallCount
 		if loss.IncludesCoordinator {
-			callCount += max(minReservation, loss.SlotCount/slotsPerReservedCall, horizonCallCount)
+			callCount += max(minReservation, loss.SlotCount/slotsPerReservedCall, windowCallCount)
 		}
 	}
 	return callCount
