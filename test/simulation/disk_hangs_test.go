@@ -15,17 +15,7 @@ const maxHungDiskPause = 3 * time.Second
 // runHungDiskScenario runs script on a settled cluster with one shard of three replicas.
 func runHungDiskScenario(t *testing.T, serverCount int, script func(*Simulation)) {
 	t.Parallel()
-	seed := findSeedFrom(firstDiskFaultSeed, func(s *Simulation) bool {
-		return len(s.servers) == serverCount && s.shardCount == 1 && s.plan.replicaCount == 3 &&
-			s.healingDelay == 2*time.Second && s.idleRate == 0 && len(s.zones) == 1
-	})
-	_, err := runScript(seed, getLog(), func(s *Simulation) {
-		s.backgroundWriteRate = 0.5
-		s.runFor(3 * time.Second)
-		script(s)
-		s.backgroundWriteRate = 0
-	})
-	require.NoError(t, err)
+	runScenarioFromSeed(t, firstDiskFaultSeed, serverCount, 1, 3, script)
 }
 
 // commitUntil fails unless shard 0 keeps committing until isDone holds, which must take at most 15 s.

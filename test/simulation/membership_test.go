@@ -23,7 +23,14 @@ func runMembershipScenario(t *testing.T, serverCount, shardCount int, script fun
 func runScenarioWithReplicas(
 	t *testing.T, serverCount, shardCount, replicaCount int, script func(*Simulation),
 ) map[string]int {
-	seed := findSeedFrom(firstMembershipSeed, func(s *Simulation) bool {
+	return runScenarioFromSeed(t, firstMembershipSeed, serverCount, shardCount, replicaCount, script)
+}
+
+// runScenarioFromSeed runs script with the first seed from minSeed on whose cluster has the given counts.
+func runScenarioFromSeed(
+	t *testing.T, minSeed uint64, serverCount, shardCount, replicaCount int, script func(*Simulation),
+) map[string]int {
+	seed := findSeedFrom(minSeed, func(s *Simulation) bool {
 		return len(s.servers) == serverCount && s.shardCount == shardCount && s.plan.replicaCount == replicaCount &&
 			s.healingDelay == 2*time.Second && s.idleRate == 0 && len(s.zones) == 1
 	})

@@ -1,16 +1,10 @@
 package simulation
 
-import (
-	"os"
-	"os/exec"
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
+import "testing"
 
 // The seeds miss these bugs, which cause only delay, need a fork or need rare timing. The named test catches each.
 // The paths are relative to internal/schedule.
-var plantedRegionBugs = []struct{ name, file, original, replacement, testPackage, testName string }{
+var plantedRegionBugs = []scriptedBug{
 	{
 		"no save near a border", "scoreboard/idle.go", "board.mayBlockOtherRegion(status)", "false",
 		"scoreboard", "TestNoCallWaitsForIdleStepsThatAnotherRegionDefers",
@@ -35,14 +29,5 @@ var plantedRegionBugs = []struct{ name, file, original, replacement, testPackage
 }
 
 func TestPlantedRegionBugsAreCaughtByUnitTests(t *testing.T) {
-	for _, bug := range plantedRegionBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			overlayPath := plantBug(t, "schedule/"+bug.file, bug.original, bug.replacement)
-			command := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath,
-				"outstep/internal/schedule/"+bug.testPackage, "-run", bug.testName)
-			command.Env = append(os.Environ(), "RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms")
-			output, _ := command.CombinedOutput()
-			require.Contains(t, string(output), "--- FAIL: "+bug.testName)
-		})
-	}
+	requireBugsFailTheirTests(t, "schedule/", "outstep/internal/schedule/", plantedRegionBugs)
 }

@@ -84,6 +84,23 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
+// scriptedBug is a planted bug that the test testName in testPackage must catch.
+type scriptedBug struct{ name, file, original, replacement, testPackage, testName string }
+
+// requireBugsFailTheirTests prepends filePrefix to each bug's file, and packagePrefix to its testPackage.
+func requireBugsFailTheirTests(t *testing.T, filePrefix, packagePrefix string, bugs []scriptedBug) {
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlayPath := plantBug(t, filePrefix+bug.file, bug.original, bug.replacement)
+			command := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
+				packagePrefix+bug.testPackage, "-run", bug.testName)
+			command.Env = append(os.Environ(), "RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms")
+			output, _ := command.CombinedOutput()
+			require.Contains(t, string(output), "--- FAIL: "+bug.testName)
+		})
+	}
+}
+
 func compileSimulation(t *testing.T, overlayPath string) (binaryPath string) {
 	binaryPath = filepath.Join(t.TempDir(), "simulation.test")
 	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binaryPath)

@@ -1,14 +1,9 @@
 package simulation
 
-import (
-	"os/exec"
-	"testing"
-
-	"github.com/stretchr/testify/require"
-)
+import "testing"
 
 // plantedStorageBugs need an order of events that only a scripted test produces. file is relative to internal/storage/.
-var plantedStorageBugs = []struct{ name, file, original, replacement, testPackage, testName string }{
+var plantedStorageBugs = []scriptedBug{
 	{
 		"founding that ignores the peers' terms", "consensus/founding.go",
 		"max(term, peer.status.Term)", "max(term, 0*peer.status.Term)",
@@ -47,12 +42,5 @@ var plantedStorageBugs = []struct{ name, file, original, replacement, testPackag
 }
 
 func TestPlantedStorageBugsAreCaught(t *testing.T) {
-	for _, bug := range plantedStorageBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			overlayPath := plantBug(t, "storage/"+bug.file, bug.original, bug.replacement)
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlayPath, "-failfast",
-				bug.testPackage, "-run", bug.testName).CombinedOutput()
-			require.Contains(t, string(output), "--- FAIL: "+bug.testName)
-		})
-	}
+	requireBugsFailTheirTests(t, "storage/", "", plantedStorageBugs)
 }
