@@ -78,6 +78,8 @@ func describeDecommission(health *api.ClusterHealth, ids []uint64) (string, erro
 		case !slices.Contains(ids, server.ID):
 		case server.State == api.ServerActive:
 			return "", fmt.Errorf("server %d was added again, which canceled its decommission", server.ID)
+		case server.State == api.ServerDecommissioning && server.ReplicaCount == 0:
+			remaining = append(remaining, fmt.Sprintf("server %d is empty and awaits removal", server.ID))
 		case server.State == api.ServerDecommissioning:
 			remaining = append(remaining,
 				fmt.Sprintf("server %d has %s", server.ID, english.Plural(server.ReplicaCount, "replica", "")))
