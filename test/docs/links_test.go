@@ -22,7 +22,7 @@ var (
 	// A target with a colon is an absolute URL.
 	relativeLinkPattern = regexp.MustCompile(`\]\(([^):\s]+)\)`)
 	// Source files name a page of the manual by its path from the repository root.
-	documentPathPattern = regexp.MustCompile(`\bdocs/[\w/-]+\.(?:md|yaml)(?:#[\w-]+)?`)
+	documentPathPattern = regexp.MustCompile(`\b(?:docs|journal)/[\w/-]+\.(?:md|yaml)(?:#[\w-]+)?`)
 	sourceNamePattern   = regexp.MustCompile(`\.(go|proto|py|js|ya?ml|toml|env|service|sbatch)$|^(Docker|Make)file$`)
 )
 
@@ -35,13 +35,14 @@ func TestBrokenReferencesAreFound(t *testing.T) {
 		"docs/page.md": {Data: []byte("# The `max_skew` limit, again\n\n```sh\n# comment\n[code](code.md)\n```\n" +
 			"[up](../README.md) [self](#the-max_skew-limit-again) [bad](#comment) `f[0](x)`\n")},
 		"README.md": {Data: []byte("[directory](docs) [web](https://example.com) ![bad](docs/image.png)\n")},
-		"main.go":   {Data: []byte("// See docs/page.md, docs/page.md#other and docs/absent.md.\n")},
+		"main.go":   {Data: []byte("// See docs/page.md, docs/page.md#other, docs/absent.md and journal/absent.md.\n")},
 	}
 	require.ElementsMatch(t, []string{
 		"docs/page.md: docs/page.md#comment",
 		"README.md: docs/image.png",
 		"main.go: docs/page.md#other",
 		"main.go: docs/absent.md",
+		"main.go: journal/absent.md",
 	}, findBrokenReferences(t, repository))
 }
 
