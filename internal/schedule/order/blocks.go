@@ -37,8 +37,7 @@ func (queue *Queue) chooseTrialDepth(firstStep world.Step) world.Step {
 func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
 	gain := queue.sampler.getGain()
 	if gain == 0 && queue.needsTrial() {
-		depth := min(maxTrialDepth, max(2, (queue.config.EstimateLastStep()-firstStep)/maxTrialDepth))
-		gain = float64(depth-1) / depthPerGain // the lowest gain for which chooseDepth returns 2
+		gain = float64(queue.chooseTrialDepth(firstStep)-1) / depthPerGain // the inverse of chooseDepth
 	}
 	if trial := &queue.sampler.trial; trial.lastStep > 0 && queue.sampler.estimator.HasCachedTokens() {
 		*trial = blockTrial{callCount: trial.callCount} // Token counts measure the cache exactly.

@@ -63,8 +63,5 @@ func (trial *blockTrial) addCallTime(step world.Step, callTime float64, agentCou
 	}
 	gain = min(1, gain*float64(trial.depth)/float64(trial.depth-1)) // a block's first step misses
 	interval := min(trialIntervalFactor*trial.callCount, maxTrialInterval*int64(agentCount))
-	if gain == 0 { // Too many concurrent calls may have hidden a cache, and without one, a trial causes no miss.
-		interval = min(interval, trial.callCount)
-	}
 	*trial = blockTrial{callCount: trial.callCount, dueCallCount: trial.callCount + interval, gain: gain}
 }
