@@ -3,7 +3,7 @@
 ## Problem
 
 Many optimizations had been timed on earlier commits, on loaded machines, or only together. Each costs code that every later change must
-respect. The rule was to delete the least useful first, while the main job and the peak rate stay within 3%.
+respect. We removed them in order of increasing gain, and allowed a total loss of 3% in a full-size run and in the highest rate.
 
 ## Method
 

@@ -1,4 +1,4 @@
-// Package httpapi serves the HTTP API. Any server answers for the whole cluster.
+// Package httpapi serves the HTTP API, which gives access to all shards through every server.
 package httpapi
 
 import (
