@@ -141,9 +141,6 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 	for index := range simulation.endpoints {
 		model.Urls = append(model.Urls, fmt.Sprintf("http://endpoint-%d.invalid/step", index+1))
 	}
-	if model.Kind == pb.ModelKind_MODEL_KIND_STUB && config.Backend.IsZero() {
-		model.Urls = nil // As in a real run, the workers compute such a stub themselves.
-	}
 	simulation.run = simulation.dispatcher.AddRun(&pb.Run{Spec: &pb.RunSpec{
 		FirstStep: int32(trace.FirstStep), Steps: int32(trace.LastStep), AgentCount: int32(trace.AgentCount),
 		Model: model,

@@ -59,8 +59,6 @@ type End struct {
 	Outcome          pb.Outcome
 	IsStartTimeKnown bool
 	HasTimedOut      bool
-	// IsLocal is set if the worker has computed the step itself, so that no server can be overloaded.
-	IsLocal bool
 	// IsStepFailure marks a rejection or error that is attributed to its step, and has OUTCOME_CANCELED.
 	IsStepFailure bool
 	// HasPrefixCache is set if the call's run has measured a prefix cache, which queued calls would evict.

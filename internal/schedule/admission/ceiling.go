@@ -50,9 +50,6 @@ func (ceiling *ceiling) observeSuccess(now time.Duration, end *End, seconds floa
 		ceiling.observeLatency(end, seconds)
 	}
 	weight := min(1, min(seconds, coarseStep*ceiling.typicalSeconds.Value)/negligibleSeconds)
-	if end.IsLocal {
-		weight = 1
-	}
 	ceiling.successTime = now
 	ceiling.successCount++
 	ceiling.weightedCount += weight * weight

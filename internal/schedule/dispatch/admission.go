@@ -47,7 +47,6 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
 		HasPrefixCache: run.ready.ReliesOnCache(), ModelLatency: report.GetModelLatency(),
 		OutputTokenCount: report.GetUsage()[pb.CompletionTokensUsage],
-		IsLocal:          run.model.GetKind() == pb.ModelKind_MODEL_KIND_STUB && len(run.model.GetUrls()) == 0,
 	}
 	end.HasCachedTokens = report.GetUsage()["cached_tokens"] > 0
 	if end.HasPrefixCache {
