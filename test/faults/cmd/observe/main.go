@@ -31,6 +31,7 @@ var (
 	binary      = flag.String("binary", "outstep", "path of the outstep executable")
 	clientFlags = flag.String("client-flags", "", "flags for each outstep command, such as --allow-plaintext")
 	servers     = flag.String("servers", "", "HOST:PORT,... of the initial servers, as in their --peers")
+	clusterID   = flag.String("cluster-id", "", "Outstep-Cluster header of each read (default: none)")
 	listen      = flag.String("listen", "127.0.0.1:0", "address of the model service, which has no authentication")
 	modelURL    = flag.String("model-url", "",
 		"URL at which workers reach the model service (default: from --listen)")
@@ -111,6 +112,7 @@ func observeRun() error {
 	if err != nil {
 		return err
 	}
+	run.SetClusterID(*clusterID)
 	printProgress(recorder)
 	printRates(recorder.GetHistory())
 	printPauses(recorder.GetHistory())
