@@ -35,6 +35,24 @@ These are single runs on a 32-core machine with a load average of 100 to 190. No
 
 With the real freeze, `cluster decommission` of the frozen server returned after 1.4 s.
 
+### On separate machines
+
+Each server had a virtual machine with 2 cores, and `fsfreeze` stopped its ext4 file system. `test/faults/cmd/observe` ran 150 agents with calls of
+100 ms, about 300 steps a second, and checked every record and read. The builds were 15213cd and e1ae3e0. No call was repeated.
+
+| Frozen disk, with one shard | Freezes | Pause in saving, median / worst |
+| --- | --- | --- |
+| The leader's: at random moments, within 0.8 s of `cluster add` or `decommission`, or in turn | 42 | 1.07 / 1.11 s |
+| Three successive leaders of 3 replicas for 2.5 s, 2.7 s apart, and the next for 10 s. Two servers alternated. | 12 | 0.69 / 1.07 s |
+| The same with 5 replicas, 2.2 s apart, so that the freezes overlap and the three leaders differ | 12 | 1.11 / 1.20 s |
+| A follower's | 10 | Below the reporting threshold of 0.5 s |
+
+With three shards, 26 freezes paused the total of saved steps for at most 1.06 s, and the lowest clock for at most 1.64 s.
+
+Three leaders stayed frozen for 80 s. Their replicas were rebuilt after the healing delay, and `cluster decommission` then took 0.3 s. With 60 agents, a
+decommission took 2.1 s when its source froze, and 62.6 s when a target did, since a failed target is replaced only after the healing delay.
+During that minute, one shard could survive no further failure, and the status said so.
+
 ## Wrong guesses
 
 - **Counting ticks would keep a busy CPU from looking like a hung disk.** A goroutine that a timer wakes runs next, but one that returns

@@ -69,6 +69,36 @@ overflow in the fix, with which the cursors were never saved.
 A request is soft state that the command repeats. So a restarted server learns of it again, Ctrl-C needs no message, and two operators share
 one pass.
 
+## Cost and duration
+
+Build 15213cd ran all of `daily` in 449 s, with 3 shards and 24 x 64 slots at time scale 0. The 3 servers and 4 worker machines were 8-core AMD EPYC
+virtual machines with 32 GiB. That left 19.2 GB of files on the three servers together, and 18.4 GB of content to compare. Two idle scrubs took 57.8 and 47.6 s.
+The page cache was not dropped before them.
+
+Towns then ran on the same cluster, with and without a concurrent `cluster scrub`, in the order ABBA. Every record equaled that of lockstep.
+
+| Town | Without, s | With, s |
+| --- | --- | --- |
+| `festival`, 40 steps, 100 x 200 slots, time scale 0.25 | 53.47, 53.62, 53.47 | 53.55, 53.69, 53.48 |
+| `town`, 120 steps, 24 x 64 slots, time scale 0 | 22.0, 22.6, 22.9, 21.4, 22.9, 21.9, 23.9, 21.8 | 23.6, 22.0, 21.8, 23.2, 21.8, 23.5, 23.6, 21.7 |
+
+The first costs 0.1%, against a target of 2%. The second costs 1.0% with a standard error of 1.9%, so it neither shows nor refutes the target. The
+background scrub ran in both columns, and its own cost was not measured. A request expires after 10 s, so up to 4 s of it overlapped the next run.
+
+No scrub under load ran to its end. In their first 25 to 62 s, eleven of them compared 3.6 to 6.2 MB/s, which extrapolates to 50 to 90 minutes for `daily`.
+The estimate had been 25 minutes. The comparison is the slower pass: the files were verified at about 30 MB/s in total. These samples may include the towns'
+smaller records.
+
+## Bit flips on separate machines
+
+Six runs of 60 agents under `test/faults/cmd/observe`, two each on 15213cd, e1ae3e0 and 03ac1c1, had 186 bits flipped, synced and dropped from the page cache.
+They covered eleven kinds of file on running and killed leaders and followers, all replicas at once, sources and targets of moves, and both sequences from
+[the problem](#the-problem). A `cluster scrub --fast` followed each flip, except before the replacements and moves. No wrong byte was served, no step was lost, no call
+was repeated and no server stopped. Each run ended `healthy` with a clean scrub, and saving paused for at most 0.81 s.
+
+Two more runs on five replicas mixed 49 flips with 26 frozen disks, 53 kills and 80 power losses, partitions and pauses of servers and workers. They also passed,
+with a longest pause of 2.04 s. They repeated 466 of 208,028 calls, which was not bounded, since workers failed too.
+
 ## In the simulation
 
 Seeds from 6,000,000,000 flip real bits in Raft logs. A record store's bytes depend on Pebble's background jobs, so there the simulation only
