@@ -84,7 +84,7 @@ func (search *search) observeBatchedCall(now time.Duration, call *sample, length
 	search.acceptedWindow = batching.finishRound(&search.current)
 	search.current, search.hasQueue, search.needsDecrease = round{startTime: now}, false, false
 	search.setWindow(now, search.acceptedWindow, 0, 0)
-	if batching.queuedShare.SampleCount >= batchingMemory && batching.queuedShare.Value > 0.5 {
+	if !search.hasCache || batching.queuedShare.SampleCount >= batchingMemory && batching.queuedShare.Value > 0.5 {
 		search.acceptedWindow = batching.entryWindow
 		search.window = search.acceptedWindow
 		search.batching = newBatching(search.successCount + min(search.successCount/2, maxProbeInterval*callCount))

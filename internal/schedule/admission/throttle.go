@@ -56,6 +56,8 @@ type throttle struct {
 	cycleTime, cutTime, lastStartTime               time.Duration
 	isBelowLimit, hadOutage                         bool
 	retryAfterSeconds, minCycleSeconds              float64
+	// isLimitProven is set if the last cycle had enough accepted calls to show a load that the endpoint takes.
+	isLimitProven bool
 	// pollCount counts the consecutive cycles without an accepted call. The latest failure took failureDelay.
 	pollCount    int
 	failureDelay time.Duration
@@ -203,7 +205,7 @@ func (throttle *throttle) observeFailure(now time.Duration, end *End, latency, s
 		throttle.detector.sampleCount = 0
 	}
 	toleratedCount := otherCount/64 + 3*max(0, 1-throttle.detector.sampleCount/cycleCallCount)
-	isOverload := throttle.detector.addFailure(index, throttle.isBelowLimit) > toleratedCount
+	isOverload := throttle.detector.addFailure(index, throttle.isBelowLimit && throttle.isLimitProven) > toleratedCount
 	if !throttle.isOn() {
 		throttle.failedConcurrency = otherCount
 	} else if throttle.detector.excess == 1 { // Later failures count the earlier ones as running.
@@ -245,9 +247,12 @@ func (throttle *throttle) chooseCycleSize(acceptedCount float64) {
 // measureLimit ends a cycle at the call that has shown overload.
 func (throttle *throttle) measureLimit(end *End, latency float64) {
 	concurrency := throttle.failedConcurrency
-	throttle.cutConcurrency = concurrency
+	if latency > 0 { // Before any success, the first window has merely exceeded a small limit.
+		throttle.cutConcurrency = concurrency
+	}
 	previous, acceptedCount := *throttle, throttle.countAcceptedCalls(end.Snapshot.index)
 	throttle.concurrency, throttle.initialProgress = max(1, concurrency), earlyProbeProgress
+	throttle.isLimitProven = acceptedCount >= priorCallCount
 	if !throttle.isOn() {
 		throttle.factor, throttle.rate, throttle.depth = 1, 0, 2.0/cycleCallCount
 		if latency > 0 {
@@ -266,8 +271,9 @@ func (throttle *throttle) measureLimit(end *End, latency float64) {
 
 	// A limit on concurrency is refuted by overload below it. Under pacing,
 	// concurrency is about Poisson, so it hardly repeats at a cut by chance.
-	change := concurrency - previous.concurrency
-	limitsRate := 4*math.Abs(change) > 1+math.Sqrt(concurrency) || change < 0 && !previous.isPacing()
+	// A server that sheds load fails calls at a concurrency that varies by at least one call.
+	change, toleratedChange := concurrency-previous.concurrency, max(1, (1+math.Sqrt(concurrency))/4)
+	limitsRate := math.Abs(change) > toleratedChange || change < 0 && !previous.isPacing()
 	growth := concurrency / (previous.concurrency + 1)
 	if previous.isPacing() {
 		growth = throttle.rate / rate
