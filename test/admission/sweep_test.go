@@ -126,15 +126,15 @@ func TestTheFirstSeedsStayNearTheBestFixedLimits(t *testing.T) {
 		shares = append(shares, result.share)
 		minShare := 0.8
 		if result.kind == kindGPU {
-			minShare = 0.3 // A known miss: the first window exceeds a small pool, and a block lasts for a phase.
+			minShare = 0.6 // A known miss: the first window exceeds a small pool, and a block lasts for a phase.
 		}
 		assert.Greater(t, result.share, minShare, result)
-		assert.Less(t, result.repeats, 0.005, result)
+		assert.Zero(t, result.repeats, result)
 		assert.Less(t, result.loadFailures, 2.0, result)
 		assert.False(t, result.isolation < 0.95, result)
 	}
 	slices.Sort(shares)
-	assert.Greater(t, shares[len(shares)/2], 0.96)
+	assert.Greater(t, shares[len(shares)/2], 0.98)
 }
 
 func TestEqualSeedsGiveEqualHistories(t *testing.T) {

@@ -100,7 +100,7 @@ func (ceiling *ceiling) chooseGrowth(now time.Duration, end *End, weight float64
 	switch {
 	case weight < 1 && 4*(ceiling.successCount-end.Snapshot.successCount) < float64(end.RunningCount):
 		return 0 // Most calls in flight are much slower than this one.
-	case weight < 1 && ceiling.limit >= maxUnprovenRate*ceiling.typicalSeconds.Value:
+	case weight < 1 && !end.IsFree && ceiling.limit >= maxUnprovenRate*ceiling.typicalSeconds.Value:
 		return 0
 	case isFast, ceiling.limit < InitialWindow && search.meanSeconds.Value < convertToSeconds(end.Timeout)/minRoundSize:
 		return 1

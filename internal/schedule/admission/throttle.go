@@ -121,7 +121,8 @@ func (throttle *throttle) observeStart(now time.Duration, latency float64) {
 	seconds := max(throttle.minCycleSeconds, cycleLatencyCount*latency+throttle.retryAfterSeconds/cycleLatencyCount)
 	progress := throttle.initialProgress +
 		min(acceptedCount/cycleSize, (now-throttle.cutTime+1).Seconds()/seconds)
-	throttle.factor, throttle.isBelowLimit = 1+throttle.depth*(7*math.Pow(progress, 6)-1), progress < 0.5 && !throttle.hasCollapsed()
+	throttle.factor = 1 + throttle.depth*(7*math.Pow(progress, 6)-1)
+	throttle.isBelowLimit = progress < 0.5 && !throttle.hasCollapsed()
 	if throttle.isBelowLimit {
 		// If load causes the failures that are tolerated, this cut is deep enough to end them.
 		throttle.factor /= 1 + 2*throttle.detector.backgroundShare

@@ -46,7 +46,9 @@ func TestInstantResponsesAmongSlowOnesCauseNoTimeout(t *testing.T) {
 	for range 3 {
 		service.addColdRun(300, 1000, buildModelAt("a"))
 	}
-	respondSlowly := service.respondInOrder(func() time.Duration { return numeric.ConvertSeconds(0.5 + random.Float64()) })
+	respondSlowly := service.respondInOrder(func() time.Duration {
+		return numeric.ConvertSeconds(0.5 + random.Float64())
+	})
 	service.respond = func(start Start) (time.Duration, *pb.CallReport) {
 		if random.Float64() < 0.7 {
 			return time.Millisecond, &pb.CallReport{}

@@ -11,7 +11,7 @@ import (
 const (
 	// A step stays in a waitList for at most maxWaitLatencies mean latencies, and then runs anywhere.
 	maxWaitLatencies = 2
-	// After a window has shrunk, a warm step returns to its block once it has waited for this many of the new latencies.
+	// After a window has shrunk, a warm step returns to its block once it has waited for this many latencies.
 	staleWaitLatencies = 4
 	// An agent that has had no call for maxRecentLatencies mean latencies waits with the cold ones.
 	maxRecentLatencies = 48
