@@ -119,11 +119,64 @@ a wait of over 30 s. Nothing general replaces that, since such a service looks l
 A run that has started no call for four latencies starts its lowest queued steps beyond the windows. Not counting old calls toward the window was
 rejected without being built: among instant responses, slow calls look held, and the window would grow without bound.
 
+## A second pass over the worst seeds
+
+The figures above are from 95f65fb. Traces of the worst seeds then led to ff1bd1c. The oracle of caches and GPUs was computed again, since the order changed.
+
+| Seeds 0 to 329 | 95f65fb | ff1bd1c | Target |
+| --- | --- | --- | --- |
+| Share: median, worst 10%, worst 1% | 97.8%, 77%, 44% | 98.8%, 85%, 56% | 97%, none, 85% |
+| Backends below 85% | 54 | 33 | |
+| Median of caches, and of GPUs | 87%, 79% | 88%, 90% | |
+| Backends with repeated calls, and the most for each success | 16, 0.52 | 9, 0.010 | 0 |
+| Recovery misses | 65 | 61 | 0 |
+| Backends above 0.05 failures a call | 86 | 86 | 0 |
+| Lines | 1,341 | 1,498 | 800 |
+
+`gpu.yaml` takes 38.2, 25.1 and 9.4 s a step. The other backend examples of the table above are within 1.2% of it, and `retry-after` has 0.043 rejections a call.
+
+Repeated calls:
+
+- **Wrong guess:** instant steps did not cause the repeats of seed 288, which has none. One short call was taken as a goodput. Three responses now count as chance.
+- The calls that bypass a window kept it full, so the bypass never ended. Any success within a window now ends it.
+- Instant responses raise the ceiling only to 10,000 calls a second. That cut the stub's real peak rate by 3 to 7 times, and the planner hid it,
+  because a first exemption assumed that workers compute the stub themselves. They call it over HTTP. Now `kind: stub` is exempt, since its calls are free.
+  So the stub's peak rate overstates how soon a paid service reaches it.
+- Stopping the growth at any queue of fast calls left two backends at 40% and 55%.
+- A server whose excess calls hang had about 36,000 timeouts in 20 minutes with 2,000 slots. With `hangLimit`, under 1% of its calls time out once
+  the first excess has. Without the rule that undoes a futile limit, random hangs lose over half of the goodput.
+- Dividing the safe limit by 3 instead of 2 for a call that may have waited left 6 backends with repeats, but `batch` took 2.5% longer.
+
+Caches and GPUs, as mean shares capped at 1. Much of the loss was in the order, not in the window:
+
+- Pairs with instant responses, and pairs from a much larger window, hid the cache. With these and the changes above, caches rose from 82% to 89%.
+- A server that reports cached tokens starts with a ceiling of 2 latencies of goodput: 81% on GPUs, against 78% with 4.
+- After a window shrank, 1,800 warm steps waited in order of arrival, and most missed. Returning them to the block raised the worst 1% of 140 from 41% to 54%.
+- A trial block of 4 steps instead of 2 raised GPUs from 82% to 86% on 30 seeds, and 8 instead of 4 from 85% to 88% on 70.
+- These gained under 1 point: an earlier retry of that trial, a lower significance, a faster decay of the peak, an earlier start of `batching`, and another target of evictions.
+
+The throttle, on the 150 backends that reject calls. At first the mean was 93.7%, and 82 were above 0.05 failures a call:
+
+| Change | Mean | Above 0.05 | Kept |
+| --- | --- | --- | --- |
+| No rule for futile cuts | 93.8% | 75 | No: 60% of random rejections leave 9 of 256 calls a second |
+| No earlier probe below the best rate | 93.0% | 82 | No |
+| No rule for quotas | 93.8% | 87 | No: its test fails |
+| No rule for small buckets | 92.2% | 73 | No |
+| Cycles of 36, or 64 calls | 93.9%, 93.4% | 96, 66 | No |
+| Count the calls that succeed while a rejection returns; no background after a collapse | 94.5% | 83 | Yes |
+| Then, longer cycles while failures exceed 1 in 28 | 94.3% | 67 | No: 16 below 85% instead of 11 |
+| Instead, background only below a proven limit, and one call more or less is no sign of a rate limit | 95.1% | 86 | Yes |
+
+So no ablation allowed a deletion. The search was not ablated.
+
 ## What still misses
 
-- Caches and GPUs make up 30 of the 54 backends below 85%, and the worst has 20%. The first window far exceeds a small pool. Then the cache is found late or
-  never, or evictions continue for a whole block, which can be a whole phase.
-- Whole steps of instant responses in a town of thousands still open the window. Seed 288 then repeats 0.52 calls for each success.
-- Endpoints that take 2 to 4 calls need dozens of latencies for a cycle of 48 calls. They recover slowly, or exceed 0.05 failures a call.
-- A `Retry-After` far above a quota's interval is honored during each outage, which the oracle does not do (36%).
-- A server whose excess connections hang in TCP while the others stay fast shows no queue, so it gets every slot.
+- Caches and GPUs are 19 of the 33 backends below 85%. Most of the worst report no cached tokens or have instant responses, and the cache is found late.
+- A `Retry-After` far above a quota's interval is honored during each outage, which the oracle does not do (30%).
+- Under a token limit, one large call is taken for overload (67%).
+- With few slots for each of many small endpoints, no window applies, and the share is 78%.
+- Endpoints that take 2 to 4 calls need dozens of latencies for a cycle of 48 calls. They recover slowly, or exceed 0.05 failures a call, above all with instant responses.
+- The remaining repeats are on servers that need a large share of the timeout for the first window.
+- Steps of 30 ms or more open the window as model calls do, so much slower ones after them can time out.
+- If 13% of calls time out at any load, 3 of 12 runs stay below 30% of their slots for 40 minutes.
