@@ -16,6 +16,10 @@ func (board *Scoreboard) DrainReady(buffer []world.AgentIndex) []world.AgentInde
 	if board.mode == modeRebuilding {
 		board.rebuildIndex()
 	}
+	// While one region is late, the others release steps. Each adds an entry to unchecked, which no check removes.
+	if board.mode == modeDelegating && board.unchecked.count > 2*len(board.agents) {
+		board.unchecked.deleteItems(board.isStaleCheck)
+	}
 	if board.mode == modeLocal && board.listedBytes == 0 {
 		board.lists = nil
 	}
@@ -88,13 +92,18 @@ func (board *Scoreboard) takeDueChecks(limit int) []location {
 	return board.batch
 }
 
+// isStaleCheck reports whether the agent has advanced since its check was queued.
+func (board *Scoreboard) isStaleCheck(queued location) bool {
+	status := &board.agents[queued.agent]
+	return max(status.clock, status.savedClock) != queued.step // This reads both cache lines.
+}
+
 // checkAgents is a search phase. It leaves the agents whose next step is idle in tile.pending.
 func (tile *tile) checkAgents() {
 	tile.work = len(tile.pending)
 	// The cache misses of this short loop overlap.
 	agents := slices.DeleteFunc(takeAll(&tile.pending), func(queued location) bool {
-		status := &tile.board.agents[queued.agent]
-		return max(status.clock, status.savedClock) != queued.step // This reads both cache lines.
+		return tile.board.isStaleCheck(queued)
 	})
 	for index, current := range agents {
 		if tile.checkAgent(current) {

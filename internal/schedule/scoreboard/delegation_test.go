@@ -177,3 +177,23 @@ func TestGetBlockerFollowsAChainWithoutAnIndex(t *testing.T) {
 	advanceInPlace(board, 0, 1)
 	require.Equal(t, []world.AgentIndex{2, 1}, listChain(2), "the previous chain is outdated")
 }
+
+func TestChecksDoNotAccumulateWhileARegionIsLate(t *testing.T) {
+	const agentCount, stepCount = 4, 9
+	board := newLineBoard(0, 1, 0, 300, 600, 900)
+	board.DrainReady(nil)
+	createRegions(board, 100)
+	for range stepCount {
+		for agent := world.AgentIndex(1); agent < agentCount; agent++ { // Agent 0 belongs to the late region.
+			advanceInPlace(board, agent, 1)
+		}
+		board.DrainReady(nil)
+		require.LessOrEqual(t, board.unchecked.count, 3*agentCount)
+	}
+	getDelegation(board).Revoke()
+	var ready []world.AgentIndex
+	for board.HasWork() {
+		ready = board.DrainReady(ready)
+	}
+	require.Subset(t, ready, []world.AgentIndex{1, 2, 3})
+}

@@ -74,6 +74,16 @@ func (queue *stepQueue[Item]) takeLowest(limit int) (world.Step, []Item) {
 	return step, taken
 }
 
+// deleteItems discards the items for which isStale is true.
+func (queue *stepQueue[Item]) deleteItems(isStale func(Item) bool) {
+	queue.count = 0
+	for index, current := range queue.buckets {
+		items := slices.DeleteFunc(current.items[current.takenCount:], isStale)
+		queue.buckets[index] = bucket[Item]{items: items}
+		queue.count += len(items)
+	}
+}
+
 // clearStep discards the items of a step.
 func (queue *stepQueue[Item]) clearStep(step world.Step) {
 	if index := int(step - queue.firstStep); index < len(queue.buckets) {
