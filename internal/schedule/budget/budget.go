@@ -206,6 +206,15 @@ type Pause struct {
 	IsCausedByFailures bool
 }
 
+// IsPauseDue reports whether DecidePause would return a pause for a settled run.
+func (ledger *Ledger) IsPauseDue(inFlightCount int) bool {
+	if inFlightCount > 0 {
+		return false
+	}
+	_, state := ledger.findBlockingBudget(0)
+	return state != budgetAvailable
+}
+
 // DecidePause returns nil unless a budget blocks the run permanently, and then the caller must pause the run.
 // isSettled says that the run can make no further progress without a call.
 func (ledger *Ledger) DecidePause(inFlightCount int, isSettled bool) *Pause {

@@ -211,9 +211,7 @@ func TestCallBudgetIsExactAndPausesADelegatedRun(t *testing.T) {
 	for len(f.sent.Tasks) > 0 {
 		callCount += f.finishCalls()
 	}
-	for range 1 + maxSlowIntervalCount {
-		f.runInterval(0)
-	}
+	f.runInterval(0) // The pause must not wait for maxSlowIntervalCount intervals.
 	f.handleEvents(MessageReceived{1, &pb.WorkerMessage{Barrier: f.sent.Barrier}})
 	require.Equal(t, budget, callCount+len(f.sent.Tasks))
 	require.Equal(t, paused, f.storage.entry.State)

@@ -64,11 +64,16 @@ func (run *Run) recordAbandonedResult(call *call) {
 	run.ledger.AddAbandonedUsage(call.AgentStep, call.usage, mayBeSaved)
 }
 
+// IsBudgetPauseDue reports whether a budget will pause the run once its scoreboard is settled.
+func (run *Run) IsBudgetPauseDue() bool {
+	// Without a call waiting, the remaining steps may all be idle.
+	return len(run.model.GetBudget()) > 0 && run.isRunning() && run.getRemainingStepCount() > 0 &&
+		run.ready.Len()+len(run.retries.delayedAgents) > 0 && run.ledger.IsPauseDue(run.countCallsInFlight())
+}
+
 // enforceBudgets pauses an unfinished run that a budget blocks permanently.
 func (run *Run) enforceBudgets() {
-	// Without a call in flight or waiting, the remaining steps may all be idle.
-	if len(run.model.GetBudget()) == 0 || !run.isRunning() || run.getRemainingStepCount() == 0 ||
-		run.countCallsInFlight()+run.ready.Len()+len(run.retries.delayedAgents) == 0 {
+	if !run.IsBudgetPauseDue() {
 		return
 	}
 	decided := run.ledger.DecidePause(run.countCallsInFlight(), run.isSettled())
