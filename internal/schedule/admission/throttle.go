@@ -286,6 +286,10 @@ func (throttle *throttle) measureLimit(end *End, latency float64) {
 	if throttle.hadOutage || growth < 1+1/math.Sqrt(acceptedCount)+4*throttle.detector.backgroundShare {
 		throttle.initialProgress = 0
 	}
+	// The failure of a call that ran alone is no evidence against a second call, so it must not delay that probe.
+	if concurrency == 0 && !throttle.hadOutage && !throttle.isPacing() {
+		throttle.initialProgress = earlyProbeProgress
+	}
 	// An outage that leaves the mean rate as it was is the rest of a quota's interval. A probe would cause the next.
 	throttle.factor, throttle.minCycleSeconds = 1-throttle.depth, 0
 	if throttle.hadOutage && isWithinFactor(throttle.rate, rate, fineStep) {
