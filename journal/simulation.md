@@ -140,3 +140,16 @@ Only its planted bug showed that.
 
 By e9c7073, which precedes regions, seeds 1 to 100,000 had passed, as had the first 100,000 with membership changes and the first 25,000
 with idle steps.
+
+At b75a4d6, five of about 30,000 seeds failed. Each was a delay, not a deadlock, and no bound of the oracle changed.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 4000010297 | While one region was late, each saved step left a stale check: 121 for 18 agents. At a work limit of 1, discarding them looked like a busy loop. | Stale checks are dropped once the queue has two entries an agent. |
+| 4000014177 | Each pause for a budget waited about 6 s, until the regions were revoked as slow. | A blocking budget revokes them at once. |
+| 1000015016 | Random failures of 3% held the throttle at one call of nine, since each cut restarted the 60 calls before a probe. | A failure of a call that ran alone is followed by an early probe. |
+| 2000012090 | The base latency was a cache hit, so 16 misses looked like a queue. Every new coordinator tried 1 call instead of 6. | Since 0599a6d, a queue of fewer than 16 calls starts no trial. |
+| 1000010004 | The last two together. | Both. |
+
+A smaller trial under a known cache did not help seed 2000012090, because a new coordinator has not yet measured the cache.
+On seeds 0 to 109 of the admission generator, the early probe moved the median share from 98.94% to 98.97%. The largest loss was 2.5 points.
