@@ -139,9 +139,11 @@ Repeated calls:
 
 - **Wrong guess:** instant steps did not cause the repeats of seed 288, which has none. One short call was taken as a goodput. Three responses now count as chance.
 - The calls that bypass a window kept it full, so the bypass never ended. Any success within a window now ends it.
-- Instant responses raise the ceiling only to 10,000 calls a second. That cut the stub's real peak rate by 3 to 7 times, and the planner hid it,
-  because a first exemption assumed that workers compute the stub themselves. They call it over HTTP. Now `kind: stub` is exempt, since its calls are free.
-  So the stub's peak rate overstates how soon a paid service reaches it.
+- **Removed:** instant responses raised the ceiling only to 10,000 calls a second (0599a6d). That cut the real peak rate by 3 to 7 times. Exempting
+  `kind: stub` (ff1bd1c) made the benchmarks differ from a user's service, and ending the limit after 120,000 responses (bc06396) protected
+  only 6 steps of 20,000 agents, for 12 s of every fast run. The limit and its test are gone, so **this fault remains**: after 5 instant steps of
+  4,000 agents on 2,000 slots, a FIFO server of 2.5 calls a second gets 2,275 timeouts. An untried remedy is to allow only the initial window
+  for a step number until one of its calls has answered instantly.
 - Stopping the growth at any queue of fast calls left two backends at 40% and 55%.
 - A server whose excess calls hang had about 36,000 timeouts in 20 minutes with 2,000 slots. With `hangLimit`, under 1% of its calls time out once
   the first excess has. Without the rule that undoes a futile limit, random hangs lose over half of the goodput.

@@ -59,8 +59,6 @@ type End struct {
 	Outcome          pb.Outcome
 	IsStartTimeKnown bool
 	HasTimedOut      bool
-	// IsFree is set if a repeat of the call would cost no money, so that maxUnprovenRate does not apply.
-	IsFree bool
 	// IsStepFailure marks a rejection or error that is attributed to its step, and has OUTCOME_CANCELED.
 	IsStepFailure bool
 	// HasPrefixCache is set if the call's run has measured a prefix cache, which queued calls would evict.

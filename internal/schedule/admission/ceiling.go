@@ -16,10 +16,6 @@ const (
 	cacheStartLatencies = 64
 	// A response that is much faster than negligibleSeconds may have needed no model, and a shorter queue is harmless.
 	negligibleSeconds = 0.25
-	// Such responses prove no capacity for the slow calls that may follow them. They
-	// raise the ceiling only until it allows maxUnprovenRate calls per second. After maxUnprovenCount
-	// of them, which is 6 steps of 20,000 agents, the service counts as one that is always fast.
-	maxUnprovenRate, maxUnprovenCount = 10_000, 120_000
 	// After this many responses, fast ones are taken as the endpoint's true latency.
 	trustedResponseCount = 1 << 13
 )
@@ -98,12 +94,9 @@ func (ceiling *ceiling) computeSafeLimit(end *End, seconds float64, search *sear
 func (ceiling *ceiling) chooseGrowth(now time.Duration, end *End, weight float64, search *search) float64 {
 	seconds := convertToSeconds(now - end.StartTime)
 	isFast := weight < 1 || seconds < max(negligibleSeconds, fineStep*search.baseSeconds)
-	isUnproven := weight < 1 && !end.IsFree && ceiling.successCount-ceiling.weightedCount < maxUnprovenCount
 	switch {
 	case weight < 1 && 4*(ceiling.successCount-end.Snapshot.successCount) < float64(end.RunningCount):
 		return 0 // Most calls in flight are much slower than this one.
-	case isUnproven && ceiling.limit >= maxUnprovenRate*ceiling.typicalSeconds.Value:
-		return 0
 	case isFast, ceiling.limit < InitialWindow && search.meanSeconds.Value < convertToSeconds(end.Timeout)/minRoundSize:
 		return 1
 	case ceiling.limit < ceiling.overloadLimit && ceiling.limit*fineStep*fineStep > ceiling.overloadLimit:

@@ -47,7 +47,6 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 		RunningCount: endpoint.RunningCount, Timeout: run.timeout, Outcome: report.GetOutcome(),
 		HasPrefixCache: run.ready.ReliesOnCache(), ModelLatency: report.GetModelLatency(),
 		OutputTokenCount: report.GetUsage()[pb.CompletionTokensUsage],
-		IsFree:           run.model.GetKind() == pb.ModelKind_MODEL_KIND_STUB,
 	}
 	end.HasCachedTokens = report.GetUsage()["cached_tokens"] > 0
 	if end.HasPrefixCache {
