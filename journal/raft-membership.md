@@ -63,6 +63,10 @@ A copied `outstep run` directory has no valid id at all, so a founding must be a
   (3 of 80,000 seeds). A replica now names no founder for 0.5 s after it knew a leader.
 - Campaigns 50 ms apart seemed enough against split votes. With two of five down, all three survivors must agree, and on a loaded
   machine two splits paused saving for 2.2 s. A replica now yields once a term to a rival's pre-vote.
+- Yielding for 100 to 200 ms, and campaigning again at the first rejection, assumed fast disks. A vote request and a grant each wait for an
+  fsync. With all disks slow, one handover took six terms, and five scripted replicas with fsyncs of 1 s had no leader 30 s after a crash.
+  Both waits now grow by two of the replica's own recent fsyncs, and the election timeout is at least four. Of 12 scripted elections,
+  all take one term, against one before. Fsyncs of very uneven duration can still cost extra terms.
 - A fixed rate limit for checkpoints seemed harmless. A copy never ends if the shard writes faster, so the limit now yields to such a copy.
 
 ## Evidence

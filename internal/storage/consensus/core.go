@@ -94,7 +94,7 @@ func New(config Config) (*Core, error) {
 	c.fetcher = &checkpointFetcher{self: self, sessions: c.sessions, writer: c.writer, applier: c.applier}
 	c.memberView = &memberView{self: self, sessions: c.sessions}
 	c.handover = &handoverPolicy{self: self, sessions: c.sessions, isRebalancing: config.Rebalance}
-	c.election = newElectionTimer(self, c.sessions, c.handover, hasInheritedID)
+	c.election = newElectionTimer(self, c.sessions, c.writer, c.handover, hasInheritedID)
 	c.reconfigurer = &reconfigurer{
 		self: self, sessions: c.sessions, memberView: c.memberView, handover: c.handover, isHeld: config.IsChangeHeld,
 		isVerified: config.IsVerified,

@@ -23,6 +23,7 @@ const (
 type electionTimer struct {
 	self     *localReplica
 	sessions *sessionTable
+	writer   *logWriter
 	handover *handoverPolicy
 
 	campaignTick  int
@@ -36,9 +37,9 @@ type electionTimer struct {
 }
 
 func newElectionTimer(
-	self *localReplica, sessions *sessionTable, handover *handoverPolicy, hasInheritedID bool,
+	self *localReplica, sessions *sessionTable, writer *logWriter, handover *handoverPolicy, hasInheritedID bool,
 ) *electionTimer {
-	timer := &electionTimer{self: self, sessions: sessions, handover: handover}
+	timer := &electionTimer{self: self, sessions: sessions, writer: writer, handover: handover}
 	if hasInheritedID {
 		timer.rollbackCheckEndTick = startupTicks
 	}
@@ -99,9 +100,22 @@ func (e *electionTimer) scheduleCampaign() {
 
 // postponeCampaign leaves time for an election in progress, or for a leader to be heard again.
 func (e *electionTimer) postponeCampaign() {
-	storageTicks := int(4 * e.handover.storageDelay / TickInterval)
+	storageTicks := max(int(4*e.handover.storageDelay/TickInterval), 2*e.estimateVoteTicks())
 	e.electionTicks = min(max(2*e.electionTicks, peerTimeoutTicks/2, storageTicks), maxElectionTicks)
 	e.campaignTick = e.self.tick + e.electionTicks + e.self.random.IntN(e.electionTicks)
+}
+
+// estimateVoteTicks returns how long a peer takes to make a vote durable, which precedes both a candidate's request and
+// a grant. That is one fsync, after the one in progress. It assumes a disk like the local one, so a replica with a fast
+// disk does not wait for a slow peer.
+func (e *electionTimer) estimateVoteTicks() int {
+	return min(int(2*e.writer.estimateSyncDuration()/TickInterval), maxElectionTicks)
+}
+
+// observeRejectedVote ends a split vote before the election timeout, but leaves time for the grants of other voters.
+func (e *electionTimer) observeRejectedVote() {
+	e.scheduleCampaign()
+	e.campaignTick += e.estimateVoteTicks()
 }
 
 // observePreCandidate avoids split votes. Pre-candidates grant each other's requests, so all would become candidates.
@@ -115,7 +129,7 @@ func (e *electionTimer) observePreCandidate(other *peer, term uint64, last posit
 		return
 	}
 	e.yieldedTerm, e.isYielding = term, true
-	e.campaignTick = max(e.campaignTick, e.drawRetryTick())
+	e.campaignTick = max(e.campaignTick, e.drawRetryTick()+e.estimateVoteTicks())
 }
 
 func (e *electionTimer) drawRetryTick() int {

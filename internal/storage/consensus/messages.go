@@ -115,7 +115,7 @@ func (c *Core) handleRaftMessage(peer *peer, message *raftpb.Message) {
 		}
 	case raftpb.MsgVoteResp:
 		if message.GetReject() && message.GetTerm() == c.self.term {
-			c.election.scheduleCampaign() // A split vote need not wait for the election timeout.
+			c.election.observeRejectedVote()
 		}
 	case raftpb.MsgTimeoutNow:
 		c.drainReady()

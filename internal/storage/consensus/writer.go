@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,9 @@ type logWriter struct {
 	sequence    uint64
 	stateNumber uint64
 	writes      []pendingWrite
+	// syncDurations has the time that the disk took for each recent batch of writes. The last ended at syncedAt.
+	syncDurations [3]time.Duration
+	syncedAt      time.Duration
 
 	// These are as in Config and pb.ReplicaState.
 	isDiscardable         func(data []byte) bool
@@ -48,6 +52,13 @@ func (w *logWriter) getDelay() time.Duration {
 		return 0
 	}
 	return w.self.now - w.writes[0].issuedAt
+}
+
+// estimateSyncDuration returns a median, which ignores a single stall. Unlike getDelay, it holds for an idle disk too.
+func (w *logWriter) estimateSyncDuration() time.Duration {
+	sorted := w.syncDurations
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)/2]
 }
 
 // handleAppend performs Raft's request to store entries and its state.
@@ -140,6 +151,9 @@ func (w *logWriter) dropResponses() {
 
 // completeWrites returns the index of the checkpoint to which the writes have switched, or 0.
 func (w *logWriter) completeWrites(writeCount int) (checkpointIndex uint64) {
+	copy(w.syncDurations[1:], w.syncDurations[:])
+	w.syncDurations[0] = min(w.getDelay(), w.self.now-w.syncedAt)
+	w.syncedAt = w.self.now
 	for _, write := range w.writes[:writeCount] {
 		w.self.durableSequence, checkpointIndex = write.sequence, max(checkpointIndex, write.checkpointIndex)
 		w.deliverResponses(write)

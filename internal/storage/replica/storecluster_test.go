@@ -181,7 +181,8 @@ func (c *storeCluster) requireIntact() {
 			assert.NoError(t, verifyHost(host), "node %d", id)
 		}
 		for id, host := range c.hosts {
-			require.NoError(t, host.GetHandle(0).WaitReadBarrier(c.t.Context()))
+			require.NoError(t, host.GetHandle(0).WaitReadBarrier(c.t.Context()),
+				"node %d reports %v", id, host.getState().Report)
 			local, isServing := host.GetHandle(0).GetStateMachine()
 			require.True(t, isServing && host.IsReady(), "node %d", id)
 			var actual []byte

@@ -1,0 +1,54 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runWithSlowDisks is runUntil with disks that need at least syncTicks for a write. Each node's is a little slower
+// than the previous one's.
+func (group *scriptedGroup) runWithSlowDisks(syncTicks, maxTicks int, isDone func() bool) bool {
+	lastIdleTicks := map[*scriptedReplica]int{}
+	for _, replica := range group.listRunning() {
+		lastIdleTicks[replica], replica.isDiskStalled = replica.self.tick, true
+	}
+	return group.runUntil(maxTicks, func() bool {
+		for _, replica := range group.listRunning() {
+			if len(replica.unsyncedWrites) == 0 {
+				lastIdleTicks[replica] = replica.self.tick
+			}
+			replica.isDiskStalled = replica.self.tick-lastIdleTicks[replica] < syncTicks+int(replica.self.nodeID)
+		}
+		return isDone()
+	})
+}
+
+func TestElectionTakesOneTermIfAllDisksAreSlow(t *testing.T) {
+	causes := map[string]func(*scriptedGroup){
+		"handover": func(group *scriptedGroup) { group.replicas[1].Drain() },
+		"crash":    func(group *scriptedGroup) { group.stopReplica(1) },
+	}
+	for name, startElection := range causes {
+		for _, nodeIDs := range [][]uint64{{1, 2, 3}, {1, 2, 3, 4, 5}} {
+			for _, syncTicks := range []int{ticksPerSecond / 4, ticksPerSecond / 2, ticksPerSecond} {
+				t.Run(fmt.Sprintf("%s/%d_nodes/%d_ticks", name, len(nodeIDs), syncTicks), func(t *testing.T) {
+					group := startScriptedGroup(t, nodeIDs...)
+					group.hasClock = true
+					previous := group.findLeader()
+					expectedTerm := previous.self.term + 1
+					for range 3 {
+						previous.proposeRecord()
+						group.runWithSlowDisks(syncTicks, 3*ticksPerSecond, func() bool { return false })
+					}
+					startElection(group)
+					require.True(t, group.runWithSlowDisks(syncTicks, 30*ticksPerSecond, func() bool {
+						return group.findLeader() != nil && group.findLeader() != previous
+					}), "no leader after 30 s")
+					require.Equal(t, expectedTerm, group.findLeader().self.term)
+				})
+			}
+		}
+	}
+}
