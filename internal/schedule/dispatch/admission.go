@@ -39,6 +39,11 @@ func (dispatcher *Dispatcher) scheduleDecision(now, deadline time.Duration) {
 	}
 }
 
+func (run *Run) hasTimedOut(now time.Duration, call *call, outcome pb.Outcome) bool {
+	// The start of a prefetched call is known only to within the delay of a report.
+	return outcome == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= run.timeout-run.timeout/16
+}
+
 // updateEndpoint processes the report of a call whose state does not reflect it yet.
 func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallReport, isCausedByStep bool) {
 	endpoint := call.endpoint
@@ -55,8 +60,7 @@ func (run *Run) updateEndpoint(now time.Duration, call *call, report *pb.CallRep
 	if isCausedByStep { // It is no evidence about the endpoint.
 		end.Outcome, end.IsStepFailure = pb.Outcome_OUTCOME_CANCELED, report.GetHttpStatus() != 0
 	}
-	// The start of a prefetched call is known only to within the delay of a report.
-	end.HasTimedOut = end.Outcome == pb.Outcome_OUTCOME_FAILED && now-call.startTime >= run.timeout-run.timeout/16
+	end.HasTimedOut = run.hasTimedOut(now, call, end.Outcome)
 	isRejected := end.Outcome == pb.Outcome_OUTCOME_REJECTED
 	if isRejected && report.GetHttpStatus() != statusConflict {
 		end.StepRetryAfter = report.GetRetryAfter().AsDuration()

@@ -100,6 +100,19 @@ func (dispatcher *Dispatcher) drawBackoff(failureCount int) time.Duration {
 	return limit/2 + time.Duration(dispatcher.random.Int64N(int64(limit/2)))
 }
 
+// drawStepBackoff returns the delay before the step of failed is retried. It does not grow with a timeout while all
+// endpoints fail: the step is not the cause, and model.timeout and the endpoints' windows already pace the calls.
+// A run without a budget keeps the full backoff, since nothing else limits the cost of its attempts.
+func (run *Run) drawStepBackoff(
+	now time.Duration, failed *call, outcome pb.Outcome, isCausedByStep bool,
+) time.Duration {
+	if len(run.model.GetBudget()) > 0 && run.hasTimedOut(now, failed, outcome) && !isCausedByStep &&
+		!run.routes.HasWorkingRoute(true) {
+		return run.dispatcher.drawBackoff(1)
+	}
+	return run.dispatcher.drawBackoff(run.agents[failed.Agent].retry.failureCount)
+}
+
 // retryStep handles the failure of a call that has just been detached.
 func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport, isCausedByStep bool) {
 	// Adopted hedges look like ordinary calls, so only the last call of a step counts as its failure.
@@ -124,7 +137,7 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	if retryAfter > 0 {
 		timers = &run.retries.retryAfterTimers
 	}
-	timers.schedule(now+retryAfter+run.dispatcher.drawBackoff(retry.failureCount), func() {
+	timers.schedule(now+retryAfter+run.drawStepBackoff(now, failed, report.GetOutcome(), isCausedByStep), func() {
 		if state.retry == retry {
 			delete(run.retries.delayedAgents, failed.Agent)
 			run.enqueueStep(failed.Agent)
