@@ -131,6 +131,11 @@ The first version failed the fault case `token_budget_timeouts`: with 8 calls at
 30 s. Exempting up to 32 calls after any failures passed narrowly, and let a burst of quick errors widen the window. Now each
 consecutive timeout exempts one call from the ceiling, unless all earlier calls were free.
 
+That gives rounds of 8, 8, 16, 32 and 64 calls, so the case needs 9 timeouts of 2 s instead of 5. A faster ramp would raise the bound on the
+overshoot. With idle periods only 47 to 65 steps were ready, each failed up to 10 times, and their backoffs sometimes took the wait past 30 s.
+So under a budget, a timeout no longer lengthens a step's backoff while all endpoints fail. Five waits then took 20 to 24 s. Fewer than 34
+ready steps would still need 30 s.
+
 A paid response also used to cancel the charge for the earlier ones that lacked the name. A service that reported one call in four made 400 calls under a
 budget for 100, and now makes 100. The price is that a slow free step with content, and without `usage`, is charged the mean.
 
