@@ -25,7 +25,9 @@ func TestARunWhoseCallsAllTimeOutReachesItsBudgetPauseQuickly(t *testing.T) {
 		service.respond = func(Start) (time.Duration, *pb.CallReport) {
 			return 30 * time.Millisecond, &pb.CallReport{Usage: usage}
 		}
-		service.observeReport = func(Start, *pb.CallReport) { run.SetProgress(addRecord(run.ledger.GetProgress(), usage)) }
+		service.observeReport = func(Start, *pb.CallReport) {
+			run.SetProgress(addRecord(run.ledger.GetProgress(), usage))
+		}
 		service.serveCalls(time.Second / 2)
 		run.Pause()
 		service.serveCalls(time.Second)
