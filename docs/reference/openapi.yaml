@@ -458,6 +458,7 @@ components:
         worker: {type: string}
         age_seconds: {type: number, description: "The time since the step's first attempt began, or 0"}
         failure_count: {type: integer}
+        retry_delay_seconds: {type: number, description: "The remaining time of the phase backoff, or 0"}
     Submission:
       type: object
       properties:

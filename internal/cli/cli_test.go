@@ -184,3 +184,13 @@ func TestTheEstimateFollowsCallsWhileMostStepsAreIdle(t *testing.T) {
 	require.Contains(t, buildStatusRows(latest),
 		[]string{"Idle steps", "440,000 (88% of the saved steps)"})
 }
+
+func TestTheStallNoticeNamesTheAgentAndItsRetryDelay(t *testing.T) {
+	status := &api.RunStatus{State: api.StateRunning, Activity: &api.Activity{BlockingSteps: []api.StepStatus{
+		{AgentID: "ada", Step: 3, Phase: "backoff", FailureCount: 1, RetryDelaySeconds: 86340},
+	}}}
+	meter := newProgressMeter(time.Unix(0, 0), status)
+	meter.addSample(time.Unix(60, 0), status)
+	require.Equal(t, `No step was saved for 1m0s; waiting for step 3 of agent "ada" (backoff, 1 failures), `+
+		"whose retry is due in 23h59m.", meter.describeStall())
+}

@@ -213,6 +213,9 @@ func (meter *progressMeter) describeStall() string {
 		step := activity.BlockingSteps[0]
 		text += fmt.Sprintf("; waiting for step %d of agent %q (%s, %d failures)",
 			step.Step, step.AgentID, step.Phase, step.FailureCount)
+		if step.RetryDelaySeconds > 0 {
+			text += ", whose retry is due in " + formatSeconds(step.RetryDelaySeconds)
+		}
 	}
 	return text + "."
 }

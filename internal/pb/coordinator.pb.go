@@ -1093,8 +1093,10 @@ type StepStatus struct {
 	// The worker of the step's oldest call, if it has one.
 	Worker string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The time since the step's first attempt began; zero before that.
-	Age           *durationpb.Duration `protobuf:"bytes,5,opt,name=age,proto3" json:"age,omitempty"`
-	FailureCount  int32                `protobuf:"varint,6,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	Age          *durationpb.Duration `protobuf:"bytes,5,opt,name=age,proto3" json:"age,omitempty"`
+	FailureCount int32                `protobuf:"varint,6,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// The remaining time of the phase backoff; zero in other phases.
+	RetryDelay    *durationpb.Duration `protobuf:"bytes,7,opt,name=retry_delay,json=retryDelay,proto3" json:"retry_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1171,13 @@ func (x *StepStatus) GetFailureCount() int32 {
 		return x.FailureCount
 	}
 	return 0
+}
+
+func (x *StepStatus) GetRetryDelay() *durationpb.Duration {
+	if x != nil {
+		return x.RetryDelay
+	}
+	return nil
 }
 
 type ExplainAgentRequest struct {
@@ -1573,7 +1582,7 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x19\n" +
 	"\bagent_id\x18\x02 \x01(\tR\aagentId\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x05R\x04step\x12+\n" +
-	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xbb\x01\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xf7\x01\n" +
 	"\n" +
 	"StepStatus\x12\x19\n" +
 	"\bagent_id\x18\x01 \x01(\tR\aagentId\x12\x12\n" +
@@ -1581,7 +1590,9 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x05phase\x18\x03 \x01(\tR\x05phase\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\tR\x06worker\x12+\n" +
 	"\x03age\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12#\n" +
-	"\rfailure_count\x18\x06 \x01(\x05R\ffailureCount\"D\n" +
+	"\rfailure_count\x18\x06 \x01(\x05R\ffailureCount\x12:\n" +
+	"\vretry_delay\x18\a \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"retryDelay\"D\n" +
 	"\x13ExplainAgentRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\x05R\x05agent\";\n" +
@@ -1659,12 +1670,13 @@ var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	11, // 8: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
 	23, // 9: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
 	23, // 10: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	13, // 11: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 11: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
+	13, // 12: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }

@@ -170,6 +170,8 @@ type StepStatus struct {
 	Worker       string     `json:"worker"`
 	AgeSeconds   float64    `json:"age_seconds"`
 	FailureCount int        `json:"failure_count"`
+	// RetryDelaySeconds is the remaining time of the phase backoff, or 0 in other phases.
+	RetryDelaySeconds float64 `json:"retry_delay_seconds"`
 }
 
 // RunList is the response to GET /v1/runs, in id order.

@@ -24,6 +24,8 @@ const (
 type retryState struct {
 	failureCount   int
 	firstStartTime time.Duration
+	// retryTime is the end of the latest backoff, including any Retry-After.
+	retryTime time.Duration
 	// rejected has only the rejections that are attributed to the step.
 	billed, invalid, rejected failureSeries
 	// keyVariant and previousError change only after an invalid response.
@@ -137,7 +139,8 @@ func (run *Run) retryStep(now time.Duration, failed *call, report *pb.CallReport
 	if retryAfter > 0 {
 		timers = &run.retries.retryAfterTimers
 	}
-	timers.schedule(now+retryAfter+run.drawStepBackoff(now, failed, report.GetOutcome(), isCausedByStep), func() {
+	retry.retryTime = now + retryAfter + run.drawStepBackoff(now, failed, report.GetOutcome(), isCausedByStep)
+	timers.schedule(retry.retryTime, func() {
 		if state.retry == retry {
 			delete(run.retries.delayedAgents, failed.Agent)
 			run.enqueueStep(failed.Agent)

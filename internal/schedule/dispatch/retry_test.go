@@ -34,9 +34,12 @@ func TestRetryAfterIsHonored(t *testing.T) {
 	fixture.sendReport(fixture.takeOneStart(0), &pb.CallReport{
 		Outcome: pb.Outcome_OUTCOME_REJECTED, RetryAfter: durationpb.New(time.Minute),
 	})
-	require.Empty(t, fixture.takeStarts(time.Minute))
+	require.Empty(t, fixture.takeStarts(20*time.Second))
+	require.Equal(t, 40*time.Second, run.ListBlockingSteps(fixture.now, 1)[0].RetryDelay.Truncate(initialBackoff))
+	require.Empty(t, fixture.takeStarts(40*time.Second))
 	require.Equal(t, PhaseBackoff, run.GetStepStatus(fixture.now, 0).Phase)
 	fixture.takeOneStart(initialBackoff)
+	require.Zero(t, run.GetStepStatus(fixture.now, 0).RetryDelay)
 }
 
 func TestBilledFailuresPauseAfterBothCountAndTimeout(t *testing.T) {

@@ -48,6 +48,8 @@ type StepStatus struct {
 	// Age is the time since the step's first attempt began, or 0 before that.
 	Age          time.Duration
 	FailureCount int
+	// RetryDelay is the remaining time of PhaseBackoff, or 0 in other phases.
+	RetryDelay time.Duration
 }
 
 // GetStatistics returns the current figures of the run.
@@ -89,7 +91,7 @@ func (run *Run) GetStepStatus(now time.Duration, agent world.AgentIndex) StepSta
 			status.Phase = PhaseSaving
 		}
 	case run.retries.delayedAgents[agent]:
-		status.Phase = PhaseBackoff
+		status.Phase, status.RetryDelay = PhaseBackoff, max(0, state.retry.retryTime-now)
 	case !state.IsReleased:
 		status.Phase = PhaseSaving // idle steps that it waits for
 		if blocker, throttled, ok := run.board.GetBlocker(agent); ok {
