@@ -142,8 +142,10 @@ Repeated calls:
 - **Removed:** instant responses raised the ceiling only to 10,000 calls a second (0599a6d). That cut the real peak rate by 3 to 7 times. Exempting
   `kind: stub` (ff1bd1c) made the benchmarks differ from a user's service, and ending the limit after 120,000 responses (bc06396) protected
   only 6 steps of 20,000 agents, for 12 s of every fast run. The limit and its test are gone, so **this fault remains**: after 5 instant steps of
-  4,000 agents on 2,000 slots, a FIFO server of 2.5 calls a second gets 2,275 timeouts. An untried remedy is to allow only the initial window
-  for a step number until one of its calls has answered instantly.
+  4,000 agents on 2,000 slots, a FIFO server of 2.5 calls a second gets 2,275 timeouts.
+- **Rejected:** a prototype gave a step number only the initial window until one of its calls answered instantly, and started its first 8 calls
+  out of turn. In virtual time, on 8,192 slots with calls of 20 to 50 ms, 20,000 agents lost 1.3% to 3.8% of their rate, or 16% at one position,
+  and 2,000 dense agents lost 29%. It removed the timeouts in 2 of 7 scenarios. If 10% of the slow step's calls stayed instant, 1,959 of 2,384 remained.
 - Stopping the growth at any queue of fast calls left two backends at 40% and 55%.
 - A server whose excess calls hang had about 36,000 timeouts in 20 minutes with 2,000 slots. With `hangLimit`, under 1% of its calls time out once
   the first excess has. Without the rule that undoes a futile limit, random hangs lose over half of the goodput.
