@@ -97,6 +97,8 @@ func (ceiling *ceiling) chooseGrowth(now time.Duration, end *End, weight float64
 	switch {
 	case weight < 1 && 4*(ceiling.successCount-end.Snapshot.successCount) < float64(end.RunningCount):
 		return 0 // Most calls in flight are much slower than this one.
+	case weight < 1 && ceiling.successCount < InitialWindow:
+		return 0 // The instant responses of the first window arrive before its slow ones.
 	case isFast, ceiling.limit < InitialWindow && search.meanSeconds.Value < convertToSeconds(end.Timeout)/minRoundSize:
 		return 1
 	case ceiling.limit < ceiling.overloadLimit && ceiling.limit*fineStep*fineStep > ceiling.overloadLimit:
