@@ -91,7 +91,8 @@ barrier = threading.Barrier(1000)
 outstep_service.serve_steps(lambda request: {"output": barrier.wait()})`)
 	path := editScenario(t, filepath.Join(directory, "village.yaml"), "file: village-agents.jsonl",
 		"generate: {count: 1000}")
-	summary := runOutstep(t, "run", path, "--workers", "2", "--slots", "500", "--set", urlSetting, "--set", "steps=1")
+	summary := runOutstep(t, "run", path, "--workers", "2", "--slots", "500", "--set", urlSetting, "--set", "steps=1",
+		"--set", "model.calls_per_endpoint=1000")
 	require.Regexp(t, `(?m)calls 1,000$`, summary)
 }
 
