@@ -43,6 +43,7 @@ async function loadStatus(previous) {
   }
   const run = await fetchJSON(`runs/${encodeURIComponent(view.runID)}`);
   if (previous && (previous.uid !== run.uid || previous.saved_steps > run.saved_steps)) {
+    saveViewInURL();
     location.reload(); // A resubmission or a rewind has replaced the steps that the page has read.
   }
   if (runList.error) {

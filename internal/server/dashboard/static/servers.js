@@ -2,6 +2,7 @@
 
 import { formatTokenFragment } from "./api.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
+import { saveViewInURL } from "./view.js";
 
 // The URLs of this page on the other ready servers.
 let alternatives = [];
@@ -37,5 +38,6 @@ export function renderAlternatives(isVisible) {
 
 /** A tunnel can have the same loopback address as the server, so there the next page asks for the token. */
 export function openServer(origin) {
+  saveViewInURL();
   location.replace(`${origin}/${location.search}${isLocal(location) ? "" : formatTokenFragment()}`);
 }

@@ -24,6 +24,7 @@ function formatURL() {
   return `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== null))}`;
 }
 
+/** The URL lags behind view by urlDelayMilliseconds, so call this before every navigation or reload. */
 export function saveViewInURL() {
   clearTimeout(urlTimer);
   urlTimer = null;
