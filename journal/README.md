@@ -105,3 +105,4 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [baseline](baseline.md): the first complete version, its profiles and the gain from tuning.
 - [first-release-figures](first-release-figures.md): every run, target and miss of the first release, and its roofline.
 - [second-release-figures](second-release-figures.md): the detailed tables of the second release, and the claims that were corrected.
+- [third-release-timing](third-release-timing.md): alternating runs against the second release, and why the write buffer returned.

@@ -20,7 +20,7 @@ Cells are the median and range of thousands of steps a second.
 | --- | --- | --- | --- | --- | --- | --- |
 | Nothing | 9 | 153 (123 to 177) | 428 (337 to 526) | 16.9 (13.4 to 18.8) | 158 (149 to 191) | |
 | The free list of calls | 3 | 161 (153 to 163) | 455 (441 to 456) | 19.2 (18.5 to 19.8) | 173 (142 to 180) | Deleted in ae98c2f |
-| The store's write buffer | 3 | 157 (151 to 167) | 477 (449 to 483) | 18.3 (17.7 to 19.6) | 167 (163 to 167) | Deleted in 14fce8b |
+| The store's write buffer | 3 | 157 (151 to 167) | 477 (449 to 483) | 18.3 (17.7 to 19.6) | 167 (163 to 167) | Deleted in 14fce8b, [restored](third-release-timing.md) in 03ac1c1 |
 | `getUsableGain` | 3 | 155 (138 to 155) | 448 (325 to 457) | 16.3 (15.5 to 18.1) | 171 (162 to 172) | [Deleted with its causes](gpu-order.md) |
 | Deferred commit notices | 3 | 163 (154 to 178) | 474 (457 to 478) | 14.9 (13.4 to 19.4) | 160 (154 to 165) | Kept: see the main job |
 | Pools of steps and messages | 3 | 159 (158 to 166) | 450 (444 to 477) | 18.2 (17.2 to 18.6) | 156 (148 to 171) | Kept: ten lines, and part of the combined loss |

@@ -78,3 +78,24 @@ nothing, whereas outstep's time includes starting its cluster.
 
 The default cache of 8 GiB holds hundreds of these prompts, so any town that a CPU finishes in minutes fits, and lockstep hits too. We expect little
 or no gain. `-llama-flags '--cache-ram 100'` gives a cache that is smaller than the town.
+
+It was a loss. These are three runs of b75a4d6 on an idle machine with 32 AMD EPYC cores, in seconds:
+
+| outstep | Lockstep, 4 calls | Lockstep, 16 calls | Speedup over the better one |
+| --- | --- | --- | --- |
+| 137.0 | 108.9 | 107.6 | 0.79 |
+| 117.4 | 98.7 | 96.6 | 0.82 |
+| 107.4 | 97.5 | 99.6 | 0.91 |
+
+Every case had 80% to 81% of its prompt tokens cached and 37 to 40 tokens a reply, and outstep repeated no call. Its first call leaves about 1 s
+after its start. It always ran first, and alone went through the recording proxy.
+
+We suspected that outstep's processes preempt the server's 32 spinning threads, or that too few calls are open. One more run, with `--threads 28`
+on a busier host, logged each call at the proxy. It took 170.7 s, and its lockstep was cut off after about 77 s.
+
+| Open calls | 0 or 1 | 2 | 3 or 4 | 5 or more |
+| --- | --- | --- | --- | --- |
+| Seconds | 0.8 | 59.9 | 1.7 | 107.8 |
+
+Dependencies would not hold the count at exactly 2, so that points to the admission window, which then leaves two of four slots idle.
+We did not log the window, time a run with a fixed one, or rule out the preemption.
