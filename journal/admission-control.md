@@ -176,6 +176,24 @@ The throttle, on the 150 backends that reject calls. At first the mean was 93.7%
 
 So no ablation allowed a deletion. The search was not ablated.
 
+## Unseen backends and real processes
+
+Seeds 1,000,000 to 1,000,999 ran once, at 2e52809. [The manual](../docs/performance.md#backends-with-limits) has their distribution. 112 are below
+85%, 124 of 399 recover too slowly, 255 exceed 0.05 failures a call, 41 repeat a call, and 7 of 113 fall below 95% beside a broken run.
+The worst two collapse into timeouts: 1000092 (GPUs, 7%) and 1000331 (a shared server with calls of 45 s, 11%). They were not investigated, so
+that these seeds stay unseen.
+
+The examples on real processes at that commit, as the share of the attainable rate. Each ran once, with all processes on 2 cores. The figures
+of eff135c are from a 32-core machine, so a part of each difference may be CPU time.
+
+| Example | eff135c | Now | | Example | eff135c | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `queue` | 98.0 | **95.8** | | `token-limit` | 92.8 | 93.3, but **0.12** rejections a call |
+| `share` | 98.8 | 98.3 | | `concurrency-limit` | 93.4 | 91.8 |
+| `batch` | 95.1 | 94.3 | | `retry-after` | 97.6 | 99.5 |
+| `capacity-change` | 97.0 | 96.9 | | `hung-endpoint` | 95.1 | 95.5 |
+| `call-limit` | 92.6 | **88.5** | | `slow-endpoint` | 96.6 | **92.2** |
+
 ## What still misses
 
 - Caches and GPUs are 19 of the 33 backends below 85%. Most of the worst report no cached tokens or have instant responses, and the cache is found late.
