@@ -38,6 +38,13 @@ The sleep recovers under half, and delays reads from followers. So 03ac1c1 resto
 
 In the quiet pairs, the rate is now 0% to 1.5% lower, with 2% to 4% more server CPU instead of 6% to 9%. The largest server has about 40 MiB more.
 
+After further changes to the admission controller, the median rate was 1.8% lower, and the median CPU time 4% higher:
+
+| Commit | 1 | 2 | 3* | 4* |
+| --- | --- | --- | --- | --- |
+| eff135c | 116.4 / 44.2 | 119.1 / 39.3 | 125.7 / 38.1 | 128.2 / 37.9 |
+| 7d4c2b4 | 117.4 / 40.5 | 116.5 / 41.1 | 123.1 / 39.8 | 129.0 / 38.7 |
+
 ## The main job
 
 `outstep bench examples/festival.yaml --steps 40 --workers 100 --slots 40 --time-scale 0.25`, before the buffer was restored:
