@@ -55,3 +55,22 @@ After further changes to the admission controller, the median rate was 1.8% lowe
 | 76196ab | 54.70, 54.75, 54.71 | 334, 342, 324 | 631, 634, 640 |
 
 Both are 2.2x faster than shared lockstep, and 3.4x faster than pinned lockstep.
+
+## All of `daily`
+
+10^8 steps with 3 shards, 24 x 64 slots and no latency, on two clusters of seven 8-core machines. Every record equalled lockstep.
+
+| Commit | Thousand steps/s | Server CPU, µs a step |
+| --- | --- | --- |
+| eff135c | 328, 295 | 30.8, 32.0 |
+| dc17fd8, which limited instant responses | 283, 275 | 35.3, 36.3 |
+| 6df6fe7 | **259, 277** | 37.3, 35.8 |
+
+That is 21% and 6% slower, and **the cause is unknown**. The first fifth of the job, run again without a check, was about 8% slower on one cluster and
+7% faster on the other. Its profiles show no single cost: compactions rose from 8.6% to 9.3% of the servers' time, receiving records
+from 3.6% to 5.3%, and scrubbing takes 0.6%. The later steps, whose values are larger, were not profiled.
+
+## The default tests
+
+`go test ./...` on 2-core virtual machines took 515 s before the long tests were separated, and 226, 240 and 272 s at 4b46ccc.
+Compiling the product and its dependencies from an empty cache takes another 125 s.
