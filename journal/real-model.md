@@ -99,3 +99,7 @@ on a busier host, logged each call at the proxy. It took 170.7 s, and its lockst
 
 Dependencies would not hold the count at exactly 2, so that points to the admission window, which then leaves two of four slots idle.
 We did not log the window, time a run with a fixed one, or rule out the preemption.
+
+That explanation does not suffice. One run of 7d4c2b4 with default flags had at least 4 calls open for 141.9 of its 143.9 s, and still lost to the
+112.5 s of lockstep with 4 calls (0.78). The case with 16 calls was cut off. Three candidates remain untested: preemption, the proxy, and a server that is
+slower in the first case than in later ones. Separate cores for outstep and a rotated order of the cases would test the first and the last.
