@@ -29,7 +29,8 @@ func watchSignals() context.Context {
 	go func() {
 		<-signals
 		// Ctrl-C also ends the reader of a pipeline, which must not cut the drain short.
-		signal.Ignore(syscall.SIGPIPE)
+		// With signal.Ignore, the runtime would die of a SIGPIPE that a write to a socket has just raised.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 		cancel(errInterrupted)
 		for <-signals == syscall.SIGHUP { // a closing terminal may send several
 		}
