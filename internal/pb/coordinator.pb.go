@@ -169,11 +169,15 @@ type InitialAgent struct {
 	Public  []byte `protobuf:"bytes,4,opt,name=public,proto3" json:"public,omitempty"`
 	Private []byte `protobuf:"bytes,5,opt,name=private,proto3" json:"private,omitempty"`
 	// The rest of an idle period, in a fork. idle_path is a world.Path.
-	IdleSteps      int32  `protobuf:"varint,6,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
-	IdleNeverWakes bool   `protobuf:"varint,7,opt,name=idle_never_wakes,json=idleNeverWakes,proto3" json:"idle_never_wakes,omitempty"`
-	IdlePath       []byte `protobuf:"bytes,8,opt,name=idle_path,json=idlePath,proto3" json:"idle_path,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IdleSteps int32 `protobuf:"varint,6,opt,name=idle_steps,json=idleSteps,proto3" json:"idle_steps,omitempty"`
+	// A world.Wake.
+	IdleWake             uint32 `protobuf:"varint,7,opt,name=idle_wake,json=idleWake,proto3" json:"idle_wake,omitempty"`
+	IdleElapsedStepCount int32  `protobuf:"varint,12,opt,name=idle_elapsed_step_count,json=idleElapsedStepCount,proto3" json:"idle_elapsed_step_count,omitempty"`
+	// A world.Attributes.
+	Attributes    []byte `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	IdlePath      []byte `protobuf:"bytes,8,opt,name=idle_path,json=idlePath,proto3" json:"idle_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitialAgent) Reset() {
@@ -248,11 +252,25 @@ func (x *InitialAgent) GetIdleSteps() int32 {
 	return 0
 }
 
-func (x *InitialAgent) GetIdleNeverWakes() bool {
+func (x *InitialAgent) GetIdleWake() uint32 {
 	if x != nil {
-		return x.IdleNeverWakes
+		return x.IdleWake
 	}
-	return false
+	return 0
+}
+
+func (x *InitialAgent) GetIdleElapsedStepCount() int32 {
+	if x != nil {
+		return x.IdleElapsedStepCount
+	}
+	return 0
+}
+
+func (x *InitialAgent) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
 }
 
 func (x *InitialAgent) GetIdlePath() []byte {
@@ -1492,7 +1510,7 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
 	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
 	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x120\n" +
-	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\"\xd2\x01\n" +
+	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\"\x9c\x02\n" +
 	"\fInitialAgent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\f\n" +
 	"\x01x\x18\x02 \x01(\x05R\x01x\x12\f\n" +
@@ -1500,8 +1518,12 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x06public\x18\x04 \x01(\fR\x06public\x12\x18\n" +
 	"\aprivate\x18\x05 \x01(\fR\aprivate\x12\x1d\n" +
 	"\n" +
-	"idle_steps\x18\x06 \x01(\x05R\tidleSteps\x12(\n" +
-	"\x10idle_never_wakes\x18\a \x01(\bR\x0eidleNeverWakes\x12\x1b\n" +
+	"idle_steps\x18\x06 \x01(\x05R\tidleSteps\x12\x1b\n" +
+	"\tidle_wake\x18\a \x01(\rR\bidleWake\x125\n" +
+	"\x17idle_elapsed_step_count\x18\f \x01(\x05R\x14idleElapsedStepCount\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\r \x01(\fR\n" +
+	"attributes\x12\x1b\n" +
 	"\tidle_path\x18\b \x01(\fR\bidlePath\"t\n" +
 	"\x0eSubmitResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x18\n" +

@@ -4,6 +4,7 @@ package pb
 
 import (
 	"cmp"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -21,7 +22,18 @@ func (spec *RunSpec) GetRules() world.Rules {
 		Metric:       world.Metric(spec.GetMetric()),
 		MaxSkew:      world.Step(spec.GetMaxSkew()),
 		MaxNeighbors: int(spec.GetMaxNeighbors()),
+		Lookahead:    world.Step(spec.GetLookahead()),
 	}
+}
+
+// FindParams returns the params of the requests of step.
+func (spec *RunSpec) FindParams(step world.Step) string {
+	changes := spec.GetParamChanges()
+	count := sort.Search(len(changes), func(index int) bool { return world.Step(changes[index].GetStep()) > step })
+	if count == 0 {
+		return spec.GetParams()
+	}
+	return changes[count-1].GetParams()
 }
 
 // ComputeAnswerDigest identifies the settings that can change answers within a run. Equal

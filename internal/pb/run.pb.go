@@ -913,7 +913,15 @@ type RunSpec struct {
 	// Compact JSON that every request carries, unless empty.
 	Params string `protobuf:"bytes,30,opt,name=params,proto3" json:"params,omitempty"`
 	// Unless empty, the name of the run whose responses answer equal requests.
-	ReusedRun     string `protobuf:"bytes,31,opt,name=reused_run,json=reusedRun,proto3" json:"reused_run,omitempty"`
+	ReusedRun string `protobuf:"bytes,31,opt,name=reused_run,json=reusedRun,proto3" json:"reused_run,omitempty"`
+	// The steps that a remote effect takes, or 0 if the run has none.
+	Lookahead int32 `protobuf:"varint,13,opt,name=lookahead,proto3" json:"lookahead,omitempty"`
+	// In bytewise order.
+	CounterNames []string `protobuf:"bytes,14,rep,name=counter_names,json=counterNames,proto3" json:"counter_names,omitempty"`
+	// Steps strictly ascend.
+	ParamChanges []*ParamChange `protobuf:"bytes,15,rep,name=param_changes,json=paramChanges,proto3" json:"param_changes,omitempty"`
+	// In a fork, the totals of up to 63 steps of its origin, each a world.Counters. The last is that of first_step - 1.
+	EarlierTotals [][]byte `protobuf:"bytes,16,rep,name=earlier_totals,json=earlierTotals,proto3" json:"earlier_totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1054,87 @@ func (x *RunSpec) GetReusedRun() string {
 	return ""
 }
 
+func (x *RunSpec) GetLookahead() int32 {
+	if x != nil {
+		return x.Lookahead
+	}
+	return 0
+}
+
+func (x *RunSpec) GetCounterNames() []string {
+	if x != nil {
+		return x.CounterNames
+	}
+	return nil
+}
+
+func (x *RunSpec) GetParamChanges() []*ParamChange {
+	if x != nil {
+		return x.ParamChanges
+	}
+	return nil
+}
+
+func (x *RunSpec) GetEarlierTotals() [][]byte {
+	if x != nil {
+		return x.EarlierTotals
+	}
+	return nil
+}
+
+// ParamChange replaces RunSpec.params in the requests of a step and of later ones.
+type ParamChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          int32                  `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Params        string                 `protobuf:"bytes,2,opt,name=params,proto3" json:"params,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParamChange) Reset() {
+	*x = ParamChange{}
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParamChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParamChange) ProtoMessage() {}
+
+func (x *ParamChange) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParamChange.ProtoReflect.Descriptor instead.
+func (*ParamChange) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ParamChange) GetStep() int32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *ParamChange) GetParams() string {
+	if x != nil {
+		return x.Params
+	}
+	return ""
+}
+
 type Model struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  ModelKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=outstep.v1.ModelKind" json:"kind,omitempty"`
@@ -1076,7 +1165,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1177,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_run_proto_msgTypes[8]
+	mi := &file_outstep_v1_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1190,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_run_proto_rawDescGZIP(), []int{8}
+	return file_outstep_v1_run_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Model) GetKind() ModelKind {
@@ -1310,7 +1399,7 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\bmin_step\x18\x01 \x01(\x05R\aminStep\x12\x19\n" +
 	"\bmax_step\x18\x02 \x01(\x05R\amaxStep\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12'\n" +
-	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xa2\x03\n" +
+	"\x0fprevious_digest\x18\x04 \x01(\x06R\x0epreviousDigest\"\xca\x04\n" +
 	"\aRunSpec\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1d\n" +
 	"\n" +
@@ -1329,7 +1418,14 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\x05model\x18\f \x01(\v2\x11.outstep.v1.ModelR\x05model\x12\x16\n" +
 	"\x06params\x18\x1e \x01(\tR\x06params\x12\x1d\n" +
 	"\n" +
-	"reused_run\x18\x1f \x01(\tR\treusedRun\"\xe4\a\n" +
+	"reused_run\x18\x1f \x01(\tR\treusedRun\x12\x1c\n" +
+	"\tlookahead\x18\r \x01(\x05R\tlookahead\x12#\n" +
+	"\rcounter_names\x18\x0e \x03(\tR\fcounterNames\x12<\n" +
+	"\rparam_changes\x18\x0f \x03(\v2\x17.outstep.v1.ParamChangeR\fparamChanges\x12%\n" +
+	"\x0eearlier_totals\x18\x10 \x03(\fR\rearlierTotals\"9\n" +
+	"\vParamChange\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x16\n" +
+	"\x06params\x18\x02 \x01(\tR\x06params\"\xe4\a\n" +
 	"\x05Model\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.outstep.v1.ModelKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12*\n" +
@@ -1388,7 +1484,7 @@ func file_outstep_v1_run_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_run_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_outstep_v1_run_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_outstep_v1_run_proto_goTypes = []any{
 	(RunState)(0),               // 0: outstep.v1.RunState
 	(Metric)(0),                 // 1: outstep.v1.Metric
@@ -1402,53 +1498,55 @@ var file_outstep_v1_run_proto_goTypes = []any{
 	(*CostSample)(nil),          // 9: outstep.v1.CostSample
 	(*ModelChange)(nil),         // 10: outstep.v1.ModelChange
 	(*RunSpec)(nil),             // 11: outstep.v1.RunSpec
-	(*Model)(nil),               // 12: outstep.v1.Model
-	nil,                         // 13: outstep.v1.Run.UnsavedUsageEntry
-	nil,                         // 14: outstep.v1.Reruns.UsageEntry
-	nil,                         // 15: outstep.v1.Reruns.ReservationsEntry
-	nil,                         // 16: outstep.v1.Reservation.AllowancesEntry
-	nil,                         // 17: outstep.v1.Reservation.MeanCostsEntry
-	nil,                         // 18: outstep.v1.Ledger.UnsavedUsageEntry
-	nil,                         // 19: outstep.v1.Ledger.CostSamplesEntry
-	nil,                         // 20: outstep.v1.Ledger.EndpointLimitsEntry
-	nil,                         // 21: outstep.v1.Model.BudgetEntry
-	nil,                         // 22: outstep.v1.Model.MaxUsagePerSecondEntry
-	nil,                         // 23: outstep.v1.Model.MaxUsagePerCallEntry
-	(*OpenAI)(nil),              // 24: outstep.v1.OpenAI
-	(*durationpb.Duration)(nil), // 25: google.protobuf.Duration
+	(*ParamChange)(nil),         // 12: outstep.v1.ParamChange
+	(*Model)(nil),               // 13: outstep.v1.Model
+	nil,                         // 14: outstep.v1.Run.UnsavedUsageEntry
+	nil,                         // 15: outstep.v1.Reruns.UsageEntry
+	nil,                         // 16: outstep.v1.Reruns.ReservationsEntry
+	nil,                         // 17: outstep.v1.Reservation.AllowancesEntry
+	nil,                         // 18: outstep.v1.Reservation.MeanCostsEntry
+	nil,                         // 19: outstep.v1.Ledger.UnsavedUsageEntry
+	nil,                         // 20: outstep.v1.Ledger.CostSamplesEntry
+	nil,                         // 21: outstep.v1.Ledger.EndpointLimitsEntry
+	nil,                         // 22: outstep.v1.Model.BudgetEntry
+	nil,                         // 23: outstep.v1.Model.MaxUsagePerSecondEntry
+	nil,                         // 24: outstep.v1.Model.MaxUsagePerCallEntry
+	(*OpenAI)(nil),              // 25: outstep.v1.OpenAI
+	(*durationpb.Duration)(nil), // 26: google.protobuf.Duration
 }
 var file_outstep_v1_run_proto_depIdxs = []int32{
 	11, // 0: outstep.v1.Run.spec:type_name -> outstep.v1.RunSpec
 	0,  // 1: outstep.v1.Run.state:type_name -> outstep.v1.RunState
 	10, // 2: outstep.v1.Run.model_changes:type_name -> outstep.v1.ModelChange
-	13, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
+	14, // 3: outstep.v1.Run.unsaved_usage:type_name -> outstep.v1.Run.UnsavedUsageEntry
 	7,  // 4: outstep.v1.Run.ledger:type_name -> outstep.v1.Ledger
 	5,  // 5: outstep.v1.Run.reruns:type_name -> outstep.v1.Reruns
-	14, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
-	15, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
-	16, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
-	17, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
-	18, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
-	19, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
-	20, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
+	15, // 6: outstep.v1.Reruns.usage:type_name -> outstep.v1.Reruns.UsageEntry
+	16, // 7: outstep.v1.Reruns.reservations:type_name -> outstep.v1.Reruns.ReservationsEntry
+	17, // 8: outstep.v1.Reservation.allowances:type_name -> outstep.v1.Reservation.AllowancesEntry
+	18, // 9: outstep.v1.Reservation.mean_costs:type_name -> outstep.v1.Reservation.MeanCostsEntry
+	19, // 10: outstep.v1.Ledger.unsaved_usage:type_name -> outstep.v1.Ledger.UnsavedUsageEntry
+	20, // 11: outstep.v1.Ledger.cost_samples:type_name -> outstep.v1.Ledger.CostSamplesEntry
+	21, // 12: outstep.v1.Ledger.endpoint_limits:type_name -> outstep.v1.Ledger.EndpointLimitsEntry
 	1,  // 13: outstep.v1.RunSpec.metric:type_name -> outstep.v1.Metric
-	12, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
-	2,  // 15: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
-	24, // 16: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
-	25, // 17: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
-	25, // 18: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
-	21, // 19: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
-	22, // 20: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
-	23, // 21: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
-	3,  // 22: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
-	6,  // 23: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
-	9,  // 24: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
-	8,  // 25: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 14: outstep.v1.RunSpec.model:type_name -> outstep.v1.Model
+	12, // 15: outstep.v1.RunSpec.param_changes:type_name -> outstep.v1.ParamChange
+	2,  // 16: outstep.v1.Model.kind:type_name -> outstep.v1.ModelKind
+	25, // 17: outstep.v1.Model.openai:type_name -> outstep.v1.OpenAI
+	26, // 18: outstep.v1.Model.timeout:type_name -> google.protobuf.Duration
+	26, // 19: outstep.v1.Model.retry_timeout:type_name -> google.protobuf.Duration
+	22, // 20: outstep.v1.Model.budget:type_name -> outstep.v1.Model.BudgetEntry
+	23, // 21: outstep.v1.Model.max_usage_per_second:type_name -> outstep.v1.Model.MaxUsagePerSecondEntry
+	24, // 22: outstep.v1.Model.max_usage_per_call:type_name -> outstep.v1.Model.MaxUsagePerCallEntry
+	3,  // 23: outstep.v1.Model.dispatch_order:type_name -> outstep.v1.DispatchOrder
+	6,  // 24: outstep.v1.Reruns.ReservationsEntry.value:type_name -> outstep.v1.Reservation
+	9,  // 25: outstep.v1.Ledger.CostSamplesEntry.value:type_name -> outstep.v1.CostSample
+	8,  // 26: outstep.v1.Ledger.EndpointLimitsEntry.value:type_name -> outstep.v1.EndpointLimits
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_run_proto_init() }
@@ -1463,7 +1561,7 @@ func file_outstep_v1_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_run_proto_rawDesc), len(file_outstep_v1_run_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,7 +19,7 @@ func TestRecord_CarriesTheIdlePeriodOfEveryKindOfCall(t *testing.T) {
 			session.outgoing <- &pb.CoordinatorMessage{ConfirmedCallIds: []uint64{task.CallId}}
 		}
 		path := world.Path(nil).AppendMove(world.Position{X: 11, Y: 20}, world.Position{X: 11, Y: 22})
-		require.Equal(t, world.IdlePeriod{SourceStep: 5, LastStep: 35, NeverWakes: true, Path: path},
+		require.Equal(t, world.IdlePeriod{SourceStep: 5, LastStep: 35, Wake: world.WakeNever, Path: path},
 			receive(t, cluster.saves).record.Idle)
 	}
 }

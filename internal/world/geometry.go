@@ -36,6 +36,15 @@ type Rules struct {
 	Metric           Metric
 	MaxSkew          Step // step s is called only while s - lowest clock <= MaxSkew
 	MaxNeighbors     int  // 0 selects every agent within Radius
+	Lookahead        Step // the steps that a remote effect takes, at most 64; 0 forbids remote effects
+}
+
+// GetSkewLimit returns the most steps by which a step that is computed may exceed the lowest clock.
+func (rules Rules) GetSkewLimit() Step {
+	if rules.Lookahead > 0 {
+		return min(rules.MaxSkew, rules.Lookahead)
+	}
+	return rules.MaxSkew
 }
 
 // Contains reports whether (x, y) lies inside the world.

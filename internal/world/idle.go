@@ -47,20 +47,48 @@ func (path Path) IsValid(start Position) bool {
 	return axis == 0
 }
 
+// Wake says what ends an idle period early. Its values are part of the on-disk format.
+type Wake uint8
+
+const (
+	// WakeOnChange ends the period at a due message, a new neighbor or a neighbor's new public value.
+	WakeOnChange Wake = iota
+	// WakeNever lets the period run to its end.
+	WakeNever
+	// WakeOnMessage ends the period only at a due message.
+	WakeOnMessage
+)
+
+// SelectWake returns WakeNever or WakeOnChange.
+func SelectWake(neverWakes bool) Wake {
+	if neverWakes {
+		return WakeNever
+	}
+	return WakeOnChange
+}
+
+// String returns the name that the model protocol uses.
+func (wake Wake) String() string { return [...]string{"change", "never", "message"}[wake] }
+
 // IdlePeriod holds the steps that a response has declared idle. The zero value covers no step.
 type IdlePeriod struct {
 	// SourceStep is the step of the record that declares the period: a call's, or an initial one.
 	SourceStep Step
 	// LastStep is inclusive, at most SourceStep + MaxIdleSteps, and may lie past the end of the run.
 	LastStep Step
-	// NeverWakes is false if a new neighbor, or a neighbor's new public value, ends the period.
-	NeverWakes bool
+	// ElapsedStepCount is 0 unless a fork with lookahead took the period from its origin. It then counts the
+	// steps from the response that declared the period to SourceStep, since Rules.TrimPath counts from there.
+	ElapsedStepCount Step
+	Wake             Wake
 	// Path holds the moves after the position that the period accompanies. The agent stays where it ends.
 	Path Path
 }
 
 // IsDeclared reports whether period differs from the zero value.
 func (period *IdlePeriod) IsDeclared() bool { return period.LastStep > 0 }
+
+// NeverWakes reports whether the period always runs to its end.
+func (period *IdlePeriod) NeverWakes() bool { return period.Wake == WakeNever }
 
 // Covers reports whether step is idle unless the agent wakes.
 func (period *IdlePeriod) Covers(step Step) bool {

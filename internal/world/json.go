@@ -18,6 +18,8 @@ type Agent struct {
 	Private  []byte // ignored in a neighbor
 	// Idle is set only in an initial state that a fork took from the middle of an idle period.
 	Idle *IdlePeriod
+	// Attributes may be nil. It is ignored in a neighbor.
+	Attributes *NamedAttributes
 }
 
 // Request is the input of the model call that computes Step from the states at Step-1.
@@ -28,6 +30,10 @@ type Request struct {
 	Params    string // compact JSON, or empty for none
 	Agent     Agent
 	Neighbors []Agent // in id order
+	// The body has Inbox and Totals only if HasLookahead is set.
+	HasLookahead bool
+	Inbox        []InboxMessage
+	Totals       Counters
 }
 
 // AppendRequest appends the request body of the model protocol. Stored digests
@@ -37,10 +43,16 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	for index := range request.Neighbors {
 		buffer = appendNeighbor(buffer, request, index)
 	}
-	return append(buffer, requestSuffix...)
+	return appendRequestSuffix(buffer, request)
 }
 
-const requestSuffix = "]}"
+func appendRequestSuffix(buffer []byte, request *Request) []byte {
+	buffer = append(buffer, ']')
+	if request.HasLookahead {
+		buffer = request.Totals.AppendJSON(append(appendInbox(buffer, request.Inbox), `,"totals":`...))
+	}
+	return append(buffer, '}')
+}
 
 func appendRequestPrefix(buffer []byte, request *Request) []byte {
 	buffer = appendString(append(buffer, `{"run":`...), request.Run)
@@ -52,6 +64,7 @@ func appendRequestPrefix(buffer []byte, request *Request) []byte {
 	buffer = appendString(append(buffer, `,"agent":{"id":`...), request.Agent.ID)
 	buffer = appendVisibleState(buffer, request.Agent.Position, request.Agent.Public)
 	buffer = appendValue(append(buffer, `,"private":`...), request.Agent.Private)
+	buffer = request.Agent.Attributes.appendMembers(buffer)
 	return append(buffer, `},"neighbors":[`...)
 }
 
@@ -84,18 +97,21 @@ func (hasher *RequestHasher) ComputeDigest(request *Request) uint64 {
 		}
 		buffer = appendNeighbor(buffer, request, index)
 	}
-	hasher.buffer = append(buffer, requestSuffix...)
+	hasher.buffer = appendRequestSuffix(buffer, request)
 	_, _ = digest.Write(hasher.buffer)
 	return digest.Sum64()
 }
 
-// AppendRecordJSON appends the public form of a resolved record, without a newline.
-func AppendRecordJSON(buffer []byte, id string, record *Record) []byte {
+// AppendRecordJSON appends the public form of a resolved record, without a newline. id is its agent's.
+// ids is read only if the record has follows or messages.
+func AppendRecordJSON(buffer []byte, id string, record *Record, ids AgentIDs) []byte {
 	buffer = appendString(append(buffer, `{"id":`...), id)
 	buffer = strconv.AppendInt(append(buffer, `,"step":`...), int64(record.Step), 10)
 	buffer = appendVisibleState(buffer, record.Position, record.Public.Bytes)
 	buffer = appendValue(append(buffer, `,"private":`...), record.Private.Bytes)
 	buffer = appendValue(append(buffer, `,"output":`...), record.Output)
+	buffer = record.Attributes.ResolveIDs(ids.GetID).appendMembers(buffer)
+	buffer = record.Send.appendMember(buffer, ids)
 	return append(buffer, '}')
 }
 
@@ -123,7 +139,15 @@ func appendValue(buffer, value []byte) []byte {
 	return append(buffer, value...)
 }
 
-func appendString(buffer []byte, text string) []byte {
+// appendSeparator appends a comma, unless buffer ends by opening an array or object.
+func appendSeparator(buffer []byte) []byte {
+	if last := buffer[len(buffer)-1]; last == '[' || last == '{' {
+		return buffer
+	}
+	return append(buffer, ',')
+}
+
+func appendString[Text string | []byte](buffer []byte, text Text) []byte {
 	// AppendQuote fails only on invalid UTF-8, which submission refuses.
 	buffer, _ = jsontext.AppendQuote(buffer, text)
 	return buffer

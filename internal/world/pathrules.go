@@ -2,12 +2,13 @@ package world
 
 import "fmt"
 
-// TrimPath returns the moves of path, which begins at position, that precede its first illegal one.
-func (rules Rules) TrimPath(position Position, path Path) (legal Path, moveCount Step) {
-	remaining := path
+// TrimPath returns the moves of the period's path that precede its first illegal one. position is that at SourceStep.
+func (rules Rules) TrimPath(position Position, period *IdlePeriod) (legal Path, moveCount Step) {
+	path, remaining := period.Path, period.Path
 	for ; len(remaining) > 0; moveCount++ {
 		next, later := remaining.Follow(position, 1)
-		if !rules.Contains(int64(next.X), int64(next.Y)) || !rules.Metric.IsWithin(position, next, rules.MaxSpeed) {
+		hasLegalSpeed := rules.allowsTravel(period, moveCount+1) || rules.Metric.IsWithin(position, next, rules.MaxSpeed)
+		if !hasLegalSpeed || !rules.Contains(int64(next.X), int64(next.Y)) {
 			break
 		}
 		position, remaining = next, later
@@ -15,12 +16,18 @@ func (rules Rules) TrimPath(position Position, path Path) (legal Path, moveCount
 	return path[:len(path)-len(remaining)], moveCount
 }
 
+// allowsTravel reports whether the move of step SourceStep+offset may exceed MaxSpeed. It appears in the inputs of
+// the next step, which must be at least Lookahead steps after the response that declared it.
+func (rules Rules) allowsTravel(period *IdlePeriod, offset Step) bool {
+	return rules.Lookahead > 0 && period.NeverWakes() && period.ElapsedStepCount+offset+1 >= rules.Lookahead
+}
+
 // CheckPath returns an error unless a response may declare the path of period at position.
 func (rules Rules) CheckPath(position Position, period *IdlePeriod) error {
 	if !period.Path.IsValid(position) {
 		return fmt.Errorf("idle path: %w", ErrMalformedRecord)
 	}
-	legal, moveCount := rules.TrimPath(position, period.Path)
+	legal, moveCount := rules.TrimPath(position, period)
 	if len(legal) < len(period.Path) {
 		return fmt.Errorf("move %d of the idle path leaves the world or exceeds max_speed %d",
 			moveCount+1, rules.MaxSpeed)

@@ -32,6 +32,12 @@ type Record struct {
 	Idle IdlePeriod
 	// ReusedFrom, unless nil, is the name of another run, which made the call. InputDigest covers that name.
 	ReusedFrom []byte
+	// Attributes is stored like Public.Bytes: in every record but a span.
+	Attributes Attributes
+	// Send is empty in an initial record or a span.
+	Send SentMessages
+	// InboxBacklog is the first due message that did not fit in the call's inbox. Its Step is 0 if there is none.
+	InboxBacklog MessageKey
 }
 
 // MaxDeltaDepth is the limit on Delta.Depth.
@@ -69,9 +75,13 @@ const (
 	sectionDigest
 	sectionDelta
 	sectionReuse
+	sectionAttributes
+	sectionSend
+	sectionBacklog
 	sectionLimit
 
 	agentIndexBits = 24
+	wakeBits       = 2
 )
 
 // OverwriteBytes returns a copy of value, which is nil if that is empty. It reuses buffer unless that wastes memory.
@@ -102,7 +112,7 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 //
 // With sectionIdle:
 //
-//	uvarint   idle step count, step - source step, last step - step, 1 if the period never wakes or else 0
+//	uvarint   idle step count, step - source step, last step - step, elapsed step count << 2 | wake
 //	field     path
 //
 // With sectionDigest:
@@ -117,6 +127,14 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 // With sectionReuse:
 //
 //	field     name of the run that made the call
+//
+// With sectionAttributes, and then with sectionSend:
+//
+//	field     Attributes, or SentMessages
+//
+// With sectionBacklog:
+//
+//	uvarint   step, sender, index in the sender's messages
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := int64(record.Agent)
 	if record.Idle.IsDeclared() {
@@ -131,6 +149,15 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	if record.ReusedFrom != nil {
 		header |= sectionReuse
 	}
+	if len(record.Attributes) > 0 {
+		header |= sectionAttributes
+	}
+	if len(record.Send) > 0 {
+		header |= sectionSend
+	}
+	if record.InboxBacklog.Step > 0 {
+		header |= sectionBacklog
+	}
 	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
 		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
 	buffer = binary.LittleEndian.AppendUint64(buffer, record.InputDigest)
@@ -143,12 +170,8 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 		buffer = binary.LittleEndian.AppendUint64(buffer, math.Float64bits(usage.Amount))
 	}
 	if idle := &record.Idle; idle.IsDeclared() {
-		var neverWakes int64
-		if idle.NeverWakes {
-			neverWakes = 1
-		}
 		buffer = appendNumbers(buffer, int64(record.IdleStepCount), int64(record.Step-idle.SourceStep),
-			int64(idle.LastStep-record.Step), neverWakes)
+			int64(idle.LastStep-record.Step), int64(idle.ElapsedStepCount)<<wakeBits|int64(idle.Wake))
 		buffer = appendField(buffer, idle.Path)
 	}
 	if header&sectionDigest != 0 {
@@ -160,6 +183,15 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if header&sectionReuse != 0 {
 		buffer = appendField(buffer, record.ReusedFrom)
+	}
+	if header&sectionAttributes != 0 {
+		buffer = appendField(buffer, record.Attributes)
+	}
+	if header&sectionSend != 0 {
+		buffer = appendField(buffer, record.Send)
+	}
+	if key := record.InboxBacklog; header&sectionBacklog != 0 {
+		buffer = appendNumbers(buffer, int64(key.Step), int64(key.Agent), int64(key.SendIndex))
 	}
 	return buffer
 }
@@ -212,6 +244,18 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	if header&sectionReuse != 0 {
 		record.ReusedFrom = decoder.readField()
 	}
+	record.Attributes, record.Send, record.InboxBacklog = nil, nil, MessageKey{}
+	if header&sectionAttributes != 0 {
+		record.Attributes = decoder.readField()
+	}
+	if header&sectionSend != 0 {
+		record.Send = decoder.readField()
+	}
+	if key := &record.InboxBacklog; header&sectionBacklog != 0 {
+		key.Step = Step(decoder.readNumber(uint64(record.Step)))
+		key.Agent = AgentIndex(decoder.readNumber(math.MaxInt32))
+		key.SendIndex = int32(decoder.readNumber(math.MaxInt32))
+	}
 	if decoder.failed || record.Agent >= MaxAgentCount {
 		return nil, ErrMalformedRecord
 	}
@@ -229,10 +273,11 @@ func (decoder *recordDecoder) readIdleSection(record *Record) {
 	record.IdleStepCount = Step(decoder.readNumber(uint64(record.Step.GetBlockStart() + SpanBlockSteps - record.Step)))
 	idle.SourceStep = record.Step - Step(decoder.readNumber(uint64(min(record.Step, MaxIdleSteps))))
 	idle.LastStep = record.Step + Step(decoder.readNumber(uint64(idle.SourceStep+MaxIdleSteps-record.Step)))
-	idle.NeverWakes = decoder.readNumber(1) == 1
+	packed := decoder.readNumber(MaxIdleSteps << wakeBits)
+	idle.ElapsedStepCount, idle.Wake = Step(packed>>wakeBits), Wake(packed%(1<<wakeBits))
 	idle.Path = decoder.readField()
 	if record.IsSpan() != idle.Covers(record.GetLastStep()) || record.IsSpan() == (idle.SourceStep == record.Step) ||
-		idle.LastStep == idle.SourceStep || !idle.Path.IsValid(record.Position) {
+		idle.LastStep == idle.SourceStep || idle.Wake > WakeOnMessage || !idle.Path.IsValid(record.Position) {
 		*decoder = recordDecoder{failed: true}
 	}
 }

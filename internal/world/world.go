@@ -5,6 +5,7 @@ package world
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // Inclusive limits. Sizes of JSON values are taken after whitespace removal.
@@ -42,6 +43,18 @@ type AgentIndex int32
 
 // GetShard returns the shard that stores the agent's records.
 func (agent AgentIndex) GetShard(shardCount int) int { return int(agent) % shardCount }
+
+// AgentIDs lists the ids of a run by AgentIndex.
+type AgentIDs []string
+
+// GetID returns the agent's id.
+func (ids AgentIDs) GetID(agent AgentIndex) string { return ids[agent] }
+
+// FindIndex returns false if no agent has id.
+func (ids AgentIDs) FindIndex(id string) (AgentIndex, bool) {
+	index, exists := slices.BinarySearch(ids, id)
+	return AgentIndex(index), exists
+}
 
 // Step is a point in simulation time. An agent's clock is its highest saved step.
 type Step int32

@@ -33,12 +33,12 @@ var (
 		AgentStep: AgentStep{Agent: 1, Step: 9}, Position: Position{X: 1, Y: 2},
 		Public: Value{Step: 9, Bytes: []byte(`1`)}, Private: Value{Step: 9, Digest: 7},
 		PrivateDelta: Delta{Bytes: []byte("d"), BaseStep: 3, Depth: 4, ChainBytes: 5},
-		Idle:         IdlePeriod{SourceStep: 9, LastStep: 40, NeverWakes: true, Path: Path{2, 1, 4, 0}},
+		Idle:         IdlePeriod{SourceStep: 9, LastStep: 40, Wake: WakeNever, Path: Path{2, 1, 4, 0}},
 	}
 	sampleSpan = Record{
 		AgentStep: AgentStep{Agent: 1, Step: 10}, Position: Position{X: 2, Y: 1},
 		Public: Value{Step: 9}, Private: Value{Step: 9}, IdleStepCount: 22,
-		Idle: IdlePeriod{SourceStep: 9, LastStep: 40, NeverWakes: true, Path: Path{4, 0}},
+		Idle: IdlePeriod{SourceStep: 9, LastStep: 40, Wake: WakeNever, Path: Path{4, 0}},
 	}
 	sampleRecords = []Record{sampleRecord, sampleCall, sampleSpan}
 )
@@ -66,7 +66,7 @@ func TestSectionEncodingsAreStable(t *testing.T) {
 
 func TestDecodeRecordRefusesImpossibleSections(t *testing.T) {
 	for name, corrupt := range map[string]func(call, span *Record){
-		"unknown section":       func(call, _ *Record) { call.Agent |= sectionLimit },
+		"unknown section":       func(call, _ *Record) { call.Agent |= -sectionLimit },
 		"empty period":          func(call, _ *Record) { call.Idle.LastStep = call.Step },
 		"period above limit":    func(call, _ *Record) { call.Idle.LastStep = call.Step + MaxIdleSteps + 1 },
 		"period of other call":  func(call, _ *Record) { call.Idle.SourceStep-- },

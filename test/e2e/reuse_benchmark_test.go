@@ -81,7 +81,7 @@ func (b reuseBenchmark) measureRun(id string, firstStep, lastStep world.Step, se
 		if record.IsSpan() { // It repeats the values of the step before.
 			buffer = binary.AppendUvarint(buffer[:0], uint64(record.Position.X)<<32|uint64(record.Position.Y))
 		} else {
-			buffer = world.AppendRecordJSON(buffer[:0], "", record)
+			buffer = world.AppendRecordJSON(buffer[:0], "", record, nil)
 			measured.outputs[record.AgentStep] = string(record.Output)
 			measured.isReused[record.AgentStep] = record.ReusedFrom != nil
 		}

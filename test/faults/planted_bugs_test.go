@@ -73,7 +73,7 @@ var plantedBugs = []plantedBug{
 				for agent, id := range ids {
 					key := world.AgentStep{Agent: world.AgentIndex(agent), Step: step}
 					if record, err := handler.Cluster.GetRecord(request.Context(), run, key, 0); err == nil {
-						writer.Write(append(world.AppendRecordJSON(nil, id, record), '\n'))
+						writer.Write(append(world.AppendRecordJSON(nil, id, record, ids), '\n'))
 					}
 				}
 				return err

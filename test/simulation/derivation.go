@@ -56,7 +56,7 @@ func (state *agentState) deriveNext() *agentState {
 	next := &agentState{period: period, Record: world.Record{
 		AgentStep: world.AgentStep{Agent: state.Agent, Step: state.Step + 1}, Position: state.Position,
 		Public: state.Public, Private: state.Private, IdleStepCount: 1,
-		Idle: world.IdlePeriod{SourceStep: period.sourceStep, LastStep: period.lastStep, NeverWakes: period.neverWakes},
+		Idle: world.IdlePeriod{SourceStep: period.sourceStep, LastStep: period.lastStep, Wake: world.SelectWake(period.neverWakes)},
 	}}
 	if index := int(state.Step - period.sourceStep); index < len(period.path) {
 		next.Position = period.path[index]

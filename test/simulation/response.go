@@ -46,7 +46,7 @@ func (s *Simulation) drawIdlePeriod(record *world.Record, rules world.Rules) *id
 		length = world.MaxIdleSteps
 	}
 	period := &idlePeriod{record.Step, record.Step + world.Step(length), s.drawBool(s.neverWakeRate), nil}
-	record.Idle = world.IdlePeriod{SourceStep: record.Step, LastStep: period.lastStep, NeverWakes: period.neverWakes}
+	record.Idle = world.IdlePeriod{SourceStep: record.Step, LastStep: period.lastStep, Wake: world.SelectWake(period.neverWakes)}
 	position, maxMoveCount := record.Position, min(length, idleRunStepCount)
 	for range drawElement(s, []int{0, s.random.IntN(maxMoveCount), maxMoveCount}) {
 		next := s.drawMove(position, rules)

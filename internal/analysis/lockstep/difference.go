@@ -91,18 +91,14 @@ func isOmitted(value world.Value, step world.Step) bool {
 
 // isSamePeriod ignores the paths.
 func isSamePeriod(a, b *world.IdlePeriod) bool {
-	return a.SourceStep == b.SourceStep && a.LastStep == b.LastStep && a.NeverWakes == b.NeverWakes
+	return a.SourceStep == b.SourceStep && a.LastStep == b.LastStep && a.Wake == b.Wake
 }
 
 func describePeriod(period *world.IdlePeriod) string {
 	if !period.IsDeclared() {
 		return "no idle steps"
 	}
-	wake := "change"
-	if period.NeverWakes {
-		wake = "never"
-	}
-	return fmt.Sprintf("idle steps %d to %d with wake %q", period.SourceStep+1, period.LastStep, wake)
+	return fmt.Sprintf("idle steps %d to %d with wake %q", period.SourceStep+1, period.LastStep, period.Wake)
 }
 
 // compareResult takes a record with whole values.

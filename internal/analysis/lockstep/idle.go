@@ -45,7 +45,7 @@ func (test *WakeTest) FindCause(buffers *NeighborBuffers, agent world.AgentIndex
 
 // IsIdle reports whether step is idle, given the period that the agent's latest call declared.
 func (test *WakeTest) IsIdle(buffers *NeighborBuffers, step world.AgentStep, period *world.IdlePeriod) bool {
-	if isCovered := period.Covers(step.Step); !isCovered || period.NeverWakes {
+	if isCovered := period.Covers(step.Step); !isCovered || period.NeverWakes() {
 		return isCovered
 	}
 	_, wakes := test.FindCause(buffers, step.Agent)

@@ -30,7 +30,7 @@ func newSleeperHistory(t *testing.T, neverWakes bool, xs, publics string) *histo
 		result := lockstep.Result{Private: fmt.Append(nil, request.Step)}
 		if home, door := (world.Position{}), (world.Position{Y: 1}); request.Step == 1 {
 			path := world.Path{}.AppendMove(home, door).AppendMove(door, home)
-			result.Idle = world.IdlePeriod{SourceStep: 1, LastStep: 7, NeverWakes: neverWakes, Path: path}
+			result.Idle = world.IdlePeriod{SourceStep: 1, LastStep: 7, Wake: world.SelectWake(neverWakes), Path: path}
 		}
 		return result, nil
 	}
@@ -85,7 +85,7 @@ func TestVerifierNamesAWrongIdleStep(t *testing.T) {
 		"one of idle steps 1 to 7":  {func(s steps) { s[4][0].Idle.SourceStep = 0 }, false, 4},
 
 		"declares idle steps 2 to 6": {func(s steps) { s[1][0].Idle.LastStep = 6 }, true, 1},
-		`wake "never", but`:          {func(s steps) { s[1][0].Idle.NeverWakes = true }, true, 1},
+		`wake "never", but`:          {func(s steps) { s[1][0].Idle.Wake = world.WakeNever }, true, 1},
 		"declares no idle steps":     {func(s steps) { s[1][0].Idle = world.IdlePeriod{} }, true, 1},
 		"idle.path[1] is (0, 1)":     {func(s steps) { s[1][0].Idle.Path = s[1][0].Idle.Path[:2] }, true, 1},
 	} {
@@ -107,7 +107,7 @@ func TestVerifierNamesAWrongIdleStep(t *testing.T) {
 func TestVerifierNamesAnIdleStepThatIgnoredAnArrival(t *testing.T) {
 	saved := newSleeperHistory(t, true, "999222222", "000000000")
 	for _, records := range saved.steps {
-		records[0].Idle.NeverWakes = false
+		records[0].Idle.Wake = world.WakeOnChange
 	}
 	saved.config.Model = nil
 	require.ErrorContains(t, verifyHistory(t, saved), `agent "a" step 4: saved as idle, but neighbor "b" is new`)
@@ -123,7 +123,7 @@ func computeRandomResult(_ context.Context, _ world.AgentIndex, request *world.R
 	}
 	if stepCount := world.Step(random.IntN(6)); stepCount > 0 {
 		result.Idle = world.IdlePeriod{
-			SourceStep: request.Step, LastStep: request.Step + stepCount, NeverWakes: random.IntN(4) == 0,
+			SourceStep: request.Step, LastStep: request.Step + stepCount, Wake: world.SelectWake(random.IntN(4) == 0),
 		}
 		for from := result.Position; stepCount > 0 && random.IntN(2) == 0; stepCount-- {
 			to := drawPosition()
@@ -166,7 +166,7 @@ func TestIdleStepsMatchAComparisonOfWholeInputs(t *testing.T) {
 						return earlier.ID == neighbor.ID && bytes.Equal(earlier.Public, neighbor.Public)
 					})
 				})
-				require.Equal(t, record.Step <= period.LastStep && (period.NeverWakes || !hasChange), record.IsSpan())
+				require.Equal(t, record.Step <= period.LastStep && (period.NeverWakes() || !hasChange), record.IsSpan())
 			}
 		}
 	})

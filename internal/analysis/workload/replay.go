@@ -36,7 +36,7 @@ func (trace *Trace) BuildIdlePeriod(source world.AgentStep) (period world.IdlePe
 	for _, frame := range trace.Frames[source.Step-trace.FirstStep+1:] {
 		kind, next := frame.Kinds[source.Agent], frame.Positions[source.Agent]
 		if kind != Call {
-			period.SourceStep, period.LastStep, period.NeverWakes = source.Step, frame.Step, kind == IdleNeverWaking
+			period.SourceStep, period.LastStep, period.Wake = source.Step, frame.Step, world.SelectWake(kind == IdleNeverWaking)
 		}
 		if !kind.IsIdle() {
 			break

@@ -29,7 +29,7 @@ func (kind StepKind) IsIdle() bool { return kind >= IdleUntilChange }
 // getStepKind takes the period that the agent declared last before step.
 func getStepKind(step world.Step, isIdle bool, period *world.IdlePeriod) StepKind {
 	switch {
-	case isIdle && period.NeverWakes:
+	case isIdle && period.NeverWakes():
 		return IdleNeverWaking
 	case isIdle:
 		return IdleUntilChange

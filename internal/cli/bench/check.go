@@ -26,7 +26,8 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 		return err
 	}
 	agents, lastStep, startTime := config.Scenario.Agents, world.Step(report.StepCount), time.Now()
-	verifier := lockstep.NewVerifier(reference, getAgentIDs(agents))
+	ids := getAgentIDs(agents)
+	verifier := lockstep.NewVerifier(reference, ids)
 	var idleStepCount int64
 	err = config.Target.ScanSteps(ctx, api.Selection{LastStep: lastStep}, func(record *world.Record) error {
 		idleStepCount += int64(record.IdleStepCount)
@@ -37,8 +38,8 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 		expected := world.AppendRecordJSON(nil, agent.ID, &world.Record{
 			Position: agent.Position,
 			Public:   world.Value{Bytes: agent.Public}, Private: world.Value{Bytes: agent.Private},
-		})
-		if !bytes.Equal(world.AppendRecordJSON(nil, agent.ID, record), expected) || record.Idle.IsDeclared() {
+		}, nil)
+		if !bytes.Equal(world.AppendRecordJSON(nil, agent.ID, record, ids), expected) || record.Idle.IsDeclared() {
 			return &lockstep.Difference{AgentID: agent.ID, Cause: "initial record differs from the scenario"}
 		}
 		agent.Public, agent.Private = nil, nil // The verifier has its own copy, and the baselines need neither.

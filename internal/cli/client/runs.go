@@ -85,7 +85,7 @@ func (client *Client) SubmitRun(
 				}
 				if idle := agent.Idle; idle != nil {
 					initial.IdleSteps = int32(idle.LastStep - idle.SourceStep)
-					initial.IdleNeverWakes, initial.IdlePath = idle.NeverWakes, idle.Path
+					initial.IdleWake, initial.IdlePath = uint32(idle.Wake), idle.Path
 				}
 				frame.Agents, frameBytes = append(frame.Agents, initial), frameBytes+proto.Size(initial)
 			}

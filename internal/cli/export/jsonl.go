@@ -16,7 +16,7 @@ const outputBufferBytes = 256 << 10
 type jsonLinesWriter struct {
 	output     *bufio.Writer
 	ids        []string
-	appendLine func(buffer []byte, id string, record *world.Record) []byte
+	appendLine func(buffer []byte, id string, record *world.Record, ids world.AgentIDs) []byte
 	line       []byte
 }
 
@@ -26,7 +26,7 @@ func NewJSONLinesWriter(output io.Writer, ids []string, fields []*Field) Writer 
 		output: bufio.NewWriterSize(output, outputBufferBytes), ids: ids, appendLine: world.AppendRecordJSON,
 	}
 	if !slices.Equal(fields, allFields[:recordFieldCount]) {
-		writer.appendLine = func(buffer []byte, id string, record *world.Record) []byte {
+		writer.appendLine = func(buffer []byte, id string, record *world.Record, _ world.AgentIDs) []byte {
 			return appendFields(buffer, fields, id, record)
 		}
 	}
@@ -34,7 +34,7 @@ func NewJSONLinesWriter(output io.Writer, ids []string, fields []*Field) Writer 
 }
 
 func (writer *jsonLinesWriter) WriteRecord(record *world.Record) error {
-	writer.line = append(writer.appendLine(writer.line[:0], writer.ids[record.Agent], record), '\n')
+	writer.line = append(writer.appendLine(writer.line[:0], writer.ids[record.Agent], record, writer.ids), '\n')
 	_, err := writer.output.Write(writer.line)
 	return err
 }

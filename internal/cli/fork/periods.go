@@ -9,7 +9,7 @@ import (
 	"outstep/internal/world"
 )
 
-func canWake(agent world.Agent) bool { return agent.Idle != nil && !agent.Idle.NeverWakes }
+func canWake(agent world.Agent) bool { return agent.Idle != nil && !agent.Idle.NeverWakes() }
 
 // TrimIdlePeriods ends the periods that do not continue in a fork with these rules and initial agents.
 // It returns the number that it has ended before a move that the rules forbid.
@@ -27,7 +27,7 @@ func (snapshot *Snapshot) TrimIdlePeriods(rules world.Rules, agents []world.Agen
 			continue
 		}
 		period := *agent.Idle
-		if path, moveCount := rules.TrimPath(agent.Position, period.Path); len(path) < len(period.Path) {
+		if path, moveCount := rules.TrimPath(agent.Position, &period); len(path) < len(period.Path) {
 			period.Path, period.LastStep = path, snapshot.step+moveCount
 			shortenedCount++
 		}

@@ -50,7 +50,7 @@ func TestExtensionRestoresTheMovesThatAStandbyLacks(t *testing.T) {
 	move := world.Path{}.AppendMove(world.Position{}, world.Position{X: 1})
 	f := newFixture(t)
 	f.entry.State, f.entry.Spec.Width, f.entry.Spec.MaxSpeed = paused, 100, 1
-	f.shards[0].idle = world.IdlePeriod{LastStep: 50, NeverWakes: true, Path: bytes.Repeat(move, 50)}
+	f.shards[0].idle = world.IdlePeriod{LastStep: 50, Wake: world.WakeNever, Path: bytes.Repeat(move, 50)}
 	standby := f.startStandby()
 	f.extendRun(30)
 	require.ErrorContains(t, f.sent.Err, "extended to step 30")

@@ -22,7 +22,7 @@ func newWalkFixture(t *testing.T, pathBudget byteBudget) *fixture {
 	spec.Steps, spec.Width, spec.MaxSpeed, spec.MaxSkew = walkStepCount, 2*walkStepCount, 1, world.MaxSkew
 	for index := range f.shards {
 		path := bytes.Repeat([]byte{2, 0}, walkStepCount)
-		f.shards[index].idle = world.IdlePeriod{LastStep: walkStepCount, NeverWakes: true, Path: path}
+		f.shards[index].idle = world.IdlePeriod{LastStep: walkStepCount, Wake: world.WakeNever, Path: path}
 	}
 	f.standby = NewMirror(MirrorConfig{Spec: spec, ShardCount: len(f.shards), budgets: valueBudgets{path: pathBudget}})
 	return f

@@ -15,7 +15,7 @@ import (
 func newIdleFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	for index := range f.shards {
-		f.shards[index].idle = world.IdlePeriod{LastStep: lastStep, NeverWakes: true}
+		f.shards[index].idle = world.IdlePeriod{LastStep: lastStep, Wake: world.WakeNever}
 	}
 	return f
 }
@@ -113,7 +113,7 @@ func TestMovesPastTheLastStepAreNotRetained(t *testing.T) {
 	f := newFixture(t)
 	f.entry.State, f.entry.Spec.Width, f.entry.Spec.MaxSpeed = paused, 2*world.MaxIdleSteps, 1
 	f.shards[0].idle = world.IdlePeriod{
-		LastStep: world.MaxIdleSteps, NeverWakes: true, Path: bytes.Repeat(move, world.MaxIdleSteps),
+		LastStep: world.MaxIdleSteps, Wake: world.WakeNever, Path: bytes.Repeat(move, world.MaxIdleSteps),
 	}
 	f.startCore()
 	run := f.core.runs[runUID]

@@ -15,7 +15,7 @@ func startMostlyIdleRun(t *testing.T, budget usageMap, idleLead world.Step) *Run
 	const agentCount, clock = 10, 50
 	spec, board := buildRow(agentCount, 1000, &pb.Model{Budget: budget})
 	for agent := world.AgentIndex(1); agent < agentCount; agent++ {
-		board.SetIdlePeriod(agent, world.IdlePeriod{LastStep: 1000, NeverWakes: true})
+		board.SetIdlePeriod(agent, world.IdlePeriod{LastStep: 1000, Wake: world.WakeNever})
 		board.AdvanceIdle(world.AgentStep{Agent: agent, Step: clock + idleLead})
 	}
 	for range clock {

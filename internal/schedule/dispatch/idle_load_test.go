@@ -11,7 +11,7 @@ import (
 
 func TestLoad_CountsADerivedStepOnlyOnceItIsSaved(t *testing.T) {
 	spec, board := buildRow(2, 0, &pb.Model{})
-	board.SetIdlePeriod(0, world.IdlePeriod{LastStep: 10, NeverWakes: true})
+	board.SetIdlePeriod(0, world.IdlePeriod{LastStep: 10, Wake: world.WakeNever})
 	board.Advance(1, board.GetState(1))
 	board.Advance(1, board.GetState(1))
 	board.FindMissingDependency()

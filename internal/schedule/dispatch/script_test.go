@@ -201,7 +201,7 @@ func (script *script) saveCall(call *scriptCall, command *datadriven.TestData) {
 	state.Position.X = int32(getArgument(script.t, command, "x", int(state.Position.X)))
 	period := world.IdlePeriod{
 		SourceStep: call.Step, LastStep: world.Step(getArgument(script.t, command, "idle-until", 0)),
-		NeverWakes: command.HasArg("never-wakes"),
+		Wake: world.SelectWake(command.HasArg("never-wakes")),
 	}
 	script.applySave(func() {
 		script.run.Advance(call.Agent, state)

@@ -144,7 +144,7 @@ func (reader *numberReader) readPeriod() (period world.IdlePeriod) {
 	if !period.IsDeclared() {
 		return period
 	}
-	period.NeverWakes = reader.readNumber(2) == 1
+	period.Wake = world.Wake(reader.readNumber(2))
 	if len(reader.paths) == 0 {
 		reader.fail()
 		return world.IdlePeriod{}

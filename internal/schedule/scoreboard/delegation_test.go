@@ -56,7 +56,7 @@ func TestAStepKeepsItsInputIfOnlyAnAbandonedRegionCouldReleaseIt(t *testing.T) {
 	board := newLineBoard(0, 1, 500, 10, 10, 13)
 	advanceInPlace(board, caller, 3)
 	advanceInPlace(board, neighbor, 3)
-	board.SetIdlePeriod(sleeper, world.IdlePeriod{LastStep: 100, NeverWakes: true})
+	board.SetIdlePeriod(sleeper, world.IdlePeriod{LastStep: 100, Wake: world.WakeNever})
 	board.DrainReady(nil)
 
 	// The sleeper's saved state blocks the caller, but this region derives its idle steps.
@@ -105,7 +105,7 @@ func TestOnlyIdleStepsNearABorderAreSavedAtOnce(t *testing.T) {
 	regions := createRegions(board, 98)
 	for agent := world.AgentIndex(1); agent <= 2; agent++ {
 		advanceInPlace(board, agent, 1)
-		board.SetIdlePeriod(agent, world.IdlePeriod{SourceStep: 2, LastStep: 100, NeverWakes: true})
+		board.SetIdlePeriod(agent, world.IdlePeriod{SourceStep: 2, LastStep: 100, Wake: world.WakeNever})
 	}
 	settleRegions(t, board, regions)
 	require.Equal(t, []world.AgentStep{{Agent: 2, Step: 10}}, board.DrainIdleSteps(nil))

@@ -44,7 +44,7 @@ func TestMemoryDoesNotGrowWithTheSkew(t *testing.T) {
 }
 
 func TestKnownPathTakesOneEntryForEachSegment(t *testing.T) {
-	board, period := buildPair(), world.IdlePeriod{LastStep: 100, NeverWakes: true}
+	board, period := buildPair(), world.IdlePeriod{LastStep: 100, Wake: world.WakeNever}
 	for range period.LastStep {
 		period.Path = period.Path.AppendMove(world.Position{}, world.Position{X: 1})
 	}

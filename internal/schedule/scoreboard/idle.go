@@ -10,7 +10,7 @@ import "outstep/internal/world"
 // SetIdlePeriod declares the idle steps that follow the agent's clock. It must directly follow New or Advance.
 func (board *Scoreboard) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
 	if status := &board.agents[agent]; period.Covers(status.clock + 1) {
-		status.lastIdleStep, status.neverWakes = period.LastStep, period.NeverWakes
+		status.lastIdleStep, status.neverWakes = period.LastStep, period.NeverWakes()
 		if len(period.Path) > 0 {
 			status.idlePath = new(period.Path)
 		}

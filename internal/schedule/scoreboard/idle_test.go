@@ -39,7 +39,7 @@ func drawPeriod(random *rand.Rand, rules world.Rules, step world.Step, position 
 		return world.IdlePeriod{}
 	}
 	length := 1 + random.IntN(12)
-	period := world.IdlePeriod{SourceStep: step, LastStep: step + world.Step(length), NeverWakes: random.IntN(3) == 0}
+	period := world.IdlePeriod{SourceStep: step, LastStep: step + world.Step(length), Wake: world.SelectWake(random.IntN(3) == 0)}
 	for range random.IntN(2) * random.IntN(length+1) {
 		next := moveRandomly(random, rules, position, rules.MaxSpeed)
 		period.Path, position = period.Path.AppendMove(position, next), next
@@ -57,7 +57,7 @@ func addIdlePeriods(town *pairwiseReference, random *rand.Rand) *idleReference {
 		states = slices.Clone(states)
 		for agent := range states {
 			state, period := &states[agent], &periods[agent]
-			if period.Covers(step) && (period.NeverWakes || !reference.isWoken(agent, step)) {
+			if period.Covers(step) && (period.NeverWakes() || !reference.isWoken(agent, step)) {
 				state.Position, period.Path = period.Path.Follow(state.Position, 1)
 				continue
 			} else if period.Covers(step) {
@@ -125,7 +125,7 @@ func (reference *idleReference) checkDerivedClocks(t *rapid.T, board *Scoreboard
 func (reference *idleReference) neverWakes(step world.AgentStep) bool {
 	for source := step; ; source.Step-- {
 		if period, isCall := reference.periods[source]; isCall {
-			return source != step && period.NeverWakes
+			return source != step && period.NeverWakes()
 		}
 	}
 }
@@ -199,7 +199,7 @@ func TestSleepingNeighborsReachTheSkewLimitWithoutASave(t *testing.T) {
 	for _, neverWakes := range []bool{false, true} {
 		board := New(Config{Rules: rules, LastStep: 100}, []world.State{state, state})
 		board.Advance(0, state)
-		board.SetIdlePeriod(0, world.IdlePeriod{SourceStep: 1, LastStep: 50, NeverWakes: neverWakes})
+		board.SetIdlePeriod(0, world.IdlePeriod{SourceStep: 1, LastStep: 50, Wake: world.SelectWake(neverWakes)})
 		require.Equal(t, []world.AgentIndex{1}, board.DrainReady(nil))
 		require.Equal(t, neverWakes, board.GetClock(0) == 10, "only a period that never wakes ignores the laggard")
 
@@ -213,7 +213,7 @@ func TestSleepingNeighborsReachTheSkewLimitWithoutASave(t *testing.T) {
 func TestAPartialSaveDoesNotShortenTheNextSpans(t *testing.T) {
 	rules := world.Rules{Width: 4, Height: 4, MaxSkew: 10}
 	board := New(Config{Rules: rules, LastStep: 100}, []world.State{{Public: &world.Value{}}})
-	board.SetIdlePeriod(0, world.IdlePeriod{LastStep: 100, NeverWakes: true})
+	board.SetIdlePeriod(0, world.IdlePeriod{LastStep: 100, Wake: world.WakeNever})
 	drainAfterSave := func(step world.Step) []world.AgentStep {
 		require.True(t, board.AdvanceIdle(world.AgentStep{Step: step}))
 		require.Empty(t, board.DrainReady(nil))

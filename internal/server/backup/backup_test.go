@@ -211,7 +211,7 @@ func TestTheReaderRefusesAnImpossibleRun(t *testing.T) {
 		}},
 		{"move 1 of the idle path", func(source *memorySource) { source.declareWalk(world.Path{4, 0}) }},
 		{"4 moves for 3 steps", func(source *memorySource) { source.declareWalk(make(world.Path, 8)) }},
-		{"did not declare", func(source *memorySource) { source.declareWalk(nil).Idle.NeverWakes = true }},
+		{"did not declare", func(source *memorySource) { source.declareWalk(nil).Idle.Wake = world.WakeNever }},
 		{"leaves the declared path", func(source *memorySource) { source.declareWalk(nil).Position.X++ }},
 		{"leaves the declared path", func(source *memorySource) { source.declareWalk(nil).Idle.Path = []byte{2, 0} }},
 		{"3 of agent 2 is repeated", func(source *memorySource) {

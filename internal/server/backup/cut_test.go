@@ -62,7 +62,7 @@ func drawCall(random *rand.Rand, spec *pb.RunSpec, key world.AgentStep, previous
 	// The seed of the spec sets the share of calls that declare idle steps.
 	if stepCount := 1 + random.IntN(9); random.Uint64N(3) < spec.Seed {
 		record.Idle = world.IdlePeriod{
-			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount), NeverWakes: random.IntN(4) == 0,
+			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount), Wake: world.SelectWake(random.IntN(4) == 0),
 		}
 		for position, count := record.Position, random.IntN(stepCount+1); count > 0; count-- {
 			next := drawMove(position)

@@ -46,7 +46,7 @@ func (history *agentHistory) addRecord(rules *world.Rules, record *world.Record,
 func (history *agentHistory) addSpan(span *world.Record) error {
 	period := &history.period
 	if idle := &span.Idle; idle.SourceStep != period.SourceStep || idle.LastStep != period.LastStep ||
-		idle.NeverWakes != period.NeverWakes {
+		idle.Wake != period.Wake {
 		return errors.New("the latest call did not declare this idle period")
 	}
 	position, path := history.remainingPath.Follow(history.position, 1)

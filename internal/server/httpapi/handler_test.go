@@ -138,7 +138,7 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 	}
 	require.ElementsMatch(t, served, documented)
 
-	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", &world.Record{})}
+	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", &world.Record{}, nil)}
 	for _, value := range []any{
 		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{},
 		api.StepStatus{},

@@ -113,6 +113,10 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	ids, err := handler.Cluster.GetAgentIDs(request.Context(), getUID(run))
+	if err != nil {
+		return err
+	}
 	return handler.runWithWait(request, func(wait time.Duration) error {
 		key := world.AgentStep{Agent: agent, Step: step}
 		response := newBudgetedResponse(writer, request, handler.lookups)
@@ -125,7 +129,7 @@ func (handler *handler) serveRecord(writer http.ResponseWriter, request *http.Re
 		if err != nil {
 			return err
 		}
-		return writeEncodedJSON(response, world.AppendRecordJSON(nil, id, record))
+		return writeEncodedJSON(response, world.AppendRecordJSON(nil, id, record, ids))
 	})
 }
 
@@ -140,7 +144,7 @@ func (handler *handler) serveSnapshot(writer http.ResponseWriter, request *http.
 	}
 	return handler.streamRecords(writer, request, run, step, step,
 		"application/x-ndjson", func(buffer []byte, record *world.Record, _ []byte) []byte {
-			return append(world.AppendRecordJSON(buffer, ids[record.Agent], record), '\n')
+			return append(world.AppendRecordJSON(buffer, ids[record.Agent], record, ids), '\n')
 		})
 }
 

@@ -81,9 +81,9 @@ func (submission *submission) receiveAgents(
 			if err != nil {
 				return nil, status.Errorf(codes.InvalidArgument, "agent number %d: %v", agentCount, err)
 			}
-			line = world.AppendRecordJSON(line[:0], agent.ID, buildInitialRecord(spec, 0, &agent))
+			line = world.AppendRecordJSON(line[:0], agent.ID, buildInitialRecord(spec, 0, &agent), nil)
 			if idle := agent.Idle; idle != nil {
-				line = fmt.Appendf(line, "idle %d %t %x", idle.LastStep, idle.NeverWakes, idle.Path)
+				line = fmt.Appendf(line, "idle %d %t %x", idle.LastStep, idle.NeverWakes(), idle.Path)
 			}
 			digest.Write(line)
 			previousID, batch = agent.ID, append(batch, agent)
@@ -121,7 +121,7 @@ func convertAgent(spec *pb.RunSpec, initial *pb.InitialAgent, previousID string)
 	step := world.Step(spec.GetFirstStep())
 	agent.Idle = &world.IdlePeriod{
 		SourceStep: step, LastStep: step + world.Step(initial.GetIdleSteps()),
-		NeverWakes: initial.GetIdleNeverWakes(), Path: initial.GetIdlePath(),
+		Wake: world.Wake(initial.GetIdleWake()), Path: initial.GetIdlePath(),
 	}
 	return agent, cmp.Or(settings.CheckRange("idle_steps", initial.GetIdleSteps(), 1, world.MaxIdleSteps),
 		spec.GetRules().CheckPath(agent.Position, agent.Idle))

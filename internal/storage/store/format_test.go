@@ -68,7 +68,7 @@ func TestFormatMatchesGoldenFiles(t *testing.T) {
 	record.Usage = []world.Usage{{Name: "tokens", Amount: 812}}
 	edit := makeDelta(2, 300, 302, []byte(`"the previous value"`), []byte(`"the previous value, edited"`))
 	edit.Private.Digest, edit.PrivateDelta.ChainBytes = 0x1112131415161718, 50
-	edit.Idle = world.IdlePeriod{SourceStep: 302, LastStep: 305, NeverWakes: true, Path: world.Path{2, 1}}
+	edit.Idle = world.IdlePeriod{SourceStep: 302, LastStep: 305, Wake: world.WakeNever, Path: world.Path{2, 1}}
 	rewind := &pb.Generation{Id: 0xbb, MinStep: 301}
 	reopening := &pb.Generation{Id: 0xbb, ReopeningNumber: 2, Reopenings: []*pb.Reopening{{Shard: 1, Number: 4}}}
 	applyCommands(t, store, makeDrop(9), makeCreate(testUID, 3, 300, 400),

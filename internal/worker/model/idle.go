@@ -39,7 +39,7 @@ func parseIdlePeriod(
 		return world.IdlePeriod{}, err
 	}
 	period := world.IdlePeriod{SourceStep: step, LastStep: step + stepCount}
-	period.NeverWakes, err = parseNeverWakes(wake)
+	period.Wake, err = parseWake(wake)
 	if err == nil && !isNullOrAbsent(path) {
 		period.Path, err = parsePath(path, rules, position, stepCount)
 	}
@@ -57,15 +57,18 @@ func parseIdleStepCount(value jsontext.Value) (world.Step, error) {
 	return world.Step(count), nil
 }
 
-func parseNeverWakes(value jsontext.Value) (bool, error) {
+func parseWake(value jsontext.Value) (world.Wake, error) {
 	if isNullOrAbsent(value) {
-		return false, nil
+		return world.WakeOnChange, nil
 	}
 	mode, err := jsontext.AppendUnquote(nil, value)
 	if err != nil || string(mode) != "change" && string(mode) != "never" {
-		return false, fmt.Errorf(`idle.wake: expected "change" or "never", got %s`, []byte(value))
+		return 0, fmt.Errorf(`idle.wake: expected "change" or "never", got %s`, []byte(value))
 	}
-	return string(mode) == "never", nil
+	if string(mode) == "never" {
+		return world.WakeNever, nil
+	}
+	return world.WakeOnChange, nil
 }
 
 // parsePath reads at most stepCount entries, however long the list is.

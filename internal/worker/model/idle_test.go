@@ -16,7 +16,7 @@ func TestParseResponse_ReadsTheIdlePeriod(t *testing.T) {
 	path := world.Path(nil).AppendMove(world.Position{X: 195, Y: 2}, world.Position{X: 190, Y: 2})
 	for idle, expected := range map[string]world.IdlePeriod{
 		`{"steps":1}`:                         {LastStep: 1},
-		`{"steps":1e5,"wake":"n\u0065ver"}`:   {LastStep: 100_000, NeverWakes: true},
+		`{"steps":1e5,"wake":"n\u0065ver"}`:   {LastStep: 100_000, Wake: world.WakeNever},
 		`{"steps":3,"path":null,"wake":null}`: {LastStep: 3},
 		`{"steps":3.0,"path":[ ]}`:            {LastStep: 3},
 

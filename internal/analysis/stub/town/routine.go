@@ -75,7 +75,7 @@ func (town *Town) chooseRoutineAction(situation Situation) Action {
 		return action
 	}
 	action.Idle = world.IdlePeriod{
-		SourceStep: situation.Step, LastStep: situation.Step + stepCount, NeverWakes: !current.isAttentive,
+		SourceStep: situation.Step, LastStep: situation.Step + stepCount, Wake: world.SelectWake(!current.isAttentive),
 	}
 	for position := action.Position; stepCount > 0; stepCount-- {
 		next := town.moveToward(position, current.destination)

@@ -112,7 +112,7 @@ func (town *Town) ChooseAction(situation Situation) Action {
 		return town.chooseRoutineAction(situation)
 	case sleep.StepCount > 0:
 		return Action{Position: situation.Position, Idle: world.IdlePeriod{
-			SourceStep: step, LastStep: step + sleep.StepCount, NeverWakes: sleep.Wake == WakeNever,
+			SourceStep: step, LastStep: step + sleep.StepCount, Wake: world.SelectWake(sleep.Wake == WakeNever),
 		}}
 	default:
 		return Action{
@@ -174,7 +174,7 @@ func (response Response) AppendJSON(buffer []byte) []byte {
 
 func appendIdlePeriod(buffer []byte, period world.IdlePeriod, position world.Position) []byte {
 	buffer = strconv.AppendInt(append(buffer, `{"steps":`...), int64(period.LastStep-period.SourceStep), 10)
-	if period.NeverWakes {
+	if period.NeverWakes() {
 		buffer = append(buffer, `,"wake":"never"`...)
 	}
 	if len(period.Path) > 0 {

@@ -130,7 +130,7 @@ func TestSettingsControlResponses(t *testing.T) {
 		totalBytes += float64(len(world.AppendRecordJSON(nil, agent.ID, &world.Record{
 			AgentStep: world.AgentStep{Step: 100}, Position: agent.Position, Output: response.Output,
 			Public: world.Value{Bytes: agent.Public}, Private: world.Value{Bytes: agent.Private},
-		})))
+		}, nil)))
 	}
 	require.InDelta(t, 4000, idleCount, 200)
 	require.InDelta(t, 3000, speechCount, 200)

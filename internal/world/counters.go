@@ -1,0 +1,54 @@
+package world
+
+import (
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+)
+
+// Inclusive limits of counters. The sum of MaxAgentCount amounts fits in an int64.
+const (
+	MaxCounterCount     = 64
+	MaxCounterNameBytes = 64
+	MaxCounterMagnitude = 1 << 39
+)
+
+// Counters maps names to nonzero integers: one agent's counters, or their totals. It is part of the on-disk format.
+// In bytewise order of the names, each entry is a name (uvarint length, then UTF-8) and a signed varint.
+type Counters []byte
+
+// EncodeCounters omits the amounts that are 0.
+func EncodeCounters(amounts map[string]int64) Counters {
+	var counters Counters
+	for _, name := range slices.Sorted(maps.Keys(amounts)) {
+		if amount := amounts[name]; amount != 0 {
+			counters = binary.AppendVarint(appendField(counters, name), amount)
+		}
+	}
+	return counters
+}
+
+// All yields each name, which aliases counters, with its amount.
+func (counters Counters) All() iter.Seq2[[]byte, int64] {
+	return func(yield func([]byte, int64) bool) {
+		for decoder := (recordDecoder{remaining: counters}); len(decoder.remaining) > 0; {
+			name := decoder.readField()
+			amount, size := binary.Varint(decoder.remaining)
+			if size <= 0 || !yield(name, amount) {
+				return
+			}
+			decoder.remaining = decoder.remaining[size:]
+		}
+	}
+}
+
+// AppendJSON appends the counters as an object.
+func (counters Counters) AppendJSON(buffer []byte) []byte {
+	buffer = append(buffer, '{')
+	for name, amount := range counters.All() {
+		buffer = strconv.AppendInt(append(appendString(appendSeparator(buffer), name), ':'), amount, 10)
+	}
+	return append(buffer, '}')
+}
