@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			"calls", report.CallCount)
 	}
 	for _, completeReport := range []func(context.Context, Config, *Report) error{
-		measureDispatch, checkRecords, compareBaselines,
+		measureDispatch, measureScans, compareBaselines,
 	} {
 		if err := completeReport(ctx, config, report); err != nil {
 			return nil, err

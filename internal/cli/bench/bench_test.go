@@ -153,7 +153,7 @@ func TestRunRefusesAStatusThatMiscountsIdleSteps(t *testing.T) {
 	target := &memoryTarget{loaded: loaded, service: http.NotFoundHandler(), corrupt: slices.Clone[[]world.Record]}
 	require.NoError(t, target.SubmitRun(t.Context()))
 	config := Config{Target: target, RunName: "bench", Scenario: loaded}
-	err = checkRecords(t.Context(), config, &Report{AgentCount: 20, StepCount: 5, IdleStepCount: 79})
+	err = measureScans(t.Context(), config, &Report{AgentCount: 20, StepCount: 5, IdleStepCount: 79})
 	require.ErrorContains(t, err, "80 records are idle, but the run status has idle_steps 79")
 }
 

@@ -17,18 +17,17 @@ import (
 // maxScanBytes bounds the prefix of a run on which export and verify are timed.
 const maxScanBytes = 1 << 30
 
-// checkRecords compares the initial records with the scenario, and every other
+// CheckRecords compares the initial records with the scenario, and every other
 // record with the town's response to the lockstep input built from the step
-// before it. By induction, the whole run then equals a lockstep run. It then times an export and a verification.
-func checkRecords(ctx context.Context, config Config, report *Report) error {
+// before it. By induction, the whole run then equals a lockstep run.
+func CheckRecords(ctx context.Context, config Config) (idleStepCount int64, err error) {
 	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	agents, lastStep, startTime := config.Scenario.Agents, world.Step(report.StepCount), time.Now()
+	agents, lastStep := config.Scenario.Agents, world.Step(config.Scenario.Spec.Steps)
 	ids := getAgentIDs(agents)
 	verifier := lockstep.NewVerifier(reference, ids)
-	var idleStepCount int64
 	err = config.Target.ScanSteps(ctx, api.Selection{LastStep: lastStep}, func(record *world.Record) error {
 		idleStepCount += int64(record.IdleStepCount)
 		if err := verifier.AddRecord(ctx, record); err != nil || record.Step > 0 {
@@ -46,9 +45,16 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if err := verifier.Finish(lastStep); err != nil {
+	return idleStepCount, verifier.Finish(lastStep)
+}
+
+// measureScans times CheckRecords, an export and a verification.
+func measureScans(ctx context.Context, config Config, report *Report) error {
+	startTime := time.Now()
+	idleStepCount, err := CheckRecords(ctx, config)
+	if err != nil {
 		return err
 	}
 	if idleStepCount != report.IdleStepCount {
@@ -57,8 +63,12 @@ func checkRecords(ctx context.Context, config Config, report *Report) error {
 	}
 	report.CheckedRecordCount = int64(report.AgentCount * (report.StepCount + 1))
 	report.CheckSeconds = time.Since(startTime).Seconds()
+	reference, err := stub.NewReference(config.RunName, config.Scenario.Spec)
+	if err != nil {
+		return err
+	}
 	reference.Model = nil
-	lastStep, err = measureExport(ctx, config, report)
+	lastStep, err := measureExport(ctx, config, report)
 	if err != nil {
 		return err
 	}

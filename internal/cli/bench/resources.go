@@ -31,20 +31,31 @@ func NewLocalProbe(getPID func() int) Probe {
 // NewMetricsProbe reads a process from its Prometheus metrics, which hold only its current memory.
 func NewMetricsProbe(getBody func(ctx context.Context, path string) ([]byte, error)) Probe {
 	return func(ctx context.Context) (cpuSeconds float64, residentBytes uint64, err error) {
-		body, err := getBody(ctx, "/metrics?runs=false")
-		if err != nil {
-			return 0, 0, err
-		}
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
-		for _, metric := range families["process_cpu_seconds_total"].GetMetric() {
-			cpuSeconds = metric.GetCounter().GetValue()
-		}
-		for _, metric := range families["process_resident_memory_bytes"].GetMetric() {
-			residentBytes = uint64(metric.GetGauge().GetValue())
-		}
-		return cpuSeconds, residentBytes, err
+		metrics, err := ReadMetrics(ctx, getBody)
+		return metrics["process_cpu_seconds_total"], uint64(metrics["process_resident_memory_bytes"]), err
 	}
+}
+
+// ReadMetrics returns a server's counters and gauges by name, each summed over its labels.
+func ReadMetrics(
+	ctx context.Context, getBody func(ctx context.Context, path string) ([]byte, error),
+) (map[string]float64, error) {
+	body, err := getBody(ctx, "/metrics?runs=false")
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	sums := make(map[string]float64)
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return sums, nil
 }
 
 // ResourceUsage covers the processes of one role that answered a probe during the run.
