@@ -6,7 +6,7 @@ import "testing"
 // The paths are relative to internal/schedule.
 var plantedRegionBugs = []scriptedBug{
 	{
-		"no save near a border", "scoreboard/idle.go", "board.mayBlockOtherRegion(status)", "false",
+		"no save near a border", "scoreboard/idle.go", "board.mayBlockOtherRegion(current.agent)", "false",
 		"scoreboard", "TestNoCallWaitsForIdleStepsThatAnotherRegionDefers",
 	},
 	{

@@ -115,11 +115,11 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"idle: no wake by a public value", "schedule/scoreboard/idle.go",
-		"other.findState(current.step).Public.Step == current.step", "false", "missed wake",
+		"board.hasNewPublic(neighbor.Agent, current.step)", "false", "missed wake",
 	},
 	{
 		"idle: no wake by an arrival", "schedule/scoreboard/idle.go",
-		"if previousCutoff.isNearer(", "if false && previousCutoff.isNearer(", "missed wake",
+		"!board.isNeighbor(&previousView, neighbor.Agent)", "false", "missed wake",
 	},
 	{"idle: no wake by max_neighbors", "schedule/scoreboard/idle.go", "MaxNeighbors == 0", "Width > 0", "missed wake"},
 	{

@@ -50,7 +50,9 @@ func (board *Scoreboard) archiveStates(agent world.AgentIndex) (entryCount int) 
 		added := entry{
 			location: location{position, agent, step}, previous: position, firstStep: step, changeStep: noStep,
 		}
-		if target.segments.getLeafSide(added.location) >= 2*segmentSteps*board.rules.MaxSpeed {
+		// With Lookahead, the rest of the block may have a fast move that is not declared yet.
+		if board.rules.Lookahead == 0 &&
+			target.segments.getLeafSide(added.location) >= 2*segmentSteps*board.rules.MaxSpeed {
 			added.step += segmentSteps - 1 - step%segmentSteps
 			target.segments.insert(&added)
 		} else {

@@ -48,7 +48,10 @@ func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex
 	search := blockerSearch{ceiling: rules.Radius, findsLeast: rules.MaxNeighbors > 0}
 	searcher.searchLaggards(center, &search)
 	if search.blocker == noAgent {
-		return noAgent, rules.MaxNeighbors == 0 || searcher.isOutOfReach(center)
+		if rules.MaxNeighbors == 0 {
+			return noAgent, !searcher.board.hasRecentFastMove(center.agent)
+		}
+		return noAgent, searcher.isOutOfReach(center)
 	}
 	// No later arrival can be closer than the least distance bound, so if the cutoff
 	// admits this laggard now, it does so until the laggard advances.
@@ -65,6 +68,9 @@ func (searcher *searcher) findBlocker(center location) (blocker world.AgentIndex
 // depends on agents that are now up to 2*MaxSpeed farther from it. That of a saved step within
 // a laggard's reach, which FindMissingDependency needs, depends on agents up to Radius farther.
 func (searcher *searcher) isOutOfReach(center location) bool {
+	if searcher.board.hasRecentFastMove(center.agent) {
+		return false
+	}
 	search := blockerSearch{ceiling: searcher.board.getHistoryRadius()}
 	searcher.searchLaggards(center, &search)
 	return search.blocker == noAgent
@@ -80,14 +86,19 @@ func (board *Scoreboard) getHistoryRadius() int64 {
 // searchLaggards runs a search of which the caller has set ceiling, and optionally findsLeast or visitLaggard.
 func (searcher *searcher) searchLaggards(center location, search *blockerSearch) {
 	board := searcher.board
-	order := (uint64(board.totalWork)<<agentIndexBits + uint64(center.agent)) * 0x9e3779b97f4a7c15
 	search.rules, search.maxSpeed, search.blocker = &board.rules, board.rules.MaxSpeed, noAgent
-	search.center, search.clock, search.order = center.Position, center.step, order^order>>32
+	search.center, search.clock, search.order = center.Position, center.step, board.drawOrder(center.agent)
 	reach := search.ceiling + int64(center.step-board.lowestClock)*search.maxSpeed
 	if enclosing, area := board.frontier.findEnclosingNode(center.Position, reach); enclosing.lowestStep < center.step {
 		search.visit(enclosing, area)
 	}
 	searcher.work += search.scannedCount
+}
+
+// drawOrder returns pseudorandom bits that differ between the checks of one agent.
+func (board *Scoreboard) drawOrder(agent world.AgentIndex) uint64 {
+	order := (uint64(board.totalWork)<<agentIndexBits + uint64(agent)) * 0x9e3779b97f4a7c15
+	return order ^ order>>32
 }
 
 // blockerSearch finds any laggard whose distance bound is at most ceiling or, with

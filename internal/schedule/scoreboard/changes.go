@@ -14,8 +14,16 @@ import (
 //	changeSpan    the last saved step
 //	changeAgent   clock, clear step, state count, each state with its first step from the oldest on, period
 //
+// Only runs with rooms, follows or lookahead have these:
+//
+//	changeGlobalAgent  the step of the last fast move, then as changeAgent, for an agent that every region has
+//	changeScope        1 if every region now has the agent, or else 0
+//	changeAttributes   first step, and one of the paths, which holds world.Attributes
+//	changeDueMessage   the step of Scoreboard.WakeAt; the region need not have the agent
+//	changeRetention    nothing: the region must keep histories, and the agent is 0
+//
 //	state   x, y, 1 + the step of the public value or 0 if that is discarded
-//	period  last idle step and, unless that is 0, 1 if it never wakes or else 0, and one of the paths
+//	period  last idle step and, unless that is 0, its world.Wake and one of the paths
 type changeKind int32
 
 const (
@@ -24,6 +32,11 @@ const (
 	changePeriod
 	changeSpan
 	changeAgent
+	changeGlobalAgent
+	changeScope
+	changeAttributes
+	changeDueMessage
+	changeRetention
 	changeKindCount
 )
 
@@ -49,10 +62,53 @@ func (writer *changeWriter) writeChange(kind changeKind, agent world.AgentIndex,
 		writer.writePeriod(status)
 	case changeSpan:
 		writer.numbers = append(writer.numbers, int32(status.clock))
+	case changeGlobalAgent:
+		writer.numbers = append(writer.numbers, int32(board.getRemoteStatus(agent).lastFastStep))
+		fallthrough
 	case changeAgent:
 		writer.writeHistory(&status.history, board.getOutOfReachStep(status))
 		writer.writePeriod(status)
+	case changeScope:
+		var scope int32
+		if board.getRemoteStatus(agent).isGlobal {
+			scope = 1
+		}
+		writer.numbers = append(writer.numbers, scope)
+	case changeAttributes:
+		writer.writeAttributes(&board.attributes[agent])
 	}
+}
+
+// copyAgent writes all that a region needs of an agent that it lacks.
+func (writer *changeWriter) copyAgent(agent world.AgentIndex, board *Scoreboard) {
+	if board.getRemoteStatus(agent).isGlobal {
+		writer.writeChange(changeGlobalAgent, agent, board)
+	} else {
+		writer.writeChange(changeAgent, agent, board)
+	}
+	if board.attributes != nil {
+		writer.copyAttributes(agent, &board.attributes[agent])
+	}
+}
+
+// copyAttributes writes the versions up to last, from the oldest on.
+func (writer *changeWriter) copyAttributes(agent world.AgentIndex, last *attributeVersion) {
+	if last.previous != nil {
+		writer.copyAttributes(agent, last.previous)
+	} else if last.room == (room{}) && last.follows == nil {
+		return
+	}
+	writer.numbers = append(writer.numbers, int32(changeAttributes), int32(agent))
+	writer.writeAttributes(last)
+}
+
+func (writer *changeWriter) writeAttributes(version *attributeVersion) {
+	writer.numbers = append(writer.numbers, int32(version.firstStep))
+	writer.writeBytes(world.EncodeAttributes([]byte(version.room.getName()), version.follows, nil))
+}
+
+func (writer *changeWriter) writeBytes(value []byte) {
+	writer.paths, writer.pathByteCount = append(writer.paths, value), writer.pathByteCount+len(value)
 }
 
 func (writer *changeWriter) writeState(state world.State) {
@@ -68,15 +124,12 @@ func (writer *changeWriter) writePeriod(status *agentStatus) {
 		writer.numbers = append(writer.numbers, 0)
 		return
 	}
-	neverWakes, path := int32(0), world.Path(nil)
-	if status.neverWakes {
-		neverWakes = 1
-	}
+	var path world.Path
 	if status.idlePath != nil {
 		path = *status.idlePath
 	}
-	writer.numbers = append(writer.numbers, int32(status.lastIdleStep), neverWakes)
-	writer.paths, writer.pathByteCount = append(writer.paths, path), writer.pathByteCount+len(path)
+	writer.numbers = append(writer.numbers, int32(status.lastIdleStep), int32(status.wake))
+	writer.writeBytes(path)
 }
 
 func (writer *changeWriter) writeHistory(history *history, outOfReachStep world.Step) {
@@ -144,13 +197,21 @@ func (reader *numberReader) readPeriod() (period world.IdlePeriod) {
 	if !period.IsDeclared() {
 		return period
 	}
-	period.Wake = world.Wake(reader.readNumber(2))
-	if len(reader.paths) == 0 {
-		reader.fail()
+	period.Wake = world.Wake(reader.readNumber(int(world.WakeOnMessage) + 1))
+	period.Path = reader.readBytes()
+	if reader.err != nil {
 		return world.IdlePeriod{}
 	}
-	period.Path, reader.paths = reader.paths[0], reader.paths[1:]
 	return period
+}
+
+func (reader *numberReader) readBytes() (value []byte) {
+	if len(reader.paths) == 0 {
+		reader.fail()
+		return nil
+	}
+	value, reader.paths = reader.paths[0], reader.paths[1:]
+	return value
 }
 
 func (reader *numberReader) readHistory(

@@ -44,12 +44,14 @@ func (board *Scoreboard) HasWork() bool {
 }
 
 // IsSettled reports whether every step that the saved steps allow is known to be released or derived.
-// It is false while there are regions.
-func (board *Scoreboard) IsSettled() bool { return !board.mode.hasRegions() && !board.HasWork() }
+// It is false while there are regions, and if NeedsReload.
+func (board *Scoreboard) IsSettled() bool {
+	return !board.mode.hasRegions() && !board.needsReload && !board.HasWork()
+}
 
 func (board *Scoreboard) hasDueChecks() bool {
 	clock, _ := board.unchecked.peekLowest()
-	return clock < board.getThrottledClock() && board.HasIndex()
+	return (clock < board.getThrottledClock() || board.hasDueTravelers()) && board.HasIndex() && !board.needsReload
 }
 
 // checkAgents proceeds in rounds, because a derived step makes further agents unchecked. The checks of a round
@@ -80,8 +82,14 @@ func (board *Scoreboard) checkAgents(remainingWork int) {
 }
 
 // takeDueChecks begins a further clock only if all of it fits. Its agents would mostly wait for the rest.
+// Travelers precede all other agents, in rounds of their own.
 func (board *Scoreboard) takeDueChecks(limit int) []location {
 	board.batch = board.batch[:0]
+	if board.hasDueTravelers() {
+		_, agents := board.travelers.takeLowest(limit)
+		board.batch = append(board.batch, agents...)
+		return board.batch
+	}
 	for board.hasDueChecks() {
 		if _, count := board.unchecked.peekLowest(); len(board.batch) > 0 && len(board.batch)+count > limit {
 			break
@@ -119,7 +127,11 @@ func (tile *tile) checkAgents() {
 
 func (tile *tile) checkAgent(current location) (isIdle bool) {
 	status := &tile.board.agents[current.agent]
-	if status.isIdle() && status.neverWakes {
+	if status.isIdle() && status.wake != world.WakeNever &&
+		tile.board.dueMessages.contains(current.agent, current.step+1) {
+		status.endIdlePeriod()
+	}
+	if status.isIdle() && status.ignoresNeighbors() {
 		if status.idlePath != nil {
 			tile.work += workPerMove * min(len(*status.idlePath)/2, int(tile.board.getThrottledClock()-current.step))
 		}
@@ -132,6 +144,10 @@ func (tile *tile) checkAgent(current location) (isIdle bool) {
 	}
 	if isOutOfReach {
 		status.outOfReachStep = current.step
+	}
+	if followed := tile.findFollowedLaggard(current); followed != noAgent {
+		tile.addWait(wait{current.agent, followed, waitForAdvance})
+		return false
 	}
 	if status.isIdle() {
 		if !tile.isWoken(current) {

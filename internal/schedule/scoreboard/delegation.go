@@ -27,6 +27,8 @@ const (
 //  3. Once every region has been without work, the index is dropped, and inputs are built from neighbor lists.
 //  4. After Revoke, DrainReady rebuilds the index and resumes the checks.
 //
+// A *global* agent is in every region: one that is followed, or has a recent fast move. So are all due messages.
+//
 // Both the regions and the rebuilt index release the ready steps again.
 //
 // From phase 3 on, each released step has a list. If the scoreboard released it, phase 1 saved the clocks that allowed
@@ -38,6 +40,8 @@ type Delegation struct {
 	regions   []regionLink
 	// The agents below copiedCount are known to the regions that cover them.
 	copiedCount int
+	// keepsHistories is that of the regions.
+	keepsHistories bool
 }
 
 // regionLink is the scoreboard's side of the exchange with one Region.
@@ -66,8 +70,19 @@ func (board *Scoreboard) Delegate(partition Partition) *Delegation {
 			FirstStep: int32(board.firstStep), LastStep: int32(board.lastStep),
 			LowestSavedClock: int32(board.lowestSavedClock), Axis: area.axis, Low: area.low, High: area.high,
 		}
+		if board.keepsHistories {
+			delegation.regions[index].writeChange(changeRetention, 0, board)
+		}
 	}
+	delegation.keepsHistories = board.keepsHistories
+	board.dueMessages.visitAll(delegation.observeDueMessage)
 	return delegation
+}
+
+// IsOutdated reports whether the run's first follows has appeared since Delegate. The
+// regions may have discarded the followed states, so Revoke must replace the next TakeUpdate.
+func (delegation *Delegation) IsOutdated() bool {
+	return delegation.keepsHistories != delegation.board.keepsHistories || delegation.board.needsReload
 }
 
 // Revoke ends the delegation, which must not be used again. The steps that its regions released keep their inputs.
@@ -91,12 +106,13 @@ func (delegation *Delegation) CopyAgents() {
 	hasBacklog := func(link regionLink) bool { return link.countBytes() > maxCopyBacklogBytes }
 	for range min(len(board.agents)-delegation.copiedCount, copiesPerResult*board.getResultLimit()) {
 		agent := world.AgentIndex(delegation.copiedCount)
-		first, last := delegation.partition.findCoveringRegions(board.GetState(agent).Position)
+		delegation.updateScope(agent)
+		first, last := delegation.findRegions(agent, board.GetState(agent).Position)
 		if slices.ContainsFunc(delegation.regions[first:last+1], hasBacklog) {
 			return
 		}
 		for index := first; index <= last; index++ {
-			delegation.regions[index].writeChange(changeAgent, agent, board)
+			delegation.regions[index].copyAgent(agent, board)
 		}
 		delegation.copiedCount++
 	}
@@ -113,16 +129,50 @@ func (delegation *Delegation) observeChange(kind changeKind, agent world.AgentIn
 	if int(agent) >= delegation.copiedCount {
 		return
 	}
-	first, last := delegation.partition.findCoveringRegions(previous)
+	first, last := delegation.findRegions(agent, previous)
+	// After a span, a region may have derived further steps, and then cannot remove the agent.
+	hasNewScope := kind != changeSpan && delegation.updateScope(agent)
 	for index := first; index <= last; index++ {
-		delegation.regions[index].writeChange(kind, agent, board)
+		if kind != changeScope {
+			delegation.regions[index].writeChange(kind, agent, board)
+		}
+		if hasNewScope {
+			delegation.regions[index].writeChange(changeScope, agent, board)
+		}
 	}
-	if position := board.GetState(agent).Position; position != previous {
-		for index, newLast := delegation.partition.findCoveringRegions(position); index <= newLast; index++ {
+	if position := board.GetState(agent).Position; position != previous || hasNewScope {
+		for index, newLast := delegation.findRegions(agent, position); index <= newLast; index++ {
 			if index < first || index > last {
-				delegation.regions[index].writeChange(changeAgent, agent, board)
+				delegation.regions[index].copyAgent(agent, board)
 			}
 		}
+	}
+}
+
+// updateScope decides whether the agent is global, and reports whether that has changed.
+func (delegation *Delegation) updateScope(agent world.AgentIndex) bool {
+	board := delegation.board
+	if board.remoteStatuses == nil {
+		return false
+	}
+	remote := &board.remoteStatuses[agent]
+	wasGlobal := remote.isGlobal
+	remote.isGlobal = remote.isFollowed || board.hasRecentFastMove(agent)
+	return remote.isGlobal != wasGlobal
+}
+
+// findRegions returns the inclusive range of the regions that have the agent while it is at position.
+func (delegation *Delegation) findRegions(agent world.AgentIndex, position world.Position) (first, last int) {
+	if delegation.board.getRemoteStatus(agent).isGlobal {
+		return 0, len(delegation.regions) - 1
+	}
+	return delegation.partition.findCoveringRegions(position)
+}
+
+func (delegation *Delegation) observeDueMessage(due world.AgentStep) {
+	for index := range delegation.regions {
+		link := &delegation.regions[index]
+		link.numbers = append(link.numbers, int32(changeDueMessage), int32(due.Agent), int32(due.Step))
 	}
 }
 

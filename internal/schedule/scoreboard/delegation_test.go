@@ -91,7 +91,7 @@ func TestAnAgentThatReentersARegionIsArchivedOnce(t *testing.T) {
 		}
 		board.Advance(walker, world.State{Position: world.Position{X: x}, Public: board.GetState(walker).Public})
 		settleRegions(t, board, regions)
-		require.Equal(t, x < 105, regions[0].hasAgent(&regions[0].board.agents[walker]))
+		require.Equal(t, x < 105, regions[0].hasAgent(walker))
 	}
 	require.Len(t, board.AppendNeighbors(nil, resident), 1)
 }

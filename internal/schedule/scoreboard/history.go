@@ -14,6 +14,9 @@ import (
 // So no input that remains to be built has a state of B below c, and a wake test reads at most its position at c-1.
 // An agent is normally out of reach before each step, so three states suffice at any skew. More are kept for one that
 // advances within a laggard's reach: in a period that never wakes, under MaxNeighbors, or while a run is loaded.
+//
+// The inequality requires that neither agent makes a fast move. A's are derived before B is checked, and B does not
+// count as out of reach while it has a recent one (travel.go). follows.go covers readers at any distance.
 
 // history holds an agent's states, run-length encoded.
 type history struct {
@@ -36,11 +39,15 @@ func newHistory(step world.Step, state world.State) history {
 
 // addStep advances the clock by one step. It may discard a state below outOfReachStep-1, and trim must follow.
 func (history *history) addStep(state world.State, outOfReachStep world.Step) {
-	states, firstSteps := &history.states, &history.firstSteps
 	history.clock++
-	if state == states[0] {
-		return
+	if state != history.states[0] {
+		history.pushState(state, outOfReachStep)
 	}
+}
+
+// pushState begins a state at the clock, which must exceed firstSteps[0].
+func (history *history) pushState(state world.State, outOfReachStep world.Step) {
+	states, firstSteps := &history.states, &history.firstSteps
 	if firstSteps[1] >= outOfReachStep && firstSteps[2] < firstSteps[1] {
 		if history.older == nil {
 			history.older = new(make([]pastState, 0, 4))

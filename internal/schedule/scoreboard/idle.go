@@ -7,21 +7,27 @@ import "outstep/internal/world"
 // saved: two sleeping neighbors need no commit for each step. Two things still count only saved steps. The skew
 // limit does, so saved clocks keep it, and a call is released only once every state in its input is saved.
 
-// SetIdlePeriod declares the idle steps that follow the agent's clock. It must directly follow New or Advance.
+// SetIdlePeriod declares the idle steps that follow the agent's clock. It must directly follow New, Advance
+// or SetAttributes.
 func (board *Scoreboard) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
 	if status := &board.agents[agent]; period.Covers(status.clock + 1) {
-		status.lastIdleStep, status.neverWakes = period.LastStep, period.NeverWakes()
+		status.lastIdleStep, status.wake = period.LastStep, period.Wake
 		if len(period.Path) > 0 {
 			status.idlePath = new(period.Path)
+		}
+		if board.rules.Lookahead > 0 && period.NeverWakes() {
+			board.recordFastMoves(board.getLocation(agent), period.Path)
 		}
 		board.notifyObserver(changePeriod, agent, status.states[0].Position)
 	}
 }
 
-// IsIdle reports whether the agent's next step is idle unless a neighbor wakes it.
+// IsIdle reports whether the agent's next step is idle unless a neighbor or a message wakes it.
 func (board *Scoreboard) IsIdle(agent world.AgentIndex) bool { return board.agents[agent].isIdle() }
 
 func (status *agentStatus) isIdle() bool { return status.clock < status.lastIdleStep }
+
+func (status *agentStatus) ignoresNeighbors() bool { return status.wake != world.WakeOnChange }
 
 func (status *agentStatus) endIdlePeriod() { status.lastIdleStep, status.idlePath = 0, nil }
 
@@ -37,7 +43,7 @@ func (board *Scoreboard) AdvanceIdle(saved world.AgentStep) bool {
 		board.markOutdated(saved.Agent)
 		board.unlinkWaiter(saved.Agent)
 		board.moveClock(status.clock, saved.Step)
-		status.followIdlePeriod(saved.Step, board.getOutOfReachStep(status))
+		status.followIdlePeriod(saved.Step, board.getRetainedStep(status))
 	case status.firstWaiter != noAgent:
 		board.markOutdated(saved.Agent)
 	}
@@ -53,7 +59,7 @@ func (board *Scoreboard) AdvanceIdle(saved world.AgentStep) bool {
 func (status *agentStatus) followIdlePeriod(lastStep, outOfReachStep world.Step) {
 	stepCount := lastStep - status.clock
 	status.independentSteps <<= stepCount
-	if status.neverWakes {
+	if status.ignoresNeighbors() {
 		status.independentSteps |= 1<<stepCount - 1
 	}
 	for state := status.states[0]; status.idlePath != nil && status.clock < lastStep; {
@@ -72,14 +78,17 @@ func (tile *tile) deriveIdleSteps() {
 	board := tile.board
 	for _, current := range tile.pending {
 		status, lastStep := &board.agents[current.agent], current.step+1
-		if status.neverWakes {
+		if status.ignoresNeighbors() {
 			lastStep = min(status.lastIdleStep, board.getStepLimit())
+		}
+		if status.wake == world.WakeOnMessage {
+			lastStep = board.dueMessages.findLastUnwokenStep(current, lastStep)
 		}
 		tile.derivations = append(tile.derivations,
 			derivation{current.agent, current.step, lastStep, status.requestedClock == current.step})
-		status.followIdlePeriod(lastStep, board.getOutOfReachStep(status))
+		status.followIdlePeriod(lastStep, board.getRetainedStep(status))
 		tile.updateAgent(current)
-		if board.mayBlockOtherRegion(status) {
+		if board.mayBlockOtherRegion(current.agent) {
 			tile.neededSaves = append(tile.neededSaves, current.agent)
 		}
 	}
@@ -94,19 +103,34 @@ func (searcher *searcher) isWoken(current location) bool {
 		return false
 	}
 	previous := board.getPastLocation(current.agent, current.step-1)
+	previousView := board.getViewpoint(previous, searcher.findCutoff(previous))
+	attributes := board.findAttributes(current.agent, current.step)
 	// Between two agents that have not changed, only the cutoff can make a difference.
 	var minChangeStep world.Step
-	if previous.Position == current.Position && board.rules.MaxNeighbors == 0 {
+	if previous.Position == current.Position && previousView.room == attributes.room && board.rules.MaxNeighbors == 0 {
 		minChangeStep = current.step
 	}
-	previousCutoff := searcher.findCutoff(previous)
 	for _, neighbor := range searcher.findNeighbors(current, minChangeStep) {
-		other := &board.agents[neighbor.Agent]
-		position := other.findState(previous.step).Position
-		previousRank := rank{board.rules.Metric.GetSquaredDistance(previous.Position, position), neighbor.Agent}
-		if previousCutoff.isNearer(previousRank) || other.findState(current.step).Public.Step == current.step {
+		if !board.isNeighbor(&previousView, neighbor.Agent) || board.hasNewPublic(neighbor.Agent, current.step) {
+			return true
+		}
+	}
+	for followed := range attributes.follows.All() {
+		searcher.work += workPerFollowedAgent
+		isNew := attributes.firstStep == current.step && !board.isNeighbor(&previousView, followed)
+		if isNew || board.hasNewPublic(followed, current.step) {
 			return true
 		}
 	}
 	return false
+}
+
+// isNeighbor requires that the history of other has the step of view.
+func (board *Scoreboard) isNeighbor(view *viewpoint, other world.AgentIndex) bool {
+	return board.isNearby(view, other, board.agents[other].findState(view.step).Position) ||
+		containsAgent(view.follows, other)
+}
+
+func (board *Scoreboard) hasNewPublic(agent world.AgentIndex, step world.Step) bool {
+	return board.agents[agent].findState(step).Public.Step == step
 }

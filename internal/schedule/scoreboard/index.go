@@ -19,8 +19,10 @@ func (board *Scoreboard) markOutdated(agent world.AgentIndex) {
 
 // getFirstIndexedStep returns the first step for which searches find the agent in the frontier. A search for previous
 // states must look MaxSpeed farther, which in a crowd would defeat the pruning by the distance of the k-th neighbor.
+// It would not find the state before a fast move.
 func (board *Scoreboard) getFirstIndexedStep(status *agentStatus) world.Step {
-	if board.rules.MaxNeighbors > 0 {
+	if board.rules.MaxNeighbors > 0 ||
+		board.rules.Lookahead > 0 && board.isFastMove(status.states[1].Position, status.states[0].Position) {
 		return status.firstSteps[0]
 	}
 	return status.firstSteps[1]
@@ -109,8 +111,11 @@ func (board *Scoreboard) mergeUpdates() {
 
 func (board *Scoreboard) enqueueChecks(agents []location) {
 	for _, current := range agents {
-		if current.step < board.lastStep && int(current.agent) < board.indexedCount &&
-			board.strip.getDepth(current.Position) >= 0 {
+		switch {
+		case current.step >= board.lastStep || int(current.agent) >= board.indexedCount:
+		case board.isTraveler(current): // It may arrive in any strip.
+			board.travelers.push(current.step, current)
+		case board.strip.getDepth(current.Position) >= 0:
 			board.unchecked.push(current.step, current)
 		}
 	}

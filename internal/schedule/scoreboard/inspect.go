@@ -22,8 +22,45 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 	}
 }
 
+// WaitCause says why an agent waits for its blocker.
+type WaitCause string
+
+const (
+	// WaitCauseNearby means that the blocker could come within the agent's radius.
+	WaitCauseNearby WaitCause = "nearby"
+	// WaitCauseTraveler is WaitCauseNearby for a blocker that has just arrived by a move above MaxSpeed.
+	// Its saved position may still be far away.
+	WaitCauseTraveler WaitCause = "traveler"
+	// WaitCauseFollowed means that the agent follows the blocker.
+	WaitCauseFollowed WaitCause = "followed"
+	// WaitCauseMaxSkew means that the agent is max_skew steps ahead of the blocker, which is at the lowest clock.
+	WaitCauseMaxSkew WaitCause = "max_skew"
+	// WaitCauseLookahead replaces WaitCauseMaxSkew if lookahead is at most max_skew.
+	WaitCauseLookahead WaitCause = "lookahead"
+)
+
+// GetWaitCause classifies a result of GetBlocker.
+func (board *Scoreboard) GetWaitCause(agent, blocker world.AgentIndex, throttled bool) WaitCause {
+	switch {
+	case throttled && board.rules.Lookahead == board.rules.MaxSkew:
+		return WaitCauseLookahead
+	case throttled:
+		return WaitCauseMaxSkew
+	case containsAgent(board.getFollows(board.getLocation(agent)), blocker):
+		return WaitCauseFollowed
+	case board.getRemoteStatus(blocker).lastFastStep >= max(1, board.GetSavedClock(blocker)):
+		return WaitCauseTraveler
+	default:
+		return WaitCauseNearby
+	}
+}
+
 // findUnindexedBlocker scans the agents once for a whole chain. A link holds until one of its two agents advances.
 func (board *Scoreboard) findUnindexedBlocker(center location) (blocker world.AgentIndex, throttled, ok bool) {
+	followed := (&searcher{board: board}).findFollowedLaggard(center)
+	if followed != noAgent && center.step < board.getStepLimit() {
+		return followed, false, true
+	}
 	chain := board.blockerChain[max(0, slices.Index(board.blockerChain, center)):]
 	if len(chain) < 2 || chain[0] != center || chain[1] != board.getLocation(chain[1].agent) {
 		chain = board.scanForBlockers(center)
@@ -92,26 +129,4 @@ func (board *Scoreboard) CountWaiters(agent world.AgentIndex) (count float64) {
 		count += float64(board.getLayer(limit).clockCount) / float64(board.getLayer(status.clock).clockCount)
 	}
 	return count
-}
-
-// VisitLaggards calls visit for a superset of the laggards that block the
-// agent, until visit returns false. Without MaxNeighbors the set is exact.
-func (board *Scoreboard) VisitLaggards(agent world.AgentIndex, visit func(laggard world.AgentIndex) bool) {
-	board.prepareSearches()
-	center, searcher, ceiling := board.getLocation(agent), searcher{board: board}, board.rules.Radius
-	if board.rules.MaxNeighbors > 0 {
-		ceiling = min(ceiling, getRootCeiling(searcher.findCutoff(center).squaredDistance))
-	}
-	searcher.searchLaggards(center, &blockerSearch{ceiling: ceiling, visitLaggard: visit})
-}
-
-// HasState reports whether neighbor is the state that its agent has reached at step.
-// It must lie within Radius of an agent whose clock is step.
-func (board *Scoreboard) HasState(step world.Step, neighbor world.Neighbor) bool {
-	status := &board.agents[neighbor.Agent]
-	if step < board.getOutOfReachStep(status) || step > status.clock {
-		return false
-	}
-	state := status.findState(step)
-	return state.Position == neighbor.Position && state.Public.Step == neighbor.Public.Step
 }

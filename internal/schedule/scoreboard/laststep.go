@@ -20,6 +20,7 @@ func (board *Scoreboard) SetLastStep(step world.Step) {
 	board.updateFrontier()
 	board.lastStep = step
 	board.unchecked.clearStep(boundary)
+	board.travelers.clearStep(boundary)
 	board.ready.clearStep(boundary)
 	for agent := range world.AgentIndex(len(board.agents)) {
 		if board.GetClock(agent) == boundary {

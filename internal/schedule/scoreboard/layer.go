@@ -57,7 +57,9 @@ func (board *Scoreboard) raiseLowestSavedClock() {
 	for board.getLayer(board.lowestSavedClock).savedClockCount == 0 {
 		board.layers[0], board.layers = layer{}, board.layers[1:]
 		board.lowestSavedClock++
+		delete(board.dueMessages, board.lowestSavedClock)
 		board.unchecked.dropFirstStep()
+		board.travelers.dropFirstStep()
 		board.ready.dropFirstStep()
 		board.deferred.dropFirstStep()
 	}

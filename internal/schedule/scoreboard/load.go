@@ -52,7 +52,7 @@ func (board *Scoreboard) runBulkPhase(agents []location, runTile func(*tile)) (r
 func (board *Scoreboard) TrimHistories() {
 	if board.mode == modeLoading && board.untrimmedStepCount >= trimInterval*len(board.agents) {
 		board.untrimmedStepCount = 0
-		board.runBulkPhase(board.listAgents(), (*tile).trimOutOfReachAgents)
+		board.trimOutOfReachAgents(board.listAgents())
 	}
 }
 
@@ -63,7 +63,12 @@ func (board *Scoreboard) finishLoad() []location {
 		board.mode = modeLocal
 		board.enqueueChecks(agents)
 	}
-	return board.runBulkPhase(agents, (*tile).trimOutOfReachAgents)
+	return board.trimOutOfReachAgents(agents)
+}
+
+func (board *Scoreboard) trimOutOfReachAgents(agents []location) (remaining []location) {
+	lastBoundedStep := board.getLastBoundedStep()
+	return board.runBulkPhase(agents, func(tile *tile) { tile.trimOutOfReachAgents(lastBoundedStep) })
 }
 
 // listAgents updates the frontier, and lists nearby agents together.
@@ -74,7 +79,7 @@ func (board *Scoreboard) listAgents() []location {
 
 // trimOutOfReachAgents is a search phase. It tests the state from which each agent's latest dependent step was
 // computed. If no laggard is within its reach, it trims the history and removes the agent from tile.pending.
-func (tile *tile) trimOutOfReachAgents() {
+func (tile *tile) trimOutOfReachAgents(lastBoundedStep world.Step) {
 	board := tile.board
 	tile.pending = slices.DeleteFunc(tile.pending, func(current location) bool {
 		if current.step <= board.lowestClock+1 && board.rules.MaxNeighbors == 0 {
@@ -82,9 +87,10 @@ func (tile *tile) trimOutOfReachAgents() {
 		}
 		status := &board.agents[current.agent]
 		step := current.step - world.Step(bits.TrailingZeros64(^status.independentSteps)) - 1
-		if step > board.getOutOfReachStep(status) && tile.isOutOfReach(board.getPastLocation(current.agent, step)) {
+		if step > board.getOutOfReachStep(status) && step <= lastBoundedStep &&
+			tile.isOutOfReach(board.getPastLocation(current.agent, step)) {
 			status.outOfReachStep = step
-			status.trim(step) // No search of this phase reads a history.
+			status.trim(board.getRetainedStep(status)) // No search of this phase reads a history.
 		}
 		if board.mode != modeLoading {
 			tile.listIfUnarchived(current.agent)

@@ -17,6 +17,9 @@ func (board *Scoreboard) AppendNeighbors(buffer []world.Neighbor, agent world.Ag
 	board.prepareSearches()
 	search := neighborSearch{board: board, center: board.getLocation(agent), found: buffer, offset: len(buffer)}
 	search.run()
+	if board.attributes != nil {
+		search.found = board.appendFollowedAgents(search.found, board.getViewpoint(search.center, search.cutoff))
+	}
 	neighbors, step := search.found[len(buffer):], search.center.step
 	for index := range neighbors {
 		// findState is not inlined, and without a call the cache misses overlap.
@@ -37,7 +40,7 @@ type searcher struct {
 	neighbors []world.Neighbor
 }
 
-// findNeighbors returns the known neighbors of center without their public values, valid until the next search.
+// findNeighbors returns the known nearby agents of center without their public values, valid until the next search.
 // It may omit those whose state has not changed since before minChangeStep, which must be 0 under MaxNeighbors.
 func (searcher *searcher) findNeighbors(center location, minChangeStep world.Step) []world.Neighbor {
 	search := neighborSearch{
@@ -77,6 +80,7 @@ func (a rank) isNearer(b rank) bool {
 type neighborSearch struct {
 	board         *Scoreboard
 	center        location
+	room          room // of center
 	minChangeStep world.Step
 	// found[offset:] has the neighbors. Under MaxNeighbors they form a binary max-heap by rank.
 	found                []world.Neighbor
@@ -90,7 +94,7 @@ type neighborSearch struct {
 
 func (search *neighborSearch) run() {
 	board, step := search.board, search.center.step
-	search.cutoff = getRadiusRank(&board.rules)
+	search.cutoff, search.room = getRadiusRank(&board.rules), board.findAttributes(search.center.agent, step).room
 	if board.rules.MaxNeighbors == 0 && step < board.frontier.root.highestChangeStep {
 		search.visitTree(&board.frontier, board.rules.MaxSpeed)
 	} else {
@@ -104,6 +108,10 @@ func (search *neighborSearch) run() {
 	if archive.segments.root.covers(step) {
 		search.visitTree(archive.segments, int64(step-archive.segments.root.lowestFirstStep)*board.rules.MaxSpeed)
 	}
+}
+
+func (search *neighborSearch) isInOtherRoom(agent world.AgentIndex) bool {
+	return search.board.findAttributes(agent, search.center.step).room != search.room
 }
 
 func (search *neighborSearch) visitTree(tree *quadtree, slack int64) {
@@ -168,6 +176,9 @@ func (search *neighborSearch) scanStates(entries []entry) {
 	rules, center := &search.board.rules, search.center
 	matches := matchEntries(entries, center, rules.Metric, search.cutoff.squaredDistance)
 	if rules.MaxNeighbors == 0 {
+		if search.board.attributes != nil {
+			matches = search.clearOtherRooms(entries, matches)
+		}
 		search.appendMatches(entries, matches)
 		return
 	}
@@ -176,6 +187,15 @@ func (search *neighborSearch) scanStates(entries []entry) {
 			search.offerNeighbor(other.agent, other.getPosition(center.step))
 		}
 	}
+}
+
+func (search *neighborSearch) clearOtherRooms(entries []entry, matches uint) uint {
+	for pending := matches; pending != 0; pending &= pending - 1 {
+		if index := bits.TrailingZeros(pending); search.isInOtherRoom(entries[index].agent) {
+			matches &^= 1 << index
+		}
+	}
+	return matches
 }
 
 // appendMatches stores single fields. Appending a whole Neighbor would add a write barrier and a copy.
@@ -213,11 +233,11 @@ func (search *neighborSearch) getRank(neighbor *world.Neighbor) rank {
 	return rank{search.board.rules.Metric.GetSquaredDistance(search.center.Position, neighbor.Position), neighbor.Agent}
 }
 
-// offerNeighbor adds an agent if it is within the cutoff, evicting the farthest from a full heap.
+// offerNeighbor adds an agent if it is within the cutoff and the room, evicting the farthest from a full heap.
 func (search *neighborSearch) offerNeighbor(agent world.AgentIndex, position world.Position) {
 	added := world.Neighbor{Agent: agent, State: world.State{Position: position}}
 	addedRank, limit := search.getRank(&added), search.board.rules.MaxNeighbors
-	if search.cutoff.isNearer(addedRank) {
+	if search.cutoff.isNearer(addedRank) || search.isInOtherRoom(agent) {
 		return
 	}
 	heap, index := search.found[search.offset:], 0

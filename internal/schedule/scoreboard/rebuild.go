@@ -10,6 +10,7 @@ func (board *Scoreboard) dropIndex() {
 	}
 	board.indexedCount, board.outdated, board.frontier = 0, nil, newQuadtree(board.rules)
 	board.unchecked, board.tiles = stepQueue[location]{firstStep: board.lowestSavedClock}, nil
+	board.travelers = stepQueue[location]{firstStep: board.lowestSavedClock}
 	board.layers[0].archive = newArchive(board.rules)
 	for step := board.lowestSavedClock; step <= board.GetHighestClock(); step++ {
 		board.getLayer(step).archive = board.getLayer(step - 1).archive.createNext(step)

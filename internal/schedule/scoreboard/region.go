@@ -80,7 +80,16 @@ func (region *Region) applyChange(reader *numberReader, maxClock world.Step) err
 	board := region.board
 	kind, agent := changeKind(reader.readNumber(int(changeKindCount))), reader.readAgent(board)
 	status := &board.agents[agent]
-	if isExpected := kind != changeAgent; reader.err == nil && region.hasAgent(status) != isExpected {
+	if kind == changeDueMessage {
+		board.WakeAt(agent, reader.readStep(maxClock+board.rules.Lookahead))
+		return reader.err
+	}
+	if kind == changeRetention {
+		board.keepsHistories = true
+		return reader.err
+	}
+	isExpected := kind != changeAgent && kind != changeGlobalAgent
+	if reader.err == nil && region.hasAgent(agent) != isExpected {
 		return fmt.Errorf("the coordinator disagrees on whether the region has agent %d", agent)
 	}
 	isConsistent := true
@@ -98,28 +107,43 @@ func (region *Region) applyChange(reader *numberReader, maxClock world.Step) err
 		}
 	case changePeriod:
 		board.SetIdlePeriod(agent, reader.readPeriod())
+		// If the declaring call brought the agent into the halo, it was indexed before it became a traveler.
+		if current := board.getLocation(agent); board.isTraveler(current) && !status.isOutdated {
+			board.travelers.push(current.step, current)
+		}
 	case changeSpan:
 		saved := world.AgentStep{Agent: agent, Step: reader.readStep(maxClock)}
 		isConsistent = saved.Step > status.savedClock && board.AdvanceIdle(saved)
 	case changeAgent:
 		region.addAgent(agent, reader, maxClock)
+	case changeGlobalAgent:
+		lastFastStep := reader.readStep(world.MaxStep + world.MaxIdleSteps)
+		*board.editRemoteStatus(agent) = remoteStatus{lastFastStep: lastFastStep, isGlobal: true}
+		region.addAgent(agent, reader, maxClock)
+	case changeScope:
+		board.editRemoteStatus(agent).isGlobal = reader.readNumber(2) == 1
+		board.enqueueSave(agent) // A follower in another region may wait for steps that were deferred.
+	case changeAttributes:
+		board.addAttributes(agent, reader.readStep(status.clock), reader.readBytes())
 	}
 	switch {
 	case reader.err != nil:
 		return reader.err
 	case !isConsistent:
 		return fmt.Errorf("the coordinator disagrees on whether a step of agent %d is idle", agent)
-	case !region.hasAgent(status):
+	case !region.hasAgent(agent):
 		region.removeAgent(agent)
 	}
 	return nil
 }
 
-// hasAgent agrees with Partition.findCoveringRegions for the agent's saved state. If it also has
-// derived ones, then one of its states within MaxSkew steps is in the strip, so all are in the halo.
-func (region *Region) hasAgent(status *agentStatus) bool {
-	state := &status.states[0]
-	return state.Public != nil && region.board.strip.getDepth(state.Position) >= -region.haloWidth
+// hasAgent agrees with Delegation.findRegions for the agent's saved state. If it also has derived
+// ones, then it is global, or one of its states within MaxSkew steps is in the strip, so all are in the halo.
+func (region *Region) hasAgent(agent world.AgentIndex) bool {
+	board := region.board
+	state := &board.agents[agent].states[0]
+	return state.Public != nil &&
+		(board.strip.getDepth(state.Position) >= -region.haloWidth || board.getRemoteStatus(agent).isGlobal)
 }
 
 func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader, maxClock world.Step) {
@@ -130,9 +154,12 @@ func (region *Region) addAgent(agent world.AgentIndex, reader *numberReader, max
 	}
 	status.history, status.outOfReachStep = reader.readHistory(board, maxClock)
 	status.savedClock, status.requestedClock = status.clock, status.clock
+	if board.attributes != nil {
+		board.attributes[agent] = attributeVersion{}
+	}
 	status.endIdlePeriod()
 	board.SetIdlePeriod(agent, reader.readPeriod())
-	if reader.err != nil || status.clock < board.lowestSavedClock || !region.hasAgent(status) {
+	if reader.err != nil || status.clock < board.lowestSavedClock || !region.hasAgent(agent) {
 		reader.fail()
 		return
 	}
@@ -178,7 +205,11 @@ func (region *Region) drainInto(report *pb.RegionReport) {
 
 // mayBlockOtherRegion reports whether the agent's unrequested steps could keep an agent of another region from
 // reaching the agent's clock. That region sees the requested state, which is up to one move a step closer to it.
-func (board *Scoreboard) mayBlockOtherRegion(status *agentStatus) bool {
+func (board *Scoreboard) mayBlockOtherRegion(agent world.AgentIndex) bool {
+	if board.mode != modeRegion {
+		return false
+	}
+	status := &board.agents[agent]
 	reach := board.rules.Radius + 2*int64(status.clock-status.requestedClock)*board.rules.MaxSpeed
-	return board.strip.getDepth(status.states[0].Position) < reach
+	return board.strip.getDepth(status.states[0].Position) < reach || board.getRemoteStatus(agent).isGlobal
 }

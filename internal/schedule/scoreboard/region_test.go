@@ -267,7 +267,7 @@ func TestRegionsReleaseWhatThePairwiseRuleDoes(t *testing.T) {
 			}
 			require.LessOrEqual(t, run.board.GetHighestClock()-slices.Min(run.clocks), run.config.Rules.MaxSkew)
 			if run.regions != nil && run.board.indexedCount == 0 &&
-				!run.regions[0].hasAgent(&run.regions[0].board.agents[0]) {
+				!run.regions[0].hasAgent(0) {
 				partialViewCount++
 			}
 		}

@@ -96,6 +96,9 @@ func (tile *tile) requestInput(current location) world.AgentIndex {
 	for _, neighbor := range tile.findNeighbors(current, 0) {
 		requestState(neighbor.Agent)
 	}
+	for followed := range board.getFollows(current).All() {
+		requestState(followed)
+	}
 	requestState(current.agent)
 	return unsaved
 }

@@ -8,7 +8,10 @@
 //	distance(A at t, B at c) - (t-c)*MaxSpeed <= cutoff
 //
 // The cutoff is Radius, or the distance of A's k-th nearest known neighbor at t
-// once k = MaxNeighbors of them are known. journal/readiness-rule.md has the proofs.
+// once k = MaxNeighbors of them are known. Only agents in A's room count there, but a laggard in
+// any room blocks. So does one that A follows, at any distance (follows.go). Lookahead
+// lowers MaxSkew, so that messages (messages.go) and moves above MaxSpeed (travel.go)
+// are known in time. journal/readiness-rule.md has the proofs.
 //
 // Advance only records a step. DrainReady then updates the index (index.go) and checks
 // the affected agents (check.go), both in tiles that can run in parallel (tile.go).
@@ -24,6 +27,8 @@ type Config struct {
 	// an agent at step FirstStep+1, so unless the run begins at FirstStep, that step must be saved for every agent.
 	FirstStep, LastStep world.Step
 	Execution           Execution
+	// KeepsHistories keeps every state from the lowest clock on, so NeedsReload is never true.
+	KeepsHistories bool
 }
 
 const noAgent world.AgentIndex = -1
@@ -33,7 +38,7 @@ type agentStatus struct {
 	history
 	// idlePath is nil, or holds the moves of the idle period after clock.
 	idlePath *world.Path
-	// Bit i is set if step clock-i was idle in a period that never wakes, and so read no neighbor.
+	// Bit i is set if step clock-i was idle in a period that ignores neighbors.
 	independentSteps uint64
 	// The steps above clock and up to lastIdleStep are idle unless the agent wakes.
 	lastIdleStep world.Step
@@ -47,7 +52,8 @@ type agentStatus struct {
 	// The agents that wait for one blocker form a doubly linked list.
 	blocker, firstWaiter, previousWaiter, nextWaiter world.AgentIndex
 	waitReason                                       waitReason
-	neverWakes, isOutdated, isInSaveQueue            bool
+	wake                                             world.Wake
+	isOutdated, isInSaveQueue                        bool
 }
 
 // Scoreboard tracks every agent of one run. It is not safe for concurrent use, except as AppendNeighbors describes.
@@ -68,10 +74,16 @@ type Scoreboard struct {
 	// untrimmedStepCount is the number of records since the histories were last trimmed in modeLoading.
 	untrimmedStepCount int
 
-	// Both queues are ordered by clock, and an item is stale once its agent has advanced.
-	// An agent that the skew limit throttles stays in unchecked.
-	unchecked stepQueue[location]
-	ready     stepQueue[world.AgentIndex]
+	// attributes has each agent's latest version. Both slices are nil until an agent needs an element.
+	attributes     []attributeVersion
+	remoteStatuses []remoteStatus
+	dueMessages    dueMessages
+	retention
+
+	// The queues are ordered by clock, and an item is stale once its agent has advanced.
+	// An agent that the skew limit throttles stays in unchecked, or in travelers if it is one.
+	unchecked, travelers stepQueue[location]
+	ready                stepQueue[world.AgentIndex]
 
 	// Only the agents in strip are checked. It is wholeWorld except in modeRegion.
 	strip strip
@@ -94,12 +106,15 @@ func New(config Config, states []world.State) *Scoreboard {
 }
 
 func newEmptyScoreboard(config Config, agentCount int, lowestClock world.Step) *Scoreboard {
+	config.Rules.MaxSkew = config.Rules.GetSkewLimit()
 	board := &Scoreboard{
 		rules: config.Rules, firstStep: config.FirstStep, lastStep: config.LastStep, strip: wholeWorld,
 		lowestClock: lowestClock, lowestSavedClock: lowestClock,
 		agents: make([]agentStatus, agentCount), indexedCount: agentCount, frontier: newQuadtree(config.Rules),
 		layers: []layer{{archive: newArchive(config.Rules)}}, tiling: newTiling(config.Execution),
+		dueMessages: dueMessages{}, retention: retention{keepsHistories: config.KeepsHistories},
 	}
+	board.travelers.firstStep = lowestClock
 	board.unchecked.firstStep, board.ready.firstStep, board.deferred.firstStep = lowestClock, lowestClock, lowestClock
 	board.addLayers(lowestClock)
 	return board
@@ -116,8 +131,8 @@ func (board *Scoreboard) Advance(agent world.AgentIndex, state world.State) {
 	}
 	board.markOutdated(agent)
 	board.unlinkWaiter(agent)
-	status.addStep(state, board.getOutOfReachStep(status))
-	status.trim(board.getOutOfReachStep(status))
+	status.addStep(state, board.getRetainedStep(status))
+	status.trim(board.getRetainedStep(status))
 	status.independentSteps <<= 1
 	status.endIdlePeriod()
 	board.moveClock(status.clock-1, status.clock)
@@ -126,9 +141,10 @@ func (board *Scoreboard) Advance(agent world.AgentIndex, state world.State) {
 	board.notifyObserver(kind, agent, previous)
 }
 
-// changeObserver learns of each saved step and declared idle period. previous is the agent's position before it.
+// changeObserver learns of each change that a saved record causes. previous is the agent's position before it.
 type changeObserver interface {
 	observeChange(kind changeKind, agent world.AgentIndex, previous world.Position)
+	observeDueMessage(due world.AgentStep)
 }
 
 func (board *Scoreboard) notifyObserver(kind changeKind, agent world.AgentIndex, previous world.Position) {
@@ -137,7 +153,7 @@ func (board *Scoreboard) notifyObserver(kind changeKind, agent world.AgentIndex,
 	}
 }
 
-// GetRules returns the rules of the run.
+// GetRules returns the rules of the run, with MaxSkew lowered to Rules.GetSkewLimit.
 func (board *Scoreboard) GetRules() world.Rules { return board.rules }
 
 // GetSavedClock returns the agent's highest saved step.

@@ -24,6 +24,7 @@ const (
 	DefaultWorkLimit = 1 << 19
 	// Work is counted in scanned index entries. These are the equivalents of other operations.
 	workPerCheck, workPerMove, workPerInsertion, workPerResult = 64, 32, 128, 256
+	workPerFollowedAgent                                       = 4
 
 	defaultMinSplitLoad = 96
 	// No tile has more than 1/minTileCount of a large batch.

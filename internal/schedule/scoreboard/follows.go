@@ -1,0 +1,94 @@
+package scoreboard
+
+import "outstep/internal/world"
+
+// A laggard may begin to follow anyone, and then reads a state that no distance rules out. From the first follows on,
+// a scoreboard therefore keeps every state down to the lowest clock. Until then it discards them as history.go
+// describes, so other runs pay nothing. If one of the first followers needs a discarded state, the caller loads the
+// saved steps again with Config.KeepsHistories.
+
+// retention is the state of that decision.
+type retention struct {
+	keepsHistories, needsReload bool
+	// If keepsHistories is set, no state from firstCompleteStep on has been discarded.
+	firstCompleteStep world.Step
+}
+
+// NeedsReload reports whether an agent follows a state that was discarded. The scoreboard then checks no agent.
+func (board *Scoreboard) NeedsReload() bool { return board.needsReload }
+
+// getRetainedStep returns the argument of history.trim.
+func (board *Scoreboard) getRetainedStep(status *agentStatus) world.Step {
+	if board.keepsHistories {
+		return board.lowestClock
+	}
+	return board.getOutOfReachStep(status)
+}
+
+func (board *Scoreboard) getFollows(follower location) world.Follows {
+	return board.findAttributes(follower.agent, follower.step).follows
+}
+
+func containsAgent(follows world.Follows, agent world.AgentIndex) bool {
+	for followed := range follows.All() {
+		if followed >= agent {
+			return followed == agent
+		}
+	}
+	return false
+}
+
+func (board *Scoreboard) markFollowedAgents(follower location) {
+	for followed := range board.getFollows(follower).All() {
+		if !board.keepsHistories {
+			board.keepsHistories, board.firstCompleteStep = true, board.GetHighestClock()
+		}
+		if follower.step < board.firstCompleteStep && board.isDiscarded(followed, follower.step) {
+			board.needsReload = true
+		}
+		if remote := board.editRemoteStatus(followed); !remote.isFollowed {
+			remote.isFollowed = true
+			board.notifyObserver(changeScope, followed, board.GetState(followed).Position)
+		}
+	}
+}
+
+// isDiscarded reports whether the agent's history has lost its state at step, or its position one step earlier.
+func (board *Scoreboard) isDiscarded(agent world.AgentIndex, step world.Step) bool {
+	status := &board.agents[agent]
+	return status.findState(max(step-1, board.firstStep)) == nil ||
+		status.findState(step).Public == nil && status.states[0].Public != nil
+}
+
+// findFollowedLaggard returns noAgent if every agent that follower follows has reached its step. It selects one of
+// several pseudorandomly, for the reason given at blockerSearch.order.
+func (searcher *searcher) findFollowedLaggard(follower location) world.AgentIndex {
+	board, laggard, highestPriority := searcher.board, noAgent, uint64(0)
+	if board.attributes == nil || follower.step <= board.lowestClock {
+		return noAgent
+	}
+	multiplier := board.drawOrder(follower.agent)
+	for followed := range board.getFollows(follower).All() {
+		searcher.work += workPerFollowedAgent
+		priority := uint64(followed+1) * multiplier
+		if board.agents[followed].clock < follower.step && priority >= highestPriority {
+			laggard, highestPriority = followed, priority
+		}
+	}
+	return laggard
+}
+
+// appendFollowedAgents appends, without their public values, the followed
+// agents that have reached the step of view and are not nearby.
+func (board *Scoreboard) appendFollowedAgents(neighbors []world.Neighbor, view viewpoint) []world.Neighbor {
+	for followed := range view.follows.All() {
+		status := &board.agents[followed]
+		if status.clock < view.step {
+			continue
+		}
+		if position := status.findState(view.step).Position; !board.isNearby(&view, followed, position) {
+			neighbors = append(neighbors, world.Neighbor{Agent: followed, State: world.State{Position: position}})
+		}
+	}
+	return neighbors
+}
