@@ -193,6 +193,57 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/OutputList"}
         default: *error
+  /v1/runs/{run}/agents/{id}/inbox/{t}:
+    get:
+      summary: Get the messages that a call for this step receives
+      parameters: [*run, *id, *t, *by, *uid]
+      responses:
+        "200":
+          description: Up to 1,000 messages, in the order of the request's inbox
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  messages:
+                    type: array
+                    items: &message
+                      type: object
+                      properties:
+                        to: {type: string}
+                        from: {type: string}
+                        step: {type: integer, description: The step that sent it}
+                        body_json: {type: string, description: The exact JSON text of the body}
+        default: *error
+  /v1/runs/{run}/undelivered/{t}:
+    get:
+      summary: List the messages that were sent by this step, and that no call up to it has received
+      parameters: [*run, *t, *uid]
+      responses:
+        "200":
+          description: One message a line, by recipient and then in the order of an inbox
+          content:
+            application/x-ndjson:
+              schema: *message
+        default: *error
+  /v1/runs/{run}/totals:
+    get:
+      summary: Sum the counters of all agents at each step of an inclusive range of at most 1,000 steps
+      parameters:
+        - *run
+        - {name: first_step, in: query, required: true, schema: {type: integer}}
+        - {name: last_step, in: query, required: true, schema: {type: integer}}
+        - *uid
+      responses:
+        "200":
+          description: One object for each step. A fork also has the totals of the 63 steps before its first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  totals: {type: array, items: {type: object, additionalProperties: {type: integer}}}
+        default: *error
   /v1/runs/{run}/snapshots/{t}:
     get:
       summary: Get every agent's record at one step

@@ -22,7 +22,7 @@ const (
 )
 
 // BackupBlock is the content of one frame of a backup file. A file has one header,
-// the ids, the records and one trailer, in this order. See docs/internals/storage-format.md.
+// the ids, the carried messages, the records and one trailer, in this order. See docs/internals/storage-format.md.
 type BackupBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -31,6 +31,7 @@ type BackupBlock struct {
 	//	*BackupBlock_Ids
 	//	*BackupBlock_Records
 	//	*BackupBlock_Trailer
+	//	*BackupBlock_CarriedMessages
 	Kind          isBackupBlock_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -109,6 +110,15 @@ func (x *BackupBlock) GetTrailer() *BackupTrailer {
 	return nil
 }
 
+func (x *BackupBlock) GetCarriedMessages() *MessageList {
+	if x != nil {
+		if x, ok := x.Kind.(*BackupBlock_CarriedMessages); ok {
+			return x.CarriedMessages
+		}
+	}
+	return nil
+}
+
 type isBackupBlock_Kind interface {
 	isBackupBlock_Kind()
 }
@@ -131,6 +141,11 @@ type BackupBlock_Trailer struct {
 	Trailer *BackupTrailer `protobuf:"bytes,4,opt,name=trailer,proto3,oneof"`
 }
 
+type BackupBlock_CarriedMessages struct {
+	// The messages that a fork carries from its origin.
+	CarriedMessages *MessageList `protobuf:"bytes,5,opt,name=carried_messages,json=carriedMessages,proto3,oneof"`
+}
+
 func (*BackupBlock_Header) isBackupBlock_Kind() {}
 
 func (*BackupBlock_Ids) isBackupBlock_Kind() {}
@@ -138,6 +153,8 @@ func (*BackupBlock_Ids) isBackupBlock_Kind() {}
 func (*BackupBlock_Records) isBackupBlock_Kind() {}
 
 func (*BackupBlock_Trailer) isBackupBlock_Kind() {}
+
+func (*BackupBlock_CarriedMessages) isBackupBlock_Kind() {}
 
 type BackupHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -315,12 +332,13 @@ var File_outstep_v1_backup_proto protoreflect.FileDescriptor
 const file_outstep_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/backup.proto\x12\n" +
-	"outstep.v1\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\xc6\x01\n" +
+	"outstep.v1\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x8c\x02\n" +
 	"\vBackupBlock\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.outstep.v1.BackupHeaderH\x00R\x06header\x12(\n" +
 	"\x03ids\x18\x02 \x01(\v2\x14.outstep.v1.AgentIDsH\x00R\x03ids\x12\x1a\n" +
 	"\arecords\x18\x03 \x01(\fH\x00R\arecords\x125\n" +
-	"\atrailer\x18\x04 \x01(\v2\x19.outstep.v1.BackupTrailerH\x00R\atrailerB\x06\n" +
+	"\atrailer\x18\x04 \x01(\v2\x19.outstep.v1.BackupTrailerH\x00R\atrailer\x12D\n" +
+	"\x10carried_messages\x18\x05 \x01(\v2\x17.outstep.v1.MessageListH\x00R\x0fcarriedMessagesB\x06\n" +
 	"\x04kind\"L\n" +
 	"\fBackupHeader\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.outstep.v1.RunR\x03run\x12\x19\n" +
@@ -353,21 +371,23 @@ var file_outstep_v1_backup_proto_goTypes = []any{
 	(*BackupTrailer)(nil),  // 2: outstep.v1.BackupTrailer
 	(*RestoreRequest)(nil), // 3: outstep.v1.RestoreRequest
 	(*AgentIDs)(nil),       // 4: outstep.v1.AgentIDs
-	(*Run)(nil),            // 5: outstep.v1.Run
-	(*Progress)(nil),       // 6: outstep.v1.Progress
+	(*MessageList)(nil),    // 5: outstep.v1.MessageList
+	(*Run)(nil),            // 6: outstep.v1.Run
+	(*Progress)(nil),       // 7: outstep.v1.Progress
 }
 var file_outstep_v1_backup_proto_depIdxs = []int32{
 	1, // 0: outstep.v1.BackupBlock.header:type_name -> outstep.v1.BackupHeader
 	4, // 1: outstep.v1.BackupBlock.ids:type_name -> outstep.v1.AgentIDs
 	2, // 2: outstep.v1.BackupBlock.trailer:type_name -> outstep.v1.BackupTrailer
-	5, // 3: outstep.v1.BackupHeader.run:type_name -> outstep.v1.Run
-	5, // 4: outstep.v1.BackupTrailer.run:type_name -> outstep.v1.Run
-	6, // 5: outstep.v1.BackupTrailer.progress:type_name -> outstep.v1.Progress
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: outstep.v1.BackupBlock.carried_messages:type_name -> outstep.v1.MessageList
+	6, // 4: outstep.v1.BackupHeader.run:type_name -> outstep.v1.Run
+	6, // 5: outstep.v1.BackupTrailer.run:type_name -> outstep.v1.Run
+	7, // 6: outstep.v1.BackupTrailer.progress:type_name -> outstep.v1.Progress
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_backup_proto_init() }
@@ -375,6 +395,7 @@ func file_outstep_v1_backup_proto_init() {
 	if File_outstep_v1_backup_proto != nil {
 		return
 	}
+	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_shard_proto_init()
 	file_outstep_v1_backup_proto_msgTypes[0].OneofWrappers = []any{
@@ -382,6 +403,7 @@ func file_outstep_v1_backup_proto_init() {
 		(*BackupBlock_Ids)(nil),
 		(*BackupBlock_Records)(nil),
 		(*BackupBlock_Trailer)(nil),
+		(*BackupBlock_CarriedMessages)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

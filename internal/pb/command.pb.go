@@ -502,10 +502,12 @@ type StageAgents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch *RecordBatch           `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Shard 0 only: the ids of consecutive agents of all shards, from first_agent.
-	FirstAgent    int32    `protobuf:"varint,2,opt,name=first_agent,json=firstAgent,proto3" json:"first_agent,omitempty"`
-	Ids           []string `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstAgent int32    `protobuf:"varint,2,opt,name=first_agent,json=firstAgent,proto3" json:"first_agent,omitempty"`
+	Ids        []string `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Undelivered messages of a fork's origin, to agents of this shard.
+	CarriedMessages []*Message `protobuf:"bytes,4,rep,name=carried_messages,json=carriedMessages,proto3" json:"carried_messages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StageAgents) Reset() {
@@ -555,6 +557,13 @@ func (x *StageAgents) GetFirstAgent() int32 {
 func (x *StageAgents) GetIds() []string {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *StageAgents) GetCarriedMessages() []*Message {
+	if x != nil {
+		return x.CarriedMessages
 	}
 	return nil
 }
@@ -1027,7 +1036,7 @@ var File_outstep_v1_command_proto protoreflect.FileDescriptor
 const file_outstep_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"\x18outstep/v1/command.proto\x12\n" +
-	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x14outstep/v1/run.proto\"\xeb\x04\n" +
+	"outstep.v1\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\xeb\x04\n" +
 	"\aCommand\x12<\n" +
 	"\fsave_records\x18\x01 \x01(\v2\x17.outstep.v1.SaveRecordsH\x00R\vsaveRecords\x126\n" +
 	"\n" +
@@ -1064,12 +1073,13 @@ const file_outstep_v1_command_proto_rawDesc = "" +
 	"agentCount\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x03 \x01(\x05R\tfirstStep\x12\x1b\n" +
-	"\tlast_step\x18\x04 \x01(\x05R\blastStep\"o\n" +
+	"\tlast_step\x18\x04 \x01(\x05R\blastStep\"\xaf\x01\n" +
 	"\vStageAgents\x12-\n" +
 	"\x05batch\x18\x01 \x01(\v2\x17.outstep.v1.RecordBatchR\x05batch\x12\x1f\n" +
 	"\vfirst_agent\x18\x02 \x01(\x05R\n" +
 	"firstAgent\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\tR\x03ids\"\xd0\x01\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03ids\x12>\n" +
+	"\x10carried_messages\x18\x04 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\"\xd0\x01\n" +
 	"\aOpenRun\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x126\n" +
 	"\n" +
@@ -1144,6 +1154,7 @@ var file_outstep_v1_command_proto_goTypes = []any{
 	(*Run)(nil),           // 13: outstep.v1.Run
 	(*ClusterMap)(nil),    // 14: outstep.v1.ClusterMap
 	(*Ledger)(nil),        // 15: outstep.v1.Ledger
+	(*Message)(nil),       // 16: outstep.v1.Message
 }
 var file_outstep_v1_command_proto_depIdxs = []int32{
 	2,  // 0: outstep.v1.Command.save_records:type_name -> outstep.v1.SaveRecords
@@ -1159,17 +1170,18 @@ var file_outstep_v1_command_proto_depIdxs = []int32{
 	15, // 10: outstep.v1.PutLedger.ledger:type_name -> outstep.v1.Ledger
 	3,  // 11: outstep.v1.SaveRecords.batches:type_name -> outstep.v1.RecordBatch
 	3,  // 12: outstep.v1.StageAgents.batch:type_name -> outstep.v1.RecordBatch
-	9,  // 13: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
-	10, // 14: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
-	9,  // 15: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
-	10, // 16: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
-	9,  // 17: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
-	13, // 18: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 13: outstep.v1.StageAgents.carried_messages:type_name -> outstep.v1.Message
+	9,  // 14: outstep.v1.OpenRun.generation:type_name -> outstep.v1.Generation
+	10, // 15: outstep.v1.PutReopenings.reopenings:type_name -> outstep.v1.Reopening
+	9,  // 16: outstep.v1.RewindRun.generation:type_name -> outstep.v1.Generation
+	10, // 17: outstep.v1.Generation.reopenings:type_name -> outstep.v1.Reopening
+	9,  // 18: outstep.v1.Lineage.generations:type_name -> outstep.v1.Generation
+	13, // 19: outstep.v1.Roster.standby_runs:type_name -> outstep.v1.Run
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_command_proto_init() }
@@ -1178,6 +1190,7 @@ func file_outstep_v1_command_proto_init() {
 		return
 	}
 	file_outstep_v1_cluster_proto_init()
+	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_SaveRecords)(nil),

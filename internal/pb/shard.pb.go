@@ -1058,6 +1058,174 @@ func (x *DeltaChain) GetDeltas() [][]byte {
 	return nil
 }
 
+type ReadMessagesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Unless 0, as in FetchValuesRequest.
+	Generation uint64 `protobuf:"fixed64,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Recipients strictly ascend. Each selects the messages to its recipient from that key on.
+	Cursors []*MailboxKey `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Messages of later steps are omitted. Every clock of the shard must be at least this.
+	LastStep      int32 `protobuf:"varint,4,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadMessagesRequest) Reset() {
+	*x = ReadMessagesRequest{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadMessagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadMessagesRequest) ProtoMessage() {}
+
+func (x *ReadMessagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadMessagesRequest.ProtoReflect.Descriptor instead.
+func (*ReadMessagesRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReadMessagesRequest) GetRun() *ShardRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *ReadMessagesRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReadMessagesRequest) GetCursors() []*MailboxKey {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *ReadMessagesRequest) GetLastStep() int32 {
+	if x != nil {
+		return x.LastStep
+	}
+	return 0
+}
+
+type FindAgentsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunUid        uint64                 `protobuf:"fixed64,1,opt,name=run_uid,json=runUid,proto3" json:"run_uid,omitempty"`
+	Ids           []string               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAgentsRequest) Reset() {
+	*x = FindAgentsRequest{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAgentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAgentsRequest) ProtoMessage() {}
+
+func (x *FindAgentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAgentsRequest.ProtoReflect.Descriptor instead.
+func (*FindAgentsRequest) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindAgentsRequest) GetRunUid() uint64 {
+	if x != nil {
+		return x.RunUid
+	}
+	return 0
+}
+
+func (x *FindAgentsRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FindAgentsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of each id, or -1 if no agent has it.
+	Agents        []int32 `protobuf:"zigzag32,1,rep,packed,name=agents,proto3" json:"agents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAgentsResponse) Reset() {
+	*x = FindAgentsResponse{}
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAgentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAgentsResponse) ProtoMessage() {}
+
+func (x *FindAgentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAgentsResponse.ProtoReflect.Descriptor instead.
+func (*FindAgentsResponse) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindAgentsResponse) GetAgents() []int32 {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *ShardRun              `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1074,7 +1242,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1254,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[15]
+	mi := &file_outstep_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1267,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FollowRequest) GetRun() *ShardRun {
@@ -1135,19 +1303,23 @@ type FollowResponse struct {
 	// Concatenated records without output, usage, digest and latency. A public or private value is
 	// present only if it has at most world.MaxInlineBytes and either changed in
 	// that record or the record is at first_step. An idle step at first_step is a span of its own, whose
-	// path is all that remains of its period.
+	// path is all that remains of its period, with the attributes and inbox backlog of its source.
+	// A send of more than world.MaxInlineBytes lacks its bodies.
 	Records []byte `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
 	// The shard's progress up to and including these records. Absent while stored
 	// records remain to be sent; present in the message that ends them and in
 	// every later one. An idle stream repeats it every 500 ms.
-	Progress      *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress *Progress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Each recipient and step of the messages that a fork carries, with steps raised to first_step - 63.
+	// They precede the records of a stream that begins at the run's first step without known_clocks.
+	CarriedKeys   []*MailboxKey `protobuf:"bytes,3,rep,name=carried_keys,json=carriedKeys,proto3" json:"carried_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1331,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[16]
+	mi := &file_outstep_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1344,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FollowResponse) GetRecords() []byte {
@@ -1185,6 +1357,13 @@ func (x *FollowResponse) GetRecords() []byte {
 func (x *FollowResponse) GetProgress() *Progress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetCarriedKeys() []*MailboxKey {
+	if x != nil {
+		return x.CarriedKeys
 	}
 	return nil
 }
@@ -1212,7 +1391,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1403,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[17]
+	mi := &file_outstep_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1416,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Routing) GetNodeId() uint64 {
@@ -1308,7 +1487,7 @@ type ShardRoute struct {
 
 func (x *ShardRoute) Reset() {
 	*x = ShardRoute{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1499,7 @@ func (x *ShardRoute) String() string {
 func (*ShardRoute) ProtoMessage() {}
 
 func (x *ShardRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[18]
+	mi := &file_outstep_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1512,7 @@ func (x *ShardRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoute.ProtoReflect.Descriptor instead.
 func (*ShardRoute) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardRoute) GetLeader() uint64 {
@@ -1391,7 +1570,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_outstep_v1_shard_proto_msgTypes[19]
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1582,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_shard_proto_msgTypes[19]
+	mi := &file_outstep_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1595,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_outstep_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeStatus) GetRouting() *Routing {
@@ -1452,7 +1631,7 @@ var File_outstep_v1_shard_proto protoreflect.FileDescriptor
 const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x16outstep/v1/shard.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/command.proto\x1a\x14outstep/v1/run.proto\"U\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/cluster.proto\x1a\x18outstep/v1/command.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"U\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x05R\x05shard\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.outstep.v1.CommandR\acommand\"\xc2\x01\n" +
@@ -1549,16 +1728,29 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x16.outstep.v1.DeltaChainR\x05value:\x028\x01\"$\n" +
 	"\n" +
 	"DeltaChain\x12\x16\n" +
-	"\x06deltas\x18\x01 \x03(\fR\x06deltas\"\xb7\x01\n" +
+	"\x06deltas\x18\x01 \x03(\fR\x06deltas\"\xac\x01\n" +
+	"\x13ReadMessagesRequest\x12&\n" +
+	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x06R\n" +
+	"generation\x120\n" +
+	"\acursors\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\acursors\x12\x1b\n" +
+	"\tlast_step\x18\x04 \x01(\x05R\blastStep\">\n" +
+	"\x11FindAgentsRequest\x12\x17\n" +
+	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\",\n" +
+	"\x12FindAgentsResponse\x12\x16\n" +
+	"\x06agents\x18\x01 \x03(\x11R\x06agents\"\xb7\x01\n" +
 	"\rFollowRequest\x12&\n" +
 	"\x03run\x18\x01 \x01(\v2\x14.outstep.v1.ShardRunR\x03run\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x05R\tfirstStep\x12!\n" +
 	"\fknown_clocks\x18\x03 \x01(\fR\vknownClocks\x12<\n" +
-	"\fmin_interval\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vminInterval\"\\\n" +
+	"\fmin_interval\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\vminInterval\"\x97\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x120\n" +
-	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\"\x99\x02\n" +
+	"\bprogress\x18\x02 \x01(\v2\x14.outstep.v1.ProgressR\bprogress\x129\n" +
+	"\fcarried_keys\x18\x03 \x03(\v2\x16.outstep.v1.MailboxKeyR\vcarriedKeys\"\x99\x02\n" +
 	"\aRouting\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.outstep.v1.ShardRouteR\x06shards\x12,\n" +
@@ -1597,7 +1789,7 @@ func file_outstep_v1_shard_proto_rawDescGZIP() []byte {
 	return file_outstep_v1_shard_proto_rawDescData
 }
 
-var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_outstep_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_outstep_v1_shard_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: outstep.v1.ProposeRequest
 	(*SaveRequest)(nil),         // 1: outstep.v1.SaveRequest
@@ -1614,46 +1806,53 @@ var file_outstep_v1_shard_proto_goTypes = []any{
 	(*ValueKey)(nil),            // 12: outstep.v1.ValueKey
 	(*FetchValuesResponse)(nil), // 13: outstep.v1.FetchValuesResponse
 	(*DeltaChain)(nil),          // 14: outstep.v1.DeltaChain
-	(*FollowRequest)(nil),       // 15: outstep.v1.FollowRequest
-	(*FollowResponse)(nil),      // 16: outstep.v1.FollowResponse
-	(*Routing)(nil),             // 17: outstep.v1.Routing
-	(*ShardRoute)(nil),          // 18: outstep.v1.ShardRoute
-	(*NodeStatus)(nil),          // 19: outstep.v1.NodeStatus
-	nil,                         // 20: outstep.v1.Progress.UsageEntry
-	nil,                         // 21: outstep.v1.FetchValuesResponse.ChainsEntry
-	(*Command)(nil),             // 22: outstep.v1.Command
-	(*RecordBatch)(nil),         // 23: outstep.v1.RecordBatch
-	(*Run)(nil),                 // 24: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 25: google.protobuf.Duration
-	(*Lineage)(nil),             // 26: outstep.v1.Lineage
-	(*Server)(nil),              // 27: outstep.v1.Server
+	(*ReadMessagesRequest)(nil), // 15: outstep.v1.ReadMessagesRequest
+	(*FindAgentsRequest)(nil),   // 16: outstep.v1.FindAgentsRequest
+	(*FindAgentsResponse)(nil),  // 17: outstep.v1.FindAgentsResponse
+	(*FollowRequest)(nil),       // 18: outstep.v1.FollowRequest
+	(*FollowResponse)(nil),      // 19: outstep.v1.FollowResponse
+	(*Routing)(nil),             // 20: outstep.v1.Routing
+	(*ShardRoute)(nil),          // 21: outstep.v1.ShardRoute
+	(*NodeStatus)(nil),          // 22: outstep.v1.NodeStatus
+	nil,                         // 23: outstep.v1.Progress.UsageEntry
+	nil,                         // 24: outstep.v1.FetchValuesResponse.ChainsEntry
+	(*Command)(nil),             // 25: outstep.v1.Command
+	(*RecordBatch)(nil),         // 26: outstep.v1.RecordBatch
+	(*Run)(nil),                 // 27: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 28: google.protobuf.Duration
+	(*Lineage)(nil),             // 29: outstep.v1.Lineage
+	(*MailboxKey)(nil),          // 30: outstep.v1.MailboxKey
+	(*Server)(nil),              // 31: outstep.v1.Server
 }
 var file_outstep_v1_shard_proto_depIdxs = []int32{
-	22, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
-	23, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
-	24, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
+	25, // 0: outstep.v1.ProposeRequest.command:type_name -> outstep.v1.Command
+	26, // 1: outstep.v1.SaveRequest.batches:type_name -> outstep.v1.RecordBatch
+	27, // 2: outstep.v1.ListRunsResponse.runs:type_name -> outstep.v1.Run
 	5,  // 3: outstep.v1.GetProgressRequest.run:type_name -> outstep.v1.ShardRun
-	25, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
-	20, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
-	26, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
+	28, // 4: outstep.v1.GetProgressRequest.wait:type_name -> google.protobuf.Duration
+	23, // 5: outstep.v1.Progress.usage:type_name -> outstep.v1.Progress.UsageEntry
+	29, // 6: outstep.v1.Progress.lineage:type_name -> outstep.v1.Lineage
 	5,  // 7: outstep.v1.GetRecordRequest.run:type_name -> outstep.v1.ShardRun
-	25, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
+	28, // 8: outstep.v1.GetRecordRequest.wait:type_name -> google.protobuf.Duration
 	5,  // 9: outstep.v1.ScanRecordsRequest.run:type_name -> outstep.v1.ShardRun
 	5,  // 10: outstep.v1.FetchValuesRequest.run:type_name -> outstep.v1.ShardRun
 	12, // 11: outstep.v1.FetchValuesRequest.keys:type_name -> outstep.v1.ValueKey
-	21, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
-	5,  // 13: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
-	25, // 14: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
-	8,  // 15: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
-	18, // 16: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
-	27, // 17: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
-	17, // 18: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
-	14, // 19: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 12: outstep.v1.FetchValuesResponse.chains:type_name -> outstep.v1.FetchValuesResponse.ChainsEntry
+	5,  // 13: outstep.v1.ReadMessagesRequest.run:type_name -> outstep.v1.ShardRun
+	30, // 14: outstep.v1.ReadMessagesRequest.cursors:type_name -> outstep.v1.MailboxKey
+	5,  // 15: outstep.v1.FollowRequest.run:type_name -> outstep.v1.ShardRun
+	28, // 16: outstep.v1.FollowRequest.min_interval:type_name -> google.protobuf.Duration
+	8,  // 17: outstep.v1.FollowResponse.progress:type_name -> outstep.v1.Progress
+	30, // 18: outstep.v1.FollowResponse.carried_keys:type_name -> outstep.v1.MailboxKey
+	21, // 19: outstep.v1.Routing.shards:type_name -> outstep.v1.ShardRoute
+	31, // 20: outstep.v1.Routing.servers:type_name -> outstep.v1.Server
+	20, // 21: outstep.v1.NodeStatus.routing:type_name -> outstep.v1.Routing
+	14, // 22: outstep.v1.FetchValuesResponse.ChainsEntry.value:type_name -> outstep.v1.DeltaChain
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_shard_proto_init() }
@@ -1663,6 +1862,7 @@ func file_outstep_v1_shard_proto_init() {
 	}
 	file_outstep_v1_cluster_proto_init()
 	file_outstep_v1_command_proto_init()
+	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	file_outstep_v1_shard_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
@@ -1671,7 +1871,7 @@ func file_outstep_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_shard_proto_rawDesc), len(file_outstep_v1_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,7 @@ const (
 	ShardService_GetRecord_FullMethodName     = "/outstep.v1.ShardService/GetRecord"
 	ShardService_ScanRecords_FullMethodName   = "/outstep.v1.ShardService/ScanRecords"
 	ShardService_FetchValues_FullMethodName   = "/outstep.v1.ShardService/FetchValues"
+	ShardService_ReadMessages_FullMethodName  = "/outstep.v1.ShardService/ReadMessages"
 	ShardService_Follow_FullMethodName        = "/outstep.v1.ShardService/Follow"
 	ShardService_WatchRouting_FullMethodName  = "/outstep.v1.ShardService/WatchRouting"
 	ShardService_GetNodeStatus_FullMethodName = "/outstep.v1.ShardService/GetNodeStatus"
@@ -63,6 +64,8 @@ type ShardServiceClient interface {
 	ScanRecords(ctx context.Context, in *pb.ScanRecordsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.RecordBatch], error)
 	// Returns saved values in the order of the request.
 	FetchValues(ctx context.Context, in *pb.FetchValuesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.FetchValuesResponse], error)
+	// Returns the first 1,001 selected messages that the shard stores.
+	ReadMessages(ctx context.Context, in *pb.ReadMessagesRequest, opts ...grpc.CallOption) (*pb.MessageList, error)
 	// Returns every record from first_step on, exactly once and in step order for
 	// each agent: first the stored ones by step, then new ones as they are applied.
 	// The stream begins after a quorum check, and reports a change of generation or seal
@@ -201,6 +204,16 @@ func (c *shardServiceClient) FetchValues(ctx context.Context, in *pb.FetchValues
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_FetchValuesClient = grpc.ServerStreamingClient[pb.FetchValuesResponse]
 
+func (c *shardServiceClient) ReadMessages(ctx context.Context, in *pb.ReadMessagesRequest, opts ...grpc.CallOption) (*pb.MessageList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(pb.MessageList)
+	err := c.cc.Invoke(ctx, ShardService_ReadMessages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *shardServiceClient) Follow(ctx context.Context, in *pb.FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[pb.FollowResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[4], ShardService_Follow_FullMethodName, cOpts...)
@@ -277,6 +290,8 @@ type ShardServiceServer interface {
 	ScanRecords(*pb.ScanRecordsRequest, grpc.ServerStreamingServer[pb.RecordBatch]) error
 	// Returns saved values in the order of the request.
 	FetchValues(*pb.FetchValuesRequest, grpc.ServerStreamingServer[pb.FetchValuesResponse]) error
+	// Returns the first 1,001 selected messages that the shard stores.
+	ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error)
 	// Returns every record from first_step on, exactly once and in step order for
 	// each agent: first the stored ones by step, then new ones as they are applied.
 	// The stream begins after a quorum check, and reports a change of generation or seal
@@ -321,6 +336,9 @@ func (UnimplementedShardServiceServer) ScanRecords(*pb.ScanRecordsRequest, grpc.
 }
 func (UnimplementedShardServiceServer) FetchValues(*pb.FetchValuesRequest, grpc.ServerStreamingServer[pb.FetchValuesResponse]) error {
 	return status.Error(codes.Unimplemented, "method FetchValues not implemented")
+}
+func (UnimplementedShardServiceServer) ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadMessages not implemented")
 }
 func (UnimplementedShardServiceServer) Follow(*pb.FollowRequest, grpc.ServerStreamingServer[pb.FollowResponse]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -482,6 +500,24 @@ func _ShardService_FetchValues_Handler(srv interface{}, stream grpc.ServerStream
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_FetchValuesServer = grpc.ServerStreamingServer[pb.FetchValuesResponse]
 
+func _ShardService_ReadMessages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(pb.ReadMessagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServiceServer).ReadMessages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardService_ReadMessages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServiceServer).ReadMessages(ctx, req.(*pb.ReadMessagesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ShardService_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(pb.FollowRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -548,6 +584,10 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRecord",
 			Handler:    _ShardService_GetRecord_Handler,
+		},
+		{
+			MethodName: "ReadMessages",
+			Handler:    _ShardService_ReadMessages_Handler,
 		},
 		{
 			MethodName: "GetNodeStatus",

@@ -123,6 +123,7 @@ func runNode(ctx context.Context, config Config) error {
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
 	rpc.RegisterCoordinatorServiceServer(grpcServer, coordinatorService)
 	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})
+	rpc.RegisterLookupServiceServer(grpcServer, query.LookupService{Cluster: cluster})
 	rpc.RegisterScrubServiceServer(grpcServer, scrubber)
 	go func() { stopNode(grpcServer.Serve(listener.GRPC)) }()
 

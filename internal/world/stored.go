@@ -27,6 +27,8 @@ func (record *Record) findStoredFormError(firstStep Step) error {
 		return fmt.Errorf("refers to a value of step %d, below first_step %d", source, firstStep)
 	case record.ReusedFrom != nil && (record.IsSpan() || record.Step == firstStep || len(record.Usage) > 0):
 		return errors.New("is reused, but is idle, is initial or has usage")
+	case (record.Send != nil || record.InboxBacklog.Step > 0) && (record.IsSpan() || record.Step == firstStep):
+		return errors.New("has messages or an inbox backlog, but is idle or initial")
 	case record.IsSpan():
 		return record.findSpanError()
 	case record.Public.Bytes == nil,
@@ -45,7 +47,7 @@ func (record *Record) findSpanError() error {
 	switch {
 	case max(record.Public.Step, record.Private.Step) > record.Idle.SourceStep:
 		return errors.New("is idle, but changes a value")
-	case record.Public.Bytes != nil, record.Private.Bytes != nil, record.Output != nil,
+	case record.Public.Bytes != nil, record.Private.Bytes != nil, record.Output != nil, record.Attributes != nil,
 		record.InputDigest != 0, record.Latency != 0, len(record.Usage) > 0:
 		return errors.New("is idle, but has a value or a cost of its own")
 	case excessMoves != nil:

@@ -51,7 +51,8 @@ func (selection *Selection) CountAgents(agentCount int) (count int) {
 type Omission struct {
 	Public  bool `json:"public"`
 	Private bool `json:"private"`
-	Output  bool `json:"output"`
+	// Output includes the sent messages.
+	Output bool `json:"output"`
 	// Costs stands for the input digest, the latency and the usage.
 	Costs bool `json:"costs"`
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -48,6 +49,8 @@ type Cluster struct {
 	idLoads  singleflight.Group
 
 	histories *lru.Cache[world.RunUID, checkedHistory]
+
+	messageReads *semaphore.Weighted
 }
 
 // New returns the view of the cluster from one node.
@@ -55,7 +58,10 @@ func New(config Config) *Cluster {
 	// lru.New fails only for a size below 1.
 	idTables, _ := lru.New[world.RunUID, []string](maxCachedIDTables)
 	histories, _ := lru.New[world.RunUID, checkedHistory](maxCachedHistories)
-	return &Cluster{config: config, idTables: idTables, histories: histories}
+	return &Cluster{
+		config: config, idTables: idTables, histories: histories,
+		messageReads: semaphore.NewWeighted(maxMessageReadCount),
+	}
 }
 
 // getReader returns equal values for equal ids.

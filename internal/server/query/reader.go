@@ -19,6 +19,7 @@ type shardReader interface {
 	ListRuns(context.Context, *emptypb.Empty) (*pb.ListRunsResponse, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error)
 	GetRecord(context.Context, *pb.GetRecordRequest) (*pb.RecordBatch, error)
+	ReadMessages(context.Context, *pb.ReadMessagesRequest) (*pb.MessageList, error)
 	ListAgentIDs(*pb.ShardRun, grpc.ServerStreamingServer[pb.AgentIDs]) error
 	ScanRecords(*pb.ScanRecordsRequest, grpc.ServerStreamingServer[pb.RecordBatch]) error
 }
@@ -40,6 +41,10 @@ func (reader remoteReader) GetProgress(ctx context.Context, request *pb.GetProgr
 
 func (reader remoteReader) GetRecord(ctx context.Context, request *pb.GetRecordRequest) (*pb.RecordBatch, error) {
 	return reader.client.GetRecord(ctx, request)
+}
+
+func (reader remoteReader) ReadMessages(ctx context.Context, request *pb.ReadMessagesRequest) (*pb.MessageList, error) {
+	return reader.client.ReadMessages(ctx, request)
 }
 
 func (reader remoteReader) ListAgentIDs(request *pb.ShardRun, output grpc.ServerStreamingServer[pb.AgentIDs]) error {

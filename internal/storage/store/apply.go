@@ -126,6 +126,9 @@ func (update *update) stageAgents(stage *pb.StageAgents) error {
 				return err
 			}
 		}
+		if err := update.stageMessages(run, stage.GetCarriedMessages()); err != nil {
+			return err
+		}
 		return update.writeRecords(run, stage.GetBatch().GetRecords())
 	})
 }

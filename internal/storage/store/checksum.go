@@ -16,8 +16,8 @@ import (
 )
 
 // Replicas compare their content range by range, each at whatever index it has applied. A range stays within one
-// section: the records of a run, its summaries, or the keys with any other prefix. Its end depends only on its content,
-// so equal replicas choose equal ranges.
+// section: the records of a run, its summaries, its message index, or the keys with any other prefix. Its end depends
+// only on its content, so equal replicas choose equal ranges.
 
 // ComputeChecksum covers the range that starts at cursor, and ends with its section or once maxBytes are read.
 func (store *Store) ComputeChecksum(cursor *pb.ContentCursor, maxBytes uint64) (*pb.ContentChecksum, error) {
@@ -88,8 +88,8 @@ func (hasher *rangeHasher) hashRange(cursor *pb.ContentCursor) error {
 }
 
 func isRecordKey(key []byte) bool {
-	return (key[0] == prefixRecord || key[0] == prefixSummary) && len(key) >= recordKeyBytes &&
-		decodeRecordKey(key).Step >= 0
+	return (key[0] == prefixRecord || key[0] == prefixSummary || key[0] == prefixMessage) &&
+		len(key) >= recordKeyBytes && decodeRecordKey(key).Step >= 0
 }
 
 func (hasher *rangeHasher) hashRecords(start []byte, cursor *pb.ContentCursor) error {
@@ -113,7 +113,7 @@ func (hasher *rangeHasher) hashRecords(start []byte, cursor *pb.ContentCursor) e
 		end, result.Next.Key = cursor.GetSplitKey(), cursor.GetSplitKey()
 	}
 	end, err := hasher.hashKeys(start, end)
-	finalEnd := makeRangeAbove(prefix, uid, world.Step(progress.GetMinStep())).Start
+	finalEnd := makeFinalLimit(prefix, uid, world.Step(progress.GetMinStep()))
 	result.IsFinal = bytes.Compare(end, finalEnd) <= 0
 	if isBetween(finalEnd, start, end) {
 		result.FinalEndKey = finalEnd

@@ -11,10 +11,10 @@ import (
 	"outstep/internal/world"
 )
 
-// listKeyRanges returns the ranges that hold a run's ids, records and summaries.
+// listKeyRanges returns the ranges that hold a run's ids, messages, records and summaries.
 func listKeyRanges(uid world.RunUID) (ranges []pebble.KeyRange) {
-	for _, prefix := range []byte{prefixIDs, prefixRecord, prefixSummary} {
-		ranges = append(ranges, pebble.KeyRange{Start: appendRunKey(nil, prefix, uid), End: makeRunLimit(prefix, uid)})
+	for _, prefix := range []byte{prefixIDs, prefixCarried, prefixRecord, prefixSummary, prefixMessage} {
+		ranges = append(ranges, makeRunRange(prefix, uid))
 	}
 	return ranges
 }

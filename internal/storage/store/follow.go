@@ -48,6 +48,13 @@ func appendSummary(buffer []byte, record *world.Record, firstStep world.Step) []
 	summary := world.Record{
 		AgentStep: record.AgentStep, Position: record.Position, Public: record.Public, Private: record.Private,
 		IdleStepCount: record.IdleStepCount, Idle: record.Idle,
+		Attributes: record.Attributes, Send: record.Send, InboxBacklog: record.InboxBacklog,
+	}
+	if len(record.Send) > world.MaxInlineBytes {
+		summary.Send = nil
+		for recipient := range record.Send.All() {
+			summary.Send = summary.Send.AppendMessage(recipient, nil)
+		}
 	}
 	for _, value := range [...]*world.Value{&summary.Public, &summary.Private} {
 		if len(value.Bytes) > world.MaxInlineBytes || value.Step != record.Step && record.Step != firstStep {
@@ -79,6 +86,10 @@ func (store *Store) FollowRun(
 
 		if len(knownClocks) > 0 {
 			scan.selectAdvancedAgents()
+		} else if firstStep == run.firstStep && firstStep > 0 {
+			if err := store.sendCarriedKeys(run, send); err != nil {
+				return err
+			}
 		}
 		err = scan.sendChunks(func(chunk []byte) error { return send(&pb.FollowResponse{Records: chunk}) })
 		for err == nil {

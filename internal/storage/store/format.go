@@ -24,10 +24,12 @@ const (
 	prefixName    = 'g' // + run name, 0, run UID: empty
 	prefixGarbage = 'h' // + log index, run UID: empty; each replica deletes it by itself
 	prefixIDs     = 'i' // + run UID, first agent: pb.AgentIDs
+	prefixCarried = 'j' // as prefixMessage, with period 0: pb.Message without its key
 	prefixLedger  = 'l' // + run UID: pb.Ledger
 	prefixMap     = 'm' // pb.ClusterMap
 	prefixRecord  = 'r' // + run UID, step, agent, and for a span its length in one byte: world.Record
 	prefixSummary = 's' // + run UID, step, agent: world.Record, as appendSummary reduces it
+	prefixMessage = 'u' // + run UID, first step of the period, recipient, step, sender, send index: the body
 )
 
 const (
@@ -62,19 +64,34 @@ func makeRunLimit(prefix byte, uid world.RunUID) []byte {
 	return append(appendRunKey(nil, prefix, uid), 0xff)
 }
 
+func makeRunRange(prefix byte, uid world.RunUID) pebble.KeyRange {
+	return pebble.KeyRange{Start: appendRunKey(nil, prefix, uid), End: makeRunLimit(prefix, uid)}
+}
+
+// isStagedPrefix reports whether only StageAgents writes the keys with prefix.
+func isStagedPrefix(prefix byte) bool { return prefix == prefixIDs || prefix == prefixCarried }
+
+// makeFinalLimit returns the key below which a run gets no further key with prefix once its lowest clock is minStep.
+func makeFinalLimit(prefix byte, uid world.RunUID, minStep world.Step) []byte {
+	if prefix == prefixMessage {
+		minStep = getPeriodStart(minStep+1) - 1
+	}
+	return makeRangeAbove(prefix, uid, minStep).Start
+}
+
 func makePrefixRange(prefix byte) pebble.KeyRange {
 	return pebble.KeyRange{Start: []byte{prefix}, End: []byte{prefix + 1}}
 }
 
-// listMetadataRanges returns the ranges of all keys but ids, records and summaries.
+// listMetadataRanges returns the ranges of all keys but ids, messages, records and summaries.
 func listMetadataRanges() []pebble.KeyRange {
 	return []pebble.KeyRange{
 		{Start: []byte{prefixHeader}, End: []byte{prefixIDs}},
-		{Start: []byte{prefixIDs + 1}, End: []byte{prefixRecord}},
+		{Start: []byte{prefixCarried + 1}, End: []byte{prefixRecord}},
 	}
 }
 
-// makeRangeAbove returns the range of the run's records or summaries above step.
+// makeRangeAbove returns the range of the run's records, summaries or periods of messages that begin above step.
 func makeRangeAbove(prefix byte, uid world.RunUID, step world.Step) pebble.KeyRange {
 	start := appendRecordKey(nil, prefix, uid, world.AgentStep{Step: step + 1})
 	return pebble.KeyRange{Start: start, End: makeRunLimit(prefix, uid)}

@@ -71,7 +71,8 @@ func (resolution *resolution) addRecord(record *world.Record) error {
 	added := &resolution.records[len(resolution.records)-1]
 	added.Public.Bytes, added.Output = resolution.copyBytes(record.Public.Bytes), resolution.copyBytes(record.Output)
 	added.Idle.Path, added.Usage = resolution.copyBytes(record.Idle.Path), slices.Clone(record.Usage)
-	added.PrivateDelta = world.Delta{}
+	added.Attributes, added.Send = resolution.copyBytes(record.Attributes), resolution.copyBytes(record.Send)
+	added.ReusedFrom, added.PrivateDelta = resolution.copyBytes(record.ReusedFrom), world.Delta{}
 	return resolution.checkHeldBytes()
 }
 
@@ -105,7 +106,7 @@ func (resolution *resolution) readSpans(reader *recordReader) error {
 	})
 }
 
-// readSources reads the public value and the remaining path of each idle step.
+// readSources reads the public value, the attributes, the inbox backlog and the remaining path of each idle step.
 func (resolution *resolution) readSources(reader *recordReader) error {
 	for index := range resolution.records {
 		if record := &resolution.records[index].Record; resolution.needsSource(record) {
@@ -114,6 +115,7 @@ func (resolution *resolution) readSources(reader *recordReader) error {
 	}
 	return reader.visitSources(resolution.lookups, func(index int, source *world.Record) error {
 		record := &resolution.records[index].Record
+		record.Attributes, record.InboxBacklog = resolution.copyBytes(source.Attributes), source.InboxBacklog
 		if !resolution.OmitPublic {
 			record.Public.Bytes = resolution.copyBytes(source.Public.Bytes)
 		}

@@ -38,8 +38,12 @@ func (update *update) rewindRun(command *pb.RewindRun) error {
 		run.setClocks(*table)
 		update.runs[run.uid].run = run
 
-		return update.deleteRanges(run.uid,
-			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))
+		messageRanges, err := listMessageRangesAbove(update.store.database, run.uid, keptStep)
+		if err != nil {
+			return err
+		}
+		return update.deleteRanges(run.uid, append(messageRanges,
+			makeRangeAbove(prefixRecord, run.uid, keptStep), makeRangeAbove(prefixSummary, run.uid, keptStep))...)
 	})
 }
 

@@ -85,6 +85,7 @@ func newRun(config Config, stored *pb.StoredRun, lineage *pb.Lineage) *run {
 func (run *run) acceptRecord(record *world.Record) bool {
 	pending, last := &run.pending, record.GetLastStep()
 	if !run.hasAgent(record.Agent) || !run.hasStep(last) || record.ValidateStored(run.firstStep) != nil ||
+		record.ValidateSections(run.agentCount) != nil ||
 		!pending.table.advanceClock(run.getLocalIndex(record.Agent), record.Step, last) {
 		return false
 	}

@@ -62,8 +62,10 @@ func (s *salvager) listSections(keys pebble.KeyRange) (sections []section, err e
 			return err
 		}
 		run, maxStep := newRun(s.store.config, stored, nil), world.Step(stored.GetProgress().GetMaxStep())
-		addSection(appendRunKey(nil, prefixIDs, run.uid), makeRunLimit(prefixIDs, run.uid), run)
-		for _, prefix := range []byte{prefixRecord, prefixSummary} {
+		for _, prefix := range []byte{prefixIDs, prefixCarried} {
+			addSection(appendRunKey(nil, prefix, run.uid), makeRunLimit(prefix, run.uid), run)
+		}
+		for _, prefix := range []byte{prefixRecord, prefixSummary, prefixMessage} {
 			addSection(appendRunKey(nil, prefix, run.uid), makeRangeAbove(prefix, run.uid, maxStep).Start, run)
 		}
 		return nil
@@ -156,14 +158,14 @@ func (s *salvager) findCompleteEnd(section section, page *pb.Page) []byte {
 		return page.GetEnd()
 	case run == nil || page.GetRun() == nil || page.GetRun().GetRewindGeneration() != run.rewindGeneration:
 		return nil
-	case page.GetAppliedIndex() > s.store.GetAppliedIndex(), hasEqualRecords(run, page),
-		prefix == prefixIDs && page.GetRun().GetOpenTerm() != 0: // No id is staged once a run has been opened.
+	case page.GetAppliedIndex() > s.store.GetAppliedIndex(), prefix != prefixCarried && hasEqualRecords(run, page),
+		isStagedPrefix(prefix) && page.GetRun().GetOpenTerm() != 0: // Nothing is staged once a run has been opened.
 		return page.GetEnd()
-	case prefix == prefixIDs:
+	case isStagedPrefix(prefix):
 		return nil
 	}
 	minStep := world.Step(page.GetRun().GetProgress().GetMinStep())
-	return getLowerKey(page.GetEnd(), makeRangeAbove(prefix, run.uid, minStep).Start)
+	return getLowerKey(page.GetEnd(), makeFinalLimit(prefix, run.uid, minStep))
 }
 
 // hasEqualRecords requires equal rewind generations. Initial records do not count as saved steps.
@@ -173,16 +175,19 @@ func hasEqualRecords(run *run, page *pb.Page) bool {
 		world.Step(min(own.GetMinStep(), other.GetMinStep())) >= run.firstStep
 }
 
-// isOwnKey reports whether the store has a key of page. Ids that it has yet to stage count, since that is idempotent.
+// isOwnKey reports whether the store has a key of page. Keys that it has yet to stage count, since that is idempotent.
 func (s *salvager) isOwnKey(section section, page *pb.Page, key []byte) (bool, error) {
 	run := section.run
 	if bytes.Compare(key, page.GetEnd()) >= 0 {
 		return false, nil
 	}
-	if page.GetAppliedIndex() <= s.store.GetAppliedIndex() || key[0] == prefixIDs || hasEqualRecords(run, page) {
+	if page.GetAppliedIndex() <= s.store.GetAppliedIndex() || isStagedPrefix(key[0]) || hasEqualRecords(run, page) {
 		return true, nil
 	}
 	step := decodeRecordKey(key)
+	if key[0] == prefixMessage {
+		step = decodeMessageKey(key).AgentStep
+	}
 	if step.Step > world.Step(run.published.progress.GetMinStep()) && run.published.clocks == nil {
 		if err := s.loadClocks(run); err != nil {
 			return false, err

@@ -125,7 +125,7 @@ func (segment *segment) shapeRecord(record *world.Record, step world.Step) (isMo
 		record.Private, record.PrivateDelta = world.Value{Step: record.Private.Step}, world.Delta{}
 	}
 	if segment.OmitOutput {
-		record.Output = nil
+		record.Output, record.Send = nil, nil
 	}
 	if segment.OmitCosts {
 		record.InputDigest, record.Latency, record.Usage = 0, 0, record.Usage[:0]

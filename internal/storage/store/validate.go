@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
@@ -36,7 +38,8 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 		if first := kind.StageAgents.GetFirstAgent(); first < 0 {
 			return newArgumentError("first_agent %d is negative", first)
 		}
-		return store.validateBatch(kind.StageAgents.GetBatch())
+		return errors.Join(store.validateCarriedMessages(kind.StageAgents.GetCarriedMessages()),
+			store.validateBatch(kind.StageAgents.GetBatch()))
 	case *pb.Command_CreateRun:
 		return validateDefinition(kind.CreateRun)
 	case *pb.Command_OpenRun:
@@ -57,7 +60,7 @@ func (store *Store) ValidateCommand(command *pb.Command) error {
 	return nil
 }
 
-// validateRewind also returns datadir.ErrCorrupt, unless this replica can read the records that the rewind counts.
+// validateRewind also returns datadir.ErrCorrupt, unless this replica can read the keys that the rewind reads.
 // If none could, all would halt at the command.
 func (store *Store) validateRewind(rewind *pb.RewindRun) error {
 	generation := rewind.GetGeneration()
@@ -67,7 +70,14 @@ func (store *Store) validateRewind(rewind *pb.RewindRun) error {
 	if err := validateGeneration(generation); err != nil {
 		return err
 	}
-	_, err := store.GetProgressUpTo(world.RunUID(rewind.GetRunUid()), world.Step(generation.GetMinStep()))
+	uid, keptStep := world.RunUID(rewind.GetRunUid()), world.Step(generation.GetMinStep())
+	_, err := store.GetProgressUpTo(uid, keptStep)
+	if err == nil {
+		err = store.useDatabase(func(database *pebble.DB) error {
+			_, err := listMessageRangesAbove(database, uid, keptStep)
+			return err
+		})
+	}
 	if errors.Is(err, datadir.ErrCorrupt) {
 		return err
 	}
@@ -94,7 +104,7 @@ func validateGeneration(generation *pb.Generation) error {
 
 func (store *Store) validateBatch(batch *pb.RecordBatch) error {
 	// For a run that does not exist yet, Apply repeats the check of the references.
-	layout := layout{shard: store.config.Shard, shardCount: store.config.ShardCount}
+	layout := layout{shard: store.config.Shard, shardCount: store.config.ShardCount, agentCount: world.MaxAgentCount}
 	err := ignoreMissingRun(store.useRun(world.RunUID(batch.GetRunUid()), func(run *run) error {
 		layout = run.layout
 		return nil
@@ -114,7 +124,7 @@ func (layout layout) validateRecord(record *world.Record) error {
 	if owner := record.Agent.GetShard(layout.shardCount); owner != layout.shard {
 		return newArgumentError("agent %d belongs to shard %d, not to shard %d", record.Agent, owner, layout.shard)
 	}
-	if err := record.ValidateStored(layout.firstStep); err != nil {
+	if err := cmp.Or(record.ValidateStored(layout.firstStep), record.ValidateSections(layout.agentCount)); err != nil {
 		return newArgumentError("%v", err)
 	}
 	if record.IsSpan() && layout.hasStep(record.Step) && !layout.hasStep(record.GetLastStep()) {

@@ -53,7 +53,7 @@ func (store *Store) writeUpdate(update *update) error {
 	buffer.mutex.Lock()
 	defer buffer.mutex.Unlock()
 	buffer.header = store.buildHeader(update.index, update.term)
-	buffer.usedBytes += update.entryBytes + recordOverheadBytes*len(store.writes.records)
+	buffer.usedBytes += update.entryBytes + recordOverheadBytes*(len(store.writes.records)+len(store.writes.messages))
 	buffer.writes.takeRecords(&store.writes)
 	for uid, found := range update.runs {
 		if found.stored != nil {

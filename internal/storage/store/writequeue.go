@@ -14,6 +14,8 @@ import (
 type writeQueue struct {
 	order   []queuedRecord
 	records [][]byte
+	// messages has the index entries of records.
+	messages []queuedMessage
 }
 
 type queuedRecord struct {
@@ -29,6 +31,7 @@ func (queue *writeQueue) addRecord(uid world.RunUID, record *world.Record, encod
 	key := uint64(record.Step)<<32 | uint64(record.Agent)
 	queue.order = append(queue.order, queuedRecord{uid, key, int32(len(queue.records)), record.IdleStepCount})
 	queue.records = append(queue.records, encoded)
+	queue.addMessages(uid, record)
 }
 
 // takeRecords empties source.
@@ -38,6 +41,7 @@ func (queue *writeQueue) takeRecords(source *writeQueue) {
 		queue.order = append(queue.order, queued)
 	}
 	queue.records = append(queue.records, source.records...)
+	queue.messages = append(queue.messages, source.messages...)
 	source.clearRecords()
 }
 
@@ -57,11 +61,12 @@ func (queue *writeQueue) flushRecords(batch *pebble.Batch) error {
 			return err
 		}
 	}
-	queue.clearRecords()
-	return nil
+	defer queue.clearRecords()
+	return queue.flushMessages(batch)
 }
 
 func (queue *writeQueue) clearRecords() {
 	clear(queue.records)
-	queue.order, queue.records = queue.order[:0], queue.records[:0]
+	clear(queue.messages)
+	queue.order, queue.records, queue.messages = queue.order[:0], queue.records[:0], queue.messages[:0]
 }

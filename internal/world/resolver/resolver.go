@@ -44,6 +44,7 @@ func New(firstStep world.Step, visit func(*world.Record) error) *Resolver {
 		}
 		latest := &latestValues[resolver.nextIndex-1]
 		latest.resolvePublic(record)
+		latest.resolveAttributes(record, record.Step == firstStep)
 		if record.IsSpan() {
 			record.Idle.Path = nil
 		}

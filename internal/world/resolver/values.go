@@ -12,6 +12,16 @@ type agentValues struct {
 	// public is current only while the agent has an idle period, because only a span omits it.
 	public  []byte
 	private world.Value
+	// attributes is current when public is.
+	attributes world.Attributes
+}
+
+func (latest *agentValues) resolveAttributes(record *world.Record, isFirstStep bool) {
+	if record.IsSpan() && !isFirstStep {
+		record.Attributes = latest.attributes
+	} else if record.Idle.IsDeclared() {
+		latest.attributes = world.OverwriteBytes(latest.attributes, record.Attributes)
+	}
 }
 
 func (latest *agentValues) resolvePublic(record *world.Record) {

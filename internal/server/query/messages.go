@@ -1,0 +1,131 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+)
+
+const (
+	// maxMessageReadCount bounds the concurrent calls of MergeMessages, each of which may hold 4 MiB for each shard.
+	maxMessageReadCount = 16
+	// maxCursorsPerRead bounds the seeks of one request to a shard.
+	maxCursorsPerRead = 1024
+)
+
+// MergeMessages is ShardService.ReadMessages over all shards, and sets each sender's id.
+func (cluster *Cluster) MergeMessages(ctx context.Context, request *pb.ReadMessagesRequest) (*pb.MessageList, error) {
+	run := &pb.Run{Uid: request.GetRun().GetRunUid(), RewindGeneration: request.GetRun().GetRewindGeneration()}
+	ids, err := cluster.GetAgentIDs(ctx, world.RunUID(run.GetUid()))
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.messageReads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer cluster.messageReads.Release(1)
+	var merged []*pb.Message
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range min(cluster.GetShardCount(), len(ids)) {
+		read := func(ctx context.Context, reader shardReader) (*pb.MessageList, error) {
+			return reader.ReadMessages(ctx, &pb.ReadMessagesRequest{
+				Run: newRecordSource(shard, run), Generation: request.GetGeneration(),
+				Cursors: request.GetCursors(), LastStep: request.GetLastStep(),
+			})
+		}
+		group.Go(func() error {
+			list, err := readShard(ctx, cluster, shard, 0, read)
+			mutex.Lock()
+			defer mutex.Unlock()
+			merged = append(merged, list.GetMessages()...)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(merged, func(a, b *pb.Message) int { return a.GetKey().Compare(b.GetKey()) })
+	merged = slices.Clone(merged[:min(len(merged), pb.MessagePageSize)])
+	for _, message := range merged {
+		if message.GetFrom() == "" {
+			message.From = ids[message.GetKey().GetSender()]
+		}
+	}
+	return &pb.MessageList{Messages: merged}, nil
+}
+
+// ReadMessages returns the first page of the messages from each of cursors on that were sent by lastStep.
+func (cluster *Cluster) ReadMessages(
+	ctx context.Context, run *pb.Run, lastStep world.Step, cursors ...*pb.MailboxKey,
+) (*pb.MessageList, error) {
+	request := &pb.ReadMessagesRequest{Run: newRecordSource(0, run), Cursors: cursors, LastStep: int32(lastStep)}
+	return cluster.MergeMessages(ctx, request)
+}
+
+// ReadInbox returns the messages that a call for key receives. The agent must have saved the step before, and
+// every agent the step that is the lookahead before.
+func (cluster *Cluster) ReadInbox(ctx context.Context, run *pb.Run, key world.AgentStep) ([]world.InboxMessage, error) {
+	lookahead := run.GetSpec().GetRules().Lookahead
+	if lookahead == 0 || key.Step <= world.Step(run.GetSpec().GetFirstStep()) {
+		return nil, nil
+	}
+	previous, err := cluster.GetRecord(ctx, run, world.AgentStep{Agent: key.Agent, Step: key.Step - 1}, 0)
+	if err != nil {
+		return nil, err
+	}
+	cursor := previous.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), lookahead)
+	list, err := cluster.ReadMessages(ctx, run, key.Step-lookahead, pb.NewMailboxKey(key.Agent, cursor))
+	inbox, _ := list.SplitInbox()
+	return inbox, err
+}
+
+// ScanUndeliveredMessages visits the messages that were sent by step and that no call up to step has received, by
+// recipient and then in the order of an inbox. Every agent must have saved step.
+func (cluster *Cluster) ScanUndeliveredMessages(
+	ctx context.Context, run *pb.Run, step world.Step, visit func(*pb.Message) error,
+) error {
+	lookahead := run.GetSpec().GetRules().Lookahead
+	if lookahead == 0 {
+		return nil
+	}
+	var cursors []world.MessageKey
+	scan := &api.ScanRequest{Selection: api.Selection{FirstStep: step, LastStep: step, Omitted: api.AllButPositions}}
+	err := cluster.ScanSelection(ctx, run, scan, func(record *world.Record, _ []byte) error {
+		cursors = append(cursors, record.GetInboxCursor(world.Step(run.GetSpec().GetFirstStep()), lookahead))
+		return nil
+	})
+	for first := 0; err == nil && first < len(cursors); {
+		first, err = cluster.visitMessagePage(ctx, run, step, cursors, first, visit)
+	}
+	return err
+}
+
+// visitMessagePage advances cursors, which is indexed by agent, and returns the agent with which to continue.
+func (cluster *Cluster) visitMessagePage(
+	ctx context.Context, run *pb.Run, lastStep world.Step, cursors []world.MessageKey, first int,
+	visit func(*pb.Message) error,
+) (next int, err error) {
+	var keys []*pb.MailboxKey
+	for next = first; next < min(len(cursors), first+maxCursorsPerRead); next++ {
+		keys = append(keys, pb.NewMailboxKey(world.AgentIndex(next), cursors[next]))
+	}
+	list, err := cluster.ReadMessages(ctx, run, lastStep, keys...)
+	for index, message := range list.GetMessages() {
+		if index == pb.MessagePageSize-1 {
+			next = int(message.GetKey().GetRecipient())
+			cursors[next] = message.GetKey().GetMessageKey()
+			cursors[next].SendIndex++
+		}
+		if err := visit(message); err != nil {
+			return 0, err
+		}
+	}
+	return next, err
+}

@@ -1,0 +1,59 @@
+package world
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"unicode/utf8"
+)
+
+// ValidateSections checks that the record's Attributes and Send are well formed, are within their limits, and name
+// only agents of a run with agentCount agents.
+func (record *Record) ValidateSections(agentCount int) error {
+	switch {
+	case len(record.Attributes) > 0 && !record.Attributes.isValid(record.Agent, agentCount):
+		return fmt.Errorf("step %d of agent %d has an invalid room, follows or counters", record.Step, record.Agent)
+	case len(record.Send) > 0 && !record.Send.isValid(agentCount):
+		return fmt.Errorf("step %d of agent %d has an invalid send", record.Step, record.Agent)
+	}
+	return nil
+}
+
+func (attributes Attributes) isValid(owner AgentIndex, agentCount int) bool {
+	decoder := recordDecoder{remaining: attributes}
+	room, follows := decoder.readField(), recordDecoder{remaining: decoder.readField()}
+	for agent, count := AgentIndex(-1), 0; len(follows.remaining) > 0; count++ {
+		agent += 1 + AgentIndex(follows.readNumber(MaxAgentCount))
+		if agent == owner || int(agent) >= agentCount || count == MaxFollowCount {
+			return false
+		}
+	}
+	return !decoder.failed && !follows.failed && len(room) <= MaxRoomBytes && utf8.Valid(room) &&
+		Counters(decoder.remaining).isValid()
+}
+
+func (counters Counters) isValid() bool {
+	var previousName []byte
+	for decoder, count := (recordDecoder{remaining: counters}), 0; len(decoder.remaining) > 0; count++ {
+		name := decoder.readField()
+		amount, size := binary.Varint(decoder.remaining)
+		if size <= 0 || amount == 0 || amount < -MaxCounterMagnitude || amount > MaxCounterMagnitude ||
+			count == MaxCounterCount || len(name) > MaxCounterNameBytes || !utf8.Valid(name) ||
+			count > 0 && bytes.Compare(previousName, name) >= 0 {
+			return false
+		}
+		previousName, decoder.remaining = name, decoder.remaining[size:]
+	}
+	return true
+}
+
+func (messages SentMessages) isValid(agentCount int) bool {
+	decoder := recordDecoder{remaining: messages}
+	for count := 0; len(decoder.remaining) > 0; count++ {
+		decoder.readNumber(uint64(agentCount - 1))
+		if body := decoder.readField(); len(body) > MaxMessageBodyBytes || count == MaxSendCount {
+			return false
+		}
+	}
+	return !decoder.failed
+}
