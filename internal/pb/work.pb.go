@@ -95,7 +95,8 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 }
 
 // Each side of a session sends a message, empty if need be, at least every
-// 500 ms, and ends the session after 2 s without one.
+// 500 ms, and ends the session after 2 s without one. A worker half-closes the stream
+// to move to another server. Its calls then stay assigned for another 2 s.
 type WorkerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First message only.
@@ -111,8 +112,10 @@ type WorkerMessage struct {
 	// Announced calls that failed their recheck, so that their results will never be
 	// saved. An unfinished one still gets its report.
 	DiscardedCallIds []uint64 `protobuf:"varint,5,rep,packed,name=discarded_call_ids,json=discardedCallIds,proto3" json:"discarded_call_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Small records, which the server that terminates the session forwards to their shards.
+	Saves         []*SessionSave `protobuf:"bytes,6,rep,name=saves,proto3" json:"saves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerMessage) Reset() {
@@ -180,6 +183,66 @@ func (x *WorkerMessage) GetDiscardedCallIds() []uint64 {
 	return nil
 }
 
+func (x *WorkerMessage) GetSaves() []*SessionSave {
+	if x != nil {
+		return x.Saves
+	}
+	return nil
+}
+
+type SessionSave struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the session.
+	Id            uint64       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Request       *SaveRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionSave) Reset() {
+	*x = SessionSave{}
+	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionSave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionSave) ProtoMessage() {}
+
+func (x *SessionSave) ProtoReflect() protoreflect.Message {
+	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionSave.ProtoReflect.Descriptor instead.
+func (*SessionSave) Descriptor() ([]byte, []int) {
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SessionSave) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SessionSave) GetRequest() *SaveRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type Announcement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and constant for the life of the process.
@@ -207,7 +270,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +282,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[1]
+	mi := &file_outstep_v1_work_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +295,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{1}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Announcement) GetWorkerId() uint64 {
@@ -311,7 +374,7 @@ type CachedValues struct {
 
 func (x *CachedValues) Reset() {
 	*x = CachedValues{}
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +386,7 @@ func (x *CachedValues) String() string {
 func (*CachedValues) ProtoMessage() {}
 
 func (x *CachedValues) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[2]
+	mi := &file_outstep_v1_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +399,7 @@ func (x *CachedValues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedValues.ProtoReflect.Descriptor instead.
 func (*CachedValues) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{2}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CachedValues) GetRunUid() uint64 {
@@ -376,7 +439,7 @@ type AnnouncedCall struct {
 
 func (x *AnnouncedCall) Reset() {
 	*x = AnnouncedCall{}
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +451,7 @@ func (x *AnnouncedCall) String() string {
 func (*AnnouncedCall) ProtoMessage() {}
 
 func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[3]
+	mi := &file_outstep_v1_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +464,7 @@ func (x *AnnouncedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnouncedCall.ProtoReflect.Descriptor instead.
 func (*AnnouncedCall) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{3}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AnnouncedCall) GetCallId() uint64 {
@@ -475,7 +538,7 @@ type CallReport struct {
 
 func (x *CallReport) Reset() {
 	*x = CallReport{}
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +550,7 @@ func (x *CallReport) String() string {
 func (*CallReport) ProtoMessage() {}
 
 func (x *CallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[4]
+	mi := &file_outstep_v1_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +563,7 @@ func (x *CallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
 func (*CallReport) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{4}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CallReport) GetCallId() uint64 {
@@ -606,13 +669,21 @@ type CoordinatorMessage struct {
 	MaxSaveDelayMicroseconds uint32 `protobuf:"varint,7,opt,name=max_save_delay_microseconds,json=maxSaveDelayMicroseconds,proto3" json:"max_save_delay_microseconds,omitempty"`
 	// Until the next message, the worker waits this long after each of its messages, to collect reports.
 	MessageIntervalMicroseconds uint32 `protobuf:"varint,8,opt,name=message_interval_microseconds,json=messageIntervalMicroseconds,proto3" json:"message_interval_microseconds,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The share of the workers whose sessions other servers than the coordinator's should terminate.
+	RelayedShare float32 `protobuf:"fixed32,9,opt,name=relayed_share,json=relayedShare,proto3" json:"relayed_share,omitempty"`
+	// The coordinator runs, but has sent nothing to this worker. The values of its last message still apply.
+	IsHeartbeat bool `protobuf:"varint,10,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
+	// Each SessionSave.id whose request a shard's leader has acknowledged.
+	SavedIds []uint64 `protobuf:"varint,11,rep,packed,name=saved_ids,json=savedIds,proto3" json:"saved_ids,omitempty"`
+	// Each SessionSave.id that may not be saved. The worker sends those records to the shard's leader itself.
+	ReturnedSaveIds []uint64 `protobuf:"varint,12,rep,packed,name=returned_save_ids,json=returnedSaveIds,proto3" json:"returned_save_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CoordinatorMessage) Reset() {
 	*x = CoordinatorMessage{}
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +695,7 @@ func (x *CoordinatorMessage) String() string {
 func (*CoordinatorMessage) ProtoMessage() {}
 
 func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[5]
+	mi := &file_outstep_v1_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +708,7 @@ func (x *CoordinatorMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorMessage.ProtoReflect.Descriptor instead.
 func (*CoordinatorMessage) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{5}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CoordinatorMessage) GetRuns() []*Run {
@@ -696,6 +767,34 @@ func (x *CoordinatorMessage) GetMessageIntervalMicroseconds() uint32 {
 	return 0
 }
 
+func (x *CoordinatorMessage) GetRelayedShare() float32 {
+	if x != nil {
+		return x.RelayedShare
+	}
+	return 0
+}
+
+func (x *CoordinatorMessage) GetIsHeartbeat() bool {
+	if x != nil {
+		return x.IsHeartbeat
+	}
+	return false
+}
+
+func (x *CoordinatorMessage) GetSavedIds() []uint64 {
+	if x != nil {
+		return x.SavedIds
+	}
+	return nil
+}
+
+func (x *CoordinatorMessage) GetReturnedSaveIds() []uint64 {
+	if x != nil {
+		return x.ReturnedSaveIds
+	}
+	return nil
+}
+
 // Task requests at most one attempt. The coordinator owns all retries.
 //
 // A task that arrives while every slot is occupied waits, in arrival order, and
@@ -730,7 +829,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_outstep_v1_work_proto_msgTypes[6]
+	mi := &file_outstep_v1_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +841,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_outstep_v1_work_proto_msgTypes[6]
+	mi := &file_outstep_v1_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +854,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_outstep_v1_work_proto_rawDescGZIP(), []int{6}
+	return file_outstep_v1_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Task) GetCallId() uint64 {
@@ -840,13 +939,17 @@ var File_outstep_v1_work_proto protoreflect.FileDescriptor
 const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"\x15outstep/v1/work.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\"\xe3\x01\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x16outstep/v1/input.proto\x1a\x14outstep/v1/run.proto\x1a\x16outstep/v1/shard.proto\"\x92\x02\n" +
 	"\rWorkerMessage\x12<\n" +
 	"\fannouncement\x18\x01 \x01(\v2\x18.outstep.v1.AnnouncementR\fannouncement\x120\n" +
 	"\areports\x18\x02 \x03(\v2\x16.outstep.v1.CallReportR\areports\x12\x18\n" +
 	"\abarrier\x18\x03 \x01(\x04R\abarrier\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12,\n" +
-	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\"\xe9\x03\n" +
+	"\x12discarded_call_ids\x18\x05 \x03(\x04R\x10discardedCallIds\x12-\n" +
+	"\x05saves\x18\x06 \x03(\v2\x17.outstep.v1.SessionSaveR\x05saves\"P\n" +
+	"\vSessionSave\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.outstep.v1.SaveRequestR\arequest\"\xe9\x03\n" +
 	"\fAnnouncement\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -894,7 +997,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xfe\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8f\x04\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
@@ -903,7 +1006,12 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\x0eended_run_uids\x18\x05 \x03(\x06R\fendedRunUids\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12=\n" +
 	"\x1bmax_save_delay_microseconds\x18\a \x01(\rR\x18maxSaveDelayMicroseconds\x12B\n" +
-	"\x1dmessage_interval_microseconds\x18\b \x01(\rR\x1bmessageIntervalMicroseconds\"\xc8\x02\n" +
+	"\x1dmessage_interval_microseconds\x18\b \x01(\rR\x1bmessageIntervalMicroseconds\x12#\n" +
+	"\rrelayed_share\x18\t \x01(\x02R\frelayedShare\x12!\n" +
+	"\fis_heartbeat\x18\n" +
+	" \x01(\bR\visHeartbeat\x12\x1b\n" +
+	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
+	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\"\xc8\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +
@@ -943,40 +1051,44 @@ func file_outstep_v1_work_proto_rawDescGZIP() []byte {
 }
 
 var file_outstep_v1_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_outstep_v1_work_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_outstep_v1_work_proto_goTypes = []any{
 	(Outcome)(0),                // 0: outstep.v1.Outcome
 	(*WorkerMessage)(nil),       // 1: outstep.v1.WorkerMessage
-	(*Announcement)(nil),        // 2: outstep.v1.Announcement
-	(*CachedValues)(nil),        // 3: outstep.v1.CachedValues
-	(*AnnouncedCall)(nil),       // 4: outstep.v1.AnnouncedCall
-	(*CallReport)(nil),          // 5: outstep.v1.CallReport
-	(*CoordinatorMessage)(nil),  // 6: outstep.v1.CoordinatorMessage
-	(*Task)(nil),                // 7: outstep.v1.Task
-	nil,                         // 8: outstep.v1.Announcement.CallCountsEntry
-	nil,                         // 9: outstep.v1.CallReport.UsageEntry
-	(*durationpb.Duration)(nil), // 10: google.protobuf.Duration
-	(*Run)(nil),                 // 11: outstep.v1.Run
-	(*Input)(nil),               // 12: outstep.v1.Input
+	(*SessionSave)(nil),         // 2: outstep.v1.SessionSave
+	(*Announcement)(nil),        // 3: outstep.v1.Announcement
+	(*CachedValues)(nil),        // 4: outstep.v1.CachedValues
+	(*AnnouncedCall)(nil),       // 5: outstep.v1.AnnouncedCall
+	(*CallReport)(nil),          // 6: outstep.v1.CallReport
+	(*CoordinatorMessage)(nil),  // 7: outstep.v1.CoordinatorMessage
+	(*Task)(nil),                // 8: outstep.v1.Task
+	nil,                         // 9: outstep.v1.Announcement.CallCountsEntry
+	nil,                         // 10: outstep.v1.CallReport.UsageEntry
+	(*SaveRequest)(nil),         // 11: outstep.v1.SaveRequest
+	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*Run)(nil),                 // 13: outstep.v1.Run
+	(*Input)(nil),               // 14: outstep.v1.Input
 }
 var file_outstep_v1_work_proto_depIdxs = []int32{
-	2,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
-	5,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
-	4,  // 2: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
-	8,  // 3: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
-	10, // 4: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
-	3,  // 5: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
-	0,  // 6: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
-	10, // 7: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
-	9,  // 8: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
-	11, // 9: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
-	7,  // 10: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
-	12, // 11: outstep.v1.Task.input:type_name -> outstep.v1.Input
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: outstep.v1.WorkerMessage.announcement:type_name -> outstep.v1.Announcement
+	6,  // 1: outstep.v1.WorkerMessage.reports:type_name -> outstep.v1.CallReport
+	2,  // 2: outstep.v1.WorkerMessage.saves:type_name -> outstep.v1.SessionSave
+	11, // 3: outstep.v1.SessionSave.request:type_name -> outstep.v1.SaveRequest
+	5,  // 4: outstep.v1.Announcement.calls:type_name -> outstep.v1.AnnouncedCall
+	9,  // 5: outstep.v1.Announcement.call_counts:type_name -> outstep.v1.Announcement.CallCountsEntry
+	12, // 6: outstep.v1.Announcement.round_trip_time:type_name -> google.protobuf.Duration
+	4,  // 7: outstep.v1.Announcement.cached_values:type_name -> outstep.v1.CachedValues
+	0,  // 8: outstep.v1.CallReport.outcome:type_name -> outstep.v1.Outcome
+	12, // 9: outstep.v1.CallReport.retry_after:type_name -> google.protobuf.Duration
+	10, // 10: outstep.v1.CallReport.usage:type_name -> outstep.v1.CallReport.UsageEntry
+	13, // 11: outstep.v1.CoordinatorMessage.runs:type_name -> outstep.v1.Run
+	8,  // 12: outstep.v1.CoordinatorMessage.tasks:type_name -> outstep.v1.Task
+	14, // 13: outstep.v1.Task.input:type_name -> outstep.v1.Input
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_work_proto_init() }
@@ -986,13 +1098,14 @@ func file_outstep_v1_work_proto_init() {
 	}
 	file_outstep_v1_input_proto_init()
 	file_outstep_v1_run_proto_init()
+	file_outstep_v1_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outstep_v1_work_proto_rawDesc), len(file_outstep_v1_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	CoordinatorService_Schedule_FullMethodName     = "/outstep.v1.CoordinatorService/Schedule"
+	CoordinatorService_Relay_FullMethodName        = "/outstep.v1.CoordinatorService/Relay"
 	CoordinatorService_Submit_FullMethodName       = "/outstep.v1.CoordinatorService/Submit"
 	CoordinatorService_Restore_FullMethodName      = "/outstep.v1.CoordinatorService/Restore"
 	CoordinatorService_ControlRun_FullMethodName   = "/outstep.v1.CoordinatorService/ControlRun"
@@ -42,8 +43,10 @@ const (
 // UNAVAILABLE. Every request is safe to repeat. A refusal is NOT_FOUND,
 // INVALID_ARGUMENT, or FAILED_PRECONDITION if the run's state forbids it.
 type CoordinatorServiceClient interface {
-	// One stream is one session of a worker.
+	// One stream is one session of a worker. Every server accepts it, on behalf of the node that the call names.
 	Schedule(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.WorkerMessage, pb.CoordinatorMessage], error)
+	// Carries the sessions that another server terminates.
+	Relay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.RelayRequest, pb.RelayResponse], error)
 	Submit(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.SubmitRequest, pb.SubmitResponse], error)
 	// Creates a run from a backup. It is paused unless it had ended.
 	Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.RestoreRequest, pb.SubmitResponse], error)
@@ -81,9 +84,22 @@ func (c *coordinatorServiceClient) Schedule(ctx context.Context, opts ...grpc.Ca
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorService_ScheduleClient = grpc.BidiStreamingClient[pb.WorkerMessage, pb.CoordinatorMessage]
 
+func (c *coordinatorServiceClient) Relay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[pb.RelayRequest, pb.RelayResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &CoordinatorService_ServiceDesc.Streams[1], CoordinatorService_Relay_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[pb.RelayRequest, pb.RelayResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CoordinatorService_RelayClient = grpc.BidiStreamingClient[pb.RelayRequest, pb.RelayResponse]
+
 func (c *coordinatorServiceClient) Submit(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.SubmitRequest, pb.SubmitResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &CoordinatorService_ServiceDesc.Streams[1], CoordinatorService_Submit_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &CoordinatorService_ServiceDesc.Streams[2], CoordinatorService_Submit_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +112,7 @@ type CoordinatorService_SubmitClient = grpc.ClientStreamingClient[pb.SubmitReque
 
 func (c *coordinatorServiceClient) Restore(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[pb.RestoreRequest, pb.SubmitResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &CoordinatorService_ServiceDesc.Streams[2], CoordinatorService_Restore_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &CoordinatorService_ServiceDesc.Streams[3], CoordinatorService_Restore_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -195,8 +211,10 @@ func (c *coordinatorServiceClient) FindWorkers(ctx context.Context, in *pb.FindW
 // UNAVAILABLE. Every request is safe to repeat. A refusal is NOT_FOUND,
 // INVALID_ARGUMENT, or FAILED_PRECONDITION if the run's state forbids it.
 type CoordinatorServiceServer interface {
-	// One stream is one session of a worker.
+	// One stream is one session of a worker. Every server accepts it, on behalf of the node that the call names.
 	Schedule(grpc.BidiStreamingServer[pb.WorkerMessage, pb.CoordinatorMessage]) error
+	// Carries the sessions that another server terminates.
+	Relay(grpc.BidiStreamingServer[pb.RelayRequest, pb.RelayResponse]) error
 	Submit(grpc.ClientStreamingServer[pb.SubmitRequest, pb.SubmitResponse]) error
 	// Creates a run from a backup. It is paused unless it had ended.
 	Restore(grpc.ClientStreamingServer[pb.RestoreRequest, pb.SubmitResponse]) error
@@ -223,6 +241,9 @@ type UnimplementedCoordinatorServiceServer struct{}
 
 func (UnimplementedCoordinatorServiceServer) Schedule(grpc.BidiStreamingServer[pb.WorkerMessage, pb.CoordinatorMessage]) error {
 	return status.Error(codes.Unimplemented, "method Schedule not implemented")
+}
+func (UnimplementedCoordinatorServiceServer) Relay(grpc.BidiStreamingServer[pb.RelayRequest, pb.RelayResponse]) error {
+	return status.Error(codes.Unimplemented, "method Relay not implemented")
 }
 func (UnimplementedCoordinatorServiceServer) Submit(grpc.ClientStreamingServer[pb.SubmitRequest, pb.SubmitResponse]) error {
 	return status.Error(codes.Unimplemented, "method Submit not implemented")
@@ -281,6 +302,13 @@ func _CoordinatorService_Schedule_Handler(srv interface{}, stream grpc.ServerStr
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type CoordinatorService_ScheduleServer = grpc.BidiStreamingServer[pb.WorkerMessage, pb.CoordinatorMessage]
+
+func _CoordinatorService_Relay_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(CoordinatorServiceServer).Relay(&grpc.GenericServerStream[pb.RelayRequest, pb.RelayResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CoordinatorService_RelayServer = grpc.BidiStreamingServer[pb.RelayRequest, pb.RelayResponse]
 
 func _CoordinatorService_Submit_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(CoordinatorServiceServer).Submit(&grpc.GenericServerStream[pb.SubmitRequest, pb.SubmitResponse]{ServerStream: stream})
@@ -484,6 +512,12 @@ var CoordinatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Schedule",
 			Handler:       _CoordinatorService_Schedule_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Relay",
+			Handler:       _CoordinatorService_Relay_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -24,6 +24,7 @@ import (
 	"outstep/internal/server/httpapi"
 	"outstep/internal/server/query"
 	"outstep/internal/server/regionserver"
+	"outstep/internal/server/relay"
 	"outstep/internal/server/scrub"
 	"outstep/internal/server/shardserver"
 	"outstep/internal/storage/placement"
@@ -116,12 +117,19 @@ func runNode(ctx context.Context, config Config) error {
 		},
 	})
 
-	grpcServer := transport.NewServer(config.Security, host.GetIdentity, append(router.GetRelayOptions(),
+	network := relay.Network{Router: router, LocalShards: shardService}
+	sessions := relay.New(nodeCtx, relay.Config{
+		NodeID: config.NodeID, ShardCount: cluster.GetShardCount(), GetCoordinator: coordinatorService.GetCoordinator,
+		OpenRelay: network.OpenRelay, Save: network.Save,
+	})
+
+	grpcServer := transport.NewServer(config.Security, host.GetIdentity, append(
+		router.GetRelayOptions(rpc.CoordinatorService_Schedule_FullMethodName),
 		grpc.ChainStreamInterceptor(coordinatorService.TrackWorkerStream))...)
 	defer grpcServer.Stop()
 	host.Register(grpcServer)
 	rpc.RegisterShardServiceServer(grpcServer, shardService)
-	rpc.RegisterCoordinatorServiceServer(grpcServer, coordinatorService)
+	rpc.RegisterCoordinatorServiceServer(grpcServer, sessionService{coordinatorService, router, sessions})
 	rpc.RegisterRegionServiceServer(grpcServer, &regionserver.Service{})
 	rpc.RegisterLookupServiceServer(grpcServer, query.LookupService{Cluster: cluster})
 	rpc.RegisterScrubServiceServer(grpcServer, scrubber)
@@ -156,6 +164,21 @@ func runNode(ctx context.Context, config Config) error {
 		return cause
 	}
 	return err
+}
+
+// sessionService adds the one method of rpc.CoordinatorService that a server serves on behalf of another.
+type sessionService struct {
+	*coordinatorserver.Service
+	router   *routing.Router
+	sessions *relay.Relay
+}
+
+func (service sessionService) Schedule(stream rpc.CoordinatorService_ScheduleServer) error {
+	nodeID, err := service.router.GetTarget(stream.Context())
+	if err != nil {
+		return err
+	}
+	return service.sessions.ServeSession(stream, nodeID)
 }
 
 func openHost(

@@ -225,6 +225,8 @@ type fakeSave struct {
 	generation  uint64
 	record      world.Record
 	acknowledge func() // covers the record's request and all earlier ones
+	// returnSave is nil unless the record came in a message of the session.
+	returnSave func()
 }
 
 func (node *fakeNode) Save(stream rpc.ShardService_SaveServer) error {
@@ -237,16 +239,24 @@ func (node *fakeNode) Save(stream rpc.ShardService_SaveServer) error {
 		if err != nil {
 			return err
 		}
-		for _, batch := range request.Batches {
-			for records := batch.Records; len(records) > 0; {
-				save := &fakeSave{nodeID: node.id, shard: int(request.Shard), generation: batch.Generation}
-				save.acknowledge = func() { _ = stream.Send(&pb.SaveResponse{AppliedRequestCount: requestCount}) }
-				records, err = world.DecodeRecord(records, &save.record)
-				if err != nil {
-					return err
-				}
-				node.saves <- save
+		node.publishSaves(request, func() { _ = stream.Send(&pb.SaveResponse{AppliedRequestCount: requestCount}) }, nil)
+	}
+}
+
+func (node *fakeNode) publishSaves(request *pb.SaveRequest, acknowledge, returnSave func()) {
+	for _, batch := range request.Batches {
+		for records := batch.Records; len(records) > 0; {
+			save := &fakeSave{
+				nodeID: node.id, shard: int(request.Shard), generation: batch.Generation,
+				acknowledge: acknowledge, returnSave: returnSave,
 			}
+			var err error
+			records, err = world.DecodeRecord(records, &save.record)
+			if err != nil {
+				node.t.Error(err)
+				return
+			}
+			node.saves <- save
 		}
 	}
 }
@@ -309,7 +319,15 @@ func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) err
 		discards: make(chan uint64, 100), generation: node.generation.Add(1),
 	}
 	go func() {
+		var saveIDs []uint64
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			for _, save := range message.Saves {
+				saveIDs = append(saveIDs, save.Id)
+				saved := &pb.CoordinatorMessage{IsHeartbeat: true, SavedIds: saveIDs}
+				returned := &pb.CoordinatorMessage{IsHeartbeat: true, ReturnedSaveIds: []uint64{save.Id}}
+				node.publishSaves(save.Request,
+					func() { session.outgoing <- saved }, func() { session.outgoing <- returned })
+			}
 			for _, report := range message.Reports {
 				session.reports <- report
 			}
@@ -333,7 +351,7 @@ func (node *fakeNode) Schedule(stream rpc.CoordinatorService_ScheduleServer) err
 		select {
 		case message = <-session.outgoing:
 		case <-time.After(heartbeatInterval):
-			message = &pb.CoordinatorMessage{MessageIntervalMicroseconds: message.GetMessageIntervalMicroseconds()}
+			message = &pb.CoordinatorMessage{IsHeartbeat: true}
 		case err := <-session.end:
 			return err
 		case <-node.t.Context().Done():

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +26,30 @@ type saver struct {
 	session      *session
 	shard        int
 	recordsReady contexts.Signal
+
+	// Guarded by worker.mutex.
+	hasStream bool
+	// isDue is set while the saver is in sessionSaves.dueSavers.
+	isDue bool
+	// Until streamEndTime, no record travels in the session's messages.
+	streamEndTime time.Time
+}
+
+// notifyStream has the records sent in a Save stream, which is opened on first use. It requires worker.mutex.
+func (saver *saver) notifyStream() {
+	saver.recordsReady.Notify()
+	if !saver.hasStream {
+		saver.hasStream = true
+		worker, ctx := saver.session.worker, saver.session.link.Context()
+		worker.goroutines.Go(func() { worker.router.FollowLeader(ctx, saver.shard, "save", saver.serveLink) })
+	}
+}
+
+func (saver *saver) buildRequest(records []calltable.Record) *pb.SaveRequest {
+	return &pb.SaveRequest{
+		Shard: int32(saver.shard), Batches: calltable.BuildBatches(records),
+		MaxDelayMicroseconds: saver.session.getRemainingSaveDelay(records),
+	}
 }
 
 // saveStream is one Save stream.
@@ -72,10 +97,7 @@ func (stream *saveStream) sendRequests() {
 			continue
 		}
 		stream.addRequest(records)
-		request := &pb.SaveRequest{
-			Shard: int32(stream.shard), Batches: calltable.BuildBatches(records),
-			MaxDelayMicroseconds: stream.session.getRemainingSaveDelay(records),
-		}
+		request := stream.buildRequest(records)
 		if !stream.waitForGrant(request) || !stream.session.isAlive() || stream.client.Send(request) != nil {
 			return
 		}

@@ -49,9 +49,12 @@ type session struct {
 	stream  rpc.CoordinatorService_ScheduleClient
 	lease   lease
 	savers  shardMap[*saver]
+	saves   sessionSaves
 	fetcher *fetcher
 	// These are the fields of the latest message.
 	maxSaveDelayMicroseconds, messageIntervalMicroseconds atomic.Uint32
+	// isMoving is set once the stream is half-closed.
+	isMoving atomic.Bool
 
 	// Used only by receiveMessages.
 	decoder     *inputcodec.Decoder
@@ -64,11 +67,10 @@ func (worker *worker) newSession(link *routing.Link, stream rpc.CoordinatorServi
 	session := &session{
 		worker: worker, link: link, stream: stream, lease: lease{sendTime: now, receiveTime: now},
 		decoder: inputcodec.NewDecoder(), runs: map[world.RunUID]*runSettings{}, generations: map[world.RunUID]uint64{},
+		saves: sessionSaves{unanswered: map[uint64][]calltable.Record{}},
 	}
 	session.savers.create = func(shard int) *saver {
-		saver := &saver{session: session, shard: shard, recordsReady: contexts.NewSignal()}
-		worker.startLeaderLoop(link.Context(), shard, "save", saver.serveLink)
-		return saver
+		return &saver{session: session, shard: shard, recordsReady: contexts.NewSignal()}
 	}
 	minCacheBytes := getMinCacheBytes(worker.config.SlotCount)
 	session.fetcher = newFetcher(link.ShardCount, minCacheBytes, func(queue *fetchQueue) {
@@ -103,6 +105,9 @@ func (worker *worker) serveSession(link *routing.Link) error {
 		}
 	})
 	err = session.receiveMessages()
+	if session.isMoving.Load() && !errors.Is(err, io.EOF) {
+		err = routing.ErrMoved
+	}
 	link.Fail(err)
 	goroutines.Wait()
 	worker.updateTable(func(table *calltable.Table) {
@@ -116,7 +121,7 @@ func (worker *worker) serveSession(link *routing.Link) error {
 	if errors.Is(err, io.EOF) && worker.draining.Load() {
 		worker.stop()
 	}
-	if worker.inSession.Swap(false) && worker.ctx.Err() == nil {
+	if worker.inSession.Swap(false) && worker.ctx.Err() == nil && !errors.Is(err, routing.ErrMoved) {
 		slog.Warn("session ended; running calls continue",
 			"coordinator", link.NodeID, "error", context.Cause(link.Context()))
 	}
@@ -154,12 +159,25 @@ func (session *session) sendMessages(announcement *pb.Announcement) {
 		select {
 		case <-worker.messageReady:
 		case <-heartbeat.C:
+		case <-session.link.MoveRequested:
+			session.isMoving.Store(true)
+			_ = session.stream.CloseSend() // always returns nil
+			return
 		case <-session.link.Context().Done():
 		}
 		if !session.checkLease(session.lease.renew(&session.lease.sendTime, time.Now())) {
 			return
 		}
-		worker.updateTable(func(table *calltable.Table) { message = table.TakeMessage() })
+		worker.updateTable(func(table *calltable.Table) {
+			message = table.TakeMessage()
+			select {
+			case <-worker.messageReady: // It refers to what was just taken, and would cause an empty message.
+			default:
+			}
+			session.saves.isTaking = true
+			worker.performActions() // These release the records that were held for their reports.
+			message.Saves, session.saves.isTaking = session.takeSaves(table), false
+		})
 	}
 }
 
@@ -186,6 +204,11 @@ func (session *session) receiveMessages() error {
 
 func (session *session) handleMessage(message *pb.CoordinatorMessage) error {
 	worker := session.worker
+	worker.updateTable(func(table *calltable.Table) { session.applySaveResults(table, message) })
+	if message.GetIsHeartbeat() {
+		return nil
+	}
+	worker.sessionRouter.SetRelayedShare(float64(message.GetRelayedShare()))
 	session.maxSaveDelayMicroseconds.Store(message.GetMaxSaveDelayMicroseconds())
 	session.messageIntervalMicroseconds.Store(message.GetMessageIntervalMicroseconds())
 	for _, run := range message.GetRuns() {

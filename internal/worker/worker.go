@@ -61,9 +61,10 @@ type Config struct {
 }
 
 type worker struct {
-	config Config
-	id     uint64
-	router *routing.Router
+	config        Config
+	id            uint64
+	router        *routing.Router
+	sessionRouter *routing.SessionRouter
 	// ctx ends after the drain.
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -117,7 +118,7 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	defer router.Close()
 
 	worker := &worker{
-		config: config, id: id, router: router,
+		config: config, id: id, router: router, sessionRouter: routing.NewSessionRouter(router, id),
 		messageReady: contexts.NewSignal(), table: calltable.New(limits),
 		privateValues: newPrivateCache(getPrivateCacheBytes(config.SlotCount)),
 	}
@@ -125,7 +126,7 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	worker.goroutines = newGoroutinePool(worker.ctx)
 	defer worker.goroutines.Wait()
 	defer worker.stop()
-	worker.startLeaderLoop(worker.ctx, 0, "schedule", worker.serveSession)
+	worker.goroutines.Go(func() { worker.sessionRouter.FollowCoordinator(worker.ctx, worker.serveSession) })
 
 	select {
 	case <-router.GetRejection():
@@ -137,15 +138,16 @@ func runWorker(ctx context.Context, drainRequested <-chan struct{}, config Confi
 	return nil
 }
 
-func (worker *worker) startLeaderLoop(ctx context.Context, shard int, purpose string, serve func(*routing.Link) error) {
-	worker.goroutines.Go(func() { worker.router.FollowLeader(ctx, shard, purpose, serve) })
-}
-
 // updateTable applies events to the table and performs the resulting actions.
 func (worker *worker) updateTable(applyEvents func(table *calltable.Table)) {
 	worker.mutex.Lock()
 	defer worker.mutex.Unlock()
 	applyEvents(worker.table)
+	worker.performActions()
+}
+
+// performActions requires mutex.
+func (worker *worker) performActions() {
 	for { // An action can apply a further event.
 		worker.actions = worker.table.TakeActions(worker.actions)
 		if len(worker.actions) == 0 {
@@ -169,7 +171,7 @@ func (worker *worker) performAction(action calltable.Action) {
 		}
 		action.Task.Payload = nil
 	case calltable.ActionSave:
-		worker.session.savers.get(action.Shard).recordsReady.Notify()
+		worker.session.scheduleSave(action.Shard)
 	case calltable.ActionSendMessage:
 		worker.messageReady.Notify()
 	}

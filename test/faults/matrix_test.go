@@ -129,7 +129,7 @@ func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases,
-		unusableHistoryCases, putBackCases, splitCases)
+		unusableHistoryCases, putBackCases, splitCases, relayCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

@@ -20,29 +20,44 @@ const (
 // FollowLeader calls serve with one link to the shard's leader after another, until ctx ends.
 // A link fails when the shard gets another leader.
 func (router *Router) FollowLeader(ctx context.Context, shard int, description string, serve func(*Link) error) {
+	router.forEachLeader(ctx, shard, description, func(ctx context.Context, leader uint64, description string) {
+		router.followNode(ctx, leader, description, func() path { return path{} }, serve)
+	})
+}
+
+// forEachLeader calls follow with a context that ends when the shard gets another leader, until ctx ends.
+func (router *Router) forEachLeader(
+	ctx context.Context, shard int, purpose string, follow func(ctx context.Context, leader uint64, description string),
+) {
 	for leader := router.waitForLeader(ctx, shard, 0); leader != 0; leader = router.waitForLeader(ctx, shard, 0) {
 		leaderCtx, cancel := context.WithCancelCause(ctx)
 		go router.cancelOnNewLeader(leaderCtx, shard, leader, cancel)
-		router.followNode(leaderCtx, leader, fmt.Sprintf("%s (shard %d, node %d)", description, shard, leader), serve)
+		follow(leaderCtx, leader, fmt.Sprintf("%s (shard %d, node %d)", purpose, shard, leader))
 		cancel(nil)
 	}
 }
 
-// followNode sends nothing into a path that has not answered, since detecting its failure would take seconds.
+// followNode uses the result of selectPath, unless that is the zero path. Otherwise it sends nothing into a path that
+// has not answered, since detecting its failure would take seconds.
 //
 // The exception is the first retry after a link was closed from the other end. The usual cause is a connection
 // reset, after which a coordinator soon gives the worker's steps to others. So that retry reuses the path at once,
 // and verifies it meanwhile.
-func (router *Router) followNode(ctx context.Context, nodeID uint64, description string, serve func(*Link) error) {
+func (router *Router) followNode(
+	ctx context.Context, nodeID uint64, description string, selectPath func() path, serve func(*Link) error,
+) {
 	backoff, log := NewBackoff(minRetryDelay, maxReconnectDelay), failureLog{description: description}
 	var current path
 	var err error
 	for failureCount, mayReuse := 1, false; ; failureCount++ {
+		selected := selectPath()
 		switch known, _ := router.getPath(nodeID); {
 		case mayReuse:
 			err = nil
-		case errors.Is(err, errUnresponsive) && known.isRecent():
-			current, err = known.path, nil // The search that failed the link has found its replacement.
+		case selected.server != nil:
+			current, err = selected, nil
+		case (errors.Is(err, errUnresponsive) || errors.Is(err, ErrMoved)) && known.isRecent():
+			current, err = known.path, nil // The search that ended the link has found its replacement.
 		default:
 			current, err = router.findPath(ctx, nodeID)
 		}

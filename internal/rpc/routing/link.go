@@ -16,6 +16,9 @@ import (
 // responseDelayBeforeProbe exceeds the delay of a SaveResponse and the interval of every heartbeat.
 const responseDelayBeforeProbe = 750 * time.Millisecond
 
+// sessionProbeTimeout is how long a session without heartbeats waits for its relay once another path has answered.
+const sessionProbeTimeout = 300 * time.Millisecond
+
 var (
 	errLeaderChanged = status.Error(codes.Unavailable, "the shard has a new leader")
 	errOtherCluster  = status.Error(codes.Unavailable, "the server does not serve this worker's cluster")
@@ -27,6 +30,8 @@ type Link struct {
 	NodeID uint64
 	// ShardCount is as the node stated it. A cluster that replaces another may have a different one.
 	ShardCount int
+	// MoveRequested is closed when a session should end with ErrMoved, so that another server gets the next.
+	MoveRequested chan struct{}
 
 	router *Router
 	path   path
@@ -36,6 +41,7 @@ type Link struct {
 	probeTimer        *inactivity.Timer
 	isResponsePending atomic.Bool
 	hasResponse       atomic.Bool
+	isSession         atomic.Bool
 	// method is that of the latest call, or nil.
 	method atomic.Pointer[string]
 }
@@ -43,6 +49,7 @@ type Link struct {
 // openLink must be followed by Fail.
 func (router *Router) openLink(ctx context.Context, path path) *Link {
 	link := &Link{NodeID: path.nodeID, ShardCount: path.shardCount, router: router, path: path}
+	link.MoveRequested = make(chan struct{})
 	link.ctx, link.cancel = context.WithCancelCause(router.addTarget(ctx, path.nodeID))
 	link.probeTimer = inactivity.NewTimer(responseDelayBeforeProbe, link.handleDelay)
 	if router.selfID == 0 { // Only a worker can lose a server to another cluster while its connection lasts.
@@ -58,6 +65,15 @@ func (link *Link) Context() context.Context { return link.ctx }
 // GetRoundTripTime returns the duration of the fastest probe through the link's server, or 0 if there was none.
 func (link *Link) GetRoundTripTime() time.Duration {
 	return time.Duration(link.path.server.roundTripTime.Load())
+}
+
+// IsRelayed reports whether the link's connection leads to another server than its node.
+func (link *Link) IsRelayed() bool { return link.path.isRelayed() }
+
+// LeadsShard reports whether the link's node is the shard's leader.
+func (link *Link) LeadsShard(shard int) bool {
+	leader, _ := link.router.routes.getLeader(shard)
+	return leader == link.NodeID
 }
 
 // Fail ends every call on the link. The first cause becomes that of Context.
@@ -123,7 +139,11 @@ func (link *Link) verifyPath() {
 	found, err := link.router.findPath(link.ctx, link.NodeID)
 	if err == nil && found != link.path && link.path.isRelayed() {
 		// Another path answered first, but this relay may work too. The link fails only if its own probe does.
-		ctx, cancel := context.WithTimeout(link.ctx, probeTimeout)
+		timeout := probeTimeout
+		if link.isSession.Load() {
+			timeout = sessionProbeTimeout + link.GetRoundTripTime()
+		}
+		ctx, cancel := context.WithTimeout(link.ctx, timeout)
 		defer cancel()
 		found, _ = link.router.probeNode(ctx, link.NodeID, link.path.server)
 	}

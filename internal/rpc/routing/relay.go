@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -32,11 +33,24 @@ func (router *Router) addTarget(ctx context.Context, nodeID uint64) context.Cont
 }
 
 // GetRelayOptions returns the options with which a gRPC server forwards the calls that are meant for other nodes.
-// Messages pass through as the unknown fields of an empty message.
-func (router *Router) GetRelayOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(router.relayUnary), grpc.ChainStreamInterceptor(router.relayStream),
+// Messages pass through as the unknown fields of an empty message. The streams of terminatedMethods reach the local
+// handler instead, which must use GetTarget.
+func (router *Router) GetRelayOptions(terminatedMethods ...string) []grpc.ServerOption {
+	intercept := func(
+		service any, client grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
+	) error {
+		if slices.Contains(terminatedMethods, info.FullMethod) {
+			return handle(service, client)
+		}
+		return router.relayStream(service, client, info, handle)
 	}
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(router.relayUnary), grpc.ChainStreamInterceptor(intercept)}
+}
+
+// GetTarget returns the node for which the incoming call of ctx is meant.
+func (router *Router) GetTarget(ctx context.Context) (nodeID uint64, err error) {
+	target, _, err := router.getRelayTarget(ctx)
+	return cmp.Or(target, router.selfID), err
 }
 
 // getRelayTarget returns 0 for a call that this node must serve, and otherwise the context of the next hop.

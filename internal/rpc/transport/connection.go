@@ -40,6 +40,7 @@ var trafficClasses = map[string]trafficClass{
 	rpc.ShardService_GetNodeStatus_FullMethodName:        controlClass,
 	rpc.CoordinatorService_FindWorkers_FullMethodName:    controlClass,
 	rpc.CoordinatorService_Schedule_FullMethodName:       schedulingClass,
+	rpc.CoordinatorService_Relay_FullMethodName:          schedulingClass,
 	rpc.RegionService_UpdateRegion_FullMethodName:        schedulingClass,
 	rpc.ShardService_Follow_FullMethodName:               schedulingClass,
 	rpc.ReplicationService_DeliverEntries_FullMethodName: logClass,

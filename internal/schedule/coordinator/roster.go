@@ -76,6 +76,9 @@ func (state *rosterState) markAbsent(id dispatch.WorkerID, expiry time.Duration)
 	state.absentWorkers[id], state.nextExpiry = expiry, min(state.nextExpiry, expiry)
 }
 
+// CountListedWorkers returns the number of workers that have a session or are expected to open one.
+func (core *Core) CountListedWorkers() int { return len(core.listedWorkers) }
+
 // ListAwaitedWorkers returns the workers of the previous coordinator that still delay all calls, in ascending order.
 func (core *Core) ListAwaitedWorkers() (ids []uint64) {
 	for id := range core.awaitedWorkers {

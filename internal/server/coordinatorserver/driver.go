@@ -1,9 +1,11 @@
 package coordinatorserver
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,10 @@ type driver struct {
 	term       uint64
 	shardCount int
 	lastID     atomic.Uint64
+
+	maxDirectSessionCount int
+	// relayedShare has the bits of CoordinatorMessage.relayed_share.
+	relayedShare atomic.Uint32
 
 	// The replica's goroutine must not wait for the loop, so it only counts the applied commands.
 	appliedCommandCount atomic.Int64
@@ -80,6 +86,9 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		PathPolicy: service.tuning.PathPolicy,
 		Execution:  service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
 	})
+	driver.maxDirectSessionCount = cmp.Or(
+		service.tuning.MaxDirectSessionCount, directSessionsPerCore*runtime.GOMAXPROCS(0))
+	driver.updateRelayedShare()
 	return driver, nil
 }
 

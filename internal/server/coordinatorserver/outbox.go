@@ -12,9 +12,6 @@ import (
 	"outstep/internal/world"
 )
 
-// heartbeatInterval is the time without a message to a worker after which an empty one is sent.
-const heartbeatInterval = 450 * time.Millisecond
-
 // An outbox copies a list of up to maxCopiedNeighborCount, so that the loop reuses its buffer while that is cached.
 const maxCopiedNeighborCount = 32
 
@@ -116,8 +113,6 @@ func (outbox *outbox) addBroadcast(endedRuns []world.RunUID, barrier uint64) {
 // sendMessages sends what is queued until send, which must not retain its argument, fails or ctx is canceled.
 func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.CoordinatorMessage) error) error {
 	encoder, batch := newMessageEncoder(send), taskBatch{}
-	heartbeat := time.AfterFunc(heartbeatInterval, outbox.wake.Notify)
-	defer heartbeat.Stop()
 	for contexts.Receive(ctx, outbox.wake) {
 		outbox.mutex.Lock()
 		controls, delays := outbox.controls, outbox.delays
@@ -135,7 +130,6 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 			return err
 		}
 		batch.removeTasks()
-		heartbeat.Reset(heartbeatInterval)
 		time.Sleep(delays.messageInterval)
 	}
 	return context.Cause(ctx)

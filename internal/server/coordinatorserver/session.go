@@ -3,26 +3,22 @@ package coordinatorserver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
+	"math"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
-	"outstep/internal/rpc/inactivity"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/server/relay"
 )
 
-var (
-	errDrained  = errors.New("the worker is drained")
-	errSilent   = fmt.Errorf("no message from the worker for %s", coordinator.SessionTimeout)
-	errReplaced = errors.New("the worker opened a newer session")
-)
+// directSessionsPerCore is the number of sessions for each core up to which the coordinator's server terminates them
+// all, because a relay adds a network hop to each task and report. journal/relays.md has the measurements.
+const directSessionsPerCore = 128
 
-// session is one Schedule stream.
+var errReplaced = errors.New("the worker opened a newer session")
+
+// session is the coordinator's end of a Schedule stream, which any server may terminate.
 type session struct {
 	id     coordinator.SessionID
 	outbox *outbox
@@ -31,67 +27,65 @@ type session struct {
 	newTasks []*coordinator.Task
 }
 
-// Schedule serves one session of a worker.
-func (service *Service) Schedule(stream rpc.CoordinatorService_ScheduleServer) error {
+// GetCoordinator is relay.Config.GetCoordinator.
+func (service *Service) GetCoordinator(ctx context.Context) (relay.Coordinator, error) {
+	return service.getDriver(ctx)
+}
+
+// Relay serves the sessions that another server terminates.
+func (service *Service) Relay(stream rpc.CoordinatorService_RelayServer) error {
 	driver, err := service.getDriver(stream.Context())
 	if err != nil {
 		return err
 	}
-	first, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	announcement := first.GetAnnouncement()
-	if announcement == nil || announcement.GetSlotCount() < 0 {
-		return status.Error(codes.InvalidArgument, "the first message needs an announcement with slot_count >= 0")
-	}
+	return relay.Serve(stream, driver)
+}
 
-	ctx, end := context.WithCancelCause(driver.ctx)
-	defer end(nil)
+// Context implements relay.Coordinator.
+func (driver *driver) Context() context.Context { return driver.ctx }
+
+// OpenSession implements relay.Coordinator.
+func (driver *driver) OpenSession(
+	ctx context.Context, end context.CancelCauseFunc, first *pb.WorkerMessage, send func(*pb.CoordinatorMessage) error,
+) (deliver func(*pb.WorkerMessage)) {
 	session := &session{id: coordinator.SessionID(driver.lastID.Add(1)), outbox: newOutbox(), end: end}
+	workerName := first.GetAnnouncement().GetName()
 	driver.postAction(func() {
 		driver.sessions[session.id] = session
+		driver.updateRelayedShare()
 		driver.core.Handle(driver.now, coordinator.SessionOpened{Session: session.id, Message: first})
 	})
-	// Returning from the handler unblocks both goroutines.
-	// Send marshals its argument before it returns. Only tracing or a stats handler, which are off, would retain it.
-	go func() { end(session.outbox.sendMessages(ctx, stream.Send)) }()
-	go func() { end(driver.receiveMessages(session, stream.Recv)) }()
-	<-ctx.Done()
-	cause := context.Cause(ctx)
-	closed := coordinator.SessionClosed{Session: session.id, WasSilent: errors.Is(cause, errSilent)}
-	driver.postAction(func() {
-		delete(driver.sessions, session.id)
-		driver.core.Handle(driver.now, closed)
-	})
-
-	switch {
-	case errors.Is(cause, errDrained):
-		return nil
-	case driver.ctx.Err() != nil:
-		return errNotCoordinator
-	default:
-		slog.Warn("worker session ended", "worker", announcement.GetName(), "cause", cause)
-		return status.Errorf(codes.Unavailable, "session ended: %v", cause)
+	go func() {
+		end(session.outbox.sendMessages(ctx, func(message *pb.CoordinatorMessage) error {
+			message.RelayedShare = math.Float32frombits(driver.relayedShare.Load())
+			return send(message)
+		}))
+	}()
+	context.AfterFunc(ctx, func() { driver.closeSession(session.id, workerName, context.Cause(ctx)) })
+	return func(message *pb.WorkerMessage) {
+		driver.postEvent(coordinator.MessageReceived{Session: session.id, Message: message})
 	}
 }
 
-func (driver *driver) receiveMessages(session *session, receive func() (*pb.WorkerMessage, error)) error {
-	timer := inactivity.NewTimer(coordinator.SessionTimeout, func() {
-		silentSessions.Inc()
-		session.end(errSilent)
+func (driver *driver) closeSession(id coordinator.SessionID, workerName string, cause error) {
+	closed := coordinator.SessionClosed{Session: id, WasSilent: errors.Is(cause, relay.ErrSilent)}
+	driver.postAction(func() {
+		delete(driver.sessions, id)
+		driver.updateRelayedShare()
+		driver.core.Handle(driver.now, closed)
 	})
-	for {
-		timer.Reset()
-		message, err := receive()
-		timer.Stop() // Waiting for the loop does not count toward the inactivity timeout.
-		if err != nil {
-			return err
-		}
-		if isHeartbeat := len(message.GetReports()) == 0 && proto.Size(message) == 0; !isHeartbeat {
-			driver.postEvent(coordinator.MessageReceived{Session: session.id, Message: message})
-		}
+	if closed.WasSilent {
+		silentSessions.Inc()
 	}
+	if driver.ctx.Err() == nil && !errors.Is(cause, relay.ErrDrained) && !errors.Is(cause, errReplaced) {
+		slog.Warn("worker session ended", "worker", workerName, "cause", cause)
+	}
+}
+
+// updateRelayedShare counts the roster, so that the share is right from the first session after a failover.
+func (driver *driver) updateRelayedShare() {
+	workerCount := max(driver.core.CountListedWorkers(), driver.maxDirectSessionCount)
+	driver.relayedShare.Store(math.Float32bits(1 - float32(driver.maxDirectSessionCount)/float32(workerCount)))
 }
 
 // sendToSessions skips a session that closed later in the batch of events that produced output.
@@ -114,7 +108,7 @@ func (driver *driver) sendToSessions(output *coordinator.Output) {
 	}
 	for _, ended := range output.EndedSessions {
 		if session := driver.sessions[ended.Session]; session != nil && ended.IsDrained {
-			session.end(errDrained)
+			session.end(relay.ErrDrained)
 		} else if session != nil {
 			session.end(errReplaced)
 		}

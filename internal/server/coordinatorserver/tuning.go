@@ -14,6 +14,8 @@ type Tuning struct {
 	// HasSmallTiles treats a small town like a large one: every batch runs
 	// in concurrent tiles, and some checks and saves are left for later decisions.
 	HasSmallTiles bool
+	// MaxDirectSessionCount is the number of workers above which other servers terminate sessions too.
+	MaxDirectSessionCount int
 }
 
 func (tuning Tuning) getExecution() scoreboard.Execution {

@@ -27,6 +27,9 @@ type Record struct {
 	shard *shard
 }
 
+// GetShard returns the shard that stores the record.
+func (record *Record) GetShard() int { return record.shard.id }
+
 // isCurrent reports whether the record still waits for an acknowledgment in the session that took it.
 func (record *Record) isCurrent() bool {
 	return record.call.shard == record.shard && record.call.isSaving()

@@ -1,0 +1,145 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc/routing"
+)
+
+// maxUnsentBytes bounds the records that wait for the stream to one shard.
+const maxUnsentBytes = 2 << 20
+
+// forwarder merges the saves of all sessions for one shard. It makes one attempt at each. If that fails or the queue
+// is full, it returns the save to its worker, which has the records and sends them to the shard's leader itself.
+type forwarder struct {
+	shard  int
+	unsent *queue[unsentSave]
+	budget *semaphore.Weighted
+}
+
+type unsentSave struct {
+	origin  saveOrigin
+	batches []*pb.RecordBatch
+	// dueTime is the end of the delay that the worker has allowed.
+	dueTime time.Time
+}
+
+func newForwarder(shard int) *forwarder {
+	return &forwarder{shard, newQueue[unsentSave](), semaphore.NewWeighted(maxUnsentBytes)}
+}
+
+// addSave does not block, so a stalled shard delays no report.
+func (forwarder *forwarder) addSave(origin saveOrigin, request *pb.SaveRequest) {
+	size := proto.Size(request) + frameOverheadBytes
+	if !forwarder.budget.TryAcquire(int64(size)) {
+		origin.reportResult(false)
+		return
+	}
+	dueTime := time.Now().Add(time.Duration(request.GetMaxDelayMicroseconds()) * time.Microsecond)
+	forwarder.unsent.addItem(unsentSave{origin, request.GetBatches(), dueTime}, size)
+}
+
+func (forwarder *forwarder) takeSaves() []unsentSave {
+	saves, size := forwarder.unsent.takeItems()
+	forwarder.budget.Release(int64(size))
+	return saves
+}
+
+func (forwarder *forwarder) forwardSaves(ctx context.Context, config *Config) {
+	for backoff := routing.NewRequestBackoff(); backoff.Wait(ctx) && contexts.Receive(ctx, forwarder.unsent.ready); {
+		stream := &saveStream{forwarder: forwarder}
+		_ = config.Save(ctx, forwarder.shard, stream) // A lasting error recurs on the workers, which log it.
+		stream.returnSaves()
+	}
+}
+
+// SaveStream is the client of one Save call. One goroutine may call each method, also after the call has ended.
+type SaveStream interface {
+	// TakeRequest blocks until there is a request or ctx ends.
+	TakeRequest(ctx context.Context) (*pb.SaveRequest, error)
+	HandleResponse(*pb.SaveResponse) error
+}
+
+type saveStream struct {
+	*forwarder
+
+	mutex sync.Mutex
+	// requests holds the origins of each unacknowledged request, oldest first.
+	requests            [][]saveOrigin
+	appliedRequestCount uint64
+	hasEnded            bool
+}
+
+func (stream *saveStream) TakeRequest(ctx context.Context) (*pb.SaveRequest, error) {
+	for {
+		if request, err := stream.buildRequest(); request != nil || err != nil {
+			return request, err
+		}
+		if !contexts.Receive(ctx, stream.unsent.ready) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// buildRequest returns nil if no save waits.
+func (stream *saveStream) buildRequest() (*pb.SaveRequest, error) {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if stream.hasEnded {
+		stream.unsent.ready.Notify() // The caller may have consumed the notification for the next stream.
+		return nil, context.Canceled
+	}
+	saves := stream.takeSaves()
+	if len(saves) == 0 {
+		return nil, nil
+	}
+	request, dueTime := &pb.SaveRequest{Shard: int32(stream.shard)}, saves[0].dueTime
+	origins := make([]saveOrigin, len(saves))
+	for index, save := range saves {
+		origins[index], request.Batches = save.origin, append(request.Batches, save.batches...)
+		if save.dueTime.Before(dueTime) {
+			dueTime = save.dueTime
+		}
+	}
+	request.MaxDelayMicroseconds = uint32(max(time.Until(dueTime), 0).Microseconds())
+	stream.requests = append(stream.requests, origins)
+	return request, nil
+}
+
+func (stream *saveStream) HandleResponse(response *pb.SaveResponse) error {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	newCount := response.GetAppliedRequestCount() - stream.appliedRequestCount
+	if newCount > uint64(len(stream.requests)) {
+		return fmt.Errorf("applied_request_count changed from %d to %d with %d requests outstanding",
+			stream.appliedRequestCount, response.GetAppliedRequestCount(), len(stream.requests))
+	}
+	for _, origin := range slices.Concat(stream.requests[:newCount]...) {
+		origin.reportResult(true)
+	}
+	stream.requests = slices.Delete(stream.requests, 0, int(newCount))
+	stream.appliedRequestCount += newCount
+	return nil
+}
+
+// returnSaves includes the unsent ones, because the workers may have a path to the leader that this server lacks.
+func (stream *saveStream) returnSaves() {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	for _, origin := range slices.Concat(stream.requests...) {
+		origin.reportResult(false)
+	}
+	for _, save := range stream.takeSaves() {
+		save.origin.reportResult(false)
+	}
+	stream.requests, stream.hasEnded = nil, true
+}

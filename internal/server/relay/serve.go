@@ -1,0 +1,127 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/inactivity"
+	"outstep/internal/schedule/coordinator"
+)
+
+const (
+	// A coordinator ends the stream of a relay that is silent for relayTimeout. Its heartbeats would otherwise renew
+	// the leases of workers whose reports cannot arrive.
+	relayTimeout = coordinator.SessionTimeout
+	// A session sends no message while its relay holds sessionWindowBytes for it. So a relay never waits for a slow
+	// worker, and the tasks of that worker stay at the coordinator, where they share their values.
+	sessionWindowBytes = 512 << 10
+)
+
+// servedRelay is the coordinator's end of a Relay stream.
+type servedRelay struct {
+	// ctx ends with the stream.
+	ctx         context.Context
+	coordinator Coordinator
+	frames      frameSender[*pb.CoordinatorFrame]
+	// sessions maps a session id to a *servedSession.
+	sessions sync.Map
+}
+
+type servedSession struct {
+	deliver func(*pb.WorkerMessage)
+	end     context.CancelCauseFunc
+	// heldBytes is the size of the messages that the relay has not released.
+	heldBytes atomic.Int64
+	released  contexts.Signal
+}
+
+// Serve passes the sessions of another server to local, until the stream fails or local stops.
+func Serve(stream rpc.CoordinatorService_RelayServer, local Coordinator) error {
+	ctx, stop := context.WithCancelCause(local.Context())
+	defer stop(nil)
+	relay := &servedRelay{ctx: ctx, coordinator: local, frames: newFrameSender[*pb.CoordinatorFrame]()}
+	// Returning from the handler unblocks both goroutines.
+	go func() {
+		stop(relay.frames.sendBatches(ctx, func(frames []*pb.CoordinatorFrame) error {
+			return stream.Send(&pb.RelayResponse{Frames: frames})
+		}))
+	}()
+	go func() {
+		timer := inactivity.NewTimer(relayTimeout, func() { stop(fmt.Errorf("no message for %s", relayTimeout)) })
+		stop(relay.receiveBatches(stream, timer))
+		for _, session := range relay.sessions.Range {
+			expireUnlessReplaced(session.(*servedSession).end)
+		}
+	}()
+	<-ctx.Done()
+	return status.Errorf(codes.Unavailable, "the coordinator ended the relay's stream: %v", context.Cause(ctx))
+}
+
+// expireUnlessReplaced gives the worker of a session without a stream the time of a silent one to open another.
+func expireUnlessReplaced(end context.CancelCauseFunc) {
+	time.AfterFunc(coordinator.SessionTimeout, func() { end(ErrSilent) })
+}
+
+func (relay *servedRelay) receiveBatches(stream rpc.CoordinatorService_RelayServer, timer *inactivity.Timer) error {
+	for {
+		timer.Reset()
+		request, err := stream.Recv()
+		timer.Stop() // Waiting for the coordinator does not count toward the timeout.
+		if err != nil {
+			return err
+		}
+		for _, frame := range request.GetFrames() {
+			relay.handleFrame(frame)
+		}
+	}
+}
+
+func (relay *servedRelay) handleFrame(frame *pb.WorkerFrame) {
+	value, isOpen := relay.sessions.Load(frame.GetSessionId())
+	switch session, _ := value.(*servedSession); {
+	case !isOpen && frame.GetMessage().GetAnnouncement() != nil:
+		relay.openSession(frame.GetSessionId(), frame.GetMessage())
+	case !isOpen:
+	case frame.GetEnd() != nil:
+		session.end(decodeEnd(frame.GetEnd()))
+	case frame.GetMessage() != nil:
+		session.deliver(frame.GetMessage())
+	default:
+		session.heldBytes.Add(-int64(frame.GetReleasedBytes()))
+		session.released.Notify()
+	}
+}
+
+func (relay *servedRelay) openSession(id uint64, first *pb.WorkerMessage) {
+	ctx, end := context.WithCancelCause(relay.coordinator.Context())
+	session := &servedSession{end: end, released: contexts.NewSignal()}
+	session.deliver = relay.coordinator.OpenSession(ctx, end, first, func(message *pb.CoordinatorMessage) error {
+		encoded, err := proto.Marshal(message)
+		if err != nil {
+			return err
+		}
+		session.heldBytes.Add(int64(len(encoded)))
+		relay.frames.addFrame(relay.ctx, &pb.CoordinatorFrame{SessionId: id, Message: encoded}, len(encoded))
+		for session.heldBytes.Load() >= sessionWindowBytes {
+			if !contexts.Receive(ctx, session.released) {
+				return context.Cause(ctx)
+			}
+		}
+		return nil
+	})
+	relay.sessions.Store(id, session)
+	context.AfterFunc(ctx, func() {
+		relay.sessions.Delete(id)
+		relay.frames.addFrame(relay.ctx, &pb.CoordinatorFrame{SessionId: id, End: encodeEnd(context.Cause(ctx))}, 0)
+	})
+}

@@ -1,0 +1,173 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/inactivity"
+	"outstep/internal/schedule/coordinator"
+)
+
+// heartbeatDelay is the time without a message to a worker after which the next streamHeartbeatInterval brings one.
+const heartbeatDelay = 400 * time.Millisecond
+
+var sessionCount = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "outstep_worker_sessions", Help: "Workers whose session is connected to this server.",
+})
+
+// session is one Schedule stream.
+type session struct {
+	upstream *upstream
+	id       uint64
+	stream   rpc.CoordinatorService_ScheduleServer
+	// end passes its cause to the coordinator.
+	end context.CancelCauseFunc
+	// frames has the messages of a coordinator on another server. A nil frame requests a heartbeat.
+	frames *queue[*pb.CoordinatorFrame]
+
+	startTime time.Time
+	// heartbeatTime is the time.Duration since startTime at which a heartbeat is due.
+	heartbeatTime atomic.Int64
+	// sendMutex orders heartbeats with the messages of a coordinator in this process.
+	sendMutex sync.Mutex
+
+	// resultMutex guards the ids of the saves that the next message answers.
+	resultMutex           sync.Mutex
+	savedIDs, returnedIDs []uint64
+}
+
+func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleServer, first *pb.WorkerMessage) error {
+	sessionCount.Inc()
+	defer sessionCount.Dec()
+	ctx, end := context.WithCancelCause(upstream.sessionCtx)
+	session := &session{
+		upstream: upstream, id: upstream.lastSessionID.Add(1), stream: stream, end: end,
+		frames: newQueue[*pb.CoordinatorFrame](), startTime: time.Now(),
+	}
+	session.postponeHeartbeat(session.startTime)
+	upstream.sessions.Store(session.id, session)
+	defer upstream.sessions.Delete(session.id)
+	deliver := upstream.openSession(ctx, session, first)
+
+	// Returning from the handler unblocks both goroutines.
+	streamCtx, endStream := context.WithCancelCause(ctx)
+	go func() { endStream(session.sendFrames(streamCtx)) }()
+	go func() { endStream(session.receiveMessages(deliver)) }()
+	<-streamCtx.Done()
+	cause := context.Cause(streamCtx)
+	if errors.Is(cause, io.EOF) { // The worker is moving to another server.
+		expireUnlessReplaced(end)
+	} else {
+		end(cause)
+	}
+	if errors.Is(cause, ErrDrained) {
+		return nil
+	}
+	return status.Errorf(codes.Unavailable, "session ended: %v", cause)
+}
+
+func (session *session) receiveMessages(deliver func(*pb.WorkerMessage)) error {
+	timer := inactivity.NewTimer(coordinator.SessionTimeout, func() { session.end(ErrSilent) })
+	for {
+		timer.Reset()
+		message, err := session.stream.Recv()
+		timer.Stop() // Waiting for the coordinator does not count toward the timeout.
+		if err != nil {
+			return err
+		}
+		if message.GetAnnouncement() != nil {
+			return errors.New("only the first message may have an announcement")
+		}
+		for _, save := range message.GetSaves() {
+			shard, shardCount := int(save.GetRequest().GetShard()), session.upstream.config.ShardCount
+			if shard < 0 || shard >= shardCount {
+				return fmt.Errorf("a save names shard %d of %d", shard, shardCount)
+			}
+			session.upstream.getForwarder(shard).addSave(saveOrigin{session, save.GetId()}, save.GetRequest())
+		}
+		message.Saves = nil
+		if isHeartbeat := len(message.GetReports()) == 0 && proto.Size(message) == 0; !isHeartbeat {
+			deliver(message)
+		}
+	}
+}
+
+func (session *session) sendFrames(ctx context.Context) error {
+	for releasedBytes := 0; ; {
+		select {
+		case <-session.frames.ready:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		frames, size := session.frames.takeItems()
+		for _, frame := range frames {
+			if frame.GetEnd() != nil {
+				return decodeEnd(frame.GetEnd())
+			}
+			message := &pb.CoordinatorMessage{IsHeartbeat: frame == nil}
+			message.ProtoReflect().SetUnknown(frame.GetMessage()) // The tasks are copied without being decoded.
+			session.sendMessage(message)
+		}
+		releasedBytes += size
+		if releasedBytes >= sessionWindowBytes/4 {
+			session.upstream.sendFrame(&pb.WorkerFrame{SessionId: session.id, ReleasedBytes: uint64(releasedBytes)})
+			releasedBytes = 0
+		}
+	}
+}
+
+// sendMessage adds the results of saves to message. They only free the worker's memory, so they need no packet.
+func (session *session) sendMessage(message *pb.CoordinatorMessage) {
+	session.sendMutex.Lock()
+	defer session.sendMutex.Unlock()
+	session.resultMutex.Lock()
+	message.SavedIds, message.ReturnedSaveIds = session.savedIDs, session.returnedIDs
+	session.savedIDs, session.returnedIDs = nil, nil
+	session.postponeHeartbeat(time.Now())
+	session.resultMutex.Unlock()
+	// Send marshals its argument before it returns. Only tracing or a stats handler, which are off, would retain it.
+	// Its failure also fails Recv, which alone can tell a worker that moves from one that has crashed.
+	_ = session.stream.Send(message)
+}
+
+func (session *session) postponeHeartbeat(now time.Time) {
+	session.heartbeatTime.Store(int64(now.Sub(session.startTime) + heartbeatDelay))
+}
+
+func (session *session) requestHeartbeat(now time.Time) {
+	if int64(now.Sub(session.startTime)) >= session.heartbeatTime.Load() {
+		session.postponeHeartbeat(now)
+		session.frames.addItem(nil, 0)
+	}
+}
+
+// saveOrigin identifies a pb.SessionSave.
+type saveOrigin struct {
+	session *session
+	id      uint64
+}
+
+func (origin saveOrigin) reportResult(isSaved bool) {
+	session := origin.session
+	session.resultMutex.Lock()
+	defer session.resultMutex.Unlock()
+	if isSaved {
+		session.savedIDs = append(session.savedIDs, origin.id)
+	} else {
+		session.returnedIDs = append(session.returnedIDs, origin.id)
+		session.heartbeatTime.Store(0) // Other steps wait for this one.
+	}
+}

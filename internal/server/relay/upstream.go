@@ -1,0 +1,146 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"outstep/internal/contexts"
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/inactivity"
+	"outstep/internal/rpc/routing"
+)
+
+// failoverDelay is the time from the failure of a Relay stream to the end of its sessions. If the coordinator has
+// crashed, the workers learn of its successor meanwhile, instead of announcing their calls to the old one again.
+const failoverDelay = 300 * time.Millisecond
+
+// upstream carries a relay's sessions to one coordinator, and ends them when it fails.
+type upstream struct {
+	ctx    context.Context
+	config *Config
+	// local is nil if the coordinator is another server, which frames then leads to.
+	local  Coordinator
+	frames frameSender[*pb.WorkerFrame]
+	// sessionCtx is the parent of each session's context.
+	sessionCtx context.Context
+
+	lastSessionID atomic.Uint64
+	// sessions maps a session id to a *session.
+	sessions sync.Map
+	// forwarders maps a shard to a *forwarder. A record of an old generation fails its Save stream, so the sessions
+	// of two coordinators share none.
+	forwarders sync.Map
+}
+
+func startUpstream(parent context.Context, config *Config, nodeID uint64, local Coordinator) *upstream {
+	upstream := &upstream{config: config, local: local, frames: newFrameSender[*pb.WorkerFrame]()}
+	if local != nil {
+		upstream.ctx, upstream.sessionCtx = local.Context(), local.Context()
+		go func() {
+			for contexts.Sleep(upstream.ctx, streamHeartbeatInterval) {
+				upstream.requestHeartbeats()
+			}
+		}()
+		return upstream
+	}
+	ctx, fail := context.WithCancelCause(parent)
+	sessionCtx, endSessions := context.WithCancelCause(parent)
+	upstream.ctx, upstream.sessionCtx = ctx, sessionCtx
+	go func() {
+		err := upstream.exchangeFrames(nodeID)
+		slog.Info("stopped relaying sessions", "coordinator", nodeID, "cause", err)
+		fail(err)
+		contexts.Sleep(parent, failoverDelay)
+		endSessions(err)
+	}()
+	return upstream
+}
+
+// exchangeFrames runs one Relay stream until it fails.
+func (upstream *upstream) exchangeFrames(nodeID uint64) error {
+	ctx, timer, cancel := inactivity.WithTimeout(upstream.ctx, relayTimeout)
+	defer cancel()
+	var stream rpc.CoordinatorService_RelayClient
+	// Workers learn of a new leader slightly before it can serve. No frame is sent until it does.
+	err := routing.Retry(ctx, "relay sessions", func() (err error) {
+		stream, err = upstream.config.OpenRelay(ctx, nodeID)
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	go func() { // Recv reports a failure of the stream.
+		_ = upstream.frames.sendBatches(ctx, func(frames []*pb.WorkerFrame) error {
+			return stream.Send(&pb.RelayRequest{Frames: frames})
+		})
+	}()
+	for heartbeatTime := time.Now(); ; {
+		timer.Reset()
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		for _, frame := range response.GetFrames() {
+			if receiver, isOpen := upstream.sessions.Load(frame.GetSessionId()); isOpen {
+				receiver.(*session).frames.addItem(frame, len(frame.GetMessage()))
+			}
+		}
+		if time.Since(heartbeatTime) >= streamHeartbeatInterval/2 {
+			heartbeatTime = time.Now()
+			upstream.requestHeartbeats()
+		}
+	}
+}
+
+// requestHeartbeats must be called only when the coordinator has just shown that it runs.
+func (upstream *upstream) requestHeartbeats() {
+	now := time.Now()
+	for _, open := range upstream.sessions.Range {
+		open.(*session).requestHeartbeat(now)
+	}
+}
+
+// openSession announces a session to the coordinator, and tells it the cause when ctx ends.
+func (upstream *upstream) openSession(
+	ctx context.Context, session *session, first *pb.WorkerMessage,
+) (deliver func(*pb.WorkerMessage)) {
+	if upstream.local != nil {
+		return upstream.local.OpenSession(ctx, session.end, first, func(message *pb.CoordinatorMessage) error {
+			session.sendMessage(message)
+			return nil
+		})
+	}
+	deliver = func(message *pb.WorkerMessage) {
+		upstream.sendFrame(&pb.WorkerFrame{SessionId: session.id, Message: message})
+	}
+	deliver(first)
+	context.AfterFunc(ctx, func() {
+		upstream.sendFrame(&pb.WorkerFrame{SessionId: session.id, End: encodeEnd(context.Cause(ctx))})
+	})
+	return deliver
+}
+
+func (upstream *upstream) sendFrame(frame *pb.WorkerFrame) {
+	upstream.frames.addFrame(upstream.ctx, frame, proto.Size(frame))
+}
+
+// getForwarder starts the shard's forwarder on first use.
+func (upstream *upstream) getForwarder(shard int) *forwarder {
+	value, exists := upstream.forwarders.Load(shard)
+	if !exists {
+		value, exists = upstream.forwarders.LoadOrStore(shard, newForwarder(shard))
+	}
+	if !exists {
+		go value.(*forwarder).forwardSaves(upstream.ctx, upstream.config)
+	}
+	return value.(*forwarder)
+}
