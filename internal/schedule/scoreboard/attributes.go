@@ -56,16 +56,15 @@ func (board *Scoreboard) addAttributes(agent world.AgentIndex, firstStep world.S
 		oldest.previous = nil
 	}
 	latest := board.findAttributes(agent, firstStep)
-	isSameRoom := latest.room.getName() == string(roomName)
-	if isSameRoom && bytes.Equal(latest.follows, follows) {
+	if latest.room.getName() == string(roomName) && bytes.Equal(latest.follows, follows) {
 		return false
 	}
 	if board.attributes == nil {
 		board.attributes = make([]attributeVersion, len(board.agents))
 	}
 	board.attributes[agent] = attributeVersion{firstStep, internRoom(roomName), bytes.Clone(follows), new(*latest)}
-	// A wake test skips the agents whose state is unchanged, so another room counts as another state.
-	if status := &board.agents[agent]; !isSameRoom && firstStep == status.clock && status.firstSteps[0] < firstStep {
+	// A wake test skips the agents whose state is unchanged, so a new version begins a new state.
+	if status := &board.agents[agent]; firstStep == status.clock && status.firstSteps[0] < firstStep {
 		status.pushState(status.states[0], board.getRetainedStep(status))
 		status.trim(board.getRetainedStep(status))
 	}

@@ -43,7 +43,7 @@ func (run *regionRun) listDueCalls() (calls []world.AgentStep) {
 			next, isBlocked := world.AgentStep{Agent: agent, Step: clock + 1}, len(view.listBlockers(int(agent))) > 0
 			if _, isCall := run.periods[next]; isCall && !isBlocked {
 				calls = append(calls, next)
-			} else if !isCall && (!isBlocked || run.neverWakes(next)) {
+			} else if !isCall && (!isBlocked || run.ignoresNeighbors(next)) {
 				derivedClocks[agent] = next.Step
 			}
 		}

@@ -138,15 +138,18 @@ func (tile *tile) checkAgent(current location) (isIdle bool) {
 		return true
 	}
 	blocker, isOutOfReach := tile.findBlocker(current)
-	if blocker != noAgent {
-		tile.addWait(wait{current.agent, blocker, waitForAdvance})
-		return false
-	}
 	if isOutOfReach {
 		status.outOfReachStep = current.step
+	} else if blocker == noAgent && status.isIdle() && tile.board.rules.MaxNeighbors > 0 {
+		// The wake test needs the previous input's cutoff, which may be higher. Another
+		// scoreboard may have derived a state in that input that this one still lacks.
+		blocker, _ = tile.findBlocker(tile.board.getPastLocation(current.agent, current.step-1))
 	}
-	if followed := tile.findFollowedLaggard(current); followed != noAgent {
-		tile.addWait(wait{current.agent, followed, waitForAdvance})
+	if blocker == noAgent {
+		blocker = tile.findFollowedLaggard(current)
+	}
+	if blocker != noAgent {
+		tile.addWait(wait{current.agent, blocker, waitForAdvance})
 		return false
 	}
 	if status.isIdle() {

@@ -17,6 +17,10 @@ type idleReference struct {
 	// periods has an entry, possibly the zero value, for exactly the steps that are calls.
 	periods   map[world.AgentStep]world.IdlePeriod
 	wakeCount int
+	// recipients lists those of each call's messages.
+	recipients map[world.AgentStep][]world.AgentIndex
+	// travelerLoadCount counts the loads that began with an underived fast move.
+	travelerLoadCount int
 }
 
 func (reference *idleReference) listInput(agent int, step world.Step) []world.Neighbor {
@@ -39,7 +43,10 @@ func drawPeriod(random *rand.Rand, rules world.Rules, step world.Step, position 
 		return world.IdlePeriod{}
 	}
 	length := 1 + random.IntN(12)
-	period := world.IdlePeriod{SourceStep: step, LastStep: step + world.Step(length), Wake: world.SelectWake(random.IntN(3) == 0)}
+	period := world.IdlePeriod{SourceStep: step, LastStep: step + world.Step(length)}
+	if random.IntN(3) == 0 {
+		period.Wake = world.WakeNever
+	}
 	for range random.IntN(2) * random.IntN(length+1) {
 		next := moveRandomly(random, rules, position, rules.MaxSpeed)
 		period.Path, position = period.Path.AppendMove(position, next), next
@@ -57,7 +64,7 @@ func addIdlePeriods(town *pairwiseReference, random *rand.Rand) *idleReference {
 		states = slices.Clone(states)
 		for agent := range states {
 			state, period := &states[agent], &periods[agent]
-			if period.Covers(step) && (period.NeverWakes() || !reference.isWoken(agent, step)) {
+			if period.Covers(step) && (period.Wake != world.WakeOnChange || !reference.isWoken(agent, step)) {
 				state.Position, period.Path = period.Path.Follow(state.Position, 1)
 				continue
 			} else if period.Covers(step) {
@@ -78,15 +85,44 @@ func addIdlePeriods(town *pairwiseReference, random *rand.Rand) *idleReference {
 func (reference *idleReference) saveStep(t *rapid.T, board *Scoreboard, saved world.AgentStep) {
 	if period, isCall := reference.periods[saved]; isCall {
 		board.Advance(saved.Agent, reference.getState(int(saved.Agent), saved.Step))
-		board.SetIdlePeriod(saved.Agent, period)
+		reference.declareStep(board, saved, period)
 	} else {
 		require.True(t, board.AdvanceIdle(saved))
 	}
 }
 
+func (reference *idleReference) declareStep(board *Scoreboard, saved world.AgentStep, period world.IdlePeriod) {
+	attributes := reference.getAttributes(int(saved.Agent), saved.Step)
+	board.SetAttributes(saved.Agent, encodeAttributes(attributes.room, attributes.follows...))
+	board.SetIdlePeriod(saved.Agent, period)
+	for _, recipient := range reference.recipients[saved] {
+		board.WakeAt(recipient, saved.Step+reference.config.Rules.Lookahead)
+	}
+}
+
 // loadSavedSteps returns the scoreboard of a new coordinator.
 func (reference *idleReference) loadSavedSteps(t *rapid.T) *Scoreboard {
-	board := New(reference.config, reference.history[0])
+	config := reference.config
+	board := reference.replaySavedSteps(t, config)
+	if board.NeedsReload() {
+		config.KeepsHistories = true
+		board = reference.replaySavedSteps(t, config)
+	}
+	for agent, clock := range reference.clocks {
+		if reference.findLastArrival(agent, clock, board.GetHighestClock()) > clock {
+			reference.travelerLoadCount++
+			break
+		}
+	}
+	return board
+}
+
+func (reference *idleReference) replaySavedSteps(t *rapid.T, config Config) *Scoreboard {
+	board := New(config, reference.history[0])
+	for agent := range world.AgentIndex(len(reference.clocks)) {
+		initial := world.AgentStep{Agent: agent, Step: config.FirstStep}
+		reference.declareStep(board, initial, reference.periods[initial])
+	}
 	for agent, clock := range reference.clocks {
 		for step := reference.config.FirstStep + 1; step <= clock; step++ {
 			reference.saveStep(t, board, world.AgentStep{Agent: world.AgentIndex(agent), Step: step})
@@ -103,15 +139,18 @@ func (reference *idleReference) checkDerivedClocks(t *rapid.T, board *Scoreboard
 	for agent := range derived.clocks {
 		derived.clocks[agent] = board.GetClock(world.AgentIndex(agent))
 	}
-	lastStep := min(reference.config.LastStep, slices.Min(reference.clocks)+reference.config.Rules.MaxSkew)
+	lastStep := min(reference.config.LastStep, slices.Min(reference.clocks)+reference.getSkewLimit())
 	for agent, clock := range derived.clocks {
 		latest := world.AgentStep{Agent: world.AgentIndex(agent), Step: clock}
-		if clock > reference.clocks[agent] && !reference.neverWakes(latest) {
+		if clock > reference.clocks[agent] && !reference.ignoresNeighbors(latest) {
 			require.Empty(t, derived.listBlockersOfSavedStep(latest), "%v is derived", latest)
 		}
 		next := world.AgentStep{Agent: latest.Agent, Step: clock + 1}
+		if reference.attributes != nil && board.IsSettled() && next.Step <= lastStep {
+			derived.checkPrediction(t, board, next.Agent)
+		}
 		if !board.IsSettled() || next.Step > lastStep || slices.Contains(calls, next) ||
-			!reference.neverWakes(next) && len(derived.listBlockers(agent)) > 0 {
+			!reference.ignoresNeighbors(next) && len(derived.listBlockers(agent)) > 0 {
 			continue
 		}
 		_, isCall := reference.periods[next]
@@ -122,10 +161,63 @@ func (reference *idleReference) checkDerivedClocks(t *rapid.T, board *Scoreboard
 	}
 }
 
-func (reference *idleReference) neverWakes(step world.AgentStep) bool {
+func (reference *idleReference) ignoresNeighbors(step world.AgentStep) bool {
 	for source := step; ; source.Step-- {
 		if period, isCall := reference.periods[source]; isCall {
-			return source != step && period.NeverWakes()
+			return source != step && period.Wake != world.WakeOnChange
+		}
+	}
+}
+
+// runWithFailovers checks every release and derived step of a whole run.
+func (reference *idleReference) runWithFailovers(t *rapid.T, random *rand.Rand) {
+	board := reference.loadSavedSteps(t)
+	var unsaved []world.AgentStep
+	for slices.Min(reference.clocks) < reference.config.LastStep {
+		for _, agent := range board.DrainReady(nil) {
+			call := world.AgentStep{Agent: agent, Step: reference.clocks[agent] + 1}
+			_, isCall := reference.periods[call]
+			require.True(t, isCall && board.GetClock(agent) == call.Step-1, "%v is released", call)
+			expected := reference.listInput(int(agent), call.Step)
+			actual := board.AppendNeighbors(nil, agent)
+			require.Len(t, actual, len(expected))
+			require.False(t, slices.ContainsFunc(expected, func(neighbor world.Neighbor) bool {
+				return reference.clocks[neighbor.Agent] < call.Step-1 || !slices.Contains(actual, neighbor)
+			}), "the input of %v is unsaved or wrong", call)
+			unsaved = append(unsaved, call)
+		}
+		if random.IntN(8) == 0 {
+			reference.checkDerivedClocks(t, board, unsaved)
+		}
+		if random.IntN(20) == 0 {
+			board.RequestDeferredSteps()
+		}
+		for _, last := range board.DrainIdleSteps(nil) {
+			for step := reference.clocks[last.Agent] + 1; step <= last.Step; step++ {
+				_, isCall := reference.periods[world.AgentStep{Agent: last.Agent, Step: step}]
+				require.False(t, isCall, "step %d of agent %d is derived", step, last.Agent)
+			}
+			require.Equal(t, reference.getState(int(last.Agent), last.Step), board.GetState(last.Agent))
+			unsaved = append(unsaved, last)
+		}
+		if len(unsaved) == 0 && (!board.IsSettled() || board.HasRequestedSteps()) {
+			continue
+		}
+		require.NotEmpty(t, unsaved, "the run is deadlocked")
+		for range 1 + random.IntN(len(unsaved))/2 {
+			agent := unsaved[max(0, len(unsaved)-1-random.IntN(5))].Agent
+			index := slices.IndexFunc(unsaved, func(step world.AgentStep) bool { return step.Agent == agent })
+			reference.saveStep(t, board, unsaved[index])
+			reference.clocks[agent] = unsaved[index].Step
+			unsaved = slices.Delete(unsaved, index, index+1)
+		}
+		lowestClock := slices.Min(reference.clocks)
+		require.Equal(t, lowestClock, board.GetLowestSavedClock())
+		require.LessOrEqual(t, board.GetHighestClock()-lowestClock, reference.getSkewLimit())
+		if random.IntN(20) == 0 || board.NeedsReload() {
+			board, unsaved = reference.loadSavedSteps(t), nil
+			_, _, found := board.FindMissingDependency()
+			require.False(t, found, "no step was lost")
 		}
 	}
 }
@@ -140,55 +232,7 @@ func TestDerivesTheIdleStepsOfLockstepAcrossFailovers(t *testing.T) {
 		}
 		reference := addIdlePeriods(drawTown(t, random), random)
 		wakeCount += reference.wakeCount
-		board := reference.loadSavedSteps(t)
-		var unsaved []world.AgentStep
-		for slices.Min(reference.clocks) < reference.config.LastStep {
-			for _, agent := range board.DrainReady(nil) {
-				call := world.AgentStep{Agent: agent, Step: reference.clocks[agent] + 1}
-				_, isCall := reference.periods[call]
-				require.True(t, isCall && board.GetClock(agent) == call.Step-1, "%v is released", call)
-				expected := reference.listInput(int(agent), call.Step)
-				actual := board.AppendNeighbors(nil, agent)
-				require.Len(t, actual, len(expected))
-				require.False(t, slices.ContainsFunc(expected, func(neighbor world.Neighbor) bool {
-					return reference.clocks[neighbor.Agent] < call.Step-1 || !slices.Contains(actual, neighbor)
-				}), "the input of %v is unsaved or wrong", call)
-				unsaved = append(unsaved, call)
-			}
-			if random.IntN(8) == 0 {
-				reference.checkDerivedClocks(t, board, unsaved)
-			}
-			if random.IntN(20) == 0 {
-				board.RequestDeferredSteps()
-			}
-			for _, last := range board.DrainIdleSteps(nil) {
-				for step := reference.clocks[last.Agent] + 1; step <= last.Step; step++ {
-					_, isCall := reference.periods[world.AgentStep{Agent: last.Agent, Step: step}]
-					require.False(t, isCall, "step %d of agent %d is derived", step, last.Agent)
-				}
-				require.Equal(t, reference.getState(int(last.Agent), last.Step), board.GetState(last.Agent))
-				unsaved = append(unsaved, last)
-			}
-			if len(unsaved) == 0 && (!board.IsSettled() || board.HasRequestedSteps()) {
-				continue
-			}
-			require.NotEmpty(t, unsaved, "the run is deadlocked")
-			for range 1 + random.IntN(len(unsaved))/2 {
-				agent := unsaved[max(0, len(unsaved)-1-random.IntN(5))].Agent
-				index := slices.IndexFunc(unsaved, func(step world.AgentStep) bool { return step.Agent == agent })
-				reference.saveStep(t, board, unsaved[index])
-				reference.clocks[agent] = unsaved[index].Step
-				unsaved = slices.Delete(unsaved, index, index+1)
-			}
-			lowestClock := slices.Min(reference.clocks)
-			require.Equal(t, lowestClock, board.GetLowestSavedClock())
-			require.LessOrEqual(t, board.GetHighestClock()-lowestClock, reference.config.Rules.MaxSkew)
-			if random.IntN(20) == 0 {
-				board, unsaved = reference.loadSavedSteps(t), nil
-				_, _, found := board.FindMissingDependency()
-				require.False(t, found, "no step was lost")
-			}
-		}
+		reference.runWithFailovers(t, random)
 	})
 	require.Positive(t, wakeCount)
 }
@@ -196,12 +240,12 @@ func TestDerivesTheIdleStepsOfLockstepAcrossFailovers(t *testing.T) {
 func TestSleepingNeighborsReachTheSkewLimitWithoutASave(t *testing.T) {
 	state := world.State{Public: &world.Value{}}
 	rules := world.Rules{Width: 4, Height: 4, Radius: 4, MaxSpeed: 1, MaxSkew: 10}
-	for _, neverWakes := range []bool{false, true} {
+	for _, wake := range []world.Wake{world.WakeOnChange, world.WakeNever, world.WakeOnMessage} {
 		board := New(Config{Rules: rules, LastStep: 100}, []world.State{state, state})
 		board.Advance(0, state)
-		board.SetIdlePeriod(0, world.IdlePeriod{SourceStep: 1, LastStep: 50, Wake: world.SelectWake(neverWakes)})
+		board.SetIdlePeriod(0, world.IdlePeriod{SourceStep: 1, LastStep: 50, Wake: wake})
 		require.Equal(t, []world.AgentIndex{1}, board.DrainReady(nil))
-		require.Equal(t, neverWakes, board.GetClock(0) == 10, "only a period that never wakes ignores the laggard")
+		require.Equal(t, wake != world.WakeOnChange, board.GetClock(0) == 10, "only WakeOnChange waits for the laggard")
 
 		board.Advance(1, state)
 		board.SetIdlePeriod(1, world.IdlePeriod{SourceStep: 1, LastStep: 50})

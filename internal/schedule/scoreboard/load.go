@@ -82,7 +82,8 @@ func (board *Scoreboard) listAgents() []location {
 func (tile *tile) trimOutOfReachAgents(lastBoundedStep world.Step) {
 	board := tile.board
 	tile.pending = slices.DeleteFunc(tile.pending, func(current location) bool {
-		if current.step <= board.lowestClock+1 && board.rules.MaxNeighbors == 0 {
+		if current.step <= board.lowestClock+1 && board.rules.MaxNeighbors == 0 &&
+			!board.hasRecentFastMove(current.agent) {
 			return true // without a cache miss
 		}
 		status := &board.agents[current.agent]

@@ -28,7 +28,7 @@ func drawStreetTown(t *rapid.T, random *rand.Rand) *pairwiseReference {
 		states[agent] = world.State{Position: position, Public: &world.Value{}}
 	}
 	config := Config{Rules: rules, LastStep: stepCount, Execution: drawExecution(t)}
-	return &pairwiseReference{config, [][]world.State{states}, make([]world.Step, agentCount)}
+	return &pairwiseReference{config, [][]world.State{states}, make([]world.Step, agentCount), nil}
 }
 
 func getDelegation(board *Scoreboard) *Delegation { return board.observer.(*Delegation) }
@@ -121,13 +121,13 @@ func (run *regionRun) checkOutOfReachSteps() {
 func (run *regionRun) listDerivableClocks() []world.Step {
 	derived := *run.pairwiseReference
 	derived.clocks = slices.Clone(run.clocks)
-	lastStep := min(run.board.GetLastStep(), slices.Min(run.clocks)+run.config.Rules.MaxSkew)
+	lastStep := min(run.board.GetLastStep(), slices.Min(run.clocks)+run.getSkewLimit())
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
 		for agent, clock := range derived.clocks {
 			next := world.AgentStep{Agent: world.AgentIndex(agent), Step: clock + 1}
 			if _, isCall := run.periods[next]; !isCall && next.Step <= lastStep &&
-				(run.neverWakes(next) || len(derived.listBlockers(agent)) == 0) {
+				(run.ignoresNeighbors(next) || len(derived.listBlockers(agent)) == 0) {
 				derived.clocks[agent], hasAdvanced = next.Step, true
 			}
 		}
@@ -157,7 +157,7 @@ func (run *regionRun) drainBoard() {
 func (run *regionRun) isReleasable(view *pairwiseReference, call world.AgentStep) bool {
 	_, isCall := run.periods[call]
 	isUnsaved := func(neighbor world.Neighbor) bool { return run.clocks[neighbor.Agent] < call.Step-1 }
-	return isCall && call.Step <= min(run.board.GetLastStep(), slices.Min(run.clocks)+run.config.Rules.MaxSkew) &&
+	return isCall && call.Step <= min(run.board.GetLastStep(), slices.Min(run.clocks)+run.getSkewLimit()) &&
 		len(view.listBlockers(int(call.Agent))) == 0 &&
 		!slices.ContainsFunc(run.listInput(int(call.Agent), call.Step), isUnsaved)
 }
@@ -240,39 +240,52 @@ func (run *regionRun) changeRegions(revocationInterval int) {
 	}
 }
 
+// regionCoverage counts the saves without an index, and the rounds in which a region lacked an agent.
+type regionCoverage struct{ delegatedCount, partialViewCount int }
+
+func (reference *idleReference) runWithRegions(t *rapid.T, random *rand.Rand, coverage *regionCoverage) {
+	run := regionRun{reference, t, random, reference.loadSavedSteps(t), nil, slices.Clone(reference.clocks)}
+	revocationInterval := rapid.SampledFrom([]int{40, 1000, 6}).Draw(t, "revocation_interval")
+	for slices.Min(run.clocks) < run.config.LastStep {
+		run.drainBoard()
+		run.changeRegions(revocationInterval)
+		for range random.IntN(1 + 4*len(run.regions)) {
+			run.deliverMessage(random.IntN(len(run.regions)))
+		}
+		if len(run.listUnsavedAgents()) == 0 || random.IntN(8) == 0 {
+			run.settle()
+		}
+		// The low indexes are rarely chosen, so they straggle and the clocks spread.
+		agents := run.listUnsavedAgents()
+		for _, agent := range agents[random.IntN(len(agents)):] {
+			run.saveNextRecord(agent)
+			if run.board.indexedCount == 0 {
+				coverage.delegatedCount++
+			}
+		}
+		if run.regions != nil && getDelegation(run.board).IsOutdated() {
+			run.revokeRegions()
+		}
+		if run.board.NeedsReload() {
+			run.board, run.targets = reference.loadSavedSteps(t), slices.Clone(run.clocks)
+		}
+		require.LessOrEqual(t, run.board.GetHighestClock()-slices.Min(run.clocks), run.getSkewLimit())
+		if run.regions != nil && run.board.indexedCount == 0 &&
+			!run.regions[0].hasAgent(0) {
+			coverage.partialViewCount++
+		}
+	}
+	require.Zero(t, run.board.listedBytes)
+}
+
 func TestRegionsReleaseWhatThePairwiseRuleDoes(t *testing.T) {
-	delegatedCount, partialViewCount := 0, 0
+	var coverage regionCoverage
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		towns := []func(*rapid.T, *rand.Rand) *pairwiseReference{drawStreetTown, drawCornerTown, drawReference}
 		reference := addIdlePeriods(towns[max(0, random.IntN(5)-2)](t, random), random)
-		run := regionRun{reference, t, random, reference.loadSavedSteps(t), nil, slices.Clone(reference.clocks)}
-		revocationInterval := rapid.SampledFrom([]int{40, 1000, 6}).Draw(t, "revocation_interval")
-		for slices.Min(run.clocks) < run.config.LastStep {
-			run.drainBoard()
-			run.changeRegions(revocationInterval)
-			for range random.IntN(1 + 4*len(run.regions)) {
-				run.deliverMessage(random.IntN(len(run.regions)))
-			}
-			if len(run.listUnsavedAgents()) == 0 || random.IntN(8) == 0 {
-				run.settle()
-			}
-			// The low indexes are rarely chosen, so they straggle and the clocks spread.
-			agents := run.listUnsavedAgents()
-			for _, agent := range agents[random.IntN(len(agents)):] {
-				run.saveNextRecord(agent)
-				if run.board.indexedCount == 0 {
-					delegatedCount++
-				}
-			}
-			require.LessOrEqual(t, run.board.GetHighestClock()-slices.Min(run.clocks), run.config.Rules.MaxSkew)
-			if run.regions != nil && run.board.indexedCount == 0 &&
-				!run.regions[0].hasAgent(0) {
-				partialViewCount++
-			}
-		}
-		require.Zero(t, run.board.listedBytes)
+		reference.runWithRegions(t, random, &coverage)
 	})
-	require.Positive(t, delegatedCount)
-	require.Positive(t, partialViewCount)
+	require.Positive(t, coverage.delegatedCount)
+	require.Positive(t, coverage.partialViewCount)
 }

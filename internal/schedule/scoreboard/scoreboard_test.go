@@ -19,19 +19,51 @@ type pairwiseReference struct {
 	config  Config
 	history [][]world.State // by step - FirstStep, then agent
 	clocks  []world.Step
+	// attributes is nil, or indexed like history.
+	attributes [][]referenceAttributes
+}
+
+type referenceAttributes struct {
+	room    string
+	follows []world.AgentIndex
+}
+
+func (reference *pairwiseReference) getAttributes(agent int, step world.Step) referenceAttributes {
+	if reference.attributes == nil {
+		return referenceAttributes{}
+	}
+	return reference.attributes[step-reference.config.FirstStep][agent]
+}
+
+// getSkewLimit does not use Rules.GetSkewLimit, which it tests.
+func (reference *pairwiseReference) getSkewLimit() world.Step {
+	return min(reference.config.Rules.MaxSkew, cmp.Or(reference.config.Rules.Lookahead, world.MaxSkew))
 }
 
 func (reference *pairwiseReference) getState(agent int, step world.Step) world.State {
 	return reference.history[step-reference.config.FirstStep][agent]
 }
 
-// listNeighbors returns the agent's neighbors, nearest first, among the agents whose clock is at least minClock.
-func (reference *pairwiseReference) listNeighbors(agent int, minClock world.Step) (neighbors []world.Neighbor) {
+// listNeighbors returns the agent's neighbors among the agents whose clock is at least minClock.
+func (reference *pairwiseReference) listNeighbors(agent int, minClock world.Step) []world.Neighbor {
+	neighbors, step := reference.listNearby(agent, minClock), reference.clocks[agent]
+	for _, followed := range reference.getAttributes(agent, step).follows {
+		neighbor := world.Neighbor{Agent: followed, State: reference.getState(int(followed), step)}
+		if reference.clocks[followed] >= minClock && !slices.Contains(neighbors, neighbor) {
+			neighbors = append(neighbors, neighbor)
+		}
+	}
+	return neighbors
+}
+
+// listNearby is listNeighbors without follows, nearest first.
+func (reference *pairwiseReference) listNearby(agent int, minClock world.Step) (neighbors []world.Neighbor) {
 	rules, step := reference.config.Rules, reference.clocks[agent]
 	center := reference.getState(agent, step).Position
 	for other, clock := range reference.clocks {
 		state := reference.getState(other, step)
-		if other != agent && clock >= minClock && rules.Metric.IsWithin(center, state.Position, rules.Radius) {
+		if other != agent && clock >= minClock && rules.Metric.IsWithin(center, state.Position, rules.Radius) &&
+			reference.getAttributes(other, step).room == reference.getAttributes(agent, step).room {
 			neighbors = append(neighbors, world.Neighbor{Agent: world.AgentIndex(other), State: state})
 		}
 	}
@@ -49,17 +81,34 @@ func (reference *pairwiseReference) listBlockers(agent int) (blockers []world.Ag
 	rules, step := reference.config.Rules, reference.clocks[agent]
 	center, squaredCutoff := reference.getState(agent, step).Position, rules.Radius*rules.Radius
 	if rules.MaxNeighbors > 0 {
-		if known := reference.listNeighbors(agent, step); len(known) == rules.MaxNeighbors {
+		if known := reference.listNearby(agent, step); len(known) == rules.MaxNeighbors {
 			squaredCutoff = rules.Metric.GetSquaredDistance(center, known[len(known)-1].Position)
 		}
 	}
 	for other, clock := range reference.clocks {
-		squaredDistance := rules.Metric.GetSquaredDistance(center, reference.getState(other, clock).Position)
-		if clock < step && isRootWithin(squaredDistance, squaredCutoff, int64(step-clock)*rules.MaxSpeed) {
+		if clock >= step {
+			continue
+		}
+		arrival := reference.findLastArrival(other, clock, step)
+		squaredDistance := rules.Metric.GetSquaredDistance(center, reference.getState(other, arrival).Position)
+		if isRootWithin(squaredDistance, squaredCutoff, int64(step-arrival)*rules.MaxSpeed) ||
+			slices.Contains(reference.getAttributes(agent, step).follows, world.AgentIndex(other)) {
 			blockers = append(blockers, world.AgentIndex(other))
 		}
 	}
 	return blockers
+}
+
+// findLastArrival returns the last step up to lastStep whose move exceeds MaxSpeed, or firstStep if that is later.
+func (reference *pairwiseReference) findLastArrival(agent int, firstStep, lastStep world.Step) world.Step {
+	rules := reference.config.Rules
+	for step := lastStep; step > firstStep && rules.Lookahead > 0; step-- {
+		from, to := reference.getState(agent, step-1).Position, reference.getState(agent, step).Position
+		if !rules.Metric.IsWithin(from, to, rules.MaxSpeed) {
+			return step
+		}
+	}
+	return firstStep
 }
 
 // isRootWithin reports whether sqrt(a) <= sqrt(b) + margin, for margin >= 0,
@@ -212,7 +261,7 @@ func TestTiesBetweenCrowdedPointsGoToTheLowestIndexes(t *testing.T) {
 	}
 	states[0].Position.X = 5
 	config := Config{Rules: rules, LastStep: 1}
-	reference := pairwiseReference{config, [][]world.State{states}, make([]world.Step, len(states))}
+	reference := pairwiseReference{config, [][]world.State{states}, make([]world.Step, len(states)), nil}
 	require.ElementsMatch(t, reference.listNeighbors(0, 0), New(reference.config, states).AppendNeighbors(nil, 0))
 }
 

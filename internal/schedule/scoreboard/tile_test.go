@@ -125,7 +125,7 @@ func TestWorkLimitBoundsEachCallAndKeepsSpansLong(t *testing.T) {
 	const agentCount, workLimit = 32 * 32, 10_000
 	board := buildGrid(32, Execution{WorkLimit: workLimit})
 	for agent := range world.AgentIndex(agentCount) {
-		board.SetIdlePeriod(agent, world.IdlePeriod{LastStep: 500, Wake: world.SelectWake(agent%2 == 0)})
+		board.SetIdlePeriod(agent, world.IdlePeriod{LastStep: 500, Wake: [2]world.Wake{world.WakeNever}[agent%2]})
 	}
 	var saves []world.AgentStep
 	for !board.IsSettled() || board.HasRequestedSteps() {
