@@ -246,6 +246,9 @@ func (core *Core) observeProgress(run *activeRun) {
 	if err := run.load.values.checkPathCoverage(lowestClock); err != nil {
 		core.restartCause = fmt.Errorf("run %q: %w", run.description.GetName(), err)
 	}
+	if run.load.board.NeedsReload() {
+		core.restartCause = fmt.Errorf("run %q: %w", run.description.GetName(), errFollowedStateDiscarded)
+	}
 	progress := run.load.sumProgress()
 	run.schedule.SetProgress(progress)
 	run.cache.observeProgress(progress, run.description.GetSpec().GetAgentCount())

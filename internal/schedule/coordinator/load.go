@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -54,6 +55,8 @@ type load struct {
 	board *scoreboard.Scoreboard
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
+	// keepsHistories is set once a load of the run has failed with errFollowedStateDiscarded.
+	keepsHistories bool
 
 	// inconsistency is set in phaseInconsistent.
 	inconsistency *Inconsistency
@@ -65,10 +68,12 @@ func (core *Core) drawGeneration(minStep world.Step) *pb.Generation {
 
 // startLoad replaces the run's load, which must not have reached phaseLoaded.
 func (core *Core) startLoad(run *activeRun) {
+	next := &load{feeds: make([]feed, core.shardCount)}
 	if run.load != nil {
 		core.endLoad(run.load)
+		next.keepsHistories = run.load.keepsHistories
 	}
-	run.load = &load{feeds: make([]feed, core.shardCount)}
+	run.load = next
 	core.compareLineages(run)
 }
 
@@ -156,11 +161,12 @@ func (core *Core) requestMirror(run *activeRun) {
 	request := Operation{Kind: Load, Run: run.uid, IDs: load.ids, Mirror: MirrorConfig{
 		Spec: run.description.GetSpec(), ShardCount: core.shardCount, MinStep: world.Step(load.generation.GetMinStep()),
 		Generation: load.generation.GetId(), Execution: core.execution, budgets: core.valueBudgets.divide(loadingCount),
-		pathPolicy: core.pathPolicy,
+		pathPolicy: core.pathPolicy, keepsHistories: load.keepsHistories,
 	}}
 	request.PauseStep = world.Step(core.catalog.Get(run.uid).GetPauseStep())
 	core.repeatUntilAnswered(load, request, func(result OperationEnded) {
 		if result.Err != nil {
+			load.keepsHistories = load.keepsHistories || errors.Is(result.Err, errFollowedStateDiscarded)
 			core.startLoad(run)
 		} else {
 			core.finishLoad(run, result.Mirror)

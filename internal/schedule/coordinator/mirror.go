@@ -23,6 +23,8 @@ type MirrorConfig struct {
 	// budgets is the mirror's allowance for values.
 	budgets    valueBudgets
 	pathPolicy PathPolicy
+	// keepsHistories is scoreboard.Config.KeepsHistories.
+	keepsHistories bool
 }
 
 // Mirror builds a run's scoreboard from one unbroken Follow stream for each shard. Its cost grows with the number of
@@ -87,6 +89,9 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	if mirror.board == nil {
 		return nil
 	}
+	if mirror.board.NeedsReload() && mirror.config.Generation == 0 {
+		return errFollowedStateDiscarded
+	}
 	mirror.board.TrimHistories()
 	mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
 	if err := mirror.values.checkPathCoverage(mirror.board.GetLowestSavedClock()); err != nil {
@@ -120,7 +125,7 @@ func (mirror *Mirror) buildBoard() {
 	}
 	mirror.board = scoreboard.New(scoreboard.Config{
 		Rules: spec.GetRules(), FirstStep: mirror.GetFirstStep(), LastStep: world.Step(spec.GetSteps()),
-		Execution: mirror.config.Execution,
+		Execution: mirror.config.Execution, KeepsHistories: mirror.config.keepsHistories,
 	}, states)
 	for _, update := range mirror.initialUpdates {
 		if update.idle != nil {
@@ -149,6 +154,9 @@ func (mirror *Mirror) Finish(load Operation) error {
 	if board == nil ||
 		board.GetLowestSavedClock() == firstStep && firstStep > world.Step(mirror.config.Spec.GetFirstStep()) {
 		return fmt.Errorf("%w: step %d was lost", ErrAbsent, mirror.config.MinStep)
+	}
+	if board.NeedsReload() {
+		return errFollowedStateDiscarded
 	}
 	if load.PauseStep > 0 {
 		// checkCut derives idle steps, so this precedes it. A clock is higher only after a rollback of the catalog.

@@ -101,6 +101,8 @@ func (core *Core) updateRegions() {
 			core.revokeRegions(run, "the run speculates")
 		} else if run.schedule.IsBudgetPauseDue() { // A scoreboard with regions is never settled.
 			core.revokeRegions(run, "a budget blocks the run")
+		} else if run.delegation != nil && run.delegation.IsOutdated() {
+			core.revokeRegions(run, "they may lack the states that the first follows needs")
 		} else if core.now >= run.intervalStartTime+core.regionPolicy.Interval {
 			core.endRegionInterval(run)
 		}

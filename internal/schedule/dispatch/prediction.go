@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -59,19 +58,19 @@ func (predictor *predictor) observeStep(agent world.AgentIndex, state world.Stat
 // observeOutcome does nothing, since only saved states decide whether a prediction is true.
 func (*predictor) observeOutcome(time.Duration, *call, pb.Outcome) {}
 
-// predictNeighbors returns the laggards that are predicted to be within Radius,
+// predictNeighbors returns the laggards that are predicted to be visible,
 // valid until the next call, and the probability that this is exactly right. It
 // stops early once the probability is below minProbability.
 func (predictor *predictor) predictNeighbors(
 	agent world.AgentIndex, minProbability float64,
 ) (predicted []world.Neighbor, probability float64) {
-	board, rules := predictor.run.board, &predictor.run.rules
-	clock, center := board.GetClock(agent), board.GetState(agent).Position
+	board := predictor.run.board
+	clock := board.GetClock(agent)
 	predicted, probability = predictor.neighbors[:0], maxProbability
 	board.VisitLaggards(agent, func(laggard world.AgentIndex) bool {
 		state := board.GetState(laggard)
 		forecast := predictor.motionModel.predictState(laggard, state.Position, clock-board.GetClock(laggard))
-		if rules.Metric.IsWithin(center, forecast.position, rules.Radius) {
+		if board.IsVisible(agent, laggard, forecast.position) {
 			state.Position = forecast.position
 			predicted = append(predicted, world.Neighbor{Agent: laggard, State: state})
 			probability *= forecast.positionProbability * forecast.publicProbability
@@ -101,7 +100,7 @@ func (predictor *predictor) appendCandidates(_ time.Duration, candidates []candi
 		}
 		// Searching for laggards is costly, so agents with more slack are considered less often.
 		skew := run.getNextStep(agent) - run.board.GetLowestSavedClock()
-		if skew > run.rules.MaxSkew || (predictor.scanCount+uint32(index))%uint32(max(1, skew/2)) != 0 {
+		if skew > run.rules.GetSkewLimit() || (predictor.scanCount+uint32(index))%uint32(max(1, skew/2)) != 0 {
 			continue
 		}
 		weight := run.getCriticality(agent)
@@ -127,13 +126,8 @@ func (predictor *predictor) startCall(now time.Duration, agent world.AgentIndex)
 	assumed, _ := predictor.predictNeighbors(agent, 0)
 	predictor.neighbors = run.board.AppendNeighbors(assumed, agent)
 	neighbors := slices.Clone(predictor.neighbors)
-	if limit := run.rules.MaxNeighbors; limit > 0 {
-		getDistance, center := run.rules.Metric.GetSquaredDistance, run.board.GetState(agent).Position
-		slices.SortFunc(neighbors, func(a, b world.Neighbor) int {
-			order := cmp.Compare(getDistance(center, a.Position), getDistance(center, b.Position))
-			return cmp.Or(order, cmp.Compare(a.Agent, b.Agent))
-		})
-		neighbors = neighbors[:min(len(neighbors), limit)]
+	if run.rules.MaxNeighbors > 0 {
+		neighbors = run.board.ApplyMaxNeighbors(agent, neighbors)
 		assumed = neighbors
 	}
 	started, start := run.speculation.startCall(now, agent, kindPrediction)
