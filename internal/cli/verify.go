@@ -76,7 +76,7 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 	if err != nil {
 		return err
 	}
-	check.run, check.config, check.lastStep = run, buildLockstepConfig(run.ID, spec), lastStep
+	check.run, check.config, check.lastStep = run, lockstep.NewConfig(run.ID, spec), lastStep
 	check.config.FirstStep = max(firstStep-2, run.FirstStep)
 	check.config.LastTrustedStep = max(firstStep-1, run.FirstStep)
 	claim := "every step had the lockstep input"
@@ -176,11 +176,4 @@ func (check *verification) verifyRecords(ctx context.Context) error {
 		return cmp.Or(verifier.WaitForChecks(), err)
 	}
 	return verifier.Finish(check.lastStep)
-}
-
-func buildLockstepConfig(runID string, spec *pb.RunSpec) lockstep.Config {
-	return lockstep.Config{
-		Run: runID, Seed: spec.GetSeed(), Params: spec.GetParams(), Rules: spec.GetRules(),
-		FirstStep: world.Step(spec.GetFirstStep()),
-	}
 }

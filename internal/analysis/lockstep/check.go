@@ -42,6 +42,7 @@ func (batch *batch) appendRecord(record *world.Record, callsModel bool) {
 	added.Private.Bytes = batch.copyBytes(record.Private.Bytes)
 	added.PrivateDelta.Bytes = batch.copyBytes(record.PrivateDelta.Bytes)
 	added.ReusedFrom = batch.copyBytes(record.ReusedFrom)
+	added.Attributes, added.Send = batch.copyBytes(record.Attributes), batch.copyBytes(record.Send)
 	added.Output, added.Idle.Path, added.Usage = batch.copyBytes(record.Output), batch.copyBytes(record.Idle.Path), nil
 }
 
@@ -75,8 +76,8 @@ func (verifier *Verifier) checkBatch(batch *batch) {
 // checkRecord returns the cause of a Difference, or "". previous is nil at Config.FirstStep.
 func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked *batchRecord) (string, error) {
 	config, record, private := &verifier.config, &checked.Record, &verifier.privateStates[checked.Agent]
-	if previous == nil {
-		return "", nil
+	if cause := checkReferences(record, len(verifier.privateStates)); cause != "" || previous == nil {
+		return cause, nil
 	}
 	if !record.IsSpan() { // Only a span can omit its public value.
 		record.Public.Bytes = getValueOrNull(record.Public.Bytes)
@@ -89,9 +90,9 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 		return cause, nil
 	}
 	agent := &previous.Agents[record.Agent]
-	moveCause := checkMove(&config.Rules, agent.Position, record.Position)
+	moveCause := checkMove(&config.Rules, agent.Position, record)
 	if record.IsSpan() {
-		return cmp.Or(checkIdleStep(agent, private.value.Bytes, &private.period, record), moveCause), nil
+		return cmp.Or(checkIdleStep(previous, private.value.Bytes, &private.period, record), moveCause), nil
 	}
 	request := &batch.input.Request
 	previous.BuildInput(&batch.input, record.Agent)
@@ -99,7 +100,8 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	if record.ReusedFrom != nil {
 		request.Run = string(record.ReusedFrom)
 	}
-	if cause := cmp.Or(checkDigest(&batch.input, record), moveCause); cause != "" || !checked.callsModel {
+	cause = cmp.Or(checkDigest(&batch.input, record), moveCause, checkEffects(verifier.effects, record))
+	if cause != "" || !checked.callsModel {
 		return cause, nil
 	}
 	result, err := config.Model(batch.ctx, record.Agent, request)
@@ -110,7 +112,8 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	if isOmitted(record.Private, record.Step) {
 		whole.Private = private.value
 	}
-	return compareResult(request.Agent, result, &whole), nil
+	cause = compareResult(request.Agent, result, &whole)
+	return cmp.Or(cause, previous.compareEffects(request.Agent, result, record)), nil
 }
 
 // resolvePrivate applies the record's delta, if it has one. A delta's base and a reference must name a step with the

@@ -23,18 +23,25 @@ func (difference *Difference) Error() string {
 
 func checkDigest(input *Input, record *world.Record) string {
 	if digest := input.hasher.ComputeDigest(&input.Request); record.InputDigest != digest {
-		return fmt.Sprintf(
-			"computed from an input with digest %016x, but the lockstep input (%d neighbors) has digest %016x",
-			record.InputDigest, len(input.Request.Neighbors), digest)
+		request := &input.Request
+		summary := fmt.Sprintf("%d neighbors", len(request.Neighbors))
+		if request.HasLookahead {
+			summary += fmt.Sprintf(", %d messages, totals %+q", len(request.Inbox), request.Totals.AppendJSON(nil))
+		}
+		return fmt.Sprintf("computed from an input with digest %016x, but the lockstep input (%s) has digest %016x",
+			record.InputDigest, summary, digest)
 	}
 	return ""
 }
 
-func checkMove(rules *world.Rules, from, to world.Position) string {
+func checkMove(rules *world.Rules, from world.Position, record *world.Record) string {
+	to, period := record.Position, &record.Idle
+	idleOffset := period.ElapsedStepCount + record.Step - period.SourceStep
+	mayTravel := rules.Lookahead > 0 && record.IsSpan() && period.NeverWakes() && idleOffset >= rules.Lookahead-1
 	switch {
 	case !rules.Contains(int64(to.X), int64(to.Y)):
 		return fmt.Sprintf("position (%d, %d) is outside the %d x %d world", to.X, to.Y, rules.Width, rules.Height)
-	case !rules.Metric.IsWithin(from, to, rules.MaxSpeed):
+	case !mayTravel && !rules.Metric.IsWithin(from, to, rules.MaxSpeed):
 		return fmt.Sprintf("move from (%d, %d) to (%d, %d) exceeds max_speed %d",
 			from.X, from.Y, to.X, to.Y, rules.MaxSpeed)
 	default:
@@ -49,10 +56,14 @@ func checkKind(previous *Snapshot, buffers *NeighborBuffers, period *world.IdleP
 	case isIdle == record.IsSpan():
 		return ""
 	case isIdle:
-		return fmt.Sprintf("saved as a call, but step %d declared %s, and no neighbor woke the agent",
+		return fmt.Sprintf("saved as a call, but step %d declared %s, and no message and no neighbor woke the agent",
 			period.SourceStep, describePeriod(period))
 	case !period.Covers(record.Step):
 		return "saved as idle, but no idle period covers it"
+	case previous.wakeTest.Effects.HasDueMessage(record.Agent):
+		inbox, _ := previous.wakeTest.Effects.GetInbox(record.Agent)
+		return fmt.Sprintf("saved as idle, but the message that %q sent at step %d is due, which wakes the agent",
+			inbox[0].From, inbox[0].Key.Step)
 	default:
 		neighbor, _ := previous.wakeTest.FindCause(buffers, record.Agent)
 		return fmt.Sprintf("saved as idle, but neighbor %q is new or has another public value, which wakes the agent",
@@ -61,7 +72,8 @@ func checkKind(previous *Snapshot, buffers *NeighborBuffers, period *world.IdleP
 }
 
 // checkIdleStep compares an idle record with the state before it. period.Path begins at that state's position.
-func checkIdleStep(previous *world.Agent, private []byte, period *world.IdlePeriod, record *world.Record) string {
+func checkIdleStep(snapshot *Snapshot, private []byte, period *world.IdlePeriod, record *world.Record) string {
+	previous, effects := &snapshot.Agents[record.Agent], snapshot.wakeTest.Effects
 	switch expected, _ := period.Path.Follow(previous.Position, 1); {
 	case !isSamePeriod(&record.Idle, period):
 		return fmt.Sprintf("saved as one of %s, but step %d declared %s",
@@ -75,6 +87,10 @@ func checkIdleStep(previous *world.Agent, private []byte, period *world.IdlePeri
 		return "idle step changes private"
 	case !bytes.Equal(getValueOrNull(record.Output), nullValue):
 		return "idle step has an output"
+	case len(record.Attributes) > 0 && !bytes.Equal(record.Attributes, effects.GetAttributes(record.Agent)):
+		return "idle step changes room, follows or counters"
+	case len(record.Send) > 0:
+		return "idle step sends a message"
 	default:
 		return ""
 	}
@@ -91,7 +107,8 @@ func isOmitted(value world.Value, step world.Step) bool {
 
 // isSamePeriod ignores the paths.
 func isSamePeriod(a, b *world.IdlePeriod) bool {
-	return a.SourceStep == b.SourceStep && a.LastStep == b.LastStep && a.Wake == b.Wake
+	return a.SourceStep == b.SourceStep && a.LastStep == b.LastStep && a.Wake == b.Wake &&
+		a.ElapsedStepCount == b.ElapsedStepCount
 }
 
 func describePeriod(period *world.IdlePeriod) string {

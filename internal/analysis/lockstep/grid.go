@@ -1,6 +1,7 @@
 package lockstep
 
 import (
+	"bytes"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -20,14 +21,17 @@ const (
 type Grid struct {
 	rules     world.Rules
 	positions []world.Position
+	// attributes is indexed by agent, or nil if no agent has any.
+	attributes []world.Attributes
 	// cellSize is at least the radius, so neighbors lie in the 3x3 cells around an agent.
 	cellSize int32
 	// Cells are hashed into buckets. Bucket b is entries[starts[b]:starts[b+1]], in id order.
 	bucketBits int
 	starts     []int32
 	entries    []gridEntry
-	// getTree serves the queries under max_neighbors whose cells are crowded. The first of them builds the tree.
-	getTree func() kdTree
+	// getTrees serves the queries under max_neighbors whose cells are crowded. The first of them builds a tree for
+	// each room.
+	getTrees func() map[string]kdTree
 }
 
 type gridEntry struct {
@@ -53,8 +57,42 @@ func NewGrid(rules world.Rules, positions []world.Position) *Grid {
 	}
 	grid.fillPart(buckets, 0, partCount)
 	parts.Wait()
-	grid.getTree = sync.OnceValue(func() kdTree { return kdTree{}.appendSubtree(slices.Clone(grid.entries)) })
+	grid.getTrees = sync.OnceValue(grid.buildTrees)
 	return grid
+}
+
+// WithAttributes makes the grid observe rooms and follows, and returns it. It must precede every query.
+// attributes, which it retains, is nil or indexed like the positions.
+func (grid *Grid) WithAttributes(attributes []world.Attributes) *Grid {
+	grid.attributes = attributes
+	return grid
+}
+
+func (grid *Grid) getRoomAndFollows(agent world.AgentIndex) (room []byte, follows world.Follows) {
+	if grid.attributes != nil {
+		room, follows, _ = grid.attributes[agent].Split()
+	}
+	return room, follows
+}
+
+func (grid *Grid) isInRoom(agent world.AgentIndex, room []byte) bool {
+	ownRoom, _ := grid.getRoomAndFollows(agent)
+	return bytes.Equal(ownRoom, room)
+}
+
+func (grid *Grid) buildTrees() map[string]kdTree {
+	if grid.attributes == nil {
+		return map[string]kdTree{"": kdTree{}.appendSubtree(slices.Clone(grid.entries))}
+	}
+	entriesByRoom, trees := map[string][]gridEntry{}, map[string]kdTree{}
+	for _, entry := range grid.entries {
+		room, _ := grid.getRoomAndFollows(entry.agent)
+		entriesByRoom[string(room)] = append(entriesByRoom[string(room)], entry)
+	}
+	for room, entries := range entriesByRoom {
+		trees[room] = kdTree{}.appendSubtree(entries)
+	}
+	return trees
 }
 
 // fillPart sets one range of starts, and the entries of those buckets. buckets is indexed by agent.
@@ -92,7 +130,7 @@ func (grid *Grid) getBucket(column, row int32) int {
 func (grid *Grid) FindNeighbors(buffer []world.AgentIndex, agent world.AgentIndex) []world.AgentIndex {
 	neighbors := grid.appendUnorderedNeighbors(buffer[:0], agent)
 	slices.Sort(neighbors)
-	return neighbors
+	return slices.Compact(neighbors)
 }
 
 // findBuckets sets the distinct buckets of the 3x3 cells around center, and returns the number of their entries.
@@ -117,16 +155,22 @@ func (grid *Grid) findBuckets(buckets *[9][]gridEntry, center world.Position) (e
 	return entryCount
 }
 
+// appendUnorderedNeighbors appends a neighbor twice if it is both followed and near.
 func (grid *Grid) appendUnorderedNeighbors(neighbors []world.AgentIndex, agent world.AgentIndex) []world.AgentIndex {
+	room, follows := grid.getRoomAndFollows(agent)
+	for followed := range follows.All() {
+		neighbors = append(neighbors, followed)
+	}
 	center, rules := grid.positions[agent], &grid.rules
 	var buckets [9][]gridEntry
 	otherCount := grid.findBuckets(&buckets, center) - 1
 	if rules.MaxNeighbors > 0 && otherCount > rules.MaxNeighbors {
-		return grid.getTree().appendNearest(neighbors, rules, gridEntry{center, agent})
+		return grid.getTrees()[string(room)].appendNearest(neighbors, rules, gridEntry{center, agent})
 	}
 	for _, entries := range &buckets {
 		for _, entry := range entries {
-			if entry.agent != agent && rules.Metric.IsWithin(center, entry.position, rules.Radius) {
+			if entry.agent != agent && rules.Metric.IsWithin(center, entry.position, rules.Radius) &&
+				(grid.attributes == nil || grid.isInRoom(entry.agent, room)) {
 				neighbors = append(neighbors, entry.agent)
 			}
 		}

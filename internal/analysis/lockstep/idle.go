@@ -13,6 +13,8 @@ type WakeTest struct {
 	Previous, Current *Grid
 	// HasNewPublic says for each agent whether its public bytes differ between the two.
 	HasNewPublic []bool
+	// Effects has the messages that are due at the step.
+	Effects *Effects
 }
 
 // NeighborBuffers is the reusable memory of one goroutine's queries.
@@ -25,15 +27,17 @@ func (test *WakeTest) FindCause(buffers *NeighborBuffers, agent world.AgentIndex
 	}
 	buffers.current = test.Current.appendUnorderedNeighbors(buffers.current[:0], agent)
 	rules, positions := &test.Previous.rules, test.Previous.positions
+	hasAttributes := test.Previous.attributes != nil
 	for _, neighbor := range buffers.current {
-		if test.HasNewPublic[neighbor] || !rules.Metric.IsWithin(positions[agent], positions[neighbor], rules.Radius) {
+		if test.HasNewPublic[neighbor] ||
+			!hasAttributes && !rules.Metric.IsWithin(positions[agent], positions[neighbor], rules.Radius) {
 			return neighbor, true
 		}
 	}
-	if rules.MaxNeighbors == 0 || len(buffers.current) == 0 {
+	if rules.MaxNeighbors == 0 && !hasAttributes || len(buffers.current) == 0 {
 		return 0, false
 	}
-	// An agent within the radius is still new if nearer ones had displaced it.
+	// With max_neighbors, rooms or follows, the distance does not tell whether an agent was a neighbor.
 	buffers.previous = test.Previous.FindNeighbors(buffers.previous, agent)
 	for _, neighbor := range buffers.current {
 		if _, wasNeighbor := slices.BinarySearch(buffers.previous, neighbor); !wasNeighbor {
@@ -47,6 +51,12 @@ func (test *WakeTest) FindCause(buffers *NeighborBuffers, agent world.AgentIndex
 func (test *WakeTest) IsIdle(buffers *NeighborBuffers, step world.AgentStep, period *world.IdlePeriod) bool {
 	if isCovered := period.Covers(step.Step); !isCovered || period.NeverWakes() {
 		return isCovered
+	}
+	if test.Effects.HasDueMessage(step.Agent) {
+		return false
+	}
+	if period.Wake == world.WakeOnMessage {
+		return true
 	}
 	_, wakes := test.FindCause(buffers, step.Agent)
 	return !wakes

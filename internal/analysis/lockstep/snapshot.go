@@ -8,6 +8,7 @@ import (
 	"context"
 	"runtime"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -16,9 +17,15 @@ type Config struct {
 	Run    string
 	Seed   uint64
 	Params string
-	Rules  world.Rules
+	// ParamChanges has strictly ascending steps.
+	ParamChanges []*pb.ParamChange
+	Rules        world.Rules
 	// FirstStep is the step of the initial states.
 	FirstStep world.Step
+	// CarriedMessages holds those that are undelivered after FirstStep. Each recipient's are in inbox order.
+	CarriedMessages []Message
+	// EarlierTotals ends with the totals of FirstStep-1. It has Lookahead-1 steps or more, or begins at step 0.
+	EarlierTotals []world.Counters
 	// LastTrustedStep, if above FirstStep, is the last step that a Verifier accepts without a check. Whether a step
 	// is idle depends on the two steps before it, so a check that begins within a run must trust two.
 	LastTrustedStep world.Step
@@ -28,6 +35,29 @@ type Config struct {
 	IsSelected func(callOrdinal int64) bool
 	// Concurrency is the number of concurrent Model calls; 0 is one per core.
 	Concurrency int
+}
+
+// NewConfig returns the configuration of a run from its first step, without the messages that a fork carries.
+func NewConfig(run string, spec *pb.RunSpec) Config {
+	config := Config{
+		Run: run, Seed: spec.GetSeed(), Params: spec.GetParams(), ParamChanges: spec.GetParamChanges(),
+		Rules: spec.GetRules(), FirstStep: world.Step(spec.GetFirstStep()),
+	}
+	for _, totals := range spec.GetEarlierTotals() {
+		config.EarlierTotals = append(config.EarlierTotals, totals)
+	}
+	return config
+}
+
+// findParams is deliberately independent of RunSpec.FindParams, which workers use.
+func (config *Config) findParams(step world.Step) string {
+	params := config.Params
+	for _, change := range config.ParamChanges {
+		if world.Step(change.GetStep()) <= step {
+			params = change.GetParams()
+		}
+	}
+	return params
 }
 
 // Model computes one step. It must not retain request.
@@ -40,6 +70,15 @@ type Result struct {
 	Public, Private, Output []byte
 	// Idle is the zero value, or has the request's step as its SourceStep and a Path that begins at Position.
 	Idle world.IdlePeriod
+	// Attributes, unless nil, replaces all three attributes.
+	Attributes *world.NamedAttributes
+	Send       []OutgoingMessage
+}
+
+// OutgoingMessage is an entry of a response's send.
+type OutgoingMessage struct {
+	To   string
+	Body []byte
 }
 
 // ApplyTo returns the agent's state after the step.
@@ -51,6 +90,9 @@ func (result Result) ApplyTo(agent world.Agent) world.Agent {
 	if result.Private != nil {
 		agent.Private = result.Private
 	}
+	if result.Attributes != nil {
+		agent.Attributes = result.Attributes
+	}
 	return agent
 }
 
@@ -61,20 +103,47 @@ type Snapshot struct {
 
 	config   Config
 	wakeTest WakeTest
+	// params is that of the next step's requests.
+	params string
+}
+
+func newSnapshot(config Config, step world.Step, agents []world.Agent, wakeTest WakeTest) *Snapshot {
+	return &Snapshot{step, agents, config, wakeTest, config.findParams(step + 1)}
 }
 
 // NewSnapshot retains agents, the states at step in id order. As at the start of a run, its next step wakes nobody.
+// It panics if an agent follows an unknown id.
 func NewSnapshot(config Config, step world.Step, agents []world.Agent) *Snapshot {
+	config.FirstStep = step
+	effects := NewEffects(&config, agents)
+	return newSnapshot(config, step, agents, newWakeTest(config.Rules, agents, effects))
+}
+
+// ListIDs returns the ids of agents.
+func ListIDs(agents []world.Agent) world.AgentIDs {
+	ids := make(world.AgentIDs, len(agents))
+	for index := range agents {
+		ids[index] = agents[index].ID
+	}
+	return ids
+}
+
+func newWakeTest(rules world.Rules, agents []world.Agent, effects *Effects) WakeTest {
 	positions := make([]world.Position, len(agents))
 	for index := range agents {
 		positions[index] = agents[index].Position
 	}
-	return &Snapshot{step, agents, config, WakeTest{Current: NewGrid(config.Rules, positions)}}
+	return WakeTest{Current: NewGrid(rules, positions).WithAttributes(effects.attributes), Effects: effects}
 }
 
-// NewSuccessor retains agents, the states one step later.
-func (snapshot *Snapshot) NewSuccessor(agents []world.Agent) *Snapshot {
-	successor := NewSnapshot(snapshot.config, snapshot.Step+1, agents)
+// NewSuccessor retains agents, the states one step later. It takes their attributes and messages from records.
+func (snapshot *Snapshot) NewSuccessor(agents []world.Agent, records []world.Record) *Snapshot {
+	config, effects := snapshot.config, snapshot.wakeTest.Effects.clone()
+	for index := range records {
+		effects.AddRecord(&records[index])
+	}
+	effects.EndStep()
+	successor := newSnapshot(config, snapshot.Step+1, agents, newWakeTest(config.Rules, agents, effects))
 	hasNewPublic := make([]bool, len(agents))
 	for index, agent := range agents {
 		hasNewPublic[index] = !bytes.Equal(getValueOrNull(agent.Public), getValueOrNull(snapshot.Agents[index].Public))
@@ -83,9 +152,13 @@ func (snapshot *Snapshot) NewSuccessor(agents []world.Agent) *Snapshot {
 	return successor
 }
 
+func (snapshot *Snapshot) getID(agent world.AgentIndex) string { return snapshot.Agents[agent].ID }
+
 // Input is a model request whose buffers BuildInput reuses.
 type Input struct {
 	Request world.Request
+	// InboxBacklog is that of the call's record.
+	InboxBacklog world.MessageKey
 
 	buffers NeighborBuffers
 	hasher  world.RequestHasher
@@ -105,10 +178,18 @@ func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
 		neighbors = append(neighbors, snapshot.Agents[neighbor])
 	}
 	preloadAgents(neighbors)
-	input.Request = world.Request{
-		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1, Params: snapshot.config.Params,
-		Agent: snapshot.Agents[agent], Neighbors: neighbors,
+	effects, inbox := snapshot.wakeTest.Effects, input.Request.Inbox[:0]
+	messages, backlog := effects.GetInbox(agent)
+	input.InboxBacklog = backlog
+	for _, message := range messages {
+		inbox = append(inbox, world.InboxMessage{From: message.From, Step: message.Key.Step, Body: message.Body})
 	}
+	input.Request = world.Request{
+		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1, Params: snapshot.params,
+		Agent: snapshot.Agents[agent], Neighbors: neighbors,
+		HasLookahead: effects.lookahead > 0, Inbox: inbox, Totals: effects.GetTotals(),
+	}
+	input.Request.Agent.Attributes = effects.GetAttributes(agent).ResolveIDs(snapshot.getID)
 }
 
 // preloadAgents touches the bytes that a request will hold, so that their cache misses overlap instead of adding up.

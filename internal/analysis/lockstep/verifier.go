@@ -39,6 +39,7 @@ type Verifier struct {
 	states        [2]visibleStates
 	getPrevious   func() *Snapshot
 	privateStates []privateState
+	effects       *Effects
 
 	// Checks read the fields above for each record, and AddRecord writes those below.
 	_        cpu.CacheLinePad
@@ -73,6 +74,7 @@ func NewVerifier(config Config, ids []string) *Verifier {
 	verifier := &Verifier{
 		config: config, expected: world.AgentStep{Step: config.FirstStep},
 		getPrevious: func() *Snapshot { return nil }, privateStates: make([]privateState, len(ids)),
+		effects:     newEmptyEffects(&config, ids),
 		idleBatches: make(chan *batch, batchCount), batchRecordCount: min(len(ids)/batchCount, maxBatchRecords),
 	}
 	for range batchCount {
@@ -102,6 +104,7 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 		verifier.positions = make([]world.Position, len(states.agents))
 	}
 	verifier.positions[record.Agent] = record.Position
+	verifier.effects.AddRecord(record)
 	isFull := verifier.appendToBatch(ctx, record)
 	if isFull || endsStep {
 		if verifier.getFailure() != nil || ctx.Err() != nil {
@@ -112,18 +115,22 @@ func (verifier *Verifier) AddRecord(ctx context.Context, record *world.Record) e
 	if !endsStep {
 		return nil
 	}
-	positions, wakeTest := verifier.positions, WakeTest{HasNewPublic: states.hasNewPublic}
+	positions, attributes := verifier.positions, verifier.effects.nextAttributes
+	wakeTest := WakeTest{HasNewPublic: states.hasNewPublic, Effects: verifier.effects}
 	if previous := verifier.getPrevious(); previous != nil {
 		wakeTest.Previous = previous.wakeTest.Current
 	}
 	getSnapshot := sync.OnceValue(func() *Snapshot {
-		wakeTest.Current = NewGrid(verifier.config.Rules, positions)
-		return &Snapshot{step, states.agents, verifier.config, wakeTest}
+		wakeTest.Current = NewGrid(verifier.config.Rules, positions).WithAttributes(attributes)
+		return newSnapshot(verifier.config, step, states.agents, wakeTest)
 	})
 	go getSnapshot() // The caller reads on meanwhile.
-	err := verifier.WaitForChecks()
+	if err := verifier.WaitForChecks(); err != nil {
+		return err
+	}
+	verifier.effects.EndStep()
 	verifier.expected, verifier.getPrevious = world.AgentStep{Step: step + 1}, getSnapshot
-	return err
+	return nil
 }
 
 // Finish requires every step up to lastStep and no partial step.
