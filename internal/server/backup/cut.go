@@ -27,6 +27,9 @@ type cut struct {
 	next world.AgentStep
 	// board exists from minStep on, unless that is lastStep. Wakes depend on minStep - 1, so it starts there.
 	board *scoreboard.Scoreboard
+	// Until then, these collect the rooms and follows, and the steps above minStep at which messages are due.
+	attributes  map[world.AgentIndex]world.Attributes
+	dueMessages map[world.AgentStep]struct{}
 	// openSpans are in the cut up to next.Step, and continue beyond it.
 	openSpans []world.Record
 	// closeSpan receives the part of each open span that is in the cut, before its agent's next record is accepted.
@@ -58,6 +61,7 @@ func newCut(header *pb.BackupHeader, closeSpan func(*world.Record) error) *cut {
 	return &cut{
 		rules: spec.GetRules(), agents: agents, next: world.AgentStep{Step: firstStep}, closeSpan: closeSpan,
 		firstStep: firstStep, minStep: world.Step(header.GetMinStep()), lastStep: world.Step(spec.GetSteps()),
+		attributes: map[world.AgentIndex]world.Attributes{}, dueMessages: map[world.AgentStep]struct{}{},
 	}
 }
 
@@ -86,7 +90,52 @@ func (cut *cut) offerRecord(record *world.Record) (verdict, error) {
 	if err := agent.addRecord(&cut.rules, record, record.Step == cut.firstStep); err != nil {
 		return 0, fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
 	}
+	if err := cut.checkNamedAgents(record); err != nil {
+		return 0, fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
+	}
+	cut.addMessages(record)
 	return cut.addRecord(record), nil
+}
+
+func (cut *cut) checkNamedAgents(record *world.Record) error {
+	_, follows, _ := record.Attributes.Split()
+	for followed := range follows.All() {
+		if int(followed) >= len(cut.agents) || followed == record.Agent {
+			return fmt.Errorf("follows lists %d, which is not the index of another agent", followed)
+		}
+	}
+	for recipient := range record.Send.All() {
+		if int(recipient) >= len(cut.agents) {
+			return fmt.Errorf("the recipient %d of a message is not the index of an agent", recipient)
+		}
+	}
+	return nil
+}
+
+func (cut *cut) addMessages(record *world.Record) {
+	for recipient := range record.Send.All() {
+		cut.addDueMessage(world.AgentStep{Agent: recipient, Step: record.Step + cut.rules.Lookahead})
+	}
+	if record.InboxBacklog.Step > 0 {
+		cut.addDueMessage(world.AgentStep{Agent: record.Agent, Step: record.Step + 1})
+	}
+}
+
+func (cut *cut) addDueMessage(due world.AgentStep) {
+	if cut.board != nil {
+		cut.board.WakeAt(due.Agent, due.Step)
+	} else if due.Step > cut.minStep {
+		cut.dueMessages[due] = struct{}{}
+	}
+}
+
+func (cut *cut) keepAttributes(call *world.Record) {
+	room, follows, _ := call.Attributes.Split()
+	if attributes := world.EncodeAttributes(room, follows, nil); attributes != nil {
+		cut.attributes[call.Agent] = attributes
+	} else {
+		delete(cut.attributes, call.Agent)
+	}
 }
 
 // isNext reports whether a step above minStep continues the cut, as an idle step or else as a call.
@@ -101,12 +150,15 @@ func (cut *cut) addRecord(record *world.Record) verdict {
 	agent := &cut.agents[record.Agent]
 	agent.clock = max(record.Step, min(record.GetLastStep(), cut.minStep))
 	switch {
+	case cut.board == nil && !record.IsSpan():
+		cut.keepAttributes(record)
 	case cut.board == nil:
 	case record.IsSpan():
 		cut.board.AdvanceIdle(world.AgentStep{Agent: record.Agent, Step: agent.clock})
 	default:
 		state, period := agent.getStateAt(record.Step)
 		cut.board.Advance(record.Agent, state)
+		cut.board.SetAttributes(record.Agent, record.Attributes)
 		cut.board.SetIdlePeriod(record.Agent, period)
 	}
 	if agent.clock == record.GetLastStep() {
@@ -162,8 +214,13 @@ func (cut *cut) createBoard(step world.Step) {
 	}
 	cut.board = scoreboard.New(scoreboard.Config{Rules: cut.rules, FirstStep: step, LastStep: cut.lastStep}, states)
 	for index, period := range periods {
+		cut.board.SetAttributes(world.AgentIndex(index), cut.attributes[world.AgentIndex(index)])
 		cut.board.SetIdlePeriod(world.AgentIndex(index), period)
 	}
+	for due := range cut.dueMessages {
+		cut.addDueMessage(due)
+	}
+	cut.attributes, cut.dueMessages = nil, nil
 	for index := range cut.agents {
 		if clock := cut.agents[index].clock; clock > step {
 			cut.board.AdvanceIdle(world.AgentStep{Agent: world.AgentIndex(index), Step: clock})
@@ -176,6 +233,8 @@ func (cut *cut) releaseStep(step world.Step) error {
 	if cut.board == nil {
 		return nil
 	}
+	// Deriving further ahead could discard a state that the run's first follows will need.
+	cut.board.SetLastStep(min(step, cut.lastStep))
 	for _, agent := range cut.board.DrainReady(nil) {
 		cut.agents[agent].releasedStep = cut.board.GetClock(agent) + 1
 	}

@@ -20,6 +20,7 @@ func newRecord(agent world.AgentIndex, step world.Step, position world.Position)
 // newSpan returns steps first to last of the period that call declares.
 func newSpan(call world.Record, first, last world.Step) world.Record {
 	call.Public.Bytes, call.Private.Bytes = nil, nil
+	call.Attributes, call.Send, call.InboxBacklog = nil, nil, world.MessageKey{}
 	call.ClipSpan(first, last)
 	return call
 }
@@ -34,8 +35,10 @@ func newBoard(spec *pb.RunSpec, records []world.Record) *scoreboard.Scoreboard {
 	for _, record := range records {
 		states = append(states, getState(&record))
 	}
-	board := scoreboard.New(scoreboard.Config{Rules: spec.GetRules(), LastStep: world.Step(spec.Steps)}, states)
+	config := scoreboard.Config{Rules: spec.GetRules(), LastStep: world.Step(spec.Steps), KeepsHistories: true}
+	board := scoreboard.New(config, states)
 	for _, record := range records {
+		board.SetAttributes(record.Agent, record.Attributes)
 		board.SetIdlePeriod(record.Agent, record.Idle)
 	}
 	return board
@@ -46,8 +49,34 @@ func advanceBoard(board *scoreboard.Scoreboard, record *world.Record) bool {
 		return board.AdvanceIdle(world.AgentStep{Agent: record.Agent, Step: record.GetLastStep()})
 	}
 	board.Advance(record.Agent, getState(record))
+	board.SetAttributes(record.Agent, record.Attributes)
 	board.SetIdlePeriod(record.Agent, record.Idle)
+	for recipient := range record.Send.All() {
+		board.WakeAt(recipient, record.Step+board.GetRules().Lookahead)
+	}
+	if record.InboxBacklog.Step > 0 {
+		board.WakeAt(record.Agent, record.Step+1)
+	}
 	return true
+}
+
+// firstRemoteEffectSeed is the least RunSpec.Seed for which drawCall uses addRemoteEffects.
+const firstRemoteEffectSeed = 4
+
+func addRemoteEffects(random *rand.Rand, spec *pb.RunSpec, record *world.Record) {
+	var follows world.Follows
+	other := world.AgentIndex(random.Int32N(spec.AgentCount))
+	// With the second seed, the first follows appears in mid-run.
+	if other != record.Agent && random.IntN(3) == 0 && (spec.Seed == firstRemoteEffectSeed || record.Step > 5) {
+		follows = world.EncodeFollows([]world.AgentIndex{other})
+	}
+	record.Attributes = world.EncodeAttributes([]byte("a")[:random.IntN(2)], follows, nil)
+	if spec.Lookahead > 0 && record.Step > 0 && random.IntN(2) == 0 {
+		record.Send = record.Send.AppendMessage(other, []byte("1"))
+	}
+	if sentStep := record.Step - world.Step(spec.Lookahead); spec.Lookahead > 0 && sentStep > 0 && random.IntN(8) == 0 {
+		record.InboxBacklog.Step = sentStep
+	}
 }
 
 func drawCall(random *rand.Rand, spec *pb.RunSpec, key world.AgentStep, previous world.State) world.Record {
@@ -62,12 +91,23 @@ func drawCall(random *rand.Rand, spec *pb.RunSpec, key world.AgentStep, previous
 	// The seed of the spec sets the share of calls that declare idle steps.
 	if stepCount := 1 + random.IntN(9); random.Uint64N(3) < spec.Seed {
 		record.Idle = world.IdlePeriod{
-			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount), Wake: world.SelectWake(random.IntN(4) == 0),
+			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount),
+			Wake: [5]world.Wake{world.WakeNever, world.WakeOnMessage}[random.IntN(5)],
 		}
-		for position, count := record.Position, random.IntN(stepCount+1); count > 0; count-- {
+		if spec.Lookahead == 0 && record.Idle.Wake == world.WakeOnMessage {
+			record.Idle.Wake = world.WakeOnChange
+		}
+		position := record.Position
+		for index := range int32(random.IntN(stepCount + 1)) {
 			next := drawMove(position)
+			if spec.Lookahead > 0 && record.Idle.NeverWakes() && index+2 >= spec.Lookahead {
+				next.X = random.Int32N(int32(spec.Width))
+			}
 			record.Idle.Path, position = record.Idle.Path.AppendMove(position, next), next
 		}
+	}
+	if spec.Seed >= firstRemoteEffectSeed {
+		addRemoteEffects(random, spec, &record)
 	}
 	return record
 }
@@ -109,8 +149,11 @@ func isConsistent(spec *pb.RunSpec, records []world.Record) bool {
 		}
 	}
 	skew := board.GetHighestClock() - board.GetLowestClock()
+	if skew > spec.GetRules().GetSkewLimit() {
+		return false
+	}
 	_, _, hasMissing := board.FindMissingDependency()
-	return !hasMissing && skew <= world.Step(spec.MaxSkew)
+	return !hasMissing
 }
 
 // applyCut returns what a backup writes of scanned, and what a restore stages of that.
@@ -143,11 +186,14 @@ func listClocks(spec *pb.RunSpec, records []world.Record) []world.Step {
 
 func TestTheCutIsConsistentAndHasEveryStepSavedBeforeTheScan(t *testing.T) {
 	inconsistentScanCount, clippedScanCount := 0, 0
-	for seed := range uint64(2000) {
+	for seed := range uint64(3500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		spec := &pb.RunSpec{
 			AgentCount: 1 + random.Int32N(12), Steps: 16, Width: 60, Height: 1, Radius: random.Int64N(8), MaxSpeed: 1,
 			MaxSkew: 1 + random.Int32N(8), MaxNeighbors: random.Int32N(3), Seed: seed % 4,
+		}
+		if seed >= 2000 {
+			spec.Seed, spec.Lookahead = firstRemoteEffectSeed+seed%2, random.Int32N(6)
 		}
 		history, agentCount := simulateRun(random, spec), int(spec.AgentCount)
 		savedCount := agentCount + random.IntN(len(history)-agentCount+1)
