@@ -166,3 +166,36 @@ func TestWakeTestWaitsForThePreviousInputUnderMaxNeighbors(t *testing.T) {
 	require.EqualValues(t, 2, board.GetClock(sleeper))
 	require.False(t, board.IsIdle(sleeper))
 }
+
+func TestWakeTestSeesTheStateBeforeAFastMoveAtTheLowestClock(t *testing.T) {
+	const sleeper, traveler, successor = 0, 1, 2
+	board := buildRow(world.Rules{Radius: 10, MaxSpeed: 1, MaxSkew: 8, MaxNeighbors: 1, Lookahead: 3}, 500, 501, 505)
+	path := world.Path{0, 0}.AppendMove(world.Position{X: 501}, world.Position{X: 900})
+	board.SetIdlePeriod(traveler, world.IdlePeriod{LastStep: 2, Wake: world.WakeNever, Path: path})
+	board.SetIdlePeriod(sleeper, world.IdlePeriod{LastStep: 50})
+	require.True(t, board.AdvanceIdle(world.AgentStep{Agent: sleeper, Step: 2}))
+	require.True(t, board.AdvanceIdle(world.AgentStep{Agent: traveler, Step: 2}))
+	advanceInPlace(board, traveler, 2)
+	advanceInPlace(board, successor, 2)
+	require.Contains(t, board.DrainReady(nil), world.AgentIndex(sleeper))
+}
+
+func TestTravelerThatEntersAHaloWithItsCallIsDerivedThere(t *testing.T) {
+	const resident, traveler = 0, 1
+	board := buildRow(world.Rules{Radius: 1, MaxSpeed: 1, MaxSkew: 8, Lookahead: 3}, 50, 106)
+	board.DrainReady(nil)
+	regions := createRegions(board, 100)
+	settleRegions(t, board, regions)
+	require.False(t, regions[0].hasAgent(traveler))
+
+	board.Advance(traveler, world.State{Position: world.Position{X: 105}, Public: board.GetState(traveler).Public})
+	path := world.Path{0, 0}.AppendMove(world.Position{X: 105}, world.Position{X: 50})
+	board.SetIdlePeriod(traveler, world.IdlePeriod{SourceStep: 1, LastStep: 3, Wake: world.WakeNever, Path: path})
+	advanceInPlace(board, resident, 3)
+	settleRegions(t, board, regions)
+	require.Empty(t, board.DrainReady(nil), "the traveler's arrival is not saved")
+
+	require.True(t, board.AdvanceIdle(world.AgentStep{Agent: traveler, Step: 3}))
+	settleRegions(t, board, regions)
+	require.Len(t, board.AppendNeighbors(nil, resident), 1)
+}
