@@ -16,18 +16,24 @@ import (
 func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
 	simulatedTown, err := town.ParseHeader(spec.GetModel().GetStub())
 	bodies := sync.Pool{New: func() any { return new([]byte) }}
-	return lockstep.Config{
-		Run: run, Seed: spec.Seed, Params: spec.Params, Rules: spec.GetRules(), FirstStep: world.Step(spec.FirstStep),
-		Model: func(_ context.Context, _ world.AgentIndex, request *world.Request) (lockstep.Result, error) {
-			body := bodies.Get().(*[]byte)
-			defer bodies.Put(body)
-			*body = world.AppendRequest((*body)[:0], request)
-			input, err := town.ParseInput(*body)
-			response := simulatedTown.ComputeResponse(input)
-			return lockstep.Result{
-				Position: response.Position, Public: response.Public, Output: response.Output, Idle: response.Idle,
-				Private: bytes.Clone(response.Private), // it may alias body
-			}, err
-		},
-	}, err
+	config := lockstep.NewConfig(run, spec)
+	config.Model = func(_ context.Context, _ world.AgentIndex, request *world.Request) (lockstep.Result, error) {
+		body := bodies.Get().(*[]byte)
+		defer bodies.Put(body)
+		*body = world.AppendRequest((*body)[:0], request)
+		input, err := town.ParseInput(*body)
+		response := simulatedTown.ComputeResponse(input)
+		result := lockstep.Result{
+			Position: response.Position, Public: response.Public, Output: response.Output, Idle: response.Idle,
+			Private: bytes.Clone(response.Private), // it may alias body
+		}
+		if response.Remote != nil {
+			result.Attributes = response.Remote.ApplyTo(request.Agent.Attributes)
+			for _, recipient := range response.Remote.Recipients {
+				result.Send = append(result.Send, lockstep.OutgoingMessage{To: recipient, Body: response.MessageBody})
+			}
+		}
+		return result, err
+	}
+	return config, err
 }

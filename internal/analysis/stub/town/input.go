@@ -49,6 +49,17 @@ func (input *Input) readStates() {
 	}
 }
 
+// readTotal sets OutingCount from the totals, which end a worker's request.
+func (input *Input) readTotal() {
+	if !bytes.HasSuffix(input.states, []byte("}}")) {
+		return
+	}
+	totals := input.states[bytes.LastIndex(input.states, []byte(`,"totals":{`))+1:]
+	if _, amount, isFound := bytes.Cut(totals, []byte(`"`+OutingsCounter+`":`)); isFound {
+		input.OutingCount, _ = strconv.ParseInt(string(amount[:bytes.IndexAny(amount, ",}")]), 10, 64)
+	}
+}
+
 // Bits of inputParser.foundKeys.
 const (
 	keyRun = 1 << iota

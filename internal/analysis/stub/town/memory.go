@@ -64,8 +64,13 @@ func findMemory(states []byte) (memory, remaining []byte) {
 		return nil, states
 	}
 	end := bytes.IndexByte(private, ']')
-	if end < 0 || !bytes.HasPrefix(private[end:], []byte(memorySuffix+neighborsPrefix)) {
+	if end < 0 || !bytes.HasPrefix(private[end:], []byte(memorySuffix)) {
 		return nil, states
 	}
-	return private[:end], private[end:]
+	for _, next := range [...]string{neighborsPrefix, `,"room":`, `,"follows":`, `,"counters":`} {
+		if bytes.HasPrefix(private[end+len(memorySuffix):], []byte(next)) {
+			return private[:end], private[end:]
+		}
+	}
+	return nil, states
 }

@@ -30,7 +30,7 @@ func (town *Town) getNextPosition(resident Resident, step world.Step, position w
 	if !isGathering {
 		cycle, phase, cycleSteps := getCyclePhase(resident, step)
 		destination = town.drawPosition(resident.key.derive(labelHome))
-		if phase < cycleSteps/2 {
+		if phase < cycleSteps/2 && !resident.avoidsVenues {
 			destination = town.getVenueDestination(resident, cycle, destination)
 		}
 	}

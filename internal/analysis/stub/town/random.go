@@ -24,6 +24,11 @@ const (
 	labelName
 	labelWork
 	labelSlowness
+	labelCommuter
+	labelDeparture
+	labelFollows
+	labelMessage
+	labelThreshold
 )
 
 // derive returns the child at index, by the SplitMix64 output function.
@@ -42,6 +47,18 @@ func (key randomKey) drawInteger(limit int64) int64 {
 
 // drawFraction returns a uniform number in (0, 1).
 func (key randomKey) drawFraction() float64 { return float64(key>>11|1) / (1 << 53) }
+
+// drawZipfRank returns k from 1 to count with a probability proportional to 1/k. It proposes each bit length equally
+// often, and accepts k with probability 2^floor(log2 k) / k.
+func (key randomKey) drawZipfRank(count int64) int64 {
+	for ; ; key = key.derive(0) {
+		lowest := int64(1) << key.derive(1).drawInteger(int64(bits.Len64(uint64(count))))
+		rank := lowest + key.derive(2).drawInteger(lowest)
+		if rank <= count && key.derive(3).drawInteger(rank) < lowest {
+			return rank
+		}
+	}
+}
 
 // drawNormal returns a standard normal deviate.
 func (key randomKey) drawNormal() float64 { return math.Sqrt2 * math.Erfinv(2*key.drawFraction()-1) }

@@ -30,6 +30,7 @@ const (
 	locationHome location = iota
 	locationWork
 	locationLeisure
+	locationPlaza
 )
 
 // timetable divides an agent's day, in hours since it got up.
@@ -53,6 +54,9 @@ type activity struct {
 	destination world.Position
 	endStep     int64
 	isAttentive bool
+	location    location
+	// venue is the center of the venue that contains destination, if there is one.
+	venue world.Position
 }
 
 func (town *Town) convertHours(hours int64) (stepCount int64) {
@@ -60,8 +64,8 @@ func (town *Town) convertHours(hours int64) (stepCount int64) {
 }
 
 // chooseRoutineAction declares the rest of the current activity idle.
-func (town *Town) chooseRoutineAction(situation Situation) Action {
-	step, current := int64(situation.Step), town.getActivity(situation)
+func (town *Town) chooseRoutineAction(situation Situation, current activity) Action {
+	step := int64(situation.Step)
 	action := Action{Position: town.moveToward(situation.Position, current.destination)}
 	if current.isAttentive {
 		key := situation.Resident.key.derive(labelSpeech).derive(step)
@@ -74,8 +78,9 @@ func (town *Town) chooseRoutineAction(situation Situation) Action {
 	if stepCount == 0 {
 		return action
 	}
-	action.Idle = world.IdlePeriod{
-		SourceStep: situation.Step, LastStep: situation.Step + stepCount, Wake: world.SelectWake(!current.isAttentive),
+	action.Idle = world.IdlePeriod{SourceStep: situation.Step, LastStep: situation.Step + stepCount}
+	if !current.isAttentive {
+		action.Idle.Wake = world.WakeNever
 	}
 	for position := action.Position; stepCount > 0; stepCount-- {
 		next := town.moveToward(position, current.destination)
@@ -108,13 +113,14 @@ func (town *Town) getActivity(situation Situation) activity {
 	}
 	firstStep := step - elapsed
 	if elapsed >= 0 {
-		return activity{target, firstStep + town.settings.Gathering.StepCount, true}
+		endStep := firstStep + town.settings.Gathering.StepCount
+		return activity{destination: target, endStep: endStep, isAttentive: true, location: locationPlaza}
 	}
 	// No point of the planned walk is farther from the plaza than both of its ends.
 	distance := max(town.getDistance(situation.Position, target), town.getDistance(planned.destination, target))
-	departureStep := firstStep - arrivalMarginSteps - distance/max(1, town.rules.MaxSpeed)
+	departureStep := firstStep - arrivalMarginSteps - town.countTripSteps(resident, distance)
 	if step >= departureStep {
-		return activity{target, firstStep, false}
+		return activity{destination: target, endStep: firstStep, location: locationPlaza}
 	}
 	planned.endStep = min(planned.endStep, departureStep)
 	return planned
@@ -129,14 +135,22 @@ func (town *Town) getTimetableActivity(resident Resident, step int64) activity {
 		index++
 	}
 	entry, destination := timetable[index], town.getHome(resident)
+	if entry.location == locationLeisure && resident.avoidsVenues {
+		entry.location = locationHome
+	}
+	var venue world.Position
 	switch entry.location {
 	case locationWork:
-		destination = town.chooseLocalVenue(resident, resident.key.derive(labelWork), destination)
+		if town.isCommuter(resident) {
+			destination = town.drawPosition(resident.key.derive(labelCommuter).derive(0))
+		}
+		destination, venue = town.chooseLocalVenue(resident, resident.key.derive(labelWork), destination)
 	case locationLeisure:
-		destination = town.chooseLocalVenue(resident, resident.key.derive(labelTrip).derive(day), destination)
-	case locationHome:
+		destination, venue = town.chooseLocalVenue(resident, resident.key.derive(labelTrip).derive(day), destination)
+	case locationHome, locationPlaza:
 	}
-	return activity{destination, step - phase + town.convertHours(entry.endHour), entry.isAttentive}
+	endStep := step - phase + town.convertHours(entry.endHour)
+	return activity{destination, endStep, entry.isAttentive, entry.location, venue}
 }
 
 // getHome keeps an attendee's home so near the plaza that it reaches the first gathering at any wake time.
@@ -152,10 +166,11 @@ func (town *Town) getHome(resident Resident) world.Position {
 
 // chooseLocalVenue returns a position in a venue near home. Each cell of a square grid has one venue,
 // so the length of a walk does not depend on the size of the town.
-func (town *Town) chooseLocalVenue(resident Resident, tripKey randomKey, home world.Position) world.Position {
+func (town *Town) chooseLocalVenue(
+	resident Resident, tripKey randomKey, home world.Position,
+) (destination, center world.Position) {
 	cellSize := max(1, int64(math.Sqrt(float64(town.rules.Width*town.rules.Height)/float64(town.settings.VenueCount))))
 	venueRange := min(town.convertHours(venueRangeHours)*town.rules.MaxSpeed, world.MaxCoordinate)
-	var center world.Position
 	var highestPopularity randomKey
 	for choice := range int64(localVenueChoiceCount) {
 		position := town.drawPositionNear(tripKey.derive(choice), home, venueRange)
@@ -170,5 +185,5 @@ func (town *Town) chooseLocalVenue(resident Resident, tripKey randomKey, home wo
 		}
 	}
 	return town.drawPositionNear(tripKey.derive(localVenueChoiceCount), center,
-		min(localVenueRadii*town.rules.Radius, world.MaxCoordinate))
+		min(localVenueRadii*town.rules.Radius, world.MaxCoordinate)), center
 }

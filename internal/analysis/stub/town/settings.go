@@ -41,6 +41,7 @@ type Settings struct {
 	Gathering          Gathering `json:"gathering,omitzero"`
 	Routine            Routine   `json:"routine,omitzero"`
 	Sleep              Sleep     `json:"sleep,omitzero"`
+	City               City      `json:"city,omitzero"`
 }
 
 // Routine gives agents a day of sleep, walks, work and conversation, most of which they declare idle.
@@ -81,6 +82,7 @@ func NewSettings() Settings {
 // Validate returns the key of the first invalid setting and the requirement that it violates.
 func (settings Settings) Validate() (key string, err error) {
 	gathering, routine, sleep, minDaySteps := settings.Gathering, settings.Routine, settings.Sleep, 0.0
+	city := settings.City
 	if routine != (Routine{}) {
 		minDaySteps = hoursPerDay
 	}
@@ -100,6 +102,16 @@ func (settings Settings) Validate() (key string, err error) {
 		{"routine.day_steps", float64(routine.DaySteps), minDaySteps, world.MaxIdleSteps},
 		{"routine.memory_bytes_per_step", float64(routine.MemoryBytesPerStep), 0, maxMemoryBytes},
 		{"sleep.steps", float64(sleep.StepCount), float64(min(1, len(sleep.Wake))), world.MaxIdleSteps},
+		{"city.agents", float64(city.AgentCount), 0, world.MaxAgentCount},
+		{"city.commuter_share", city.CommuterShare, 0, 1},
+		{"city.commuter_speed_factor", float64(city.CommuterSpeedFactor), 0, world.MaxCoordinate},
+		{"city.message_share", city.MessageShare, 0, 1},
+		{"city.messages_per_call", float64(city.MessageCount), 0, world.MaxSendCount},
+		{"city.news_period", float64(city.NewsPeriod), 0, world.MaxIdleSteps},
+		{"city.transients", float64(city.TransientCount), 0, world.MaxAgentCount},
+		{"city.transient_steps", float64(city.TransientSteps), 0, world.MaxStep},
+		{"city.mean_follows", city.MeanFollowCount, 0, world.MaxFollowCount},
+		{"city.refollow_share", city.RefollowShare, 0, 1},
 	} {
 		if isInRange := field.minimum <= field.value && field.value <= field.maximum; !isInRange {
 			return field.key, fmt.Errorf("must be from %.0f to %.0f, got %.16g",
@@ -140,23 +152,29 @@ func (settings Settings) validateCombination() (key string, err error) {
 			return conflict.key, fmt.Errorf("cannot be combined with %s", conflict.otherKey)
 		}
 	}
-	return "", nil
+	return settings.City.validateCombination(hasRoutine)
 }
 
 // header holds everything that a town needs and a model request lacks.
 type header struct {
-	Width    int64        `json:"width"`
-	Height   int64        `json:"height"`
-	Radius   int64        `json:"radius"`
-	MaxSpeed int64        `json:"max_speed"`
-	Metric   world.Metric `json:"metric,omitzero"`
+	Width     int64        `json:"width"`
+	Height    int64        `json:"height"`
+	Radius    int64        `json:"radius"`
+	MaxSpeed  int64        `json:"max_speed"`
+	Metric    world.Metric `json:"metric,omitzero"`
+	Lookahead world.Step   `json:"lookahead,omitzero"`
 	Settings
 }
 
 // FormatHeader returns the value of the Outstep-Stub header for valid settings.
 func FormatHeader(rules world.Rules, settings Settings) string {
+	if settings.City == (City{}) {
+		rules.Lookahead = 0 // It changes no response, so a fork that changes it keeps the model.
+	}
 	// Marshal fails only on NaN or invalid UTF-8, which Validate refuses.
-	encoded, _ := json.Marshal(header{rules.Width, rules.Height, rules.Radius, rules.MaxSpeed, rules.Metric, settings})
+	encoded, _ := json.Marshal(header{
+		rules.Width, rules.Height, rules.Radius, rules.MaxSpeed, rules.Metric, rules.Lookahead, settings,
+	})
 	return string(encoded)
 }
 
@@ -175,11 +193,14 @@ func ParseHeader(value string) (*Town, error) {
 		return nil, fmt.Errorf("stub parameters: width %d, height %d, radius %d or max_speed %d is out of range",
 			parsed.Width, parsed.Height, parsed.Radius, parsed.MaxSpeed)
 	}
+	if parsed.Lookahead < 0 || parsed.Lookahead > world.MaxSkew {
+		return nil, fmt.Errorf("stub parameters: lookahead %d is out of range", parsed.Lookahead)
+	}
 	if key, err := parsed.Validate(); err != nil {
 		return nil, fmt.Errorf("stub parameters: %s %w", key, err)
 	}
 	return New(world.Rules{
 		Width: parsed.Width, Height: parsed.Height,
-		Radius: parsed.Radius, MaxSpeed: parsed.MaxSpeed, Metric: parsed.Metric,
+		Radius: parsed.Radius, MaxSpeed: parsed.MaxSpeed, Metric: parsed.Metric, Lookahead: parsed.Lookahead,
 	}, parsed.Settings), nil
 }

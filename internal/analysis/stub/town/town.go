@@ -47,14 +47,16 @@ func (town *Town) HasRoutine() bool { return town.settings.Routine.DaySteps > 0 
 
 // DeclaresIdleSteps reports whether an Action can have an idle period.
 func (town *Town) DeclaresIdleSteps() bool {
-	return town.HasRoutine() || town.settings.Sleep.StepCount > 0
+	return town.HasRoutine() || town.settings.Sleep.StepCount > 0 || town.settings.City.NewsPeriod > 0
 }
 
 // Resident identifies an agent of a run with a given seed.
 type Resident struct {
-	seedKey, key randomKey
+	seedKey, nameKey, key randomKey
 	// number is the decimal suffix of the id, or world.MaxAgentCount without one.
 	number int
+	// avoidsVenues is the reaction to the totals of one request.
+	avoidsVenues bool
 }
 
 // NewResident accepts any id.
@@ -64,22 +66,31 @@ func NewResident(seed uint64, id string) Resident {
 		number = world.MaxAgentCount
 	}
 	seedKey := randomKey(seed).derive(0)
-	return Resident{seedKey, seedKey.derive(int64(xxhash.Sum64String(id))), number}
+	return Resident{
+		seedKey: seedKey, nameKey: randomKey(seed).derive(labelName),
+		key: seedKey.derive(int64(xxhash.Sum64String(id))), number: number,
+	}
+}
+
+// formatID returns the id of any generated agent of the resident's run.
+// The random name scatters a gathering's attendees over the id order.
+func (resident Resident) formatID(number int) string {
+	return names[resident.nameKey.derive(int64(number)).drawInteger(int64(len(names)))] + "-" + strconv.Itoa(number)
 }
 
 // GenerateAgents returns count agents in id order, each partway through its routine.
 func (town *Town) GenerateAgents(seed uint64, count int) []world.Agent {
 	agents := make([]world.Agent, count)
-	nameKey := randomKey(seed).derive(labelName)
+	anyResident := NewResident(seed, "")
 	for number := range agents {
-		// The random name scatters a gathering's attendees over the id order.
-		id := names[nameKey.derive(int64(number)).drawInteger(int64(len(names)))] + "-" + strconv.Itoa(number)
+		id := anyResident.formatID(number)
 		resident := NewResident(seed, id)
 		agents[number] = world.Agent{
-			ID:       id,
-			Position: town.getInitialPosition(resident),
-			Public:   formatPublic(composeSpeech(resident.key), 0),
-			Private:  town.formatPrivate(resident.key),
+			ID:         id,
+			Position:   town.getInitialPosition(resident),
+			Public:     formatPublic(composeSpeech(resident.key), 0),
+			Private:    town.formatPrivate(resident.key),
+			Attributes: town.getInitialAttributes(resident),
 		}
 	}
 	slices.SortFunc(agents, func(a, b world.Agent) int { return strings.Compare(a.ID, b.ID) })
@@ -94,6 +105,8 @@ type Situation struct {
 	// Only a Routine uses NeighborCount and HasHeardSpeech, which is set if a neighbor's public value is from Step-1.
 	NeighborCount  int
 	HasHeardSpeech bool
+	// OutingCount is the total of OutingsCounter.
+	OutingCount int64
 }
 
 // Action is a response without its text.
@@ -102,18 +115,29 @@ type Action struct {
 	// IsSpeaking is set if the agent's public value changes.
 	IsSpeaking bool
 	Idle       world.IdlePeriod
+	// Remote is nil without a City.
+	Remote *RemoteAction
 }
 
 // ChooseAction returns what the agent does in a call.
 func (town *Town) ChooseAction(situation Situation) Action {
+	if town.HasCity() {
+		return town.chooseCityAction(situation)
+	}
+	return town.chooseLocalAction(situation)
+}
+
+func (town *Town) chooseLocalAction(situation Situation) Action {
 	resident, step := situation.Resident, situation.Step
 	switch sleep := town.settings.Sleep; {
 	case town.HasRoutine():
-		return town.chooseRoutineAction(situation)
+		return town.chooseRoutineAction(situation, town.getActivity(situation))
 	case sleep.StepCount > 0:
-		return Action{Position: situation.Position, Idle: world.IdlePeriod{
-			SourceStep: step, LastStep: step + sleep.StepCount, Wake: world.SelectWake(sleep.Wake == WakeNever),
-		}}
+		period := world.IdlePeriod{SourceStep: step, LastStep: step + sleep.StepCount}
+		if sleep.Wake == WakeNever {
+			period.Wake = world.WakeNever
+		}
+		return Action{Position: situation.Position, Idle: period}
 	default:
 		return Action{
 			Position: town.getNextPosition(resident, step, situation.Position),
@@ -128,6 +152,10 @@ type Response struct {
 	Position                world.Position
 	Public, Private, Output []byte
 	Idle                    world.IdlePeriod
+	Remote                  *RemoteAction
+	// MessageBody is sent to each of Remote.Recipients.
+	MessageBody []byte
+	hasCounters bool
 }
 
 // ComputeResponse returns the agent's next state. Output is always the digest of the input.
@@ -136,11 +164,18 @@ func (town *Town) ComputeResponse(input Input) Response {
 	if town.HasRoutine() {
 		input.readStates()
 	}
+	if town.settings.City.HasTotal {
+		input.readTotal()
+	}
 	action := town.ChooseAction(input.Situation)
 	digest := binary.BigEndian.AppendUint64(make([]byte, 0, 8), input.Digest)
 	response := Response{
-		Position: action.Position, Idle: action.Idle,
+		Position: action.Position, Idle: action.Idle, Remote: action.Remote, hasCounters: town.settings.City.HasTotal,
 		Output: append(hex.AppendEncode(append(make([]byte, 0, 18), '"'), digest), '"'),
+	}
+	if action.Remote != nil && len(action.Remote.Recipients) > 0 {
+		text := composeSpeech(randomKey(input.Digest).derive(labelMessage))
+		response.MessageBody = slices.Concat([]byte(`{"text":"`), text, []byte(`"}`))
 	}
 	var speech []byte
 	if action.IsSpeaking {
@@ -165,6 +200,12 @@ func (response Response) AppendJSON(buffer []byte) []byte {
 	}
 	if response.Private != nil {
 		buffer = append(append(buffer, `,"private":`...), response.Private...)
+	}
+	if response.Remote != nil {
+		buffer = response.Remote.appendMembers(buffer, response.MessageBody)
+	}
+	if response.hasCounters {
+		buffer = response.Remote.Counters.AppendJSON(append(buffer, `,"counters":`...))
 	}
 	if response.Idle.IsDeclared() {
 		buffer = appendIdlePeriod(append(buffer, `,"idle":`...), response.Idle, response.Position)
