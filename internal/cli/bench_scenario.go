@@ -62,5 +62,9 @@ func (flags *benchScenarioFlags) loadScenario(path string) (*scenario.Scenario, 
 		fmt.Sprintf("world.height=%.0f", math.Ceil(float64(spec.Height)*math.Sqrt(areaScale))),
 		fmt.Sprintf("model.stub.venues=%.0f", math.Ceil(float64(original.GetSettings().VenueCount)*areaScale)),
 	)
+	if count := original.GetSettings().City.TransientCount; count > 0 {
+		flags.overrides = append(flags.overrides,
+			fmt.Sprintf("model.stub.city.transients=%.0f", math.Floor(float64(count)*areaScale)))
+	}
 	return flags.scenarioFlags.loadScenario(path)
 }

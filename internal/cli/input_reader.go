@@ -14,13 +14,16 @@ import (
 
 // inputReader rebuilds one request. Of the agents that are not in it, it reads only the positions.
 type inputReader struct {
-	run   openRun
-	rules world.Rules
-	ids   []string
-	agent world.AgentIndex
+	run        openRun
+	rules      world.Rules
+	ids        world.AgentIDs
+	agent      world.AgentIndex
+	attributes world.Attributes
 	// stateStep is the step of the states in the request.
 	stateStep world.Step
 	request   world.Request
+	// effectiveRadius is set by readNeighbors.
+	effectiveRadius int64
 }
 
 func readInput(ctx context.Context, run openRun, agentID string, step world.Step) (*world.Request, error) {
@@ -30,7 +33,7 @@ func readInput(ctx context.Context, run openRun, agentID string, step world.Step
 	}
 	reader := &inputReader{
 		run: run, rules: spec.GetRules(), stateStep: step - 1,
-		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step, Params: spec.GetParams()},
+		request: world.Request{Run: run.ID, Seed: spec.GetSeed(), Step: step, Params: spec.FindParams(step)},
 	}
 	reader.ids, err = run.GetAgentIDs(ctx, run.RunReference)
 	if err != nil {
@@ -49,7 +52,26 @@ func readInput(ctx context.Context, run openRun, agentID string, step world.Step
 	if err == nil && !isCallSaved && len(savedAgents) < run.AgentCount {
 		err = reader.checkLaggingAgents(ctx, savedAgents)
 	}
+	if err == nil && reader.rules.Lookahead > 0 {
+		err = reader.readRemoteEffects(ctx, isCallSaved)
+	}
 	return &reader.request, err
+}
+
+func (reader *inputReader) readRemoteEffects(ctx context.Context, isCallSaved bool) error {
+	run, request := reader.run, &reader.request
+	sourceStep := max(0, request.Step-reader.rules.Lookahead)
+	if !isCallSaved && sourceStep > run.MinStep {
+		return fmt.Errorf("the input of step %d is not determined yet: its inbox and totals wait for step %d "+
+			"of every agent", request.Step, sourceStep)
+	}
+	totals, err := run.GetTotals(ctx, run.RunReference, sourceStep, sourceStep)
+	if err != nil {
+		return err
+	}
+	request.HasLookahead, request.Totals = true, totals[0]
+	request.Inbox, err = run.GetInbox(ctx, run.RunReference, request.Agent.ID, request.Step)
+	return err
 }
 
 // scanSaved visits the saved records of agents, or of all agents if there are none.
@@ -78,6 +100,8 @@ func (reader *inputReader) readOwnState(ctx context.Context) (isCallSaved bool, 
 	err = reader.scanSaved(ctx, steps, []world.AgentIndex{reader.agent}, omitted, func(record *world.Record) {
 		if record.Step == reader.stateStep {
 			reader.request.Agent = reader.copyState(record)
+			reader.attributes = bytes.Clone(record.Attributes)
+			reader.request.Agent.Attributes = reader.attributes.ResolveIDs(reader.ids.GetID)
 		} else {
 			isCallSaved = !record.IsSpan()
 		}
@@ -92,8 +116,11 @@ func (reader *inputReader) readOwnState(ctx context.Context) (isCallSaved bool, 
 func (reader *inputReader) readNeighbors(ctx context.Context) (savedAgents []world.AgentIndex, err error) {
 	steps := stepRange{reader.stateStep, reader.stateStep}
 	var positions []world.Position
+	var rooms []world.Attributes // Without follows, which do not index positions.
 	err = reader.scanSaved(ctx, steps, nil, api.AllButPositions, func(record *world.Record) {
 		savedAgents, positions = append(savedAgents, record.Agent), append(positions, record.Position)
+		room, _, _ := record.Attributes.Split()
+		rooms = append(rooms, world.EncodeAttributes(room, nil, nil))
 	})
 	if err != nil {
 		return nil, err
@@ -102,13 +129,24 @@ func (reader *inputReader) readNeighbors(ctx context.Context) (savedAgents []wor
 	if !isSaved { // The run was rewound.
 		return nil, reader.newUndeterminedError(reader.agent, reader.stateStep)
 	}
-	neighbors := lockstep.NewGrid(reader.rules, positions).FindNeighbors(nil, world.AgentIndex(ownIndex))
-	if len(neighbors) == 0 {
-		return savedAgents, nil
-	}
+	grid := lockstep.NewGrid(reader.rules, positions).WithAttributes(rooms)
+	neighbors := grid.FindNeighbors(nil, world.AgentIndex(ownIndex))
+	reader.effectiveRadius = reader.computeEffectiveRadius(neighbors, positions)
 	for index, neighbor := range neighbors {
 		neighbors[index] = savedAgents[neighbor]
 	}
+	_, follows, _ := reader.attributes.Split()
+	for followed := range follows.All() {
+		if _, isSaved := slices.BinarySearch(savedAgents, followed); !isSaved {
+			return nil, reader.newUndeterminedError(followed, reader.stateStep)
+		}
+		neighbors = append(neighbors, followed)
+	}
+	if len(neighbors) == 0 {
+		return savedAgents, nil
+	}
+	slices.Sort(neighbors)
+	neighbors = slices.Compact(neighbors)
 	omitted := api.Omission{Private: true, Output: true, Costs: true}
 	return savedAgents, reader.scanSaved(ctx, steps, neighbors, omitted, func(record *world.Record) {
 		reader.request.Neighbors = append(reader.request.Neighbors, reader.copyState(record))
@@ -118,14 +156,14 @@ func (reader *inputReader) readNeighbors(ctx context.Context) (savedAgents []wor
 // checkLaggingAgents returns nil if no agent outside savedAgents can become a neighbor by stateStep.
 func (reader *inputReader) checkLaggingAgents(ctx context.Context, savedAgents []world.AgentIndex) error {
 	rules, center, minStep := reader.rules, reader.request.Agent.Position, reader.run.MinStep
-	rules.Radius = reader.computeEffectiveRadius()
+	rules.Radius = reader.effectiveRadius
 	canArrive := func(position world.Position, clock world.Step) bool {
 		return rules.Metric.IsWithin(center, position, rules.GetReach(reader.stateStep-clock))
 	}
 	var nearby []world.AgentIndex
 	err := reader.scanSaved(ctx, stepRange{minStep, minStep}, nil, api.AllButPositions, func(record *world.Record) {
 		_, isSaved := slices.BinarySearch(savedAgents, record.Agent)
-		if !isSaved && canArrive(record.Position, minStep) {
+		if !isSaved && (rules.Lookahead > 0 || canArrive(record.Position, minStep)) {
 			nearby = append(nearby, record.Agent)
 		}
 	})
@@ -135,7 +173,10 @@ func (reader *inputReader) checkLaggingAgents(ctx context.Context, savedAgents [
 	blockingClocks, steps := map[world.AgentIndex]world.Step{}, stepRange{minStep, reader.stateStep - 1}
 	err = reader.scanSaved(ctx, steps, nearby, api.AllButPositions, func(record *world.Record) {
 		clock := record.GetLastStep()
-		if position, _ := record.Idle.Path.Follow(record.Position, clock-record.Step); canArrive(position, clock) {
+		position, _ := record.Idle.Path.Follow(record.Position, clock-record.Step)
+		// A span lacks the rest of its period's path, which may be fast.
+		mayTravel := rules.Lookahead > 0 && record.Idle.NeverWakes() && record.Idle.Covers(clock+1)
+		if mayTravel || canArrive(position, clock) {
 			blockingClocks[record.Agent] = clock
 		} else {
 			delete(blockingClocks, record.Agent)
@@ -150,14 +191,14 @@ func (reader *inputReader) checkLaggingAgents(ctx context.Context, savedAgents [
 }
 
 // computeEffectiveRadius returns the distance beyond which one more agent would not change the neighbors.
-func (reader *inputReader) computeEffectiveRadius() int64 {
-	rules, request := reader.rules, &reader.request
-	if rules.MaxNeighbors == 0 || len(request.Neighbors) < rules.MaxNeighbors {
+func (reader *inputReader) computeEffectiveRadius(nearby []world.AgentIndex, positions []world.Position) int64 {
+	rules, center := reader.rules, reader.request.Agent.Position
+	if rules.MaxNeighbors == 0 || len(nearby) < rules.MaxNeighbors {
 		return rules.Radius
 	}
 	var squaredRadius int64
-	for _, neighbor := range request.Neighbors {
-		squaredRadius = max(squaredRadius, rules.Metric.GetSquaredDistance(request.Agent.Position, neighbor.Position))
+	for _, neighbor := range nearby {
+		squaredRadius = max(squaredRadius, rules.Metric.GetSquaredDistance(center, positions[neighbor]))
 	}
 	radius := int64(math.Sqrt(float64(squaredRadius)))
 	for radius*radius < squaredRadius {

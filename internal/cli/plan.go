@@ -12,6 +12,7 @@ import (
 	"outstep/internal/analysis/workload"
 	"outstep/internal/filelimit"
 	"outstep/internal/rpc/api"
+	"outstep/internal/world"
 )
 
 func init() { registerCommand(newPlanCommand) }
@@ -43,6 +44,10 @@ func newPlanCommand() *cobra.Command {
 	gpuCounts := flags.IntSlice("gpus", nil,
 		"compare these numbers `N,...` of GPUs, by a roofline estimate that was not measured on a GPU")
 	command.MarkFlagsMutuallyExclusive("gpus", "price")
+	flags.IntSliceVar(&options.Lookaheads, "lookaheads", nil,
+		"compare these values `N,...` of lookahead at the highest slot count "+
+			"(default: 1, 2, 4, 8, 32 and the scenario's, if it has one)")
+	command.MarkFlagsMutuallyExclusive("gpus", "lookaheads")
 	redrawShare := flags.String("redraw-share", "",
 		"share `F` of the log-latency variance that an extra call draws again")
 	flags.BoolVar(&options.IncludeTrials, "trials", true, "also try hedging and prediction at the highest slot count")
@@ -74,6 +79,10 @@ func newPlanCommand() *cobra.Command {
 		if err := applyGPUCounts(command, &options, *gpuCounts); err != nil {
 			return err
 		}
+		if own := int(loaded.Spec.Lookahead); own > 0 && len(options.Lookaheads) == 0 {
+			options.Lookaheads = []int{1, 2, 4, 8, 32, own}
+		}
+		options.Lookaheads = slices.Compact(slices.Sorted(slices.Values(options.Lookaheads)))
 		var trace *workload.Trace
 		if *runID == "" {
 			trace, err = generateTrace(command, loaded)
@@ -121,6 +130,11 @@ func newPlanCommand() *cobra.Command {
 func checkPlanOptions(options planner.Options) error {
 	for _, slotCount := range options.SlotCounts {
 		if err := checkRange("slots", slotCount, 1, planner.MaxSlotCount); err != nil {
+			return err
+		}
+	}
+	for _, lookahead := range options.Lookaheads {
+		if err := checkRange("lookaheads", lookahead, 1, world.MaxSkew); err != nil {
 			return err
 		}
 	}

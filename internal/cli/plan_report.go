@@ -47,7 +47,27 @@ func printPlan(writer io.Writer, plan *planner.Plan, settings backend.Settings) 
 			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation,
 			formatSeconds(trial.WallSeconds), computeExtraCallPercent(trial.CallCount, largest.CallCount), assumption)
 	}
+	if err := printLookaheads(writer, plan.Lookaheads, largest.SlotCount); err != nil {
+		return err
+	}
 	return printUsageAndCost(writer, plan)
+}
+
+func printLookaheads(writer io.Writer, forecasts []planner.LookaheadForecast, slotCount int) error {
+	if len(forecasts) == 0 {
+		return nil
+	}
+	fmt.Fprintf(writer, "\nEach lookahead at %s slots:\n", formatCount(slotCount))
+	rows := [][]string{{"LOOKAHEAD", "WALL TIME", "CALLS", "LOWER BOUND", "BEST LOCKSTEP", "SHARED LOCKSTEP"}}
+	for _, forecast := range forecasts {
+		seconds := forecast.WallSeconds
+		rows = append(rows, []string{
+			formatCount(forecast.Lookahead), formatSeconds(seconds), formatCount(forecast.CallCount),
+			formatSeconds(forecast.LowerBoundSeconds), formatBaseline(forecast.BestLockstepSeconds, seconds),
+			formatBaseline(forecast.SharedLockstepSeconds, seconds),
+		})
+	}
+	return printTable(writer, rows)
 }
 
 func printExtrapolation(writer io.Writer, simulatedStepCount, stepCount int) {
@@ -108,5 +128,8 @@ func printBackendForecasts(writer io.Writer, plan *planner.Plan) error {
 }
 
 func formatBaseline(seconds, wallSeconds float64) string {
+	if seconds == 0 {
+		return "-"
+	}
 	return fmt.Sprintf("%s (%.2fx)", formatSeconds(seconds), seconds/max(wallSeconds, 1e-9))
 }

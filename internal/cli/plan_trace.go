@@ -31,13 +31,13 @@ func isUsedByPlan(key string, loaded *scenario.Scenario, hasPilot bool) bool {
 		return !loaded.Backend.IsZero() // no call fails otherwise
 	case isWithin("model.stub"):
 		return isWithin("model.stub.redraw_share", "model.stub.backend") || loaded.Spec.Model.GetStub() != ""
-	case isWithin("params", "model.version", "model.openai"):
+	case isWithin("params", "param_changes", "model.version", "model.openai"):
 		return hasPilot
 	default:
 		return isWithin("seed", "steps", "world", "radius", "max_speed", "metric", "max_skew", "max_neighbors",
 			"agents", "from.step", "model.kind", "model.timeout", "model.max_calls_per_second",
 			"model.max_concurrent_calls", "model.calls_per_endpoint", "model.hedging", "model.prediction",
-			"model.dispatch_order")
+			"model.dispatch_order", "lookahead", "counter_names")
 	}
 }
 

@@ -161,6 +161,9 @@ func (check *verification) verifyRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := check.readEarlierEffects(ctx, ids); err != nil {
+		return err
+	}
 	defer debug.SetGCPercent(debug.SetGCPercent(lockstep.GCPercent))
 	verifier, reportTime := lockstep.NewVerifier(check.config, ids), time.Now()
 	addRecord := func(record *world.Record) error {
@@ -171,7 +174,8 @@ func (check *verification) verifyRecords(ctx context.Context) error {
 		return verifier.AddRecord(ctx, record)
 	}
 	selection := api.Selection{FirstStep: check.config.FirstStep, LastStep: check.lastStep}
-	selection.Omitted.Output = !check.isRerun // Outputs are no part of any request.
+	// Outputs are no part of any request, but omitting them also omits the messages.
+	selection.Omitted.Output = !check.isRerun && check.config.Rules.Lookahead == 0
 	if err := run.ScanSteps(ctx, run.RunReference, selection, addRecord); err != nil {
 		return cmp.Or(verifier.WaitForChecks(), err)
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"outstep/internal/analysis/backend"
-	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/world"
 )
@@ -22,7 +21,7 @@ type Times struct {
 	// TotalLatency is the sum over all calls, without cache hits.
 	TotalLatency time.Duration
 	// CriticalPath is the longest chain of steps in which each reads the result of the previous one.
-	// An idle step that never wakes reads no neighbor.
+	// An idle step reads its neighbors only under wake "change". A call also reads its inbox and the totals.
 	CriticalPath time.Duration
 	// LowerBound is the larger of the total latency / SlotCount and CriticalPath.
 	// With a cache of any size, both assume that only the first call of each agent misses.
@@ -52,6 +51,7 @@ func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache bac
 	var totalLatency, minTotalLatency time.Duration
 	var previous *workload.Frame
 	var finishTimes []time.Duration
+	dependencies := dependencyTimes{rules: rules, inboxTimes: map[world.AgentIndex]time.Duration{}}
 	var history durationHistory
 	callCount, unlimitedCache := 0, cache
 	unlimitedCache.AgentCount = min(cache.AgentCount, 1) * world.MaxAgentCount
@@ -82,7 +82,7 @@ func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache bac
 				group.Go(func() { results[index].LongestFirstLockstep += computeSharedStep(sorted, slotCount) })
 			}
 		})
-		finishTimes = computeStartTimes(lockstep.NewGrid(rules, previous.Positions), finishTimes, frame)
+		finishTimes = dependencies.computeStartTimes(previous, finishTimes, frame)
 		for _, call := range ideal.executeStep(frame) {
 			callCount++
 			totalLatency += frame.GetLatency(call.agent)
@@ -100,23 +100,6 @@ func ComputeTimes(rules world.Rules, frames iter.Seq[*workload.Frame], cache bac
 		times.hitCounts = hitCounts{ideal.hitCount, plain.hitCount, reversing.hitCount}
 	}
 	return results
-}
-
-// computeStartTimes returns each agent's earliest start time of frame, given
-// the positions and the finish times of the step before it.
-func computeStartTimes(grid *lockstep.Grid, finishTimes []time.Duration, frame *workload.Frame) []time.Duration {
-	startTimes := slices.Clone(finishTimes)
-	_ = lockstep.ForEachAgent(len(startTimes), 0, func(neighbors *[]world.AgentIndex, agent world.AgentIndex) error {
-		if frame.Kinds[agent] == workload.IdleNeverWaking {
-			return nil
-		}
-		*neighbors = grid.FindNeighbors(*neighbors, agent)
-		for _, neighbor := range *neighbors {
-			startTimes[agent] = max(startTimes[agent], finishTimes[neighbor])
-		}
-		return nil
-	})
-	return startTimes
 }
 
 func computePinnedStep(calls []sweepCall, slotCount int) time.Duration {

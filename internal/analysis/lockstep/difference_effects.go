@@ -29,7 +29,12 @@ func checkReferences(record *world.Record, agentCount int) string {
 
 // checkEffects checks the fields of a call's record that later inboxes and moves depend on.
 func checkEffects(effects *Effects, record *world.Record) string {
-	switch _, backlog := effects.GetInbox(record.Agent); {
+	_, backlog := effects.GetInbox(record.Agent)
+	if 0 < backlog.Step && backlog.Step <= effects.firstStep {
+		// The rest of a carried message's key is unknown. If it is wrong, then so is the next call's inbox.
+		backlog.Agent, backlog.SendIndex = record.InboxBacklog.Agent, record.InboxBacklog.SendIndex
+	}
+	switch {
 	case effects.lookahead == 0 && (len(record.Send) > 0 || record.Idle.Wake == world.WakeOnMessage):
 		return "sends or waits for a message, but the run has no lookahead"
 	case record.Idle.ElapsedStepCount != 0:

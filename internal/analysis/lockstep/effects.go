@@ -12,8 +12,9 @@ import (
 // Message is a message that has been sent and not yet delivered.
 type Message struct {
 	Recipient world.AgentIndex
-	Key       world.MessageKey
-	// From is the sender's id. In a fork, Key.Agent of a carried message need not be that agent's index.
+	// Key needs only its Step in Config.CarriedMessages.
+	Key world.MessageKey
+	// From is the sender's id. A fork may have removed that agent.
 	From string
 	Body []byte
 }

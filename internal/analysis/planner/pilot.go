@@ -34,6 +34,10 @@ func CheckPilotSpec(pilot, planned *pb.RunSpec) error {
 		key = "seed"
 	case planned.Params != pilot.Params:
 		key = "params"
+	case !proto.Equal(&pb.RunSpec{ParamChanges: planned.ParamChanges}, &pb.RunSpec{ParamChanges: pilot.ParamChanges}):
+		key = "param_changes"
+	case planned.Lookahead != pilot.Lookahead:
+		key = "lookahead"
 	case plannedModel.GetKind() != pilotModel.GetKind():
 		key = "model.kind"
 	case plannedModel.GetVersion() != pilotModel.GetVersion():
@@ -67,7 +71,9 @@ func CheckPilotTrace(trace *workload.Trace, pilotRules world.Rules, initialAgent
 			if err := settings.CheckPosition(rules, int64(position.X), int64(position.Y)); err != nil {
 				return fmt.Errorf("at step %d, %w", frame.Step, err)
 			}
-			if origin := previous.Positions[agent]; !rules.Metric.IsWithin(origin, position, rules.MaxSpeed) {
+			mayTravel := rules.Lookahead > 0 && frame.Kinds[agent] == workload.IdleNeverWaking
+			if origin := previous.Positions[agent]; !mayTravel &&
+				!rules.Metric.IsWithin(origin, position, rules.MaxSpeed) {
 				return fmt.Errorf("the scenario's max_speed and metric forbid the move from (%d, %d) to (%d, %d) "+
 					"at step %d", origin.X, origin.Y, position.X, position.Y, frame.Step)
 			}

@@ -45,6 +45,8 @@ type Options struct {
 	IsRecorded bool
 	// IncludeTrials adds a trial of each speculation technique that is off.
 	IncludeTrials bool
+	// Lookaheads lists the values, from 1 to world.MaxSkew, whose costs the plan compares.
+	Lookaheads []int
 	// Usage is from UsageRecorder.ExtrapolateUsage, and Prices has the price of one unit by usage name.
 	Usage  []Usage
 	Prices map[string]float64
@@ -68,8 +70,9 @@ type Plan struct {
 	MeanParallelism  int     `json:"mean_parallelism"`
 	// SufficientSlotCount is the lowest count tried whose wall time, sufficientSeconds, is within 5% of the shortest,
 	// which is UnlimitedSeconds unless too many calls slow the backend.
-	SufficientSlotCount int     `json:"sufficient_slots"`
-	Trials              []Trial `json:"trials"`
+	SufficientSlotCount int                 `json:"sufficient_slots"`
+	Trials              []Trial             `json:"trials"`
+	Lookaheads          []LookaheadForecast `json:"lookaheads,omitempty"`
 	// Usage begins with the calls.
 	Usage []Usage `json:"usage"`
 
@@ -78,6 +81,7 @@ type Plan struct {
 
 // Forecast holds the simulated run and the computed baselines at one slot count.
 // The baselines have no overhead and make no extra calls. On a GPU backend, all but the best lockstep are 0.
+// The cluster rule knows only distances, so its time is also 0 with rooms, follows or lookahead.
 type Forecast struct {
 	SlotCount int `json:"slots"`
 	Outcome
@@ -115,7 +119,7 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 	plan := &Plan{
 		AgentCount: trace.AgentCount, SimulatedStepCount: int(trace.LastStep - trace.FirstStep),
-		IdleStepCount: trace.CountSteps(workload.IdleUntilChange, workload.IdleNeverWaking),
+		IdleStepCount: trace.CountSteps(workload.IdleUntilChange, workload.IdleNeverWaking, workload.IdleUntilMessage),
 		StoredBytes:   int64(trace.MeanRecordBytes * float64(trace.AgentCount*len(trace.Frames))),
 		Forecasts:     make([]Forecast, len(options.SlotCounts)), Trials: options.listTrials(),
 	}
@@ -158,7 +162,9 @@ func BuildPlan(ctx context.Context, trace *workload.Trace, options Options) (*Pl
 	}
 	plan.extrapolateTotals(max(options.StepCount, plan.SimulatedStepCount))
 	plan.addCosts(options)
-	return plan, nil
+	lookaheads, err := compareLookaheads(ctx, trace, options)
+	plan.Lookaheads = lookaheads
+	return plan, err
 }
 
 func (plan *Plan) extrapolateTotals(stepCount int) {
@@ -246,7 +252,7 @@ func (config Config) getService() baseline.Service {
 // startBaselines returns a function that completes the plan once group has finished.
 func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, options Options) (addBaselines func()) {
 	service, clusterRuleTimes := options.getService(), make([]time.Duration, len(plan.Forecasts))
-	if !service.Backend.HasGPU() {
+	if !service.Backend.HasGPU() && !trace.HasRemoteEffects() {
 		for index, slotCount := range options.SlotCounts {
 			group.Go(func() error {
 				clusterRuleTimes[index] = baseline.SimulateClusterRule(trace, service.CountUsableSlots(slotCount))

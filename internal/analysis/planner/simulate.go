@@ -132,6 +132,7 @@ func newSimulation(trace *workload.Trace, config Config) *simulation {
 		endpoints: backend.New(config.Backend, config.TimeScale),
 		board: scoreboard.New(scoreboard.Config{
 			Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep,
+			KeepsHistories: trace.HasFollows(),
 		}, trace.BuildInitialStates()),
 	}
 	trace.ReplayInitialPeriods(simulation.board)
@@ -236,7 +237,21 @@ func (simulation *simulation) commitStep(saved world.AgentStep) {
 		return
 	}
 	simulation.savedStepCount++
-	simulation.trace.ReplayCall(simulation.run, saved)
+	simulation.trace.ReplayCall(dispatchedBoard{simulation.board, simulation.run}, saved)
+}
+
+// dispatchedBoard passes through run the changes of its scoreboard that the dispatcher must observe.
+type dispatchedBoard struct {
+	*scoreboard.Scoreboard
+	run *dispatch.Run
+}
+
+func (board dispatchedBoard) Advance(agent world.AgentIndex, state world.State) {
+	board.run.Advance(agent, state)
+}
+
+func (board dispatchedBoard) SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod) {
+	board.run.SetIdlePeriod(agent, period)
 }
 
 // eventHeap passes no event through the interface values of container/heap, which would allocate.

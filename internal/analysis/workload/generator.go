@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -46,6 +47,7 @@ func (generator *Generator) GenerateFrames() iter.Seq[*Frame] {
 		if generator.town.DeclaresIdleSteps() {
 			state.periods = make([]world.IdlePeriod, len(generator.agents))
 		}
+		state.initializeEffects(frame)
 		for yield(frame) && frame.Step < world.Step(generator.spec.Steps) {
 			frame = state.computeNextFrame(frame)
 		}
@@ -59,6 +61,60 @@ type generatorState struct {
 	// It is nil in a town without idle steps, which needs no neighbors.
 	periods  []world.IdlePeriod
 	wakeTest lockstep.WakeTest
+	ids      world.AgentIDs
+	// callEffects is indexed by agent, and valid for the calls of the latest step. It is nil without a city.
+	callEffects []CallEffects
+}
+
+func (state *generatorState) initializeEffects(initial *Frame) {
+	config := lockstep.NewConfig("", state.spec)
+	state.wakeTest.Effects = lockstep.NewEffects(&config, state.agents)
+	for agent, attributes := range state.wakeTest.Effects.GetAllAttributes() {
+		initial.addEffects(CallEffects{Agent: world.AgentIndex(agent), Attributes: attributes})
+	}
+	if state.town.HasCity() {
+		state.ids, state.callEffects = lockstep.ListIDs(state.agents), make([]CallEffects, len(state.agents))
+	}
+}
+
+// encodeEffects requires that the town generated the agents, so that every id exists.
+func (state *generatorState) encodeEffects(agent world.AgentIndex, action *town.RemoteAction) CallEffects {
+	effects := CallEffects{Agent: agent, Attributes: state.wakeTest.Effects.GetAttributes(agent)}
+	_, follows, _ := effects.Attributes.Split()
+	if action.Follows != nil {
+		encoded, _ := (&world.NamedAttributes{Follows: action.Follows}).Encode(state.ids.FindIndex)
+		_, follows, _ = encoded.Split()
+	}
+	attributes := world.EncodeAttributes([]byte(action.Room), follows, action.Counters)
+	if !bytes.Equal(attributes, effects.Attributes) { // Frames share unchanged attributes.
+		effects.Attributes = attributes
+	}
+	for _, id := range action.Recipients {
+		recipient, _ := state.ids.FindIndex(id)
+		effects.Send = effects.Send.AppendMessage(recipient, nil)
+	}
+	return effects
+}
+
+// applyEffects ends the step of frame.
+func (state *generatorState) applyEffects(frame *Frame) {
+	effects := state.wakeTest.Effects
+	defer effects.EndStep()
+	if state.callEffects == nil && effects.GetAllAttributes() == nil {
+		return
+	}
+	for agent := range world.AgentIndex(len(frame.Kinds)) {
+		if frame.Kinds[agent].IsIdle() {
+			continue
+		}
+		call := CallEffects{Agent: agent, Attributes: effects.GetAttributes(agent)}
+		if state.callEffects != nil {
+			call = state.callEffects[agent]
+		}
+		frame.addEffects(call)
+		key := world.AgentStep{Agent: agent, Step: frame.Step}
+		effects.AddRecord(&world.Record{AgentStep: key, Attributes: call.Attributes, Send: call.Send})
+	}
 }
 
 type neighborBuffers struct {
@@ -71,15 +127,22 @@ func (state *generatorState) computeNextFrame(previous *Frame) *Frame {
 	if state.periods != nil {
 		test := &state.wakeTest
 		test.Previous, test.Current = test.Current, lockstep.NewGrid(state.spec.GetRules(), previous.Positions)
+		test.Current.WithAttributes(test.Effects.GetAllAttributes())
 		test.HasNewPublic = test.HasNewPublic[:0]
 		for _, publicStep := range previous.PublicSteps {
 			test.HasNewPublic = append(test.HasNewPublic, publicStep == previous.Step)
 		}
 	}
+	var outingCount int64
+	for name, amount := range state.wakeTest.Effects.GetTotals().All() {
+		if string(name) == town.OutingsCounter {
+			outingCount = amount
+		}
+	}
 	copy(frame.PublicSteps, previous.PublicSteps)
 	_ = lockstep.ForEachAgent(len(state.agents), 0, func(buffers *neighborBuffers, agent world.AgentIndex) error {
 		situation := town.Situation{
-			Resident: state.residents[agent], Step: frame.Step, Position: previous.Positions[agent],
+			Resident: state.residents[agent], Step: frame.Step, Position: previous.Positions[agent], OutingCount: outingCount,
 		}
 		if state.periods != nil {
 			frame.Kinds[agent] = state.classifyStep(buffers, agent, &situation)
@@ -99,8 +162,12 @@ func (state *generatorState) computeNextFrame(previous *Frame) *Frame {
 		if state.periods != nil {
 			state.periods[agent] = action.Idle
 		}
+		if action.Remote != nil {
+			state.callEffects[agent] = state.encodeEffects(agent, action.Remote)
+		}
 		return nil
 	})
+	state.applyEffects(frame)
 	return frame
 }
 

@@ -7,11 +7,14 @@ type Board interface {
 	GetState(agent world.AgentIndex) world.State
 	Advance(agent world.AgentIndex, state world.State)
 	SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod)
+	SetAttributes(agent world.AgentIndex, attributes world.Attributes)
+	WakeAt(agent world.AgentIndex, step world.Step)
 }
 
-// ReplayInitialPeriods declares the idle periods that are in progress at FirstStep to a new board.
+// ReplayInitialPeriods declares the attributes and idle periods that are in progress at FirstStep to a new board.
 func (trace *Trace) ReplayInitialPeriods(board Board) {
 	for agent := range world.AgentIndex(trace.AgentCount) {
+		board.SetAttributes(agent, trace.Frames[0].findEffects(agent).Attributes)
 		// A board wakes nobody at its first step, so a period that ends there is left out.
 		if trace.LastStep > trace.FirstStep && trace.Frames[1].Kinds[agent].IsIdle() {
 			board.SetIdlePeriod(agent, trace.BuildIdlePeriod(world.AgentStep{Agent: agent, Step: trace.FirstStep}))
@@ -27,7 +30,12 @@ func (trace *Trace) ReplayCall(board Board, call world.AgentStep) {
 		state.Public = &world.Value{Step: call.Step}
 	}
 	board.Advance(call.Agent, state)
+	effects := frame.findEffects(call.Agent)
+	board.SetAttributes(call.Agent, effects.Attributes)
 	board.SetIdlePeriod(call.Agent, trace.BuildIdlePeriod(call))
+	for recipient := range effects.Send.All() {
+		board.WakeAt(recipient, call.Step+trace.Rules.Lookahead)
+	}
 }
 
 // BuildIdlePeriod returns the period that follows source, up to and including the step that wakes the agent.
@@ -36,7 +44,14 @@ func (trace *Trace) BuildIdlePeriod(source world.AgentStep) (period world.IdlePe
 	for _, frame := range trace.Frames[source.Step-trace.FirstStep+1:] {
 		kind, next := frame.Kinds[source.Agent], frame.Positions[source.Agent]
 		if kind != Call {
-			period.SourceStep, period.LastStep, period.Wake = source.Step, frame.Step, world.SelectWake(kind == IdleNeverWaking)
+			period.SourceStep, period.LastStep = source.Step, frame.Step
+		}
+		switch kind {
+		case IdleNeverWaking:
+			period.Wake = world.WakeNever
+		case IdleUntilMessage:
+			period.Wake = world.WakeOnMessage
+		case Call, WakingCall, IdleUntilChange:
 		}
 		if !kind.IsIdle() {
 			break

@@ -49,8 +49,11 @@ func (trace *Trace) computeRequestSizes() {
 			sizes.prefixKeys = append(sizes.prefixKeys, uint64(agent))
 		}
 	}
+	var attributes []world.Attributes
 	for _, frame := range trace.Frames[:len(trace.Frames)-1] {
-		grid, counts := lockstep.NewGrid(trace.Rules, frame.Positions), make([]uint8, trace.AgentCount)
+		attributes = frame.UpdateAttributes(attributes)
+		grid := lockstep.NewGrid(trace.Rules, frame.Positions).WithAttributes(attributes)
+		counts := make([]uint8, trace.AgentCount)
 		_ = lockstep.ForEachAgent(len(counts), 0, func(neighbors *[]world.AgentIndex, agent world.AgentIndex) error {
 			*neighbors = grid.FindNeighbors(*neighbors, agent)
 			counts[agent] = uint8(min(len(*neighbors), backend.MaxPromptNeighborCount))

@@ -41,6 +41,7 @@ func (generator *Generator) estimateRecordBytes(trace *Trace) float64 {
 		record := world.Record{
 			AgentStep: world.AgentStep{Agent: agent}, Position: initial.Position,
 			Public: world.Value{Bytes: initial.Public}, Private: world.Value{Bytes: initial.Private},
+			Attributes: trace.Frames[0].findEffects(agent).Attributes,
 		}
 		initialBytes.Add(int64(meter.measureRecord(record)))
 		stepBytes.Add(int64(generator.measureSteps(meter, record, frames)))
@@ -71,6 +72,11 @@ func (generator *Generator) measureSteps(meter *sizeMeter, record world.Record, 
 			input, _ := town.ParseInput(body) // a worker's request is always valid
 			response := generator.town.ComputeResponse(input)
 			record.Output, record.Idle = response.Output, response.Idle
+			effects := frame.findEffects(agent)
+			record.Attributes = effects.Attributes
+			for recipient := range effects.Send.All() {
+				record.Send = record.Send.AppendMessage(recipient, response.MessageBody)
+			}
 			if response.Public != nil {
 				record.Public.Bytes = response.Public
 			}

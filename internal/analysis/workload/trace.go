@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -21,6 +22,7 @@ const (
 	WakingCall
 	IdleUntilChange
 	IdleNeverWaking
+	IdleUntilMessage
 )
 
 // IsIdle reports whether the step needs no call.
@@ -31,6 +33,8 @@ func getStepKind(step world.Step, isIdle bool, period *world.IdlePeriod) StepKin
 	switch {
 	case isIdle && period.NeverWakes():
 		return IdleNeverWaking
+	case isIdle && period.Wake == world.WakeOnMessage:
+		return IdleUntilMessage
 	case isIdle:
 		return IdleUntilChange
 	case period.Covers(step):
@@ -40,7 +44,7 @@ func getStepKind(step world.Step, isIdle bool, period *world.IdlePeriod) StepKin
 	}
 }
 
-// Frame describes one step. Its slices are indexed by agent.
+// Frame describes one step. Its slices but Effects are indexed by agent.
 type Frame struct {
 	Step      world.Step
 	Positions []world.Position
@@ -49,12 +53,14 @@ type Frame struct {
 	// LatencyMicroseconds holds the duration of the call that computes the step; 0 without one.
 	LatencyMicroseconds []uint32
 	Kinds               []StepKind
+	// Effects is in id order. It omits the idle steps after the first frame, and the calls that have none.
+	Effects []CallEffects
 }
 
 func newFrame(step world.Step, agentCount int) *Frame {
 	return &Frame{
 		step, make([]world.Position, agentCount), make([]world.Step, agentCount), make([]uint32, agentCount),
-		make([]StepKind, agentCount),
+		make([]StepKind, agentCount), nil,
 	}
 }
 
@@ -63,7 +69,7 @@ func (frame *Frame) GetLatency(agent world.AgentIndex) time.Duration {
 	return time.Duration(frame.LatencyMicroseconds[agent]) * time.Microsecond
 }
 
-// Trace holds every frame of a run, at 17 bytes per agent step.
+// Trace holds every frame of a run, at 17 bytes per agent step and 56 per CallEffects.
 type Trace struct {
 	Rules               world.Rules
 	AgentCount          int
@@ -122,7 +128,9 @@ type Recorder struct {
 	expected world.AgentStep
 	frame    *Frame
 	// periods holds each agent's latest idle period, without its path.
-	periods    []world.IdlePeriod
+	periods []world.IdlePeriod
+	// attributes holds each agent's latest, so that frames share unchanged ones.
+	attributes []world.Attributes
 	totalBytes int
 	meter      sizeMeter
 }
@@ -132,6 +140,7 @@ func NewRecorder(rules world.Rules, firstStep world.Step, agentCount int) *Recor
 	return &Recorder{
 		trace:    Trace{Rules: rules, AgentCount: agentCount, FirstStep: firstStep, LastStep: firstStep - 1},
 		expected: world.AgentStep{Step: firstStep}, periods: make([]world.IdlePeriod, agentCount),
+		attributes: make([]world.Attributes, agentCount),
 	}
 }
 
@@ -150,6 +159,9 @@ func (recorder *Recorder) AddRecord(record *world.Record) error {
 	frame.LatencyMicroseconds[record.Agent] = uint32(min(record.Latency.Microseconds(), math.MaxUint32))
 	period := &recorder.periods[record.Agent]
 	frame.Kinds[record.Agent] = getStepKind(record.Step, record.IsSpan(), period)
+	if !record.IsSpan() || record.Step == trace.FirstStep {
+		recorder.addEffects(record)
+	}
 	*period, period.Path = record.Idle, nil
 	trace.tokens.addRecord(record, int(record.Step-trace.FirstStep), trace.AgentCount)
 	recorder.totalBytes += recorder.meter.measureRecord(*record)
@@ -161,6 +173,17 @@ func (recorder *Recorder) AddRecord(record *world.Record) error {
 		trace.MeanRecordBytes = float64(recorder.totalBytes) / float64(len(trace.Frames)*trace.AgentCount)
 	}
 	return nil
+}
+
+func (recorder *Recorder) addEffects(record *world.Record) {
+	if !bytes.Equal(recorder.attributes[record.Agent], record.Attributes) {
+		recorder.attributes[record.Agent] = bytes.Clone(record.Attributes)
+	}
+	effects := CallEffects{Agent: record.Agent, Attributes: recorder.attributes[record.Agent]}
+	for recipient := range record.Send.All() {
+		effects.Send = effects.Send.AppendMessage(recipient, nil)
+	}
+	recorder.frame.addEffects(effects)
 }
 
 // GetTrace returns the trace of the steps that are complete so far.

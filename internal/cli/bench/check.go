@@ -26,7 +26,7 @@ func CheckRecords(ctx context.Context, config Config) (idleStepCount int64, err 
 		return 0, err
 	}
 	agents, lastStep := config.Scenario.Agents, world.Step(config.Scenario.Spec.Steps)
-	ids := getAgentIDs(agents)
+	ids := lockstep.ListIDs(agents)
 	verifier := lockstep.NewVerifier(reference, ids)
 	err = config.Target.ScanSteps(ctx, api.Selection{LastStep: lastStep}, func(record *world.Record) error {
 		idleStepCount += int64(record.IdleStepCount)
@@ -34,10 +34,14 @@ func CheckRecords(ctx context.Context, config Config) (idleStepCount int64, err 
 			return err
 		}
 		agent := &agents[record.Agent]
+		attributes, err := agent.Attributes.Encode(ids.FindIndex)
+		if err != nil {
+			return err
+		}
 		expected := world.AppendRecordJSON(nil, agent.ID, &world.Record{
-			Position: agent.Position,
-			Public:   world.Value{Bytes: agent.Public}, Private: world.Value{Bytes: agent.Private},
-		}, nil)
+			Position: agent.Position, Attributes: attributes,
+			Public: world.Value{Bytes: agent.Public}, Private: world.Value{Bytes: agent.Private},
+		}, ids)
 		if !bytes.Equal(world.AppendRecordJSON(nil, agent.ID, record, ids), expected) || record.Idle.IsDeclared() {
 			return &lockstep.Difference{AgentID: agent.ID, Cause: "initial record differs from the scenario"}
 		}
@@ -84,7 +88,7 @@ func measureExport(ctx context.Context, config Config, report *Report) (lastStep
 		return 0, err
 	}
 	var exportedBytes byteCounter
-	writer := export.NewJSONLinesWriter(&exportedBytes, getAgentIDs(config.Scenario.Agents), fields)
+	writer := export.NewJSONLinesWriter(&exportedBytes, lockstep.ListIDs(config.Scenario.Agents), fields)
 	selection, startTime := api.Selection{LastStep: world.Step(report.StepCount)}, time.Now()
 	err = config.Target.ScanRecords(ctx, selection, func(record *world.Record) error {
 		if record.Step > max(1, lastStep) && exportedBytes >= maxScanBytes {
@@ -107,8 +111,9 @@ func measureExport(ctx context.Context, config Config, report *Report) (lastStep
 func measureVerification(
 	ctx context.Context, config Config, reference lockstep.Config, lastStep world.Step, report *Report,
 ) error {
-	selection, startTime := api.Selection{LastStep: lastStep, Omitted: api.Omission{Output: true}}, time.Now()
-	verifier := lockstep.NewVerifier(reference, getAgentIDs(config.Scenario.Agents))
+	omitted := api.Omission{Output: reference.Rules.Lookahead == 0}
+	selection, startTime := api.Selection{LastStep: lastStep, Omitted: omitted}, time.Now()
+	verifier := lockstep.NewVerifier(reference, lockstep.ListIDs(config.Scenario.Agents))
 	addRecord := func(record *world.Record) error { return verifier.AddRecord(ctx, record) }
 	if err := config.Target.ScanSteps(ctx, selection, addRecord); err != nil {
 		return err
@@ -122,12 +127,4 @@ type byteCounter int64
 func (counter *byteCounter) Write(content []byte) (int, error) {
 	*counter += byteCounter(len(content))
 	return len(content), nil
-}
-
-func getAgentIDs(agents []world.Agent) []string {
-	ids := make([]string, len(agents))
-	for index := range agents {
-		ids[index] = agents[index].ID
-	}
-	return ids
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/pb"
@@ -43,7 +44,7 @@ func measureDispatch(ctx context.Context, config Config, report *Report) error {
 		return err
 	}
 	timings, err := swapStubTimings(ctx, config.StubURLs, 0)
-	latencies := computeDispatchLatencies(trace, getAgentIDs(config.Scenario.Agents), timings)
+	latencies := computeDispatchLatencies(trace, lockstep.ListIDs(config.Scenario.Agents), timings)
 	report.DispatchLatency = summarizeSamples(latencies)
 	return err
 }
@@ -56,9 +57,9 @@ func measureDispatch(ctx context.Context, config Config, report *Report) error {
 // a scoreboard. Of several attempts at one step, the first to be answered counts.
 func computeDispatchLatencies(trace *workload.Trace, ids []string, timings []stub.Timing) []time.Duration {
 	slices.SortFunc(timings, func(a, b stub.Timing) int { return cmp.Compare(a.ResponseTime, b.ResponseTime) })
-	board := scoreboard.New(
-		scoreboard.Config{Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep},
-		trace.BuildInitialStates())
+	board := scoreboard.New(scoreboard.Config{
+		Rules: trace.Rules, FirstStep: trace.FirstStep, LastStep: trace.LastStep, KeepsHistories: trace.HasFollows(),
+	}, trace.BuildInitialStates())
 	readyAgents := board.DrainReady(nil)
 	// readyTimes[agent] is 0 unless a response has made the agent's next step ready.
 	readyTimes := make([]int64, len(ids))

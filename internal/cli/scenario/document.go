@@ -105,6 +105,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 	if !ok {
 		return nil, settings.NewKeyError("metric", "must be euclidean or chebyshev, got %.64q", document.Metric)
 	}
+	document.completeCity()
 	model, err := document.Model.buildModel(keys)
 	if err != nil {
 		return nil, err
@@ -127,6 +128,9 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		return nil, err
 	}
 	if _, err := newAdapter(spec); err != nil {
+		return nil, err
+	}
+	if err := document.validateCity(spec); err != nil {
 		return nil, err
 	}
 	usesTown := keys.hasKey("agents.generate") || keys.hasKey("model.stub")

@@ -1,0 +1,55 @@
+package workload_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/analysis/lockstep"
+	"outstep/internal/analysis/stub"
+	"outstep/internal/analysis/workload"
+	"outstep/internal/world"
+	"outstep/test/fixtures/referencerun"
+)
+
+func TestGeneratedCityEqualsAVerifiedLockstepRun(t *testing.T) {
+	for _, lookahead := range []int32{1, 2, 4, 8, 32} {
+		t.Run(fmt.Sprint(lookahead), func(t *testing.T) {
+			spec, agents := referencerun.NewSmallCity(lookahead)
+			config, err := stub.NewReference("city", spec)
+			require.NoError(t, err)
+			snapshot := referencerun.NewSnapshot(config, 0, agents)
+			verifier := lockstep.NewVerifier(config, lockstep.ListIDs(agents))
+			recorder, counts := workload.NewRecorder(config.Rules, 0, len(agents)), map[string]int{}
+			walkingRules := config.Rules
+			walkingRules.Lookahead = 0
+			for records := snapshot.BuildInitialRecords(); snapshot.Step <= world.Step(spec.Steps); {
+				for _, record := range records {
+					require.NoError(t, verifier.AddRecord(t.Context(), &record))
+					require.NoError(t, recorder.AddRecord(&record))
+					require.NoError(t, config.Rules.CheckPath(record.Position, &record.Idle))
+					room, _, counters := record.Attributes.Split()
+					for feature, isUsed := range map[string]bool{
+						"travel":  walkingRules.CheckPath(record.Position, &record.Idle) != nil,
+						"backlog": record.InboxBacklog.Step > 0, "counters": len(counters) > 0,
+						"absence": record.Idle.Wake == world.WakeOnMessage, "room": len(room) > 0,
+					} {
+						if isUsed {
+							counts[feature]++
+						}
+					}
+				}
+				snapshot, records, err = snapshot.ComputeNext(t.Context())
+				require.NoError(t, err)
+			}
+			require.Len(t, counts, 5)
+			generated, err := workload.GenerateTrace(spec, agents)
+			require.NoError(t, err)
+			for index, frame := range recorder.GetTrace().Frames {
+				frame.LatencyMicroseconds = generated.Frames[index].LatencyMicroseconds
+				require.Equal(t, frame, generated.Frames[index])
+			}
+		})
+	}
+}
