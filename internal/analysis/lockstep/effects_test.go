@@ -148,6 +148,7 @@ func TestVerifierNamesAWrongRemoteEffect(t *testing.T) {
 func TestVerifierOfAForkNeedsCarriedMessagesAndEarlierTotals(t *testing.T) {
 	run := newScriptedRun(t)
 	run.config.FirstStep = 2
+	run.steps[2][1].Idle.Path = run.steps[1][1].Idle.Path[2:] // A first record has the rest of its path.
 	require.ErrorContains(t, run.verifyRecords(t.Context()), `agent "c" step 3: computed from an input`)
 	run.config.EarlierTotals = []world.Counters{encodeCoins(2), encodeCoins(2)}
 	require.ErrorContains(t, run.verifyRecords(t.Context()), `agent "a" step 5: saved as a call`)

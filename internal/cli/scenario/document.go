@@ -20,12 +20,14 @@ type document struct {
 		Width  int64 `json:"width"`
 		Height int64 `json:"height"`
 	} `json:"world"`
-	Radius       int64  `json:"radius"`
-	MaxSpeed     int64  `json:"max_speed"`
-	Metric       string `json:"metric"`
-	MaxSkew      int32  `json:"max_skew"`
-	MaxNeighbors int32  `json:"max_neighbors"`
-	Params       string `json:"params"`
+	Radius       int64    `json:"radius"`
+	MaxSpeed     int64    `json:"max_speed"`
+	Metric       string   `json:"metric"`
+	MaxSkew      int32    `json:"max_skew"`
+	Lookahead    int32    `json:"lookahead"`
+	CounterNames []string `json:"counter_names"`
+	MaxNeighbors int32    `json:"max_neighbors"`
+	Params       string   `json:"params"`
 	Agents       struct {
 		fileLayout
 		File     string `json:"file"`
@@ -114,6 +116,7 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		Seed: document.Seed, Steps: document.Steps, Width: document.World.Width, Height: document.World.Height,
 		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
 		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
+		Lookahead: document.Lookahead, CounterNames: document.CounterNames,
 	}
 	if document.From != nil {
 		spec.FirstStep = int32(document.From.Step)
