@@ -199,3 +199,43 @@ func TestTravelerThatEntersAHaloWithItsCallIsDerivedThere(t *testing.T) {
 	settleRegions(t, board, regions)
 	require.Len(t, board.AppendNeighbors(nil, resident), 1)
 }
+
+// declareJump lets an agent at step 0 move to x in step 1.
+func declareJump(board *Scoreboard, agent world.AgentIndex, x int32) {
+	path := world.Path{}.AppendMove(board.GetState(agent).Position, world.Position{X: x})
+	board.SetIdlePeriod(agent, world.IdlePeriod{LastStep: 1, Wake: world.WakeNever, Path: path})
+}
+
+func TestLaggardStillSeesAnAgentThatHasTraveledAway(t *testing.T) {
+	const laggard, traveler = 0, 1
+	board := buildRow(world.Rules{Radius: 1, MaxSpeed: 1, MaxSkew: 8, Lookahead: 4}, 500, 501)
+	expected := []world.Neighbor{{Agent: traveler, State: board.GetState(traveler)}}
+	declareJump(board, traveler, 900)
+	require.True(t, board.AdvanceIdle(world.AgentStep{Agent: traveler, Step: 1}))
+	require.Contains(t, board.DrainReady(nil), world.AgentIndex(traveler))
+	advanceInPlace(board, traveler, 1)
+	require.Equal(t, expected, board.AppendNeighbors(nil, laggard))
+}
+
+func TestCutCheckDerivesASavedFastPath(t *testing.T) {
+	const host, traveler = 0, 1
+	board := buildRow(world.Rules{Radius: 1, MaxSpeed: 1, MaxSkew: 8, Lookahead: 4}, 300, 900)
+	declareJump(board, traveler, 300)
+	advanceInPlace(board, host, 3)
+	dependent, laggard, found := board.FindMissingDependency()
+	require.True(t, found)
+	require.Equal(t, world.AgentStep{Agent: host, Step: 3}, dependent)
+	require.EqualValues(t, traveler, laggard)
+}
+
+func TestIdleStepsOfAFollowedAgentAreSavedAtOnceInRegions(t *testing.T) {
+	const follower, sleeper = 1, 2
+	board := buildRow(world.Rules{Radius: 1, MaxSpeed: 1, MaxSkew: 10}, 0, 100, 900)
+	board.SetAttributes(follower, encodeAttributes("", sleeper))
+	board.DrainReady(nil)
+	regions := createRegions(board, 500)
+	advanceInPlace(board, sleeper, 2)
+	board.SetIdlePeriod(sleeper, world.IdlePeriod{SourceStep: 2, LastStep: 100, Wake: world.WakeNever})
+	settleRegions(t, board, regions)
+	require.Equal(t, []world.AgentStep{{Agent: sleeper, Step: 10}}, board.DrainIdleSteps(nil))
+}
