@@ -95,6 +95,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [oracle-exemptions](oracle-exemptions.md): the faults that six exemptions in the tests had hidden.
 - [checking-idle-steps](checking-idle-steps.md): independent derivations of idle steps, and the bugs found.
 - [stub-town](stub-town.md): a workload that exposes wrong inputs and has computable bounds.
+- [city](city.md): a frozen town with remote effects, its lockstep reference, and what each lookahead costs.
 - [daily-town](daily-town.md): a town with nights, walks and growing memory, and what separates it from its bound.
 - [backend-model](backend-model.md): modeling a server's capacity, limits and cache, with fair baselines.
 - [gpu-order](gpu-order.md): block depth, affinity and concurrency on servers that batch.

@@ -30,7 +30,10 @@ func newSleeperHistory(t *testing.T, neverWakes bool, xs, publics string) *histo
 		result := lockstep.Result{Private: fmt.Append(nil, request.Step)}
 		if home, door := (world.Position{}), (world.Position{Y: 1}); request.Step == 1 {
 			path := world.Path{}.AppendMove(home, door).AppendMove(door, home)
-			result.Idle = world.IdlePeriod{SourceStep: 1, LastStep: 7, Wake: world.SelectWake(neverWakes), Path: path}
+			result.Idle = world.IdlePeriod{SourceStep: 1, LastStep: 7, Path: path}
+			if neverWakes {
+				result.Idle.Wake = world.WakeNever
+			}
 		}
 		return result, nil
 	}
@@ -122,8 +125,9 @@ func computeRandomResult(_ context.Context, _ world.AgentIndex, request *world.R
 		result.Position, result.Public = drawPosition(), fmt.Append(nil, random.IntN(2))
 	}
 	if stepCount := world.Step(random.IntN(6)); stepCount > 0 {
-		result.Idle = world.IdlePeriod{
-			SourceStep: request.Step, LastStep: request.Step + stepCount, Wake: world.SelectWake(random.IntN(4) == 0),
+		result.Idle = world.IdlePeriod{SourceStep: request.Step, LastStep: request.Step + stepCount}
+		if random.IntN(4) == 0 {
+			result.Idle.Wake = world.WakeNever
 		}
 		for from := result.Position; stepCount > 0 && random.IntN(2) == 0; stepCount-- {
 			to := drawPosition()

@@ -24,6 +24,7 @@ func TestPlanMakesTheCallsOfLockstepAtEachLookahead(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, plan.Forecasts[0].WallSeconds, plan.Lookaheads[1].WallSeconds)
+	require.Zero(t, plan.Forecasts[0].ClusterRuleSeconds)
 	for _, forecast := range plan.Lookaheads {
 		variant := trace.BuildVariant(world.Step(forecast.Lookahead))
 		require.Equal(t, variant.CountSteps(workload.Call, workload.WakingCall), forecast.CallCount)

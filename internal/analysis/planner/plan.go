@@ -252,7 +252,8 @@ func (config Config) getService() baseline.Service {
 // startBaselines returns a function that completes the plan once group has finished.
 func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, options Options) (addBaselines func()) {
 	service, clusterRuleTimes := options.getService(), make([]time.Duration, len(plan.Forecasts))
-	if !service.Backend.HasGPU() && !trace.HasRemoteEffects() {
+	hasClusterRule := !service.Backend.HasGPU() && !trace.HasRemoteEffects()
+	if hasClusterRule {
 		for index, slotCount := range options.SlotCounts {
 			group.Go(func() error {
 				clusterRuleTimes[index] = baseline.SimulateClusterRule(trace, service.CountUsableSlots(slotCount))
@@ -273,7 +274,9 @@ func (plan *Plan) startBaselines(group *errgroup.Group, trace *workload.Trace, o
 			forecast.SharedLockstepSeconds = comparison.SharedLockstep
 			forecast.ReversingLockstepSeconds = comparison.ReversingLockstep
 			forecast.BestLockstepSeconds = comparison.BestLockstep
-			forecast.ClusterRuleSeconds = comparison.ConvertClusterRule(clusterRuleTimes[index])
+			if hasClusterRule {
+				forecast.ClusterRuleSeconds = comparison.ConvertClusterRule(clusterRuleTimes[index])
+			}
 			forecast.Progress = forecast.tracker.ComputeProgress(comparison.Capacity)
 		}
 		for index, trial := range plan.Trials {

@@ -1,15 +1,19 @@
 package workload_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/workload"
+	"outstep/internal/cli/scenario"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 	"outstep/test/fixtures/referencerun"
 )
 
@@ -50,6 +54,32 @@ func TestGeneratedCityEqualsAVerifiedLockstepRun(t *testing.T) {
 				frame.LatencyMicroseconds = generated.Frames[index].LatencyMicroseconds
 				require.Equal(t, frame, generated.Frames[index])
 			}
+		})
+	}
+}
+
+// The scenarios were fixed before any scheduler ran on them. A change here invalidates every published figure.
+func TestCitiesKeepTheirSteps(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for _, test := range []struct{ name, steps, expectedDigest string }{
+		{"city", "288", "df6c00863c5c8835"},
+		{"scale/follows", "2", "289d49e1bde6f1ae"},
+		{"scale/million-messages", "6", "edb2661e4c900ad9"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			loaded, err := scenario.Load("../../../examples/"+test.name+".yaml", "steps="+test.steps)
+			require.NoError(t, err)
+			generator, err := workload.NewGenerator(loaded.Spec, loaded.Agents)
+			require.NoError(t, err)
+			digest := xxhash.New()
+			for frame := range generator.GenerateFrames() {
+				require.NoError(t, binary.Write(digest, binary.LittleEndian, frame.Positions))
+				require.NoError(t, binary.Write(digest, binary.LittleEndian, frame.LatencyMicroseconds))
+				for _, effects := range frame.Effects {
+					fmt.Fprintf(digest, "%d %x %x,", effects.Agent, effects.Attributes, effects.Send)
+				}
+			}
+			require.Equal(t, test.expectedDigest, fmt.Sprintf("%016x", digest.Sum64()))
 		})
 	}
 }
