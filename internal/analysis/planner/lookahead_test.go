@@ -10,10 +10,12 @@ import (
 	"outstep/internal/analysis/planner"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/world"
+	"outstep/test/fixtures/longtest"
 	"outstep/test/fixtures/referencerun"
 )
 
 func TestPlanMakesTheCallsOfLockstepAtEachLookahead(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	spec, agents := referencerun.NewSmallCity(4)
 	spec.Model.Timeout = durationpb.New(time.Minute)
 	trace, err := workload.GenerateTrace(spec, agents)

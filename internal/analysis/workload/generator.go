@@ -142,7 +142,8 @@ func (state *generatorState) computeNextFrame(previous *Frame) *Frame {
 	copy(frame.PublicSteps, previous.PublicSteps)
 	_ = lockstep.ForEachAgent(len(state.agents), 0, func(buffers *neighborBuffers, agent world.AgentIndex) error {
 		situation := town.Situation{
-			Resident: state.residents[agent], Step: frame.Step, Position: previous.Positions[agent], OutingCount: outingCount,
+			Resident: state.residents[agent], Step: frame.Step, Position: previous.Positions[agent],
+			OutingCount: outingCount,
 		}
 		if state.periods != nil {
 			frame.Kinds[agent] = state.classifyStep(buffers, agent, &situation)

@@ -10,14 +10,14 @@ import (
 
 // completeCity gives the stub's city the number of generated agents. A fork has to state it.
 func (document *document) completeCity() {
-	if city := &document.Model.Stub.Settings.City; *city != (town.City{}) && city.AgentCount == 0 {
+	if city := &document.Model.Stub.City; *city != (town.City{}) && city.AgentCount == 0 {
 		city.AgentCount = document.Agents.Generate.Count
 	}
 }
 
 // validateCity refuses a city whose responses would be invalid in the run.
 func (document *document) validateCity(spec *pb.RunSpec) error {
-	switch city := &document.Model.Stub.Settings.City; {
+	switch city := &document.Model.Stub.City; {
 	case *city == town.City{}:
 		return nil
 	case document.From == nil && city.AgentCount != document.Agents.Generate.Count:

@@ -198,7 +198,8 @@ func (town *Town) getInitialAttributes(resident Resident) *world.NamedAttributes
 	if city.isNewsAgent(resident.number) {
 		return &world.NamedAttributes{Room: resident.getOwnRoom()}
 	}
-	attributes := &world.NamedAttributes{Follows: town.drawFollows(resident, resident.key.derive(labelFollows).derive(0))}
+	follows := town.drawFollows(resident, resident.key.derive(labelFollows).derive(0))
+	attributes := &world.NamedAttributes{Follows: follows}
 	if arrivalStep, _ := town.getPresence(resident); arrivalStep > 0 {
 		attributes.Room = resident.getOwnRoom()
 	} else if city.HasRooms {
