@@ -79,3 +79,9 @@ func (messages SentMessages) appendMember(buffer []byte, ids AgentIDs) []byte {
 	}
 	return append(buffer, ']')
 }
+
+// NamedMessage is a message as a response lists it.
+type NamedMessage struct {
+	To   string
+	Body []byte // compact JSON
+}

@@ -7,7 +7,7 @@ func (rules Rules) TrimPath(position Position, period *IdlePeriod) (legal Path, 
 	path, remaining := period.Path, period.Path
 	for ; len(remaining) > 0; moveCount++ {
 		next, later := remaining.Follow(position, 1)
-		hasLegalSpeed := rules.allowsTravel(period, moveCount+1) || rules.Metric.IsWithin(position, next, rules.MaxSpeed)
+		hasLegalSpeed := rules.AllowsTravel(period, moveCount+1) || rules.Metric.IsWithin(position, next, rules.MaxSpeed)
 		if !hasLegalSpeed || !rules.Contains(int64(next.X), int64(next.Y)) {
 			break
 		}
@@ -16,9 +16,9 @@ func (rules Rules) TrimPath(position Position, period *IdlePeriod) (legal Path, 
 	return path[:len(path)-len(remaining)], moveCount
 }
 
-// allowsTravel reports whether the move of step SourceStep+offset may exceed MaxSpeed. It appears in the inputs of
+// AllowsTravel reports whether the move of step SourceStep+offset may exceed MaxSpeed. It appears in the inputs of
 // the next step, which must be at least Lookahead steps after the response that declared it.
-func (rules Rules) allowsTravel(period *IdlePeriod, offset Step) bool {
+func (rules Rules) AllowsTravel(period *IdlePeriod, offset Step) bool {
 	return rules.Lookahead > 0 && period.NeverWakes() && period.ElapsedStepCount+offset+1 >= rules.Lookahead
 }
 

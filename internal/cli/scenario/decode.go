@@ -74,6 +74,9 @@ func (decoder nodeDecoder) newError(key string, node *yaml.Node, format string, 
 func (decoder nodeDecoder) decodeValue(key string, keyNode, node *yaml.Node, target reflect.Value) error {
 	node = resolveAlias(node)
 	if node.ShortTag() == "!!null" {
+		if key == changedParamsKey { // The key is required, and null removes params from the requests.
+			target.Set(reflect.New(target.Type().Elem()))
+		}
 		return nil
 	}
 	if key != "" {

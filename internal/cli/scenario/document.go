@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -20,14 +21,15 @@ type document struct {
 		Width  int64 `json:"width"`
 		Height int64 `json:"height"`
 	} `json:"world"`
-	Radius       int64    `json:"radius"`
-	MaxSpeed     int64    `json:"max_speed"`
-	Metric       string   `json:"metric"`
-	MaxSkew      int32    `json:"max_skew"`
-	Lookahead    int32    `json:"lookahead"`
-	CounterNames []string `json:"counter_names"`
-	MaxNeighbors int32    `json:"max_neighbors"`
-	Params       string   `json:"params"`
+	Radius       int64         `json:"radius"`
+	MaxSpeed     int64         `json:"max_speed"`
+	Metric       string        `json:"metric"`
+	MaxSkew      int32         `json:"max_skew"`
+	Lookahead    int32         `json:"lookahead"`
+	CounterNames []string      `json:"counter_names"`
+	MaxNeighbors int32         `json:"max_neighbors"`
+	Params       string        `json:"params"`
+	ParamChanges []paramChange `json:"param_changes"`
 	Agents       struct {
 		fileLayout
 		File     string `json:"file"`
@@ -37,6 +39,12 @@ type document struct {
 	} `json:"agents"`
 	From  *Origin      `json:"from"`
 	Model modelSection `json:"model"`
+}
+
+type paramChange struct {
+	Step int32 `json:"step"`
+	// Params is nil if the key is missing, and empty for null.
+	Params *string `json:"params"`
 }
 
 type modelSection struct {
@@ -116,7 +124,18 @@ func (document *document) buildScenario(keys keyLocations) (*Scenario, error) {
 		Seed: document.Seed, Steps: document.Steps, Width: document.World.Width, Height: document.World.Height,
 		Radius: document.Radius, MaxSpeed: document.MaxSpeed, Metric: metric,
 		MaxSkew: document.MaxSkew, MaxNeighbors: document.MaxNeighbors, Model: model, Params: document.Params,
-		Lookahead: document.Lookahead, CounterNames: document.CounterNames,
+		Lookahead: document.Lookahead, CounterNames: slices.Sorted(slices.Values(document.CounterNames)),
+	}
+	if keys.hasKey("lookahead") {
+		if err := settings.CheckRange("lookahead", spec.Lookahead, 1, world.MaxSkew); err != nil {
+			return nil, err
+		}
+	}
+	for index, change := range document.ParamChanges {
+		if change.Params == nil {
+			return nil, settings.NewKeyError("param_changes", "entry %d lacks the required key params", index+1)
+		}
+		spec.ParamChanges = append(spec.ParamChanges, &pb.ParamChange{Step: change.Step, Params: *change.Params})
 	}
 	if document.From != nil {
 		spec.FirstStep = int32(document.From.Step)

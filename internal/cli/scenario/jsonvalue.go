@@ -9,8 +9,10 @@ import (
 
 const maxJSONValueBytes = 64 << 10
 
+const changedParamsKey = "param_changes.params"
+
 // jsonValueKeys are the keys that take any value, which the spec holds as compact JSON text.
-var jsonValueKeys = map[string]bool{"params": true, "model.openai.extra_body": true}
+var jsonValueKeys = map[string]bool{"params": true, changedParamsKey: true, "model.openai.extra_body": true}
 
 // encodeJSONValue converts node to JSON with its key order and number spelling.
 func (decoder nodeDecoder) encodeJSONValue(key string, node *yaml.Node) (string, error) {

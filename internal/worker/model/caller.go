@@ -64,6 +64,10 @@ type Result struct {
 	Public, Private, Output []byte
 	Usage                   []world.Usage
 	Idle                    world.IdlePeriod
+	// Attributes is the pointer in the request if the response has none of its members, and nil if it is empty.
+	Attributes *world.NamedAttributes
+	// Send and Attributes.Follows may have ids that belong to no agent.
+	Send []world.NamedMessage
 	// PrivateOutline describes Private, or is zero.
 	PrivateOutline outline.Outline
 	// InputDigest is world.ComputeDigest of the request body.
@@ -74,6 +78,7 @@ type Result struct {
 // Caller calls the model of one run. It is safe for concurrent use.
 type Caller struct {
 	rules          world.Rules
+	counterNames   []string
 	timeout        time.Duration
 	stubParameters string
 	budget         map[string]float64
@@ -103,6 +108,7 @@ func NewCaller(spec *pb.RunSpec, options Options) (*Caller, error) {
 	}
 	caller := &Caller{
 		rules:          spec.GetRules(),
+		counterNames:   spec.GetCounterNames(),
 		timeout:        settings.GetTimeout().AsDuration(),
 		stubParameters: settings.GetStub(),
 		budget:         settings.GetBudget(),
@@ -200,13 +206,13 @@ func (caller *Caller) callService(
 // parseResponse is ParseResponse, but also refuses and drops any amount that would lower a total with a budget.
 func (caller *Caller) parseResponse(body []byte, attempt *Attempt) (result Result, err error) {
 	if len(body) < minLargeResponseBytes {
-		result, err = ParseResponse(body, caller.rules, attempt.Request)
+		result, err = ParseResponse(body, caller.rules, attempt.Request, caller.counterNames...)
 	} else {
 		attempt.runOnProcessor(func() {
 			var isParsed bool
-			result, isParsed = parseLargeResponse(body, caller.rules, attempt)
+			result, isParsed = parseLargeResponse(body, caller.rules, attempt, caller.counterNames...)
 			if !isParsed {
-				result, err = ParseResponse(body, caller.rules, attempt.Request)
+				result, err = ParseResponse(body, caller.rules, attempt.Request, caller.counterNames...)
 			}
 		})
 	}

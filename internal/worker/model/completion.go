@@ -61,7 +61,7 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 		var response []byte
 		response, usage, err = pending.BuildResponse(received.body, &target.prompts)
 		if err == nil {
-			result, err = ParseResponse(response, caller.rules, attempt.Request)
+			result, err = ParseResponse(response, caller.rules, attempt.Request, caller.counterNames...)
 		}
 	})
 	if err != nil {

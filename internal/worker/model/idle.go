@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -39,9 +40,9 @@ func parseIdlePeriod(
 		return world.IdlePeriod{}, err
 	}
 	period := world.IdlePeriod{SourceStep: step, LastStep: step + stepCount}
-	period.Wake, err = parseWake(wake)
+	period.Wake, err = parseWake(wake, rules)
 	if err == nil && !isNullOrAbsent(path) {
-		period.Path, err = parsePath(path, rules, position, stepCount)
+		period.Path, err = parsePath(path, rules, position, &period)
 	}
 	return period, err
 }
@@ -57,24 +58,32 @@ func parseIdleStepCount(value jsontext.Value) (world.Step, error) {
 	return world.Step(count), nil
 }
 
-func parseWake(value jsontext.Value) (world.Wake, error) {
+func parseWake(value jsontext.Value, rules world.Rules) (world.Wake, error) {
 	if isNullOrAbsent(value) {
 		return world.WakeOnChange, nil
 	}
-	mode, err := jsontext.AppendUnquote(nil, value)
-	if err != nil || string(mode) != "change" && string(mode) != "never" {
-		return 0, fmt.Errorf(`idle.wake: expected "change" or "never", got %s`, []byte(value))
-	}
-	if string(mode) == "never" {
+	mode, _ := jsontext.AppendUnquote(nil, value) // Another type matches no case.
+	switch string(mode) {
+	case "change":
+		return world.WakeOnChange, nil
+	case "never":
 		return world.WakeNever, nil
+	case "message":
+		if rules.Lookahead == 0 {
+			return 0, errors.New(`idle.wake: "message" needs lookahead in the scenario`)
+		}
+		return world.WakeOnMessage, nil
 	}
-	return world.WakeOnChange, nil
+	return 0, fmt.Errorf(`idle.wake: expected "change", "message" or "never", got %s`, []byte(value))
 }
 
-// parsePath reads at most stepCount entries, however long the list is.
+// parsePath reads at most one entry for each step of period, however long the list is.
 func parsePath(
-	list jsontext.Value, rules world.Rules, position world.Position, stepCount world.Step,
+	list jsontext.Value, rules world.Rules, position world.Position, period *world.IdlePeriod,
 ) (path world.Path, err error) {
+	stepCount := period.LastStep - period.SourceStep
+	travelRules := rules
+	travelRules.MaxSpeed = math.MaxInt64
 	decoder := getDecoder(list)
 	defer decoders.Put(decoder)
 	if opening, err := decoder.ReadToken(); err != nil || opening.Kind() != '[' {
@@ -88,13 +97,25 @@ func parsePath(
 		if err != nil {
 			return nil, describeSyntaxError(err)
 		}
-		next, err := parseMove(entry, rules, position)
+		next, err := parseMove(entry, travelRules, position)
+		if err == nil && !rules.AllowsTravel(period, index+1) {
+			err = checkPathSpeed(rules, position, next)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("idle.path[%d]: %w", index, err)
 		}
 		path, position = path.AppendMove(position, next), next
 	}
 	return path, nil
+}
+
+// checkPathSpeed checks a move to which max_speed applies. Its error says when a faster move is legal.
+func checkPathSpeed(rules world.Rules, from, to world.Position) error {
+	if _, err := validateMove(rules, from, int64(to.X), int64(to.Y)); err != nil {
+		return fmt.Errorf(`%w; a faster move needs lookahead in the scenario, wake "never", `+
+			"and a path index of at least lookahead - 2", err)
+	}
+	return nil
 }
 
 // parseMove reads an entry of a path. It is valid JSON, in which a number ends at the next comma or bracket.

@@ -38,8 +38,8 @@ func TestParseResponse_NamesTheCauseOfAnInvalidIdlePeriod(t *testing.T) {
 		`{"steps":1},"idle":null`:    `duplicate key "idle"`,
 		`{"steps":1,"until":9}`:      `idle: unknown key "until"`,
 		`{"steps":1,"steps":1}`:      `idle: duplicate key "steps"`,
-		`{"steps":1,"wake":"Never"}`: `idle.wake: expected "change" or "never", got "Never"`,
-		`{"steps":1,"wake":false}`:   `idle.wake: expected "change" or "never", got false`,
+		`{"steps":1,"wake":"Never"}`: `idle.wake: expected "change", "message" or "never", got "Never"`,
+		`{"steps":1,"wake":false}`:   `idle.wake: expected "change", "message" or "never", got false`,
 	}
 	for _, steps := range []string{"0", "-1", "100001", "4294967297", "1e99", "1.5", `"3"`, "null", "true"} {
 		expectedErrors[`{"steps":`+steps+`}`] = badStepCount + ", got " + steps

@@ -12,7 +12,7 @@ const minLargeResponseBytes = 4 << 10
 
 // parseLargeResponse is ParseResponse, but validates only the part of private that differs from the agent's previous
 // value. It returns false if the response is invalid or package outline does not support that value.
-func parseLargeResponse(body []byte, rules world.Rules, attempt *Attempt) (Result, bool) {
+func parseLargeResponse(body []byte, rules world.Rules, attempt *Attempt, counterNames ...string) (Result, bool) {
 	if len(body) < minLargeResponseBytes {
 		return Result{}, false
 	}
@@ -23,7 +23,7 @@ func parseLargeResponse(body []byte, rules world.Rules, attempt *Attempt) (Resul
 	}
 	private := scanned.GetValue()
 	otherMembers := slices.Concat(body[:len(body)-len(text)], []byte("[]"), text[len(private):])
-	result, err := ParseResponse(otherMembers, rules, attempt.Request)
+	result, err := ParseResponse(otherMembers, rules, attempt.Request, counterNames...)
 	result.Private, result.PrivateOutline = private, scanned
 	return result, err == nil
 }

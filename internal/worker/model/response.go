@@ -41,7 +41,7 @@ func getDecoder(text []byte) *jsontext.Decoder {
 
 // ParseResponse validates a response body of the model protocol. It does not use request.Neighbors.
 // The result shares no memory with body. After an error, only Result.Usage is meaningful.
-func ParseResponse(body []byte, rules world.Rules, request *world.Request) (Result, error) {
+func ParseResponse(body []byte, rules world.Rules, request *world.Request, counterNames ...string) (Result, error) {
 	previous := &request.Agent
 	parser := responseParser{
 		result: Result{Public: previous.Public, Private: previous.Private},
@@ -59,6 +59,12 @@ func ParseResponse(body []byte, rules world.Rules, request *world.Request) (Resu
 	result.Position, err = validateMove(rules, previous.Position, parser.x, parser.y)
 	if err == nil && !isNullOrAbsent(parser.idle) {
 		result.Idle, err = parseIdlePeriod(parser.idle, rules, request.Step, result.Position)
+	}
+	if err == nil {
+		result.Attributes, err = parser.attributes.ApplyTo(previous.Attributes, previous.ID, counterNames)
+	}
+	if err == nil && parser.send != nil {
+		result.Send, err = parseSend(parser.send, rules)
 	}
 	return result, err
 }
@@ -157,11 +163,15 @@ type responseParser struct {
 	result Result
 	x, y   int64
 	// idle is parsed last, because its path starts at x and y.
-	idle jsontext.Value
-	keys keySet
+	idle       jsontext.Value
+	send       jsontext.Value
+	attributes AttributeValues
+	keys       keySet
 }
 
-var responseKeys = []string{"x", "y", "public", "private", "output", "usage", "idle"}
+var responseKeys = []string{
+	"x", "y", "public", "private", "output", "usage", "idle", "room", "follows", "counters", "send",
+}
 
 func (parser *responseParser) parseMember(name string, value jsontext.Value) error {
 	isAdded, err := parser.keys.addKey(name, value)
@@ -183,6 +193,14 @@ func (parser *responseParser) parseMember(name string, value jsontext.Value) err
 		}
 	case "idle":
 		parser.idle = value
+	case "room":
+		parser.attributes.Room = value
+	case "follows":
+		parser.attributes.Follows = value
+	case "counters":
+		parser.attributes.Counters = value
+	case "send":
+		parser.send = value
 	case "usage":
 		if value.Kind() != 'n' {
 			err = visitMembers(value, parser.parseUsageMember)

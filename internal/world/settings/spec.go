@@ -67,6 +67,7 @@ func ValidatePartialSpec(spec *pb.RunSpec) error {
 		CheckRange("model.dispatch_order", model.GetDispatchOrder(),
 			pb.DispatchOrder_DISPATCH_ORDER_AUTO, pb.DispatchOrder_DISPATCH_ORDER_LOWEST_STEP),
 		validateParams(spec.GetParams()),
+		validateEffects(spec),
 		validateTimeouts(model),
 		validateUsageLimits("model.budget", model.GetBudget()),
 		validateUsageLimits("model.max_usage_per_second", model.GetMaxUsagePerSecond()),
