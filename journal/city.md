@@ -46,6 +46,8 @@ Virtual seconds for the first day on 1,000 slots, without overhead, at 9cbe4d8:
 | 8 | 585,763 | 840 | 1,039 | 2,497 | 2.40 |
 | 32 | 590,597 | 792 | 1,000 | 2,499 | 2.50 |
 
+Over six days (`steps=1728`) the ratios are 1.00, 1.74, 2.27, 2.57 and 2.71. Lookahead 4 takes 6,160 s there, and its lower bound is 5,449 s.
+
 On 8 modeled GPUs, with `--set 'model.stub.backend={endpoints: 8, gpu: {pool_tokens: 900000}}'` added, the baseline is the best of the tuned
 lockstep loops:
 
