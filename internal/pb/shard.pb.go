@@ -1564,8 +1564,10 @@ type NodeStatus struct {
 	Ready          bool   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	FreeDiskBytes  uint64 `protobuf:"varint,3,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
 	TotalDiskBytes uint64 `protobuf:"varint,4,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How long a message that arrives at this server waits until it is read.
+	ReadDelayNanoseconds int64 `protobuf:"varint,8,opt,name=read_delay_nanoseconds,json=readDelayNanoseconds,proto3" json:"read_delay_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1622,6 +1624,13 @@ func (x *NodeStatus) GetFreeDiskBytes() uint64 {
 func (x *NodeStatus) GetTotalDiskBytes() uint64 {
 	if x != nil {
 		return x.TotalDiskBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReadDelayNanoseconds() int64 {
+	if x != nil {
+		return x.ReadDelayNanoseconds
 	}
 	return 0
 }
@@ -1769,13 +1778,14 @@ const file_outstep_v1_shard_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\x04R\breplicas\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12'\n" +
 	"\x0freached_version\x18\x05 \x01(\x04R\x0ereachedVersion\x12$\n" +
-	"\x0eis_from_leader\x18\x06 \x01(\bR\fisFromLeader\"\xa3\x01\n" +
+	"\x0eis_from_leader\x18\x06 \x01(\bR\fisFromLeader\"\xd9\x01\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\arouting\x18\x01 \x01(\v2\x13.outstep.v1.RoutingR\arouting\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12&\n" +
 	"\x0ffree_disk_bytes\x18\x03 \x01(\x04R\rfreeDiskBytes\x12(\n" +
-	"\x10total_disk_bytes\x18\x04 \x01(\x04R\x0etotalDiskBytesB\x15Z\x13outstep/internal/pbb\x06proto3"
+	"\x10total_disk_bytes\x18\x04 \x01(\x04R\x0etotalDiskBytes\x124\n" +
+	"\x16read_delay_nanoseconds\x18\b \x01(\x03R\x14readDelayNanosecondsB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (
 	file_outstep_v1_shard_proto_rawDescOnce sync.Once

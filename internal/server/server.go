@@ -17,6 +17,7 @@ import (
 	"outstep/internal/filelimit"
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/readdelay"
 	"outstep/internal/rpc/routing"
 	"outstep/internal/rpc/transport"
 	"outstep/internal/server/coordinatorserver"
@@ -61,6 +62,9 @@ type Config struct {
 func Run(ctx context.Context, config Config) error {
 	syscall.Umask(0o077) // Pebble creates its files with mode 0666.
 	getHeapBallast()
+	if err := readdelay.Start(); err != nil {
+		return err
+	}
 	for {
 		err := runNode(ctx, config)
 		rejoin, isRejoining := errors.AsType[replica.RejoinError](err)

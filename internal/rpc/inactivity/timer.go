@@ -7,16 +7,25 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"outstep/internal/rpc/readdelay"
 )
 
 // ErrTimeout is wrapped by the cause of a context that WithTimeout has canceled.
 var ErrTimeout = errors.New("the server stopped responding")
 
+// maxRecheckInterval is short because the read delay falls at once when a pause of the process has ended.
+const maxRecheckInterval = 25 * time.Millisecond
+
+// Tests replace getReadDelay.
+var getReadDelay = readdelay.Get
+
 // Timer calls a function once it has run for its timeout without a Reset or Stop. It is safe for concurrent use.
 //
 // A process that was suspended finds its timers expired and its peers' messages unread. The timeout
 // therefore elapses in two periods, and the second begins only when the process has observed the end of the
-// first. That leaves the reader a final period in which to call Reset.
+// first. That leaves the reader a final period in which to call Reset. An overloaded process then waits
+// further, for as long as a message that arrived in time can still be unread.
 type Timer struct {
 	firstPeriod, finalPeriod time.Duration
 	onTimeout                func()
@@ -76,6 +85,8 @@ func (timer *Timer) endPeriod() {
 	defer timer.mutex.Unlock()
 	switch {
 	case timer.periodEnd.IsZero() || time.Now().Before(timer.periodEnd): // Stop or Reset took the mutex first.
+	case timer.isFinalPeriod && time.Since(timer.periodEnd) < getReadDelay():
+		timer.timer.Reset(min(getReadDelay(), maxRecheckInterval))
 	case timer.isFinalPeriod:
 		timer.periodEnd = time.Time{}
 		go timer.onTimeout()

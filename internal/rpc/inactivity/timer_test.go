@@ -37,3 +37,15 @@ func TestTimer_LeavesAFinalPeriodAfterAFreeze(t *testing.T) {
 		require.Equal(t, time.Hour+time.Second/8, time.Since(startTime))
 	})
 }
+
+func TestTimer_WaitsForMessagesThatAnOverloadedProcessHasNotRead(t *testing.T) {
+	defer func(original func() time.Duration) { getReadDelay = original }(getReadDelay)
+	getReadDelay = func() time.Duration { return 3 * time.Second }
+	synctest.Test(t, func(t *testing.T) {
+		ctx, _, cancel := WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		startTime := time.Now()
+		<-ctx.Done()
+		require.Equal(t, 4*time.Second, time.Since(startTime))
+	})
+}

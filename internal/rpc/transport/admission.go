@@ -13,6 +13,7 @@ import (
 
 	"outstep/internal/contexts"
 	"outstep/internal/filelimit"
+	"outstep/internal/rpc/readdelay"
 )
 
 const (
@@ -75,7 +76,7 @@ func newSocketTable(limits SocketLimits) *socketTable {
 }
 
 func (table *socketTable) addSocket(connection net.Conn) net.Conn {
-	socket := &acceptedSocket{Conn: connection, table: table, acceptTime: time.Now()}
+	socket := &acceptedSocket{Socket: readdelay.Socket{Conn: connection}, table: table, acceptTime: time.Now()}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.openCount++
@@ -120,7 +121,7 @@ func (table *socketTable) refuseSocket() error {
 
 // acceptedSocket is a TCP connection, beneath any TLS.
 type acceptedSocket struct {
-	net.Conn
+	readdelay.Socket
 	table      *socketTable
 	acceptTime time.Time
 
@@ -141,7 +142,7 @@ func (socket *acceptedSocket) RemoteAddr() net.Addr {
 }
 
 func (socket *acceptedSocket) Close() error {
-	err, table := socket.Conn.Close(), socket.table
+	err, table := socket.Socket.Close(), socket.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if socket.state == closed {
@@ -170,6 +171,7 @@ func (socket *acceptedSocket) admitPeer() {
 	defer socket.table.mutex.Unlock()
 	if socket.state == unclassified {
 		socket.setState(heldByPeer)
+		socket.Prioritize()
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"outstep/internal/rpc/readdelay"
 )
 
 const (
@@ -81,6 +83,11 @@ func newChannel(
 		socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err
+		}
+		if Protocol(headers.constants[protocolKey]) == PeerProtocol {
+			prioritized := &readdelay.Socket{Conn: socket}
+			prioritized.Prioritize()
+			socket = prioritized
 		}
 		return created.monitor.wrapSocket(socket), nil
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -15,6 +16,11 @@ const maxDiskReserve = 1 << 30
 
 func (event DisksMeasured) applyTo(core *Core) {
 	core.regionNodes = listRegionNodes(event)
+	var readDelay time.Duration
+	for _, status := range event.Statuses {
+		readDelay = max(readDelay, time.Duration(status.GetReadDelayNanoseconds()))
+	}
+	core.dispatcher.ObserveReadDelay(core.now, readDelay)
 	if reason := findDiskShortage(event.Routing, event.Statuses); reason != "" {
 		for _, uid := range core.listActiveUIDs() {
 			core.pauseRun(uid, reason, nil, ignoreResult)

@@ -100,8 +100,9 @@ type Dispatcher struct {
 	reconnectionDeadline time.Duration
 	// pending collects decisions; returned is the buffer that the caller holds.
 	pending, returned Decisions
-	// truncated is set when Decide stopped at maxStartsPerDecision.
-	truncated bool
+	// truncated is set when Decide stopped at maxStartsPerDecision or at startLimiter.
+	truncated    bool
+	startLimiter startLimiter
 }
 
 // Statistics covers all runs.
@@ -109,6 +110,8 @@ type Statistics struct {
 	WorkerCount, SlotCount, BusySlotCount int
 	// LostCallCount counts calls that were given up because their worker left.
 	LostCallCount int64
+	// StartRateLimit is the number of calls a second that overloaded servers can handle, or 0 without overload.
+	StartRateLimit float64
 }
 
 // New returns a dispatcher without runs or workers. The caller draws seed at random,
@@ -176,7 +179,8 @@ func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 // GetDeadline returns the time at which Decide must be called even if no event
 // arrives. It is meaningful directly after Decide, and may lie in the past.
 func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
-	if dispatcher.truncated || len(dispatcher.recheckQueue) > 0 {
+	startLimiter := &dispatcher.startLimiter
+	if dispatcher.truncated && startLimiter.allowsStart(dispatcher.decisionTime) || len(dispatcher.recheckQueue) > 0 {
 		return 0, true
 	}
 	deadline, ok = dispatcher.timers.getEarliest()
@@ -185,6 +189,7 @@ func (dispatcher *Dispatcher) GetDeadline() (deadline time.Duration, ok bool) {
 			deadline, ok = candidate, true
 		}
 	}
+	addDeadline(startLimiter.nextStartTime+startGroupInterval, dispatcher.truncated)
 	hasFreeSlot := dispatcher.cluster.HasFreeSlot()
 	for _, run := range dispatcher.activeRuns {
 		addDeadline(0, run.hasScoreboardWork())
@@ -213,10 +218,14 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 		if run == nil {
 			return
 		}
+		if !dispatcher.startLimiter.allowsStart(now) {
+			break
+		}
 		step, target, measurement := run.ready.Take(now, isPrefetch)
 		if target.Worker == nil {
 			continue
 		}
+		dispatcher.startLimiter.countStart(now)
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		started.measurement = measurement
 		run.bypass.admittedTime, run.bypass.isActive, run.bypass.startCount = now, false, 0

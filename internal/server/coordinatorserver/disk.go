@@ -9,11 +9,15 @@ import (
 	"outstep/internal/schedule/coordinator"
 )
 
-const diskPollInterval = 500 * time.Millisecond
+const (
+	// statusPollInterval is the period at which the dispatcher adjusts its limit under overload.
+	statusPollInterval = 200 * time.Millisecond
+	statusTimeout      = 500 * time.Millisecond
+)
 
-func (driver *driver) monitorDisks() {
-	for contexts.Sleep(driver.ctx, diskPollInterval) {
-		statuses := queryAllNodes(driver, diskPollInterval, driver.cluster.GetNodeStatus)
+func (driver *driver) monitorServers() {
+	for contexts.Sleep(driver.ctx, statusPollInterval) {
+		statuses := queryAllNodes(driver, statusTimeout, driver.cluster.GetNodeStatus)
 		driver.postEvent(coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses})
 	}
 }

@@ -1,6 +1,9 @@
 package coordinatorserver
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -11,6 +14,7 @@ var (
 	workerCount     = newGauge("workers", "Workers with a session.")
 	slotCount       = newGauge("slots", "Slots of all workers.")
 	busySlotCount   = newGauge("busy_slots", "Slots that hold a model call.")
+	startRateLimit  = newGauge("call_rate_limit", "Calls per second that overloaded servers can handle, or +Inf.")
 	startedCalls    = newCounter("started_calls_total", "Model calls assigned to workers.")
 	lostCalls       = newCounter("lost_calls_total", "Calls requeued because their worker's session ended.")
 	silentSessions  = newCounter("silent_sessions_total", "Sessions ended for missed heartbeats.")
@@ -30,6 +34,7 @@ func (driver *driver) publishMetrics(statistics dispatch.Statistics) {
 	workerCount.Set(float64(statistics.WorkerCount))
 	slotCount.Set(float64(statistics.SlotCount))
 	busySlotCount.Set(float64(statistics.BusySlotCount))
+	startRateLimit.Set(cmp.Or(statistics.StartRateLimit, math.Inf(1)))
 	lostCalls.Add(float64(max(0, statistics.LostCallCount-driver.publishedMetrics.LostCallCount)))
 	driver.publishedMetrics = statistics
 }

@@ -82,7 +82,7 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 	slog.Info("coordinator started", "term", term)
 	service.setDriver(driver)
 	defer service.setDriver(nil)
-	go driver.monitorDisks()
+	go driver.monitorServers()
 	go driver.detectCrashedWorkers(len(driver.core.ListAwaitedWorkers()))
 	return driver.runLoop()
 }

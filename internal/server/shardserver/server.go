@@ -12,6 +12,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
+	"outstep/internal/rpc/readdelay"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
 )
@@ -97,6 +98,7 @@ func (server *server) GetNodeStatus(context.Context, *emptypb.Empty) (*pb.NodeSt
 	return &pb.NodeStatus{
 		Routing: routing, Ready: server.host.IsReady(),
 		FreeDiskBytes: report.GetFreeDiskBytes(), TotalDiskBytes: report.GetTotalDiskBytes(),
+		ReadDelayNanoseconds: int64(readdelay.Get()),
 	}, nil
 }
 

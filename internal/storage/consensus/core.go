@@ -118,6 +118,11 @@ func (c *Core) SetTime(now time.Duration) {
 	c.self.now = now
 }
 
+// SetSchedulingDelay gives the time for which a goroutine now waits for a CPU. It takes effect at the next Tick.
+func (c *Core) SetSchedulingDelay(delay time.Duration) {
+	c.handover.schedulingDelay = delay
+}
+
 // SetPlacement gives the nodes toward which the shard moves.
 func (c *Core) SetPlacement(placement Placement) {
 	isFirst := !c.self.placement.isKnown() && placement.isKnown()

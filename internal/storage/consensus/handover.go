@@ -18,6 +18,8 @@ const (
 	slowTimeoutTicks = ticksPerSecond
 	// applyDelayDivisor discounts the delay of applying, which also grows with CPU load.
 	applyDelayDivisor = 16
+	// A write waits for a CPU this many times: to start, after its write, after its sync, and to report its end.
+	schedulingDelaysPerWrite = 4
 	// slowPenaltyTicks is how long the replica then ranks last as a successor, so that leadership cannot oscillate.
 	slowPenaltyTicks = 60 * ticksPerSecond
 	// With verySlowDelay, a leader hands over even to such a replica, but only once in slowPenaltyTicks.
@@ -36,6 +38,9 @@ type handoverPolicy struct {
 	// tick. storageDelay is their median.
 	delaySamples [ticksPerSecond]time.Duration
 	storageDelay time.Duration
+	// schedulingSamples has the schedulingDelay at the same ticks.
+	schedulingSamples [ticksPerSecond]time.Duration
+	schedulingDelay   time.Duration
 	// slowTicks and rebalanceTicks count for how long each condition has held.
 	slowTicks, rebalanceTicks int
 	slowUntilTick             int
@@ -82,6 +87,7 @@ func isMuchSlower(delay, otherDelay time.Duration) bool {
 // observeDelays is called at each tick.
 func (h *handoverPolicy) observeDelays(writeDelay, applyDelay time.Duration) {
 	h.delaySamples[h.self.tick%len(h.delaySamples)] = max(writeDelay, applyDelay/applyDelayDivisor)
+	h.schedulingSamples[h.self.tick%len(h.schedulingSamples)] = h.schedulingDelay
 	if h.self.tick%heartbeatTicks != 0 {
 		return
 	}
@@ -123,11 +129,21 @@ func (h *handoverPolicy) listSuccessors() []*peer {
 	return append(fast, slow...)
 }
 
+// estimateDiskDelay omits the part of storageDelay that a busy CPU explains. The leader's load causes that part, so it
+// would follow the leadership to any successor.
+func (h *handoverPolicy) estimateDiskDelay() time.Duration {
+	var total time.Duration
+	for _, sample := range h.schedulingSamples {
+		total += sample
+	}
+	return h.storageDelay - schedulingDelaysPerWrite*total/time.Duration(len(h.schedulingSamples))
+}
+
 // isSlow reports whether the shard would be much faster under the first of successors.
 func (h *handoverPolicy) isSlow(successors []*peer) bool {
-	fasterCount := 0
+	diskDelay, fasterCount := h.estimateDiskDelay(), 0
 	for _, peer := range successors {
-		if isMuchSlower(h.storageDelay, peer.getStorageDelay()) {
+		if isMuchSlower(diskDelay, peer.getStorageDelay()) {
 			fasterCount++
 		}
 	}

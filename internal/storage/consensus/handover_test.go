@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -44,4 +45,13 @@ func TestSlowLeaderHandsOverBeforeItHasAppliedAConfigurationChange(t *testing.T)
 	require.Len(t, leader.self.log.getLastConfiguration().Members, 4)
 	leader.isDiskStalled = false
 	group.requireSettled()
+}
+
+func TestLeaderHandsOverOnlyIfItsBusyCPUDoesNotExplainTheDelay(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.hasClock = true
+	group.findLeader().SetSchedulingDelay(250 * time.Millisecond)
+	require.False(t, group.delayLeaderWrites())
+	group.findLeader().SetSchedulingDelay(20 * time.Millisecond)
+	require.True(t, group.delayLeaderWrites())
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"outstep/internal/rpc/readdelay"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/storage/datadir"
 	"outstep/internal/storage/raftlog"
@@ -77,6 +78,7 @@ func (g *Group[M]) runCore(ctx context.Context, start startFunc) error {
 		}
 		if isTick {
 			g.core.SetDiskState(g.host.getState().DiskState)
+			g.core.SetSchedulingDelay(readdelay.Get())
 			g.core.Tick()
 			g.closeIdleStreams()
 		}

@@ -1,0 +1,76 @@
+package dispatch
+
+import "time"
+
+// Every call costs the servers CPU time. If the slots allow more calls than the servers can handle, unread messages
+// queue up until heartbeats are late. So calls start only at the rate that keeps the servers' read delay at a target.
+// Steps wait in the ready queues instead, where they cost nothing. journal/overload.md has the measurements.
+const (
+	// targetReadDelay is far below every timeout, and long enough to keep a server busy between two measurements.
+	targetReadDelay = 100 * time.Millisecond
+	// The limit would remove a difference from the target within about drainTime.
+	drainTime = 400 * time.Millisecond
+	// minLimitFactor bounds the effect of one measurement, which may stem from a pause of the process.
+	minLimitFactor = 0.5
+	// Below idleReadDelay the servers have spare time, and each measurement multiplies the limit by recoveryFactor.
+	idleReadDelay  = targetReadDelay / 5
+	recoveryFactor = 1.3
+	// The limit ends once it is unusedLimitFactor times the rate.
+	unusedLimitFactor = 4
+	startRateWindow   = time.Second
+	// A delay at fewer calls a second than minStartRate, or with fewer workers than minLimitedWorkerCount, has another
+	// cause. The runtime polls 128 sockets at once, and the backlog of one socket is read in large, cheap batches.
+	minStartRate          = 500
+	minLimitedWorkerCount = 128
+	// Limited calls start in groups, startGroupInterval apart. A late decision makes up for at most maxStartCredit.
+	startGroupInterval = 5 * time.Millisecond
+	maxStartCredit     = 100 * time.Millisecond
+)
+
+// startLimiter limits the rate at which the calls of all runs start. Its zero value has no limit.
+type startLimiter struct {
+	// limit and meanRate are in calls per second. A limit of 0 is none.
+	limit, meanRate float64
+	// startCount calls have started since measurementTime.
+	startCount      int
+	measurementTime time.Duration
+	nextStartTime   time.Duration
+}
+
+// ObserveReadDelay reports for how long a message now waits to be read, at the server where that takes longest.
+// It is to be called several times a second, or never.
+func (dispatcher *Dispatcher) ObserveReadDelay(now, delay time.Duration) {
+	if dispatcher.statistics.WorkerCount < minLimitedWorkerCount {
+		delay = 0
+	}
+	dispatcher.startLimiter.updateLimit(now, delay)
+	dispatcher.statistics.StartRateLimit = dispatcher.startLimiter.limit
+}
+
+// updateLimit is a proportional-integral controller: the limit is a factor times meanRate, which then follows it.
+func (limiter *startLimiter) updateLimit(now, delay time.Duration) {
+	elapsed := now - limiter.measurementTime
+	expectedCount := limiter.meanRate * elapsed.Seconds()
+	limiter.meanRate += (float64(limiter.startCount) - expectedCount) / max(elapsed, startRateWindow).Seconds()
+	limiter.startCount, limiter.measurementTime = 0, now
+	switch {
+	case delay < idleReadDelay:
+		limiter.limit *= recoveryFactor
+		if limiter.limit > unusedLimitFactor*limiter.meanRate {
+			limiter.limit = 0
+		}
+	case delay > targetReadDelay || limiter.limit > 0:
+		factor := max(float64(drainTime+targetReadDelay)/float64(drainTime+delay), minLimitFactor)
+		limiter.limit = max(factor*limiter.meanRate, minStartRate)
+	}
+}
+
+func (limiter *startLimiter) allowsStart(now time.Duration) bool { return limiter.nextStartTime <= now }
+
+func (limiter *startLimiter) countStart(now time.Duration) {
+	limiter.startCount++
+	if limiter.limit > 0 {
+		interval := time.Duration(float64(time.Second) / limiter.limit)
+		limiter.nextStartTime = max(limiter.nextStartTime, now-maxStartCredit) + interval
+	}
+}

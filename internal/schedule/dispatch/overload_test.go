@@ -1,0 +1,64 @@
+package dispatch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+// queueingServer handles capacity calls a second, and reports the time that its backlog takes.
+type queueingServer struct {
+	limiter startLimiter
+	now     time.Duration
+	backlog float64
+}
+
+func (server *queueingServer) serveCalls(
+	duration time.Duration, offeredRate int, capacity float64,
+) (handledRate float64, maxDelay time.Duration) {
+	for range duration.Milliseconds() {
+		server.now += time.Millisecond
+		for count := 0; count < offeredRate/1000 && server.limiter.allowsStart(server.now); count++ {
+			server.limiter.countStart(server.now)
+			server.backlog++
+		}
+		handledCount := min(server.backlog, capacity/1000)
+		server.backlog -= handledCount
+		handledRate += handledCount / duration.Seconds()
+		delay := time.Duration(server.backlog / capacity * float64(time.Second))
+		maxDelay = max(maxDelay, delay)
+		if server.now%(200*time.Millisecond) == 0 {
+			server.limiter.updateLimit(server.now, delay)
+		}
+	}
+	return handledRate, maxDelay
+}
+
+func TestStartLimiterKeepsAnOverloadedServerBusyAndResponsive(t *testing.T) {
+	for _, capacity := range []float64{2000, 20_000, 36_000} {
+		var server queueingServer
+		server.serveCalls(30*time.Second, 40_000, capacity)
+		rate, delay := server.serveCalls(20*time.Second, 40_000, capacity)
+		require.Greater(t, rate, 0.98*capacity)
+		require.Less(t, delay, 2*targetReadDelay)
+
+		server.serveCalls(6*time.Second, 40_000, 100_000)
+		require.Zero(t, server.limiter.limit, "the limit ends with the overload")
+	}
+}
+
+func TestReadDelayLimitsStartsOnlyWithManyWorkers(t *testing.T) {
+	for workerCount, expectedCount := range map[int]int{
+		minLimitedWorkerCount - 1: 1000, minLimitedWorkerCount: minStartRate * 11 / 10,
+	} {
+		fixture := newFixture(t, slices.Repeat([]int32{8}, workerCount)...)
+		run := fixture.addIsolatedAgents(1000, &pb.Model{})
+		fixture.ObserveReadDelay(fixture.now, time.Second)
+		require.InDelta(t, expectedCount, len(fixture.takeStarts(time.Second)), 5)
+		require.Equal(t, expectedCount < 1000, run.GetBottleneck(fixture.now) == BottleneckOutstep)
+	}
+}
