@@ -90,9 +90,12 @@ type SubmitRequest struct {
 	// removes a limit only if its key, or a section that contains it, is listed.
 	ExplicitKeys []string `protobuf:"bytes,5,rep,name=explicit_keys,json=explicitKeys,proto3" json:"explicit_keys,omitempty"`
 	// Over the whole stream: spec.agent_count agents in id order.
-	Agents        []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Agents []*InitialAgent `protobuf:"bytes,4,rep,name=agents,proto3" json:"agents,omitempty"`
+	// After the last agent, the undelivered messages of a fork's origin, by recipient and then in the order of an inbox.
+	// Of each key, only recipient and step are read.
+	CarriedMessages []*Message `protobuf:"bytes,6,rep,name=carried_messages,json=carriedMessages,proto3" json:"carried_messages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -156,6 +159,13 @@ func (x *SubmitRequest) GetExplicitKeys() []string {
 func (x *SubmitRequest) GetAgents() []*InitialAgent {
 	if x != nil {
 		return x.Agents
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetCarriedMessages() []*Message {
+	if x != nil {
+		return x.CarriedMessages
 	}
 	return nil
 }
@@ -1504,13 +1514,14 @@ var File_outstep_v1_coordinator_proto protoreflect.FileDescriptor
 const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1coutstep/v1/coordinator.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x14outstep/v1/run.proto\"\xd1\x01\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18outstep/v1/message.proto\x1a\x14outstep/v1/run.proto\"\x91\x02\n" +
 	"\rSubmitRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.outstep.v1.RunSpecR\x04spec\x12,\n" +
 	"\x12allow_model_change\x18\x03 \x01(\bR\x10allowModelChange\x12#\n" +
 	"\rexplicit_keys\x18\x05 \x03(\tR\fexplicitKeys\x120\n" +
-	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\"\x9c\x02\n" +
+	"\x06agents\x18\x04 \x03(\v2\x18.outstep.v1.InitialAgentR\x06agents\x12>\n" +
+	"\x10carried_messages\x18\x06 \x03(\v2\x13.outstep.v1.MessageR\x0fcarriedMessages\"\x9c\x02\n" +
 	"\fInitialAgent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\f\n" +
 	"\x01x\x18\x02 \x01(\x05R\x01x\x12\f\n" +
@@ -1677,28 +1688,30 @@ var file_outstep_v1_coordinator_proto_goTypes = []any{
 	(*WorkerPresence)(nil),      // 19: outstep.v1.WorkerPresence
 	nil,                         // 20: outstep.v1.SettleRerunRequest.UsageEntry
 	(*RunSpec)(nil),             // 21: outstep.v1.RunSpec
-	(*Run)(nil),                 // 22: outstep.v1.Run
-	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
+	(*Message)(nil),             // 22: outstep.v1.Message
+	(*Run)(nil),                 // 23: outstep.v1.Run
+	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
 }
 var file_outstep_v1_coordinator_proto_depIdxs = []int32{
 	21, // 0: outstep.v1.SubmitRequest.spec:type_name -> outstep.v1.RunSpec
 	2,  // 1: outstep.v1.SubmitRequest.agents:type_name -> outstep.v1.InitialAgent
-	22, // 2: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
-	20, // 3: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
-	0,  // 4: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
-	12, // 5: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
-	23, // 6: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
-	13, // 7: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
-	11, // 8: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
-	23, // 9: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
-	23, // 10: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
-	23, // 11: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
-	13, // 12: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	22, // 2: outstep.v1.SubmitRequest.carried_messages:type_name -> outstep.v1.Message
+	23, // 3: outstep.v1.SubmitResponse.run:type_name -> outstep.v1.Run
+	20, // 4: outstep.v1.SettleRerunRequest.usage:type_name -> outstep.v1.SettleRerunRequest.UsageEntry
+	0,  // 5: outstep.v1.ControlRunRequest.action:type_name -> outstep.v1.RunAction
+	12, // 6: outstep.v1.Activity.current_failure:type_name -> outstep.v1.Failure
+	24, // 7: outstep.v1.Activity.stalled:type_name -> google.protobuf.Duration
+	13, // 8: outstep.v1.Activity.blocking_steps:type_name -> outstep.v1.StepStatus
+	11, // 9: outstep.v1.Activity.call_metrics:type_name -> outstep.v1.CallMetrics
+	24, // 10: outstep.v1.Failure.age:type_name -> google.protobuf.Duration
+	24, // 11: outstep.v1.StepStatus.age:type_name -> google.protobuf.Duration
+	24, // 12: outstep.v1.StepStatus.retry_delay:type_name -> google.protobuf.Duration
+	13, // 13: outstep.v1.Explanation.chain:type_name -> outstep.v1.StepStatus
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_outstep_v1_coordinator_proto_init() }
@@ -1706,6 +1719,7 @@ func file_outstep_v1_coordinator_proto_init() {
 	if File_outstep_v1_coordinator_proto != nil {
 		return
 	}
+	file_outstep_v1_message_proto_init()
 	file_outstep_v1_run_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

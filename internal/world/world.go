@@ -94,3 +94,13 @@ type Neighbor struct {
 	Agent AgentIndex
 	State
 }
+
+// SortedAgents lists the states of a run by AgentIndex.
+type SortedAgents []Agent
+
+// FindIndex returns false if no agent has id.
+func (agents SortedAgents) FindIndex(id string) (AgentIndex, bool) {
+	compareID := func(agent Agent, id string) int { return cmp.Compare(agent.ID, id) }
+	index, exists := slices.BinarySearchFunc(agents, id, compareID)
+	return AgentIndex(index), exists
+}

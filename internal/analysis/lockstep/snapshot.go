@@ -76,10 +76,7 @@ type Result struct {
 }
 
 // OutgoingMessage is an entry of a response's send.
-type OutgoingMessage struct {
-	To   string
-	Body []byte
-}
+type OutgoingMessage = world.NamedMessage
 
 // ApplyTo returns the agent's state after the step.
 func (result Result) ApplyTo(agent world.Agent) world.Agent {

@@ -3,6 +3,7 @@ package rerun
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -83,7 +84,7 @@ func (rerun *Caller) CallModel(
 	}
 	return lockstep.Result{
 		Position: result.Position, Public: result.Public, Private: result.Private, Output: result.Output,
-		Idle: result.Idle,
+		Idle: result.Idle, Attributes: cmp.Or(result.Attributes, &world.NamedAttributes{}), Send: result.Send,
 	}, err
 }
 

@@ -46,6 +46,9 @@ type agentBuilder struct {
 	// position is x and y, or empty if the positions are random.
 	position        []*column
 	public, private valueSource
+	// attributes is indexed like attributeKeys. One whose name has another meaning never has a value.
+	attributes   [len(attributeKeys)]*column
+	counterNames []string
 }
 
 func newAgentBuilder(layout fileLayout, spec *pb.RunSpec) (*agentBuilder, error) {
@@ -55,7 +58,7 @@ func newAgentBuilder(layout fileLayout, spec *pb.RunSpec) (*agentBuilder, error)
 	mapping := layout.Columns
 	builder := &agentBuilder{
 		rules: spec.GetRules(), seed: spec.GetSeed(), columnsByName: map[string]*column{},
-		isIDMapped: mapping.ID != nil,
+		isIDMapped: mapping.ID != nil, counterNames: spec.GetCounterNames(),
 	}
 	for _, name := range mapping.Ignore {
 		builder.columnsByName[name] = nil
@@ -75,6 +78,12 @@ func newAgentBuilder(layout fileLayout, spec *pb.RunSpec) (*agentBuilder, error)
 		return source
 	}
 	builder.public, builder.private = addSource("public", mapping.Public), addSource("private", mapping.Private)
+	for index, name := range attributeKeys {
+		builder.attributes[index] = &column{}
+		if layout.isAttribute(name) {
+			builder.attributes[index] = builder.addColumn(name)
+		}
+	}
 	return builder, nil
 }
 
@@ -110,6 +119,11 @@ func (builder *agentBuilder) buildAgent(members []member) (agent world.Agent, er
 		return agent, fmt.Errorf("agent %.140q: %w", agent.ID, err)
 	}
 	agent.Public, agent.Private = builder.public.buildValue(), builder.private.buildValue()
+	values := newAttributeValues(builder.attributes[0].value, builder.attributes[1].value, builder.attributes[2].value)
+	agent.Attributes, err = values.ApplyTo(nil, agent.ID, builder.counterNames)
+	if err != nil {
+		return agent, fmt.Errorf("agent %.140q: %w", agent.ID, err)
+	}
 	err = settings.ValidateAgent(builder.rules, &agent)
 	return agent, err
 }

@@ -58,6 +58,12 @@ func readAgents(path string, reader io.Reader, layout fileLayout, spec *pb.RunSp
 	if err := builder.checkColumnsExist(path); err != nil {
 		return nil, err
 	}
+	hasAgent := func(id string) bool { return linesByID[id] != 0 }
+	for index := range agents {
+		if err := checkFollows(&agents[index], hasAgent); err != nil {
+			return nil, locateError(path, linesByID[agents[index].ID], err)
+		}
+	}
 	if index, err := FindUnusableAgent(spec, agents); err != nil {
 		return nil, locateError(path, linesByID[agents[index].ID], err)
 	}

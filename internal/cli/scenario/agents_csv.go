@@ -109,7 +109,7 @@ func (layout fileLayout) selectEncoder(name string) cellEncoder {
 	switch columns := layout.Columns; {
 	case slices.Contains(layout.listPositionColumns(), name):
 		return appendNumberCell
-	case slices.Contains(columns.JSON, name), columns.isWholeValue(name):
+	case slices.Contains(columns.JSON, name), columns.isWholeValue(name), layout.isAttribute(name) && name != "room":
 		return appendJSONCell
 	default:
 		return jsontext.AppendQuote[string]

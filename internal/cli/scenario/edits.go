@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,13 +11,14 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
 
 const editExample = `{"id":"ada","x":5}`
 
-var editKeys = []string{"id", "x", "y", "public", "private", "remove"}
+var editKeys = []string{"id", "x", "y", "public", "private", "room", "follows", "counters", "remove"}
 
 // Edits holds the changes that a fork makes to its origin's snapshot. A nil pointer has none.
 type Edits struct {
@@ -29,11 +31,12 @@ type Edits struct {
 type edit struct {
 	// Public and Private are nil unless they are replaced.
 	world.Agent
-	hasX, hasY, isRemoval bool
+	hasX, hasY, isRemoval            bool
+	hasRoom, hasFollows, hasCounters bool
 }
 
 // loadEdits checks all that does not depend on the origin.
-func loadEdits(path string, rules world.Rules) (*Edits, error) {
+func loadEdits(path string, spec *pb.RunSpec) (*Edits, error) {
 	edits := &Edits{path: path, linesByID: map[string]int{}}
 	if _, isCSV := delimitersByExtension[strings.ToLower(filepath.Ext(path))]; isCSV {
 		return nil, settings.NewKeyError("from.edits", "must be a JSON file, with lines such as %s", editExample)
@@ -44,7 +47,7 @@ func loadEdits(path string, rules world.Rules) (*Edits, error) {
 	}
 	defer file.Close()
 	err = scanJSONAgents(path, file, func(line int, members []member) error {
-		entry, err := parseEdit(members, rules)
+		entry, err := parseEdit(members, spec)
 		switch {
 		case err != nil:
 			return err
@@ -63,7 +66,7 @@ func loadEdits(path string, rules world.Rules) (*Edits, error) {
 	return edits, err
 }
 
-func parseEdit(members []member, rules world.Rules) (entry edit, err error) {
+func parseEdit(members []member, spec *pb.RunSpec) (entry edit, err error) {
 	values := map[string]jsontext.Value{}
 	for _, member := range members {
 		if !slices.Contains(editKeys, member.name) {
@@ -90,7 +93,7 @@ func parseEdit(members []member, rules world.Rules) (entry edit, err error) {
 	default:
 		entry.isRemoval = true
 	}
-	err = entry.setState(values, rules)
+	err = cmp.Or(entry.setState(values, spec.GetRules()), entry.setAttributes(values, spec.GetCounterNames()))
 	return entry, err
 }
 
@@ -122,8 +125,35 @@ func (entry *edit) setState(values map[string]jsontext.Value, rules world.Rules)
 	return err
 }
 
+func (entry *edit) setAttributes(values map[string]jsontext.Value, counterNames []string) (err error) {
+	given := newAttributeValues(values["room"], values["follows"], values["counters"])
+	entry.hasRoom, entry.hasFollows, entry.hasCounters = given.Room != nil, given.Follows != nil, given.Counters != nil
+	entry.Attributes, err = given.ApplyTo(nil, entry.ID, counterNames)
+	if err != nil {
+		return fmt.Errorf("agent %.140q: %w", entry.ID, err)
+	}
+	return nil
+}
+
+func (entry *edit) mergeAttributes(previous *world.NamedAttributes) *world.NamedAttributes {
+	merged, given := *cmp.Or(previous, &world.NamedAttributes{}), cmp.Or(entry.Attributes, &world.NamedAttributes{})
+	if entry.hasRoom {
+		merged.Room = given.Room
+	}
+	if entry.hasFollows {
+		merged.Follows = given.Follows
+	}
+	if entry.hasCounters {
+		merged.Counters = given.Counters
+	}
+	return &merged
+}
+
 func (entry *edit) applyTo(agent *world.Agent) {
 	agent.Idle = nil
+	if entry.hasRoom || entry.hasFollows || entry.hasCounters {
+		agent.Attributes = entry.mergeAttributes(agent.Attributes)
+	}
 	if entry.hasX {
 		agent.Position.X = entry.Position.X
 	}
@@ -169,7 +199,31 @@ func (edits *Edits) Apply(snapshot []world.Agent, isRepeated bool) ([]world.Agen
 			fmt.Errorf("the edits leave %d agents, but a run needs 1 to %d", len(agents), world.MaxAgentCount))
 	}
 	slices.SortFunc(agents, compareIDs)
-	return agents, nil
+	return agents, edits.reconcileFollows(agents)
+}
+
+// reconcileFollows refuses an unknown id in an edit's follows, and drops the removed agents from all other follows.
+func (edits *Edits) reconcileFollows(agents world.SortedAgents) error {
+	hasAgent := func(id string) bool {
+		_, exists := agents.FindIndex(id)
+		return exists
+	}
+	isRemovedByID := map[string]bool{}
+	for _, entry := range edits.entries {
+		if err := checkFollows(&entry.Agent, hasAgent); err != nil {
+			return edits.LocateError(entry.ID, err)
+		}
+		isRemovedByID[entry.ID] = entry.isRemoval
+	}
+	isRemoved := func(id string) bool { return isRemovedByID[id] }
+	for index, agent := range agents {
+		if agent.Attributes != nil && slices.ContainsFunc(agent.Attributes.Follows, isRemoved) {
+			attributes := *agent.Attributes // The snapshot shares the original.
+			attributes.Follows = slices.DeleteFunc(slices.Clone(attributes.Follows), isRemoved)
+			agents[index].Attributes = &attributes
+		}
+	}
+	return nil
 }
 
 // LocateError prefixes err with the file and line of the agent's edit, if it has one.

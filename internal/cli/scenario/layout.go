@@ -71,7 +71,7 @@ func (layout fileLayout) validateKeys() error {
 	}
 	stateColumns := slices.Concat(columns.Public, columns.Private)
 	for _, name := range columns.JSON {
-		if !slices.Contains(stateColumns, name) && !columns.isWholeValue(name) {
+		if !slices.Contains(stateColumns, name) && !columns.isWholeValue(name) && !layout.isAttribute(name) {
 			return settings.NewKeyError("agents.columns.json", "also list %.64q in public or private", name)
 		}
 	}

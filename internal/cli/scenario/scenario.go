@@ -78,7 +78,7 @@ func Parse(path string, content []byte, overrides ...string) (*Scenario, error) 
 		scenario.Spec.AgentCount = int32(len(scenario.Agents))
 	} else if err == nil && scenario.From.EditsFile != "" {
 		editsPath := resolvePath(filepath.Dir(path), scenario.From.EditsFile)
-		scenario.Edits, err = loadEdits(editsPath, scenario.Spec.GetRules())
+		scenario.Edits, err = loadEdits(editsPath, scenario.Spec)
 	} else if err == nil && keys.hasKey("from.edits") {
 		err = settings.NewKeyError("from.edits", "is empty; name a file, or set it to null to fork without edits")
 	}

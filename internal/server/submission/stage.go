@@ -46,10 +46,11 @@ func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]by
 	}
 	proposals, ctx := errgroup.WithContext(ctx)
 	proposals.SetLimit(maxStagingBatches * shardCount)
-	digest, err := submission.receiveAgents(func(first world.AgentIndex, agents []world.Agent) error {
+	digest, err := submission.receiveAgents(entry, func(buildCommand commandBuilder) error {
 		for shard := range shardCount {
-			command := buildStageCommand(entry, shard, shardCount, first, agents)
-			proposals.Go(func() error { return catalog.Propose(ctx, shard, command) })
+			if command := buildCommand(shard, shardCount); command != nil {
+				proposals.Go(func() error { return catalog.Propose(ctx, shard, command) })
+			}
 		}
 		if ctx.Err() != nil {
 			return errInterrupted
@@ -59,12 +60,14 @@ func (submission *submission) stageRun(ctx context.Context, entry *pb.Run) ([]by
 	return digest, cmp.Or(proposals.Wait(), err)
 }
 
-// receiveAgents validates the stream's agents, passes them to handle in batches and returns their digest.
-func (submission *submission) receiveAgents(
-	handle func(first world.AgentIndex, agents []world.Agent) error,
-) ([]byte, error) {
+// commandBuilder returns the command that stages one shard's part of a batch, or nil if there is none.
+type commandBuilder func(shard, shardCount int) *pb.Command
+
+// receiveAgents validates the stream's agents and messages, passes them to handle in batches and returns their digest.
+func (submission *submission) receiveAgents(entry *pb.Run, handle func(commandBuilder) error) ([]byte, error) {
 	spec, digest := submission.header.GetSpec(), sha256.New()
-	var batch []world.Agent
+	messages := messageReceiver{spec: spec, digest: digest}
+	var batch []initialAgent
 	var line []byte
 	var previousID string
 	agentCount, batchBytes := 0, 0
@@ -74,6 +77,7 @@ func (submission *submission) receiveAgents(
 		}
 		for _, initial := range request.GetAgents() {
 			agent, err := convertAgent(spec, initial, previousID)
+			err = cmp.Or(err, validateAttributes(spec, world.AgentIndex(agentCount), initial.GetAttributes()))
 			agentCount++
 			if err == nil && agentCount > int(spec.GetAgentCount()) {
 				err = fmt.Errorf("agent_count is only %d", spec.GetAgentCount())
@@ -81,20 +85,29 @@ func (submission *submission) receiveAgents(
 			if err != nil {
 				return nil, status.Errorf(codes.InvalidArgument, "agent number %d: %v", agentCount, err)
 			}
-			line = world.AppendRecordJSON(line[:0], agent.ID, buildInitialRecord(spec, 0, &agent), nil)
-			if idle := agent.Idle; idle != nil {
-				line = fmt.Appendf(line, "idle %d %t %x", idle.LastStep, idle.NeverWakes(), idle.Path)
-			}
+			line = appendDigestLine(line[:0], spec, &agent, initial.GetAttributes())
 			digest.Write(line)
-			previousID, batch = agent.ID, append(batch, agent)
+			previousID, batch = agent.ID, append(batch, initialAgent{agent, initial.GetAttributes()})
 			batchBytes += len(line)
 			if batchBytes >= stageBatchBytes || len(batch) == stageBatchAgentCount ||
 				agentCount == int(spec.GetAgentCount()) {
-				if err := handle(world.AgentIndex(agentCount-len(batch)), batch); err != nil {
+				err := handle(func(shard, shardCount int) *pb.Command {
+					return buildStageCommand(entry, shard, shardCount, world.AgentIndex(agentCount-len(batch)), batch)
+				})
+				if err != nil {
 					return nil, err
 				}
 				batch, batchBytes = batch[:0], 0
 			}
+		}
+		if err := messages.addMessages(request.GetCarriedMessages()); err != nil {
+			return nil, err
+		}
+		err := handle(func(shard, shardCount int) *pb.Command {
+			return buildMessageCommand(entry, shard, shardCount, request.GetCarriedMessages())
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	if agentCount != int(spec.GetAgentCount()) {
@@ -102,6 +115,36 @@ func (submission *submission) receiveAgents(
 			agentCount, spec.GetAgentCount())
 	}
 	return digest.Sum(nil), nil
+}
+
+// initialAgent holds its attributes in encoded form, because they may name agents that have not been received yet.
+type initialAgent struct {
+	world.Agent
+	encodedAttributes world.Attributes
+}
+
+// appendDigestLine appends what the digest covers of one agent. Digests are stored, so these bytes must never change.
+func appendDigestLine(line []byte, spec *pb.RunSpec, agent *world.Agent, attributes world.Attributes) []byte {
+	line = world.AppendRecordJSON(line, agent.ID, buildInitialRecord(spec, 0, agent), nil)
+	if idle := agent.Idle; idle != nil {
+		line = fmt.Appendf(line, "idle %d %t %x", idle.LastStep, idle.NeverWakes(), idle.Path)
+		if spec.GetLookahead() > 0 {
+			line = fmt.Appendf(line, " %d %d", idle.Wake, idle.ElapsedStepCount)
+		}
+	}
+	if len(attributes) > 0 {
+		line = fmt.Appendf(line, " attributes %x", attributes)
+	}
+	return line
+}
+
+func validateAttributes(spec *pb.RunSpec, index world.AgentIndex, attributes world.Attributes) error {
+	record := world.Record{AgentStep: world.AgentStep{Agent: index}, Attributes: attributes}
+	if err := record.ValidateSections(int(spec.GetAgentCount())); err != nil {
+		return err
+	}
+	_, _, counters := attributes.Split()
+	return settings.CheckCounterNames(spec, counters)
 }
 
 func convertAgent(spec *pb.RunSpec, initial *pb.InitialAgent, previousID string) (world.Agent, error) {
@@ -122,8 +165,15 @@ func convertAgent(spec *pb.RunSpec, initial *pb.InitialAgent, previousID string)
 	agent.Idle = &world.IdlePeriod{
 		SourceStep: step, LastStep: step + world.Step(initial.GetIdleSteps()),
 		Wake: world.Wake(initial.GetIdleWake()), Path: initial.GetIdlePath(),
+		ElapsedStepCount: world.Step(initial.GetIdleElapsedStepCount()),
+	}
+	maxWake, maxElapsedStepCount := world.WakeNever, int32(0)
+	if spec.GetLookahead() > 0 {
+		maxWake, maxElapsedStepCount = world.WakeOnMessage, world.MaxIdleSteps-initial.GetIdleSteps()
 	}
 	return agent, cmp.Or(settings.CheckRange("idle_steps", initial.GetIdleSteps(), 1, world.MaxIdleSteps),
+		settings.CheckRange("idle_wake", initial.GetIdleWake(), 0, uint32(maxWake)),
+		settings.CheckRange("idle_elapsed_step_count", initial.GetIdleElapsedStepCount(), 0, maxElapsedStepCount),
 		spec.GetRules().CheckPath(agent.Position, agent.Idle))
 }
 
@@ -139,14 +189,17 @@ func buildInitialRecord(spec *pb.RunSpec, index world.AgentIndex, agent *world.A
 	return record
 }
 
-func buildStageCommand(entry *pb.Run, shard, shardCount int, first world.AgentIndex, agents []world.Agent) *pb.Command {
+func buildStageCommand(
+	entry *pb.Run, shard, shardCount int, first world.AgentIndex, agents []initialAgent,
+) *pb.Command {
 	stage := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: entry.GetUid()}, FirstAgent: int32(first)}
 	for offset := range agents {
 		if shard == 0 {
 			stage.Ids = append(stage.Ids, agents[offset].ID)
 		}
 		if index := first + world.AgentIndex(offset); index.GetShard(shardCount) == shard {
-			record := buildInitialRecord(entry.GetSpec(), index, &agents[offset])
+			record := buildInitialRecord(entry.GetSpec(), index, &agents[offset].Agent)
+			record.Attributes = agents[offset].encodedAttributes
 			stage.Batch.Records = world.AppendRecord(stage.Batch.Records, record)
 		}
 	}

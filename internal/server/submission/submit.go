@@ -67,7 +67,7 @@ func (submission *submission) execute(ctx context.Context) (*pb.SubmitResponse, 
 		return nil, err
 	}
 	if entry.IsVisible() {
-		digest, err := submission.receiveAgents(func(world.AgentIndex, []world.Agent) error { return nil })
+		digest, err := submission.receiveAgents(entry, func(commandBuilder) error { return nil })
 		if err != nil {
 			return nil, err
 		}
