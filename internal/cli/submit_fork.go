@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -29,9 +30,13 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err != nil {
 		return inputError{err}
 	}
+	submission.carriedMessages, err = snapshot.CarryEffects(submission.Spec, agents)
+	if err := cmp.Or(err, snapshot.CheckIdlePeriods(submission.Spec.GetRules(), agents)); err != nil {
+		return newInputError("from: step %d of run %q: %w", submission.From.Step, origin.ID, err)
+	}
 	if shortenedCount := snapshot.TrimIdlePeriods(submission.Spec.GetRules(), agents); shortenedCount > 0 {
-		submission.command.PrintErrf("Idle periods that end early, before a move that the new world, max_speed "+
-			"or metric forbids: %d.\n", shortenedCount)
+		submission.command.PrintErrf("Idle periods that end early, before a move that the new world, max_speed, "+
+			"lookahead or metric forbids: %d.\n", shortenedCount)
 	}
 	submission.Agents, submission.Spec.AgentCount = agents, int32(len(agents))
 	if index, err := scenario.FindUnusableAgent(submission.Spec, agents); err != nil {
@@ -77,7 +82,7 @@ func (submission *submission) checkReuse(ctx context.Context, cluster *client.Cl
 	if err := settings.CheckSameModel(spec, originSpec); err != nil {
 		return inputError{err}
 	}
-	if !spec.HasEqualRequestFields(originSpec) {
+	if !spec.CanHaveEqualRequests(originSpec) {
 		command.PrintErrf("No step can be reused: seed or params differs from run %q, and so does every request.\n",
 			origin.ID)
 		return nil

@@ -4,6 +4,7 @@ package pb
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,9 +58,26 @@ func (options *OpenAI) CopyAnswerSettings() *OpenAI {
 	return copied
 }
 
-// HasEqualRequestFields reports whether two runs agree in the fields that are constant in their requests, but run.
-func (spec *RunSpec) HasEqualRequestFields(other *RunSpec) bool {
-	return spec.GetSeed() == other.GetSeed() && spec.GetParams() == other.GetParams()
+// FindFirstParamsStep returns the lowest step above the run's first at which isMatch holds for its params and those of
+// other, or 0 if there is none.
+func (spec *RunSpec) FindFirstParamsStep(other *RunSpec, isMatch func(own, other string) bool) world.Step {
+	steps := []world.Step{world.Step(spec.GetFirstStep() + 1)}
+	for _, change := range slices.Concat(spec.GetParamChanges(), other.GetParamChanges()) {
+		steps = append(steps, max(steps[0], world.Step(change.GetStep())))
+	}
+	slices.Sort(steps)
+	for _, step := range slices.Compact(steps) {
+		if isMatch(spec.FindParams(step), other.FindParams(step)) {
+			return step
+		}
+	}
+	return 0
+}
+
+// CanHaveEqualRequests reports whether two runs have the same seed, and the same params in some step.
+func (spec *RunSpec) CanHaveEqualRequests(other *RunSpec) bool {
+	isEqual := func(own, other string) bool { return own == other }
+	return spec.GetSeed() == other.GetSeed() && spec.FindFirstParamsStep(other, isEqual) > 0
 }
 
 // GetSubmissionUID returns the UID that the run shares with its restored copies.

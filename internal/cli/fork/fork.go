@@ -18,8 +18,13 @@ type Snapshot struct {
 	// Agents has the rest of each idle period that covers the next step.
 	Agents []world.Agent
 	// The input of step had these states. They are nil if no agent can wake.
-	previousPositions []world.Position
-	previousPublics   [][]byte
+	previousPositions  []world.Position
+	previousPublics    [][]byte
+	previousAttributes []world.Attributes
+	// messages is ordered by recipient, then like an inbox.
+	messages []undeliveredMessage
+	// earlierTotals ends with the totals of step - 1.
+	earlierTotals []world.Counters
 }
 
 // ReadSnapshot requires that every agent of origin has step.
@@ -37,9 +42,12 @@ func ReadSnapshot(
 	snapshot := &Snapshot{step: step, originRules: spec.GetRules()}
 	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.Omission{Output: true, Costs: true}}
 	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
-		snapshot.Agents = append(snapshot.Agents, copyAgent(ids[record.Agent], record))
+		snapshot.Agents = append(snapshot.Agents, copyAgent(ids, record))
 		return nil
 	})
+	if err == nil {
+		err = snapshot.readEffects(ctx, cluster, origin.RunReference)
+	}
 	if err != nil || !slices.ContainsFunc(snapshot.Agents, canWake) {
 		return snapshot, err
 	}
@@ -49,6 +57,7 @@ func ReadSnapshot(
 	selection.FirstStep, selection.LastStep, selection.Omitted.Private = previousStep, previousStep, true
 	return snapshot, cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
 		snapshot.previousPositions = append(snapshot.previousPositions, record.Position)
+		snapshot.previousAttributes = append(snapshot.previousAttributes, slices.Clone(record.Attributes))
 		public := snapshot.Agents[record.Agent].Public
 		if !bytes.Equal(public, record.Public.Bytes) {
 			public = bytes.Clone(record.Public.Bytes)
@@ -58,10 +67,11 @@ func ReadSnapshot(
 	})
 }
 
-func copyAgent(id string, record *world.Record) world.Agent {
+func copyAgent(ids world.AgentIDs, record *world.Record) world.Agent {
 	agent := world.Agent{
-		ID: id, Position: record.Position,
+		ID: ids[record.Agent], Position: record.Position,
 		Public: bytes.Clone(record.Public.Bytes), Private: bytes.Clone(record.Private.Bytes),
+		Attributes: slices.Clone(record.Attributes).ResolveIDs(ids.GetID),
 	}
 	if period := record.Idle; period.Covers(record.Step + 1) {
 		period.SourceStep, period.Path = record.Step, bytes.Clone(period.Path)

@@ -3,13 +3,15 @@ package fork
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/world"
 )
 
-func canWake(agent world.Agent) bool { return agent.Idle != nil && !agent.Idle.NeverWakes() }
+// canWake reports whether a neighbor can wake agent. The fork's scheduler tests the carried messages itself.
+func canWake(agent world.Agent) bool {
+	return agent.Idle != nil && agent.Idle.Wake == world.WakeOnChange
+}
 
 // TrimIdlePeriods ends the periods that do not continue in a fork with these rules and initial agents.
 // It returns the number that it has ended before a move that the rules forbid.
@@ -40,20 +42,22 @@ func (snapshot *Snapshot) TrimIdlePeriods(rules world.Rules, agents []world.Agen
 }
 
 // wakeAgents matches neighbors by id, since additions and removals shift the indexes.
-func (snapshot *Snapshot) wakeAgents(rules world.Rules, agents []world.Agent) {
+func (snapshot *Snapshot) wakeAgents(rules world.Rules, agents world.SortedAgents) {
+	attributes := make([]world.Attributes, len(agents))
 	positions := make([]world.Position, len(agents))
 	// unchangedAgents has the origin's index of each agent with its previous public value, and else -1.
 	unchangedAgents := slices.Repeat([]world.AgentIndex{-1}, len(agents))
-	compareID := func(agent world.Agent, id string) int { return strings.Compare(agent.ID, id) }
 	for index, agent := range agents {
 		positions[index] = agent.Position
-		originIndex, exists := slices.BinarySearchFunc(snapshot.Agents, agent.ID, compareID)
+		attributes[index], _ = agent.Attributes.Encode(agents.FindIndex) // Edits.Apply leaves no unknown id.
+		originIndex, exists := world.SortedAgents(snapshot.Agents).FindIndex(agent.ID)
 		if exists && bytes.Equal(agent.Public, snapshot.previousPublics[originIndex]) {
-			unchangedAgents[index] = world.AgentIndex(originIndex)
+			unchangedAgents[index] = originIndex
 		}
 	}
-	previousGrid := lockstep.NewGrid(snapshot.originRules, snapshot.previousPositions)
-	currentGrid := lockstep.NewGrid(rules, positions)
+	previousGrid := lockstep.NewGrid(snapshot.originRules, snapshot.previousPositions).
+		WithAttributes(snapshot.previousAttributes)
+	currentGrid := lockstep.NewGrid(rules, positions).WithAttributes(attributes)
 	var previous, current []world.AgentIndex
 	isNew := func(neighbor world.AgentIndex) bool {
 		_, wasNeighbor := slices.BinarySearch(previous, unchangedAgents[neighbor])
@@ -63,8 +67,8 @@ func (snapshot *Snapshot) wakeAgents(rules world.Rules, agents []world.Agent) {
 		if !canWake(agent) {
 			continue
 		}
-		originIndex, _ := slices.BinarySearchFunc(snapshot.Agents, agent.ID, compareID) // A new agent is not idle.
-		previous = previousGrid.FindNeighbors(previous, world.AgentIndex(originIndex))
+		originIndex, _ := world.SortedAgents(snapshot.Agents).FindIndex(agent.ID) // A new agent is not idle.
+		previous = previousGrid.FindNeighbors(previous, originIndex)
 		current = currentGrid.FindNeighbors(current, world.AgentIndex(index))
 		if slices.ContainsFunc(current, isNew) {
 			agents[index].Idle = nil

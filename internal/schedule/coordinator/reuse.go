@@ -96,7 +96,7 @@ func (core *Core) updateReusableSteps() {
 			continue
 		}
 		state.description, state.origin = run.description, origin
-		if origin == nil || !spec.HasEqualRequestFields(origin.GetSpec()) ||
+		if origin == nil || !spec.CanHaveEqualRequests(origin.GetSpec()) ||
 			settings.CheckSameModel(spec, origin.GetSpec()) != nil {
 			run.schedule.SetReusableSteps(0, 0)
 			continue

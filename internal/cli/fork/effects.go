@@ -1,0 +1,107 @@
+package fork
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"outstep/internal/cli/client"
+	"outstep/internal/pb"
+	"outstep/internal/rpc/api"
+	"outstep/internal/world"
+	"outstep/internal/world/settings"
+)
+
+type undeliveredMessage struct {
+	recipientID string
+	world.InboxMessage
+}
+
+// readEffects reads the totals that any lookahead can need, so that a fork of the fork may raise its own.
+func (snapshot *Snapshot) readEffects(
+	ctx context.Context, cluster *client.Client, origin api.RunReference,
+) (err error) {
+	if snapshot.originRules.Lookahead == 0 || snapshot.step == 0 {
+		return nil
+	}
+	firstStep := max(0, snapshot.step+1-world.MaxSkew)
+	snapshot.earlierTotals, err = cluster.GetTotals(ctx, origin, firstStep, snapshot.step-1)
+	if err != nil {
+		return err
+	}
+	addMessage := func(recipientID string, message world.InboxMessage) error {
+		snapshot.messages = append(snapshot.messages, undeliveredMessage{recipientID, message})
+		return nil
+	}
+	return cluster.ScanUndeliveredMessages(ctx, origin, snapshot.step, addMessage)
+}
+
+// CarryEffects sets spec.EarlierTotals, and returns the origin's undelivered messages to the fork's agents. It fails
+// if spec lacks lookahead or a counter name that the fork needs.
+func (snapshot *Snapshot) CarryEffects(spec *pb.RunSpec, agents world.SortedAgents) ([]*pb.Message, error) {
+	for _, agent := range agents {
+		if agent.Attributes == nil {
+			continue
+		}
+		if err := settings.CheckCounterNames(spec, agent.Attributes.Counters); err != nil {
+			return nil, fmt.Errorf("agent %q: %w", agent.ID, err)
+		}
+	}
+	var messages []*pb.Message
+	for _, message := range snapshot.messages {
+		recipient, exists := agents.FindIndex(message.recipientID)
+		if !exists {
+			continue
+		}
+		if spec.GetLookahead() == 0 {
+			return nil, fmt.Errorf("agent %q has an undelivered message, which needs lookahead", message.recipientID)
+		}
+		key := &pb.MailboxKey{Recipient: int32(recipient), Step: int32(message.Step)}
+		messages = append(messages, &pb.Message{Key: key, From: message.From, Body: message.Body})
+	}
+	return messages, snapshot.carryTotals(spec)
+}
+
+// carryTotals omits leading empty totals, and undeclared names in the steps that no request of the fork reads.
+func (snapshot *Snapshot) carryTotals(spec *pb.RunSpec) error {
+	spec.EarlierTotals = nil
+	for index, totals := range snapshot.earlierTotals {
+		step := snapshot.step - world.Step(len(snapshot.earlierTotals)-index)
+		isRead := step+world.Step(spec.GetLookahead()) > snapshot.step
+		if err := settings.CheckCounterNames(spec, totals); err != nil && isRead {
+			return fmt.Errorf("the fork's requests include the totals of step %d, whose %w", step, err)
+		}
+		amounts := map[string]int64{}
+		for name, amount := range totals.All() {
+			if slices.Contains(spec.GetCounterNames(), string(name)) {
+				amounts[string(name)] = amount
+			}
+		}
+		if len(amounts) > 0 || spec.EarlierTotals != nil {
+			spec.EarlierTotals = append(spec.EarlierTotals, world.EncodeCounters(amounts))
+		}
+	}
+	return nil
+}
+
+// CheckIdlePeriods returns an error if rules lacks a lookahead that a period needs. It must precede TrimIdlePeriods.
+func (snapshot *Snapshot) CheckIdlePeriods(rules world.Rules, agents []world.Agent) error {
+	if rules.Lookahead > 0 || snapshot.originRules.Lookahead == 0 {
+		return nil
+	}
+	// A move is travel only if it exceeds the max_speed of both runs.
+	walkingRules := snapshot.originRules
+	walkingRules.Lookahead, walkingRules.MaxSpeed = 0, max(walkingRules.MaxSpeed, rules.MaxSpeed)
+	for _, agent := range agents {
+		if agent.Idle == nil {
+			continue
+		}
+		if agent.Idle.Wake == world.WakeOnMessage {
+			return fmt.Errorf(`agent %q is idle with wake "message", which needs lookahead`, agent.ID)
+		}
+		if path, _ := walkingRules.TrimPath(agent.Position, agent.Idle); len(path) < len(agent.Idle.Path) {
+			return fmt.Errorf("agent %q has an idle path that exceeds max_speed, which needs lookahead", agent.ID)
+		}
+	}
+	return nil
+}
