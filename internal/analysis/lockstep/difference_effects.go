@@ -58,7 +58,7 @@ func describeBacklog(key world.MessageKey) string {
 func (snapshot *Snapshot) compareEffects(previous world.Agent, result Result, record *world.Record) string {
 	var sent []OutgoingMessage
 	for recipient, body := range record.Send.All() {
-		sent = append(sent, OutgoingMessage{snapshot.getID(recipient), body})
+		sent = append(sent, OutgoingMessage{To: snapshot.getID(recipient), Body: body})
 	}
 	cause := compareValue("send", formatMessages(sent), formatMessages(result.Send))
 	saved, expected := record.Attributes.ResolveIDs(snapshot.getID), result.ApplyTo(previous).Attributes
