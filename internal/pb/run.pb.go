@@ -251,7 +251,9 @@ type Run struct {
 	// Run.GetSubmissionUID of the run that spec.reused_run named at submission.
 	ReusedUid uint64 `protobuf:"fixed64,31,opt,name=reused_uid,json=reusedUid,proto3" json:"reused_uid,omitempty"`
 	// Unless 0, no agent passes this step, and the run pauses once all have saved it.
-	PauseStep     int32 `protobuf:"varint,24,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
+	PauseStep int32 `protobuf:"varint,24,opt,name=pause_step,json=pauseStep,proto3" json:"pause_step,omitempty"`
+	// Requests may have been sent up to at least this step, whatever the saved history shows.
+	ClosedStep    int32 `protobuf:"varint,37,opt,name=closed_step,json=closedStep,proto3" json:"closed_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *Run) GetReusedUid() uint64 {
 func (x *Run) GetPauseStep() int32 {
 	if x != nil {
 		return x.PauseStep
+	}
+	return 0
+}
+
+func (x *Run) GetClosedStep() int32 {
+	if x != nil {
+		return x.ClosedStep
 	}
 	return 0
 }
@@ -1310,7 +1319,7 @@ var File_outstep_v1_run_proto protoreflect.FileDescriptor
 const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14outstep/v1/run.proto\x12\n" +
-	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xb6\x05\n" +
+	"outstep.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17outstep/v1/openai.proto\"\xd7\x05\n" +
 	"\x03Run\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -1331,7 +1340,9 @@ const file_outstep_v1_run_proto_rawDesc = "" +
 	"\n" +
 	"reused_uid\x18\x1f \x01(\x06R\treusedUid\x12\x1d\n" +
 	"\n" +
-	"pause_step\x18\x18 \x01(\x05R\tpauseStep\x1a?\n" +
+	"pause_step\x18\x18 \x01(\x05R\tpauseStep\x12\x1f\n" +
+	"\vclosed_step\x18% \x01(\x05R\n" +
+	"closedStep\x1a?\n" +
 	"\x11UnsavedUsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9b\x02\n" +

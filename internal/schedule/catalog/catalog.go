@@ -9,6 +9,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -110,8 +111,15 @@ func CheckTransition(entry *pb.Run, target pb.RunState) (isChange bool, err erro
 
 // ExtendRun raises the last step of a copy of an entry that is not canceled.
 func ExtendRun(entry *pb.Run, lastStep int32) {
-	entry.Spec.Steps = lastStep
 	if entry.GetState() == pb.RunState_RUN_STATE_COMPLETED {
-		entry.State, entry.PauseStep = pb.RunState_RUN_STATE_RUNNING, 0
+		entry.State, entry.PauseStep, entry.ClosedStep = pb.RunState_RUN_STATE_RUNNING, 0, entry.Spec.Steps
 	}
+	entry.Spec.Steps = lastStep
+}
+
+// CloseSteps records, in a copy of an entry, the requests that may have been sent at a lowest clock up to lowestClock.
+func CloseSteps(entry *pb.Run, lowestClock int32) {
+	spec := entry.GetSpec()
+	bound := min(lowestClock+int32(spec.GetRules().GetSkewLimit()), cmp.Or(entry.GetPauseStep(), spec.GetSteps()))
+	entry.ClosedStep = max(entry.GetClosedStep(), bound)
 }

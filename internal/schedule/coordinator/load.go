@@ -189,6 +189,7 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 	core.startRegionInterval(run)
 	load.values.moveToBudgets(&core.valueBudgets)
 	run.schedule.FinishLoad(mirror.prepared)
+	run.closeInheritedSteps()
 	for shard := range load.feeds {
 		core.followShard(run, shard, mirror.knownClocks[shard])
 	}

@@ -62,13 +62,14 @@ const pauseStepReasonPrefix = "paused at step"
 
 func (core *Core) savePauseStep(run *activeRun, step world.Step) {
 	lastStep := min(cmp.Or(step, world.MaxStep), run.getFinalStep())
+	closedStep := core.findClosedStep(run)
 	core.setLastStep(run, min(lastStep, run.schedule.GetLastStep()))
 	core.editEntry(run.uid, func(entry *pb.Run) {
 		// A paused run saves the results that workers hold. After a rollback, some can be above the former pause step.
 		if strings.HasPrefix(entry.Reason, pauseStepReasonPrefix) {
 			entry.Reason = requestedPauseReason
 		}
-		entry.PauseStep = int32(step)
+		entry.PauseStep, entry.ClosedStep = int32(step), closedStep
 	})
 	run.unsavedPauseStepCount++
 	core.afterCommands(func() {

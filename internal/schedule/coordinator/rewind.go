@@ -117,6 +117,7 @@ func (core *Core) rewindRun(run *activeRun, reply Reply) {
 	load.phase, load.generation = phaseOpening, core.drawGeneration(step)
 	core.editEntry(run.uid, func(entry *pb.Run) {
 		entry.RewindGeneration, entry.Reason = load.generation.GetId(), fmt.Sprintf("rewound to step %d", step)
+		catalog.CloseSteps(entry, load.sumProgress().GetMaxStep()) // A shard's lowest clock may have fallen.
 	})
 	buildCommand := func(shard int) *pb.Command {
 		return &pb.Command{Kind: &pb.Command_RewindRun{RewindRun: &pb.RewindRun{

@@ -31,6 +31,10 @@ type activeRun struct {
 	lastSaveTime time.Duration
 	// unsavedPauseStepCount is the number of changes of the pause step that are proposed and not applied.
 	unsavedPauseStepCount int
+	// highestSentStep bounds the steps of all tasks so far. hasNoEarlierCalls is set if this coordinator has activated
+	// the run, so that no other has sent a step above Run.ClosedStep.
+	highestSentStep   world.Step
+	hasNoEarlierCalls bool
 }
 
 func describeRun(entry *pb.Run) *pb.Run {

@@ -19,6 +19,7 @@ func (event PutRequested) applyTo(core *Core) {
 		core.putEntry(entry)
 		if entry.IsActive() {
 			core.activateRun(entry)
+			core.runs[world.RunUID(entry.GetUid())].hasNoEarlierCalls = true
 		}
 	}
 	core.sendReply(Reply{Request: event.Request, Run: cmp.Or(existing, entry)})
@@ -42,16 +43,32 @@ func (event UpdateRequested) applyTo(core *Core) {
 	if entry.IsVisible() {
 		err = event.Edit(entry)
 	}
+	previous, run := core.catalog.Get(event.Run), core.runs[event.Run]
+	changedStep := findFirstChangedStep(previous.GetSpec().GetParamChanges(), entry.GetSpec().GetParamChanges())
+	needsClosedStep := err == nil && (changedStep > 0 || stopsPrediction(previous, entry))
+	if needsClosedStep && run != nil && run.load.phase < phaseLoaded {
+		core.afterLoad(event.Run, func() { event.applyTo(core) })
+		return
+	}
+	if err == nil && changedStep > 0 {
+		err = core.checkOpenStep(event.Run, changedStep)
+	}
 	if err != nil {
 		core.sendReply(Reply{Request: event.Request, Err: err})
 		return
 	}
 	isHeld := core.holdForModelChange(entry)
+	if changedStep > 0 && run != nil && !isHeld { // The step must stay open until the entry is saved.
+		isHeld = true
+		core.addHold(run, 1)
+	}
+	core.closePredictedSteps(run, entry)
 	core.putEntry(entry)
 	if entry.IsActive() && core.runs[event.Run] == nil {
 		core.activateRun(entry) // Its OpenRun follows the entry in the log of shard 0.
+		run = core.runs[event.Run]
+		run.hasNoEarlierCalls = true
 	}
-	run := core.runs[event.Run]
 	// No call uses a setting before it is saved.
 	core.afterCommands(func() {
 		switch {

@@ -6,11 +6,12 @@ import (
 	"outstep/internal/schedule/dispatch"
 )
 
-// buildTasks only reads the runs, so it can use several cores.
+// buildTasks uses several cores, since buildTask only reads the runs.
 func (core *Core) buildTasks(starts []dispatch.Start) {
 	if len(starts) == 0 {
 		return
 	}
+	core.closeSentSteps(starts)
 	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
 	core.execution.RunRanges(len(starts), func(first, end int) {
 		run := core.runs[starts[first].Run]

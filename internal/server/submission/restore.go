@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
+	"outstep/internal/schedule/catalog"
 	"outstep/internal/server/backup"
 	"outstep/internal/storage/backupfile"
 	"outstep/internal/world"
@@ -82,6 +83,7 @@ func restoreRun(
 func buildRestoredEntry(trailer *pb.BackupTrailer, progress *pb.Progress) *pb.Run {
 	entry := proto.CloneOf(trailer.GetRun())
 	entry.RewindGeneration, entry.Ledger = 0, buildRestoredLedger(trailer, progress)
+	catalog.CloseSteps(entry, trailer.GetProgress().GetMinStep())
 	switch {
 	case entry.GetState() == pb.RunState_RUN_STATE_CANCELED:
 	case progress.GetMinStep() == entry.GetSpec().GetSteps():

@@ -25,6 +25,7 @@ var (
 		"model.max_concurrent_calls", "model.budget", "model.hedge_budget", "model.prediction_budget",
 		"model.dispatch_order", "model.max_usage_per_second", "model.max_usage_per_call", "model.calls_per_endpoint",
 		"model.openai.prompt_cache_key",
+		"param_changes", // The coordinator checks their steps.
 	}
 	answerSettingPrefixes = []string{"model.version", "model.openai", "model.stub"}
 )
@@ -45,6 +46,9 @@ func (submission *submission) updateRun(
 		}
 		return nil
 	})
+	if status.Code(err) == codes.FailedPrecondition { // The coordinator has refused param_changes.
+		err = status.Error(codes.InvalidArgument, status.Convert(err).Message())
+	}
 	if err != nil {
 		return nil, err
 	}

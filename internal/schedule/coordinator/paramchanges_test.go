@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+)
+
+func newParamChangeRequest(steps ...int32) UpdateRequested {
+	return UpdateRequested{Run: runUID, Edit: func(entry *pb.Run) error {
+		entry.Spec.ParamChanges = nil
+		for _, step := range steps {
+			entry.Spec.ParamChanges = append(entry.Spec.ParamChanges, &pb.ParamChange{Step: step, Params: "1"})
+		}
+		return nil
+	}}
+}
+
+func (f *fixture) requestParamChanges(steps ...int32) error {
+	f.handleEvents(newParamChangeRequest(steps...))
+	return f.takeReply().Err
+}
+
+func TestParamChangesAreFixedOnceTheirStepIsSent(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1)
+	require.NoError(t, f.requestParamChanges(2))
+	f.saveStep(1)
+	require.Equal(t, "1", f.sent.Tasks[0].Description.GetSpec().FindParams(2))
+	for _, steps := range [][]int32{nil, {1, 2}, {3}} {
+		require.ErrorContains(t, f.requestParamChanges(steps...), "still open is 3")
+	}
+	require.NoError(t, f.requestParamChanges(2, 3))
+}
+
+func TestParamChangesRespectAnEarlierCoordinatorsRequests(t *testing.T) {
+	f := newFixture(t)
+	f.entry.State, f.shards[0].clock, f.shards[1].clock = paused, 3, 3
+	f.startCore()
+	require.ErrorContains(t, f.requestParamChanges(4), "still open is 5")
+	require.NoError(t, f.requestPauseStep(3))
+	f.startCore()
+	require.ErrorContains(t, f.requestParamChanges(4), "still open is 5", "the pause step was set too late")
+}
+
+func TestParamChangesRespectAnEarlierCoordinatorsPredictions(t *testing.T) {
+	f := newFixture(t)
+	f.entry.State, f.entry.Spec.MaxSkew, f.entry.Spec.Model = paused, 4, &pb.Model{PredictionBudget: 1}
+	f.startCore()
+	require.ErrorContains(t, f.requestParamChanges(4), "still open is 5")
+	f.handleEvents(UpdateRequested{Run: runUID, Edit: func(entry *pb.Run) error {
+		entry.Spec.Model.PredictionBudget = 0
+		return nil
+	}})
+	require.NoError(t, f.takeReply().Err)
+	f.startCore()
+	require.ErrorContains(t, f.requestParamChanges(4), "still open is 5")
+}
+
+func TestStepAfterThePauseStepIsOpenAfterAFailover(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	require.NoError(t, f.requestPauseStep(1))
+	f.saveStep(1)
+	f.startCore()
+	require.ErrorContains(t, f.requestParamChanges(1), "still open is 2")
+	require.NoError(t, f.requestParamChanges(2))
+}
+
+func TestNoCallStartsUntilParamChangesAreSaved(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	f.openSession(1)
+	f.holdsCommands = true
+	f.handleEvents(newParamChangeRequest(2))
+	f.saveStep(1)
+	require.Empty(t, f.sent.Tasks)
+	f.holdsCommands = false
+	f.handleEvents()
+	require.Equal(t, listBothSteps(2), f.listCalledSteps())
+	require.Equal(t, "1", f.sent.Tasks[0].Description.GetSpec().FindParams(2))
+}
