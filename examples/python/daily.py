@@ -74,6 +74,10 @@ def clamp_coordinate(coordinate: int) -> int:
     return max(0, min(WORLD_SIZE - 1, coordinate))
 
 
+def is_on_plaza(position: Position) -> bool:
+    return math.dist(position, PLAZA_CENTER) <= PLAZA_RADIUS
+
+
 def choose_venue(seed: int, random: Random, home: Position) -> Position:
     """Return a position in the most popular of three venues near `home`. Each cell has one."""
     venues = []
@@ -120,11 +124,13 @@ def get_activity(request: Request, position: Position) -> Activity:
     return planned._replace(end_step=min(planned.end_step, departure_step))
 
 
-def plan_path(position: Position, destination: Position, max_move_count: int) -> list[Position]:
+def plan_path(
+    position: Position, destination: Position, max_move_count: int, speed: int = MAX_SPEED
+) -> list[Position]:
     path: list[Position] = []
     while position != destination and len(path) < max_move_count:
         dx, dy = destination[0] - position[0], destination[1] - position[1]
-        scale = min(1.0, MAX_SPEED / math.hypot(dx, dy))
+        scale = min(1.0, speed / math.hypot(dx, dy))
         position = (position[0] + int(dx * scale), position[1] + int(dy * scale))
         path.append(position)
     return path
@@ -139,6 +145,10 @@ def draw_latency(request: Request, random: Random) -> float:
     period_index = (request["step"] + derive_random(*labels).randrange(period)) // period
     slowness = derive_random(*labels, period_index).gauss(0, 1)
     return min(8, 0.3 + math.exp(-0.95 + 1.1 * (slowness + random.gauss(0, 1)) / math.sqrt(2)))
+
+
+async def wait_for_model(request: Request, random: Random) -> None:
+    await asyncio.sleep(TIME_SCALE * draw_latency(request, random))
 
 
 def compose_text(random: Random, length: int) -> str:
@@ -166,7 +176,7 @@ def extend_memory(request: Request, random: Random, kind: str, text: str) -> dic
 
 async def step(request: Request) -> Response:
     agent, current_step, random = request["agent"], request["step"], create_random(request)
-    await asyncio.sleep(TIME_SCALE * draw_latency(request, random))  # await your model here
+    await wait_for_model(request, random)  # await your model here
 
     position = (agent["x"], agent["y"])
     destination, end_step, is_attentive = get_activity(request, position)
@@ -199,9 +209,13 @@ async def step(request: Request) -> Response:
     return response
 
 
-def write_agents(path: Path) -> None:
-    """Write agents that are at home. Attendees live within reach of the first festival."""
-    random, lines = Random(0), []
+def format_agent_id(number: int) -> str:
+    return f"agent-{number:04}"
+
+
+def create_agents() -> list[dict[str, Any]]:
+    """Return agents that are at home. Attendees live within reach of the first festival."""
+    random, agents = Random(0), []
     reach = (FESTIVAL_FIRST_STEP - LAST_WAKE_STEP - ARRIVAL_MARGIN_STEPS) * MAX_SPEED
     for number in range(AGENT_COUNT):
         is_attendee = number * ATTENDEE_COUNT % AGENT_COUNT < ATTENDEE_COUNT
@@ -209,12 +223,16 @@ def write_agents(path: Path) -> None:
         if is_attendee:
             x, y = draw_position_near(random, PLAZA_CENTER, reach)
         private = {"home": [x, y], "attends_festival": is_attendee, "memory_bytes": 0, "memory": []}
-        lines.append(json.dumps({"id": f"agent-{number:04}", "x": x, "y": y, "private": private}))
-    path.write_text("\n".join(lines) + "\n")
+        agents.append({"id": format_agent_id(number), "x": x, "y": y, "private": private})
+    return agents
+
+
+def write_agents(path: Path, agents: list[dict[str, Any]]) -> None:
+    """Write the agents file, unless it exists."""
+    if not path.exists():
+        path.write_text("".join(json.dumps(agent) + "\n" for agent in agents))
 
 
 if __name__ == "__main__":
-    agents_path = Path(__file__).with_name("daily-agents.jsonl")
-    if not agents_path.exists():
-        write_agents(agents_path)
+    write_agents(Path(__file__).with_name("daily-agents.jsonl"), create_agents())
     serve_steps(step, process_count=4)

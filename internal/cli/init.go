@@ -34,6 +34,7 @@ In that directory:
   outstep run quickstart.yaml   runs a town on the built-in model, without Python
 
 porting.py adds long memory, conversations and a shared object. daily.py adds async and idle steps.
+remote.py has a bus, a phone call, a broadcast and a market, and city.py combines them with daily.py.
 `
 
 const shadowWarning = `

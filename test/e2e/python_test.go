@@ -155,3 +155,32 @@ func TestPythonPortingPatterns(t *testing.T) {
 	}
 	require.Greater(t, blobCount, 10)
 }
+
+func TestPythonRemoteEffectPatterns(t *testing.T) {
+	directory, urlSetting := startPythonService(t, "remote.py")
+	run := getSharedCluster(t, 3).submitRun(t, filepath.Join(directory, "remote.yaml"), "--set", urlSetting)
+	outputs := map[string]map[int]string{}
+	for _, record := range parseJSONLines[struct {
+		ID, Output string
+		Step       int
+	}](t, run.waitAndExport()) {
+		if record.Step == 0 {
+			outputs[record.ID] = map[int]string{}
+		} else if record.Output != "" {
+			outputs[record.ID][record.Step] = record.Output
+		}
+	}
+	for id, expected := range map[string]map[int]string{
+		"commuter": {6: "arrives"},
+		"caller":   {6: "Lunch at noon?", 8: "hangs up"},
+		"callee":   {5: "Hello?", 7: "Gladly.", 8: "hangs up"},
+		"listener": {2: "bulletin of step 1", 12: "bulletin of step 11"},
+		"child":    {1: "is absent", 5: "is born", 11: "is absent"},
+		"poor-buyer": {
+			1: "pays 1", 2: "pays 1", 3: "pays 1", 4: "pays 1", 9: "pays 2", 10: "pays 2", 11: "pays 2", 12: "pays 2",
+		},
+	} {
+		require.Equal(t, expected, outputs[id], id)
+	}
+	run.runCommand("verify", "--rerun")
+}

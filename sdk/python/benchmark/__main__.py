@@ -45,6 +45,7 @@ def create_parser() -> argparse.ArgumentParser:
         (town, "--slots", "slot_count", 1000),
         (town, "--steps", "step_count", 288),
         (town, "--time-scale", "time_scale", 0.1),
+        (town, "--lookahead", "lookahead", 0),
     ]
     for command, flag, name, default in parameters:
         command.add_argument(

@@ -1,20 +1,27 @@
-"""The example daily.py under outstep and under the lockstep loop."""
+"""An example town under outstep and under the lockstep loop."""
 
 import asyncio
 import functools
 import gc
-import json
 import os
 import runpy
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import cast
+from pathlib import Path
+from typing import Any
+from unittest import mock
 
 from lockstep import LockstepLoop
-from outstep_service import Agent
 from workspace import Workspace, require_equal
 
 SEED, RADIUS = 42, 1000
+
+
+def load_town(directory: Path, name: str) -> dict[str, Any]:
+    """Return the globals of an example. Its imports are loaded anew, since they read TIME_SCALE."""
+    with mock.patch.object(sys, "path", [str(directory), *sys.path]), mock.patch.dict(sys.modules):
+        return runpy.run_path(str(directory / f"{name}.py"))
 
 
 def time_loop(loop: LockstepLoop, step_count: int, slot_count: int) -> tuple[float, float]:
@@ -33,20 +40,23 @@ def measure_town(
     slot_count: int,
     step_count: int,
     time_scale: float,
+    lookahead: int,
     overlap: bool,
 ) -> dict[str, object]:
-    """Compare outstep with an in-process asyncio lockstep loop that has as many slots."""
+    """Compare outstep with an in-process asyncio lockstep loop that has as many slots.
+
+    The town is daily.py, or city.py if lookahead is positive.
+    """
     os.environ["TIME_SCALE"] = str(time_scale)
-    town = runpy.run_path(str(workspace.directory / "daily.py"))
-    agents_path = workspace.directory / "daily-agents.jsonl"
-    town["write_agents"](agents_path)
-    lines = agents_path.read_text().splitlines()
-    agents = [cast(Agent, {"public": None, **json.loads(line)}) for line in lines]
-    loop = LockstepLoop(town["step"], agents, SEED, RADIUS)
+    name = "city" if lookahead else "daily"
+    town = load_town(workspace.directory, name)
+    loop = LockstepLoop(town["step"], town["create_agents"](), SEED, RADIUS, lookahead)
 
     settings = [f"seed={SEED}", f"radius={RADIUS}", f"steps={step_count}"]
+    if lookahead:
+        settings += [f"lookahead={lookahead}", f"params.lookahead={lookahead}"]
     run_outstep = functools.partial(
-        workspace.run_scenario, "daily", [f"--processes={process_count}"], slot_count, settings
+        workspace.run_scenario, name, [f"--processes={process_count}"], slot_count, settings
     )
     with ThreadPoolExecutor() as executor:
         finish_outstep = executor.submit(run_outstep).result if overlap else run_outstep
@@ -61,6 +71,6 @@ def measure_town(
         "loop_seconds": round(loop_seconds, 2),
         "service_cpu_seconds": round(run.service_cpu_seconds, 2),
         "loop_cpu_seconds": round(loop_cpu_seconds, 2),
-        "call_share": round(run.call_count / (len(agents) * step_count), 4),
+        "call_share": round(run.call_count / (loop.agent_count * step_count), 4),
         "checked_record_count": record_count,
     }

@@ -9,7 +9,9 @@ from ._execution import raise_if_canceled
 from ._protocol import (
     Agent,
     Idle,
+    Message,
     Neighbor,
+    ReceivedMessage,
     Request,
     Response,
     StepFunction,
@@ -20,7 +22,9 @@ from ._protocol import (
 __all__ = [
     "Agent",
     "Idle",
+    "Message",
     "Neighbor",
+    "ReceivedMessage",
     "Request",
     "Response",
     "StepFunction",

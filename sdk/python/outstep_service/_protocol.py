@@ -12,12 +12,32 @@ class Neighbor(TypedDict):
     public: Any
 
 
-class Agent(Neighbor):
+class _OptionalAgentKeys(TypedDict, total=False):
+    """Each is absent while it is empty."""
+
+    room: str
+    follows: list[str]
+    counters: dict[str, int]
+
+
+class Agent(Neighbor, _OptionalAgentKeys):
     private: Any
+
+
+class Message(TypedDict):
+    to: str
+    body: Any
+
+
+# The class syntax cannot declare the key `from`.
+ReceivedMessage = TypedDict("ReceivedMessage", {"from": str, "step": int, "body": Any})
 
 
 class _OptionalRequestKeys(TypedDict, total=False):
     params: Any
+    # These are present if the scenario has `lookahead`. A total of 0 is absent.
+    inbox: list[ReceivedMessage]
+    totals: dict[str, int]
 
 
 class Request(_OptionalRequestKeys):
@@ -32,7 +52,7 @@ class Request(_OptionalRequestKeys):
 
 class _OptionalIdleKeys(TypedDict, total=False):
     path: Sequence[Sequence[int]]
-    wake: Literal["change", "never"]
+    wake: Literal["change", "message", "never"]
 
 
 class Idle(_OptionalIdleKeys):
@@ -42,13 +62,17 @@ class Idle(_OptionalIdleKeys):
 
 
 class Response(TypedDict, total=False):
-    """The agent's next state. An omitted x, y, public or private keeps its value."""
+    """The agent's next state. An omitted part of the state keeps its value."""
 
     x: int
     y: int
     public: Any
     private: Any
+    room: str | None
+    follows: Sequence[str] | None
+    counters: dict[str, int] | None
     output: Any
+    send: Sequence[Message]
     usage: dict[str, float]
     idle: Idle
 

@@ -13,7 +13,7 @@ from unittest import mock
 
 from ._codec import decode_json, encode_json
 from ._execution import Cancellation, StepExecutor
-from ._protocol import Neighbor, Request, StepFunction
+from ._protocol import Neighbor, ReceivedMessage, Request, StepFunction
 
 __all__ = ["ImpureStepError", "assert_step_is_pure", "create_request"]
 
@@ -35,10 +35,15 @@ def create_request(
     y: int = 0,
     public: Any = None,
     private: Any = None,
+    room: str | None = None,
+    follows: Iterable[str] = (),
+    counters: dict[str, int] | None = None,
     neighbors: Iterable[Neighbor] = (),
     params: Any = None,
+    inbox: Iterable[ReceivedMessage] | None = None,
+    totals: dict[str, int] | None = None,
 ) -> Request:
-    """Return a request as a worker sends it, with `neighbors` in id order."""
+    """Return a request as a worker sends it. `inbox` or `totals` implies a `lookahead`."""
     request: Request = {
         "run": "test",
         "seed": seed,
@@ -48,7 +53,20 @@ def create_request(
     }
     if params is not None:
         request["params"] = params
+    if room:
+        request["agent"]["room"] = room
+    if followed_ids := sorted(set(follows)):
+        request["agent"]["follows"] = followed_ids
+    if amounts := _normalize_amounts(counters):
+        request["agent"]["counters"] = amounts
+    if inbox is not None or totals is not None:
+        request["inbox"] = sorted(inbox or (), key=lambda item: (item["step"], item["from"]))
+        request["totals"] = _normalize_amounts(totals)
     return request
+
+
+def _normalize_amounts(amounts: dict[str, int] | None) -> dict[str, int]:
+    return {name: amount for name, amount in sorted((amounts or {}).items()) if amount}
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ import random
 import time
 from pathlib import Path
 
+import city
 import daily
 import porting
 import pytest
@@ -101,3 +102,32 @@ def test_example_is_pure(step: StepFunction, private: object) -> None:
         for number in (1, 140, 250)
     ]
     assert_step_is_pure(step, requests, vary_hash_seed=True)
+
+
+def test_city_is_pure() -> None:
+    news: Neighbor = {"id": city.NEWS_ID, "x": 0, "y": 0, "public": "rain"}
+    requests = [create_request(city.NEWS_ID, totals={})] + [
+        create_request(
+            agent["id"],
+            step=50,
+            x=agent["x"],
+            y=agent["y"],
+            private=agent["private"],
+            follows=[city.NEWS_ID],
+            neighbors=[news],
+            params={"lookahead": 4},
+            inbox=[{"from": city.NEWS_ID, "step": 1, "body": "Welcome"}],
+            totals={"buyers": 300},
+        )
+        for agent in city.create_agents()[:-1:40]
+    ]
+    assert_step_is_pure(city.step, requests)
+
+
+def test_create_request_normalizes_attributes_and_totals() -> None:
+    request = create_request(
+        "ada", room="", follows=["cy", "bo", "cy"], counters={"a": 0}, totals={"b": 1, "a": 0}
+    )
+    assert list(request["agent"].items())[5:] == [("follows", ["bo", "cy"])]
+    assert (request["inbox"], request["totals"]) == ([], {"b": 1})
+    assert "inbox" not in create_request("ada")
