@@ -52,7 +52,7 @@ func newExportCommand() *cobra.Command {
 	flags.StringArrayVar(&options.agentIDs, "agent", nil, "select the agent `ID` (repeatable)")
 	steps := flags.String("steps", ":", "select the inclusive `RANGE` FIRST:LAST, FIRST:, :LAST, one step, or last")
 	fieldNames := flags.StringSlice("fields", nil,
-		"select `NAMES` from "+strings.Join(export.ListFieldNames(), ",")+" (default: id to output)")
+		"select `NAMES` from "+strings.Join(export.ListFieldNames(), ",")+" (default: id to send)")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("format",
 		cobra.FixedCompletions(slices.Sorted(maps.Keys(exportFormats)), cobra.ShellCompDirectiveNoFileComp)))
 	command.PreRunE = func(command *cobra.Command, _ []string) (err error) {

@@ -106,11 +106,7 @@ func (named *NamedAttributes) appendMembers(buffer []byte) []byte {
 		buffer = appendString(append(buffer, `,"room":`...), named.Room)
 	}
 	if len(named.Follows) > 0 {
-		buffer = append(buffer, `,"follows":[`...)
-		for _, id := range named.Follows {
-			buffer = appendString(appendSeparator(buffer), id)
-		}
-		buffer = append(buffer, ']')
+		buffer = appendStrings(append(buffer, `,"follows":`...), named.Follows)
 	}
 	if len(named.Counters) > 0 {
 		buffer = named.Counters.AppendJSON(append(buffer, `,"counters":`...))

@@ -111,7 +111,9 @@ func AppendRecordJSON(buffer []byte, id string, record *Record, ids AgentIDs) []
 	buffer = appendValue(append(buffer, `,"private":`...), record.Private.Bytes)
 	buffer = appendValue(append(buffer, `,"output":`...), record.Output)
 	buffer = record.Attributes.ResolveIDs(ids.GetID).appendMembers(buffer)
-	buffer = record.Send.appendMember(buffer, ids)
+	if len(record.Send) > 0 {
+		buffer = record.Send.appendJSON(append(buffer, `,"send":`...), ids)
+	}
 	return append(buffer, '}')
 }
 
@@ -145,6 +147,14 @@ func appendSeparator(buffer []byte) []byte {
 		return buffer
 	}
 	return append(buffer, ',')
+}
+
+func appendStrings(buffer []byte, texts []string) []byte {
+	buffer = append(buffer, '[')
+	for _, text := range texts {
+		buffer = appendString(appendSeparator(buffer), text)
+	}
+	return append(buffer, ']')
 }
 
 func appendString[Text string | []byte](buffer []byte, text Text) []byte {

@@ -67,12 +67,8 @@ func appendInbox(buffer []byte, inbox []InboxMessage) []byte {
 	return append(buffer, ']')
 }
 
-// appendMember appends the JSON member of a record, unless there is no message.
-func (messages SentMessages) appendMember(buffer []byte, ids AgentIDs) []byte {
-	if len(messages) == 0 {
-		return buffer
-	}
-	buffer = append(buffer, `,"send":[`...)
+func (messages SentMessages) appendJSON(buffer []byte, ids AgentIDs) []byte {
+	buffer = append(buffer, '[')
 	for recipient, body := range messages.All() {
 		buffer = appendString(append(appendSeparator(buffer), `{"to":`...), ids[recipient])
 		buffer = append(appendValue(append(buffer, `,"body":`...), body), '}')

@@ -73,6 +73,18 @@ func TestJSONLinesHasTheSelectedFieldsInOrder(t *testing.T) {
 `, string(encodeRecords(t, NewJSONLinesWriter, sampleRecords, "usage", "id", "latency_us", "output")))
 }
 
+var recordsWithOptionalKeys = []world.Record{{
+	Attributes: world.EncodeAttributes([]byte("hall"), world.EncodeFollows([]world.AgentIndex{1}),
+		world.EncodeCounters(map[string]int64{"coins": -2})),
+	Send: world.SentMessages(nil).AppendMessage(1, []byte("7")),
+}, {}}
+
+func TestSelectedOptionalKeysAreNullWhileEmpty(t *testing.T) {
+	require.Equal(t, `{"room":"hall","follows":["é/.."],"counters":{"coins":-2},"send":[{"to":"é/..","body":7}]}
+{"room":null,"follows":null,"counters":null,"send":null}
+`, string(encodeRecords(t, NewJSONLinesWriter, recordsWithOptionalKeys, "room", "follows", "counters", "send")))
+}
+
 func TestSelectFieldsRefusesUnknownAndRepeatedNames(t *testing.T) {
 	_, err := SelectFields([]string{"id", "z"})
 	require.ErrorContains(t, err, `unknown field "z"; the fields are id, step, x, y`)
@@ -107,6 +119,7 @@ func TestPyArrowReadsTheSameRecordsAsJSONLines(t *testing.T) {
 	}{
 		"default fields":   {sampleRecords, nil},
 		"reordered fields": {sampleRecords, []string{"usage", "y", "id", "latency_us"}},
+		"optional keys":    {recordsWithOptionalKeys, nil},
 		"no records":       {nil, nil},
 		"two row groups":   {buildLargeRecords(), nil},
 	} {
@@ -116,7 +129,12 @@ func TestPyArrowReadsTheSameRecordsAsJSONLines(t *testing.T) {
 				0o600))
 			actual, err := exec.Command("python3", "testdata/parquet_to_jsonl.py", path).CombinedOutput()
 			require.NoError(t, err, "%.2000s", actual)
-			require.True(t, bytes.Equal(encodeRecords(t, NewJSONLinesWriter, test.records, test.fieldNames...), actual),
+			// A default JSON line omits the empty optional keys, whereas a row has every column.
+			names := test.fieldNames
+			if names == nil {
+				names = strings.Fields("id step x y public private output room follows counters send")
+			}
+			require.True(t, bytes.Equal(encodeRecords(t, NewJSONLinesWriter, test.records, names...), actual),
 				"%.2000s", actual)
 		})
 	}

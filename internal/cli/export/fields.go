@@ -25,34 +25,43 @@ type Writer interface {
 type Field struct {
 	Name       string
 	getInteger func(*world.Record) int64
-	getJSON    func(*world.Record) []byte // never empty
+	getJSON    func(*world.Record, world.AgentIDs) []byte // empty for null
 }
 
 // recordFieldCount is the number of leading entries of allFields that form the public record.
-const recordFieldCount = 7
+const recordFieldCount = 7 + len(world.OptionalKeys)
 
-var allFields = []*Field{
+var allFields = slices.Concat([]*Field{
 	{Name: "id"},
 	{Name: "step", getInteger: func(record *world.Record) int64 { return int64(record.Step) }},
 	{Name: "x", getInteger: func(record *world.Record) int64 { return int64(record.Position.X) }},
 	{Name: "y", getInteger: func(record *world.Record) int64 { return int64(record.Position.Y) }},
-	{Name: "public", getJSON: func(record *world.Record) []byte { return replaceEmptyWithNull(record.Public.Bytes) }},
-	{Name: "private", getJSON: func(record *world.Record) []byte { return replaceEmptyWithNull(record.Private.Bytes) }},
-	{Name: "output", getJSON: func(record *world.Record) []byte { return replaceEmptyWithNull(record.Output) }},
+	{Name: "public", getJSON: func(record *world.Record, _ world.AgentIDs) []byte { return record.Public.Bytes }},
+	{Name: "private", getJSON: func(record *world.Record, _ world.AgentIDs) []byte { return record.Private.Bytes }},
+	{Name: "output", getJSON: func(record *world.Record, _ world.AgentIDs) []byte { return record.Output }},
+}, buildOptionalFields(), []*Field{
 	{Name: "latency_us", getInteger: func(record *world.Record) int64 { return record.Latency.Microseconds() }},
 	{Name: "usage", getJSON: encodeUsage},
+})
+
+func buildOptionalFields() (fields []*Field) {
+	for _, key := range world.OptionalKeys {
+		fields = append(fields, &Field{Name: key.Name, getJSON: key.EncodeValue})
+	}
+	return fields
 }
 
 var jsonNull = []byte("null")
 
-func replaceEmptyWithNull(value []byte) []byte {
+func (field *Field) encodeJSON(record *world.Record, ids world.AgentIDs) []byte {
+	value := field.getJSON(record, ids)
 	if len(value) == 0 {
 		return jsonNull
 	}
 	return value
 }
 
-func encodeUsage(record *world.Record) []byte {
+func encodeUsage(record *world.Record, _ world.AgentIDs) []byte {
 	amounts := make(map[string]float64, len(record.Usage))
 	for _, usage := range record.Usage {
 		amounts[usage.Name] = usage.Amount

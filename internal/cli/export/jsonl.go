@@ -3,7 +3,6 @@ package export
 import (
 	"bufio"
 	"io"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -25,9 +24,10 @@ func NewJSONLinesWriter(output io.Writer, ids []string, fields []*Field) Writer 
 	writer := &jsonLinesWriter{
 		output: bufio.NewWriterSize(output, outputBufferBytes), ids: ids, appendLine: world.AppendRecordJSON,
 	}
-	if !slices.Equal(fields, allFields[:recordFieldCount]) {
-		writer.appendLine = func(buffer []byte, id string, record *world.Record, _ world.AgentIDs) []byte {
-			return appendFields(buffer, fields, id, record)
+	// SelectFields returns a part of allFields itself only if the user named no field.
+	if &fields[0] != &allFields[0] {
+		writer.appendLine = func(buffer []byte, id string, record *world.Record, ids world.AgentIDs) []byte {
+			return appendFields(buffer, fields, id, record, ids)
 		}
 	}
 	return writer
@@ -43,7 +43,7 @@ func (writer *jsonLinesWriter) Finish() error {
 	return writer.output.Flush()
 }
 
-func appendFields(buffer []byte, fields []*Field, id string, record *world.Record) []byte {
+func appendFields(buffer []byte, fields []*Field, id string, record *world.Record, ids world.AgentIDs) []byte {
 	separator := byte('{')
 	for _, field := range fields {
 		buffer = append(append(append(buffer, separator, '"'), field.Name...), '"', ':')
@@ -52,7 +52,7 @@ func appendFields(buffer []byte, fields []*Field, id string, record *world.Recor
 		case field.getInteger != nil:
 			buffer = strconv.AppendInt(buffer, field.getInteger(record), 10)
 		case field.getJSON != nil:
-			buffer = append(buffer, field.getJSON(record)...)
+			buffer = append(buffer, field.encodeJSON(record, ids)...)
 		default:
 			buffer, _ = jsontext.AppendQuote(buffer, id) // ids are valid UTF-8
 		}

@@ -20,11 +20,12 @@ const (
 )
 
 type parquetWriter struct {
-	file    *parquet.GenericWriter[any]
-	ids     []parquet.Value
-	fields  []*Field
-	records []byte             // the encoded records of the next row group
-	pending []*pendingRowGroup // in file order
+	file     *parquet.GenericWriter[any]
+	ids      world.AgentIDs
+	idValues []parquet.Value
+	fields   []*Field
+	records  []byte             // the encoded records of the next row group
+	pending  []*pendingRowGroup // in file order
 }
 
 type pendingRowGroup struct {
@@ -65,11 +66,11 @@ func NewParquetWriter(output io.Writer, ids []string, fields []*Field) Writer {
 		}
 	}
 	writer := &parquetWriter{
-		file:   parquet.NewGenericWriter[any](output, append(options, parquet.NewSchema("record", columns))...),
-		fields: fields,
+		file: parquet.NewGenericWriter[any](output, append(options, parquet.NewSchema("record", columns))...),
+		ids:  ids, fields: fields,
 	}
 	for _, id := range ids {
-		writer.ids = append(writer.ids, parquet.ByteArrayValue([]byte(id)))
+		writer.idValues = append(writer.idValues, parquet.ByteArrayValue([]byte(id)))
 	}
 	return writer
 }
@@ -142,8 +143,8 @@ func (writer *parquetWriter) getValue(field *Field, record *world.Record) parque
 	case field.getInteger != nil:
 		return parquet.Int64Value(field.getInteger(record))
 	case field.getJSON != nil:
-		return parquet.ByteArrayValue(field.getJSON(record))
+		return parquet.ByteArrayValue(field.encodeJSON(record, writer.ids))
 	default:
-		return writer.ids[record.Agent]
+		return writer.idValues[record.Agent]
 	}
 }

@@ -11,12 +11,16 @@ import (
 type fingerprint struct {
 	position                world.Position
 	public, private, output uint64
+	// optional is indexed like world.OptionalKeys.
+	optional [len(world.OptionalKeys)]uint64
 }
+
+const sendIndex = len(world.OptionalKeys) - 1
 
 var nullDigest = world.ComputeDigest([]byte("null"))
 
 // applyRecord takes the agent's next step in stored form. It resolves no delta, since the record has its digest.
-func (current *fingerprint) applyRecord(record *world.Record) {
+func (current *fingerprint) applyRecord(record *world.Record, ids world.AgentIDs, isFirstStep bool) {
 	current.position, current.output = record.Position, nullDigest
 	if record.Public.Bytes != nil {
 		current.public = world.ComputeDigest(record.Public.Bytes)
@@ -28,6 +32,14 @@ func (current *fingerprint) applyRecord(record *world.Record) {
 	}
 	if record.Output != nil {
 		current.output = world.ComputeDigest(record.Output)
+	}
+	if record.IsSpan() && !isFirstStep { // It keeps the attributes.
+		current.optional[sendIndex] = world.ComputeDigest(nil)
+		return
+	}
+	// The JSON values name agents by id, since their indexes differ between runs.
+	for index, key := range world.OptionalKeys {
+		current.optional[index] = world.ComputeDigest(key.EncodeValue(record, ids))
 	}
 }
 
@@ -44,6 +56,11 @@ func listDifferingFields(a, b fingerprint) (names []string) {
 			names = append(names, field.name)
 		}
 	}
+	for index, key := range world.OptionalKeys {
+		if a.optional[index] != b.optional[index] {
+			names = append(names, key.Name)
+		}
+	}
 	return names
 }
 
@@ -51,7 +68,7 @@ func listDifferingFields(a, b fingerprint) (names []string) {
 func (run *Run) sendSnapshots(ctx context.Context, first, last world.Step, snapshots chan<- []fingerprint) error {
 	latest := make([]fingerprint, len(run.IDs))
 	return run.ScanSteps(ctx, first, last, func(record *world.Record) error {
-		latest[record.Agent].applyRecord(record)
+		latest[record.Agent].applyRecord(record, run.IDs, record.Step == first)
 		if int(record.Agent) < len(latest)-1 {
 			return nil
 		}

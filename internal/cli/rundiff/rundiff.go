@@ -91,7 +91,8 @@ func CompareRuns(ctx context.Context, a, b Run, firstStep, lastStep world.Step) 
 		equalPairs = slices.DeleteFunc(equalPairs, func(pair agentPair) bool {
 			inA, inB := snapshots[0][pair.a], snapshots[1][pair.b]
 			if step == a.FirstStep || step == b.FirstStep {
-				inA.output = inB.output // A fork does not copy the outputs.
+				// An initial record has neither output nor send.
+				inA.output, inA.optional[sendIndex] = inB.output, inB.optional[sendIndex]
 			}
 			if inA != inB {
 				result.Divergences = append(result.Divergences,

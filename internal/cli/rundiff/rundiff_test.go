@@ -68,3 +68,35 @@ func TestAFailedScanIsNotReportedAsEquality(t *testing.T) {
 	_, err := CompareRuns(t.Context(), buildRun([]string{"a"}, keepRecord), failing, 0, 9)
 	require.ErrorIs(t, err, expected)
 }
+
+func TestFollowsAndRecipientsAreComparedByID(t *testing.T) {
+	buildSocialRun := func(ids world.AgentIDs, lastFriend string) Run {
+		return buildRun(ids, func(id string, record *world.Record) error {
+			if id == "b" {
+				friend, _ := ids.FindIndex([]string{"c", "c", lastFriend}[record.Step])
+				record.Attributes = world.EncodeAttributes(nil, world.EncodeFollows([]world.AgentIndex{friend}), nil)
+				record.Send = record.Send.AppendMessage(friend, nil)
+			}
+			return nil
+		})
+	}
+	a, b := buildSocialRun([]string{"a", "b", "c", "d"}, "c"), buildSocialRun([]string{"b", "c", "d"}, "d")
+	result, err := CompareRuns(t.Context(), a, b, 0, 2)
+	require.NoError(t, err)
+	require.Equal(t, []Divergence{{"b", 2, []string{"follows", "send"}}}, result.Divergences)
+}
+
+func TestAnIdleStepKeepsItsRoom(t *testing.T) {
+	buildIndoorRun := func(idleStepCount world.Step) Run {
+		return buildRun([]string{"a"}, func(_ string, record *world.Record) error {
+			record.IdleStepCount = min(idleStepCount, record.Step)
+			if !record.IsSpan() {
+				record.Attributes = world.EncodeAttributes([]byte("hall"), nil, nil)
+			}
+			return nil
+		})
+	}
+	result, err := CompareRuns(t.Context(), buildIndoorRun(0), buildIndoorRun(1), 0, 2)
+	require.NoError(t, err)
+	require.Empty(t, result.Divergences)
+}
