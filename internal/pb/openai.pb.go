@@ -55,8 +55,10 @@ type OpenAI struct {
 	Revision int32 `protobuf:"varint,14,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Whether each request has a prompt_cache_key that identifies its agent. It cannot change an answer.
 	PromptCacheKey bool `protobuf:"varint,15,opt,name=prompt_cache_key,json=promptCacheKey,proto3" json:"prompt_cache_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The most messages that one reply may send.
+	MaxMessages   int32 `protobuf:"varint,16,opt,name=max_messages,json=maxMessages,proto3" json:"max_messages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenAI) Reset() {
@@ -194,12 +196,19 @@ func (x *OpenAI) GetPromptCacheKey() bool {
 	return false
 }
 
+func (x *OpenAI) GetMaxMessages() int32 {
+	if x != nil {
+		return x.MaxMessages
+	}
+	return 0
+}
+
 var File_outstep_v1_openai_proto protoreflect.FileDescriptor
 
 const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\n" +
 	"\x17outstep/v1/openai.proto\x12\n" +
-	"outstep.v1\"\xac\x04\n" +
+	"outstep.v1\"\xcf\x04\n" +
 	"\x06OpenAI\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x16\n" +
 	"\x06prompt\x18\x02 \x01(\tR\x06prompt\x12#\n" +
@@ -220,7 +229,8 @@ const file_outstep_v1_openai_proto_rawDesc = "" +
 	"\x15skip_truncation_check\x18\f \x01(\bR\x13skipTruncationCheck\x12$\n" +
 	"\x0emax_idle_steps\x18\r \x01(\x05R\fmaxIdleSteps\x12\x1a\n" +
 	"\brevision\x18\x0e \x01(\x05R\brevision\x12(\n" +
-	"\x10prompt_cache_key\x18\x0f \x01(\bR\x0epromptCacheKeyB\x0e\n" +
+	"\x10prompt_cache_key\x18\x0f \x01(\bR\x0epromptCacheKey\x12!\n" +
+	"\fmax_messages\x18\x10 \x01(\x05R\vmaxMessagesB\x0e\n" +
 	"\f_temperatureB\x15Z\x13outstep/internal/pbb\x06proto3"
 
 var (

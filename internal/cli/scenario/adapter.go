@@ -62,5 +62,5 @@ func FindUnusableAgent(spec *pb.RunSpec, agents []world.Agent) (int, error) {
 			return index, err
 		}
 	}
-	return 0, nil
+	return 0, adapter.ValidateParamChanges(&agents[0])
 }

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -23,21 +25,26 @@ const (
 
 // replyFormat holds the settings that determine which actions are valid.
 type replyFormat struct {
-	rules        world.Rules
-	maxIdleSteps world.Step
+	rules           world.Rules
+	maxIdleSteps    world.Step
+	maxMessageCount int
 }
 
 func (format replyFormat) allowsIdleSteps() bool { return format.maxIdleSteps > 0 }
 
 func (format replyFormat) hasKey(key string) bool {
-	return key == "say" || key == "destination" || key == "remember" || key == "wait" && format.allowsIdleSteps()
+	return key == "say" || key == "destination" || key == "remember" || key == "wait" && format.allowsIdleSteps() ||
+		key == "send" && format.maxMessageCount > 0
 }
 
 func (format replyFormat) describeKeys() string {
-	if format.allowsIdleSteps() {
-		return `"say", "destination", "remember" and "wait"`
+	var keys []string
+	for _, key := range []string{"say", "destination", "remember", "wait", "send"} {
+		if format.hasKey(key) {
+			keys = append(keys, strconv.Quote(key))
+		}
 	}
-	return `"say", "destination" and "remember"`
+	return strings.Join(keys[:len(keys)-1], ", ") + " and " + keys[len(keys)-1]
 }
 
 // action is what the model decided for one step.
@@ -45,6 +52,7 @@ type action struct {
 	say, remember string
 	destination   *point // nil keeps the current one
 	waitStepCount world.Step
+	send          []sentMessage
 }
 
 // parseAction uses every member of a JSON object, or fails: a key that it ignored could be a misspelled decision.
@@ -65,8 +73,9 @@ func parseAction(object []byte, format replyFormat) (action, error) {
 	remember, rememberError := parseText("remember", members["remember"], maxRememberBytes)
 	destination, destinationError := parseDestination(members["destination"], format.rules)
 	waitStepCount, waitError := parseWait(members["wait"])
-	err := cmp.Or(sayError, rememberError, destinationError, waitError)
-	return action{say, remember, destination, waitStepCount}, err
+	send, sendError := parseSend(members["send"], format.maxMessageCount)
+	err := cmp.Or(sayError, rememberError, destinationError, waitError, sendError)
+	return action{say, remember, destination, waitStepCount, send}, err
 }
 
 func parseText(name string, value jsontext.Value, maxBytes int) (text string, err error) {

@@ -43,8 +43,7 @@ type Adapter struct {
 	prompt, systemPrompt *template.Template
 	// fixedFields is the JSON object of the request fields that are equal in every step.
 	fixedFields jsontext.Value
-	// params is the decoded value of every request. Templates only read it.
-	params any
+	spec        *pb.RunSpec
 }
 
 // NewAdapter validates the model settings of spec, whose defaults must have been
@@ -53,13 +52,16 @@ func NewAdapter(spec *pb.RunSpec) (*Adapter, error) {
 	options := spec.GetModel().GetOpenai()
 	prompt, promptError := parseTemplate("prompt", options.GetPrompt(), options.GetRevision())
 	systemPrompt, systemPromptError := parseTemplate("system_prompt", options.GetSystemPrompt(), options.GetRevision())
-	format := replyFormat{spec.GetRules(), world.Step(options.GetMaxIdleSteps())}
+	format := replyFormat{spec.GetRules(), world.Step(options.GetMaxIdleSteps()), int(options.GetMaxMessages())}
 	fixedFields, fieldError := buildFixedFields(options, format)
 	budgetError := validateBudget(spec.GetModel().GetBudget())
 	if err := cmp.Or(validateSettings(options), promptError, systemPromptError, fieldError, budgetError); err != nil {
 		return nil, err
 	}
-	return &Adapter{format, options, prompt, systemPrompt, fixedFields, decodeValue([]byte(spec.GetParams()))}, nil
+	if format.maxMessageCount > 0 && spec.GetLookahead() == 0 {
+		return nil, newSettingError("max_messages", "needs lookahead")
+	}
+	return &Adapter{format, options, prompt, systemPrompt, fixedFields, spec}, nil
 }
 
 func newSettingError(key, format string, arguments ...any) error {
@@ -79,6 +81,7 @@ func validateSettings(options *pb.OpenAI) error {
 		settings.CheckRange("model.openai.revision", options.GetRevision(), 0, LatestRevision),
 		settings.CheckRange("model.openai.max_memories", options.GetMaxMemories(), 0, maxMemoryCount),
 		settings.CheckRange("model.openai.max_idle_steps", options.GetMaxIdleSteps(), 0, world.MaxIdleSteps),
+		settings.CheckRange("model.openai.max_messages", options.GetMaxMessages(), 0, world.MaxSendCount),
 		settings.CheckRange("model.openai.temperature", options.GetTemperature(), 0, maxTemperature),
 		checkChoice("max_tokens_field", options.ResolveMaxTokensField(), maxTokensFields...),
 		checkChoice("system_role", getSystemRole(options), "system", "developer", "user"),
@@ -107,8 +110,20 @@ func validateBudget(budget map[string]float64) error {
 // ValidateAgent checks that the adapter can keep an initial state, and that the templates can
 // print it: in the agent's first prompt, in a later one, and as the state of a neighbor.
 func (adapter *Adapter) ValidateAgent(agent *world.Agent, firstStep world.Step) error {
-	if err := adapter.renderSamples(&world.Request{Step: firstStep + 1, Agent: *agent}); err != nil {
+	request := &world.Request{Step: firstStep + 1, Params: adapter.spec.FindParams(firstStep + 1), Agent: *agent}
+	if err := adapter.renderSamples(request); err != nil {
 		return fmt.Errorf("agent %q: %w", agent.ID, err)
+	}
+	return nil
+}
+
+// ValidateParamChanges checks that the templates can print each later value of params, with agent as the sample.
+func (adapter *Adapter) ValidateParamChanges(agent *world.Agent) error {
+	for _, change := range adapter.spec.GetParamChanges() {
+		request := &world.Request{Step: world.Step(change.GetStep()), Params: change.GetParams(), Agent: *agent}
+		if err := adapter.renderSamples(request); err != nil && change.GetStep() > adapter.spec.GetFirstStep() {
+			return settings.NewKeyError("param_changes", "step %d: %w", change.GetStep(), err)
+		}
 	}
 	return nil
 }
@@ -128,6 +143,9 @@ func (adapter *Adapter) renderSamples(request *world.Request) error {
 	request.Agent.Public, publicError = json.Marshal(state.public, jsonOptions)
 	request.Agent.Private, privateError = json.Marshal(state.private, jsonOptions)
 	request.Step, request.Neighbors = request.Step+1, []world.Agent{request.Agent}
+	if adapter.maxMessageCount > 0 {
+		request.Inbox = []world.InboxMessage{{From: request.Agent.ID, Step: request.Step - 1, Body: []byte(`"text"`)}}
+	}
 	return errors.Join(publicError, privateError, adapter.renderSample(request, state))
 }
 

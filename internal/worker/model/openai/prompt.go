@@ -31,6 +31,8 @@ type promptData struct {
 	Neighbors   []promptNeighbor
 	Memories    []memory
 	Destination *point
+	Inbox       []promptMessage `json:",omitzero"`
+	Totals      map[string]any  `json:",omitzero"`
 }
 
 type promptWorld struct{ Width, Height, Radius, MaxSpeed int64 }
@@ -44,7 +46,10 @@ type promptNeighbor struct {
 
 type promptAgent struct {
 	promptNeighbor
-	Private map[string]any
+	Private  map[string]any
+	Room     freeText       `json:",omitzero"`
+	Follows  []freeText     `json:",omitzero"`
+	Counters map[string]any `json:",omitzero"`
 }
 
 func parseTemplate(name, text string, revision int32) (*template.Template, error) {
@@ -74,16 +79,19 @@ func (adapter *Adapter) renderMessages(
 ) (systemMessage, userMessage string, err error) {
 	rules := adapter.rules
 	data := &promptData{
-		Step:     request.Step,
-		Params:   adapter.params,
-		World:    promptWorld{rules.Width, rules.Height, rules.Radius, rules.MaxSpeed},
-		Agent:    promptAgent{newPromptNeighbor(&request.Agent), decodeObject(request.Agent.Private)},
+		Step:   request.Step,
+		Params: decodeValue([]byte(request.Params)),
+		World:  promptWorld{rules.Width, rules.Height, rules.Radius, rules.MaxSpeed},
+		Agent: promptAgent{
+			promptNeighbor: newPromptNeighbor(&request.Agent), Private: decodeObject(request.Agent.Private),
+		},
 		Memories: append([]memory{}, state.private.Memories...), Destination: state.private.Destination,
 		Neighbors: make([]promptNeighbor, len(request.Neighbors)),
 	}
 	for index := range request.Neighbors {
 		data.Neighbors[index] = newPromptNeighbor(&request.Neighbors[index])
 	}
+	adapter.addEffects(data, request)
 	var system, user messageBuffer
 	if err := adapter.systemPrompt.Execute(&system, data); err != nil {
 		return "", "", err
@@ -94,6 +102,9 @@ func (adapter *Adapter) renderMessages(
 	instructions := fmt.Sprintf(replyInstructions, rules.Width-1, rules.Height-1, rules.MaxSpeed)
 	if adapter.allowsIdleSteps() {
 		instructions += fmt.Sprintf(waitInstructions, adapter.maxIdleSteps)
+	}
+	if adapter.maxMessageCount > 0 {
+		instructions += fmt.Sprintf(sendInstructions, adapter.maxMessageCount, rules.Lookahead)
 	}
 	systemMessage = strings.TrimSpace(strings.TrimSpace(system.text.String()) + "\n\n" + instructions)
 	return systemMessage, strings.TrimSpace(user.text.String()), nil

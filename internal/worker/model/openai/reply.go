@@ -34,7 +34,7 @@ var (
 
 	fencePattern = regexp.MustCompile("(?i)```json|`+")
 	// keyPattern matches a key of the action in quotes, or as the label of a line.
-	keyPattern = regexp.MustCompile(`(?im)(["']|^\W*)(say|destination|remember|wait)["'*]*\s*[:=]`)
+	keyPattern = regexp.MustCompile(`(?im)(["']|^\W*)(say|destination|remember|wait|send)["'*]*\s*[:=]`)
 	// draftLabelPattern matches a last line that is only a label of reasoning.
 	draftLabelPattern = regexp.MustCompile(`(?im)^[^\pL\n]*(draft|example|` + reasoningNames + `)\PL*\z`)
 	// The object is inside a sentence if its line continues with continuationPattern, or if a word
@@ -171,7 +171,7 @@ func checkProse(before, after string, format replyFormat) error {
 	}
 	before, after = removeMarkup(before), removeMarkup(after)
 	for _, key := range keyPattern.FindAllStringSubmatch(before+"\n"+after, -1) {
-		if format.allowsIdleSteps() || !strings.EqualFold(key[2], "wait") {
+		if format.hasKey(strings.ToLower(key[2])) {
 			return fmt.Errorf("the key %q is outside the JSON object", key[2])
 		}
 	}

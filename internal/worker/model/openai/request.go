@@ -52,6 +52,10 @@ func (format replyFormat) buildSchema() jsontext.Value {
 		name = `, "wait"`
 		property = fmt.Sprintf(`%s: {"type": "integer", "minimum": 0, "maximum": %d}`, name, format.maxIdleSteps)
 	}
+	if format.maxMessageCount > 0 {
+		name += `, "send"`
+		property += fmt.Sprintf(sendSchemaFormat, format.maxMessageCount)
+	}
 	return fmt.Appendf(nil, actionSchemaFormat, format.rules.Width-1, format.rules.Height-1, property, name)
 }
 
@@ -123,7 +127,8 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if err != nil {
 		return nil, nil, err
 	}
-	if cause, isShown := strings.CutPrefix(previousError, replyErrorPrefix); isShown {
+	cause, isReplyError := strings.CutPrefix(previousError, replyErrorPrefix)
+	if isReplyError || strings.HasPrefix(cause, recipientErrorPrefix) {
 		userText += "\n\nYour previous reply was rejected: " + cause
 	}
 	fields := completionRequest{FixedFields: adapter.fixedFields}

@@ -40,6 +40,7 @@ type agentState struct {
 	public   publicState
 	private  privateState
 	idle     idlePeriod
+	send     []sentMessage
 }
 
 // parseAgentState refuses any value under one of the adapter's keys that encodeResponse would not write back whole.
@@ -74,7 +75,7 @@ func parseMemories(value jsontext.Value) (memories []memory, err error) {
 }
 
 func (adapter *Adapter) applyAction(state *agentState, action action, step world.Step) {
-	state.public.Says = action.say
+	state.public.Says, state.send = action.say, action.send
 	private := &state.private
 	if action.remember != "" {
 		private.Memories = append(private.Memories, memory{Step: step, Text: freeText(action.remember)})
@@ -95,6 +96,9 @@ func (state *agentState) encodeResponse(saved output) ([]byte, error) {
 	}
 	if state.idle.StepCount > 0 {
 		response["idle"] = state.idle
+	}
+	if len(state.send) > 0 {
+		response["send"] = state.send
 	}
 	return json.Marshal(response, jsonOptions)
 }
