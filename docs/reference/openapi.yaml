@@ -434,6 +434,10 @@ components:
         public: {}
         private: {}
         output: {}
+        room: {type: string}
+        follows: {type: array, items: {type: string}}
+        counters: {type: object, additionalProperties: {type: integer}}
+        send: {type: array, items: {type: object, properties: {to: {type: string}, body: {}}}}
     RunList:
       type: object
       properties:

@@ -42,6 +42,7 @@ type Schema struct {
 	Required             []string          `json:"required"`
 	AdditionalProperties *bool             `json:"additionalProperties"`
 	AnyOf                []Schema          `json:"anyOf"`
+	Items                *Schema           `json:"items"`
 	Minimum              int64             `json:"minimum"`
 	Maximum              int64             `json:"maximum"`
 }

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,9 @@ func CheckSameModel(fork, origin *pb.RunSpec) error {
 	model, originModel := fork.GetModel(), origin.GetModel()
 	rules, originRules := fork.GetRules(), origin.GetRules()
 	rules.MaxSkew, rules.MaxNeighbors = originRules.MaxSkew, originRules.MaxNeighbors
+	if model.GetOpenai().GetMaxMessages() == 0 { // Only the instructions for sending state the lookahead.
+		rules.Lookahead = originRules.Lookahead
+	}
 	var key string
 	switch {
 	case model.GetKind() != originModel.GetKind():
@@ -22,7 +26,10 @@ func CheckSameModel(fork, origin *pb.RunSpec) error {
 	case !proto.Equal(model.GetOpenai().CopyAnswerSettings(), originModel.GetOpenai().CopyAnswerSettings()):
 		key = "prompt and other model.openai settings"
 	case model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI && rules != originRules:
-		key = "world, radius, max_speed and metric, on which kind openai bases its prompts and moves"
+		key = "world, radius, max_speed, metric and lookahead, on which kind openai bases its prompts and moves"
+	case model.GetKind() == pb.ModelKind_MODEL_KIND_OPENAI &&
+		!slices.Equal(fork.GetCounterNames(), origin.GetCounterNames()):
+		key = "counter_names, which the prompts of kind openai can print"
 	// With kind http, the origin has stub parameters only if its agents were generated, and they do not affect
 	// answers.
 	case model.GetStub() != "" && model.GetStub() != originModel.GetStub():

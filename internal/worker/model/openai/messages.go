@@ -14,8 +14,8 @@ import (
 const sendInstructions = "\n" + `"send": a list of at most %d private messages {"to": the exact id of an agent, ` +
 	`"text": your message}, or [] for none. They reach any distance, after %d steps.`
 
-// sendSchemaFormat takes max_messages.
-const sendSchemaFormat = `, "send": {"type": "array", "maxItems": %d, "items": {
+// sendSchema uses only basic keywords, for servers with little schema support. parseSend limits the length.
+const sendSchema = `, "send": {"type": "array", "items": {
 	"type": "object", "properties": {"to": {"type": "string"}, "text": {"type": "string"}},
 	"required": ["to", "text"], "additionalProperties": false
 }}`

@@ -54,7 +54,7 @@ func (format replyFormat) buildSchema() jsontext.Value {
 	}
 	if format.maxMessageCount > 0 {
 		name += `, "send"`
-		property += fmt.Sprintf(sendSchemaFormat, format.maxMessageCount)
+		property += sendSchema
 	}
 	return fmt.Appendf(nil, actionSchemaFormat, format.rules.Width-1, format.rules.Height-1, property, name)
 }

@@ -1,0 +1,83 @@
+package scenario
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/world"
+)
+
+// loadWithKeys puts keys on line 1 of a scenario.
+func loadWithKeys(t *testing.T, keys, fileName, content, columns string) (*Scenario, error) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(content), 0o600))
+	return Parse(filepath.Join(directory, "town.yaml"), []byte(keys+`
+seed: 1
+steps: 9
+world: {width: 9, height: 9}
+radius: 1
+max_speed: 1
+model: {kind: http, url: "http://127.0.0.1:1"}
+agents: {file: `+fileName+", positions: random, columns: {"+columns+"}}"))
+}
+
+const counterKeys = "counter_names: [sick, coins]\nlookahead: 2"
+
+func TestEveryAgentsFormatSetsAttributes(t *testing.T) {
+	const members = `"room":"01","follows":[7,"7"],"counters":{"coins":3,"sick":0}`
+	expected := &world.NamedAttributes{
+		Room: "01", Follows: []string{"7"}, Counters: world.EncodeCounters(map[string]int64{"coins": 3}),
+	}
+	for name, content := range map[string]string{
+		"a.jsonl": `{"id":"ada",` + members + "}\n\n" + `{"id":7,"room":null}`,
+		"a.json":  `{"ada":{` + members + `},"7":{}}`,
+		"a.csv":   "id,room,follows,counters\nada,01,[7],\"{\"\"coins\"\": 3}\"\n7,,,\n",
+	} {
+		for _, variant := range []string{content, "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n")} {
+			loaded, err := loadWithKeys(t, counterKeys, name, variant, "")
+			require.NoError(t, err, name)
+			require.Nil(t, loaded.Agents[0].Attributes, name)
+			require.Equal(t, expected, loaded.Agents[1].Attributes, name)
+		}
+	}
+}
+
+func TestMappedColumnsSetNoAttributes(t *testing.T) {
+	for _, columns := range []string{
+		"public: [room, follows], private: [counters]", "id: room, ignore: [id, follows, counters]",
+	} {
+		loaded, err := loadWithKeys(t, "", "a.csv", "id,room,follows,counters\nada,inn,the news,3\n", columns)
+		require.NoError(t, err, columns)
+		require.Nil(t, loaded.Agents[0].Attributes, columns)
+	}
+}
+
+func TestInvalidAttributesAreRefusedWithFileAndLine(t *testing.T) {
+	for _, member := range []string{`"follows":["cy"]`, `"follows":["ada"]`, `"counters":{"fee":1}`, `"room":[]`} {
+		_, err := loadWithKeys(t, counterKeys, "a.jsonl", `{"id":"bo"}`+"\n"+`{"id":"ada",`+member+"}", "")
+		require.ErrorContains(t, err, `a.jsonl:2: agent "ada": `+strings.Split(member, `"`)[1])
+	}
+}
+
+func TestInvalidKeysOfRemoteEffectsAreRefusedWithFileAndLine(t *testing.T) {
+	for keys, expected := range map[string]string{
+		"lookahead: 0":                          "from 1 to 64",
+		"lookahead: 65":                         "from 1 to 64",
+		"counter_names: [a]":                    "needs lookahead",
+		"counter_names: [a, a]\nlookahead: 1":   "twice",
+		"param_changes: [{step: 0, params: 1}]": "ascend",
+		"param_changes: [{step: 2}]":            "lacks the required key params",
+
+		"counter_names: [" + strings.Repeat("a", 65) + "]\nlookahead: 1":         "64 bytes",
+		"param_changes: [{step: 2, params: null}, {step: 2, params: 1}]":         "entry 2",
+		"param_changes: [{step: 2, params: " + strings.Repeat("a", 65535) + "}]": "limit",
+	} {
+		_, err := loadWithKeys(t, keys, "a.jsonl", `{"id":"bo"}`, "")
+		require.ErrorContains(t, err, "town.yaml:1: ")
+		require.ErrorContains(t, err, expected)
+	}
+}
