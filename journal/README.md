@@ -99,6 +99,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [daily-town](daily-town.md): a town with nights, walks and growing memory, and what separates it from its bound.
 - [backend-model](backend-model.md): modeling a server's capacity, limits and cache, with fair baselines.
 - [gpu-order](gpu-order.md): block depth, affinity and concurrency on servers that batch.
+- [param-changes](param-changes.md): bounding the steps that may have been sent, without a write for each.
 - [gpu-model](gpu-model.md): a roofline model of continuous batching, and the best lockstep on each backend.
 - [real-model](real-model.md): hit and miss latency on llama.cpp, and the server settings that decide them.
 - [benchmark-method](benchmark-method.md): computed baselines, checked records and the observer's cost.
