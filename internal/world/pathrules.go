@@ -7,7 +7,8 @@ func (rules Rules) TrimPath(position Position, period *IdlePeriod) (legal Path, 
 	path, remaining := period.Path, period.Path
 	for ; len(remaining) > 0; moveCount++ {
 		next, later := remaining.Follow(position, 1)
-		hasLegalSpeed := rules.AllowsTravel(period, moveCount+1) || rules.Metric.IsWithin(position, next, rules.MaxSpeed)
+		hasLegalSpeed := rules.AllowsTravel(period, moveCount+1) ||
+			rules.Metric.IsWithin(position, next, rules.MaxSpeed)
 		if !hasLegalSpeed || !rules.Contains(int64(next.X), int64(next.Y)) {
 			break
 		}

@@ -11,6 +11,7 @@ import (
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
+	"outstep/internal/world/settings"
 )
 
 // member is one key of a JSON agent, or one cell of a CSV row.
@@ -65,6 +66,9 @@ func readAgents(path string, reader io.Reader, layout fileLayout, spec *pb.RunSp
 		}
 	}
 	if index, err := FindUnusableAgent(spec, agents); err != nil {
+		if _, concernsScenario := errors.AsType[*settings.KeyError](err); concernsScenario {
+			return nil, err
+		}
 		return nil, locateError(path, linesByID[agents[index].ID], err)
 	}
 	slices.SortFunc(agents, func(a, b world.Agent) int { return strings.Compare(a.ID, b.ID) })
