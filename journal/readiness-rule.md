@@ -57,6 +57,45 @@ above `a(B)`, and B keeps blocking until it advances. Any laggard with `a(B) <= 
 **Exact arithmetic.** The test `sqrt(D) <= sqrt(K) + m` is `D - K - m^2 <= 0` or `(D - K - m^2)^2 <= 4 m^2 K`. Squared
 distances are below 2^61, and a margin m of 2^31 or more decides the test at once, so both products fit in 128 bits.
 
+## Rooms, follows and lookahead
+
+With lookahead L, condition 1 uses `min(max_skew, L)` and the lowest *saved* clock, for idle steps too. Known neighbors
+count toward the cutoff only if they were in A's room at t, while condition 2 covers laggards in every room. And
+
+3. every agent that A's state at t follows has a clock of at least t.
+
+**Rooms.** A laggard's next response can name any room, so its present room proves nothing. An agent in another room
+displaces nobody, so it cannot lower the cutoff. The safety proof then holds as it stands. A sleeper that ignores
+neighbors is derived up to the skew limit or its next message, and so is no laggard. One under `wake: change` may wake.
+
+**Follows.** The followed states are known by condition 3, which is stable and again waits only for lower clocks. They
+are added after the cut to k, so a followed agent counts toward the cutoff exactly if it would without `follows`.
+
+**Messages and totals.** Step t + 1 reads records up to t + 1 - L, all saved by condition 1. A message due at step d
+makes d a call, unless d is in a period that never wakes, which ends in a call anyway. So waking needs only one bit
+for each agent and pending step, and no message that was due by the lowest saved clock.
+
+**Travel.** A *fast move* exceeds v, and breaks the lemma. One at step u <= t was declared by step u + 1 - L, which is
+saved by condition 1. Its period never wakes, so it depends on nothing. The scoreboard derives every agent with a fast
+move ahead before it checks any other. No laggard then has a fast move up to t, and the lemma holds for the rest of its
+way. We considered indexing the future positions instead, but deriving them is that index.
+
+| What else assumed v | With fast moves |
+| --- | --- |
+| The cut check | It derives the travelers first, or it would miss a lost call after an arrival. |
+| Discarding past states | An agent keeps them until its last fast move is below the lowest saved clock. A load discards none above an underived traveler. |
+| Index entries that cover several steps | None spans a fast move. |
+| A region's halo | A traveler is in every region, each of which derives it. So is every followed agent. |
+
+**The states that a follower needs.** A laggard can begin to follow an agent that is 64 steps ahead and has discarded
+its earlier states. Only the last option was built.
+
+| Option | Cost |
+| --- | --- |
+| Always keep them | Up to 64 states of 24 B for each agent, also in runs without `follows`. |
+| Read a discarded state from its shard | The wake test needs it too, so a check would wait for I/O, in regions as well. |
+| **Keep them from the run's first `follows` on** | If one of the first followers needs a discarded state, the coordinator restarts once and loads complete histories. |
+
 ## How it is tested
 
 `TestReleasesExactlyWhatThePairwiseRuleReleases` draws worlds from 1 to 2^30 wide, radii and speeds from 0 to 2^30, both
@@ -67,6 +106,15 @@ We planted seven bugs. Six failed at once: an exclusive reach, an off-by-one ske
 for an arbitrary blocker under the cut, a reversed tie-break and a fixed blocker order. The seventh, a wrong index bound
 when pruning coincident agents, survived because random worlds rarely have two crowded points at equal distance. It has
 its own test now.
+
+The three `TestRemoteEffects` tests generate lockstep histories with all of the above. They check releases, derived steps,
+predictions and the cut check against the pairwise rule, across failovers and in regions. They found two bugs in the first
+version: a load did not index the state before a fast move, and a new `follows` woke nobody in a world without other
+changes. Of 34 planted bugs, they catch 27 at a fixed seed. The other seven have directed tests.
+
+Working through the proofs also exposed an older bug. Under `max_neighbors`, the wake test reads the previous input's
+cutoff. After a failover, a derived state in that input may be missing although it no longer blocks the next step, and a
+wake was then missed. The test now waits until the previous input is complete too.
 
 ## Sources
 

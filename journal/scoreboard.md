@@ -59,6 +59,32 @@ neighbors was also within the noise, and stayed. Preloading the coordinator's va
 We planted twelve bugs in the new code, and the property tests caught ten. The other two shortened the margin within which
 `max_neighbors` keeps a history, and now have a test each.
 
+## The cost of remote effects
+
+Rooms, follows and travel are in side tables that other runs never allocate. `BenchmarkLoad` has the same heap before (7972a3c) and
+after (7ff164f). `BenchmarkStep`, in µs, as the median and range of nine alternating runs on a 32-core AMD EPYC virtual machine:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Sparse | 2.02 (1.79 to 2.40) | 2.01 (1.73 to 2.68) |
+| Plaza | 2.28 (2.15 to 2.49) | 2.41 (2.16 to 2.67) |
+| Plaza, nearest 8 | 4.93 (4.30 to 5.21) | 4.97 (4.62 to 5.56) |
+| Skew 64 | 1.90 (1.76 to 2.06) | 1.91 (1.79 to 2.13) |
+| All visible, nearest 8 | 7.78 (7.02 to 9.58) | 8.17 (7.29 to 9.07) |
+
+`BenchmarkRemoteEffects`, in µs a step, as the range of three runs with `-cpu 8`. A follower follows one hub and up to eight others.
+
+| Agents, regions | Effect | Coordinator | All regions |
+| --- | --- | --- | --- |
+| 100,000, 0 | None | 0.9 to 1.5 | |
+| | Rooms | 1.5 to 2.0 | |
+| | Follows | 3.6 to 4.7 | |
+| | Messages | 1.0 to 1.5 | |
+| 100,000, 2 | None | 0.4 to 0.5 | 1.8 to 2.0 |
+| | Follows | 0.9 to 1.4 | 4.7 to 6.6 |
+| 1,000,000, 11 | None | 0.5 to 0.8 | 2.1 to 3.5 |
+| | Messages | 0.5 to 0.8 | 1.9 to 3.2 |
+
 ## Measurements of the first index
 
 `go test -run '^$' -bench Step -cpu 2 ./internal/schedule/scoreboard`, in µs for one save, its readiness checks and one neighbor

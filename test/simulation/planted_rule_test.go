@@ -59,7 +59,7 @@ var plantedRuleBugs = map[string][]struct{ name, file, original, replacement str
 		{"trimming before a traveler is derived", "load.go", " && step <= lastBoundedStep", ""},
 	},
 	"TestIdleStepsOfAFollowedAgentAreSavedAtOnceInRegions": {
-		{"deferred steps of a global agent", "region.go", "< reach || board.getRemoteStatus(agent).isGlobal", "< reach"},
+		{"deferred global steps", "region.go", "< reach || board.getRemoteStatus(agent).isGlobal", "< reach"},
 	},
 	"TestWakeTestWaitsForThePreviousInputUnderMaxNeighbors": {
 		{"incomplete previous input", "check.go", "tile.board.rules.MaxNeighbors > 0", "false"},

@@ -33,9 +33,10 @@ func (board *Scoreboard) WakeAt(agent world.AgentIndex, step world.Step) {
 	}
 }
 
-// findLastUnwokenStep returns the step before the first one above current at which a message is due, or else limit.
+// findLastUnwokenStep returns the step before the next one at which a message is due, or else limit.
+// None may be due at current.step+1.
 func (due dueMessages) findLastUnwokenStep(current location, limit world.Step) world.Step {
-	step := current.step
+	step := current.step + 1
 	for step < limit && !due.contains(current.agent, step+1) {
 		step++
 	}

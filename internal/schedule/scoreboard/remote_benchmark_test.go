@@ -26,7 +26,8 @@ func BenchmarkRemoteEffects(b *testing.B) {
 		{100_000, 0, "plain"}, {100_000, 0, "rooms"}, {100_000, 0, "follows"}, {100_000, 0, "messages"},
 		{100_000, 2, "plain"}, {100_000, 2, "follows"}, {1_000_000, 11, "plain"}, {1_000_000, 11, "messages"},
 	} {
-		b.Run(fmt.Sprintf("agents=%d/regions=%d/%s", town.agentCount, town.regionCount, town.effect), func(b *testing.B) {
+		name := fmt.Sprintf("agents=%d/regions=%d/%s", town.agentCount, town.regionCount, town.effect)
+		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				town.measureRun(b)
 			}
@@ -47,7 +48,8 @@ func (town remoteBenchmark) generateAttributes(drawPopularAgent func() world.Age
 				follows = append(follows, drawPopularAgent())
 			}
 			slices.Sort(follows)
-			follows = slices.DeleteFunc(slices.Compact(follows), func(other world.AgentIndex) bool { return other == agent })
+			isSelf := func(other world.AgentIndex) bool { return other == agent }
+			follows = slices.DeleteFunc(slices.Compact(follows), isSelf)
 			attributes[agent] = encodeAttributes("", follows...)
 		}
 	}
