@@ -52,7 +52,7 @@ var plantedRuleBugs = map[string][]struct{ name, file, original, replacement str
 		{"cut without follows", "cut.go", "tile.findFollowedLaggard(candidate)", "noAgent"},
 	},
 	"TestLaggardStillSeesAnAgentThatHasTraveledAway": {
-		{"trimming across a fast move", "blocker.go", "searcher.board.hasRecentFastMove(center.agent)", "false"},
+		{"trimming across a fast move", "blocker.go", "!searcher.board.hasRecentFastMove(center.agent)", "true"},
 	},
 	"TestCutCheckDerivesASavedFastPath": {
 		{"cut without paths", "cut.go", "for board.hasDueTravelers() &&", "for false &&"},
