@@ -20,7 +20,7 @@ func (event DisksMeasured) applyTo(core *Core) {
 	for _, status := range event.Statuses {
 		readDelay = max(readDelay, time.Duration(status.GetReadDelayNanoseconds()))
 	}
-	core.dispatcher.ObserveReadDelay(core.now, readDelay)
+	core.dispatcher.ObserveReadDelay(core.now, readDelay+event.QueueDelay)
 	if reason := findDiskShortage(event.Routing, event.Statuses); reason != "" {
 		for _, uid := range core.listActiveUIDs() {
 			core.pauseRun(uid, reason, nil, ignoreResult)

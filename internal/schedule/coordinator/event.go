@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/world"
@@ -101,6 +102,8 @@ type (
 
 // DisksMeasured carries the status of each node that answered.
 type DisksMeasured struct {
-	Routing  *pb.Routing
-	Statuses map[uint64]*pb.NodeStatus
+	// QueueDelay is the time for which this event has waited behind others.
+	QueueDelay time.Duration
+	Routing    *pb.Routing
+	Statuses   map[uint64]*pb.NodeStatus
 }

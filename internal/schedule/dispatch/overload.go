@@ -8,6 +8,8 @@ import "time"
 const (
 	// targetReadDelay is far below every timeout, and long enough to keep a server busy between two measurements.
 	targetReadDelay = 100 * time.Millisecond
+	// A shorter overload than minOverloadDuration is a burst, such as the first calls after a failover.
+	minOverloadDuration = time.Second
 	// The limit would remove a difference from the target within about drainTime.
 	drainTime = 400 * time.Millisecond
 	// minLimitFactor bounds the effect of one measurement, which may stem from a pause of the process.
@@ -35,6 +37,8 @@ type startLimiter struct {
 	startCount      int
 	measurementTime time.Duration
 	nextStartTime   time.Duration
+	// normalTime is that of the latest measurement without an overload by calls.
+	normalTime time.Duration
 }
 
 // ObserveReadDelay reports for how long a message now waits to be read, at the server where that takes longest.
@@ -53,13 +57,17 @@ func (limiter *startLimiter) updateLimit(now, delay time.Duration) {
 	expectedCount := limiter.meanRate * elapsed.Seconds()
 	limiter.meanRate += (float64(limiter.startCount) - expectedCount) / max(elapsed, startRateWindow).Seconds()
 	limiter.startCount, limiter.measurementTime = 0, now
+	isOverloaded := delay > targetReadDelay && limiter.meanRate > minStartRate
+	if !isOverloaded {
+		limiter.normalTime = now
+	}
 	switch {
 	case delay < idleReadDelay:
 		limiter.limit *= recoveryFactor
 		if limiter.limit > unusedLimitFactor*limiter.meanRate {
 			limiter.limit = 0
 		}
-	case delay > targetReadDelay || limiter.limit > 0:
+	case limiter.limit > 0 || isOverloaded && max(now-limiter.normalTime, delay) >= minOverloadDuration:
 		factor := max(float64(drainTime+targetReadDelay)/float64(drainTime+delay), minLimitFactor)
 		limiter.limit = max(factor*limiter.meanRate, minStartRate)
 	}

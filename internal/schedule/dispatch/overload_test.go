@@ -57,6 +57,9 @@ func TestReadDelayLimitsStartsOnlyWithManyWorkers(t *testing.T) {
 	} {
 		fixture := newFixture(t, slices.Repeat([]int32{8}, workerCount)...)
 		run := fixture.addIsolatedAgents(1000, &pb.Model{})
+		fixture.ObserveReadDelay(fixture.now-time.Second, time.Second)
+		require.Zero(t, fixture.startLimiter.limit, "a delay without calls has another cause")
+		fixture.startLimiter.startCount = 2 * minStartRate
 		fixture.ObserveReadDelay(fixture.now, time.Second)
 		require.InDelta(t, expectedCount, len(fixture.takeStarts(time.Second)), 5)
 		require.Equal(t, expectedCount < 1000, run.GetBottleneck(fixture.now) == BottleneckOutstep)

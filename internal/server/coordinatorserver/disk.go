@@ -18,7 +18,12 @@ const (
 func (driver *driver) monitorServers() {
 	for contexts.Sleep(driver.ctx, statusPollInterval) {
 		statuses := queryAllNodes(driver, statusTimeout, driver.cluster.GetNodeStatus)
-		driver.postEvent(coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses})
+		event := coordinator.DisksMeasured{Routing: driver.cluster.GetRouting(), Statuses: statuses}
+		postTime := time.Now()
+		driver.postAction(func() {
+			event.QueueDelay = time.Since(postTime)
+			driver.core.Handle(driver.now, event)
+		})
 	}
 }
 

@@ -19,7 +19,11 @@ import (
 
 // The events handled between two decisions are bounded in number, and in time because one can have thousands of steps.
 const (
-	actionQueueLength = 256
+	// The queue holds the whole backlog of workers' messages, so that the wait in it measures an overload of the loop.
+	actionQueueLength = 32 << 10
+	// maxLargeActionCount bounds the other actions, whose total size the slots do not limit.
+	maxLargeActionCount = 256
+	// Events get as long as the previous decision took, if that is more. Decisions would otherwise displace them.
 	maxHandleDuration = 4 * time.Millisecond
 )
 
@@ -42,6 +46,9 @@ type driver struct {
 	appliedCommandCount atomic.Int64
 	commandApplied      contexts.Signal
 
+	// largeActions has an element for each queued action of postAction.
+	largeActions chan struct{}
+
 	// actions run on the loop's goroutine, which alone uses the fields below.
 	actions          chan func()
 	core             *coordinator.Core
@@ -60,9 +67,10 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		ctx: ctx, stop: stop, group: service.group, cluster: service.cluster, standbys: service.standbys, term: term,
 		shardCount:     len(service.cluster.GetRouting().GetShards()),
 		commandApplied: contexts.NewSignal(), actions: make(chan func(), actionQueueLength),
-		sessions:   map[coordinator.SessionID]*session{},
-		operations: map[coordinator.OperationID]context.CancelFunc{},
-		replies:    map[coordinator.RequestID]chan<- coordinator.Reply{},
+		largeActions: make(chan struct{}, maxLargeActionCount),
+		sessions:     map[coordinator.SessionID]*session{},
+		operations:   map[coordinator.OperationID]context.CancelFunc{},
+		replies:      map[coordinator.RequestID]chan<- coordinator.Reply{},
 	}
 	// An earlier driver of the same term may have left unapplied commands, which precede this empty one.
 	if err := driver.applyCommand(ctx, nil); err != nil {
@@ -96,6 +104,7 @@ func (driver *driver) runLoop() error {
 	defer driver.publishMetrics(dispatch.Statistics{})
 	startTime, timer := time.Now(), time.NewTimer(0)
 	defer timer.Stop()
+	var decisionDuration time.Duration
 	for {
 		action := func() {}
 		select {
@@ -112,9 +121,11 @@ func (driver *driver) runLoop() error {
 			driver.core.Handle(driver.now, coordinator.CommandApplied{})
 		}
 		action()
-		for count := len(driver.actions); count > 0 && time.Since(startTime) < driver.now+maxHandleDuration; count-- {
+		endTime := driver.now + max(maxHandleDuration, decisionDuration)
+		for count := len(driver.actions); count > 0 && time.Since(startTime) < endTime; count-- {
 			(<-driver.actions)()
 		}
+		decisionStartTime := time.Now()
 		output := driver.core.Decide(driver.now)
 		if output.Err != nil {
 			return output.Err
@@ -124,6 +135,7 @@ func (driver *driver) runLoop() error {
 		if deadline, ok := driver.core.GetDeadline(); ok {
 			timer.Reset(deadline - time.Since(startTime))
 		}
+		decisionDuration = time.Since(decisionStartTime)
 		loopBusySeconds.Add((time.Since(startTime) - driver.now).Seconds())
 	}
 }
@@ -150,6 +162,18 @@ func (driver *driver) executeOutput(output *coordinator.Output) {
 
 // postAction queues action for the loop. It is dropped if the driver stops.
 func (driver *driver) postAction(action func()) {
+	select {
+	case driver.largeActions <- struct{}{}:
+		driver.postSmallAction(func() {
+			<-driver.largeActions
+			action()
+		})
+	case <-driver.ctx.Done():
+	}
+}
+
+// postSmallAction is postAction without maxLargeActionCount.
+func (driver *driver) postSmallAction(action func()) {
 	select {
 	case driver.actions <- action:
 	case <-driver.ctx.Done():

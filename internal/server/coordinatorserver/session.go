@@ -63,7 +63,9 @@ func (driver *driver) OpenSession(
 	}()
 	context.AfterFunc(ctx, func() { driver.closeSession(session.id, workerName, context.Cause(ctx)) })
 	return func(message *pb.WorkerMessage) {
-		driver.postEvent(coordinator.MessageReceived{Session: session.id, Message: message})
+		driver.postSmallAction(func() {
+			driver.core.Handle(driver.now, coordinator.MessageReceived{Session: session.id, Message: message})
+		})
 	}
 }
 
