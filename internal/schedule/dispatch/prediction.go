@@ -32,6 +32,8 @@ type predictor struct {
 	scanCount   uint32
 	// scanNeighborCount totals the neighbors of the current scan's predictions.
 	scanNeighborCount int
+	// neighborIndexes is the scratch space of prediction.isEqualTo.
+	neighborIndexes []int32
 }
 
 // prediction identifies a predicted neighbor set. It equals the true set if
@@ -150,7 +152,10 @@ func (predictor *predictor) resolveCall(call *call) {
 		return
 	}
 	predictor.neighbors = run.board.AppendNeighbors(predictor.neighbors[:0], call.Agent)
-	if !call.prediction.isEqualTo(predictor.neighbors) {
+	if predictor.neighborIndexes == nil {
+		predictor.neighborIndexes = make([]int32, len(run.agents))
+	}
+	if !call.prediction.isEqualTo(predictor.neighbors, predictor.neighborIndexes) {
 		run.cancelCall(call)
 		return
 	}
@@ -161,12 +166,19 @@ func (predictor *predictor) resolveCall(call *call) {
 }
 
 // isEqualTo compares public values by version, since equal versions have equal bytes.
-func (prediction *prediction) isEqualTo(neighbors []world.Neighbor) bool {
+// indexes has an element of any value for each agent, and makes the comparison linear in the size of a crowd.
+func (prediction *prediction) isEqualTo(neighbors []world.Neighbor, indexes []int32) bool {
+	for index, actual := range neighbors {
+		indexes[actual.Agent] = int32(index)
+	}
 	for _, assumed := range prediction.assumed {
-		if !slices.ContainsFunc(neighbors, func(actual world.Neighbor) bool {
-			return actual.Agent == assumed.Agent && actual.Position == assumed.Position &&
-				actual.Public.Step == assumed.Public.Step
-		}) {
+		index := int(indexes[assumed.Agent])
+		if index >= len(neighbors) {
+			return false
+		}
+		actual := neighbors[index]
+		if actual.Agent != assumed.Agent || actual.Position != assumed.Position ||
+			actual.Public.Step != assumed.Public.Step {
 			return false
 		}
 	}
