@@ -27,8 +27,14 @@ type member struct {
 type agentVisitor func(line int, members []member) error
 
 // readAgents returns the agents of a file in id order.
-func readAgents(path string, reader io.Reader, layout fileLayout, spec *pb.RunSpec) ([]world.Agent, error) {
+func readAgents(path string, reader io.ReadSeeker, layout fileLayout, spec *pb.RunSpec) ([]world.Agent, error) {
 	builder, err := newAgentBuilder(layout, spec)
+	if err != nil {
+		return nil, err
+	}
+	err = checkEntryCount(reader, world.MaxAgentCount, "agents", func(reader io.Reader, visit agentVisitor) error {
+		return layout.scanAgents(path, reader, visit)
+	})
 	if err != nil {
 		return nil, err
 	}

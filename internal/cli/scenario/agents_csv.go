@@ -34,7 +34,7 @@ var bareReturnPattern = regexp.MustCompile(`^[^\r\n]*\r[^\r\n]`)
 // scanCSVAgents reads a header and then one agent from each row. It skips rows whose cells are all blank.
 func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter rune, visit agentVisitor) error {
 	lines, scanner := newLineReader(reader), csvScanner{layout: layout}
-	rows := csv.NewReader(lines)
+	rows := csv.NewReader(&cellLimitReader{source: lines, delimiter: byte(delimiter)})
 	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = delimiter, -1, true
 	for {
 		lines.discardBefore(rows.InputOffset())

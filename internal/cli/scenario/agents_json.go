@@ -135,6 +135,9 @@ func (scanner *jsonScanner) readAgent() error {
 
 // readValue appends added to scanner.members, with the decoder's next value.
 func (scanner *jsonScanner) readValue(added member) error {
+	if len(scanner.members) == maxMemberCount {
+		return errTooManyMembers
+	}
 	value, err := scanner.decoder.ReadValue()
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,6 +47,12 @@ func loadEdits(path string, spec *pb.RunSpec) (*Edits, error) {
 		return nil, &settings.KeyError{Key: "from.edits", Cause: err}
 	}
 	defer file.Close()
+	err = checkEntryCount(file, world.MaxAgentCount, "edits", func(reader io.Reader, visit agentVisitor) error {
+		return scanJSONAgents(path, reader, visit)
+	})
+	if err != nil {
+		return nil, err
+	}
 	err = scanJSONAgents(path, file, func(line int, members []member) error {
 		entry, err := parseEdit(members, spec)
 		switch {
