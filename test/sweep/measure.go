@@ -206,7 +206,7 @@ func (sweep *sweep) finishRuns(ctx context.Context) (int64, error) {
 			isRunning = isRunning || sample.State == api.StateRunning
 			if sweep.skipsCheck && sample.State == api.StateRunning {
 				if err := sweep.client.ControlRun(ctx, sample.RunReference, "pause"); err != nil {
-					log.Printf("pause run %s: %v", sample.ID, err) // The next iteration retries unless it has completed.
+					log.Printf("pause run %s: %v", sample.ID, err) // The next iteration retries.
 				}
 			}
 		}
