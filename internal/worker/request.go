@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -17,6 +18,17 @@ const agentOverheadBytes = 192
 type request struct {
 	world.Request
 	buffers *neighborBuffers
+	// attributes is the stored form of Agent.Attributes.
+	attributes   world.Attributes
+	inboxBacklog world.MessageKey
+}
+
+// extendDigest adds what the record takes from the input, but the body lacks, to the digest that a recheck compares.
+func (request *request) extendDigest(bodyDigest uint64) uint64 {
+	if request.inboxBacklog.Step == 0 {
+		return bodyDigest
+	}
+	return world.ComputeDigest(fmt.Append(nil, bodyDigest, request.inboxBacklog))
 }
 
 // neighborBuffers are reused once a request has been sent. In a crowd they would
@@ -28,8 +40,9 @@ type neighborBuffers struct {
 
 var neighborBufferPool = sync.Pool{New: func() any { return new(neighborBuffers) }}
 
-// releaseNeighbors invalidates Neighbors, so that a running call retains none of their values.
+// releaseNeighbors invalidates Neighbors and Inbox, so that a running call retains none of their values.
 func (request *request) releaseNeighbors() {
+	clear(request.Inbox)
 	clear(request.buffers.agents)
 	neighborBufferPool.Put(request.buffers)
 }
@@ -48,9 +61,19 @@ func (task *task) computeMaxRequestBytes() int {
 	if task.hasPrivate {
 		size = len(task.private.Bytes)
 	}
-	size += computeStateBytes(task.input.State) + len(task.settings.GetSpec().GetParams())
+	size += computeStateBytes(task.input.State) + len(task.settings.GetSpec().FindParams(task.Step))
 	for _, neighbor := range task.input.Neighbors {
 		size += computeStateBytes(neighbor)
+	}
+	if task.input.InboxCursor != nil {
+		size += world.MaxInboxCount * (agentOverheadBytes + world.MaxIDBytes + world.MaxMessageBodyBytes)
+	}
+	return size + computeInboxBytes(task.input.Inbox) + len(task.input.Attributes) + len(task.input.Totals)
+}
+
+func computeInboxBytes(inbox []world.InboxMessage) (size int) {
+	for index := range inbox {
+		size += agentOverheadBytes + len(inbox[index].From) + len(inbox[index].Body)
 	}
 	return size
 }
@@ -60,13 +83,16 @@ func (request *request) computeBytes() int {
 	for index := range request.Neighbors {
 		size += agentOverheadBytes + len(request.Neighbors[index].ID) + len(request.Neighbors[index].Public)
 	}
-	return size + len(request.Params)
+	return size + len(request.Params) + computeInboxBytes(request.Inbox) + len(request.attributes) + len(request.Totals)
 }
 
 // loadRequest builds the request and fetches the values that the task lacks.
 func (task *task) loadRequest(ctx context.Context) (*request, error) {
 	request, references := task.buildRequest()
 	err := task.fetchValues(ctx, references)
+	if err == nil && task.input.InboxCursor != nil {
+		err = task.fetchInbox(ctx, request)
+	}
 	request.Agent.Private = task.private.Bytes
 	return request, err
 }
@@ -84,7 +110,8 @@ func (task *task) buildRequest() (*request, []valueReference) {
 	buffers.agents = slices.Grow(buffers.agents[:0], len(input.Neighbors))[:len(input.Neighbors)]
 	loaded := &request{buffers: buffers, Request: world.Request{
 		Run: task.settings.GetName(), Seed: task.settings.GetSpec().GetSeed(),
-		Step: task.Step, Params: task.settings.GetSpec().GetParams(), Neighbors: buffers.agents,
+		Step: task.Step, Params: task.settings.GetSpec().FindParams(task.Step), Neighbors: buffers.agents,
+		HasLookahead: task.settings.GetSpec().GetLookahead() > 0, Inbox: input.Inbox, Totals: input.Totals,
 	}}
 
 	var references []valueReference
@@ -103,5 +130,18 @@ func (task *task) buildRequest() (*request, []valueReference) {
 	}
 	// The value outlives the request, and would otherwise retain the whole encoded input.
 	agent.Public, agent.Private = slices.Clone(agent.Public), task.private.Bytes
+	if input.Attributes != nil {
+		loaded.attributes = slices.Clone(input.Attributes)
+		agent.Attributes = loaded.attributes.ResolveIDs(buffers.findNeighborID)
+	}
 	return loaded, references
+}
+
+// findNeighborID serves follows, since each followed agent is a neighbor. It returns "" for any other agent.
+func (buffers *neighborBuffers) findNeighborID(agent world.AgentIndex) string {
+	rank, _ := slices.BinarySearch(buffers.sortKeys, uint64(agent)<<32)
+	if rank == len(buffers.sortKeys) || buffers.sortKeys[rank]>>32 != uint64(agent) {
+		return ""
+	}
+	return buffers.agents[rank].ID
 }

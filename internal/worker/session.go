@@ -34,12 +34,13 @@ const (
 
 var errSessionExpired = fmt.Errorf("no message was exchanged with the coordinator for %v", sessionTimeout)
 
-// runSettings is an immutable version of a run's settings.
+// runSettings is one version of a run's settings. Only idCache changes.
 type runSettings struct {
 	*pb.Run
 	modelDigest uint64
 	caller      *model.Caller
 	err         error // why caller is nil
+	idCache     idCache
 }
 
 // session is one Schedule stream, with the shard streams and the value cache that serve it.

@@ -79,7 +79,8 @@ func (session *session) decodeTask(message *pb.Task) (*task, error) {
 		Payload: task,
 	}
 	task.hasPrivate = task.findPrivate()
-	task.isInline, task.RequestBytes = task.hasPrivate && hasAllPublicValues(&input), task.computeMaxRequestBytes()
+	task.isInline = task.hasPrivate && hasAllPublicValues(&input) && input.InboxCursor == nil
+	task.RequestBytes = task.computeMaxRequestBytes()
 	return task, nil
 }
 
@@ -106,7 +107,7 @@ func (task *task) runRecheck(ctx context.Context) {
 	for refusalCount := 0; ; {
 		request, err := task.loadRequest(ctx)
 		if err == nil {
-			digest := world.ComputeRequestDigest(&request.Request)
+			digest := request.extendDigest(world.ComputeRequestDigest(&request.Request))
 			request.releaseNeighbors()
 			task.session.worker.updateTable(func(table *calltable.Table) { table.FinishRecheck(task.Task, digest) })
 			return
@@ -152,7 +153,7 @@ func (task *task) runCall() {
 	report := task.buildReport(result.Usage, err)
 	report.LatencyMicroseconds = result.Latency.Microseconds()
 	if err == nil {
-		record, report.HasContent = task.encodeRecord(&request.Agent, &result)
+		record, report.HasContent = task.encodeRecord(request, &result)
 	}
 	worker.updateTable(func(table *calltable.Table) { table.FinishCall(task.Task, report, record) })
 }
@@ -175,7 +176,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 				// BeginCall refuses after ActionRelease, which otherwise follows
 				// at the latest when the record is within Limits.UnacknowledgedBytes.
 				worker.updateTable(func(table *calltable.Table) {
-					task.cancel, maySend = cancel, table.BeginCall(task.Task, digest)
+					task.cancel, maySend = cancel, table.BeginCall(task.Task, request.extendDigest(digest))
 				})
 			}
 			return maySend
@@ -190,20 +191,21 @@ func (task *task) callModel(request *request) (model.Result, error) {
 }
 
 // encodeRecord keeps the Value.Step of each unchanged value. An idle neighbor wakes exactly when Public.Step changes.
-func (task *task) encodeRecord(previous *world.Agent, result *model.Result) (encoded []byte, hasContent bool) {
+func (task *task) encodeRecord(request *request, result *model.Result) (encoded []byte, hasContent bool) {
 	record := world.Record{
 		AgentStep: task.AgentStep, Position: result.Position,
 		Public: world.Value{Step: task.Step, Bytes: result.Public},
 		Output: result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
-		Idle: result.Idle,
+		Idle: result.Idle, Attributes: request.attributes, InboxBacklog: request.inboxBacklog,
 	}
-	if bytes.Equal(result.Public, previous.Public) {
+	if bytes.Equal(result.Public, request.Agent.Public) {
 		record.Public.Step = task.PublicStep
 	}
 	task.encodePrivate(&record, result)
 	const typicalHeaderBytes = 96
 	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) +
-		len(record.PrivateDelta.Bytes) + len(record.Output) + len(record.Idle.Path)
+		len(record.PrivateDelta.Bytes) + len(record.Output) + len(record.Idle.Path) +
+		len(record.Attributes) + len(record.Send)
 	hasContent = record.Output != nil || record.Public.Step == task.Step || record.Private.Step == task.Step
 	return world.AppendRecord(make([]byte, 0, size), &record), hasContent
 }

@@ -4,15 +4,43 @@ package world
 // record is saved. The inbox of its next call, at step s, is the first MaxInboxCount messages from that key on that
 // were sent by step s - lookahead. A span must have the InboxBacklog of its source, as the first step of a scan does.
 func (record *Record) GetInboxCursor(firstStep, lookahead Step) MessageKey {
-	step := record.GetLastStep() // A period that a message can end had none due at any of its steps.
-	if record.IsSpan() && record.Idle.NeverWakes() {
-		step = record.Idle.SourceStep
-	}
-	switch {
-	case step == firstStep:
-		return MessageKey{}
-	case record.InboxBacklog.Step > 0:
+	if record.InboxBacklog.Step > 0 {
 		return record.InboxBacklog
 	}
-	return MessageKey{AgentStep: AgentStep{Step: max(step-lookahead+1, 0)}}
+	return ComputeInboxCursor(record.Idle.FindDeliveryStep(record.GetLastStep()), firstStep, lookahead)
+}
+
+// FindDeliveryStep returns the last step up to clock at which a due message was, or would have been, delivered.
+// period is that of the agent's record at clock.
+func (period *IdlePeriod) FindDeliveryStep(clock Step) Step {
+	if period.NeverWakes() {
+		return period.SourceStep
+	}
+	return clock
+}
+
+// ComputeInboxCursor is Record.GetInboxCursor for an agent without a backlog, in a run that begins at firstStep.
+func ComputeInboxCursor(deliveryStep, firstStep, lookahead Step) (cursor MessageKey) {
+	if deliveryStep > firstStep {
+		cursor.Step = max(deliveryStep-lookahead+1, 0)
+	}
+	return cursor
+}
+
+// Message is a message whose sender is an agent of the run.
+type Message struct {
+	MessageKey
+	Body []byte
+}
+
+// RemoteInput is the part of a step's input that only a run with attributes or lookahead has.
+type RemoteInput struct {
+	Attributes Attributes
+	// The fields below require HasLookahead. Totals is that of the states at TotalsStep.
+	Totals     Counters
+	Inbox      []Message
+	TotalsStep Step
+	// If IsInboxOmitted, the inbox must be read from the shards, from InboxCursor on.
+	InboxCursor                  MessageKey
+	HasLookahead, IsInboxOmitted bool
 }

@@ -65,12 +65,12 @@ func TestCodec_SessionRoundTrip(t *testing.T) {
 				agents = append(agents, world.Neighbor{Agent: state.Agent, State: visible})
 			}
 			private := states[len(states)-1].Public
-			input := Input{agents[0].State, private, agents[1:]}
+			input := Input{agents[0].State, private, agents[1:], nil}
 			encoded := encodeInput(encoder, uid, ids, agents[0].Agent, input)
 			decoded, err := decoder.Decode(encoded)
 			require.NoError(t, err)
 			require.Greater(t, decoded.AllocatedBytes, len(encoded.States))
-			expected = append(expected, Decoded{states[0], private, states[1:], decoded.AllocatedBytes})
+			expected = append(expected, Decoded{states[0], private, states[1:], Remote{}, decoded.AllocatedBytes})
 			actual = append(actual, decoded)
 		}
 		// Comparing at the end also shows that a later input changes no earlier one.

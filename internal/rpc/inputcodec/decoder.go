@@ -25,13 +25,15 @@ type Decoded struct {
 	State     *AgentState
 	Private   world.Value
 	Neighbors []*AgentState // in any order
+	Remote
 	// AllocatedBytes estimates the memory that the input does not share with earlier ones.
 	AllocatedBytes int
 }
 
 // Decoder decodes the inputs of one session. It is not safe for concurrent use.
 type Decoder struct {
-	table *[entryCount]*AgentState // nil until the first large input
+	table  *[entryCount]*AgentState          // nil until the first large input
+	totals *[totalsEntryCount]world.Counters // nil until the first input with lookahead
 }
 
 // NewDecoder returns the decoder of a new session.
@@ -48,6 +50,9 @@ func (decoder *Decoder) Decode(input *pb.Input) (Decoded, error) {
 		} else {
 			decoded.Neighbors[index] = decoder.readUpdate(&source)
 		}
+	}
+	if len(source.remaining) > 0 {
+		decoded.Remote = decoder.readRemote(&source)
 	}
 	if source.failed || len(source.remaining) > 0 {
 		return Decoded{}, ErrMalformed

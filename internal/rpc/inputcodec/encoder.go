@@ -46,13 +46,15 @@ type Input struct {
 	State     world.State
 	Private   world.Value
 	Neighbors []world.Neighbor
+	Remote    *world.RemoteInput // may be nil
 }
 
 // Encoder encodes the inputs of one session. The session's Decoder must receive
 // every encoded input, in order, and all inputs of a run must be of one generation.
 // An Encoder is not safe for concurrent use.
 type Encoder struct {
-	table *tableIndex // nil until the first large input
+	table      *tableIndex                  // nil until the first large input
+	totalsKeys *[totalsEntryCount]totalsKey // nil until the first input with lookahead
 }
 
 // NewEncoder returns the encoder of a new session.
@@ -74,6 +76,9 @@ func (encoder *Encoder) AppendInput(
 		}
 	} else {
 		encoder.appendUpdates(output, uid, ids, input.Neighbors)
+	}
+	if input.Remote != nil {
+		encoder.appendRemote(output, uid, ids, input.Remote)
 	}
 	return output.buffer
 }

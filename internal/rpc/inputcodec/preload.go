@@ -12,6 +12,9 @@ import (
 func PreloadHeaders(ids []string, agent world.AgentIndex, input Input) {
 	cpucache.Load(&ids[agent])
 	cpucache.Load(input.State.Public)
+	if input.Remote != nil {
+		cpucache.Load(input.Remote)
+	}
 	for _, neighbor := range input.getCopiedNeighbors() {
 		cpucache.Load(&ids[neighbor.Agent])
 		cpucache.Load(neighbor.Public)
@@ -23,6 +26,9 @@ func PreloadBytes(ids []string, agent world.AgentIndex, input Input) {
 	cpucache.LoadString(ids[agent])
 	cpucache.LoadSlice(input.State.Public.Bytes)
 	cpucache.LoadSlice(input.Private.Bytes)
+	if input.Remote != nil {
+		cpucache.LoadSlice(input.Remote.Attributes)
+	}
 	for _, neighbor := range input.getCopiedNeighbors() {
 		cpucache.LoadString(ids[neighbor.Agent])
 		cpucache.LoadSlice(neighbor.Public.Bytes)

@@ -9,13 +9,16 @@ import (
 	"outstep/internal/world"
 )
 
-// SavedStep is the part of a record that scheduling needs. It owns its bytes.
+// SavedStep is the part of a record that scheduling needs. It owns its bytes, except Attributes and Send.
 type SavedStep struct {
 	world.AgentStep
 	Position        world.Position
 	Public, Private world.Value
 	IdleStepCount   world.Step
 	Idle            world.IdlePeriod
+	Attributes      world.Attributes
+	Send            world.SentMessages
+	InboxBacklog    world.MessageKey
 }
 
 func (saved *SavedStep) getLastStep() world.Step { return saved.Step + max(saved.IdleStepCount-1, 0) }
@@ -32,8 +35,10 @@ func AppendSteps(steps []SavedStep, batch []byte) (_ []SavedStep, err error) {
 		public, private := record.Public, record.Private
 		public.Bytes, private.Bytes = bytes.Clone(public.Bytes), bytes.Clone(private.Bytes)
 		record.Idle.Path = bytes.Clone(record.Idle.Path)
-		steps = append(steps,
-			SavedStep{record.AgentStep, record.Position, public, private, record.IdleStepCount, record.Idle})
+		steps = append(steps, SavedStep{
+			record.AgentStep, record.Position, public, private, record.IdleStepCount, record.Idle,
+			record.Attributes, record.Send, record.InboxBacklog,
+		})
 	}
 	return steps, nil
 }
@@ -44,6 +49,8 @@ type boardUpdate struct {
 	state  world.State
 	isSpan bool
 	idle   *world.IdlePeriod
+	// attributes is nil unless the room or follows change.
+	attributes *world.Attributes
 }
 
 // clone returns an update that does not point into its SavedStep.
@@ -51,6 +58,9 @@ func (update *boardUpdate) clone() boardUpdate {
 	cloned := *update
 	if update.idle != nil {
 		cloned.idle = new(*update.idle)
+	}
+	if update.attributes != nil {
+		cloned.attributes = new(*update.attributes)
 	}
 	return cloned
 }
@@ -60,6 +70,7 @@ type board interface {
 	GetClock(agent world.AgentIndex) world.Step
 	Advance(agent world.AgentIndex, state world.State)
 	AdvanceIdle(saved world.AgentStep) bool
+	SetAttributes(agent world.AgentIndex, attributes world.Attributes)
 	SetIdlePeriod(agent world.AgentIndex, period world.IdlePeriod)
 }
 
@@ -69,13 +80,21 @@ func (update *boardUpdate) applyTo(target board) (mismatch string) {
 	case update.isSpan && target.AdvanceIdle(update.AgentStep):
 	case !update.isSpan && target.GetClock(update.Agent) < update.Step:
 		target.Advance(update.Agent, update.state)
-		if update.idle != nil {
-			target.SetIdlePeriod(update.Agent, *update.idle)
-		}
+		update.completeState(target)
 	default:
 		return fmt.Sprintf("disagrees on whether step %d of agent %d is idle", update.Step, update.Agent)
 	}
 	return ""
+}
+
+// completeState passes on what update.state lacks, once target has that.
+func (update *boardUpdate) completeState(target board) {
+	if update.attributes != nil {
+		target.SetAttributes(update.Agent, *update.attributes)
+	}
+	if update.idle != nil {
+		target.SetIdlePeriod(update.Agent, *update.idle)
+	}
 }
 
 // shardView is the state of one shard as of the last applied message of its stream.
@@ -190,7 +209,10 @@ func (view *shardView) acceptSteps(
 			return fmt.Sprintf("skipped from step %d to step %d of agent %d", clock, saved.Step, saved.Agent)
 		}
 		view.savedStepCount += int64(last.Step - clock)
-		update := boardUpdate{last, values.addStep(saved), saved.IdleStepCount > 0, nil}
+		update := boardUpdate{AgentStep: last, state: values.addStep(saved), isSpan: saved.IdleStepCount > 0}
+		if values.remote.agents != nil || saved.Attributes != nil {
+			update.attributes = values.addRemoteEffects(saved)
+		}
 		if saved.Idle.IsDeclared() && (!update.isSpan || saved.Step == values.firstStep) {
 			update.idle = &saved.Idle
 		}
@@ -212,6 +234,7 @@ func (core *Core) applySteps(run *activeRun, shard int, event StepsReceived) (mi
 		run.lastSaveTime = core.now
 		return mismatch
 	}
+	defer load.values.remote.updateBoard(load.board)
 	return load.feeds[shard].acceptSteps(load.values, event.Steps, event.Progress, run.preloadSteps, apply)
 }
 

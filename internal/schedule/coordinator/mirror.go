@@ -49,12 +49,13 @@ type Mirror struct {
 
 // NewMirror returns an empty Mirror.
 func NewMirror(config MirrorConfig) *Mirror {
-	// Whether an agent at MinStep wakes depends on its neighbors one step earlier.
-	firstStep := max(config.MinStep-1, world.Step(config.Spec.GetFirstStep()))
+	firstStep := getFirstLoadedStep(config.Spec, config.MinStep)
 	agentCount := int(config.Spec.GetAgentCount())
 	values := newValueTable(new(config.budgets), agentCount, firstStep, world.Step(config.Spec.GetSteps()))
 	values.pathMargin = 2*world.Step(config.Spec.GetMaxSkew()) + 1
-	values.prefixMoveCount = values.pathMargin + cmp.Or(config.pathPolicy, defaultPathPolicy).StepsPerLoad
+	values.prefixMoveCount = values.pathMargin + cmp.Or(config.pathPolicy, defaultPathPolicy).StepsPerLoad +
+		max(config.MinStep-1-firstStep, 0)
+	values.remote = newRemoteTable(config.Spec, firstStep)
 	return &Mirror{
 		values: values, config: config, shards: make([]shardView, config.ShardCount), missingCount: agentCount,
 		initialUpdates: make([]boardUpdate, agentCount),
@@ -63,6 +64,13 @@ func NewMirror(config MirrorConfig) *Mirror {
 
 // GetFirstStep returns the step at which each stream must begin.
 func (mirror *Mirror) GetFirstStep() world.Step { return mirror.values.firstStep }
+
+// AddCarriedKeys takes pb.FollowResponse.CarriedKeys.
+func (mirror *Mirror) AddCarriedKeys(keys []*pb.MailboxKey) {
+	if mirror.values.remote.lookahead > 0 {
+		mirror.values.remote.addCarriedKeys(keys)
+	}
+}
 
 // ApplySteps takes one message of a shard's stream. After an error, which wraps ErrAbsent, the Mirror is unusable.
 func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Progress) error {
@@ -92,6 +100,7 @@ func (mirror *Mirror) ApplySteps(shard int, steps []SavedStep, progress *pb.Prog
 	if mirror.board.NeedsReload() && mirror.config.Generation == 0 {
 		return errFollowedStateDiscarded
 	}
+	mirror.values.remote.updateBoard(mirror.board)
 	mirror.board.TrimHistories()
 	mirror.values.releaseReplaced(mirror.board.GetLowestSavedClock())
 	if err := mirror.values.checkPathCoverage(mirror.board.GetLowestSavedClock()); err != nil {
@@ -128,9 +137,7 @@ func (mirror *Mirror) buildBoard() {
 		Execution: mirror.config.Execution, KeepsHistories: mirror.config.keepsHistories,
 	}, states)
 	for _, update := range mirror.initialUpdates {
-		if update.idle != nil {
-			mirror.board.SetIdlePeriod(update.Agent, *update.idle)
-		}
+		update.completeState(mirror.board)
 	}
 	for _, update := range mirror.laterUpdates {
 		mirror.addUpdate(update)
@@ -151,8 +158,7 @@ func (mirror *Mirror) Finish(load Operation) error {
 	if actual, expected := mirror.config.Spec.GetSteps(), load.Mirror.Spec.GetSteps(); actual != expected {
 		return fmt.Errorf("the standby ends at step %d, but the run at step %d", actual, expected)
 	}
-	if board == nil ||
-		board.GetLowestSavedClock() == firstStep && firstStep > world.Step(mirror.config.Spec.GetFirstStep()) {
+	if board == nil || getFirstLoadedStep(mirror.config.Spec, board.GetLowestSavedClock()) < firstStep {
 		return fmt.Errorf("%w: step %d was lost", ErrAbsent, mirror.config.MinStep)
 	}
 	if board.NeedsReload() {

@@ -45,6 +45,8 @@ type Task struct {
 	State     world.State
 	Private   world.Value
 	Neighbors []world.Neighbor
+	// Remote may be nil.
+	Remote *world.RemoteInput
 	// list, unless nil, and publics yield Neighbors in CompleteTasks.
 	list    scoreboard.NeighborList
 	publics publicTable

@@ -15,7 +15,10 @@ func (run *activeRun) preloadSteps(steps []SavedStep, index int) {
 			run.load.values.preloadStep(saved)
 			run.schedule.PreloadAgent(saved.Agent)
 		},
-		func(saved *SavedStep) { run.schedule.PreloadAdvance(saved.Agent) },
+		func(saved *SavedStep) {
+			run.load.values.preloadRemoteEffects(saved)
+			run.schedule.PreloadAdvance(saved.Agent)
+		},
 		func(saved *SavedStep) { run.schedule.PreloadSettlement(saved.Agent) })
 }
 
@@ -36,6 +39,7 @@ func (table *valueTable) preloadStep(saved *SavedStep) {
 	if saved.Public.Step == saved.Step {
 		cpucache.Load(&table.publics[saved.Agent])
 	}
+	table.remote.preloadAgent(saved.Agent)
 	if table.cursors != nil && saved.Idle.IsDeclared() {
 		cpucache.Load(&table.cursors[saved.Agent])
 	}
@@ -54,6 +58,25 @@ func (run *activeRun) preloadInputs(starts []dispatch.Start, index int) {
 	cpucache.RunAhead(starts, index, func(start *dispatch.Start) {
 		if start.Run == run.uid {
 			cpucache.Load(&run.load.values.agents[start.Agent])
+			run.load.values.remote.preloadAgent(start.Agent)
 		}
 	})
+}
+
+func (table *remoteTable) preloadAgent(agent world.AgentIndex) {
+	if table.agents != nil {
+		cpucache.Load(&table.agents[agent])
+	}
+}
+
+func (table *valueTable) preloadRemoteEffects(saved *SavedStep) {
+	if table.remote.agents == nil {
+		return
+	}
+	cpucache.LoadSlice(table.remote.agents[saved.Agent].attributes)
+	cpucache.LoadSlice(saved.Attributes)
+	for recipient := range saved.Send.All() {
+		cpucache.Load(&table.agents[recipient])
+		cpucache.Load(&table.remote.agents[recipient])
+	}
 }

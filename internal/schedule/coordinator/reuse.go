@@ -30,6 +30,8 @@ type Lookup struct {
 	Private world.Value
 	// Neighbors is in any order.
 	Neighbors []world.Neighbor
+	// Remote may be nil.
+	Remote *world.RemoteInput
 }
 
 // LookupBatch is the immutable argument of a LookUp operation. A load has at most one at a time.
@@ -141,8 +143,10 @@ func (run *activeRun) takeLookups() (lookups []Lookup) {
 	}
 	run.schedule.TakeLookups(lastStep, func(step world.AgentStep) bool {
 		neighbors := run.schedule.AppendNeighbors(nil, step.Agent)
-		lookups = append(lookups,
-			Lookup{step, run.schedule.GetState(step.Agent), run.load.values.agents[step.Agent].private, neighbors})
+		lookups = append(lookups, Lookup{
+			step, run.schedule.GetState(step.Agent), run.load.values.agents[step.Agent].private, neighbors,
+			run.load.values.remote.buildInput(step, new([]world.RemoteInput), 1),
+		})
 		neighborCount += len(neighbors)
 		return len(lookups) < maxLookupsPerBatch && neighborCount < maxNeighborsPerBatch
 	})

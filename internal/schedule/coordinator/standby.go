@@ -54,7 +54,7 @@ func (mirror *Mirror) checkStandbyLag(progress *pb.Progress) (mismatch string) {
 func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
 	spec := run.description.GetSpec()
 	loadedStepCount := progress.GetSavedSteps() -
-		int64(progress.GetMinStep()-spec.GetFirstStep()-2)*int64(spec.GetAgentCount())
+		int64(progress.GetMinStep()-spec.GetFirstStep()-max(2, spec.GetLookahead()))*int64(spec.GetAgentCount())
 	if loadedStepCount < core.standbyStepCount/2 {
 		core.removeStandby(run.uid)
 	} else if loadedStepCount >= core.standbyStepCount && core.standbyRuns[run.uid] == nil {
@@ -65,7 +65,7 @@ func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
 // removeModel returns a copy of spec without the settings that may be large.
 func removeModel(spec *pb.RunSpec) *pb.RunSpec {
 	spec = proto.CloneOf(spec)
-	spec.Model, spec.Params = nil, ""
+	spec.Model, spec.Params, spec.ParamChanges = nil, "", nil
 	return spec
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"outstep/internal/schedule/dispatch"
+	"outstep/internal/world"
 )
 
 // buildTasks uses several cores, since buildTask only reads the runs.
@@ -15,13 +16,16 @@ func (core *Core) buildTasks(starts []dispatch.Start) {
 	core.output.Tasks = slices.Grow(core.output.Tasks, len(starts))[:len(starts)]
 	core.execution.RunRanges(len(starts), func(first, end int) {
 		run := core.runs[starts[first].Run]
+		var remoteInputs []world.RemoteInput
 		for index := first; index < end; index++ {
 			start := &starts[index]
 			if start.Run != run.uid {
 				run = core.runs[start.Run]
 			}
 			run.preloadInputs(starts, index)
-			core.buildTask(&core.output.Tasks[index], run, start)
+			task := &core.output.Tasks[index]
+			core.buildTask(task, run, start)
+			task.Remote = run.load.values.remote.buildInput(start.AgentStep, &remoteInputs, end-index)
 		}
 	})
 }

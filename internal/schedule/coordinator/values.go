@@ -12,6 +12,7 @@ import (
 const (
 	publicByteBudget  = 128 << 20
 	privateByteBudget = 256 << 20
+	messageByteBudget = 128 << 20
 )
 
 // byteBudget is a count of bytes that remain available.
@@ -25,15 +26,18 @@ func (budget *byteBudget) admit(value *world.Value) {
 	*budget -= byteBudget(len(value.Bytes))
 }
 
-type valueBudgets struct{ public, private, path byteBudget }
+type valueBudgets struct{ public, private, path, message byteBudget }
 
 func newValueBudgets(paths PathPolicy) valueBudgets {
-	return valueBudgets{publicByteBudget, privateByteBudget, byteBudget(cmp.Or(paths, defaultPathPolicy).ByteBudget)}
+	pathByteBudget := byteBudget(cmp.Or(paths, defaultPathPolicy).ByteBudget)
+	return valueBudgets{publicByteBudget, privateByteBudget, pathByteBudget, messageByteBudget}
 }
 
 func (budgets valueBudgets) divide(count int) valueBudgets {
 	divisor := byteBudget(count)
-	return valueBudgets{budgets.public / divisor, budgets.private / divisor, budgets.path / divisor}
+	return valueBudgets{
+		budgets.public / divisor, budgets.private / divisor, budgets.path / divisor, budgets.message / divisor,
+	}
 }
 
 // valueTable holds each agent's clock and private value, and accounts for the public
@@ -49,6 +53,7 @@ type valueTable struct {
 	pathMargin, prefixMoveCount world.Step
 	agents                      []agentValues
 	publics                     publicTable
+	remote                      remoteTable
 	// cursors is indexed by agent. It is nil until a step has declared an idle period.
 	cursors []spanCursor
 	// replacedBytes[s] is the size of the public values that were replaced at step
@@ -87,6 +92,7 @@ func (table *valueTable) moveToBudgets(shared *valueBudgets) {
 	shared.public -= table.heldBytes.public
 	shared.private -= table.heldBytes.private
 	shared.path -= table.heldBytes.path
+	shared.message -= table.heldBytes.message
 	table.budgets = shared
 }
 
@@ -154,4 +160,5 @@ func (table *valueTable) releaseAll() {
 	table.budgets.public += table.heldBytes.public
 	table.budgets.private += table.heldBytes.private
 	table.budgets.path += table.heldBytes.path
+	table.budgets.message += table.heldBytes.message
 }

@@ -30,3 +30,8 @@ func (run *Run) GetLowestSavedClock() world.Step { return run.board.GetLowestSav
 
 // GetHighestClock returns the highest clock of any agent.
 func (run *Run) GetHighestClock() world.Step { return run.board.GetHighestClock() }
+
+// SetAttributes declares the room and follows of the agent's state at its clock. It must directly follow Advance.
+func (run *Run) SetAttributes(agent world.AgentIndex, attributes world.Attributes) {
+	run.board.SetAttributes(agent, attributes)
+}

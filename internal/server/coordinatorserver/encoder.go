@@ -88,7 +88,7 @@ func (encoder *messageEncoder) encodeTasks(
 }
 
 func getInput(task *coordinator.Task) inputcodec.Input {
-	return inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors}
+	return inputcodec.Input{State: task.State, Private: task.Private, Neighbors: task.Neighbors, Remote: task.Remote}
 }
 
 func preloadInputs(tasks []coordinator.Task, index int) {

@@ -34,7 +34,7 @@ type mirrorFeeder struct {
 type feedMessage struct {
 	shard    int
 	steps    *[]coordinator.SavedStep
-	progress *pb.Progress
+	response *pb.FollowResponse
 }
 
 func startFeeder(
@@ -57,14 +57,15 @@ func (feeder *mirrorFeeder) feedMirror(uid world.RunUID, config coordinator.Mirr
 				if err != nil {
 					return err
 				}
-				return sendValue(feeder.ctx, messages, feedMessage{shard, steps, response.GetProgress()})
+				return sendValue(feeder.ctx, messages, feedMessage{shard, steps, response})
 			}))
 		}()
 	}
 	for generation, advanceTime := uint64(0), time.Now(); feeder.ctx.Err() == nil; {
 		select {
 		case message := <-messages:
-			if err := mirror.ApplySteps(message.shard, *message.steps, message.progress); err != nil {
+			mirror.AddCarriedKeys(message.response.GetCarriedKeys())
+			if err := mirror.ApplySteps(message.shard, *message.steps, message.response.GetProgress()); err != nil {
 				return err
 			}
 			if len(*message.steps) > 0 {

@@ -1,0 +1,160 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	"outstep/internal/pb"
+	"outstep/internal/schedule/scoreboard"
+	"outstep/internal/world"
+)
+
+// remoteTable derives each world.RemoteInput from the saved steps.
+type remoteTable struct {
+	runFirstStep, lookahead world.Step
+	// agents is nil while the run has neither lookahead nor attributes.
+	agents []remoteAgent
+	// totals is nil without lookahead.
+	totals *totalsTable
+	// dueSteps has the arguments of the calls of Scoreboard.WakeAt that updateBoard has yet to make.
+	dueSteps []world.AgentStep
+}
+
+// remoteAgent fills one cache line.
+type remoteAgent struct {
+	// attributes is immutable.
+	attributes world.Attributes
+	mailbox
+}
+
+// getFirstLoadedStep returns the lowest step that the steps above minStep depend on.
+func getFirstLoadedStep(spec *pb.RunSpec, minStep world.Step) world.Step {
+	// Whether an agent at minStep wakes depends on its neighbors one step earlier. Older messages than those that
+	// become due at its next step wake nobody, and are left to the shards.
+	return max(minStep-max(1, world.Step(spec.GetLookahead())-1), world.Step(spec.GetFirstStep()))
+}
+
+func newRemoteTable(spec *pb.RunSpec, firstStep world.Step) remoteTable {
+	table := remoteTable{runFirstStep: world.Step(spec.GetFirstStep()), lookahead: world.Step(spec.GetLookahead())}
+	if table.lookahead > 0 {
+		table.agents, table.totals = make([]remoteAgent, spec.GetAgentCount()), newTotalsTable(spec, firstStep)
+	}
+	for agent := 0; agent < len(table.agents) && firstStep > table.runFirstStep; agent++ {
+		table.agents[agent].firstHeldStep = firstStep
+	}
+	return table
+}
+
+// addRemoteEffects returns boardUpdate.attributes.
+func (table *valueTable) addRemoteEffects(saved *SavedStep) *world.Attributes {
+	remote, budget, previousBudget := &table.remote, &table.budgets.message, table.budgets.message
+	if remote.agents == nil {
+		remote.agents = make([]remoteAgent, len(table.agents))
+	}
+	// Only the first span of a stream repeats the attributes and the inbox backlog of its source.
+	isSelfContained := saved.Step == table.firstStep || saved.IdleStepCount == 0
+	if remote.lookahead > 0 && (isSelfContained || !saved.Idle.NeverWakes()) {
+		remote.advanceCursor(saved, budget)
+	}
+	if remote.lookahead > 0 && saved.Send != nil {
+		remote.addMessages(saved, table.agents, budget)
+	}
+	table.heldBytes.message += previousBudget - *budget
+	if !isSelfContained {
+		return nil
+	}
+	return remote.replaceAttributes(saved)
+}
+
+func (table *remoteTable) advanceCursor(saved *SavedStep, budget *byteBudget) {
+	box, step := &table.agents[saved.Agent].mailbox, saved.Idle.FindDeliveryStep(saved.getLastStep())
+	box.cursor = world.ComputeInboxCursor(step, table.runFirstStep, table.lookahead)
+	box.dropMessagesBelow(box.cursor.Step, budget)
+	if saved.InboxBacklog.Step > 0 {
+		box.cursor = saved.InboxBacklog
+		table.addDueStep(saved.Agent, step+1)
+	}
+}
+
+// replaceAttributes returns nil unless saved changes the room or follows.
+func (table *remoteTable) replaceAttributes(saved *SavedStep) *world.Attributes {
+	agent := &table.agents[saved.Agent]
+	if bytes.Equal(agent.attributes, saved.Attributes) {
+		return nil
+	}
+	previousRoom, previousFollows, previousCounters := agent.attributes.Split()
+	room, follows, counters := saved.Attributes.Split()
+	if table.totals != nil && !bytes.Equal(previousCounters, counters) {
+		table.totals.replaceCounters(saved.Step, previousCounters, counters)
+	}
+	saved.Attributes = bytes.Clone(saved.Attributes)
+	agent.attributes = saved.Attributes
+	if bytes.Equal(previousRoom, room) && bytes.Equal(previousFollows, follows) {
+		return nil
+	}
+	return &saved.Attributes
+}
+
+// addMessages takes the messages that saved sends. recipients is indexed by agent.
+func (table *remoteTable) addMessages(saved *SavedStep, recipients []agentValues, budget *byteBudget) {
+	key := world.MessageKey{AgentStep: saved.AgentStep}
+	for recipient, body := range saved.Send.All() {
+		overdueStep := recipients[recipient].clock - table.lookahead
+		table.agents[recipient].addMessage(world.Message{MessageKey: key, Body: body}, overdueStep, budget)
+		table.addDueStep(recipient, saved.Step+table.lookahead)
+		key.SendIndex++
+	}
+}
+
+// addCarriedKeys takes pb.FollowResponse.CarriedKeys. The messages themselves stay on the shards.
+func (table *remoteTable) addCarriedKeys(keys []*pb.MailboxKey) {
+	for _, key := range keys {
+		box := &table.agents[key.GetRecipient()].mailbox
+		box.firstHeldStep = max(box.firstHeldStep, world.Step(key.GetStep())+1)
+		dueStep := max(world.Step(key.GetStep())+table.lookahead, table.runFirstStep+1)
+		table.addDueStep(world.AgentIndex(key.GetRecipient()), dueStep)
+	}
+}
+
+func (table *remoteTable) addDueStep(agent world.AgentIndex, step world.Step) {
+	const minCompactedCount = 1 << 20 // Only a Mirror without a scoreboard collects that many.
+	if count := len(table.dueSteps); count >= minCompactedCount && count == cap(table.dueSteps) {
+		slices.SortFunc(table.dueSteps, world.AgentStep.Compare)
+		table.dueSteps = slices.Compact(table.dueSteps)
+		table.dueSteps = slices.Grow(table.dueSteps, len(table.dueSteps))
+	}
+	table.dueSteps = append(table.dueSteps, world.AgentStep{Agent: agent, Step: step})
+}
+
+// updateBoard must follow the steps of each feed message, before board releases or derives a step.
+func (table *remoteTable) updateBoard(board *scoreboard.Scoreboard) {
+	if table.lookahead == 0 {
+		return
+	}
+	for _, due := range table.dueSteps {
+		board.WakeAt(due.Agent, due.Step)
+	}
+	table.dueSteps = table.dueSteps[:0]
+	table.totals.completeSteps(board.GetLowestSavedClock())
+}
+
+// buildInput returns nil if the run has no remote input. Otherwise it takes the result from the start of slab,
+// which it first replaces, if empty, by one of slabLength elements. It only reads the table.
+func (table *remoteTable) buildInput(
+	step world.AgentStep, slab *[]world.RemoteInput, slabLength int,
+) *world.RemoteInput {
+	if table.agents == nil {
+		return nil
+	}
+	if len(*slab) == 0 {
+		*slab = make([]world.RemoteInput, slabLength)
+	}
+	input, agent := &(*slab)[0], &table.agents[step.Agent]
+	*slab, input.Attributes = (*slab)[1:], agent.attributes
+	if table.lookahead > 0 {
+		input.HasLookahead, input.TotalsStep = true, max(step.Step-table.lookahead, 0)
+		input.Totals = table.totals.getTotals(input.TotalsStep)
+		agent.fillInbox(input, step.Step-table.lookahead)
+	}
+	return input
+}

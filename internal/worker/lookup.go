@@ -1,0 +1,151 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"outstep/internal/pb"
+	"outstep/internal/rpc"
+	"outstep/internal/rpc/routing"
+	"outstep/internal/world"
+)
+
+const (
+	// maxCachedIDCount applies to one run. An entry takes about 150 bytes.
+	maxCachedIDCount = 32 << 10
+	// An idBatch takes no further call's ids once it has maxBatchIDCount.
+	maxBatchIDCount = 8 << 10
+)
+
+// callLookupService repeats call until a server answers or ctx ends. Each attempt asks the leader of another shard.
+func (task *task) callLookupService(
+	ctx context.Context, call func(context.Context, rpc.LookupServiceClient) error,
+) error {
+	router, backoff := task.session.worker.router, routing.NewRequestBackoff()
+	for shard := task.Shard; ; shard = (shard + 1) % task.session.link.ShardCount {
+		attemptCtx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		err := call(attemptCtx, rpc.NewLookupServiceClient(router.GetLeaderConnection(shard)))
+		cancel()
+		switch status.Code(err) {
+		case codes.OK, codes.NotFound, codes.FailedPrecondition, codes.InvalidArgument:
+			return err
+		default:
+		}
+		if !backoff.Wait(ctx) {
+			return fmt.Errorf("%w: %w", errFetchTimeout, err)
+		}
+	}
+}
+
+// fetchInbox reads the inbox that the task omits.
+func (task *task) fetchInbox(ctx context.Context, request *request) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	err := task.callLookupService(ctx, func(ctx context.Context, client rpc.LookupServiceClient) error {
+		list, err := client.MergeMessages(ctx, &pb.ReadMessagesRequest{
+			Run: &pb.ShardRun{RunUid: uint64(task.Run)}, Generation: task.Generation,
+			Cursors:  []*pb.MailboxKey{pb.NewMailboxKey(task.Agent, *task.input.InboxCursor)},
+			LastStep: int32(task.Step) - task.settings.GetSpec().GetLookahead(),
+		})
+		request.Inbox, request.inboxBacklog = list.SplitInbox()
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("cannot read the inbox: %w", err)
+	}
+	return nil
+}
+
+// idCache resolves the ids that the responses of one run name. One request is in flight, and the ids that are
+// missed meanwhile form the next. The zero value is ready for use.
+type idCache struct {
+	// requestMutex is held during a request.
+	requestMutex sync.Mutex
+
+	// mutex guards the fields below, which may be nil.
+	mutex     sync.Mutex
+	agents    *simplelru.LRU[string, world.AgentIndex]
+	nextBatch *idBatch
+}
+
+// idBatch is one request. The first caller of once makes it, and sets agents and err.
+type idBatch struct {
+	ids    []string
+	once   sync.Once
+	agents []int32
+	err    error
+}
+
+// findAgents returns the index of each of ids that an agent has. It waits through any outage, since the response
+// that names them is paid for, and fails only if the run or the worker has ended.
+func (task *task) findAgents(ids []string) (map[string]world.AgentIndex, error) {
+	cache, found := &task.settings.idCache, make(map[string]world.AgentIndex, len(ids))
+	batch, first, end := cache.findOrEnqueue(ids, found)
+	if batch == nil {
+		return found, nil
+	}
+	batch.once.Do(func() { task.resolveBatch(batch) })
+	if batch.err != nil {
+		return nil, batch.err
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for index := first; index < end; index++ {
+		if agent := world.AgentIndex(batch.agents[index]); agent >= 0 {
+			found[batch.ids[index]] = agent
+			cache.agents.Add(batch.ids[index], agent)
+		}
+	}
+	return found, nil
+}
+
+// findOrEnqueue adds the cached ids to found, and the others, if any, to batch.ids[first:end].
+func (cache *idCache) findOrEnqueue(ids []string, found map[string]world.AgentIndex) (batch *idBatch, first, end int) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.agents == nil {
+		cache.agents, _ = simplelru.NewLRU[string, world.AgentIndex](maxCachedIDCount, nil) // The size is positive.
+	}
+	var missedIDs []string
+	for _, id := range ids {
+		if agent, isCached := cache.agents.Get(id); isCached {
+			found[id] = agent
+		} else {
+			missedIDs = append(missedIDs, id)
+		}
+	}
+	if missedIDs == nil {
+		return nil, 0, 0
+	}
+	if cache.nextBatch == nil || len(cache.nextBatch.ids) >= maxBatchIDCount {
+		cache.nextBatch = new(idBatch)
+	}
+	batch = cache.nextBatch
+	batch.ids = append(batch.ids, missedIDs...)
+	return batch, len(batch.ids) - len(missedIDs), len(batch.ids)
+}
+
+func (task *task) resolveBatch(batch *idBatch) {
+	cache := &task.settings.idCache
+	cache.requestMutex.Lock()
+	defer cache.requestMutex.Unlock()
+	cache.mutex.Lock()
+	if cache.nextBatch == batch {
+		cache.nextBatch = nil
+	}
+	cache.mutex.Unlock()
+	findAgents := func(ctx context.Context, client rpc.LookupServiceClient) error {
+		response, err := client.FindAgents(ctx, &pb.FindAgentsRequest{RunUid: uint64(task.Run), Ids: batch.ids})
+		batch.agents = response.GetAgents()
+		if err == nil && len(batch.agents) != len(batch.ids) {
+			return fmt.Errorf("received %d indexes for %d ids", len(batch.agents), len(batch.ids))
+		}
+		return err
+	}
+	batch.err = task.callLookupService(task.session.worker.ctx, findAgents)
+}
