@@ -148,14 +148,18 @@ func (task *task) runCall() {
 		request, _ = task.buildRequest()
 		task.input = inputcodec.Decoded{}
 	}
-	var record []byte
+	var record world.Record
+	var encoded []byte
 	result, err := task.callModel(request)
+	if err == nil {
+		err = task.resolveIDs(request, &result, &record)
+	}
 	report := task.buildReport(result.Usage, err)
 	report.LatencyMicroseconds = result.Latency.Microseconds()
 	if err == nil {
-		record, report.HasContent = task.encodeRecord(request, &result)
+		encoded, report.HasContent = task.encodeRecord(request, &result, record.Attributes, record.Send)
 	}
-	worker.updateTable(func(table *calltable.Table) { table.FinishCall(task.Task, report, record) })
+	worker.updateTable(func(table *calltable.Table) { table.FinishCall(task.Task, report, encoded) })
 }
 
 // callModel makes the attempt. Every error that it returns is a *model.Error.
@@ -191,12 +195,14 @@ func (task *task) callModel(request *request) (model.Result, error) {
 }
 
 // encodeRecord keeps the Value.Step of each unchanged value. An idle neighbor wakes exactly when Public.Step changes.
-func (task *task) encodeRecord(request *request, result *model.Result) (encoded []byte, hasContent bool) {
+func (task *task) encodeRecord(
+	request *request, result *model.Result, attributes world.Attributes, send world.SentMessages,
+) (encoded []byte, hasContent bool) {
 	record := world.Record{
 		AgentStep: task.AgentStep, Position: result.Position,
 		Public: world.Value{Step: task.Step, Bytes: result.Public},
 		Output: result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
-		Idle: result.Idle, Attributes: request.attributes, InboxBacklog: request.inboxBacklog,
+		Idle: result.Idle, Attributes: attributes, Send: send, InboxBacklog: request.inboxBacklog,
 	}
 	if bytes.Equal(result.Public, request.Agent.Public) {
 		record.Public.Step = task.PublicStep
@@ -206,7 +212,8 @@ func (task *task) encodeRecord(request *request, result *model.Result) (encoded 
 	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) +
 		len(record.PrivateDelta.Bytes) + len(record.Output) + len(record.Idle.Path) +
 		len(record.Attributes) + len(record.Send)
-	hasContent = record.Output != nil || record.Public.Step == task.Step || record.Private.Step == task.Step
+	hasContent = record.Output != nil || send != nil || !bytes.Equal(attributes, request.attributes) ||
+		record.Public.Step == task.Step || record.Private.Step == task.Step
 	return world.AppendRecord(make([]byte, 0, size), &record), hasContent
 }
 

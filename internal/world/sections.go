@@ -57,3 +57,16 @@ func (messages SentMessages) isValid(agentCount int) bool {
 	}
 	return !decoder.failed
 }
+
+// EncodeMessages fails if findIndex does not know a recipient.
+func EncodeMessages(named []NamedMessage, findIndex func(id string) (AgentIndex, bool)) (SentMessages, error) {
+	var messages SentMessages
+	for index, message := range named {
+		recipient, exists := findIndex(message.To)
+		if !exists {
+			return nil, fmt.Errorf("send[%d].to is %q, which is not the id of an agent", index, message.To)
+		}
+		messages = messages.AppendMessage(recipient, message.Body)
+	}
+	return messages, nil
+}

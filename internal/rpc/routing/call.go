@@ -52,7 +52,13 @@ func (router *Router) CallIfLeader(
 
 func (router *Router) openCall(ctx context.Context, nodeID uint64) (*Link, error) {
 	known, exists := router.getPath(nodeID)
-	if !exists {
+	if !exists && router.selfID == 0 { // A worker has no path to a node that it has not used yet.
+		var err error
+		known.path, err = router.findPath(ctx, nodeID)
+		if err != nil {
+			return nil, err
+		}
+	} else if !exists {
 		return nil, status.Errorf(codes.Unavailable, "node %d has no peer %d", router.selfID, nodeID)
 	}
 	if known.isRelayed() {
