@@ -30,7 +30,8 @@ up to 26% of its CPU time to steal, and worker machines up to 60%. So the rates 
 | Also the coordinator's queue | 19,668 | -0.8% to +0.9% | 26 s, 1.6 s | 0.19 s | 2, in the first 20 s |
 
 Neither run had an election. The second omitted one worker machine with 57% steal, which may explain its fewer ended sessions. Its rate
-varied between 9,000 and 24,600 calls/s.
+varied between 9,000 and 24,600 calls/s in the first 150 s. In 4.5 minutes it made 4,520,000 calls and repeated none, although the
+coordinator counted 473 as lost. Every record equaled that of lockstep.
 
 ## A wrong guess
 
