@@ -74,6 +74,7 @@ func copyAgent(ids world.AgentIDs, record *world.Record) world.Agent {
 		Attributes: slices.Clone(record.Attributes).ResolveIDs(ids.GetID),
 	}
 	if period := record.Idle; period.Covers(record.Step + 1) {
+		period.ElapsedStepCount += record.Step - period.SourceStep
 		period.SourceStep, period.Path = record.Step, bytes.Clone(period.Path)
 		agent.Idle = &period
 	}

@@ -29,6 +29,9 @@ func (snapshot *Snapshot) TrimIdlePeriods(rules world.Rules, agents []world.Agen
 			continue
 		}
 		period := *agent.Idle
+		if rules.Lookahead == 0 {
+			period.ElapsedStepCount = 0
+		}
 		if path, moveCount := rules.TrimPath(agent.Position, &period); len(path) < len(period.Path) {
 			period.Path, period.LastStep = path, snapshot.step+moveCount
 			shortenedCount++
