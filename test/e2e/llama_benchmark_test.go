@@ -71,8 +71,9 @@ func (result llamaResult) reportMetrics(b *testing.B) {
 	b.ReportMetric(total.completion/float64(len(result.usage)), "completion_tokens")
 }
 
-// BenchmarkLlama measures once, whatever b.N is. The cases run one after another, each on a new server. outstep's time
-// includes starting and stopping its cluster. Its speedup over the best lockstep is the lowest outstep_speedup.
+// BenchmarkLlama measures once, whatever b.N is. The cases run one after another, each on a new server behind the
+// same kind of proxy. outstep's time includes starting and stopping its cluster. Its speedup
+// over the best lockstep is the lowest outstep_speedup.
 func BenchmarkLlama(b *testing.B) {
 	var recorder *requestRecorder
 	var outstepDuration time.Duration
@@ -97,7 +98,8 @@ func BenchmarkLlama(b *testing.B) {
 	}
 	for _, concurrency := range []int{llamaSlotCount, llamaAgentCount} {
 		b.Run(fmt.Sprintf("lockstep_%d_calls", concurrency), func(b *testing.B) {
-			result := recorder.replayInLockstep(b, startLlamaServer(b, strings.Fields(*llamaFlags)...), concurrency)
+			proxy := startRequestRecorder(b, startLlamaServer(b, strings.Fields(*llamaFlags)...))
+			result := recorder.replayInLockstep(b, proxy.url, concurrency)
 			result.reportMetrics(b)
 			b.ReportMetric(result.duration.Seconds()/outstepDuration.Seconds(), "outstep_speedup")
 		})
