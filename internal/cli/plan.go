@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/planner"
 	"outstep/internal/analysis/workload"
 	"outstep/internal/filelimit"
@@ -83,6 +85,9 @@ func newPlanCommand() *cobra.Command {
 			options.Lookaheads = []int{1, 2, 4, 8, 32, own}
 		}
 		options.Lookaheads = slices.Compact(slices.Sorted(slices.Values(options.Lookaheads)))
+		if _, hasTimeout := loaded.IsOverriddenByKey["model.timeout"]; len(*gpuCounts) > 0 && !hasTimeout {
+			options.Model.Timeout = durationpb.New(backend.DefaultGPUTimeout)
+		}
 		var trace *workload.Trace
 		if *runID == "" {
 			trace, err = generateTrace(command, loaded)

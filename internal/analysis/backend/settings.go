@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 )
 
 // Values of Settings.Overload.
@@ -73,6 +74,9 @@ type Cache struct {
 
 // DefaultPoolTokenCount is the KV memory of the modeled H200.
 const DefaultPoolTokenCount = 900_000
+
+// DefaultGPUTimeout is the default of model.timeout on modeled GPUs, where the stub's longest outputs take minutes.
+const DefaultGPUTimeout = 10 * time.Minute
 
 // GPU describes a continuous-batching server, on which the tokens of all running calls determine their
 // latency. It is a roofline estimate, and was not measured on a GPU; see journal/gpu-model.md.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"outstep/internal/analysis/backend"
 	"outstep/internal/analysis/stub"
 	"outstep/internal/analysis/stub/town"
 	"outstep/internal/pb"
@@ -211,6 +212,9 @@ func (section *modelSection) buildModel(keys keyLocations) (*pb.Model, error) {
 		if key, err := validate(); err != nil {
 			return nil, &settings.KeyError{Key: "model.stub." + key, Cause: err}
 		}
+	}
+	if section.Stub.Backend.HasGPU() && !keys.hasKey("model.timeout") {
+		section.Timeout = backend.DefaultGPUTimeout
 	}
 	model := &pb.Model{
 		Kind: kind, Version: section.Version, Urls: section.URLs, DispatchOrder: dispatchOrder,

@@ -22,8 +22,8 @@ const (
 	slownessHours   = 4
 )
 
-// maxOutputTokenCount truncates 0.2% of the outputs, about as many as reach maxSeconds; see journal/gpu-model.md.
-const meanOutputTokenCount, maxOutputTokenCount = 50, 512
+// maxOutputTokenCount lets the longest call fit in the smallest pool. It truncates one output in two million.
+const meanOutputTokenCount, maxOutputTokenCount = 50, 4096
 
 // IdleLatency is the duration, at time scale 1, of the calls that Settings.IdleShare selects.
 const IdleLatency = time.Millisecond
