@@ -2,6 +2,8 @@ package pb
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 
 	"outstep/internal/world"
 )
@@ -54,4 +56,19 @@ func (spec *RunSpec) FindEarlierTotals(step world.Step) world.Counters {
 		return totals[index]
 	}
 	return nil
+}
+
+// ValidateSections is Record.ValidateSections, and also checks that the run has the settings that record needs.
+func (spec *RunSpec) ValidateSections(record *world.Record) error {
+	if spec.GetLookahead() == 0 &&
+		(record.Send != nil || record.InboxBacklog.Step > 0 || record.Idle.Wake == world.WakeOnMessage) {
+		return fmt.Errorf("step %d of agent %d uses messages, but the run has no lookahead", record.Step, record.Agent)
+	}
+	_, _, counters := record.Attributes.Split()
+	for name := range counters.All() {
+		if !slices.Contains(spec.GetCounterNames(), string(name)) {
+			return fmt.Errorf("step %d of agent %d: counter_names lacks %.64q", record.Step, record.Agent, name)
+		}
+	}
+	return record.ValidateSections(int(spec.GetAgentCount()))
 }

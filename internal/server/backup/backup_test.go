@@ -73,6 +73,10 @@ func (source *memorySource) GetShardLineage(context.Context, int, world.RunUID) 
 
 func (*memorySource) CheckHistory(context.Context, *pb.Run, world.Step) error { return nil }
 
+func (*memorySource) ScanUndeliveredMessages(context.Context, *pb.Run, world.Step, func(*pb.Message) error) error {
+	return nil
+}
+
 func (source *memorySource) ScanStoredRecords(
 	_ context.Context, _ *pb.Run, _, _ world.Step, visit func(*world.Record, []byte) error,
 ) (err error) {

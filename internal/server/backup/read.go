@@ -14,14 +14,18 @@ import (
 	"outstep/internal/world/settings"
 )
 
-// Reader checks that the blocks of a backup describe a possible run. The caller uses ReadIDs, ReadRecords and
-// ReadTrailer once each, in this order. An error wraps backupfile.ErrInvalid unless a callback returned it.
+// Reader checks that the blocks of a backup describe a possible run. The caller uses ReadIDs, ReadCarriedMessages,
+// ReadRecords and ReadTrailer once each, in this order.
+// An error wraps backupfile.ErrInvalid unless a callback returned it.
 type Reader struct {
 	Header *pb.BackupHeader
 
 	readBlock func() (*pb.BackupBlock, error)
 	// block is the first unconsumed block, or nil at the end.
 	block *pb.BackupBlock
+	cut   *cut
+	// visitSpan is set by ReadRecords.
+	visitSpan func(*world.Record) error
 }
 
 // NewReader reads the header. readBlock returns io.EOF after the last block.
@@ -39,6 +43,7 @@ func NewReader(readBlock func() (*pb.BackupBlock, error)) (*Reader, error) {
 	); err != nil {
 		return nil, backupfile.NewInvalidError("header: %w", err)
 	}
+	reader.cut = newCut(reader.Header, func(span *world.Record) error { return reader.visitSpan(span) })
 	return reader, reader.advanceBlock()
 }
 
@@ -83,11 +88,10 @@ func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byt
 		visitErr = visit(record, encoded)
 		return visitErr
 	}
-	cut := newCut(reader.Header, func(span *world.Record) error {
-		return visitRecord(span, world.AppendRecord(nil, span))
-	})
+	cut, spec := reader.cut, reader.Header.GetRun().GetSpec()
+	reader.visitSpan = func(span *world.Record) error { return visitRecord(span, world.AppendRecord(nil, span)) }
 	for len(reader.block.GetRecords()) > 0 {
-		if err := decodeIntoCut(cut, reader.block.GetRecords(), visitRecord); err != nil {
+		if err := decodeIntoCut(cut, spec, reader.block.GetRecords(), visitRecord); err != nil {
 			return cmp.Or(visitErr, backupfile.NewInvalidError("%w", err))
 		}
 		if err := reader.advanceBlock(); err != nil {
@@ -100,10 +104,13 @@ func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byt
 	return nil
 }
 
-func decodeIntoCut(cut *cut, batch []byte, visit func(*world.Record, []byte) error) error {
+func decodeIntoCut(cut *cut, spec *pb.RunSpec, batch []byte, visit func(*world.Record, []byte) error) error {
 	for record := new(world.Record); len(batch) > 0; {
 		remaining, err := world.DecodeRecord(batch, record)
 		if err != nil {
+			return err
+		}
+		if err := spec.ValidateSections(record); err != nil {
 			return err
 		}
 		verdict, err := cut.offerRecord(record)
@@ -128,7 +135,7 @@ func (reader *Reader) ReadTrailer() (*pb.BackupTrailer, error) {
 	}
 	earlier, later := reader.Header.GetRun(), trailer.GetRun()
 	expectedSpec := proto.CloneOf(earlier.GetSpec())
-	expectedSpec.Model = later.GetSpec().GetModel()
+	expectedSpec.Model, expectedSpec.ParamChanges = later.GetSpec().GetModel(), later.GetSpec().GetParamChanges()
 	if later.GetName() != earlier.GetName() || !proto.Equal(later.GetSpec(), expectedSpec) {
 		return nil, backupfile.NewInvalidError("the header and the trailer describe different runs")
 	}

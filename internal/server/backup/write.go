@@ -30,6 +30,7 @@ type Source interface {
 	GetAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error)
 	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
 	CheckHistory(ctx context.Context, run *pb.Run, lastStep world.Step) error
+	ScanUndeliveredMessages(ctx context.Context, run *pb.Run, step world.Step, visit func(*pb.Message) error) error
 	ScanStoredRecords(
 		ctx context.Context, run *pb.Run, firstStep, lastStep world.Step, visit func(*world.Record, []byte) error,
 	) error
@@ -102,6 +103,9 @@ func writeRecords(
 	ctx context.Context, source Source, header *pb.BackupHeader, lastStep world.Step, file *backupfile.Writer,
 ) error {
 	cut, block := newCut(header, func(*world.Record) error { return nil }), &pb.BackupBlock_Records{}
+	if err := writeCarriedMessages(ctx, source, header.GetRun(), cut, file); err != nil {
+		return err
+	}
 	addRecord := func(record *world.Record, encoded []byte) error {
 		// An open span is written whole. The reader repeats the cut, and so finds where it ends.
 		if verdict, err := cut.offerRecord(record); verdict == verdictExcluded {

@@ -38,6 +38,17 @@ func stageHistory(ctx context.Context, catalog Catalog, entry *pb.Run, reader *b
 	}); err != nil {
 		return nil, err
 	}
+	if err := reader.ReadCarriedMessages(func(messages []*pb.Message) error {
+		var proposals errgroup.Group
+		for shard := range catalog.GetShardCount() {
+			if command := buildMessageCommand(entry, shard, catalog.GetShardCount(), messages); command != nil {
+				proposals.Go(func() error { return catalog.Propose(ctx, shard, command) })
+			}
+		}
+		return proposals.Wait()
+	}); err != nil {
+		return nil, err
+	}
 	stager := startRecordStager(ctx, catalog, entry)
 	err := reader.ReadRecords(stager.addRecord)
 	if err == nil {
