@@ -168,9 +168,11 @@ func (core *Core) startLookupBatch(run *activeRun, lookups []Lookup, isOriginPau
 			if ended.Err == nil {
 				state.failureCount = 0
 			}
-			// The batch may have read responses of a model that the origin has changed to meanwhile.
+			// The batch may have read responses to a model or params that the origin has changed to meanwhile.
+			isDifferent := func(own, other string) bool { return own != other }
 			origin := core.catalog.Get(world.RunUID(batch.Origin.GetUid()))
-			if origin == nil || len(origin.GetModelChanges()) != len(batch.Origin.GetModelChanges()) {
+			if origin == nil || len(origin.GetModelChanges()) != len(batch.Origin.GetModelChanges()) ||
+				origin.GetSpec().FindFirstParamsStep(batch.Origin.GetSpec(), isDifferent) > 0 {
 				ended.Lookups = LookupResult{}
 			}
 			state.isLookingUp, state.latest, state.latestClock = false, ended.Lookups, batch.LowestClock

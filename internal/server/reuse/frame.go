@@ -16,6 +16,10 @@ type frame struct {
 	// states is indexed by agent. One that is not saved has no public value, and is in the input of no saved call.
 	states []visibleState
 	calls  map[world.AgentIndex]*call
+	// attributes is indexed like states, or nil if no state has any.
+	attributes []world.Attributes
+	params     string
+	totals     world.Counters
 	// getEntries returns the saved states in order of their keys. Its first call sorts them.
 	getEntries func() []entry
 	bytes      int
@@ -81,7 +85,8 @@ func (frame *frame) hasNeighborSet(center world.AgentIndex, count int, farthest 
 		firstKey, lastKey := row<<32|max(0, x-reach), row<<32|(x+reach)
 		index := sort.Search(len(entries), func(index int) bool { return entries[index].key >= firstKey })
 		for ; index < len(entries) && entries[index].key <= lastKey && count >= 0; index++ {
-			if other := entries[index].agent; other != center && !frame.getRank(center, other).exceeds(bound) {
+			other := entries[index].agent
+			if other != center && !frame.getRank(center, other).exceeds(bound) && frame.isSameRoom(center, other) {
 				count--
 			}
 		}

@@ -18,15 +18,21 @@ type valuePair struct {
 	origin    *version
 }
 
-// findRecord returns the fork's encoded record if the origin answered an equal request, and else nil.
-func (matcher *matcher) findRecord(ctx context.Context, lookup *coordinator.Lookup) ([]byte, error) {
+// findCall returns a nil call unless the window has one for the lookup's agent and step.
+func (matcher *matcher) findCall(lookup *coordinator.Lookup) (*frame, *call) {
 	window := matcher.window
 	if window == nil || window.frames[lookup.Step] == nil {
 		return nil, nil
 	}
 	frame := window.frames[lookup.Step]
-	found := frame.calls[window.originAgents[lookup.Agent]]
-	if found == nil {
+	return frame, frame.calls[window.originAgents[lookup.Agent]]
+}
+
+// findRecord returns the fork's encoded record if the origin answered an equal request, and else nil.
+func (matcher *matcher) findRecord(ctx context.Context, lookup *coordinator.Lookup, match remoteMatch) ([]byte, error) {
+	window := matcher.window
+	frame, found := matcher.findCall(lookup)
+	if !match.isEqual || !window.hasEqualAttributes(frame, lookup) {
 		return nil, nil
 	}
 	unknownPairs, mayBeEqual := window.compareInputs(frame, found, lookup)
@@ -38,7 +44,7 @@ func (matcher *matcher) findRecord(ctx context.Context, lookup *coordinator.Look
 			return nil, err
 		}
 	}
-	return matcher.copyRecord(ctx, found, lookup)
+	return matcher.copyRecord(ctx, found, lookup, match.inboxBacklog)
 }
 
 // compareInputs compares all that is in memory. The inputs are equal if mayBeEqual, and each of unknownPairs is.
@@ -65,16 +71,14 @@ func (window *window) compareInputs(
 		!acceptPair(valuePair{lookup.Agent, true, &lookup.Private, found.inputPrivate}) {
 		return nil, false
 	}
-	center, farthest := window.originAgents[lookup.Agent], rank{}
+	center, ranks := window.originAgents[lookup.Agent], make([]rank, 0, len(lookup.Neighbors))
 	for _, neighbor := range lookup.Neighbors {
 		if !acceptState(neighbor.Agent, neighbor.State) {
 			return nil, false
 		}
-		if current := frame.getRank(center, window.originAgents[neighbor.Agent]); current.exceeds(farthest) {
-			farthest = current
-		}
+		ranks = append(ranks, frame.getRank(center, window.originAgents[neighbor.Agent]))
 	}
-	return unknownPairs, frame.hasNeighborSet(center, len(lookup.Neighbors), farthest)
+	return unknownPairs, frame.hasNeighbors(center, ranks)
 }
 
 func (matcher *matcher) compareStoredValues(ctx context.Context, pair valuePair) (bool, error) {
@@ -108,21 +112,24 @@ func (matcher *matcher) readRecord(
 	return matcher.reader.GetRecord(ctx, run, world.AgentStep{Agent: agent, Step: step}, 0)
 }
 
-// copyRecord returns nil if the fork's rules forbid one of the response's moves.
+// copyRecord returns nil if the response is invalid in the fork.
 //
 // The previous values are equal in both runs. So a value changes in the fork exactly if it did in the origin, a delta
 // applies to either, and a new value is equal without a comparison.
-func (matcher *matcher) copyRecord(ctx context.Context, found *call, lookup *coordinator.Lookup) (_ []byte, err error) {
+func (matcher *matcher) copyRecord(
+	ctx context.Context, found *call, lookup *coordinator.Lookup, inboxBacklog world.MessageKey,
+) (_ []byte, err error) {
 	record, origin := new(world.Record), matcher.batch.Origin
 	if found.encoded != nil {
 		_, err = world.DecodeRecord(found.encoded, record)
 	} else {
 		record, err = matcher.readRecord(ctx, origin, matcher.window.originAgents[lookup.Agent], lookup.Step)
 	}
-	if err != nil || !hasLegalMoves(matcher.batch.Fork.GetSpec().GetRules(), lookup.State.Position, record) {
+	if err != nil || !hasLegalMoves(matcher.batch.Fork.GetSpec().GetRules(), lookup.State.Position, record) ||
+		!matcher.window.convertSections(record, matcher.batch.Fork.GetSpec()) {
 		return nil, err
 	}
-	record.Agent, record.Latency, record.Usage = lookup.Agent, 0, nil
+	record.Agent, record.Latency, record.Usage, record.InboxBacklog = lookup.Agent, 0, nil, inboxBacklog
 	if record.ReusedFrom == nil {
 		record.ReusedFrom = []byte(origin.GetName())
 	}

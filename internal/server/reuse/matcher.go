@@ -44,6 +44,10 @@ type Reader interface {
 	GetShardLineage(ctx context.Context, shard int, uid world.RunUID) (*pb.Progress, error)
 	GetRecord(ctx context.Context, run *pb.Run, key world.AgentStep, wait time.Duration) (*world.Record, error)
 	ScanSelection(ctx context.Context, run *pb.Run, request *api.ScanRequest, visit world.RecordVisitor) error
+	ReadMessages(
+		ctx context.Context, run *pb.Run, lastStep world.Step, cursors ...*pb.MailboxKey,
+	) (*pb.MessageList, error)
+	ReadTotals(ctx context.Context, run *pb.Run, firstStep, lastStep world.Step) ([]world.Counters, error)
 }
 
 // matcher serves the batches of one load of a fork, one at a time.
@@ -209,6 +213,10 @@ func (matcher *matcher) extendWindow(
 func (matcher *matcher) answerLookups(ctx context.Context, stepLimit world.Step) ([]coordinator.Answer, error) {
 	lookups := matcher.batch.Lookups
 	answers := make([]coordinator.Answer, len(lookups))
+	matches, err := matcher.compareRemoteInputs(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var nextIndex, resultBytes atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(concurrency, len(lookups)) {
@@ -218,7 +226,7 @@ func (matcher *matcher) answerLookups(ctx context.Context, stepLimit world.Step)
 				if index >= len(lookups) || stepLimit != 0 && lookups[index].Step > stepLimit {
 					break
 				}
-				record, err := matcher.findRecord(ctx, &lookups[index])
+				record, err := matcher.findRecord(ctx, &lookups[index], matches[index])
 				if err != nil {
 					return err
 				}

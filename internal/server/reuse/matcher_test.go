@@ -155,3 +155,11 @@ func TestScanWithAGapIsRepeated(t *testing.T) {
 	_, err := lookUpSteps(t, &matcher{reader: &fakeReader{skippedCount: 1}, windowBytes: defaultWindowBytes}, 1)
 	require.ErrorIs(t, err, errHistoryChanged)
 }
+
+func (*fakeReader) ReadMessages(context.Context, *pb.Run, world.Step, ...*pb.MailboxKey) (*pb.MessageList, error) {
+	panic("a run without lookahead read messages")
+}
+
+func (*fakeReader) ReadTotals(context.Context, *pb.Run, world.Step, world.Step) ([]world.Counters, error) {
+	panic("a run without lookahead read totals")
+}

@@ -26,7 +26,9 @@ type window struct {
 	history *history
 	rules   world.Rules
 	// originAgents is indexed by the fork's agents. Both runs rank ids alike, so it preserves their order.
-	originAgents []world.AgentIndex
+	originAgents       []world.AgentIndex
+	originIDs, forkIDs world.AgentIDs
+	originFirstStep    world.Step
 
 	// All scans continue one stream that begins at firstStep, and whose records up to lastStep have been read.
 	firstStep, lastStep, lowestClock world.Step
@@ -42,11 +44,14 @@ type cursor struct {
 	position        world.Position
 	path            world.Path
 	public, private *version
+	attributes      world.Attributes
+	inboxCursor     world.MessageKey
 }
 
 // call is a step of the origin that is not idle.
 type call struct {
 	inputPrivate *version
+	inboxCursor  world.MessageKey
 	// public and private are the results.
 	public, private *version
 	// encoded is the stored record, or nil if it exceeded the window's memory limit.
@@ -60,6 +65,7 @@ func newWindow(batch *coordinator.LookupBatch, originIDs []string, maxBytes int)
 		rules: spec.GetRules(), originAgents: slices.Repeat([]world.AgentIndex{noAgent}, len(batch.IDs)),
 		firstStep: firstStep, lastStep: firstStep - 1, lowestClock: firstStep,
 		cursors: make([]cursor, len(originIDs)), frames: map[world.Step]*frame{}, maxBytes: maxBytes,
+		originIDs: originIDs, forkIDs: batch.IDs, originFirstStep: world.Step(spec.GetFirstStep()),
 	}
 	for agent, id := range batch.IDs {
 		if index, exists := slices.BinarySearch(originIDs, id); exists {
@@ -98,7 +104,7 @@ func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.R
 			if record.Step > targetStep || window.isFull() {
 				return errScanStopped
 			}
-			currentStep, currentFrame = record.Step, window.addFrame(record.Step)
+			currentStep, currentFrame = record.Step, window.addFrame(record.Step, origin.GetSpec())
 		}
 		cursor := &window.cursors[record.Agent]
 		if record.Step > window.firstStep && (cursor.public == nil || cursor.clock+1 != record.Step) {
@@ -108,22 +114,34 @@ func (window *window) readSteps(ctx context.Context, reader Reader, origin *pb.R
 		return nil
 	})
 	if errors.Is(err, errScanStopped) {
-		return nil
+		err = nil
+	} else {
+		window.lastStep = targetStep
 	}
-	window.lastStep = targetStep
-	return err
+	if err != nil {
+		return err
+	}
+	return window.readTotals(ctx, reader, origin, request.ResumeStep)
 }
 
 // addFrame precedes the first record of step. It returns nil if the fork has passed that step.
-func (window *window) addFrame(step world.Step) *frame {
+func (window *window) addFrame(step world.Step, spec *pb.RunSpec) *frame {
 	if step <= window.lowestClock {
 		return nil
 	}
 	added := newFrame(window.rules, len(window.cursors))
+	added.params = spec.FindParams(step)
 	for agent := range window.cursors {
 		if cursor := &window.cursors[agent]; cursor.clock >= step-1 {
 			cursor.position, cursor.path = cursor.path.Follow(cursor.position, step-1-cursor.step)
 			cursor.step, added.states[agent] = step-1, visibleState{cursor.position, cursor.public}
+			if cursor.attributes != nil && added.attributes == nil {
+				added.attributes = make([]world.Attributes, len(window.cursors))
+				window.chargeFrame(added, frameAgentBytes*len(window.cursors))
+			}
+			if cursor.attributes != nil {
+				added.attributes[agent] = cursor.attributes
+			}
 		}
 	}
 	window.frames[step] = added
@@ -138,7 +156,13 @@ func (window *window) chargeFrame(charged *frame, size int) {
 
 func (window *window) addRecord(current *frame, record *world.Record, encoded []byte) {
 	cursor, isFirst := &window.cursors[record.Agent], record.Step == window.firstStep
-	inputPrivate := cursor.private
+	inputPrivate, inboxCursor, isSelfContained := cursor.private, cursor.inboxCursor, isFirst || !record.IsSpan()
+	if isSelfContained && !bytes.Equal(cursor.attributes, record.Attributes) {
+		cursor.attributes = bytes.Clone(record.Attributes)
+	}
+	if isSelfContained || !record.Idle.NeverWakes() {
+		cursor.inboxCursor = record.GetInboxCursor(window.originFirstStep, window.rules.Lookahead)
+	}
 	cursor.step, cursor.clock, cursor.position, cursor.path = record.Step, record.GetLastStep(), record.Position, nil
 	if isFirst || record.Public.Step == record.Step {
 		cursor.public = newVersion(record.Public)
@@ -149,7 +173,9 @@ func (window *window) addRecord(current *frame, record *world.Record, encoded []
 	if record.IsSpan() {
 		cursor.path = bytes.Clone(record.Idle.Path)
 	} else if current != nil {
-		added := &call{inputPrivate: inputPrivate, public: cursor.public, private: cursor.private}
+		added := &call{
+			inputPrivate: inputPrivate, inboxCursor: inboxCursor, public: cursor.public, private: cursor.private,
+		}
 		// The records of one step may exceed maxBytes, so the window stops retaining them at twice that.
 		if window.bytes+len(encoded) <= 2*window.maxBytes {
 			added.encoded = bytes.Clone(encoded)
