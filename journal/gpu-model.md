@@ -3,6 +3,8 @@
 **The model is a roofline estimate for an 8B model on an H200. It was not measured on a GPU.** Unless stated, all figures are in
 virtual time, which is deterministic.
 
+Outputs [no longer end at 512 tokens](gpu-order.md#a-short-trial-and-outputs-without-a-limit), as they did for these figures.
+
 ## The problem
 
 The [first backend model](backend-model.md) has a fixed concurrency, and a cache of a fixed number of agents. On vLLM or SGLang, a small

@@ -91,3 +91,35 @@ It had three causes, and a special case for 100,000 agents hid them. The test wa
 100,000 pairs; the threshold now grows. The gain was relative to the model's latency, however small a part of the slot time that was.
 And within a block each batch starts its warm calls first, so a false block sustained itself, with a gain of 0.1 in one test.
 Three real runs of 120,000 agents at time scale 0 now begin no block.
+
+## A short trial, and outputs without a limit
+
+The figures above have outputs of at most 512 tokens. The limit is now 4,096, which truncates one in two million. With a timeout of 60 s, those runs
+pause even under a fixed limit, so modeled GPUs default to 10 minutes.
+
+The trial above cost several steps of the whole town. The generator's oracle paid that too, which hid it: on GPUs without usage, the controller had 119% of the
+oracle, but 58% of an oracle with blocks forced on. A trial now measures two latencies, starts a full block, and keeps it if throughput rises by 40%.
+
+These figures combine that trial, the `batchLimit` of `admission/batching.go`, and a draft of the controller without the search.
+
+| `festival` | 8 GPUs | 12 | 32 | 8, without usage |
+| --- | --- | --- | --- | --- |
+| Defaults | 44.02 | 28.03 | 10.18 | 52.85 |
+| 48 calls for each GPU | 45.65 | 29.05 | 9.97 | |
+| Speedup over the best lockstep | 3.43 | 3.43 | 2.84 | |
+
+The 160 caches and GPUs among the tuning seeds 0 to 879, as the median and the worst share:
+
+| | Cache | Without usage | GPU | Without usage |
+| --- | --- | --- | --- | --- |
+| Before | 90%, 32% | 86%, 56% | 81%, 9% | 119%, 53% |
+| After, against the same oracle | 95%, 81% | 91%, 46% | 88%, 65% | 171%, 82% |
+| After, against an oracle with the new trial | 95%, 81% | 91%, 46% | 88%, 65% | 85%, 58% |
+
+The first fifth of a phase, which the oracle partly omits, costs about 3 to 8 points of that phase. The steady state is at about 88% to 96%.
+
+- **Blocks always on** gave medians of 90%, 91%, 77% and 160% under the old controller, so late detection explains only the columns without usage.
+  Trials at unsaturated servers made snapshots lag without a cache, and took faster later steps for one.
+- No one of 14 constants of the window changed a mean by more than 3 points in 61 random combinations.
+- These gained nothing: measuring only warm calls, delaying the first probe, ignoring rounds with little demand, and waiting 6 latencies for an endpoint.
+- A trial compares rounds by the clock, so a burst in its reference can hide a cache, and capacity that rises meanwhile can look like one.

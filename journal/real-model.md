@@ -103,3 +103,23 @@ We did not log the window, time a run with a fixed one, or rule out the preempti
 That explanation does not suffice. One run of 7d4c2b4 with default flags had at least 4 calls open for 141.9 of its 143.9 s, and still lost to the
 112.5 s of lockstep with 4 calls (0.78). The case with 16 calls was cut off. Three candidates remain untested: preemption, the proxy, and a server that is
 slower in the first case than in later ones. Separate cores for outstep and a rotated order of the cases would test the first and the last.
+
+## Three causes
+
+All cases now go through the proxy. On 8 AMD EPYC cores, outstep then took 268.0 s, and lockstep 242.7 and 245.8 s (0.91). Run again after
+those, outstep took 262.7 s. So neither the proxy nor the order of the cases explains the loss. With a draft of the controller without the search, the
+times were 210.9, 196.9 and 186.1 s (0.88). These are 5 steps with default flags:
+
+| Case | Seconds |
+| --- | --- |
+| outstep | 126.9 |
+| Lockstep, 16 calls | 100.7, 97.4 |
+| The same requests without a barrier, 8 calls, and no outstep process | 114.0, 112.6 |
+| Lockstep beside a nearly idle `outstep run` | 121.9, 119.3 |
+
+- The server is slower without a barrier. After one, it computes four prompts in one batch.
+- outstep's three servers use 13% of a core in such a run, and probably preempt the spinning threads.
+- In one later run the controller held 1 or 2 calls open for 100 of 163 s.
+
+The second cause is not established. In that later series the host's speed changed by a factor of 1.7, and lockstep beside outstep took 124.7 and 78.9 s,
+against 124.4 and 74.8 s alone and 139.9 and 77.1 s without a barrier. With `--threads 7`, outstep took 132.3 s, and lockstep 105.8 and 112.3 s.
