@@ -96,7 +96,7 @@ func FindUnusedParts(fields []*Field) api.Omission {
 		return !slices.ContainsFunc(fields, func(field *Field) bool { return field.Name == name })
 	}
 	return api.Omission{
-		Public: isUnused("public"), Private: isUnused("private"), Output: isUnused("output"),
+		Public: isUnused("public"), Private: isUnused("private"), Output: isUnused("output") && isUnused("send"),
 		Costs: isUnused("latency_us") && isUnused("usage"),
 	}
 }
