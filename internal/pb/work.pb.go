@@ -95,8 +95,7 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 }
 
 // Each side of a session sends a message, empty if need be, at least every
-// 500 ms, and ends the session after 2 s without one. A worker half-closes the stream
-// to move to another server. Its calls then stay assigned for another 2 s.
+// 500 ms, and ends the session after 2 s without one.
 type WorkerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First message only.
@@ -671,14 +670,16 @@ type CoordinatorMessage struct {
 	MessageIntervalMicroseconds uint32 `protobuf:"varint,8,opt,name=message_interval_microseconds,json=messageIntervalMicroseconds,proto3" json:"message_interval_microseconds,omitempty"`
 	// The share of the workers whose sessions other servers than the coordinator's should terminate.
 	RelayedShare float32 `protobuf:"fixed32,9,opt,name=relayed_share,json=relayedShare,proto3" json:"relayed_share,omitempty"`
-	// The coordinator runs, but has sent nothing to this worker. The values of its last message still apply.
+	// The coordinator has sent nothing to this worker. The values of its last message still apply.
 	IsHeartbeat bool `protobuf:"varint,10,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
 	// Each SessionSave.id whose request a shard's leader has acknowledged.
 	SavedIds []uint64 `protobuf:"varint,11,rep,packed,name=saved_ids,json=savedIds,proto3" json:"saved_ids,omitempty"`
 	// Each SessionSave.id that may not be saved. The worker sends those records to the shard's leader itself.
 	ReturnedSaveIds []uint64 `protobuf:"varint,12,rep,packed,name=returned_save_ids,json=returnedSaveIds,proto3" json:"returned_save_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With is_heartbeat: only the relay is known to run. The message spares the worker a probe, but renews no lease.
+	IsCoordinatorSilent bool `protobuf:"varint,13,opt,name=is_coordinator_silent,json=isCoordinatorSilent,proto3" json:"is_coordinator_silent,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CoordinatorMessage) Reset() {
@@ -793,6 +794,13 @@ func (x *CoordinatorMessage) GetReturnedSaveIds() []uint64 {
 		return x.ReturnedSaveIds
 	}
 	return nil
+}
+
+func (x *CoordinatorMessage) GetIsCoordinatorSilent() bool {
+	if x != nil {
+		return x.IsCoordinatorSilent
+	}
+	return false
 }
 
 // Task requests at most one attempt. The coordinator owns all retries.
@@ -997,7 +1005,7 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\n" +
 	"UsageEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x8f\x04\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc3\x04\n" +
 	"\x12CoordinatorMessage\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.outstep.v1.RunR\x04runs\x12&\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x10.outstep.v1.TaskR\x05tasks\x12,\n" +
@@ -1011,7 +1019,8 @@ const file_outstep_v1_work_proto_rawDesc = "" +
 	"\fis_heartbeat\x18\n" +
 	" \x01(\bR\visHeartbeat\x12\x1b\n" +
 	"\tsaved_ids\x18\v \x03(\x04R\bsavedIds\x12*\n" +
-	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\"\xc8\x02\n" +
+	"\x11returned_save_ids\x18\f \x03(\x04R\x0freturnedSaveIds\x122\n" +
+	"\x15is_coordinator_silent\x18\r \x01(\bR\x13isCoordinatorSilent\"\xc8\x02\n" +
 	"\x04Task\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12\x17\n" +
 	"\arun_uid\x18\x02 \x01(\x06R\x06runUid\x12\x14\n" +

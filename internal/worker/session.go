@@ -54,8 +54,6 @@ type session struct {
 	fetcher *fetcher
 	// These are the fields of the latest message.
 	maxSaveDelayMicroseconds, messageIntervalMicroseconds atomic.Uint32
-	// isMoving is set once the stream is half-closed.
-	isMoving atomic.Bool
 
 	// Used only by receiveMessages.
 	decoder     *inputcodec.Decoder
@@ -106,9 +104,6 @@ func (worker *worker) serveSession(link *routing.Link) error {
 		}
 	})
 	err = session.receiveMessages()
-	if session.isMoving.Load() && !errors.Is(err, io.EOF) {
-		err = routing.ErrMoved
-	}
 	link.Fail(err)
 	goroutines.Wait()
 	worker.updateTable(func(table *calltable.Table) {
@@ -160,10 +155,6 @@ func (session *session) sendMessages(announcement *pb.Announcement) {
 		select {
 		case <-worker.messageReady:
 		case <-heartbeat.C:
-		case <-session.link.MoveRequested:
-			session.isMoving.Store(true)
-			_ = session.stream.CloseSend() // always returns nil
-			return
 		case <-session.link.Context().Done():
 		}
 		if !session.checkLease(session.lease.renew(&session.lease.sendTime, time.Now())) {
@@ -188,6 +179,11 @@ func (session *session) receiveMessages() error {
 		message, err := session.stream.Recv()
 		if err != nil {
 			return err
+		}
+		if message.GetIsCoordinatorSilent() {
+			link.SetResponsePending(true) // The probes of thousands of workers would delay a failover.
+			session.worker.updateTable(func(table *calltable.Table) { session.applySaveResults(table, message) })
+			continue
 		}
 		if !session.checkLease(session.lease.renew(&session.lease.receiveTime, time.Now())) {
 			return context.Cause(link.Context())

@@ -55,6 +55,8 @@ type Input struct {
 type Encoder struct {
 	table      *tableIndex                  // nil until the first large input
 	totalsKeys *[totalsEntryCount]totalsKey // nil until the first input with lookahead
+	// SkipsTable makes inputs state every neighbor in full, which saves the 128 KiB of the table.
+	SkipsTable bool
 }
 
 // NewEncoder returns the encoder of a new session.
@@ -84,6 +86,15 @@ func (encoder *Encoder) AppendInput(
 }
 
 func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []string, neighbors []world.Neighbor) {
+	if encoder.SkipsTable {
+		encoder.table = nil // These updates overwrite entry 0.
+		for index := range neighbors {
+			neighbor := &neighbors[index]
+			output.buffer = binary.LittleEndian.AppendUint16(output.buffer, flagReplaced)
+			output.appendState(neighbor.Agent, ids[neighbor.Agent], neighbor.State)
+		}
+		return
+	}
 	if encoder.table == nil {
 		encoder.table = newTableIndex()
 	}

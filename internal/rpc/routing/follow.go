@@ -74,6 +74,10 @@ func (router *Router) followNode(
 				backoff.Reset() // Frequent resets must not add up to the coordinator's reconnect timeout.
 			}
 		}
+		if errors.Is(err, ErrMoved) {
+			failureCount = 0
+			continue
+		}
 		if !backoff.Wait(ctx) {
 			return
 		}

@@ -30,8 +30,6 @@ type Link struct {
 	NodeID uint64
 	// ShardCount is as the node stated it. A cluster that replaces another may have a different one.
 	ShardCount int
-	// MoveRequested is closed when a session should end with ErrMoved, so that another server gets the next.
-	MoveRequested chan struct{}
 
 	router *Router
 	path   path
@@ -49,7 +47,6 @@ type Link struct {
 // openLink must be followed by Fail.
 func (router *Router) openLink(ctx context.Context, path path) *Link {
 	link := &Link{NodeID: path.nodeID, ShardCount: path.shardCount, router: router, path: path}
-	link.MoveRequested = make(chan struct{})
 	link.ctx, link.cancel = context.WithCancelCause(router.addTarget(ctx, path.nodeID))
 	link.probeTimer = inactivity.NewTimer(responseDelayBeforeProbe, link.handleDelay)
 	if router.selfID == 0 { // Only a worker can lose a server to another cluster while its connection lasts.

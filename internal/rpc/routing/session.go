@@ -25,7 +25,7 @@ const (
 	exclusionPeriod = 5 * time.Second
 )
 
-// ErrMoved is the cause with which the user of a link ends it on Link.MoveRequested.
+// ErrMoved ends a session's link so that another server gets the next one.
 var ErrMoved = errors.New("the session is moving to another server")
 
 // SessionRouter spreads the sessions of many workers over the servers. It is safe for concurrent use.
@@ -66,7 +66,7 @@ func (sessions *SessionRouter) FollowCoordinator(ctx context.Context, serve func
 			if link.IsRelayed() {
 				link.SetResponsePending(true)
 			}
-			go sessions.requestMove(link)
+			go sessions.rebalanceLink(link)
 			link.Fail(serve(link))
 			err := context.Cause(link.ctx)
 			needsSearch = !link.hasResponse.Load()
@@ -97,11 +97,11 @@ func (sessions *SessionRouter) selectPath(leader uint64) path {
 	return paths[balance.SelectRelay(sessions.workerID, relayedShare, relayIDs)]
 }
 
-// requestMove closes link.MoveRequested once another path is selected and has answered.
-func (sessions *SessionRouter) requestMove(link *Link) {
+// rebalanceLink fails link once another path is selected and has answered.
+func (sessions *SessionRouter) rebalanceLink(link *Link) {
 	for contexts.Sleep(link.ctx, minBalanceInterval+rand.N(maxBalanceInterval-minBalanceInterval)) {
 		if sessions.hasBetterPath(link) {
-			close(link.MoveRequested)
+			link.Fail(ErrMoved)
 			return
 		}
 	}

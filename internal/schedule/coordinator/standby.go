@@ -22,6 +22,10 @@ import (
 // defaultStandbyStepCount is the number of steps whose load takes about as long as an election.
 const defaultStandbyStepCount = 200_000
 
+// All runs are loaded at once, so each gets an equal share of that number. The limit on the
+// number of shares keeps thousands of small runs from having a standby each.
+const maxStandbyShareCount = 32
+
 // maxStandbyLagStepCount is a number of agent steps whose states take about 100 MB.
 const maxStandbyLagStepCount = 4_000_000
 
@@ -55,6 +59,7 @@ func (core *Core) updateStandby(run *activeRun, progress *pb.Progress) {
 	spec := run.description.GetSpec()
 	loadedStepCount := progress.GetSavedSteps() -
 		int64(progress.GetMinStep()-spec.GetFirstStep()-max(2, spec.GetLookahead()))*int64(spec.GetAgentCount())
+	loadedStepCount *= int64(min(len(core.runs), maxStandbyShareCount))
 	if loadedStepCount < core.standbyStepCount/2 {
 		core.removeStandby(run.uid)
 	} else if loadedStepCount >= core.standbyStepCount && core.standbyRuns[run.uid] == nil {

@@ -39,8 +39,8 @@ type driver struct {
 	lastID     atomic.Uint64
 
 	maxDirectSessionCount int
-	// relayedShare has the bits of CoordinatorMessage.relayed_share.
-	relayedShare atomic.Uint32
+	// workerCount is the size of the roster, so it is right from the first session after a failover.
+	workerCount atomic.Int64
 
 	// The replica's goroutine must not wait for the loop, so it only counts the applied commands.
 	appliedCommandCount atomic.Int64
@@ -96,7 +96,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 	})
 	driver.maxDirectSessionCount = cmp.Or(
 		service.tuning.MaxDirectSessionCount, directSessionsPerCore*runtime.GOMAXPROCS(0))
-	driver.updateRelayedShare()
+	driver.workerCount.Store(int64(driver.core.CountListedWorkers()))
 	return driver, nil
 }
 
@@ -130,6 +130,7 @@ func (driver *driver) runLoop() error {
 		if output.Err != nil {
 			return output.Err
 		}
+		driver.workerCount.Store(int64(driver.core.CountListedWorkers()))
 		driver.executeOutput(&output)
 		driver.publishMetrics(driver.core.GetStatistics())
 		if deadline, ok := driver.core.GetDeadline(); ok {

@@ -26,6 +26,8 @@ type mirrorFeeder struct {
 	stop context.CancelCauseFunc
 	// lastStep is that of the Mirror's spec.
 	lastStep int32
+	// ids is set for a standby, so that the takeover need not read them.
+	ids []string
 	// takeMirror sends the generation that the Mirror must reach.
 	generation chan uint64
 	caughtUp   chan *coordinator.Mirror

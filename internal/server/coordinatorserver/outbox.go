@@ -62,6 +62,8 @@ type delays struct{ maxSaveDelay, messageInterval time.Duration }
 // loop. Its size is bounded by the worker's slot count.
 type outbox struct {
 	wake contexts.Signal
+	// skipsTable returns inputcodec.Encoder.SkipsTable for the next message.
+	skipsTable func() bool
 
 	mutex  sync.Mutex
 	queued taskBatch
@@ -71,8 +73,8 @@ type outbox struct {
 	controls *pb.CoordinatorMessage
 }
 
-func newOutbox() *outbox {
-	outbox := &outbox{wake: contexts.NewSignal(), controls: &pb.CoordinatorMessage{}}
+func newOutbox(skipsTable func() bool) *outbox {
+	outbox := &outbox{wake: contexts.NewSignal(), skipsTable: skipsTable, controls: &pb.CoordinatorMessage{}}
 	outbox.wake.Notify() // The first message tells the worker that it reached the coordinator.
 	return outbox
 }
@@ -126,6 +128,7 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 		controls.MaxSaveDelayMicroseconds = uint32(delays.maxSaveDelay.Microseconds())
 		controls.MessageIntervalMicroseconds = uint32(delays.messageInterval.Microseconds())
 		batch.neighbors = coordinator.CompleteTasks(batch.tasks, batch.neighbors)
+		encoder.inputs.SkipsTable = outbox.skipsTable()
 		if err := encoder.sendTasks(batch.tasks, controls); err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ func buildTask(agent world.AgentIndex) *coordinator.Task {
 
 // startOutbox returns an outbox that has sent its first message.
 func startOutbox(t *testing.T) (*outbox, <-chan *pb.CoordinatorMessage) {
-	outbox, messages, ended := newOutbox(), make(chan *pb.CoordinatorMessage), make(chan error)
+	outbox, messages, ended := newOutbox(func() bool { return false }), make(chan *pb.CoordinatorMessage), make(chan error)
 	go func() {
 		ended <- outbox.sendMessages(t.Context(), func(message *pb.CoordinatorMessage) error {
 			return sendValue(t.Context(), messages, proto.CloneOf(message))

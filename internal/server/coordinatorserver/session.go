@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -15,6 +14,13 @@ import (
 // directSessionsPerCore is the number of sessions for each core up to which the coordinator's server terminates them
 // all, because a relay adds a network hop to each task and report. journal/relays.md has the measurements.
 const directSessionsPerCore = 128
+
+// Among more than maxTableCount workers, one with fewer than minTableSlotCount slots rarely gets a neighbor twice. Its
+// inputs then use no table, whose page faults would take a new coordinator seconds.
+const (
+	maxTableCount     = 1500
+	minTableSlotCount = 64
+)
 
 var errReplaced = errors.New("the worker opened a newer session")
 
@@ -48,16 +54,16 @@ func (driver *driver) Context() context.Context { return driver.ctx }
 func (driver *driver) OpenSession(
 	ctx context.Context, end context.CancelCauseFunc, first *pb.WorkerMessage, send func(*pb.CoordinatorMessage) error,
 ) (deliver func(*pb.WorkerMessage)) {
-	session := &session{id: coordinator.SessionID(driver.lastID.Add(1)), outbox: newOutbox(), end: end}
-	workerName := first.GetAnnouncement().GetName()
+	workerName, slotCount := first.GetAnnouncement().GetName(), first.GetAnnouncement().GetSlotCount()
+	skipsTable := func() bool { return slotCount < minTableSlotCount && driver.workerCount.Load() > maxTableCount }
+	session := &session{id: coordinator.SessionID(driver.lastID.Add(1)), outbox: newOutbox(skipsTable), end: end}
 	driver.postAction(func() {
 		driver.sessions[session.id] = session
-		driver.updateRelayedShare()
 		driver.core.Handle(driver.now, coordinator.SessionOpened{Session: session.id, Message: first})
 	})
 	go func() {
 		end(session.outbox.sendMessages(ctx, func(message *pb.CoordinatorMessage) error {
-			message.RelayedShare = math.Float32frombits(driver.relayedShare.Load())
+			message.RelayedShare = driver.getRelayedShare()
 			return send(message)
 		}))
 	}()
@@ -73,7 +79,6 @@ func (driver *driver) closeSession(id coordinator.SessionID, workerName string, 
 	closed := coordinator.SessionClosed{Session: id, WasSilent: errors.Is(cause, relay.ErrSilent)}
 	driver.postAction(func() {
 		delete(driver.sessions, id)
-		driver.updateRelayedShare()
 		driver.core.Handle(driver.now, closed)
 	})
 	if closed.WasSilent {
@@ -84,10 +89,9 @@ func (driver *driver) closeSession(id coordinator.SessionID, workerName string, 
 	}
 }
 
-// updateRelayedShare counts the roster, so that the share is right from the first session after a failover.
-func (driver *driver) updateRelayedShare() {
-	workerCount := max(driver.core.CountListedWorkers(), driver.maxDirectSessionCount)
-	driver.relayedShare.Store(math.Float32bits(1 - float32(driver.maxDirectSessionCount)/float32(workerCount)))
+func (driver *driver) getRelayedShare() float32 {
+	directCount := float32(driver.maxDirectSessionCount)
+	return 1 - directCount/max(float32(driver.workerCount.Load()), directCount)
 }
 
 // sendToSessions skips a session that closed later in the batch of events that produced output.

@@ -10,7 +10,7 @@ import (
 
 func TestSendToSessions_SkipsASessionThatClosedInTheSameBatch(t *testing.T) {
 	const closedID, openID = 1, 2
-	open := &session{outbox: newOutbox()}
+	open := &session{outbox: newOutbox(func() bool { return false })}
 	driver := &driver{sessions: map[coordinator.SessionID]*session{openID: open}}
 	calls := []coordinator.SessionCall{{Session: closedID, Call: 7}, {Session: openID, Call: 8}}
 	driver.sendToSessions(&coordinator.Output{

@@ -102,7 +102,7 @@ func (driver *driver) performOperation(ctx context.Context, request coordinator.
 	result := coordinator.OperationEnded{Operation: request.ID}
 	switch request.Kind {
 	case coordinator.ReadIDs:
-		result.IDs, result.Err = driver.cluster.GetAgentIDs(ctx, request.Run)
+		result.IDs, result.Err = driver.standbys.getAgentIDs(ctx, request.Run)
 	case coordinator.ReadLineage:
 		result.Progress, result.Err = driver.cluster.GetShardLineage(ctx, request.Shard, request.Run)
 	case coordinator.Propose:

@@ -59,8 +59,11 @@ func (set *standbySet) removeFeeders(roster *pb.Roster) {
 func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 	for _, run := range roster.GetStandbyRuns() {
 		uid := world.RunUID(run.GetUid())
-		_, _ = set.cluster.GetAgentIDs(ctx, uid) // This only keeps them cached for the takeover.
 		if _, exists := set.feeders.Load(uid); exists {
+			continue
+		}
+		ids, err := set.cluster.GetAgentIDs(ctx, uid)
+		if err != nil {
 			continue
 		}
 		// This read can wait for an election that this server wins, so leadership is tested after it.
@@ -71,9 +74,18 @@ func (set *standbySet) addFeeders(ctx context.Context, roster *pb.Roster) {
 			minStep := world.Step(progress.GetMinStep())
 			config := coordinator.NewStandbyConfig(roster, run, shardCount, minStep, set.tuning.PathPolicy)
 			config.Execution = set.tuning.getExecution()
-			set.feeders.Store(uid, startFeeder(ctx, uid, config, set.cluster.FollowReplica))
+			feeder := startFeeder(ctx, uid, config, set.cluster.FollowReplica)
+			feeder.ids = ids
+			set.feeders.Store(uid, feeder)
 		}
 	}
+}
+
+func (set *standbySet) getAgentIDs(ctx context.Context, uid world.RunUID) ([]string, error) {
+	if feeder, exists := set.feeders.Load(uid); exists {
+		return feeder.(*mirrorFeeder).ids, nil
+	}
+	return set.cluster.GetAgentIDs(ctx, uid)
 }
 
 // takeMirror returns the run's standby once it has caught up with generation, or else nil.

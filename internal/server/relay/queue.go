@@ -40,6 +40,12 @@ func (queue *queue[Item]) addItem(item Item, size int) {
 	queue.ready.Notify()
 }
 
+func (queue *queue[Item]) isEmpty() bool {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return len(queue.items) == 0
+}
+
 // takeItems may return none, even after a notification.
 func (queue *queue[Item]) takeItems() (items []Item, size int) {
 	queue.mutex.Lock()

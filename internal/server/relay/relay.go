@@ -8,10 +8,10 @@
 // the worker and the coordinator it is a part of the network, because it keeps these properties of a connection:
 //
 //  1. A session's messages arrive in order and without gaps, until the session ends. A session has one coordinator.
-//  2. A worker gets a message, which renews its lease, only when its relay has just heard from the coordinator.
+//  2. A relay renews a worker's lease only when it has just heard from the coordinator.
 //  3. A record is acknowledged only after the shard's leader has acknowledged it.
-//  4. The coordinator sees a session closed only if the worker's stream was. The loss of a relay looks like silence,
-//     which leaves its workers the time to announce their calls through another server.
+//  4. The coordinator sees a session closed only if the worker's connection was. The loss of a relay looks like
+//     silence, which leaves its workers the time to announce their calls through another server.
 package relay
 
 import (

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,15 +17,22 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/inactivity"
+	"outstep/internal/rpc/transport"
 	"outstep/internal/schedule/coordinator"
 )
 
-// heartbeatDelay is the time without a message to a worker after which the next streamHeartbeatInterval brings one.
-const heartbeatDelay = 400 * time.Millisecond
+// A worker that has had no message for heartbeatDelay gets a heartbeat at the next check.
+const (
+	heartbeatDelay         = 400 * time.Millisecond
+	heartbeatCheckInterval = 50 * time.Millisecond
+)
 
 var sessionCount = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "outstep_worker_sessions", Help: "Workers whose session is connected to this server.",
 })
+
+// These frames request a heartbeat while the coordinator is heard, and while it is not.
+var heartbeatFrame, silenceFrame = &pb.CoordinatorFrame{}, &pb.CoordinatorFrame{}
 
 // session is one Schedule stream.
 type session struct {
@@ -35,12 +41,12 @@ type session struct {
 	stream   rpc.CoordinatorService_ScheduleServer
 	// end passes its cause to the coordinator.
 	end context.CancelCauseFunc
-	// frames has the messages of a coordinator on another server. A nil frame requests a heartbeat.
+	// frames has the messages of a coordinator on another server. It also takes heartbeatFrame and silenceFrame.
 	frames *queue[*pb.CoordinatorFrame]
 
 	startTime time.Time
-	// heartbeatTime is the time.Duration since startTime at which a heartbeat is due.
-	heartbeatTime atomic.Int64
+	// These have the time.Duration since startTime at which heartbeatFrame and silenceFrame are due.
+	heartbeatTime, silenceTime atomic.Int64
 	// sendMutex orders heartbeats with the messages of a coordinator in this process.
 	sendMutex sync.Mutex
 
@@ -57,7 +63,7 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 		upstream: upstream, id: upstream.lastSessionID.Add(1), stream: stream, end: end,
 		frames: newQueue[*pb.CoordinatorFrame](), startTime: time.Now(),
 	}
-	session.postponeHeartbeat(session.startTime)
+	session.postponeHeartbeat(session.startTime, false)
 	upstream.sessions.Store(session.id, session)
 	defer upstream.sessions.Delete(session.id)
 	deliver := upstream.openSession(ctx, session, first)
@@ -68,7 +74,8 @@ func (upstream *upstream) serveSession(stream rpc.CoordinatorService_ScheduleSer
 	go func() { endStream(session.receiveMessages(deliver)) }()
 	<-streamCtx.Done()
 	cause := context.Cause(streamCtx)
-	if errors.Is(cause, io.EOF) { // The worker is moving to another server.
+	// A crash closes the connection. A worker that only cancels the stream is moving to another server.
+	if stream.Context().Err() != nil && transport.IsSocketOpen(stream.Context()) {
 		expireUnlessReplaced(end)
 	} else {
 		end(cause)
@@ -117,7 +124,9 @@ func (session *session) sendFrames(ctx context.Context) error {
 			if frame.GetEnd() != nil {
 				return decodeEnd(frame.GetEnd())
 			}
-			message := &pb.CoordinatorMessage{IsHeartbeat: frame == nil}
+			message := &pb.CoordinatorMessage{
+				IsHeartbeat: frame == heartbeatFrame || frame == silenceFrame, IsCoordinatorSilent: frame == silenceFrame,
+			}
 			message.ProtoReflect().SetUnknown(frame.GetMessage()) // The tasks are copied without being decoded.
 			session.sendMessage(message)
 		}
@@ -136,21 +145,30 @@ func (session *session) sendMessage(message *pb.CoordinatorMessage) {
 	session.resultMutex.Lock()
 	message.SavedIds, message.ReturnedSaveIds = session.savedIDs, session.returnedIDs
 	session.savedIDs, session.returnedIDs = nil, nil
-	session.postponeHeartbeat(time.Now())
+	session.postponeHeartbeat(time.Now(), message.GetIsCoordinatorSilent())
 	session.resultMutex.Unlock()
 	// Send marshals its argument before it returns. Only tracing or a stats handler, which are off, would retain it.
 	// Its failure also fails Recv, which alone can tell a worker that moves from one that has crashed.
 	_ = session.stream.Send(message)
 }
 
-func (session *session) postponeHeartbeat(now time.Time) {
-	session.heartbeatTime.Store(int64(now.Sub(session.startTime) + heartbeatDelay))
+// postponeHeartbeat follows each message. One that renews no lease does not postpone the next one that does.
+func (session *session) postponeHeartbeat(now time.Time, isCoordinatorSilent bool) {
+	dueTime := int64(now.Sub(session.startTime) + heartbeatDelay)
+	session.silenceTime.Store(dueTime)
+	if !isCoordinatorSilent {
+		session.heartbeatTime.Store(dueTime)
+	}
 }
 
-func (session *session) requestHeartbeat(now time.Time) {
-	if int64(now.Sub(session.startTime)) >= session.heartbeatTime.Load() {
-		session.postponeHeartbeat(now)
-		session.frames.addItem(nil, 0)
+func (session *session) requestHeartbeat(now time.Time, isCoordinatorSilent bool) {
+	frame, dueTime := heartbeatFrame, session.heartbeatTime.Load()
+	if isCoordinatorSilent {
+		frame, dueTime = silenceFrame, session.silenceTime.Load()
+	}
+	// A worker that does not read must not make the queue grow.
+	if int64(now.Sub(session.startTime)) >= dueTime && session.frames.isEmpty() {
+		session.frames.addItem(frame, 0)
 	}
 }
 

@@ -30,6 +30,9 @@ type upstream struct {
 	// sessionCtx is the parent of each session's context.
 	sessionCtx context.Context
 
+	// wasHeard is set by each message of a coordinator on another server.
+	wasHeard atomic.Bool
+
 	lastSessionID atomic.Uint64
 	// sessions maps a session id to a *session.
 	sessions sync.Map
@@ -42,16 +45,13 @@ func startUpstream(parent context.Context, config *Config, nodeID uint64, local 
 	upstream := &upstream{config: config, local: local, frames: newFrameSender[*pb.WorkerFrame]()}
 	if local != nil {
 		upstream.ctx, upstream.sessionCtx = local.Context(), local.Context()
-		go func() {
-			for contexts.Sleep(upstream.ctx, streamHeartbeatInterval) {
-				upstream.requestHeartbeats()
-			}
-		}()
+		go upstream.requestHeartbeats()
 		return upstream
 	}
 	ctx, fail := context.WithCancelCause(parent)
 	sessionCtx, endSessions := context.WithCancelCause(parent)
 	upstream.ctx, upstream.sessionCtx = ctx, sessionCtx
+	go upstream.requestHeartbeats()
 	go func() {
 		err := upstream.exchangeFrames(nodeID)
 		slog.Info("stopped relaying sessions", "coordinator", nodeID, "cause", err)
@@ -83,7 +83,7 @@ func (upstream *upstream) exchangeFrames(nodeID uint64) error {
 			return stream.Send(&pb.RelayRequest{Frames: frames})
 		})
 	}()
-	for heartbeatTime := time.Now(); ; {
+	for {
 		timer.Reset()
 		response, err := stream.Recv()
 		if err != nil {
@@ -94,18 +94,23 @@ func (upstream *upstream) exchangeFrames(nodeID uint64) error {
 				receiver.(*session).frames.addItem(frame, len(frame.GetMessage()))
 			}
 		}
-		if time.Since(heartbeatTime) >= streamHeartbeatInterval/2 {
-			heartbeatTime = time.Now()
-			upstream.requestHeartbeats()
-		}
+		upstream.wasHeard.Store(true)
 	}
 }
 
-// requestHeartbeats must be called only when the coordinator has just shown that it runs.
+// requestHeartbeats runs for as long as the sessions last.
 func (upstream *upstream) requestHeartbeats() {
-	now := time.Now()
-	for _, open := range upstream.sessions.Range {
-		open.(*session).requestHeartbeat(now)
+	for silentCount := 0; contexts.Sleep(upstream.sessionCtx, heartbeatCheckInterval); {
+		silentCount++
+		if upstream.local != nil || upstream.wasHeard.Swap(false) {
+			silentCount = 0
+		}
+		isSilent := time.Duration(silentCount)*heartbeatCheckInterval > 2*streamHeartbeatInterval
+		if now := time.Now(); silentCount == 0 || isSilent {
+			for _, open := range upstream.sessions.Range {
+				open.(*session).requestHeartbeat(now, isSilent)
+			}
+		}
 	}
 }
 
