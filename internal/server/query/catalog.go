@@ -55,7 +55,7 @@ func (cluster *Cluster) GetAgentIDs(ctx context.Context, uid world.RunUID) ([]st
 		ids, err := readShard(context.WithoutCancel(ctx), cluster, 0, idTransferTimeout,
 			func(ctx context.Context, reader shardReader) ([]string, error) { return readAgentIDs(ctx, reader, uid) })
 		if err == nil {
-			cluster.idTables.Add(uid, ids)
+			cluster.cacheAgentIDs(uid, ids)
 		}
 		return ids, err
 	})
@@ -64,6 +64,17 @@ func (cluster *Cluster) GetAgentIDs(ctx context.Context, uid world.RunUID) ([]st
 		return result.Val.([]string), result.Err
 	case <-ctx.Done():
 		return nil, newUnavailableError(0, ctx.Err())
+	}
+}
+
+func (cluster *Cluster) cacheAgentIDs(uid world.RunUID, ids []string) {
+	cluster.idTables.Add(uid, ids)
+	idCount := 0
+	for _, cached := range slices.Backward(cluster.idTables.Values()) { // from the newest
+		if idCount >= maxCachedIDCount {
+			cluster.idTables.RemoveOldest()
+		}
+		idCount += len(cached)
 	}
 }
 

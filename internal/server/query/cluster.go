@@ -23,7 +23,12 @@ import (
 	"outstep/internal/world"
 )
 
-const maxCachedIDTables = 8
+// The cache of agent ids covers every run of a sweep, whose statuses name agents. Its
+// oldest table may exceed maxCachedIDCount.
+const (
+	maxCachedIDTables = 256
+	maxCachedIDCount  = 4 << 20
+)
 
 // Config describes the node from which a Cluster reads.
 type Config struct {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -32,7 +33,7 @@ type servedRelay struct {
 	// ctx ends with the stream.
 	ctx         context.Context
 	coordinator Coordinator
-	frames      frameSender[*pb.CoordinatorFrame]
+	frames      frameSender[pooledFrame]
 	// sessions maps a session id to a *servedSession.
 	sessions sync.Map
 }
@@ -45,16 +46,35 @@ type servedSession struct {
 	released  contexts.Signal
 }
 
+// pooledFrame has a message in a buffer of gRPC's pool, unless buffer is nil. Tasks would otherwise
+// be most of the coordinator's garbage.
+type pooledFrame struct {
+	*pb.CoordinatorFrame
+	buffer *[]byte
+}
+
+func sendFrames(stream rpc.CoordinatorService_RelayServer, frames []pooledFrame) error {
+	response := &pb.RelayResponse{Frames: make([]*pb.CoordinatorFrame, len(frames))}
+	for index, frame := range frames {
+		response.Frames[index] = frame.CoordinatorFrame
+	}
+	err := stream.Send(response) // It copies the messages before it returns.
+	for _, frame := range frames {
+		if frame.buffer != nil {
+			mem.DefaultBufferPool().Put(frame.buffer)
+		}
+	}
+	return err
+}
+
 // Serve passes the sessions of another server to local, until the stream fails or local stops.
 func Serve(stream rpc.CoordinatorService_RelayServer, local Coordinator) error {
 	ctx, stop := context.WithCancelCause(local.Context())
 	defer stop(nil)
-	relay := &servedRelay{ctx: ctx, coordinator: local, frames: newFrameSender[*pb.CoordinatorFrame]()}
+	relay := &servedRelay{ctx: ctx, coordinator: local, frames: newFrameSender[pooledFrame]()}
 	// Returning from the handler unblocks both goroutines.
 	go func() {
-		stop(relay.frames.sendBatches(ctx, func(frames []*pb.CoordinatorFrame) error {
-			return stream.Send(&pb.RelayResponse{Frames: frames})
-		}))
+		stop(relay.frames.sendBatches(ctx, func(frames []pooledFrame) error { return sendFrames(stream, frames) }))
 	}()
 	go func() {
 		timer := inactivity.NewTimer(relayTimeout, func() { stop(fmt.Errorf("no message for %s", relayTimeout)) })
@@ -106,12 +126,14 @@ func (relay *servedRelay) openSession(id uint64, first *pb.WorkerMessage) {
 	ctx, end := context.WithCancelCause(relay.coordinator.Context())
 	session := &servedSession{end: end, released: contexts.NewSignal()}
 	session.deliver = relay.coordinator.OpenSession(ctx, end, first, func(message *pb.CoordinatorMessage) error {
-		encoded, err := proto.Marshal(message)
+		buffer := mem.DefaultBufferPool().Get(proto.Size(message))
+		encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], message)
 		if err != nil {
 			return err
 		}
 		session.heldBytes.Add(int64(len(encoded)))
-		relay.frames.addFrame(relay.ctx, &pb.CoordinatorFrame{SessionId: id, Message: encoded}, len(encoded))
+		frame := pooledFrame{&pb.CoordinatorFrame{SessionId: id, Message: encoded}, buffer}
+		relay.frames.addFrame(relay.ctx, frame, len(encoded))
 		for session.heldBytes.Load() >= sessionWindowBytes {
 			if !contexts.Receive(ctx, session.released) {
 				return context.Cause(ctx)
@@ -122,6 +144,7 @@ func (relay *servedRelay) openSession(id uint64, first *pb.WorkerMessage) {
 	relay.sessions.Store(id, session)
 	context.AfterFunc(ctx, func() {
 		relay.sessions.Delete(id)
-		relay.frames.addFrame(relay.ctx, &pb.CoordinatorFrame{SessionId: id, End: encodeEnd(context.Cause(ctx))}, 0)
+		frame := &pb.CoordinatorFrame{SessionId: id, End: encodeEnd(context.Cause(ctx))}
+		relay.frames.addFrame(relay.ctx, pooledFrame{CoordinatorFrame: frame}, 0)
 	})
 }
