@@ -117,7 +117,8 @@ func (worker *worker) serveSession(link *routing.Link) error {
 	if errors.Is(err, io.EOF) && worker.draining.Load() {
 		worker.stop()
 	}
-	if worker.inSession.Swap(false) && worker.ctx.Err() == nil && !errors.Is(err, routing.ErrMoved) {
+	hasMoved := errors.Is(context.Cause(link.Context()), routing.ErrMoved)
+	if worker.inSession.Swap(false) && worker.ctx.Err() == nil && !hasMoved {
 		slog.Warn("session ended; running calls continue",
 			"coordinator", link.NodeID, "error", context.Cause(link.Context()))
 	}

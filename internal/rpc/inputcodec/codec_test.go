@@ -66,6 +66,7 @@ func TestCodec_SessionRoundTrip(t *testing.T) {
 			}
 			private := states[len(states)-1].Public
 			input := Input{agents[0].State, private, agents[1:], nil}
+			encoder.SkipsTable = random.IntN(10) == 0
 			encoded := encodeInput(encoder, uid, ids, agents[0].Agent, input)
 			decoded, err := decoder.Decode(encoded)
 			require.NoError(t, err)

@@ -74,7 +74,7 @@ func (router *Router) followNode(
 				backoff.Reset() // Frequent resets must not add up to the coordinator's reconnect timeout.
 			}
 		}
-		if errors.Is(err, ErrMoved) {
+		if errors.Is(err, ErrMoved) && ctx.Err() == nil { // The links that serve a session inherit its cause.
 			failureCount = 0
 			continue
 		}

@@ -1,0 +1,30 @@
+package worker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
+	"outstep/internal/worker/calltable"
+)
+
+func TestSessionSave_IsSentToTheLeaderOnceReturned(t *testing.T) {
+	cluster, session := startSession(t, calltable.Limits{})
+	session.completeCall(&pb.Task{CallId: 1})
+	first := receive(t, cluster.saves)
+	require.NotNil(t, first.returnSave, "a small record travels in the session")
+	first.returnSave()
+	second := receive(t, cluster.saves)
+	require.Nil(t, second.returnSave)
+	require.Equal(t, first.record, second.record)
+}
+
+func TestSessionSave_ExcludesALargeRecord(t *testing.T) {
+	cluster, session := startSession(t, calltable.Limits{})
+	response := fmt.Sprintf(`{"output":%q}`, strings.Repeat("a", maxSessionSaveBytes))
+	session.startCall(&pb.Task{CallId: 1}).response <- response
+	require.Nil(t, receive(t, cluster.saves).returnSave)
+}
