@@ -12,7 +12,7 @@ import (
 )
 
 // directSessionsPerCore is the number of sessions for each core up to which the coordinator's server terminates them
-// all, because a relay adds a network hop to each task and report. journal/relays.md has the measurements.
+// all, because a relay adds a network hop to each task and report.
 const directSessionsPerCore = 128
 
 // Among more than maxTableCount workers, one with fewer than minTableSlotCount slots rarely gets a neighbor twice. Its

@@ -12,7 +12,7 @@ import (
 
 const (
 	// batchInterval is the least time between two messages to another server, unless the first one is large.
-	// A message after a longer pause is sent at once. journal/relays.md has the measurements.
+	// A message after a longer pause is sent at once.
 	batchInterval = time.Millisecond
 	// maxBatchBytes bounds the frames that wait for one stream, apart from a single larger one.
 	maxBatchBytes = 1 << 20
