@@ -68,9 +68,9 @@ func (router *Router) followNode(
 			}
 			link.Fail(serve(link))
 			err = context.Cause(link.ctx)
-			hasWorked := !mayReuse || link.hasResponse.Load() || time.Since(startTime) >= longAttempt
+			hasWorked := !mayReuse || link.hasResponse() || time.Since(startTime) >= longAttempt
 			mayReuse = hasWorked && status.Code(err) == codes.Unavailable && !errors.Is(err, errUnresponsive)
-			if mayReuse && link.hasResponse.Load() {
+			if mayReuse && link.hasResponse() {
 				backoff.Reset() // Frequent resets must not add up to the coordinator's reconnect timeout.
 			}
 		}

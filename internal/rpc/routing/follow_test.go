@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"outstep/internal/contexts"
 	"outstep/internal/pb"
 	"outstep/test/fixtures/longtest"
 )
@@ -42,6 +43,21 @@ func TestFollowLeader_NeedsNeitherATableNorAProbeAfterAReset(t *testing.T) {
 	defer cluster.nodes[1].tableGate.Unlock()
 	cluster.getProxy(workerID, 1).ResetConnections()
 	receiveLink(t, links, 1, false)
+}
+
+func TestFollowLeader_KeepsALinkThatRespondsDuringAFailedProbe(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	link := receiveLink(t, cluster.startWorker(1), 1, false)
+	cluster.nodes[1].tableGate.Lock()
+	defer cluster.nodes[1].tableGate.Unlock()
+	go func() {
+		for contexts.Sleep(t.Context(), responseDelayBeforeProbe/10) {
+			link.RecordResponse()
+		}
+	}()
+	link.verifyPath()
+	require.NoError(t, context.Cause(link.Context()))
 }
 
 func TestFollowLeader_BacksOffOnlyFromLinksWithoutAResponse(t *testing.T) {

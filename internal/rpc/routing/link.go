@@ -38,7 +38,7 @@ type Link struct {
 
 	probeTimer        *inactivity.Timer
 	isResponsePending atomic.Bool
-	hasResponse       atomic.Bool
+	responseCount     atomic.Uint64
 	isSession         atomic.Bool
 	// method is that of the latest call, or nil.
 	method atomic.Pointer[string]
@@ -113,15 +113,18 @@ func (link *Link) SetResponsePending(isPending bool) {
 
 // RecordResponse follows each message of a stream on which the next one is due at once, if only as a heartbeat.
 func (link *Link) RecordResponse() {
-	link.hasResponse.Store(true)
+	link.responseCount.Add(1)
 	link.SetResponsePending(true)
 }
 
+func (link *Link) hasResponse() bool { return link.responseCount.Load() > 0 }
+
 func (link *Link) handleDelay() {
+	responseCount := link.responseCount.Load()
 	if known, _ := link.router.getPath(link.NodeID); known.path != link.path || !known.isRecent() {
 		link.verifyPath()
 	}
-	if link.ctx.Err() != nil || !link.isResponsePending.Load() {
+	if link.ctx.Err() != nil || !link.isResponsePending.Load() || link.responseCount.Load() != responseCount {
 		return
 	}
 	// The node is up, but the probe says nothing about the call's own TCP connection.
@@ -131,8 +134,10 @@ func (link *Link) handleDelay() {
 	link.probeTimer.Reset()
 }
 
-// verifyPath fails the link unless its path answers.
+// verifyPath fails the link unless its path answers. A response on the link itself counts, because a probe uses
+// another socket, which an overloaded server may read much later.
 func (link *Link) verifyPath() {
+	responseCount := link.responseCount.Load()
 	found, err := link.router.findPath(link.ctx, link.NodeID)
 	if err == nil && found != link.path && link.path.isRelayed() {
 		// Another path answered first, but this relay may work too. The link fails only if its own probe does.
@@ -144,7 +149,7 @@ func (link *Link) verifyPath() {
 		defer cancel()
 		found, _ = link.router.probeNode(ctx, link.NodeID, link.path.server)
 	}
-	if found != link.path {
+	if found != link.path && link.responseCount.Load() == responseCount {
 		link.Fail(errUnresponsive)
 	}
 }

@@ -69,7 +69,7 @@ func (sessions *SessionRouter) FollowCoordinator(ctx context.Context, serve func
 			go sessions.rebalanceLink(link)
 			link.Fail(serve(link))
 			err := context.Cause(link.ctx)
-			needsSearch = !link.hasResponse.Load()
+			needsSearch = !link.hasResponse()
 			wasClosed := status.Code(err) == codes.Unavailable && !errors.Is(err, errUnresponsive)
 			if !wasClosed && !errors.Is(err, ErrMoved) || needsSearch && ctx.Err() == nil {
 				sessions.failureTimes.Store(link.path.server.nodeID.Load(), time.Now())
