@@ -17,7 +17,7 @@ follower's acknowledgment waits behind thousands of workers. Raft applied about 
 | What is measured? | The read delay: the time that a byte takes through a pipe and the runtime's poller | CPU use is also high at a healthy peak rate. The runtime's scheduler latency omits the sockets that it has not polled. |
 | How does Raft go first? | While the probe is pending, a past deadline makes each peer socket repeat its read every 5 ms | Blocking reads would cost thread handoffs without overload too. |
 | Who is blamed? | Inactivity timeouts wait a further read delay, and a leader subtracts four from its storage delay | Longer timeouts would delay the detection of real failures. |
-| Where does work wait? | In the ready queues: calls start at the rate that keeps the greatest delay at 100 ms | A lower limit on concurrency stops all starts for a share of the call latency, which may be minutes. |
+| Where does work wait? | In the ready queues: calls start at the rate that keeps the delay at 100 ms | A lower limit on concurrency stops all starts for a share of the call latency, which may be minutes. |
 
 ## Results
 
@@ -41,6 +41,7 @@ in the relays' streams, behind its queue of 256 events. That queue now holds the
 
 ## Limits
 
-- The slowest server sets the rate, even if it holds no session or another program uses its CPU. The least rate is 500 calls/s.
+- The coordinator or the median server sets the rate, whichever is slower; the runs above still used the slowest server. A coordinator whose
+  CPU another program uses therefore slows every run, down to 500 calls/s.
 - Nothing is limited with fewer than 128 workers.
 - Workers do not measure their own read delay, and HTTP connections have no priority.

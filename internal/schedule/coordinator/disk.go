@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,16 +17,27 @@ const maxDiskReserve = 1 << 30
 
 func (event DisksMeasured) applyTo(core *Core) {
 	core.regionNodes = listRegionNodes(event)
-	var readDelay time.Duration
-	for _, status := range event.Statuses {
-		readDelay = max(readDelay, time.Duration(status.GetReadDelayNanoseconds()))
-	}
+	readDelay := computeReadDelay(event.Routing.GetNodeId(), event.Statuses)
 	core.dispatcher.ObserveReadDelay(core.now, readDelay+event.QueueDelay)
 	if reason := findDiskShortage(event.Routing, event.Statuses); reason != "" {
 		for _, uid := range core.listActiveUIDs() {
 			core.pauseRun(uid, reason, nil, ignoreResult)
 		}
 	}
+}
+
+// computeReadDelay returns the delay of the coordinator or of the median server, whichever is greater. Relays have
+// equal shares of the sessions, so too many calls delay them all. The delay of a minority has another cause.
+func computeReadDelay(coordinatorID uint64, statuses map[uint64]*pb.NodeStatus) time.Duration {
+	if len(statuses) == 0 {
+		return 0
+	}
+	var delays []int64
+	for _, status := range statuses {
+		delays = append(delays, status.GetReadDelayNanoseconds())
+	}
+	slices.Sort(delays)
+	return time.Duration(max(delays[len(delays)/2], statuses[coordinatorID].GetReadDelayNanoseconds()))
 }
 
 // findDiskShortage returns a pause reason if the loss of the nearly full disks would leave a shard without a majority.

@@ -26,3 +26,20 @@ func TestFindDiskShortage(t *testing.T) {
 	routing.Shards[0].Voters = []uint64{1, 2, 3}
 	require.Contains(t, findDiskShortage(routing, twoFull), "shard 0")
 }
+
+func TestComputeReadDelay_IgnoresASlowMinority(t *testing.T) {
+	// The first server coordinates.
+	computeDelay := func(delays ...int64) int64 {
+		statuses := map[uint64]*pb.NodeStatus{}
+		for index, delay := range delays {
+			statuses[uint64(index+1)] = &pb.NodeStatus{ReadDelayNanoseconds: delay}
+		}
+		return int64(computeReadDelay(1, statuses))
+	}
+	require.EqualValues(t, 2, computeDelay(1, 900, 2))
+	require.EqualValues(t, 3, computeDelay(1, 900, 2, 800, 3))
+	require.EqualValues(t, 800, computeDelay(1, 900, 800), "all relays are overloaded")
+	require.EqualValues(t, 900, computeDelay(1, 900), "the only remaining relay is overloaded")
+	require.EqualValues(t, 900, computeDelay(900, 1, 2), "every call passes through the coordinator")
+	require.Zero(t, computeDelay())
+}

@@ -41,7 +41,7 @@ type startLimiter struct {
 	normalTime time.Duration
 }
 
-// ObserveReadDelay reports for how long a message now waits to be read, at the server where that takes longest.
+// ObserveReadDelay reports for how long a message now waits to be read by the servers.
 // It is to be called several times a second, or never.
 func (dispatcher *Dispatcher) ObserveReadDelay(now, delay time.Duration) {
 	if dispatcher.statistics.WorkerCount < minLimitedWorkerCount {
