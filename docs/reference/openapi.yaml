@@ -513,6 +513,7 @@ components:
         worker: {type: string}
         age_seconds: {type: number, description: "The time since the step's first attempt began, or 0"}
         failure_count: {type: integer}
+        cause: {type: string, enum: ["", nearby, followed, traveler, max_skew, lookahead]}
         retry_delay_seconds: {type: number, description: "The remaining time of the phase backoff, or 0"}
     Submission:
       type: object
@@ -575,6 +576,10 @@ components:
         x: &integers {type: array, items: {type: integer}}
         "y": *integers
         clocks: *integers
+        rooms:
+          type: object
+          additionalProperties: {type: string}
+          description: By agent index, for the agents in a room. A live map lacks it.
     Cluster:
       type: object
       properties:

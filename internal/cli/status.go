@@ -165,14 +165,16 @@ func formatSeconds(seconds float64) string {
 }
 
 func printSteps(output io.Writer, steps []api.StepStatus) error {
-	rows := [][]string{{"AGENT", "STEP", "PHASE", "WORKER", "AGE", "FAILURES"}}
+	rows := [][]string{{"AGENT", "STEP", "PHASE", "WORKER", "AGE", "FAILURES", "CAUSE"}}
 	for _, step := range steps {
 		worker, age := cmp.Or(step.Worker, "-"), "-"
 		if step.AgeSeconds > 0 {
 			age = formatSeconds(step.AgeSeconds)
 		}
-		rows = append(rows,
-			[]string{step.AgentID, fmt.Sprint(step.Step), step.Phase, worker, age, fmt.Sprint(step.FailureCount)})
+		rows = append(rows, []string{
+			step.AgentID, fmt.Sprint(step.Step), step.Phase, worker, age, fmt.Sprint(step.FailureCount),
+			cmp.Or(step.Cause, "-"),
+		})
 	}
 	return printTable(output, rows)
 }

@@ -1124,7 +1124,9 @@ type StepStatus struct {
 	Age          *durationpb.Duration `protobuf:"bytes,5,opt,name=age,proto3" json:"age,omitempty"`
 	FailureCount int32                `protobuf:"varint,6,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	// The remaining time of the phase backoff; zero in other phases.
-	RetryDelay    *durationpb.Duration `protobuf:"bytes,7,opt,name=retry_delay,json=retryDelay,proto3" json:"retry_delay,omitempty"`
+	RetryDelay *durationpb.Duration `protobuf:"bytes,7,opt,name=retry_delay,json=retryDelay,proto3" json:"retry_delay,omitempty"`
+	// A scoreboard.WaitCause in the phases blocked and throttled; empty in others.
+	Cause         string `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1208,13 @@ func (x *StepStatus) GetRetryDelay() *durationpb.Duration {
 		return x.RetryDelay
 	}
 	return nil
+}
+
+func (x *StepStatus) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 type ExplainAgentRequest struct {
@@ -1615,7 +1624,7 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x19\n" +
 	"\bagent_id\x18\x02 \x01(\tR\aagentId\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x05R\x04step\x12+\n" +
-	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xf7\x01\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\x8d\x02\n" +
 	"\n" +
 	"StepStatus\x12\x19\n" +
 	"\bagent_id\x18\x01 \x01(\tR\aagentId\x12\x12\n" +
@@ -1625,7 +1634,8 @@ const file_outstep_v1_coordinator_proto_rawDesc = "" +
 	"\x03age\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12#\n" +
 	"\rfailure_count\x18\x06 \x01(\x05R\ffailureCount\x12:\n" +
 	"\vretry_delay\x18\a \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryDelay\"D\n" +
+	"retryDelay\x12\x14\n" +
+	"\x05cause\x18\b \x01(\tR\x05cause\"D\n" +
 	"\x13ExplainAgentRequest\x12\x17\n" +
 	"\arun_uid\x18\x01 \x01(\x06R\x06runUid\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\x05R\x05agent\";\n" +

@@ -172,6 +172,8 @@ type StepStatus struct {
 	FailureCount int        `json:"failure_count"`
 	// RetryDelaySeconds is the remaining time of the phase backoff, or 0 in other phases.
 	RetryDelaySeconds float64 `json:"retry_delay_seconds"`
+	// Cause says why a blocked or throttled step waits. It is empty in other phases.
+	Cause string `json:"cause"`
 }
 
 // RunList is the response to GET /v1/runs, in id order.
@@ -205,6 +207,8 @@ type Map struct {
 	X      []int32 `json:"x"`
 	Y      []int32 `json:"y"`
 	Clocks []int32 `json:"clocks"`
+	// Rooms has the agents that are in a room. A live map lacks it.
+	Rooms map[world.AgentIndex]string `json:"rooms,omitempty"`
 }
 
 // Cluster is the response to GET /v1/cluster. Capacity is zero if the coordinator did not answer.

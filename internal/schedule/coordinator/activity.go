@@ -150,6 +150,6 @@ func (run *activeRun) convertStepStatus(step dispatch.StepStatus) *pb.StepStatus
 	return &pb.StepStatus{
 		AgentId: run.load.ids[step.Agent], Step: int32(step.Step), Phase: string(step.Phase),
 		Worker: step.WorkerName, Age: durationpb.New(step.Age), FailureCount: int32(step.FailureCount),
-		RetryDelay: durationpb.New(step.RetryDelay),
+		RetryDelay: durationpb.New(step.RetryDelay), Cause: run.schedule.GetWaitCause(step),
 	}
 }

@@ -52,6 +52,14 @@ type StepStatus struct {
 	RetryDelay time.Duration
 }
 
+// GetWaitCause says why a blocked or throttled step waits for its Blocker. It is empty in other phases.
+func (run *Run) GetWaitCause(step StepStatus) string {
+	if step.Phase != PhaseBlocked && step.Phase != PhaseThrottled {
+		return ""
+	}
+	return string(run.board.GetWaitCause(step.Agent, step.Blocker, step.Phase == PhaseThrottled))
+}
+
 // GetStatistics returns the current figures of the run.
 func (run *Run) GetStatistics() RunStatistics {
 	statistics := run.statistics

@@ -251,13 +251,20 @@ func (handler *handler) readSavedMap(
 		}
 		return nil, newUnreachedStepError(step)
 	}
-	positions := &api.Map{}
+	positions := &api.Map{Rooms: map[world.AgentIndex]string{}}
 	addPosition := func(record *world.Record, _ []byte) error {
 		positions.X, positions.Y = append(positions.X, record.Position.X), append(positions.Y, record.Position.Y)
 		positions.Clocks = append(positions.Clocks, int32(step))
+		addRoom(positions, record)
 		return nil
 	}
 	return positions, handler.Cluster.ScanRecords(ctx, run, step, step, api.AllButPositions, addPosition)
+}
+
+func addRoom(positions *api.Map, record *world.Record) {
+	if room, _, _ := record.Attributes.Split(); room != nil {
+		positions.Rooms[record.Agent] = string(room)
+	}
 }
 
 // readPartialMap gives the clock -1 to each agent that has not saved step.
@@ -265,11 +272,13 @@ func (handler *handler) readPartialMap(ctx context.Context, run *pb.Run, step wo
 	agentCount := int(run.GetSpec().GetAgentCount())
 	positions := &api.Map{
 		X: make([]int32, agentCount), Y: make([]int32, agentCount), Clocks: slices.Repeat([]int32{-1}, agentCount),
+		Rooms: map[world.AgentIndex]string{},
 	}
 	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.AllButPositions, AllowUnsaved: true}
 	setPosition := func(record *world.Record, _ []byte) error {
 		positions.X[record.Agent], positions.Y[record.Agent] = record.Position.X, record.Position.Y
 		positions.Clocks[record.Agent] = int32(step)
+		addRoom(positions, record)
 		return nil
 	}
 	return positions, handler.Cluster.ScanSelection(ctx, run, &api.ScanRequest{Selection: selection}, setPosition)

@@ -183,6 +183,7 @@ func convertSteps(steps []*pb.StepStatus) (converted []api.StepStatus) {
 			AgentID: step.GetAgentId(), Step: world.Step(step.GetStep()), Phase: step.GetPhase(),
 			Worker: step.GetWorker(), AgeSeconds: step.GetAge().AsDuration().Seconds(),
 			FailureCount: int(step.GetFailureCount()), RetryDelaySeconds: step.GetRetryDelay().AsDuration().Seconds(),
+			Cause: step.GetCause(),
 		})
 	}
 	return converted

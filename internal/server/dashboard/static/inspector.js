@@ -11,6 +11,7 @@ import { countPendingNeighbors, findNeighbors, loadAgentIDs, loadFrame, loadRule
 const maxListedNeighborCount = 200;
 // Laying out a value of 1 MiB at every step would freeze the page.
 const maxValueLength = 20_000;
+const valueKeys = ["output", "public", "private", "room", "follows", "counters", "inbox", "send"];
 
 export class Inspector {
   #onHighlight;
@@ -78,9 +79,13 @@ export class Inspector {
     const isLatest = frame.step === null;
     const [step, isSaved] = [frame.step ?? frame.clocks[index], frame.clocks[index] >= 0];
     const recordPath = formatAgentPath(run, index, `steps/${step}`);
+    const recordRequest = isSaved && this.#recordCache(recordPath, async () => ({
+      ...splitRecord(await fetchText(recordPath)),
+      inbox: rules.lookahead > 0 && step > run.first_step && await loadInbox(run, index, step),
+    }));
     const requests = [
-      isSaved && this.#recordCache(recordPath, async () => splitRecord(await fetchText(recordPath))),
-      isSaved && this.#loadNeighborhood(run, frame, index, rules),
+      recordRequest,
+      isSaved && this.#loadNeighborhood(run, frame, index, rules, recordRequest),
       // The rest is still worth showing while no coordinator answers.
       isLatest && isActive(run) && run.activity && fetchJSON(formatAgentPath(run, index, "blockers")).catch(() => null),
       this.#outputs.loadEntries(run, index, isSaved ? step : run.min_step, isLatest && isActive(run) ? step : run.max_step),
@@ -91,12 +96,14 @@ export class Inspector {
   }
 
   /** A frame that mixes steps cannot tell who met whom, so this reads the positions at the agent's own step. */
-  #loadNeighborhood(run, frame, index, rules) {
+  async #loadNeighborhood(run, frame, index, rules, recordRequest) {
+    const followedIDs = new Set(JSON.parse((await recordRequest).follows ?? "[]"));
+    const followed = new Set(followedIDs.size > 0 ? (await loadAgentIDs(run)).flatMap((id, other) => followedIDs.has(id) ? other : []) : []);
     const step = frame.clocks[index];
-    const pendingCount = countPendingNeighbors(frame, index, rules);
+    const pendingCount = countPendingNeighbors(frame, index, rules, followed);
     return this.#neighborCache([index, step, frame.step, pendingCount].join(), async () => {
       const positions = frame.agentsByLead.length === 1 ? frame : await loadFrame(run, step);
-      return { neighbors: findNeighbors(positions, index, rules), isComplete: pendingCount === 0 };
+      return { neighbors: findNeighbors(positions, index, rules, followed), isComplete: pendingCount === 0 };
     });
   }
 
@@ -121,7 +128,9 @@ export class Inspector {
     // Selected text stays until it is copied. Its heading names its step.
     if (!hasTextSelection(getElement("values"))) {
       updateChildren("values-heading", `State at step ${formatCount(step)}`);
-      updateChildren("values", ...(record ? ["output", "public", "private"] : []).map((key) => this.#createValue(key, record[key])));
+      // An idle step receives no messages.
+      const keys = valueKeys.filter((key) => record?.[key] && !(key === "inbox" && this.#outputs.findEntry(step)?.idle));
+      updateChildren("values", ...keys.map((key) => this.#createValue(key, record[key])));
     }
   }
 
@@ -135,9 +144,16 @@ export class Inspector {
   }
 }
 
-function renderNeighbors({ ids, rules, neighbors, isComplete }) {
+/** Returns the due messages of a step, one a line. */
+async function loadInbox(run, index, step) {
+  const { messages } = await fetchJSON(formatAgentPath(run, index, `inbox/${step}`));
+  return messages.map((message) => `${JSON.stringify(message.from)} at step ${message.step}: ${message.body_json}`).join("\n");
+}
+
+function renderNeighbors({ ids, rules, record, neighbors, isComplete }) {
   const omittedCount = neighbors.length - maxListedNeighborCount;
-  updateChildren("neighbor-count", `${formatCount(neighbors.length)}${isComplete ? "" : " so far"}, within ${formatCount(rules.radius)}`);
+  updateChildren("neighbor-count", `${formatCount(neighbors.length)}${isComplete ? "" : " so far"}, within ${formatCount(rules.radius)}`,
+    Boolean(record?.follows) && " or followed");
   updateChildren("neighbors",
     ...neighbors.slice(0, maxListedNeighborCount).map(({ index }) => createAgentButton(ids[index], index)),
     omittedCount > 0 && createText("muted", `and ${formatCount(omittedCount)} more`),

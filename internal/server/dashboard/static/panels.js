@@ -118,9 +118,12 @@ export function createAgentButton(id, key) {
   return createElement("button", { className: "link", name: "agent", value: id, key }, escapeControlCharacters(id));
 }
 
+// The causes nearby and max_skew are what the phases blocked and throttled normally mean.
+const causeLabels = { followed: " by an agent that it follows", traveler: " by a traveler", lookahead: " by lookahead" };
+
 /** The id has a line of its own and wraps, because ids may differ in any part. */
 export function createStepRow(step) {
-  const phase = `step ${formatCount(step.step)} · ${step.phase}${step.worker && ` on ${step.worker}`}`;
+  const phase = `step ${formatCount(step.step)} · ${step.phase}${causeLabels[step.cause] ?? ""}${step.worker && ` on ${step.worker}`}`;
   return createElement("div", { className: "step", key: step.agent_id },
     createAgentButton(step.agent_id),
     createText("age", step.age_seconds > 0 && formatDuration(step.age_seconds)),

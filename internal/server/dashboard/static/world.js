@@ -14,7 +14,7 @@ export function loadRules(run) {
     const spec = await fetchJSON(formatRunPath(run, "spec"));
     return {
       radius: Number(spec.radius), maxSpeed: Number(spec.max_speed),
-      isChebyshev: spec.metric === "METRIC_CHEBYSHEV", maxNeighbors: spec.max_neighbors,
+      isChebyshev: spec.metric === "METRIC_CHEBYSHEV", maxNeighbors: spec.max_neighbors, lookahead: spec.lookahead,
     };
   });
 }
@@ -33,28 +33,32 @@ export async function loadFrame(run, step) {
 }
 
 /** Returns an upper bound on the slower agents that can still become neighbors of the agent at its step. */
-export function countPendingNeighbors({ x, y, clocks }, agentIndex, { radius, maxSpeed }) {
+export function countPendingNeighbors({ x, y, clocks }, agentIndex, { radius, maxSpeed, lookahead }, followed) {
   const canArrive = (clock, index) => {
     const distance = Math.max(Math.abs(x[index] - x[agentIndex]), Math.abs(y[index] - y[agentIndex]));
-    return clock < clocks[agentIndex] && (clock < 0 || distance <= radius + (clocks[agentIndex] - clock) * maxSpeed);
+    const ignoresDistance = clock < 0 || lookahead > 0 || followed.has(index); // With lookahead, any agent may travel.
+    return clock < clocks[agentIndex] && (ignoresDistance || distance <= radius + (clocks[agentIndex] - clock) * maxSpeed);
   };
   return clocks.filter(canArrive).length;
 }
 
-/** Returns the agent's neighbors in a frame of one step, nearest first, as {index, x, y}. */
-export function findNeighbors(frame, agentIndex, { radius, isChebyshev, maxNeighbors }) {
+/** Returns the agent's neighbors in a frame of one step, as {index, x, y}: nearest first, and then the other followed ones. */
+export function findNeighbors(frame, agentIndex, { radius, isChebyshev, maxNeighbors }, followed) {
   const neighbors = [];
   for (const index of frame.agentsByLead[0]) {
     const [x, y] = [frame.x[index], frame.y[index]];
     const [dx, dy] = [Math.abs(x - frame.x[agentIndex]), Math.abs(y - frame.y[agentIndex])];
-    if (index !== agentIndex && Math.max(dx, dy) <= radius) {
+    if (index !== agentIndex && Math.max(dx, dy) <= radius && frame.rooms?.[index] === frame.rooms?.[agentIndex]) {
       // A square can exceed 2^53.
       const squaredDistance = isChebyshev ? BigInt(Math.max(dx, dy)) ** 2n : BigInt(dx) ** 2n + BigInt(dy) ** 2n;
       neighbors.push({ index, x, y, squaredDistance });
     }
   }
-  return neighbors
+  const nearest = neighbors
     .filter(({ squaredDistance }) => squaredDistance <= BigInt(radius) ** 2n)
     .sort((a, b) => Number(a.squaredDistance - b.squaredDistance) || a.index - b.index)
     .slice(0, maxNeighbors || undefined);
+  const nearestIndexes = new Set(nearest.map(({ index }) => index));
+  const others = [...followed].filter((index) => frame.clocks[index] >= 0 && !nearestIndexes.has(index));
+  return [...nearest, ...others.map((index) => ({ index, x: frame.x[index], y: frame.y[index] }))];
 }
