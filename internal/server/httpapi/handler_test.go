@@ -138,7 +138,12 @@ func TestOpenAPIFileMatchesTheRoutesAndTypes(t *testing.T) {
 	}
 	require.ElementsMatch(t, served, documented)
 
-	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", &world.Record{}, nil)}
+	record := &world.Record{
+		Attributes: world.EncodeAttributes([]byte("hall"), world.EncodeFollows([]world.AgentIndex{0}),
+			world.EncodeCounters(map[string]int64{"coins": 1})),
+		Send: world.SentMessages(nil).AppendMessage(0, nil),
+	}
+	examples := map[string][]byte{"Record": world.AppendRecordJSON(nil, "", record, []string{"ada"})}
 	for _, value := range []any{
 		api.ErrorResponse{}, api.Error{}, api.RunList{}, api.RunStatus{}, api.ModelChange{}, api.Activity{},
 		api.StepStatus{},
