@@ -61,7 +61,8 @@ func (history *modelHistory) addCall(random *rand.Rand, key world.AgentStep) wor
 			added.remainingPath = append(added.remainingPath, drawPosition(random))
 		}
 		record.Idle = world.IdlePeriod{
-			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount), Wake: world.SelectWake(random.IntN(2) == 0),
+			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount),
+			Wake: world.SelectWake(random.IntN(2) == 0),
 			Path: encodePath(record.Position, added.remainingPath),
 		}
 	}
