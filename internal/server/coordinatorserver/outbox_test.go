@@ -39,7 +39,8 @@ func buildTask(agent world.AgentIndex) *coordinator.Task {
 
 // startOutbox returns an outbox that has sent its first message.
 func startOutbox(t *testing.T) (*outbox, <-chan *pb.CoordinatorMessage) {
-	outbox, messages, ended := newOutbox(func() bool { return false }), make(chan *pb.CoordinatorMessage), make(chan error)
+	outbox := newOutbox(func() bool { return false })
+	messages, ended := make(chan *pb.CoordinatorMessage), make(chan error)
 	go func() {
 		ended <- outbox.sendMessages(t.Context(), func(message *pb.CoordinatorMessage) error {
 			return sendValue(t.Context(), messages, proto.CloneOf(message))

@@ -125,7 +125,8 @@ func (session *session) sendFrames(ctx context.Context) error {
 				return decodeEnd(frame.GetEnd())
 			}
 			message := &pb.CoordinatorMessage{
-				IsHeartbeat: frame == heartbeatFrame || frame == silenceFrame, IsCoordinatorSilent: frame == silenceFrame,
+				IsHeartbeat:         frame == heartbeatFrame || frame == silenceFrame,
+				IsCoordinatorSilent: frame == silenceFrame,
 			}
 			message.ProtoReflect().SetUnknown(frame.GetMessage()) // The tasks are copied without being decoded.
 			session.sendMessage(message)
