@@ -579,7 +579,7 @@ components:
         rooms:
           type: object
           additionalProperties: {type: string}
-          description: By agent index, for the agents in a room. A live map lacks it.
+          description: By agent index, for the agents in a room. It is empty in a live map.
     Cluster:
       type: object
       properties:

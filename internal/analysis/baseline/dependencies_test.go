@@ -18,7 +18,7 @@ func TestCriticalPathFollowsRemoteDependencies(t *testing.T) {
 	counters, follows := world.EncodeCounters(map[string]int64{"a": 1}), world.EncodeFollows([]world.AgentIndex{0})
 	for name, test := range map[string]struct {
 		effects              workload.CallEffects
-		expectedMicroseconds time.Duration
+		expectedMicroseconds int
 	}{
 		"none":    {workload.CallEffects{}, 100},
 		"message": {workload.CallEffects{Send: world.SentMessages{}.AppendMessage(1, nil)}, 102},
@@ -34,6 +34,6 @@ func TestCriticalPathFollowsRemoteDependencies(t *testing.T) {
 		}
 		frames[1].LatencyMicroseconds[0] = 100
 		times := baseline.ComputeTimes(world.Rules{Lookahead: 3}, slices.Values(frames), backend.Cache{}, 2)
-		require.Equal(t, test.expectedMicroseconds*time.Microsecond, times[0].CriticalPath, name)
+		require.Equal(t, time.Duration(test.expectedMicroseconds)*time.Microsecond, times[0].CriticalPath, name)
 	}
 }

@@ -207,8 +207,8 @@ type Map struct {
 	X      []int32 `json:"x"`
 	Y      []int32 `json:"y"`
 	Clocks []int32 `json:"clocks"`
-	// Rooms has the agents that are in a room. A live map lacks it.
-	Rooms map[world.AgentIndex]string `json:"rooms,omitempty"`
+	// Rooms has the agents that are in a room. It is empty in a live map.
+	Rooms map[world.AgentIndex]string `json:"rooms"`
 }
 
 // Cluster is the response to GET /v1/cluster. Capacity is zero if the coordinator did not answer.
