@@ -215,8 +215,8 @@ func (response Response) AppendJSON(buffer []byte) []byte {
 
 func appendIdlePeriod(buffer []byte, period world.IdlePeriod, position world.Position) []byte {
 	buffer = strconv.AppendInt(append(buffer, `{"steps":`...), int64(period.LastStep-period.SourceStep), 10)
-	if period.NeverWakes() {
-		buffer = append(buffer, `,"wake":"never"`...)
+	if period.Wake != world.WakeOnChange {
+		buffer = append(append(append(buffer, `,"wake":"`...), period.Wake.String()...), '"')
 	}
 	if len(period.Path) > 0 {
 		buffer = append(buffer, `,"path":[`...)
