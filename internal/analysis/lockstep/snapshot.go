@@ -43,6 +43,9 @@ func NewConfig(run string, spec *pb.RunSpec) Config {
 		Run: run, Seed: spec.GetSeed(), Params: spec.GetParams(), ParamChanges: spec.GetParamChanges(),
 		Rules: spec.GetRules(), FirstStep: world.Step(spec.GetFirstStep()),
 	}
+	for range int(min(config.Rules.Lookahead-1, config.FirstStep)) - len(spec.GetEarlierTotals()) {
+		config.EarlierTotals = append(config.EarlierTotals, nil) // spec omits leading empty totals.
+	}
 	for _, totals := range spec.GetEarlierTotals() {
 		config.EarlierTotals = append(config.EarlierTotals, totals)
 	}
