@@ -48,7 +48,9 @@ var scriptedCases = []targetedFault{
 	buildScriptedCase("displaced_neighbors", waitForCompletion,
 		options{script: displacementScript, agentCount: 150, stepCount: 20}),
 	buildScriptedCase("held_idle_inputs", holdIdleInputs, options{script: sleeperScript}),
-	buildScriptedCase("late_results", deliverLateResults, options{script: isolationScript, hasLargeValues: true}),
+	// These records are too large for the session, whose end would discard them. A Save stream delivers them late.
+	buildScriptedCase("late_results", deliverLateResults,
+		options{script: isolationScript, hasLargeValues: true, outputBytes: 65 << 10}),
 }
 
 func getScriptedTown(layout topology) setting {

@@ -55,10 +55,11 @@ func (script *Script) buildAgents(random *rand.Rand, agentCount int) (agents []h
 }
 
 // buildResponse replaces the private value with a new one of at least privateBytes.
-func (script *Script) buildResponse(random *rand.Rand, request *Request, privateBytes int) []byte {
+func (script *Script) buildResponse(random *rand.Rand, request *Request, privateBytes, outputBytes int) []byte {
 	role := script.Roles[GetRoleName(request.Agent.ID)]
 	response := fmt.Appendf(nil, `{"x": %d, "private": %s, "output": %s`,
-		role.XCycle[request.Step%len(role.XCycle)], generateValue(random, privateBytes), generateValue(random, 0))
+		role.XCycle[request.Step%len(role.XCycle)], generateValue(random, privateBytes),
+		generateValue(random, outputBytes))
 	if role.IsIdle {
 		response = append(response, `, "idle": {"steps": 100000}`...)
 	}

@@ -138,7 +138,7 @@ func (town *Town) ComputeResponse(ctx context.Context, request *Request) ([]byte
 		return nil, err
 	}
 	if town.Script != nil {
-		return town.Script.buildResponse(random, request, town.getValueBytes()), nil
+		return town.Script.buildResponse(random, request, town.getValueBytes(), town.OutputBytes), nil
 	}
 	var fields []string
 	position, hasMoved := town.drawMove(random, request.Agent.ID, [2]int64{request.Agent.X, request.Agent.Y})
