@@ -1,6 +1,6 @@
 # A third admission controller, not kept
 
-Its code is in the commit "Try an admission controller with a failure budget". It was removed because one run of
+Its code is in 476878a. It was removed because one run of
 `TestAdmissionHonorsPausesAndRecoversFromAnyFaults` left a healthy backend at 5 calls in 100 s, where 425 are required. The cause is unknown.
 Its peak rate and the fault cases were never run. The changes to prefetching and to the limit for caches were removed with it.
 
