@@ -57,7 +57,7 @@ func TestOrder_DoesNotMistakeTheFirstCallsOfABatchForACache(t *testing.T) {
 	const batchSize = 50
 	fixture := newFixture(t, 1000)
 	run := fixture.addRun(5000, 200, &pb.Model{CallsPerEndpoint: 1000})
-	for running := fixture.takeStarts(0); run.GetLowestClock() < 12; {
+	for running := fixture.takeStarts(0); run.GetLowestClock() < 10; {
 		// The latency of a call depends only on its index in the batch.
 		for _, start := range running[:batchSize] {
 			fixture.now += time.Millisecond

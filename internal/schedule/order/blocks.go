@@ -1,10 +1,6 @@
 package order
 
 import (
-	"cmp"
-	"time"
-
-	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -17,48 +13,36 @@ func (queue *Queue) ReliesOnCache() bool {
 	return queue.allowsBlocks && queue.sampler.getGain() >= minCacheGain
 }
 
-const (
-	// A response within minModelLatency has needed no model.
-	minModelLatency = 2 * time.Millisecond
-	// No language model answers within minBatchLatency under load, and a block costs a fast run CPU time.
-	minBatchLatency = 100 * time.Millisecond
-)
-
-// advanceTrial takes the report of a successful call.
-func (queue *Queue) advanceTrial(report *pb.CallReport, slotTime time.Duration) {
-	sampler := &queue.sampler
-	if cmp.Or(report.GetModelLatency(), slotTime) < max(minModelLatency, slotTime/2) {
-		return
-	}
-	isRoundComplete := sampler.trial.addCall(queue.runningCount)
-	if !isRoundComplete {
-		return
-	}
-	reliedOnCache := queue.ReliesOnCache()
-	mayStart, hasPairGain := queue.needsTrial(report.GetUsage()), sampler.estimator.GetGain() >= minCacheGain
-	sampler.trial.finishRound(sampler.batchTime, mayStart, hasPairGain, queue.runningCount, queue.config.AgentCount)
-	sampler.hasFoundCache = sampler.hasFoundCache || sampler.trial.phase == trialAccepted
-	if reliedOnCache && !queue.ReliesOnCache() {
-		queue.removeBlocks()
-	}
+// needsTrial reports whether calls spend most of their time in a server whose cache the pairs may understate.
+func (queue *Queue) needsTrial() bool {
+	estimator, latency := &queue.sampler.estimator, queue.movePacer.modelLatency.Value
+	routes := queue.config.Routes
+	mayBatch := routes.HasSaturatedRoute() || routes.List()[0].GetLimits().IsFixed || queue.sampler.omitsCachedTokens
+	return mayBatch && !queue.sampler.reportsCachedTokens &&
+		queue.sampler.trial.isDue(queue.config.AgentCount) &&
+		(latency == 0 || latency >= max(float64(minTrialLatency), queue.movePacer.otherOverhead.Value)) &&
+		!estimator.HasCachedTokens() && depthPerGain*estimator.GetGain() < float64(queue.rules.MaxSkew/2)
 }
 
-// needsTrial reports whether the run has a backlog at a server whose cache the pairs may understate.
-func (queue *Queue) needsTrial(usage map[string]float64) bool {
-	routes := queue.config.Routes
-	// Token counts show a cache exactly, so a trial would only measure noise.
-	_, reportsCachedTokens := usage[pb.CachedTokensUsage]
-	if reportsCachedTokens || queue.count == 0 || !queue.allowsBlocks || len(routes.List()) == 0 {
-		return false
+// chooseTrialDepth needs a deep block while the window adapts, or after a trial has failed, because
+// evictions hide the gain of a shallow one. A deep block idles slots, so it takes a small share of the run.
+func (queue *Queue) chooseTrialDepth(firstStep world.Step) world.Step {
+	if queue.config.Routes.List()[0].GetLimits().IsFixed && queue.sampler.trial.dueCallCount == 0 {
+		return minTrialDepth
 	}
-	mayBatch := routes.List()[0].GetLimits().IsFixed || usage[pb.PromptTokensUsage] > 0
-	return routes.HasSaturatedRoute() || mayBatch && routes.GetTypicalLatency() >= minBatchLatency
+	return min(maxTrialDepth, max(minTrialDepth, (queue.config.EstimateLastStep()-firstStep)/maxTrialDepth))
 }
 
 // chooseBlockDepth returns the number of steps of a block that begins at firstStep, or 1 if it would gain nothing.
 func (queue *Queue) chooseBlockDepth(firstStep world.Step) world.Step {
 	gain := queue.sampler.getGain()
-	if gain == 0 || !queue.allowsBlocks {
+	if gain == 0 && queue.needsTrial() {
+		gain = float64(queue.chooseTrialDepth(firstStep)-1) / depthPerGain // the inverse of chooseDepth
+	}
+	if trial := &queue.sampler.trial; trial.lastStep > 0 && queue.sampler.estimator.HasCachedTokens() {
+		*trial = blockTrial{callCount: trial.callCount} // Token counts measure the cache exactly.
+	}
+	if gain == 0 || !queue.allowsBlocks || queue.sampler.trial.lastStep > 0 {
 		return 1
 	}
 	return chooseDepth(depthConditions{
@@ -72,6 +56,9 @@ func (queue *Queue) startBlock(first world.AgentStep, depth world.Step) {
 	sweep := newSweep(queue.rules, depth, queue.config.AgentCount, queue.board.GetState)
 	added := block{firstStep: first.Step, lastStep: first.Step + depth - 1, startTick: queue.tick, sweep: sweep}
 	queue.blocks.AddBlock(added, queue.board.GetLowestClock())
+	if queue.needsTrial() {
+		queue.sampler.trial.lastStep, queue.sampler.trial.depth = added.lastStep, depth
+	}
 	queue.pushInOrder(first)
 	queue.fillBlock(initialFillCount)
 }

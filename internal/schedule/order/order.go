@@ -203,8 +203,13 @@ func (queue *Queue) ObserveReport(
 	step world.AgentStep, measurement Measurement, report *pb.CallReport, slotTime time.Duration, isSlotTimeExact bool,
 ) {
 	if report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED {
-		queue.advanceTrial(report, slotTime)
+		callTime := float64(slotTime) / float64(queue.runningCount+1)
+		queue.sampler.trial.addCallTime(step.Step, callTime, queue.config.AgentCount)
 		if measurement.pair != nil {
+			_, hasCachedCount := report.GetUsage()[pb.CachedTokensUsage]
+			if hasCachedCount || report.GetUsage()[pb.PromptTokensUsage] > 0 { // An instant response reports neither.
+				queue.sampler.reportsCachedTokens, queue.sampler.omitsCachedTokens = hasCachedCount, !hasCachedCount
+			}
 			queue.sampler.addPairedResult(step, measurement.pair, newCallResult(report, slotTime), queue.runningCount)
 		}
 		if measurement.expectsHit {
@@ -244,12 +249,8 @@ type Statistics struct {
 
 // GetStatistics affects no decision.
 func (queue *Queue) GetStatistics() Statistics {
-	gain := queue.sampler.estimator.GetGain()
-	if queue.sampler.trial.phase == trialAccepted {
-		gain = queue.sampler.getGain()
-	}
 	return Statistics{
-		CacheGain: gain, PairCount: queue.sampler.estimator.CountPairs(),
+		CacheGain: queue.sampler.getGain(), PairCount: queue.sampler.estimator.CountPairs(),
 		HasFoundCache: queue.sampler.hasFoundCache, IsFillingBlock: queue.isFillingBlock,
 		LastBlockStep: queue.blocks.GetLastStep(), WaitListLength: len(queue.waiting.all) + len(queue.waitingCold.all),
 	}

@@ -50,10 +50,14 @@ type gainSampler struct {
 	batchTick int64
 	// hasFoundCache stays set when the gain returns to 0, as it does if the endpoints together cache all agents.
 	hasFoundCache bool
+	// omitsCachedTokens is set if the latest paired call reported its prompt tokens, but not how many were cached.
+	omitsCachedTokens bool
+	// reportsCachedTokens is set if it did report that, even as 0. A trial would then only measure noise.
+	reportsCachedTokens bool
 }
 
 func (sampler *gainSampler) getGain() float64 {
-	return max(sampler.estimator.GetGain(), sampler.trial.getGain())
+	return max(sampler.estimator.GetGain(), sampler.trial.gain)
 }
 
 // callPair is a cold call and a warm call that started soon after it. Both are chosen regardless of their latencies.
@@ -169,9 +173,10 @@ func (sampler *gainSampler) admitPair(cold, warm callResult, runningCount int) b
 	sampler.recentLoad.AddSample(float64(runningCount), pairsPerIntervalTick)
 	isOutdated := instantRatio*meanLatency < latency ||
 		outdatedLoadRatio*sampler.recentLoad.Value < sampler.pairLoad.Value
-	if isOutdated && sampler.estimator.GetGain() < minCacheGain {
+	if isOutdated && sampler.getGain() < minCacheGain {
 		sampler.estimator = gainEstimator{totalPairCount: sampler.estimator.totalPairCount}
 		sampler.pairLatency, sampler.pairLoad = numeric.RunningMean{}, numeric.RunningMean{}
+		sampler.trial.dueCallCount = 0
 	}
 	sampler.pairLatency.AddSample(float64(cold.latency), pairWindow)
 	sampler.pairLoad.AddSample(sampler.recentLoad.Value, pairWindow)
@@ -193,7 +198,7 @@ func (sampler *gainSampler) addPairedResult(step world.AgentStep, pair *callPair
 		if cold.promptTokenCount > 0 && warm.promptTokenCount > 0 {
 			estimator.AddCachedShares(cold.getCachedShare(), warm.getCachedShare())
 		}
-		if estimator.GetGain() >= minCacheGain && estimator.CountPairs() >= conclusivePairCount {
+		if sampler.getGain() >= minCacheGain && estimator.CountPairs() >= conclusivePairCount {
 			sampler.hasFoundCache = true
 		}
 	}

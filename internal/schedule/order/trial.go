@@ -1,83 +1,67 @@
 package order
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"outstep/internal/schedule/numeric"
+	"outstep/internal/world"
+)
 
 const (
-	// A round has at least minTrialRoundSize calls, and lasts for at least trialRoundLatencies mean latencies.
-	minTrialRoundSize, trialRoundLatencies = 192, 2
-	// A trial fails after maxTrialRoundCount rounds, in which the admission window has had time to shrink.
-	maxTrialRoundCount = 6
-	// minTrialSpeedup is 3.3 standard errors for calls whose deviation equals their mean.
-	minTrialSpeedup = 1.4
-	// A result holds for maxTrialInterval calls of each agent, and
-	// a failure for at most trialIntervalFactor times the calls so far.
+	// With a cache, a trial costs each agent one miss. So the interval until the next is trialIntervalFactor times
+	// the number of calls so far, and at most maxTrialInterval calls for each agent.
 	trialIntervalFactor, maxTrialInterval = 16, 512
-	// trialGain suffices for the deepest block.
-	trialGain = 0.5
+	minCallsBeforeTrial                   = 1024
+	// No language model answers within minTrialLatency under load, and a block costs a fast run CPU time.
+	minTrialLatency = 100 * time.Millisecond
+	// For calls whose deviation equals their mean, the gain's standard error is trialError / sqrt(agentCount).
+	trialError = 0.6
+	// These bound the steps of the block.
+	minTrialDepth, maxTrialDepth = 2, 8
 )
 
-type trialPhase uint8
-
-const (
-	// trialWaiting lasts for at least one round, whose calls are the short ones or started under another order.
-	trialWaiting trialPhase = iota
-	// trialReference measures one round without the trial's gain.
-	trialReference
-	trialRunning
-	trialAccepted
-)
-
-// blockTrial finds a cache that pairs of calls cannot show. On a server that batches, a miss delays all running calls
-// alike, and behind a long queue every call misses. So a trial simply assumes a cache, which starts a block and
-// shrinks the admission window, and keeps that assumption if throughput rises. A successful
-// trial never interrupts its block. The zero value begins a trial after two rounds.
+// blockTrial measures a cache that pairs of calls cannot show. On a saturated server that batches, a miss delays all
+// running calls alike, so a warm call is hardly faster than a cold one. A trial instead compares the throughput of a
+// block with that of one step without blocks. The block is first, so neither the growth of an
+// admission window nor steps that get faster with time look like a cache.
 type blockTrial struct {
-	phase trialPhase
-	// The current round began at startTime with startRunningCount running calls, and has roundSize calls.
-	startTime                    time.Duration
-	startRunningCount, roundSize int
-	// referenceRate is in calls per second. roundCount rounds have followed its round.
-	referenceRate float64
-	roundCount    int
-	// A result expires when callCount reaches expiryCallCount.
-	callCount, expiryCallCount int64
+	// The mean call times of the block and of the calls after it. Both are empty between trials.
+	blockTime, laterTime numeric.RunningMean
+	// The next trial may begin when callCount reaches dueCallCount.
+	callCount, dueCallCount int64
+	// lastStep is the last step of the block, or 0 between trials.
+	lastStep, depth world.Step
+	// gain is the result of the latest trial, or 0 unless that was large and significant.
+	gain float64
 }
 
-func (trial *blockTrial) getGain() float64 {
-	if trial.phase == trialRunning || trial.phase == trialAccepted {
-		return trialGain
-	}
-	return 0
+// isDue first leaves time for pairs to show a cache at no cost.
+func (trial *blockTrial) isDue(agentCount int) bool {
+	return trial.callCount >= max(trial.dueCallCount, int64(agentCount/2), minCallsBeforeTrial)
 }
 
-// addCall reports whether the call completes a round, which the caller must then finish.
-func (trial *blockTrial) addCall(runningCount int) bool {
+// addCallTime takes a call's time in its slot, divided by the number of running calls.
+// By Little's law, the mean of those is the inverse of the throughput.
+func (trial *blockTrial) addCallTime(step world.Step, callTime float64, agentCount int) {
 	trial.callCount++
-	trial.roundSize++
-	return trial.roundSize >= max(minTrialRoundSize, trialRoundLatencies*runningCount)
-}
-
-// finishRound advances the phase. A trial starts only if mayStart is set. hasPairGain says that pairs show a cache.
-func (trial *blockTrial) finishRound(now time.Duration, mayStart, hasPairGain bool, runningCount, agentCount int) {
-	rate := float64(trial.roundSize) / (now - trial.startTime + 1).Seconds()
-	// A window that is still growing would raise the throughput without a cache.
-	isStationary := float64(runningCount) < minTrialSpeedup*float64(trial.startRunningCount+1)
-	trial.startTime, trial.roundSize, trial.startRunningCount = now, 0, runningCount
-	trial.roundCount++
-	maxInterval := maxTrialInterval * int64(agentCount)
-	switch {
-	case trial.phase == trialAccepted && trial.callCount < trial.expiryCallCount:
-	// Pairs show the cache of a server that batches only now and then, so their result must outlast them.
-	case mayStart && hasPairGain, trial.phase == trialRunning && rate > minTrialSpeedup*trial.referenceRate:
-		trial.phase, trial.expiryCallCount = trialAccepted, trial.callCount+maxInterval
-	case trial.phase == trialAccepted:
-		trial.phase = trialWaiting
-	case trial.phase == trialWaiting && trial.callCount >= trial.expiryCallCount:
-		trial.phase = trialReference
-	case trial.phase == trialReference && mayStart && isStationary:
-		trial.phase, trial.referenceRate, trial.roundCount = trialRunning, rate, 0
-	case trial.phase == trialRunning && trial.roundCount == maxTrialRoundCount:
-		trial.phase = trialWaiting
-		trial.expiryCallCount = trial.callCount + min(trialIntervalFactor*trial.callCount, maxInterval)
+	if trial.lastStep == 0 {
+		return
 	}
+	if step <= trial.lastStep {
+		trial.blockTime.AddSample(callTime, math.Inf(1))
+	} else {
+		trial.laterTime.AddSample(callTime, math.Inf(1))
+	}
+	if trial.laterTime.SampleCount < float64(agentCount) {
+		return
+	}
+	block, later := trial.blockTime.Value, trial.laterTime.Value
+	gain := (later - block) / max(1, later+block)
+	if block == 0 || gain < max(minCacheGain, startScore*trialError/math.Sqrt(float64(agentCount))) {
+		gain = 0
+	}
+	gain = min(1, gain*float64(trial.depth)/float64(trial.depth-1)) // a block's first step misses
+	interval := min(trialIntervalFactor*trial.callCount, maxTrialInterval*int64(agentCount))
+	*trial = blockTrial{callCount: trial.callCount, dueCallCount: trial.callCount + interval, gain: gain}
 }
