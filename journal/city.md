@@ -59,3 +59,9 @@ lockstep loops:
 
 **There outstep loses at a lookahead of 4 or less.** At 1 both have the same barrier, so the loss lies in admission, routing or order and not in
 the readiness rule. It was not isolated further.
+
+## The follows graph
+
+`scale/follows.yaml` ran for 30 steps on one 8-core machine with 8 x 256 slots, alternating with the same town without `model.stub.city`. It saved
+16,000, 32,100 and 19,700 steps a second, against 23,200, 22,300 and 21,300, and every record was checked. Nothing explains the second run, and a
+machine that also runs the workers does not show the coordinator's limit, so these figures are not in the manual.
