@@ -100,7 +100,7 @@ pause even under a fixed limit, so modeled GPUs default to 10 minutes.
 The trial above cost several steps of the whole town. The generator's oracle paid that too, which hid it: on GPUs without usage, the controller had 119% of the
 oracle, but 58% of an oracle with blocks forced on. A trial now measures two latencies, starts a full block, and keeps it if throughput rises by 40%.
 
-**That trial (7a35ac4) is withdrawn.** With it, eleven cases of the fault matrix failed, seven of them in the town with a straggler. Several had
+**That trial (a090d99) is withdrawn.** With it, eleven cases of the fault matrix failed, seven of them in the town with a straggler. Several had
 not advanced their lowest step for 20 s while other agents were about 32 steps ahead. Probably the recovery after a fault looks like a cache's gain.
 
 These figures combine that trial with a draft of [the third controller](third-admission-controller.md) and its `batchLimit`.

@@ -1,6 +1,6 @@
 # A third admission controller, not kept
 
-Its code is in 476878a. It was removed because one run of
+Its code is in 4d44a33. It was removed because one run of
 `TestAdmissionHonorsPausesAndRecoversFromAnyFaults` left a healthy backend at 5 calls in 100 s, where 425 are required. The cause is unknown.
 Its peak rate and the fault cases were never run. The changes to prefetching and to the limit for caches were removed with it.
 
@@ -22,7 +22,7 @@ of the random backends. Some collapsed into timeouts, as did a slow server after
 ## Results
 
 Seeds 0 to 1,055, which were used for tuning, in virtual time. Both columns use the oracle of 668f91d. The second controller lacks seed 828,
-which had not finished. The third was measured without the broken runs. That sweep predates the order of 7a35ac4 and one constant.
+which had not finished. The third was measured without the broken runs. That sweep predates the order of a090d99 and one constant.
 
 | | Second | Third | Target |
 | --- | --- | --- | --- |
