@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"outstep/internal/pb"
@@ -142,6 +143,9 @@ func (c *coordinatorDriver) decide() {
 	if output.Err != nil {
 		c.logger.Info("coordinator stopped", "node", c.node, "cause", output.Err)
 		c.counts["coordinator restart"]++
+		if strings.Contains(output.Err.Error(), "before the first follows") {
+			c.counts[firstFollowerEvent]++
+		}
 		c.replica.stopCoordinator()
 		c.replica.startCoordinator()
 		return

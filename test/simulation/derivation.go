@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"outstep/internal/pb"
 	"outstep/internal/world"
 )
 
@@ -18,8 +19,11 @@ type derivation struct {
 	town  *town
 	rules world.Rules
 	// records is indexed by agent, then by step. The first savedCounts[agent] are saved.
-	records     [][]*agentState
-	savedCounts []int
+	records      [][]*agentState
+	savedCounts  []int
+	paramChanges []*pb.ParamChange
+	// mailboxes is indexed by agent. It is nil until it is needed.
+	mailboxes []mailbox
 }
 
 // stepKind says whether a step is idle, and if not, why. Each is also a key of Result.Counts.
@@ -31,10 +35,12 @@ const (
 	arrivalWake   stepKind = "wake by an arrival"
 	publicWake    stepKind = "wake by a public value"
 	selectionWake stepKind = "wake by max_neighbors"
+	messageWake   stepKind = "wake by a message"
 )
 
 func (s *Simulation) deriveHistory(t *town, lastStep world.Step) *derivation {
 	d := &derivation{town: t, rules: t.spec.GetRules()}
+	d.paramChanges = s.history[0].catalog[t.uid].GetSpec().GetParamChanges()
 	for agent := range world.AgentIndex(len(t.ids)) {
 		saved := s.history.getRecords(t.uid, agent)
 		d.records, d.savedCounts = append(d.records, slices.Clip(saved)), append(d.savedCounts, len(saved))
@@ -56,7 +62,8 @@ func (state *agentState) deriveNext() *agentState {
 	next := &agentState{period: period, Record: world.Record{
 		AgentStep: world.AgentStep{Agent: state.Agent, Step: state.Step + 1}, Position: state.Position,
 		Public: state.Public, Private: state.Private, IdleStepCount: 1,
-		Idle: world.IdlePeriod{SourceStep: period.sourceStep, LastStep: period.lastStep, Wake: world.SelectWake(period.neverWakes)},
+		Attributes: state.Attributes, InboxBacklog: state.InboxBacklog,
+		Idle: world.IdlePeriod{SourceStep: period.sourceStep, LastStep: period.lastStep, Wake: period.wake},
 	}}
 	if index := int(state.Step - period.sourceStep); index < len(period.path) {
 		next.Position = period.path[index]
@@ -67,34 +74,38 @@ func (state *agentState) deriveNext() *agentState {
 // classifyStep requires the agent's state at the step before.
 func (d *derivation) classifyStep(step world.AgentStep) stepKind {
 	period := d.records[step.Agent][step.Step-1].period
-	if period == nil || step.Step > period.lastStep {
+	switch {
+	case period == nil || step.Step > period.lastStep:
 		return ordinaryStep
-	} else if period.neverWakes {
+	case period.wake != world.WakeNever && len(d.listDueMessages(step)) > 0:
+		return messageWake
+	case period.wake != world.WakeOnChange:
 		return idleStep
 	}
-	previousStates := d.findStatesWithinRadius(step.Agent, step.Step-2)
+	previousNeighbors := d.findNeighbors(step.Agent, step.Step-2)
 	for _, neighbor := range d.findNeighbors(step.Agent, step.Step-1) {
-		rank := slices.IndexFunc(previousStates, func(other *agentState) bool { return other.Agent == neighbor.Agent })
-		switch {
-		case rank < 0:
-			return arrivalWake
-		case d.rules.MaxNeighbors > 0 && rank >= d.rules.MaxNeighbors:
+		previous := d.records[neighbor.Agent][step.Step-2]
+		switch wasNeighbor := slices.Contains(previousNeighbors, previous); {
+		case !wasNeighbor && slices.Contains(d.findStatesWithinRadius(step.Agent, step.Step-2), previous):
 			return selectionWake
-		case !bytes.Equal(neighbor.Public.Bytes, previousStates[rank].Public.Bytes):
+		case !wasNeighbor:
+			return arrivalWake
+		case !bytes.Equal(neighbor.Public.Bytes, previous.Public.Bytes):
 			return publicWake
 		}
 	}
 	return idleStep
 }
 
-// findStatesWithinRadius returns the nearest first, with ties in id order.
+// findStatesWithinRadius returns those in the agent's room, the nearest first, with ties in id order.
 func (d *derivation) findStatesWithinRadius(agent world.AgentIndex, step world.Step) (found []*agentState) {
 	getDistance := func(other *agentState) int64 {
 		return d.rules.Metric.GetSquaredDistance(d.records[agent][step].Position, other.Position)
 	}
 	for other, records := range d.records {
 		if other != int(agent) && len(records) > int(step) &&
-			getDistance(records[step]) <= d.rules.Radius*d.rules.Radius {
+			getDistance(records[step]) <= d.rules.Radius*d.rules.Radius &&
+			records[step].isInRoomOf(d.records[agent][step]) {
 			found = append(found, records[step])
 		}
 	}
@@ -102,12 +113,14 @@ func (d *derivation) findStatesWithinRadius(agent world.AgentIndex, step world.S
 	return found
 }
 
+func (d *derivation) findNearestStates(agent world.AgentIndex, step world.Step) []*agentState {
+	states := d.findStatesWithinRadius(agent, step)
+	return states[:min(len(states), cmp.Or(d.rules.MaxNeighbors, len(states)))]
+}
+
 // findNeighbors returns them in id order.
 func (d *derivation) findNeighbors(agent world.AgentIndex, step world.Step) []*agentState {
-	neighbors := d.findStatesWithinRadius(agent, step)
-	if d.rules.MaxNeighbors > 0 {
-		neighbors = neighbors[:min(len(neighbors), d.rules.MaxNeighbors)]
-	}
+	neighbors := d.appendFollowedStates(d.findNearestStates(agent, step), d.records[agent][step])
 	slices.SortFunc(neighbors, func(a, b *agentState) int { return cmp.Compare(a.Agent, b.Agent) })
 	return neighbors
 }
@@ -117,7 +130,7 @@ func (d *derivation) listInputStates(step world.AgentStep) []*agentState {
 	return append([]*agentState{d.records[step.Agent][step.Step-1]}, d.findNeighbors(step.Agent, step.Step-1)...)
 }
 
-func (d *derivation) computeInputDigest(step world.AgentStep) uint64 {
+func (d *derivation) buildRequest(step world.AgentStep) *world.Request {
 	var agents []world.Agent
 	for _, state := range d.listInputStates(step) {
 		agents = append(agents, world.Agent{
@@ -125,8 +138,9 @@ func (d *derivation) computeInputDigest(step world.AgentStep) uint64 {
 			Public: state.Public.Bytes, Private: state.Private.Bytes,
 		})
 	}
-	request := world.Request{Run: d.town.name, Step: step.Step, Agent: agents[0], Neighbors: agents[1:]}
-	return world.ComputeRequestDigest(&request)
+	request := &world.Request{Run: d.town.name, Step: step.Step, Agent: agents[0], Neighbors: agents[1:]}
+	d.addRemoteInput(request, step)
+	return request
 }
 
 // findViolation returns "" if lockstep could have produced a saved state, and otherwise a violation's name.
@@ -141,7 +155,7 @@ func (d *derivation) findViolation(saved *agentState) string {
 		}
 	case saved.IsSpan():
 		return "missed wake"
-	case d.computeInputDigest(saved.AgentStep) != saved.InputDigest:
+	case world.ComputeRequestDigest(d.buildRequest(saved.AgentStep)) != saved.InputDigest:
 		return "wrong input"
 	}
 	return ""

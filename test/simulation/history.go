@@ -168,6 +168,7 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 		h.runs[world.RunUID(kind.DropRun)] = nil
 		delete(h.catalog, world.RunUID(kind.DropRun))
 	case *pb.Command_PutRun:
+		s.checkParamChanges(h.catalog[world.RunUID(kind.PutRun.Uid)], kind.PutRun)
 		h.catalog[world.RunUID(kind.PutRun.Uid)] = kind.PutRun
 		s.checkCatalogEntry(kind.PutRun)
 	case *pb.Command_PutRoster:
@@ -206,8 +207,10 @@ func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved
 		for _, state := range splitRecord(record) {
 			*saved = append(*saved, state)
 			if answer := s.responses[string(state.Output)]; state.IsSpan() {
-				state.period = (*saved)[state.Step-1].period
+				previous := (*saved)[state.Step-1]
+				state.period = previous.period
 				state.Public.Bytes = (*saved)[state.Public.Step].Public.Bytes
+				state.Attributes, state.InboxBacklog = previous.Attributes, previous.InboxBacklog
 			} else {
 				state.period = answer.period
 				if answer.private != nil {

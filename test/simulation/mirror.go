@@ -135,6 +135,9 @@ func (c *coordinatorDriver) loadRun(
 		if err == nil {
 			result.Mirror, err = feeder.mirror, feeder.mirror.Finish(operation)
 		}
+		if err == nil {
+			c.countPendingTravel(c.getTown(operation.Run))
+		}
 		if err == nil && index >= 0 {
 			c.counts["standby takeover"]++
 		}

@@ -72,6 +72,10 @@ func (s *Simulation) drawRecord(t *task) *world.Record {
 	if s.drawBool(s.changeRate) {
 		record.Private = value
 	}
+	if s.hasRemoteEffects {
+		record.Attributes, record.Send = s.drawAttributes(t.AgentStep, t.attributes), s.drawMessages(t.Step)
+		record.InboxBacklog = t.inboxBacklog
+	}
 	if s.responses != nil {
 		s.extendResponse(t, record)
 	}

@@ -67,12 +67,13 @@ func (r *replica) checkProgress() {
 	}
 }
 
-// checkTask applies when the coordinator sends a task.
-func (s *Simulation) checkTask(task *coordinator.Task) {
+// checkTask applies when the coordinator sends a task. It returns the request to expect, or nil.
+func (s *Simulation) checkTask(task *coordinator.Task) *world.Request {
 	if s.openTimes[task.Generation] <= s.getPartialRollbackTime() || !s.history[0].catalog[task.Run].IsVisible() {
-		return
+		return nil
 	}
 	t := s.getTown(task.Run)
+	t.sentOpenTimes[task.Step] = max(t.sentOpenTimes[task.Step], s.openTimes[task.Generation])
 	s.checkSkew(t, task.Step)
 	derived := s.deriveHistory(t, task.Step-1)
 	if derived.classifyStep(task.AgentStep) == idleStep {
@@ -81,11 +82,14 @@ func (s *Simulation) checkTask(task *coordinator.Task) {
 	if !task.Predicted {
 		derived.checkInputIsSaved(task.AgentStep)
 	}
+	return derived.buildRequest(task.AgentStep)
 }
 
 func (s *Simulation) checkSkew(t *town, step world.Step) {
 	if lowest := s.history.getLowestClock(t); step-lowest > world.Step(t.spec.MaxSkew) {
 		fail("skew: step %d was computed while the lowest clock is %d", step, lowest)
+	} else if s.lookahead > 0 && step-lowest > s.lookahead {
+		fail("exceeded lookahead: step %d was computed while the lowest clock is %d", step, lowest)
 	}
 }
 
@@ -113,8 +117,10 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 	}
 }
 
-func (t *town) getLockstepConfig() lockstep.Config {
-	return lockstep.Config{Run: t.name, Rules: t.spec.GetRules(), Concurrency: 1}
+func (s *Simulation) getLockstepConfig(t *town) lockstep.Config {
+	config := lockstep.NewConfig(t.name, s.history[0].catalog[t.uid].Spec)
+	config.Concurrency = 1
+	return config
 }
 
 func (s *Simulation) checkCatalogEntry(entry *pb.Run) {
@@ -152,8 +158,11 @@ func (s *Simulation) checkFinalState(t *town) {
 	for _, saved := range derived.listSavedStates() {
 		derived.checkState(saved, "")
 		s.counts[string(derived.classifyStep(saved.AgentStep))]++
+		if s.hasRemoteEffects {
+			s.countRemoteEvents(derived, saved)
+		}
 	}
-	verifier, expected := lockstep.NewVerifier(t.getLockstepConfig(), t.ids), make([][]byte, s.shardCount)
+	verifier, expected := lockstep.NewVerifier(s.getLockstepConfig(t), t.ids), make([][]byte, s.shardCount)
 	for step := range lastStep + 1 {
 		for agent := range world.AgentIndex(len(t.ids)) {
 			record, shard := &s.history.getRecords(t.uid, agent)[step].Record, agent.GetShard(s.shardCount)

@@ -23,7 +23,7 @@ type response struct {
 
 type idlePeriod struct {
 	sourceStep, lastStep world.Step
-	neverWakes           bool
+	wake                 world.Wake
 	path                 []world.Position
 }
 
@@ -45,11 +45,11 @@ func (s *Simulation) drawIdlePeriod(record *world.Record, rules world.Rules) *id
 	if s.drawBool(s.longestPeriodRate) {
 		length = world.MaxIdleSteps
 	}
-	period := &idlePeriod{record.Step, record.Step + world.Step(length), s.drawBool(s.neverWakeRate), nil}
-	record.Idle = world.IdlePeriod{SourceStep: record.Step, LastStep: period.lastStep, Wake: world.SelectWake(period.neverWakes)}
+	period := &idlePeriod{record.Step, record.Step + world.Step(length), s.drawWake(record.AgentStep), nil}
+	record.Idle = world.IdlePeriod{SourceStep: record.Step, LastStep: period.lastStep, Wake: period.wake}
 	position, maxMoveCount := record.Position, min(length, idleRunStepCount)
 	for range drawElement(s, []int{0, s.random.IntN(maxMoveCount), maxMoveCount}) {
-		next := s.drawMove(position, rules)
+		next := s.drawIdleMove(period, position, rules)
 		record.Idle.Path, period.path = record.Idle.Path.AppendMove(position, next), append(period.path, next)
 		position = next
 	}

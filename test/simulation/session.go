@@ -61,8 +61,7 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 		var tasks []*task
 		for _, assigned := range output.Tasks {
 			if assigned.Session == receiver.id {
-				c.checkTask(&assigned)
-				tasks = append(tasks, newTask(receiver, assigned))
+				tasks = append(tasks, newTask(receiver, assigned, c.checkTask(&assigned)))
 			}
 		}
 		confirmedIDs, canceledIDs := receiver.selectCalls(output.Confirms), receiver.selectCalls(output.Cancels)

@@ -32,6 +32,7 @@ type Simulation struct {
 	membershipState
 	modelSettings
 	regionSettings
+	remoteSettings
 	callLog
 
 	logger                        *slog.Logger
@@ -77,6 +78,12 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 }
 
 func (s *Simulation) injectSeedFaults() {
+	if s.hasRemoteEffects && s.drawBool(0.5) {
+		s.repeatParamChanges()
+	}
+	if s.hasRemoteEffects && !s.hasRegions && s.drawBool(0.15) {
+		s.repeatLastStepChanges()
+	}
 	switch {
 	case s.hasDiskFaults:
 		s.injectDiskFaults()
@@ -135,6 +142,10 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}
 		s.logger = slog.New(slog.NewTextHandler(log, options))
 	}
+	if seed >= firstRemoteSeed {
+		seed, s.hasRemoteEffects = getBaseSeed(seed), true
+		s.drawRemoteSettings()
+	}
 	// Limits of a few entries make truncation, checkpoints and flow control frequent.
 	drawLimit := func() uint64 { return 512 << s.random.IntN(6) }
 	s.limits = consensus.Limits{
@@ -155,7 +166,7 @@ func newSimulation(seed uint64, log io.Writer) *Simulation {
 		s.agentCount, s.maxLatency = 2*s.agentCount, s.maxLatency/4
 	}
 	s.firstRunStepCount = stepCount
-	if hasIdleSteps(seed) {
+	if hasIdleSteps(seed) || s.hasRemoteEffects && s.drawBool(0.4) {
 		s.idleRate = drawElement(s, []float64{0.3, 0.6, 1})
 		s.neverWakeRate, s.longestPeriodRate = drawElement(s, []float64{0, 0.3, 0.3, 0.9}), 0.01
 		s.hasLargePrivate, s.responses, s.firstRunStepCount = s.drawBool(0.5), map[string]response{}, idleRunStepCount

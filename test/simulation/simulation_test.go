@@ -26,6 +26,7 @@ var (
 	idleSeedCount       = flag.Uint64("idle-seed-count", 40, "the number of seeds with idle steps")
 	membershipSeedCount = flag.Uint64("membership-seed-count", 40, "the number of seeds with membership changes")
 	regionSeedCount     = flag.Uint64("region-seed-count", 20, "the number of seeds with regions")
+	remoteSeedCount     = flag.Uint64("remote-seed-count", 40, "the number of seeds with remote effects")
 	repeatedSeedCount   = flag.Uint64("repeated-seed-count", 8, "the number of seeds of TestRun_IsDeterministic")
 )
 
@@ -46,7 +47,7 @@ func lowerDefaultSeedCounts() {
 	quickCounts := map[string]string{
 		"seed-count": "5", "idle-seed-count": "5", "membership-seed-count": "2", "region-seed-count": "2",
 		"disk-seed-count": "2", "last-step-seed-count": "1", "repeated-seed-count": "1", "scenario-seed-count": "1",
-		"path-seed-count": "2",
+		"path-seed-count": "2", "remote-seed-count": "4",
 	}
 	flag.Visit(func(given *flag.Flag) { delete(quickCounts, given.Name) })
 	for name, count := range quickCounts {
@@ -101,6 +102,16 @@ func TestSeedsWithRegions(t *testing.T) {
 	runSeeds(t, firstRegionSeed+*firstSeed, *regionSeedCount, regionFaults, events)
 }
 
+func TestSeedsWithRemoteEffects(t *testing.T) {
+	events := []string{
+		string(messageWake), string(arrivalWake), string(publicWake), string(selectionWake), deliveryEvent,
+		lateDeliveryEvent, backlogEvent, inboxReadEvent, fastMoveEvent, followedEvent, pendingTravelEvent,
+		firstFollowerEvent, paramChangeEvent, refusedParamChangeEvent, releaseEvent, idleSaveEvent,
+		"reached pause step", "fault after " + string(configurationApplied),
+	}
+	runSeeds(t, firstRemoteSeed+*firstSeed, *remoteSeedCount, faults, slices.Concat(commonEvents, events))
+}
+
 // runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.
 func runSeeds(t *testing.T, first, seedCount uint64, faults []fault, expectedEvents []string) {
 	var mutex sync.Mutex
@@ -148,6 +159,7 @@ func TestRun_IsDeterministic(t *testing.T) {
 	for offset := range *repeatedSeedCount {
 		for _, base := range []uint64{
 			0, firstIdleSeed, firstMembershipSeed, firstRegionSeed, firstDiskFaultSeed, firstCorruptionSeed,
+			firstRemoteSeed,
 		} {
 			seed := base + *firstSeed + offset
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

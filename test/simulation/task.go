@@ -32,6 +32,12 @@ type task struct {
 	privateVersion delta.Version
 	// missingValues are the values of request that are still to be fetched.
 	missingValues []valueReference
+	inboxRead     inboxRead
+	// attributes is the stored form of those in request.
+	attributes   world.Attributes
+	inboxBacklog world.MessageKey
+	// expectedRequest is nil if the oracle does not check the request.
+	expectedRequest *world.Request
 	// isRunning holds from BeginCall to FinishCall, and isSent once the model has the request.
 	isRunning, isSent, isReleased bool
 	// isRepeatable holds if the call gives no reason not to call its step again.
@@ -45,9 +51,9 @@ type valueReference struct {
 	destination *[]byte
 }
 
-func newTask(receiver *session, assigned coordinator.Task) *task {
+func newTask(receiver *session, assigned coordinator.Task, expectedRequest *world.Request) *task {
 	w := receiver.worker
-	t := &task{Task: assigned, worker: w, session: receiver, assignTime: w.now}
+	t := &task{Task: assigned, worker: w, session: receiver, assignTime: w.now, expectedRequest: expectedRequest}
 	t.isRepeatable, t.unknownWorkers = t.isSpeculative(), w.unknownWorkers
 	t.handle = &calltable.Task{
 		CallID: uint64(t.Call), Run: t.Run, AgentStep: t.AgentStep, Shard: t.Agent.GetShard(w.shardCount),
@@ -62,6 +68,7 @@ func newTask(receiver *session, assigned coordinator.Task) *task {
 	for index, neighbor := range slices.SortedFunc(slices.Values(t.Neighbors), compareAgents) {
 		t.copyState(&t.request.Neighbors[index], neighbor.Agent, neighbor.State)
 	}
+	t.copyRemoteInput()
 	return t
 }
 
@@ -87,8 +94,9 @@ func (t *task) copyValue(destination *[]byte, agent world.AgentIndex, value *wor
 func (t *task) loadInput() {
 	switch w := t.worker; {
 	case t.isReleased:
-	case len(t.missingValues) == 0:
+	case len(t.missingValues) == 0 && t.inboxRead.remainingShardCount == 0:
 		t.requestDigest = world.ComputeRequestDigest(&t.request)
+		t.checkRequest()
 		if t.Recheck {
 			w.observeRecheck(t)
 			w.table.FinishRecheck(t.handle, t.requestDigest)
@@ -97,6 +105,8 @@ func (t *task) loadInput() {
 		}
 	case !t.Recheck && w.now > t.assignTime+fetchTimeout:
 		w.table.FailLoad(t.handle, "no replica returned a value of the input")
+	case len(t.missingValues) == 0:
+		t.fetchMessages()
 	default:
 		t.fetchValue(t.missingValues[0])
 	}

@@ -12,11 +12,14 @@ const firstRunUID = 1
 
 // town is the input of a run that is small enough for agents to meet and part often.
 type town struct {
-	uid       world.RunUID
-	name      string
-	spec      *pb.RunSpec
-	ids       []string
-	positions []world.Position
+	uid        world.RunUID
+	name       string
+	spec       *pb.RunSpec
+	ids        []string
+	positions  []world.Position
+	attributes []world.Attributes
+	// sentOpenTimes has, for each step, the time at which the latest generation that sent a task of it was opened.
+	sentOpenTimes map[world.Step]time.Duration
 	// checkTime is when the oracle last checked every saved record.
 	checkTime time.Duration
 	// requestedStates has every state that a user has asked for.
@@ -30,6 +33,8 @@ type town struct {
 func (s *Simulation) getTown(uid world.RunUID) *town {
 	return s.towns[uid-firstRunUID]
 }
+
+func (t *town) getID(agent world.AgentIndex) string { return t.ids[agent] }
 
 func (s *Simulation) drawTown(name string, stepCount int32) *town {
 	size, maxSkews := 10+s.random.Int32N(30), []int32{1, 2, 5, world.MaxSkew}
@@ -57,6 +62,10 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 		t.ids = append(t.ids, fmt.Sprintf("agent-%02d", agent))
 		t.positions = append(t.positions, world.Position{X: s.random.Int32N(width), Y: s.random.Int32N(height)})
 	}
+	t.attributes, t.sentOpenTimes = make([]world.Attributes, s.agentCount), map[world.Step]time.Duration{}
+	if s.hasRemoteEffects {
+		s.drawRemoteSpec(t)
+	}
 	s.towns = append(s.towns, t)
 	return t
 }
@@ -72,7 +81,7 @@ func (t *town) buildStagingCommands(shard, shardCount int) []*pb.Command {
 	for agent := shard; agent < len(t.ids); agent += shardCount {
 		stage.Batch.Records = world.AppendRecord(stage.Batch.Records, &world.Record{
 			AgentStep: world.AgentStep{Agent: world.AgentIndex(agent)},
-			Position:  t.positions[agent], Public: value, Private: value,
+			Position:  t.positions[agent], Public: value, Private: value, Attributes: t.attributes[agent],
 		})
 	}
 	return []*pb.Command{

@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"outstep/internal/pb"
+	"outstep/internal/world"
+)
+
+// This file has the workload of the seeds with rooms, follows, messages, totals and travel.
+
+// From firstRemoteSeed, runs have remote effects and param_changes. Everything else is that of one of baseKinds.
+const firstRemoteSeed = 7_000_000_000
+
+var baseKinds = []uint64{
+	0, firstIdleSeed, firstRegionSeed, firstIdleSeed, firstMembershipSeed, firstIdleSeed, firstRegionSeed,
+	firstCachingSeed, firstIdleSeed, firstCorruptionSeed,
+}
+
+// getBaseSeed returns the seed that selects the cluster and the faults of a seed with remote effects.
+func getBaseSeed(seed uint64) uint64 {
+	index, kindCount := seed-firstRemoteSeed, uint64(len(baseKinds))
+	return baseKinds[index%kindCount] + index/kindCount
+}
+
+const (
+	// floodRecipient gets world.MaxSendCount messages from each response in floodStepCount consecutive steps.
+	floodRecipient = 0
+	floodStepCount = 12
+)
+
+var (
+	roomNames    = []string{"", "", "hall", "kitchen"}
+	counterNames = []string{"coins", "sick"}
+)
+
+// remoteSettings has the probability that a response uses each effect. The last five rates need a lookahead.
+type remoteSettings struct {
+	hasRemoteEffects bool
+	lookahead        world.Step
+	// No state before firstFollowStep follows an agent. firstFloodStep may be past the end of the run.
+	firstFollowStep, firstFloodStep world.Step
+
+	roomRate, followRate                                              float64
+	sendRate, largeBodyRate, counterRate, messageWakeRate, travelRate float64
+}
+
+// drawRemoteSettings leaves out some effects in each seed, since one that is frequent hides the others' waits.
+func (s *Simulation) drawRemoteSettings() {
+	drawRate := func() float64 { return drawElement(s, []float64{0, 0.03, 0.2, 0.6}) }
+	s.lookahead = drawElement(s, []world.Step{0, 1, 2, 2, 3, 3, 4, 4, 8, world.MaxSkew})
+	s.roomRate, s.followRate = drawRate(), drawRate()
+	s.firstFollowStep = drawElement(s, []world.Step{0, 1 + world.Step(s.random.IntN(stepCount))})
+	s.firstFloodStep = world.MaxStep - floodStepCount
+	if s.lookahead == 0 {
+		return
+	}
+	s.sendRate, s.largeBodyRate, s.counterRate, s.travelRate = drawRate(), drawRate()/4, drawRate(), drawRate()
+	s.messageWakeRate = drawElement(s, []float64{0, 0.3, 0.9})
+	if s.drawBool(0.25) {
+		s.firstFloodStep = world.Step(s.random.IntN(stepCount - floodStepCount))
+	}
+}
+
+func (s *Simulation) drawRemoteSpec(t *town) {
+	if s.lookahead > 0 {
+		t.spec.Lookahead, t.spec.CounterNames = int32(s.lookahead), counterNames
+	}
+	if s.drawBool(0.5) { // Otherwise max_skew is mostly the tighter limit.
+		t.spec.MaxSkew = max(t.spec.MaxSkew, min(t.spec.Lookahead+1, world.MaxSkew))
+	}
+	t.spec.Params, t.spec.ParamChanges = s.drawParams(), []*pb.ParamChange{{Step: 3, Params: s.drawParams()}}
+	for agent := range world.AgentIndex(s.agentCount) {
+		t.attributes[agent] = s.drawAttributes(world.AgentStep{Agent: agent}, nil)
+	}
+}
+
+func (s *Simulation) drawAttributes(step world.AgentStep, previous world.Attributes) world.Attributes {
+	room, follows, counters := previous.Split()
+	if s.drawBool(s.roomRate) {
+		room = []byte(drawElement(s, roomNames))
+	}
+	if step.Step >= s.firstFollowStep && s.drawBool(s.followRate) {
+		var agents []world.AgentIndex
+		for s.drawBool(0.5) {
+			agents = append(agents, s.drawPopularAgent())
+		}
+		slices.Sort(agents)
+		isSelf := func(agent world.AgentIndex) bool { return agent == step.Agent }
+		follows = world.EncodeFollows(slices.DeleteFunc(slices.Compact(agents), isSelf))
+	}
+	if s.drawBool(s.counterRate) {
+		amounts := map[string]int64{}
+		for _, name := range counterNames {
+			amounts[name] = drawElement(s, []int64{0, 0, 1, -1, s.random.Int64N(world.MaxCounterMagnitude + 1)})
+		}
+		counters = world.EncodeCounters(amounts)
+	}
+	return world.EncodeAttributes(room, follows, counters)
+}
+
+// drawPopularAgent prefers low indexes.
+func (s *Simulation) drawPopularAgent() world.AgentIndex {
+	return world.AgentIndex(s.random.Int32N(1 + s.random.Int32N(s.agentCount)))
+}
+
+func (s *Simulation) isFloodStep(step world.Step) bool {
+	return s.firstFloodStep <= step && step < s.firstFloodStep+floodStepCount
+}
+
+// drawMessages includes bodies that a feed omits, so that workers read inboxes from the shards.
+func (s *Simulation) drawMessages(step world.Step) (send world.SentMessages) {
+	drawBody := func() []byte { return fmt.Append(nil, s.random.IntN(1_000_000)) }
+	if s.isFloodStep(step) {
+		for range world.MaxSendCount {
+			send = send.AppendMessage(floodRecipient, drawBody())
+		}
+		return send
+	}
+	for count := 0; count < world.MaxSendCount && s.drawBool(s.sendRate); count++ {
+		body := drawBody()
+		if s.drawBool(s.largeBodyRate) {
+			body = fmt.Appendf(nil, `"%s%s"`, body, strings.Repeat("-", world.MaxInlineBytes))
+		}
+		send = send.AppendMessage(s.drawPopularAgent(), body)
+	}
+	return send
+}
+
+// drawWake lets the flood's recipient sleep through it, so that its inbox overflows.
+func (s *Simulation) drawWake(step world.AgentStep) world.Wake {
+	switch {
+	case s.drawBool(s.neverWakeRate):
+		return world.WakeNever
+	case s.lookahead == 0:
+		return world.WakeOnChange
+	case step.Agent == floodRecipient && s.isFloodStep(step.Step) || s.drawBool(s.travelRate/2):
+		return world.WakeNever
+	case s.drawBool(s.messageWakeRate):
+		return world.WakeOnMessage
+	}
+	return world.WakeOnChange
+}
+
+// drawIdleMove returns the position after the period's path so far. A fast move is likeliest at its first legal step.
+func (s *Simulation) drawIdleMove(period *idlePeriod, from world.Position, rules world.Rules) world.Position {
+	offset := world.Step(len(period.path) + 1)
+	mayTravel := s.travelRate > 0 && period.wake == world.WakeNever && offset >= s.lookahead-1
+	if mayTravel && (offset == s.lookahead-1 && s.drawBool(0.5) || s.drawBool(s.travelRate/4)) {
+		return world.Position{X: s.random.Int32N(int32(rules.Width)), Y: s.random.Int32N(int32(rules.Height))}
+	}
+	return s.drawMove(from, rules)
+}
