@@ -60,6 +60,17 @@ func TestParamChangesRespectAnEarlierCoordinatorsPredictions(t *testing.T) {
 	require.ErrorContains(t, f.requestParamChanges(4), "still open is 5")
 }
 
+func TestRewoundStepsStayClosedAfterAFailover(t *testing.T) {
+	f := newFixture(t)
+	f.entry.Spec.Steps, f.entry.Spec.MaxSkew, f.shards[0].clock, f.shards[1].clock = 20, 2, 5, 3
+	f.startCore()
+	f.handleEvents(RewindRequested{Run: runUID})
+	require.EqualValues(t, 3, f.takeReply().Rewind.Step)
+	f.startCore()
+	require.ErrorContains(t, f.requestParamChanges(6), "still open is 8")
+	require.NoError(t, f.requestParamChanges(8))
+}
+
 func TestStepAfterThePauseStepIsOpenAfterAFailover(t *testing.T) {
 	f := newFixture(t)
 	f.startCore()

@@ -108,6 +108,20 @@ func TestARestoredRunIsNeverRunning(t *testing.T) {
 	}
 }
 
+func TestARestoreClosesEveryStepThatTheOriginalMayHaveSent(t *testing.T) {
+	for _, testCase := range []struct{ lookahead, pauseStep, closedStep, expected int32 }{
+		{expected: 18}, {lookahead: 3, expected: 13}, {pauseStep: 12, expected: 12}, {closedStep: 30, expected: 30},
+	} {
+		original := newOriginalRun(paused, 100)
+		original.Spec.MaxSkew, original.Spec.Lookahead = 8, testCase.lookahead
+		original.PauseStep, original.ClosedStep = testCase.pauseStep, testCase.closedStep
+		// The original has advanced while its records were copied.
+		trailer := &pb.BackupTrailer{Run: original, Progress: &pb.Progress{MinStep: 10}}
+		entry := buildRestoredEntry(trailer, &pb.Progress{MinStep: 4})
+		require.Equal(t, testCase.expected, entry.GetClosedStep(), "%+v", testCase)
+	}
+}
+
 func TestOnlyARepeatedRestoreMayFindItsRun(t *testing.T) {
 	requests, _ := buildRestoreRequests(t, newOriginalRun(pb.RunState_RUN_STATE_COMPLETED, backupStepCount))
 	for ids, expected := range map[[2]uint64]codes.Code{
