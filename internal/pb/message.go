@@ -64,6 +64,9 @@ func (spec *RunSpec) ValidateSections(record *world.Record) error {
 		(record.Send != nil || record.InboxBacklog.Step > 0 || record.Idle.Wake == world.WakeOnMessage) {
 		return fmt.Errorf("step %d of agent %d uses messages, but the run has no lookahead", record.Step, record.Agent)
 	}
+	if record.ZeroCounters>>len(spec.GetCounterNames()) != 0 {
+		return fmt.Errorf("step %d of agent %d clears a counter that counter_names lacks", record.Step, record.Agent)
+	}
 	_, _, counters := record.Attributes.Split()
 	for name := range counters.All() {
 		if !slices.Contains(spec.GetCounterNames(), string(name)) {

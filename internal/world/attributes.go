@@ -12,6 +12,10 @@ const (
 	MaxFollowCount = 1000
 )
 
+// maxAttributesBytes bounds the size of Attributes, by taking each number at the longest size of its type.
+const maxAttributesBytes = MaxRoomBytes + (2+MaxFollowCount)*binary.MaxVarintLen32 +
+	MaxCounterCount*(1+MaxCounterNameBytes+binary.MaxVarintLen64)
+
 // Attributes holds the room, follows and counters of a state. It is nil if all three are empty, and equal
 // attributes have equal bytes. It is part of the on-disk format:
 //

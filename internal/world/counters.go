@@ -52,3 +52,21 @@ func (counters Counters) AppendJSON(buffer []byte) []byte {
 	}
 	return append(buffer, '}')
 }
+
+// CounterSet is a subset of a run's counter_names: bit i stands for the name at index i.
+type CounterSet uint64
+
+// Convert returns the set for a run with other names. It returns false if that run lacks one of the set.
+func (set CounterSet) Convert(names, otherNames []string) (converted CounterSet, ok bool) {
+	for index, name := range names {
+		if set&(1<<index) == 0 {
+			continue
+		}
+		otherIndex := slices.Index(otherNames, name)
+		if otherIndex < 0 {
+			return 0, false
+		}
+		converted |= 1 << otherIndex
+	}
+	return converted, true
+}

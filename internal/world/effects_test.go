@@ -1,6 +1,7 @@
 package world_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -46,6 +47,7 @@ func TestRecordWithRemoteEffectsRoundTrips(t *testing.T) {
 		AgentStep: world.AgentStep{Step: 9}, Attributes: attributes,
 		Send:         world.SentMessages{}.AppendMessage(3, []byte("[]")).AppendMessage(0, nil),
 		InboxBacklog: world.MessageKey{AgentStep: world.AgentStep{Agent: 2, Step: 5}, SendIndex: 99},
+		ZeroCounters: 1<<63 | 2,
 		Idle:         world.IdlePeriod{SourceStep: 9, LastStep: 12, ElapsedStepCount: 3, Wake: world.WakeOnMessage},
 	}
 	expected := `{"id":"ada","step":9,"x":0,"y":0,"public":null,"private":null,"output":null,` + attributesJSON +
@@ -87,4 +89,20 @@ func TestTravelBeginsOneIdleStepBeforeTheLookahead(t *testing.T) {
 		}
 		require.Equal(t, test.isLegal, rules.CheckPath(world.Position{}, &period) == nil, "%+v", test)
 	}
+}
+
+func TestMaxRecordValueBytesCoversAttributesAndMessages(t *testing.T) {
+	amounts, follows := map[string]int64{}, make([]world.AgentIndex, world.MaxFollowCount)
+	for index := range follows {
+		amounts[fmt.Sprintf("%0*d", world.MaxCounterNameBytes, index%world.MaxCounterCount)] = world.MaxCounterMagnitude
+		follows[index] = world.AgentIndex((index + 1) * (world.MaxAgentCount/world.MaxFollowCount - 1))
+	}
+	record := world.Record{Attributes: world.EncodeAttributes(
+		make([]byte, world.MaxRoomBytes), world.EncodeFollows(follows), world.EncodeCounters(amounts))}
+	for range world.MaxSendCount {
+		record.Send = record.Send.AppendMessage(world.MaxAgentCount-1, make([]byte, world.MaxMessageBodyBytes))
+	}
+	require.NoError(t, record.ValidateSections(world.MaxAgentCount))
+	require.GreaterOrEqual(t, world.MaxRecordValueBytes,
+		world.MaxPublicBytes+world.MaxPrivateBytes+world.MaxOutputBytes+len(record.Attributes)+len(record.Send))
 }

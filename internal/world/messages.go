@@ -2,6 +2,7 @@ package world
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"strconv"
 )
@@ -13,6 +14,9 @@ const (
 	// MaxInboxCount is the most messages that one call receives. The others stay due.
 	MaxInboxCount = 1000
 )
+
+// maxSendBytes bounds the size of SentMessages.
+const maxSendBytes = MaxSendCount * (2*binary.MaxVarintLen32 + MaxMessageBodyBytes)
 
 // SentMessages lists the messages of one response, in its order. It is part of the on-disk format. Each is the
 // recipient's index as a uvarint, and a body (uvarint length, then compact JSON).

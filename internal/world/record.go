@@ -38,6 +38,9 @@ type Record struct {
 	Send SentMessages
 	// InboxBacklog is the first due message that did not fit in the call's inbox. Its Step is 0 if there is none.
 	InboxBacklog MessageKey
+	// ZeroCounters has the counters that the response set to 0. Attributes omits them, but the response is invalid in
+	// a fork without their names.
+	ZeroCounters CounterSet
 }
 
 // MaxDeltaDepth is the limit on Delta.Depth.
@@ -78,6 +81,7 @@ const (
 	sectionAttributes
 	sectionSend
 	sectionBacklog
+	sectionZeroCounters
 	sectionLimit
 
 	agentIndexBits = 24
@@ -135,6 +139,10 @@ var ErrMalformedRecord = errors.New("malformed record encoding")
 // With sectionBacklog:
 //
 //	uvarint   step, sender, index in the sender's messages
+//
+// With sectionZeroCounters:
+//
+//	uvarint   CounterSet
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := int64(record.Agent)
 	if record.Idle.IsDeclared() {
@@ -157,6 +165,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if record.InboxBacklog.Step > 0 {
 		header |= sectionBacklog
+	}
+	if record.ZeroCounters != 0 {
+		header |= sectionZeroCounters
 	}
 	buffer = appendNumbers(buffer, header, int64(record.Step), int64(record.Position.X), int64(record.Position.Y),
 		int64(record.Step-record.Public.Step), int64(record.Step-record.Private.Step), record.Latency.Microseconds())
@@ -192,6 +203,9 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	}
 	if key := record.InboxBacklog; header&sectionBacklog != 0 {
 		buffer = appendNumbers(buffer, int64(key.Step), int64(key.Agent), int64(key.SendIndex))
+	}
+	if header&sectionZeroCounters != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(record.ZeroCounters))
 	}
 	return buffer
 }
@@ -244,7 +258,7 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 	if header&sectionReuse != 0 {
 		record.ReusedFrom = decoder.readField()
 	}
-	record.Attributes, record.Send, record.InboxBacklog = nil, nil, MessageKey{}
+	record.Attributes, record.Send, record.InboxBacklog, record.ZeroCounters = nil, nil, MessageKey{}, 0
 	if header&sectionAttributes != 0 {
 		record.Attributes = decoder.readField()
 	}
@@ -255,6 +269,9 @@ func DecodeRecord(batch []byte, record *Record) (remaining []byte, err error) {
 		key.Step = Step(decoder.readNumber(uint64(record.Step)))
 		key.Agent = AgentIndex(decoder.readNumber(math.MaxInt32))
 		key.SendIndex = int32(decoder.readNumber(math.MaxInt32))
+	}
+	if header&sectionZeroCounters != 0 {
+		record.ZeroCounters = CounterSet(decoder.readNumber(math.MaxUint64))
 	}
 	if decoder.failed || record.Agent >= MaxAgentCount {
 		return nil, ErrMalformedRecord

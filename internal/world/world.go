@@ -22,8 +22,8 @@ const (
 	MaxSeed         = 1<<53 - 1
 )
 
-// MaxRecordValueBytes is the largest total size of a record's values.
-const MaxRecordValueBytes = MaxPublicBytes + MaxPrivateBytes + MaxOutputBytes
+// MaxRecordValueBytes bounds the total size of a record's values, attributes and messages.
+const MaxRecordValueBytes = MaxPublicBytes + MaxPrivateBytes + MaxOutputBytes + maxAttributesBytes + maxSendBytes
 
 // MaxBatchBytes bounds each batch of a scan that has more than one record.
 const MaxBatchBytes = 512 << 10

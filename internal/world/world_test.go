@@ -1,6 +1,7 @@
 package world
 
 import (
+	"math"
 	"math/big"
 	"testing"
 	"time"
@@ -66,7 +67,7 @@ func TestSectionEncodingsAreStable(t *testing.T) {
 
 func TestDecodeRecordRefusesImpossibleSections(t *testing.T) {
 	for name, corrupt := range map[string]func(call, span *Record){
-		"unknown section":       func(call, _ *Record) { call.Agent |= -sectionLimit },
+		"unknown section":       func(call, _ *Record) { call.Agent |= math.MinInt32 },
 		"empty period":          func(call, _ *Record) { call.Idle.LastStep = call.Step },
 		"period above limit":    func(call, _ *Record) { call.Idle.LastStep = call.Step + MaxIdleSteps + 1 },
 		"period of other call":  func(call, _ *Record) { call.Idle.SourceStep-- },

@@ -201,7 +201,9 @@ func (script *script) saveCall(call *scriptCall, command *datadriven.TestData) {
 	state.Position.X = int32(getArgument(script.t, command, "x", int(state.Position.X)))
 	period := world.IdlePeriod{
 		SourceStep: call.Step, LastStep: world.Step(getArgument(script.t, command, "idle-until", 0)),
-		Wake: world.SelectWake(command.HasArg("never-wakes")),
+	}
+	if command.HasArg("never-wakes") {
+		period.Wake = world.WakeNever
 	}
 	script.applySave(func() {
 		script.run.Advance(call.Agent, state)

@@ -135,7 +135,7 @@ func (window *window) hasEqualAttributes(frame *frame, lookup *coordinator.Looku
 }
 
 // convertSections gives the origin's record the fork's indexes, and reports whether the fork accepts its sections.
-func (window *window) convertSections(record *world.Record, fork *pb.RunSpec) bool {
+func (window *window) convertSections(record *world.Record, origin, fork *pb.RunSpec) bool {
 	var messages []world.NamedMessage
 	for recipient, body := range record.Send.All() {
 		messages = append(messages, world.NamedMessage{To: window.originIDs[recipient], Body: body})
@@ -143,7 +143,9 @@ func (window *window) convertSections(record *world.Record, fork *pb.RunSpec) bo
 	var attributesErr, sendErr error
 	record.Attributes, attributesErr = window.convertAttributes(record.Attributes)
 	record.Send, sendErr = world.EncodeMessages(messages, window.forkIDs.FindIndex)
-	return cmp.Or(attributesErr, sendErr, fork.ValidateSections(record)) == nil
+	zeroCounters, hasNames := record.ZeroCounters.Convert(origin.GetCounterNames(), fork.GetCounterNames())
+	record.ZeroCounters = zeroCounters
+	return hasNames && cmp.Or(attributesErr, sendErr, fork.ValidateSections(record)) == nil
 }
 
 func (frame *frame) getAttributes(agent world.AgentIndex) world.Attributes {

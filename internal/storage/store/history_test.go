@@ -62,7 +62,7 @@ func (history *modelHistory) addCall(random *rand.Rand, key world.AgentStep) wor
 		}
 		record.Idle = world.IdlePeriod{
 			SourceStep: key.Step, LastStep: key.Step + world.Step(stepCount),
-			Wake: world.SelectWake(random.IntN(2) == 0),
+			Wake: []world.Wake{world.WakeNever, world.WakeOnChange}[random.IntN(2)],
 			Path: encodePath(record.Position, added.remainingPath),
 		}
 	}
