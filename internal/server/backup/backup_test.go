@@ -174,6 +174,9 @@ func readBlocks(blocks []*pb.BackupBlock) error {
 		err = reader.ReadIDs(func(world.AgentIndex, []string) error { return nil })
 	}
 	if err == nil {
+		err = reader.ReadCarriedMessages(func([]*pb.Message) error { return nil })
+	}
+	if err == nil {
 		err = reader.ReadRecords(func(*world.Record, []byte) error { return nil })
 	}
 	if err == nil {

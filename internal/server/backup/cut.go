@@ -90,26 +90,8 @@ func (cut *cut) offerRecord(record *world.Record) (verdict, error) {
 	if err := agent.addRecord(&cut.rules, record, record.Step == cut.firstStep); err != nil {
 		return 0, fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
 	}
-	if err := cut.checkNamedAgents(record); err != nil {
-		return 0, fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
-	}
 	cut.addMessages(record)
 	return cut.addRecord(record), nil
-}
-
-func (cut *cut) checkNamedAgents(record *world.Record) error {
-	_, follows, _ := record.Attributes.Split()
-	for followed := range follows.All() {
-		if int(followed) >= len(cut.agents) || followed == record.Agent {
-			return fmt.Errorf("follows lists %d, which is not the index of another agent", followed)
-		}
-	}
-	for recipient := range record.Send.All() {
-		if int(recipient) >= len(cut.agents) {
-			return fmt.Errorf("the recipient %d of a message is not the index of an agent", recipient)
-		}
-	}
-	return nil
 }
 
 func (cut *cut) addMessages(record *world.Record) {

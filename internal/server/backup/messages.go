@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"outstep/internal/pb"
 	"outstep/internal/storage/backupfile"
@@ -74,5 +76,46 @@ func validateMessage(spec *pb.RunSpec, message *pb.Message, previousKey *pb.Mail
 		settings.CheckRange("step", key.GetStep(), 1, spec.GetFirstStep()),
 		settings.CheckRange("bytes of from", len(message.GetFrom()), 1, world.MaxIDBytes),
 		settings.CheckRange("bytes of body", len(message.GetBody()), 1, world.MaxMessageBodyBytes),
+		checkBody(message.GetBody()),
 	)
+}
+
+// checkBody requires a body that can be copied into a request.
+func checkBody(body []byte) error {
+	if compact, err := world.CompactValue(bytes.Clone(body)); err != nil || len(compact) < len(body) {
+		return fmt.Errorf("the message body %.64q is not compact JSON", body)
+	}
+	return nil
+}
+
+// checkMessages checks the message bodies and the inbox backlog of the agent's next record.
+func (reader *Reader) checkMessages(record *world.Record) error {
+	cut := reader.cut
+	if cut.rules.Lookahead == 0 {
+		return nil // RunSpec.ValidateSections has refused both.
+	}
+	for _, body := range record.Send.All() {
+		if err := checkBody(body); err != nil {
+			return fmt.Errorf("step %d of agent %d: %w", record.Step, record.Agent, err)
+		}
+	}
+	cursor := &reader.inboxCursors[record.Agent]
+	if key := record.InboxBacklog; key.Step > 0 {
+		isDue := key.Step+cut.rules.Lookahead <= record.Step
+		if !isDue || key.Compare(*cursor) <= 0 || !cut.isPossibleMessageKey(key) {
+			return fmt.Errorf("step %d of agent %d: the inbox backlog is not a due, undelivered message",
+				record.Step, record.Agent)
+		}
+	}
+	if !record.IsSpan() || !record.Idle.NeverWakes() { // Such a span keeps the backlog of its source.
+		*cursor = record.GetInboxCursor(cut.firstStep, cut.rules.Lookahead)
+	}
+	return nil
+}
+
+func (cut *cut) isPossibleMessageKey(key world.MessageKey) bool {
+	if key.Step <= cut.firstStep { // A carried message has an ordinal in place of its sender.
+		return key.SendIndex == 0
+	}
+	return int(key.Agent) < len(cut.agents) && key.SendIndex < world.MaxSendCount
 }

@@ -24,6 +24,8 @@ type Reader struct {
 	// block is the first unconsumed block, or nil at the end.
 	block *pb.BackupBlock
 	cut   *cut
+	// inboxCursors is indexed by agent. It is empty without lookahead.
+	inboxCursors []world.MessageKey
 	// visitSpan is set by ReadRecords.
 	visitSpan func(*world.Record) error
 }
@@ -88,33 +90,38 @@ func (reader *Reader) ReadRecords(visit func(record *world.Record, encoded []byt
 		visitErr = visit(record, encoded)
 		return visitErr
 	}
-	cut, spec := reader.cut, reader.Header.GetRun().GetSpec()
+	if spec := reader.Header.GetRun().GetSpec(); spec.GetLookahead() > 0 {
+		reader.inboxCursors = make([]world.MessageKey, spec.GetAgentCount())
+	}
 	reader.visitSpan = func(span *world.Record) error { return visitRecord(span, world.AppendRecord(nil, span)) }
 	for len(reader.block.GetRecords()) > 0 {
-		if err := decodeIntoCut(cut, spec, reader.block.GetRecords(), visitRecord); err != nil {
+		if err := reader.decodeIntoCut(reader.block.GetRecords(), visitRecord); err != nil {
 			return cmp.Or(visitErr, backupfile.NewInvalidError("%w", err))
 		}
 		if err := reader.advanceBlock(); err != nil {
 			return err
 		}
 	}
-	if err := cut.finish(); err != nil {
+	if err := reader.cut.finish(); err != nil {
 		return cmp.Or(visitErr, backupfile.NewInvalidError("%w", err))
 	}
 	return nil
 }
 
-func decodeIntoCut(cut *cut, spec *pb.RunSpec, batch []byte, visit func(*world.Record, []byte) error) error {
+func (reader *Reader) decodeIntoCut(batch []byte, visit func(*world.Record, []byte) error) error {
 	for record := new(world.Record); len(batch) > 0; {
 		remaining, err := world.DecodeRecord(batch, record)
 		if err != nil {
 			return err
 		}
-		if err := spec.ValidateSections(record); err != nil {
+		if err := reader.Header.GetRun().GetSpec().ValidateSections(record); err != nil {
 			return err
 		}
-		verdict, err := cut.offerRecord(record)
-		if verdict == verdictIncluded {
+		verdict, err := reader.cut.offerRecord(record)
+		if err == nil {
+			err = reader.checkMessages(record)
+		}
+		if err == nil && verdict == verdictIncluded {
 			err = visit(record, batch[:len(batch)-len(remaining)])
 		} else if err == nil && verdict == verdictExcluded {
 			err = fmt.Errorf("step %d of agent %d may depend on a missing step", record.Step, record.Agent)
