@@ -31,6 +31,7 @@ type verification struct {
 	slotCount, sampleSize int
 
 	run openRun
+	ids world.AgentIDs
 	// The records up to config.LastTrustedStep are trusted, and the later ones up to lastStep are checked.
 	config   lockstep.Config
 	lastStep world.Step
@@ -73,6 +74,10 @@ func (check *verification) execute(ctx context.Context, run openRun) error {
 		return err
 	}
 	spec, err := run.GetSpec(ctx, run.RunReference)
+	if err != nil {
+		return err
+	}
+	check.ids, err = run.GetAgentIDs(ctx, run.RunReference)
 	if err != nil {
 		return err
 	}
@@ -144,7 +149,7 @@ func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, cal
 	if err != nil {
 		return err
 	}
-	caller := rerun.NewCaller(modelCaller, settings, reservation)
+	caller := rerun.NewCaller(modelCaller, check.ids, settings, reservation)
 	check.config.Model = caller.CallModel
 	check.config.Concurrency = min(check.slotCount, cmp.Or(int(settings.GetMaxConcurrentCalls()), check.slotCount))
 	err = check.verifyRecords(ctx)
@@ -157,15 +162,11 @@ func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, cal
 
 func (check *verification) verifyRecords(ctx context.Context) error {
 	run := check.run
-	ids, err := run.GetAgentIDs(ctx, run.RunReference)
-	if err != nil {
-		return err
-	}
-	if err := check.readEarlierEffects(ctx, ids); err != nil {
+	if err := check.readEarlierEffects(ctx); err != nil {
 		return err
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(lockstep.GCPercent))
-	verifier, reportTime := lockstep.NewVerifier(check.config, ids), time.Now()
+	verifier, reportTime := lockstep.NewVerifier(check.config, check.ids), time.Now()
 	addRecord := func(record *world.Record) error {
 		if record.Agent == 0 && time.Since(reportTime) >= plainLineInterval {
 			check.command.PrintErrf("Verifying step %d of %d.\n", record.Step, check.lastStep)

@@ -10,7 +10,7 @@ import (
 
 // readEarlierEffects reads the messages and totals that precede the first verified step, and so are in no record
 // that the verifier gets. A run that is verified from step 0 has none.
-func (check *verification) readEarlierEffects(ctx context.Context, ids world.AgentIDs) (err error) {
+func (check *verification) readEarlierEffects(ctx context.Context) (err error) {
 	run, config := check.run, &check.config
 	if config.Rules.Lookahead == 0 || config.FirstStep == 0 {
 		return nil
@@ -23,7 +23,7 @@ func (check *verification) readEarlierEffects(ctx context.Context, ids world.Age
 		}
 	}
 	addMessage := func(recipientID string, message world.InboxMessage) error {
-		recipient, exists := ids.FindIndex(recipientID)
+		recipient, exists := check.ids.FindIndex(recipientID)
 		if !exists {
 			return fmt.Errorf("an undelivered message has the unknown recipient %q", recipientID)
 		}

@@ -12,7 +12,6 @@ import (
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
 	"outstep/internal/rpc/routing"
-	"outstep/internal/worker/model"
 	"outstep/internal/world"
 )
 
@@ -82,9 +81,9 @@ type idBatch struct {
 	err    error
 }
 
-// findAgents returns the index of each of ids that an agent has. It waits through any outage, since the response
-// that names them is paid for, and fails only if the run or the worker has ended.
-func (task *task) findAgents(ids []string) (map[string]world.AgentIndex, error) {
+// FindAgents implements model.AgentFinder. It waits through any outage, since the response that names ids is paid
+// for, and fails only if the run or the worker has ended.
+func (task *task) FindAgents(ids []string) (map[string]world.AgentIndex, error) {
 	if len(ids) == 0 {
 		return nil, nil
 	}
@@ -152,37 +151,4 @@ func (task *task) resolveBatch(batch *idBatch) {
 		return err
 	}
 	batch.err = task.callLookupService(task.session.worker.ctx, findAgents)
-}
-
-// resolveIDs sets the attributes and messages of record. Every error that it returns is a *model.Error.
-func (task *task) resolveIDs(request *request, result *model.Result, record *world.Record) error {
-	record.Attributes = request.attributes
-	hasNewAttributes := result.Attributes != request.Agent.Attributes
-	if !hasNewAttributes && len(result.Send) == 0 {
-		return nil
-	}
-	var ids []string
-	if hasNewAttributes && result.Attributes != nil {
-		ids = append(ids, result.Attributes.Follows...)
-	}
-	for _, message := range result.Send {
-		ids = append(ids, message.To)
-	}
-	agents, err := task.findAgents(ids)
-	if err != nil {
-		message := fmt.Sprintf("cannot resolve the ids in the response: %.200s", err)
-		return &model.Error{Outcome: pb.Outcome_OUTCOME_FAILED, Message: message, Usage: result.Usage}
-	}
-	findIndex := func(id string) (world.AgentIndex, bool) {
-		agent, exists := agents[id]
-		return agent, exists
-	}
-	record.Send, err = world.EncodeMessages(result.Send, findIndex)
-	if err == nil && hasNewAttributes {
-		record.Attributes, err = result.Attributes.Encode(findIndex)
-	}
-	if err != nil {
-		return &model.Error{Outcome: pb.Outcome_OUTCOME_INVALID, Message: err.Error(), Usage: result.Usage}
-	}
-	return nil
 }

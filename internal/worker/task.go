@@ -148,16 +148,12 @@ func (task *task) runCall() {
 		request, _ = task.buildRequest()
 		task.input = inputcodec.Decoded{}
 	}
-	var record world.Record
 	var encoded []byte
 	result, err := task.callModel(request)
-	if err == nil {
-		err = task.resolveIDs(request, &result, &record)
-	}
 	report := task.buildReport(result.Usage, err)
 	report.LatencyMicroseconds = result.Latency.Microseconds()
 	if err == nil {
-		encoded, report.HasContent = task.encodeRecord(request, &result, record.Attributes, record.Send)
+		encoded, report.HasContent = task.encodeRecord(request, &result)
 	}
 	worker.updateTable(func(table *calltable.Table) { table.FinishCall(task.Task, report, encoded) })
 }
@@ -171,6 +167,7 @@ func (task *task) callModel(request *request) (model.Result, error) {
 	return task.settings.caller.Call(worker.ctx, model.Attempt{
 		Request:        &request.Request,
 		PrivateOutline: task.private.outline,
+		AgentFinder:    task,
 		URLIndex:       int(task.URLIndex),
 		IdempotencyKey: model.FormatIdempotencyKey(task.Run, task.AgentStep, task.keyVariant),
 		Token:          strconv.FormatUint(task.CallID, 16),
@@ -195,14 +192,16 @@ func (task *task) callModel(request *request) (model.Result, error) {
 }
 
 // encodeRecord keeps the Value.Step of each unchanged value. An idle neighbor wakes exactly when Public.Step changes.
-func (task *task) encodeRecord(
-	request *request, result *model.Result, attributes world.Attributes, send world.SentMessages,
-) (encoded []byte, hasContent bool) {
+func (task *task) encodeRecord(request *request, result *model.Result) (encoded []byte, hasContent bool) {
 	record := world.Record{
 		AgentStep: task.AgentStep, Position: result.Position,
 		Public: world.Value{Step: task.Step, Bytes: result.Public},
 		Output: result.Output, InputDigest: result.InputDigest, Latency: result.Latency, Usage: result.Usage,
-		Idle: result.Idle, Attributes: attributes, Send: send, InboxBacklog: request.inboxBacklog,
+		Idle: result.Idle, Attributes: result.EncodedAttributes, ZeroCounters: result.ZeroCounters,
+		Send: result.EncodedSend, InboxBacklog: request.inboxBacklog,
+	}
+	if result.Attributes == request.Agent.Attributes {
+		record.Attributes = request.attributes
 	}
 	if bytes.Equal(result.Public, request.Agent.Public) {
 		record.Public.Step = task.PublicStep
@@ -212,7 +211,7 @@ func (task *task) encodeRecord(
 	size := typicalHeaderBytes + len(record.Public.Bytes) + len(record.Private.Bytes) +
 		len(record.PrivateDelta.Bytes) + len(record.Output) + len(record.Idle.Path) +
 		len(record.Attributes) + len(record.Send)
-	hasContent = record.Output != nil || send != nil || !bytes.Equal(attributes, request.attributes) ||
+	hasContent = record.Output != nil || record.Send != nil || !bytes.Equal(record.Attributes, request.attributes) ||
 		record.Public.Step == task.Step || record.Private.Step == task.Step
 	return world.AppendRecord(make([]byte, 0, size), &record), hasContent
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 
@@ -56,8 +55,7 @@ func TestFullInboxesSurviveForksAndRestores(t *testing.T) {
 			t.Parallel()
 			model := startModel(t, respondWithFlood)
 			path := model.writeScenario(t, 24, buildAgentLines(floodAgentCount)...)
-			settings := fmt.Sprintf("lookahead: %d\ncounter_names: [coins]\nradius:", lookahead)
-			require.NoError(t, os.Rename(editScenario(t, path, "radius:", settings), path))
+			addSettings(t, path, fmt.Sprint("lookahead: ", lookahead), "counter_names: [coins]")
 			clusters := []*cluster{getSharedCluster(t, 3), getSharedCluster(t, 1)}
 			origin := clusters[0].submitRun(t, path)
 			origin.runCommand("wait")

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"testing"
 
@@ -32,8 +31,7 @@ func startEffectsRun(t *testing.T) (origin *run, path string, model *mockModel) 
 	path = model.writeScenario(t, 9, `{"id":"ada","x":50,"y":0,"counters":{"coins":1}}`, `{"id":"bo","x":41,"y":0}`,
 		`{"id":"cy","x":61,"y":0}`, `{"id":"di","x":0,"y":50,"follows":["ada"]}`,
 		`{"id":"ed","x":50,"y":1,"room":"inn"}`)
-	edited := editScenario(t, path, "radius:", "lookahead: 3\ncounter_names: [sick, coins]\nradius:")
-	require.NoError(t, os.Rename(edited, path))
+	addSettings(t, path, "lookahead: 3", "counter_names: [sick, coins]")
 	origin = getSharedCluster(t, 3).submitRun(t, path)
 	origin.runCommand("wait")
 	return origin, path, model
@@ -121,27 +119,25 @@ func TestResubmissionChangesTheParamsOfOpenSteps(t *testing.T) {
 	}
 }
 
-func TestOpenAIAgentCorrectsAnUnknownRecipient(t *testing.T) {
+func TestOpenAIMessageToAnUnknownRecipientReturnsToItsSender(t *testing.T) {
 	t.Parallel()
 	mock := httptest.NewServer(openaitest.NewHandler(func(writer http.ResponseWriter, request *openaitest.Request) {
-		prompt, rejection, _ := strings.Cut(request.Messages[1].Content, "\n")
-		recipient := "Nobody"
-		if strings.Contains(rejection, recipient) {
-			recipient = "ada"
-		}
-		reply := fmt.Sprintf(`{"say":%q,"send":[{"to":%q,"text":"no"}]}`, prompt, recipient)
+		reply := fmt.Sprintf(`{"say":%q,"send":[{"to":"ada","text":"no"},{"to":"Nobody","text":"yes"}]}`,
+			request.Messages[1].Content)
 		openaitest.WriteCompletion(writer, reply, "stop")
 	}))
 	defer mock.Close()
 	path := editScenario(t, (&mockModel{url: mock.URL + "/v1"}).writeScenario(t, 2,
 		`{"id":"ada","x":1,"y":1,"room":"inn","counters":{"coins":3}}`), "kind: http",
-		"kind: openai\n  openai: {model: small, max_messages: 1, prompt: '{{.Params.tax}} {{.Agent.Room}} "+
+		"kind: openai\n  openai: {model: small, max_messages: 2, prompt: '{{.Params.tax}} {{.Agent.Room}} "+
 			"{{.Totals.coins}} {{.Totals.sick}}{{range .Inbox}} {{.From}}:{{.Body}}{{end}}.'}")
-	path = editScenario(t, path, "radius:", "lookahead: 1\ncounter_names: [coins, sick]\nparams: {tax: 1}\nradius:")
+	addSettings(t, path, "lookahead: 1", "counter_names: [coins, sick]", "params: {tax: 1}")
 	cluster := getSharedCluster(t, 1)
 	cluster.startCommand(t, "submit", path, "--set", "param_changes=[{step: 2, params: {fee: 1}}]").
 		requireExit(2, "param_changes", "tax")
-	export := cluster.submitRun(t, path, "--set", "param_changes=[{step: 2, params: {tax: 2}}]").waitAndExport()
+	completed := cluster.submitRun(t, path, "--set", "param_changes=[{step: 2, params: {tax: 2}}]")
+	export := completed.waitAndExport()
 	require.Contains(t, export, `"says":"1 inn 3 0."`)
-	require.Contains(t, export, `"says":"2 inn 3 0 ada:no."`)
+	require.Contains(t, export, `"says":"2 inn 3 0 ada:no ada:Not delivered: no agent has the id Nobody."`)
+	completed.runCommand("verify", "--rerun")
 }

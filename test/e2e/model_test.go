@@ -130,6 +130,11 @@ func buildAgentLines(agentCount int) (lines []string) {
 	return lines
 }
 
+// addSettings adds lines of top-level keys to the scenario.
+func addSettings(t *testing.T, path string, lines ...string) {
+	require.NoError(t, os.Rename(editScenario(t, path, "radius:", strings.Join(lines, "\n")+"\nradius:"), path))
+}
+
 // editScenario writes a copy of the scenario beside it, with oldText replaced, and returns its path.
 func editScenario(t *testing.T, path, oldText, newText string) string {
 	content, err := os.ReadFile(path)

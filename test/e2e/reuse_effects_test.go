@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,23 @@ func TestForksWithRemoteEffectsReuseEveryCall(t *testing.T) {
 		require.Equal(t, expected, reusing.runCommand("export", laterSteps), step)
 		require.Len(t, model.getCalls(), callCount, step)
 	}
+}
+
+func TestAResponseThatNamesADroppedCounterIsNotReused(t *testing.T) {
+	t.Parallel()
+	model := startModel(t, func(call *call) {
+		call.sendResponse(http.StatusOK, []string{`{"counters":{"coins":0}}`, `{"counters":{"sick":0}}`}[call.Step-1])
+	})
+	path := model.writeScenario(t, 2, buildAgentLines(1)...)
+	addSettings(t, path, "lookahead: 1", "counter_names: [coins, sick]")
+	origin := getSharedCluster(t, 1).submitRun(t, path)
+	origin.runCommand("wait")
+	submitFork := func(parent *run, counterNames string) *run {
+		return origin.cluster.submitRun(t, parent.writeEditedFork(path, 0),
+			"--set=from.reuse=true", "--set=counter_names="+counterNames)
+	}
+	extended := submitFork(origin, "[age, coins, sick]")
+	extended.runCommand("wait")
+	submitFork(extended, "[coins]").startCommand("wait").requireExit(1, `"sick" is not in`)
+	require.Equal(t, []int{1, 2, 2, 2, 2, 2, 2}, listCalledSteps(model.getCalls(), "a00"))
 }

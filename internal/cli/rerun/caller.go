@@ -25,6 +25,7 @@ const MaxAttemptCount = 6
 // Caller is safe for concurrent use.
 type Caller struct {
 	caller *model.Caller
+	ids    world.AgentIDs
 	// uid differs from the run's, so the idempotency keys do too, and no service can return a cached response.
 	uid   world.RunUID
 	pacer *pacer
@@ -36,13 +37,13 @@ type Caller struct {
 }
 
 // NewCaller returns a caller that spends at most reservation, and obeys the rate limits in settings.
-func NewCaller(caller *model.Caller, settings *pb.Model, reservation *pb.Reservation) *Caller {
+func NewCaller(caller *model.Caller, ids world.AgentIDs, settings *pb.Model, reservation *pb.Reservation) *Caller {
 	urlIndexes := make([]atomic.Int32, max(len(settings.GetUrls()), 1))
 	for index := range urlIndexes {
 		urlIndexes[index].Store(int32(index))
 	}
 	return &Caller{
-		caller: caller, uid: world.RunUID(mathrand.Uint64()), meter: newMeter(reservation),
+		caller: caller, ids: ids, uid: world.RunUID(mathrand.Uint64()), meter: newMeter(reservation),
 		pacer:            newPacer(settings),
 		hasFreeResponses: settings.GetKind() != pb.ModelKind_MODEL_KIND_OPENAI,
 		urlIndexes:       urlIndexes,
@@ -52,12 +53,23 @@ func NewCaller(caller *model.Caller, settings *pb.Model, reservation *pb.Reserva
 // GetSpending returns what the calls so far count against each budget.
 func (rerun *Caller) GetSpending() map[string]float64 { return rerun.meter.getSpending() }
 
+// FindAgents implements model.AgentFinder.
+func (rerun *Caller) FindAgents(ids []string) (map[string]world.AgentIndex, error) {
+	agents := map[string]world.AgentIndex{}
+	for _, id := range ids {
+		if agent, exists := rerun.ids.FindIndex(id); exists {
+			agents[id] = agent
+		}
+	}
+	return agents, nil
+}
+
 // CallModel is a lockstep.Model.
 func (rerun *Caller) CallModel(
 	ctx context.Context, agent world.AgentIndex, request *world.Request,
 ) (lockstep.Result, error) {
 	step := world.AgentStep{Agent: agent, Step: request.Step}
-	attempt, keyVariant := model.Attempt{Request: request}, uint64(0)
+	attempt, keyVariant := model.Attempt{Request: request, AgentFinder: rerun}, uint64(0)
 	result, err := backoff.Retry(ctx, func() (model.Result, error) {
 		attempt.Token, attempt.IdempotencyKey = rand.Text(), model.FormatIdempotencyKey(rerun.uid, step, keyVariant)
 		urlIndex := &rerun.urlIndexes[int(agent)%len(rerun.urlIndexes)]
@@ -99,7 +111,8 @@ func (rerun *Caller) makeAttempt(ctx context.Context, attempt model.Attempt) (mo
 	result, err := rerun.caller.Call(ctx, attempt)
 	spent := cost{
 		usage: result.Usage, latency: result.Latency, mayBeFree: rerun.hasFreeResponses,
-		hasContent: result.Output != nil || !bytes.Equal(result.Public, attempt.Request.Agent.Public) ||
+		hasContent: result.Output != nil || result.Send != nil ||
+			!bytes.Equal(result.Public, attempt.Request.Agent.Public) ||
 			!bytes.Equal(result.Private, attempt.Request.Agent.Private),
 	}
 	if failure, ok := errors.AsType[*model.Error](err); ok {

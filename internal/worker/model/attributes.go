@@ -98,6 +98,20 @@ func parseCounters(object jsontext.Value, counterNames []string) (world.Counters
 	return world.EncodeCounters(amounts), nil
 }
 
+// findZeroCounters takes an object that parseCounters accepts.
+func findZeroCounters(object jsontext.Value, counterNames []string) (zeroCounters world.CounterSet) {
+	if isNullOrAbsent(object) {
+		return 0
+	}
+	_ = visitMembers(object, func(name string, value jsontext.Value) error {
+		if amount, _ := ParseCoordinate(value); amount == 0 {
+			zeroCounters |= 1 << slices.Index(counterNames, name)
+		}
+		return nil
+	})
+	return zeroCounters
+}
+
 func addCounter(amounts map[string]int64, counterNames []string, name string, value jsontext.Value) error {
 	amount, err := ParseCoordinate(value)
 	switch _, isDuplicate := amounts[name]; {

@@ -31,6 +31,8 @@ type Attempt struct {
 	Request *world.Request
 	// PrivateOutline is an earlier Result.PrivateOutline of the agent, or zero. It affects only speed.
 	PrivateOutline outline.Outline
+	// AgentFinder may be nil. The ids in the response are then not checked.
+	AgentFinder AgentFinder
 	// URLIndex selects one of the model's URLs, modulo their number.
 	URLIndex int
 	// IdempotencyKey is the result of FormatIdempotencyKey. The header adds a digest of the body.
@@ -65,9 +67,12 @@ type Result struct {
 	Usage                   []world.Usage
 	Idle                    world.IdlePeriod
 	// Attributes is the pointer in the request if the response has none of its members, and nil if it is empty.
-	Attributes *world.NamedAttributes
-	// Send and Attributes.Follows may have ids that belong to no agent.
-	Send []world.NamedMessage
+	Attributes   *world.NamedAttributes
+	ZeroCounters world.CounterSet
+	Send         []world.NamedMessage
+	// These require Attempt.AgentFinder. EncodedAttributes is nil if Attributes is the pointer in the request.
+	EncodedAttributes world.Attributes
+	EncodedSend       world.SentMessages
 	// PrivateOutline describes Private, or is zero.
 	PrivateOutline outline.Outline
 	// InputDigest is world.ComputeDigest of the request body.
@@ -196,6 +201,9 @@ func (caller *Caller) callService(
 		return Result{}, failure
 	}
 	result, err := caller.parseResponse(received.body, attempt)
+	if err == nil {
+		err = caller.resolveIDs(attempt, &result)
+	}
 	if err != nil {
 		return Result{}, classifyBodyError(target, received, result.Usage, err)
 	}

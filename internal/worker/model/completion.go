@@ -64,6 +64,9 @@ func (caller *Caller) callCompletions(ctx context.Context, target *endpoint, att
 			result, err = ParseResponse(response, caller.rules, attempt.Request, caller.counterNames...)
 		}
 	})
+	if err == nil {
+		err = caller.resolveIDs(attempt, &result)
+	}
 	if err != nil {
 		return Result{}, classifyCompletionError(target, received, usage, err)
 	}

@@ -137,6 +137,9 @@ func classifyBodyError(target *endpoint, received response, usage []world.Usage,
 		failure = newError(pb.Outcome_OUTCOME_FAILED,
 			"%s closed the connection before the response was complete", target.name)
 	}
+	if errors.Is(err, errLookupFailed) {
+		failure = newError(pb.Outcome_OUTCOME_FAILED, "%v", err)
+	}
 	failure.Usage = usage
 	return failure
 }

@@ -63,7 +63,8 @@ func ParseResponse(body []byte, rules world.Rules, request *world.Request, count
 	if err == nil {
 		result.Attributes, err = parser.attributes.ApplyTo(previous.Attributes, previous.ID, counterNames)
 	}
-	if err == nil && parser.send != nil {
+	if err == nil {
+		result.ZeroCounters = findZeroCounters(parser.attributes.Counters, counterNames)
 		result.Send, err = parseSend(parser.send, rules)
 	}
 	return result, err

@@ -20,10 +20,6 @@ const sendSchema = `, "send": {"type": "array", "items": {
 	"required": ["to", "text"], "additionalProperties": false
 }}`
 
-// recipientErrorPrefix begins the error with which the worker refuses an unknown recipient. A retry shows it to the
-// model, which can then correct the id.
-const recipientErrorPrefix = "send"
-
 // sentMessage is an entry of the send key of the model protocol.
 type sentMessage struct {
 	To   string `json:"to"`
@@ -46,13 +42,19 @@ func parseSend(value jsontext.Value, maxMessageCount int) (messages []sentMessag
 		case err != nil:
 			return nil, err
 		case text == "": // As in "say", an empty text stands for none.
-		case entry.To == "":
+		case entry.To == "" || len(entry.To) > world.MaxIDBytes:
 			return nil, errors.New(`a message in "send" lacks the id of its recipient in "to"`)
 		default:
 			messages = append(messages, sentMessage{entry.To, text})
 		}
 	}
 	return messages, nil
+}
+
+// BuildBounceMessage returns the notice that replaces a message to an id that no agent has.
+func BuildBounceMessage(senderID, unknownID string) world.NamedMessage {
+	body, _ := jsontext.AppendQuote(nil, "Not delivered: no agent has the id "+unknownID) // unknownID is valid UTF-8.
+	return world.NamedMessage{To: senderID, Body: body}
 }
 
 type promptMessage struct {

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	maxMessageBytes = 4 << 20
+	// maxMessageBytes bounds a chat message. It is twice the size of the bodies in the largest inbox.
+	maxMessageBytes = 8 << 20
 	// maxWriteCount bounds the work of rendering a message. It allows hundreds of writes for each of 3,000 neighbors.
 	maxWriteCount = 2_000_000
 )

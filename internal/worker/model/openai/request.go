@@ -127,8 +127,7 @@ func (adapter *Adapter) BuildRequest(request *world.Request, previousError strin
 	if err != nil {
 		return nil, nil, err
 	}
-	cause, isReplyError := strings.CutPrefix(previousError, replyErrorPrefix)
-	if isReplyError || strings.HasPrefix(cause, recipientErrorPrefix) {
+	if cause, isReplyError := strings.CutPrefix(previousError, replyErrorPrefix); isReplyError {
 		userText += "\n\nYour previous reply was rejected: " + cause
 	}
 	fields := completionRequest{FixedFields: adapter.fixedFields}
