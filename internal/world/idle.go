@@ -59,14 +59,6 @@ const (
 	WakeOnMessage
 )
 
-// SelectWake returns WakeNever or WakeOnChange.
-func SelectWake(neverWakes bool) Wake {
-	if neverWakes {
-		return WakeNever
-	}
-	return WakeOnChange
-}
-
 // String returns the name that the model protocol uses.
 func (wake Wake) String() string { return [...]string{"change", "never", "message"}[wake] }
 
