@@ -22,12 +22,12 @@ func (cluster *Cluster) GetProgress(ctx context.Context, run *pb.Run) (*pb.Progr
 }
 
 // GetCheckedProgress counts a set of saved steps exactly. The set has every step that was saved before the
-// call, and its clocks differ by more than max_skew only if the real ones did, as after a rollback.
+// call, and its clocks differ by more than the skew limit only if the real ones did, as after a rollback.
 // The inconsistency is nil if the shards hold one history.
 //
 // Shards answer at different times, so a late one can seem too far ahead of an early one. A second read
 // then counts only the steps up to the highest clock H of the first. No step above H was saved before
-// the call. And H was saved before the second read, which therefore finds no clock below H - max_skew.
+// the call. And H was saved before the second read, which therefore finds no clock below H minus that limit.
 func (cluster *Cluster) GetCheckedProgress(
 	ctx context.Context, run *pb.Run,
 ) (*pb.Progress, *coordinator.Inconsistency, error) {
@@ -36,7 +36,7 @@ func (cluster *Cluster) GetCheckedProgress(
 		return nil, nil, err
 	}
 	progress := sumProgress(run, shards)
-	if progress.GetMaxStep()-progress.GetMinStep() <= run.GetSpec().GetMaxSkew() {
+	if world.Step(progress.GetMaxStep()-progress.GetMinStep()) <= run.GetSpec().GetRules().GetSkewLimit() {
 		return progress, inconsistency, nil
 	}
 	shards, err = cluster.readAllShards(ctx, run, progressOptions{highestStep: world.Step(progress.GetMaxStep())})

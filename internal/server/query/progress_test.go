@@ -45,7 +45,7 @@ func newAdvancingRun(node *fakeshards.Node, seed uint64) *advancingRun {
 	// Fewer than 3 agents leave a shard empty.
 	spec := &pb.RunSpec{
 		AgentCount: 1 + random.Int32N(7), MaxSkew: 1 + random.Int32N(4),
-		FirstStep: 100 * random.Int32N(2), Steps: world.MaxStep,
+		FirstStep: 100 * random.Int32N(2), Steps: world.MaxStep, Lookahead: int32(seed % 4),
 	}
 	run := &advancingRun{Node: node, spec: spec, random: random, kinds: make([][]stepKind, spec.GetAgentCount())}
 	for shard := range run.delays {
@@ -58,7 +58,8 @@ func newAdvancingRun(node *fakeshards.Node, seed uint64) *advancingRun {
 func (run *advancingRun) saveSteps() {
 	for range run.random.IntN(1 << run.random.IntN(7)) {
 		lowest := slices.MinFunc(run.kinds, func(a, b []stepKind) int { return len(a) - len(b) })
-		if kinds := &run.kinds[run.random.IntN(len(run.kinds))]; len(*kinds)-len(lowest) < int(run.spec.GetMaxSkew()) {
+		kinds := &run.kinds[run.random.IntN(len(run.kinds))]
+		if len(*kinds)-len(lowest) < int(run.spec.GetRules().GetSkewLimit()) {
 			*kinds = append(*kinds, stepKind(run.random.IntN(int(stepKindCount))))
 		}
 	}
@@ -132,7 +133,7 @@ func TestProgressIsConsistentUnderAnyInterleavingOfReadsAndSaves(t *testing.T) {
 				minStep, maxStep := progress.GetMinStep(), progress.GetMaxStep()
 				requireBetween(t, seed, before, progress, run.countSteps(world.MaxStep))
 				requireBetween(t, seed, run.countSteps(minStep), progress, run.countSteps(maxStep))
-				require.LessOrEqual(t, maxStep-minStep, run.spec.GetMaxSkew(), "seed %d", seed)
+				require.LessOrEqual(t, world.Step(maxStep-minStep), run.spec.GetRules().GetSkewLimit(), "seed %d", seed)
 				maxReadCount = max(maxReadCount, run.readCount-previousReadCount)
 			}
 			cutCount += run.cutCount
