@@ -102,6 +102,8 @@ type options struct {
 	latency, modelTimeout                                      time.Duration
 	cacheSize, urlCount                                        int
 	hasLargeValues, hasIdlePeriods                             bool
+	lookahead                                                  int
+	hasMessageFlood                                            bool
 	script                                                     *modelservice.Script
 	tuning                                                     server.Tuning
 
@@ -121,13 +123,15 @@ type harness struct {
 	*cluster.Cluster
 	setting
 	options
-	countCacheHits func() int64
 
 	t         testing.TB
 	directory string
 	recorder  *history.Recorder
 	service   *modelservice.Service
 	observer  *observer.Observer
+	// town is the model of the observed run. A new one begins with paramChanges.
+	town         *modelservice.Town
+	paramChanges []history.ParamChange
 	// maxDuplicateCount is 0 until a fault raises it.
 	maxDuplicateCount int
 	// hasChangedRecord is set by a fault that makes replicas differ.
@@ -140,6 +144,9 @@ func startHarness(t testing.TB, selected setting, overrides options) *harness {
 	h.binary = cmp.Or(h.binary, productBinary)
 	h.agentCount, h.stepCount = cmp.Or(h.agentCount, 160), cmp.Or(h.stepCount, 1_000_000)
 	h.workerCount, h.slotCount = cmp.Or(h.workerCount, 4), cmp.Or(h.slotCount, 20)
+	if h.lookahead > 0 {
+		h.paramChanges = modelservice.ListParamChanges()
+	}
 	h.startCluster()
 	h.startRun("")
 	h.requireProgress()
@@ -247,6 +254,7 @@ func createDirectory(t testing.TB) string {
 
 func (h *harness) buildTown() *modelservice.Town {
 	return &modelservice.Town{
+		Lookahead: h.lookahead, HasMessageFlood: h.hasMessageFlood, ParamChanges: h.paramChanges,
 		Workload: h.workload, AgentCount: h.agentCount, StepCount: h.stepCount,
 		Varying: h.model == varyingModel || h.model == cachingModel, Latency: cmp.Or(h.latency, 40*time.Millisecond),
 		OutputBytes: h.outputBytes, HasLargeValues: h.hasLargeValues, CacheSize: h.cacheSize,
@@ -256,7 +264,7 @@ func (h *harness) buildTown() *modelservice.Town {
 
 func (h *harness) startModel() observer.Scenario {
 	town := h.buildTown()
-	h.countCacheHits = town.HitCount.Load
+	h.town = town
 	scenario, model := observer.NewTownScenario(town), modelservice.Model(town)
 	if h.model == stubModel {
 		var err error
@@ -396,6 +404,12 @@ func (h *harness) requirePromises() *history.Report {
 		require.Positive(h.t,
 			min(report.IdleMoveCount, report.ArrivalWakeCount, report.PublicWakeCount, report.IgnoredChangeCount),
 			"a kind of idle step did not occur")
+	}
+	if h.lookahead > 0 {
+		require.Positive(h.t, report.DeliveredCount, "no message was delivered")
+	}
+	if h.lookahead > 0 && h.hasIdlePeriods {
+		require.Positive(h.t, min(report.MessageWaitCount, report.MessageWakeCount), "no agent waited for a message")
 	}
 	if h.workload == modelservice.Straggler {
 		require.Equal(h.t, modelservice.TownRules.MaxSkew, report.MaxSkew)

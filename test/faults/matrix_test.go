@@ -128,10 +128,13 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases,
+	matrix := slices.Concat(listRemoteCases(), targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases,
 		unusableHistoryCases, putBackCases, splitCases, relayCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
+	}
+	if os.Getenv(fullCheckVariable) == "exhaustive" {
+		matrix = append(matrix, listExhaustiveRemoteCases()...)
 	}
 	runCases(t, matrix)
 }

@@ -40,10 +40,10 @@ func interruptTemporalBlocks(h *harness) {
 	} {
 		injectFault()
 		h.WaitUntilReady()
-		hitCount, callCount := h.countCacheHits(), h.recorder.GetFrontier().CallCount
+		hitCount, callCount := h.town.HitCount.Load(), h.recorder.GetFrontier().CallCount
 		h.WaitUntil("a quarter of 2,000 or more calls hit the cache", func() bool {
 			newCallCount := h.recorder.GetFrontier().CallCount - callCount
-			return newCallCount >= 2000 && 4*int(h.countCacheHits()-hitCount) >= newCallCount
+			return newCallCount >= 2000 && 4*int(h.town.HitCount.Load()-hitCount) >= newCallCount
 		})
 	}
 }

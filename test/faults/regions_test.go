@@ -71,6 +71,8 @@ var (
 		{findFault("pause_run_across_failover"), getPlaza(oneOnThree)},
 		{addIdlePeriods(fault{"pause_step", pauseRegionsAtStep, options{}}), getPlaza(threeOnThree)},
 		{addIdlePeriods(fault{"reuse", reuseWithRegions, options{}}), getPlaza(threeOnThree)},
+		{addRemoteEffects(fault{"kill_region_server", disruptRegionServer(killDuring), withWideTown}, 4),
+			getPlaza(threeOnThree)},
 	}
 )
 

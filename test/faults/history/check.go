@@ -38,6 +38,7 @@ type checker struct {
 // replayedStep is what lockstep gives for one exported record.
 type replayedStep struct {
 	inputHash uint64
+	inbox     Inbox
 	change    inputChange
 	isIdle    bool
 	// period is that of the response that the record matches.
@@ -60,6 +61,7 @@ func Check(history History, limits Limits) *Report {
 	}
 	checker.replayLockstep()
 	checker.checkLockstep()
+	checker.checkDelivery()
 	checker.checkInputs()
 	checker.checkInputsWereSaved()
 	checker.checkIdleCalls()
@@ -108,23 +110,56 @@ func (checker *checker) replayInputs() {
 
 func (checker *checker) replayLockstep() {
 	checker.replayInputs()
+	answeredCalls := make([][]*Call, len(checker.Export.ids))
 	for call, agent := range checker.iterateExportedCalls {
-		if call.Outcome != Answered || call.InputHash != checker.replayed[call.Step][agent].inputHash {
-			continue
-		}
-		if call.ResultHash == checker.Export.records[call.Step][agent].resultHash {
-			checker.answerTimes[call.Step][agent] = min(checker.answerTimes[call.Step][agent], call.End)
-			checker.replayed[call.Step][agent].period = call.Idle
-		} else if checker.Deterministic {
-			checker.addViolation(Lockstep, "record %v differs from the deterministic response to its lockstep input",
-				call.AgentStep)
+		if call.Outcome == Answered {
+			answeredCalls[agent] = append(answeredCalls[agent], call)
 		}
 	}
-	for agent := range checker.Export.ids {
-		checker.replayIdlePeriods(agent)
+	for agent, calls := range answeredCalls {
+		slices.SortStableFunc(calls, func(a, b *Call) int { return a.Step - b.Step })
+		checker.replayAgent(agent, calls)
 	}
 	for _, answerTimes := range checker.answerTimes {
 		checker.stepAnswerTimes = append(checker.stepAnswerTimes, slices.Max(answerTimes))
+	}
+}
+
+// replayAgent completes the agent's inputs and matches its records with calls, which must be ordered by step.
+// An inbox depends on which earlier steps were idle, and that depends on the responses that their records match.
+func (checker *checker) replayAgent(agent int, calls []*Call) {
+	var period *IdlePeriod
+	sourceStep, messages := 0, checker.Export.mailboxes[checker.Export.ids[agent]]
+	for step := 1; step < len(checker.replayed); step++ {
+		current, remoteStep := &checker.replayed[step][agent], step-checker.Rules.Lookahead
+		dueCount := messages.countDue(remoteStep)
+		current.inbox, current.change.hasDueMessage = messages.buildInbox(dueCount), dueCount > 0
+		current.inputHash = ExtendInputHash(current.inputHash, checker.Rules.findParams(step), current.inbox,
+			checker.Export.totals[max(0, remoteStep)])
+		for ; len(calls) > 0 && calls[0].Step <= step; calls = calls[1:] {
+			checker.matchCall(calls[0], agent)
+		}
+		current.isIdle = period != nil && step <= sourceStep+period.StepCount &&
+			!checker.countWake(period, current.change)
+		if current.isIdle {
+			checker.replayIdleStep(agent, step, sourceStep, period)
+		} else {
+			period, sourceStep = current.period, step
+			messages = checker.deliverMessages(messages, dueCount, step)
+		}
+	}
+}
+
+func (checker *checker) matchCall(call *Call, agent int) {
+	if call.InputHash != checker.replayed[call.Step][agent].inputHash {
+		return
+	}
+	if call.ResultHash == checker.Export.records[call.Step][agent].resultHash {
+		checker.answerTimes[call.Step][agent] = min(checker.answerTimes[call.Step][agent], call.End)
+		checker.replayed[call.Step][agent].period = call.Idle
+	} else if checker.Deterministic {
+		checker.addViolation(Lockstep, "record %v differs from the deterministic response to its lockstep input",
+			call.AgentStep)
 	}
 }
 

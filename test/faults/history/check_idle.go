@@ -15,10 +15,12 @@ type IdleCounts struct {
 	ArrivalWakeCount, PublicWakeCount int
 	// IgnoredChangeCount is the number of idle steps that only "wake": "never" kept from being calls.
 	IgnoredChangeCount int
+	// MessageWaitCount is the same for "wake": "message".
+	MessageWaitCount, MessageWakeCount int
 }
 
-// inputChange says how the neighbors in a step's input differ from those in the input before.
-type inputChange struct{ hasArrival, hasNewPublic bool }
+// inputChange says what is new in a step's input, compared with the input before.
+type inputChange struct{ hasArrival, hasNewPublic, hasDueMessage bool }
 
 // compareInputs takes an agent's neighbors in the inputs of step and of the step before.
 func (export *Export) compareInputs(step int, neighbors, previousNeighbors []int) (change inputChange) {
@@ -32,30 +34,20 @@ func (export *Export) compareInputs(step int, neighbors, previousNeighbors []int
 	return change
 }
 
-// replayIdlePeriods marks the agent's idle steps, which it derives from the responses that its records match.
-func (checker *checker) replayIdlePeriods(agent int) {
-	var period *IdlePeriod
-	sourceStep := 0
-	for step := 1; step < len(checker.replayed); step++ {
-		current := &checker.replayed[step][agent]
-		current.isIdle = period != nil && step <= sourceStep+period.StepCount &&
-			!checker.countWake(period, current.change)
-		if !current.isIdle {
-			period, sourceStep = current.period, step
-			continue
-		}
-		checker.answerTimes[step][agent] = checker.answerTimes[step-1][agent]
-		expected, actual := checker.Export.records[step-1][agent], checker.Export.records[step][agent]
-		if index := step - sourceStep - 1; index < len(period.Path) {
-			expected.x, expected.y = period.Path[index][0], period.Path[index][1]
-			checker.IdleMoveCount++
-		}
-		checker.IdleStepCount++
-		if actual.x != expected.x || actual.y != expected.y || actual.hasOutput ||
-			actual.publicHash != expected.publicHash || actual.privateHash != expected.privateHash {
-			checker.addViolation(Lockstep, "record %v is not the idle step that the response for step %d declared",
-				AgentStep{checker.Export.ids[agent], step}, sourceStep)
-		}
+// replayIdleStep requires the record that period, which the response for sourceStep declared, gives for step.
+func (checker *checker) replayIdleStep(agent, step, sourceStep int, period *IdlePeriod) {
+	checker.answerTimes[step][agent] = checker.answerTimes[step-1][agent]
+	expected, actual := checker.Export.records[step-1][agent], checker.Export.records[step][agent]
+	if index := step - sourceStep - 1; index < len(period.Path) {
+		expected.x, expected.y = period.Path[index][0], period.Path[index][1]
+		checker.IdleMoveCount++
+	}
+	checker.IdleStepCount++
+	if actual.x != expected.x || actual.y != expected.y || actual.hasOutput ||
+		actual.publicHash != expected.publicHash || actual.privateHash != expected.privateHash ||
+		actual.extrasHash != expected.extrasHash {
+		checker.addViolation(Lockstep, "record %v is not the idle step that the response for step %d declared",
+			AgentStep{checker.Export.ids[agent], step}, sourceStep)
 	}
 }
 
@@ -67,6 +59,11 @@ func (counts *IdleCounts) countWake(period *IdlePeriod, change inputChange) bool
 	case period.Wake == "never":
 		counts.IgnoredChangeCount++
 		return false
+	case change.hasDueMessage:
+		counts.MessageWakeCount++
+	case period.Wake == "message":
+		counts.MessageWaitCount++
+		return false
 	case change.hasArrival:
 		counts.ArrivalWakeCount++
 	default:
@@ -75,7 +72,7 @@ func (counts *IdleCounts) countWake(period *IdlePeriod, change inputChange) bool
 	return true
 }
 
-// checkIdleCalls allows no exception for hedges and predictions.
+// checkIdleCalls includes agents that wait for a message. It allows no exception for hedges and predictions.
 func (checker *checker) checkIdleCalls() {
 	for call, agent := range checker.iterateExportedCalls {
 		if checker.replayed[call.Step][agent].isIdle && !checker.Rollback.covers(call.Step-1, call.Start) {

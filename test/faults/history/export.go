@@ -16,22 +16,27 @@ const maxRecordBytes = 3 << 20
 type Export struct {
 	ids            []string
 	indexByID      map[string]int
-	records        [][]record // by step, then agent index
-	snapshotHashes []uint64   // by step
+	records        [][]record         // by step, then agent index
+	snapshotHashes []uint64           // by step
+	totals         []Counters         // by step
+	mailboxes      map[string]mailbox // by recipient
 }
 
 type record struct {
-	x, y                                       int64
-	visibleHash, ownHash, resultHash, lineHash uint64
-	publicHash, privateHash                    uint64
-	hasOutput                                  bool
+	x, y                                          int64
+	visibleHash, ownHash, resultHash, lineHash    uint64
+	publicHash, privateHash, extrasHash, roomHash uint64
+	follows                                       []string
+	// hasOutput is also true if the record sends a message.
+	hasOutput bool
 }
 
 // ReadExport parses steps 0 to lastStep of a JSONL export, and fails unless
 // they are complete and ordered by step, then id.
 func ReadExport(reader io.Reader, lastStep int) (*Export, error) {
 	export := &Export{indexByID: map[string]int{}, records: make([][]record, lastStep+1),
-		snapshotHashes: make([]uint64, lastStep+1)}
+		snapshotHashes: make([]uint64, lastStep+1), totals: make([]Counters, lastStep+1),
+		mailboxes: map[string]mailbox{}}
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(make([]byte, maxRecordBytes), maxRecordBytes)
 	snapshot := xxhash.New()
@@ -60,10 +65,7 @@ func ReadExport(reader io.Reader, lastStep int) (*Export, error) {
 		}
 		_, _ = fmt.Fprintf(snapshot, "%s\n", scanner.Bytes())
 		export.snapshotHashes[step] = snapshot.Sum64()
-		export.records[step] = append(export.records[step],
-			record{line.X, line.Y, line.HashVisible(), line.HashOwn(), line.HashResult(),
-				xxhash.Sum64(scanner.Bytes()), hashValue(line.Public), hashValue(line.Private),
-				hashValue(line.Output) != hashValue(nil)})
+		export.appendRecord(step, &line.State, xxhash.Sum64(scanner.Bytes()))
 	}
 	if err := scanner.Err(); err != nil {
 		return nil, fmt.Errorf("read export: %w", err)
@@ -72,6 +74,28 @@ func ReadExport(reader io.Reader, lastStep int) (*Export, error) {
 		return nil, fmt.Errorf("export ends before step %d is complete", lastStep)
 	}
 	return export, nil
+}
+
+// appendRecord must be called by step, then in id order, which is also the order of an inbox.
+func (export *Export) appendRecord(step int, state *State, lineHash uint64) {
+	export.records[step] = append(export.records[step], record{
+		x: state.X, y: state.Y, follows: state.Follows, lineHash: lineHash,
+		visibleHash: state.HashVisible(), ownHash: state.HashOwn(), resultHash: state.HashResult(),
+		publicHash: hashValue(state.Public), privateHash: hashValue(state.Private),
+		extrasHash: state.hashExtras(), roomHash: xxhash.Sum64String(state.Room),
+		hasOutput: hashValue(state.Output) != hashValue(nil) || len(state.Send) > 0,
+	})
+	for name, value := range state.Counters {
+		if export.totals[step] == nil {
+			export.totals[step] = Counters{}
+		}
+		export.totals[step][name] += value
+		export.totals[step].deleteZeros()
+	}
+	for _, message := range state.Send {
+		hash := ReceivedMessage{state.ID, step, message.Body}.hashFields()
+		export.mailboxes[message.To] = append(export.mailboxes[message.To], exportedMessage{step, hash})
+	}
 }
 
 // FindDifference returns the first step at which two exports of equal length differ.
@@ -108,7 +132,7 @@ func (export *Export) findNeighbors(rules Rules, step int) [][]int {
 			if states[b].x-states[a].x > rules.Radius {
 				break
 			}
-			if getSquaredDistance(a, b) <= rules.Radius*rules.Radius {
+			if states[a].roomHash == states[b].roomHash && getSquaredDistance(a, b) <= rules.Radius*rules.Radius {
 				neighbors[a], neighbors[b] = append(neighbors[a], b), append(neighbors[b], a)
 			}
 		}
@@ -120,12 +144,16 @@ func (export *Export) findNeighbors(rules Rules, step int) [][]int {
 			})
 			neighbors[agent] = found[:rules.MaxNeighborCount]
 		}
+		for _, id := range states[agent].follows {
+			neighbors[agent] = append(neighbors[agent], export.indexByID[id])
+		}
 		slices.Sort(neighbors[agent])
+		neighbors[agent] = slices.Compact(neighbors[agent])
 	}
 	return neighbors
 }
 
-// hashInput returns the input from which a lockstep run computes the agent's step.
+// hashInput returns HashInput of the request from which a lockstep run computes the agent's step.
 func (export *Export) hashInput(seed uint64, step, agent int, neighbors []int) uint64 {
 	states, neighborHashes := export.records[step-1], make([]uint64, len(neighbors))
 	for index, neighbor := range neighbors {

@@ -48,8 +48,9 @@ type Call struct {
 	Outcome    Outcome
 	// Hashes of the Idempotency-Key header, the Outstep-Attempt header and the request body.
 	KeyHash, AttemptHash, BodyHash uint64
-	// InputHash is HashInput of the decoded request.
+	// InputHash is HashInput of the decoded request, with ExtendInputHash applied.
 	InputHash uint64
+	Inbox     Inbox
 	// ResultHash is State.HashResult of the record that saving the response must produce.
 	ResultHash uint64
 	// Idle is the period that the response declared, or nil.
@@ -133,6 +134,9 @@ type Rules struct {
 	Radius           int64  `yaml:"radius"`
 	MaxSkew          int    `yaml:"max_skew"`
 	MaxNeighborCount int    `yaml:"max_neighbors"`
+	// Lookahead is 0 without messages and totals. MaxSkew must not exceed any other value.
+	Lookahead    int           `yaml:"-"`
+	ParamChanges []ParamChange `yaml:"-"`
 }
 
 // History is the input of the checkers.
@@ -173,6 +177,11 @@ type State struct {
 	Public  jsontext.Value `json:"public"`
 	Private jsontext.Value `json:"private"`
 	Output  jsontext.Value `json:"output,omitzero"`
+
+	Room     string        `json:"room,omitzero"`
+	Follows  []string      `json:"follows,omitzero"`
+	Counters Counters      `json:"counters,omitzero"`
+	Send     []SentMessage `json:"send,omitzero"`
 }
 
 // DecodeJSON decodes data into target and preserves the bytes of opaque values.
@@ -187,12 +196,12 @@ func (state *State) HashVisible() uint64 {
 
 // HashOwn covers the fields that the agent itself sees.
 func (state *State) HashOwn() uint64 {
-	return HashNumbers(state.HashVisible(), hashValue(state.Private))
+	return HashNumbers(state.HashVisible(), hashValue(state.Private), state.hashExtras())
 }
 
 // HashResult covers every field.
 func (state *State) HashResult() uint64 {
-	return HashNumbers(state.HashOwn(), hashValue(state.Output))
+	return HashNumbers(state.HashOwn(), hashValue(state.Output), state.hashSend())
 }
 
 // HashInput covers a request, given HashOwn of its agent and HashVisible of each neighbor in order.

@@ -22,11 +22,12 @@ const (
 	Spending    Property = "budgets"
 	IdleCalls   Property = "no call for an idle step"
 	SavedInputs Property = "inputs hold only saved states"
+	Delivery    Property = "each message is delivered exactly once"
 )
 
 var properties = []Property{
 	Lockstep, Durability, ExactReads, SkewLimit, Progress, Headers, Duplicates, Accounting, Spending,
-	IdleCalls, SavedInputs,
+	IdleCalls, SavedInputs, Delivery,
 }
 
 const maxExampleCount = 3
@@ -38,6 +39,7 @@ type Report struct {
 	examples        map[Property][]string
 
 	IdleCounts
+	MessageCounts
 	RecordCount, CallCount int
 	// DuplicateCount is the number of billed calls with the lockstep input, beyond the first of each step.
 	DuplicateCount int
@@ -78,6 +80,9 @@ func (report *Report) String() string {
 	}
 	if report.IdleStepCount > 0 {
 		fmt.Fprintf(&text, " %+v", report.IdleCounts)
+	}
+	if report.DeliveredCount > 0 {
+		fmt.Fprintf(&text, " %+v", report.MessageCounts)
 	}
 	for _, property := range properties {
 		if count := report.ViolationCounts[property]; count > 0 {

@@ -23,6 +23,9 @@ const (
 // drawIdlePeriod returns the idle key for an agent that the response puts at position.
 func (town *Town) drawIdlePeriod(random *rand.Rand, id string, position [2]int64) ([]byte, error) {
 	period := history.IdlePeriod{StepCount: 1 + random.IntN(10), Wake: []string{"", "change", "never"}[random.IntN(3)]}
+	if town.Lookahead > 0 && random.IntN(4) == 0 {
+		period.Wake = "message"
+	}
 	switch draw := random.IntN(300); {
 	case draw == 0:
 		period.StepCount = 100_000
@@ -33,6 +36,9 @@ func (town *Town) drawIdlePeriod(random *rand.Rand, id string, position [2]int64
 	for range []int{0, random.IntN(maxMoveCount), maxMoveCount}[random.IntN(3)] {
 		position, _ = town.drawMove(random, id, position)
 		period.Path = append(period.Path, position)
+	}
+	if town.Lookahead > 0 && random.IntN(2) == 0 {
+		town.addTravel(random, id, &period)
 	}
 	return json.Marshal(period)
 }

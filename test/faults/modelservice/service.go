@@ -14,6 +14,7 @@ import (
 	"unique"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"outstep/test/faults/history"
 )
@@ -35,6 +36,10 @@ type Request struct {
 	Step      int             `json:"step"`
 	Agent     history.State   `json:"agent"`
 	Neighbors []history.State `json:"neighbors"`
+
+	Params jsontext.Value            `json:"params"`
+	Inbox  []history.ReceivedMessage `json:"inbox"`
+	Totals history.Counters          `json:"totals"`
 
 	header    http.Header
 	body      []byte
@@ -146,6 +151,8 @@ func (service *Service) recordRequest(request *Request, worker string) {
 		neighborHashes[index] = request.Neighbors[index].HashVisible()
 	}
 	request.inputHash = history.HashInput(request.Seed, request.Step, request.Agent.HashOwn(), neighborHashes)
+	inbox := history.HashInbox(request.Inbox)
+	request.inputHash = history.ExtendInputHash(request.inputHash, request.Params, inbox, request.Totals)
 	sampledID := request.Agent.ID
 	if count := uint64(len(request.Neighbors)); count > 0 {
 		sampledID = request.Neighbors[request.inputHash%count].ID
@@ -157,6 +164,7 @@ func (service *Service) recordRequest(request *Request, worker string) {
 		AttemptHash:  xxhash.Sum64String(request.header.Get("Outstep-Attempt")),
 		BodyHash:     xxhash.Sum64(request.body),
 		InputHash:    request.inputHash,
+		Inbox:        inbox,
 		SampledInput: history.AgentStep{Agent: unique.Make(sampledID).Value(), Step: request.Step - 1},
 	})
 }
@@ -203,6 +211,7 @@ func (service *Service) sendResponse(ctx context.Context, writer http.ResponseWr
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
 	switch fault {
 	case NoFault:
+		result.Normalize()
 		service.recorder.EndCall(request.callIndex, outcome, result.HashResult(), result.Idle)
 		if service.CachesByKey && request.callIndex%evictionPeriod != 0 {
 			service.responsesByKey.LoadOrStore(request.header.Get(keyHeader), response)

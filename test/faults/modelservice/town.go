@@ -60,6 +60,12 @@ type Town struct {
 	HasLargeValues bool
 	// HasIdlePeriods makes half of the responses declare an idle period, and private a list that grows and is edited.
 	HasIdlePeriods bool
+	// Lookahead, if positive, adds rooms, follows, counters and messages, and travel to idle periods.
+	Lookahead int
+	// HasMessageFlood makes every response send the most messages of the greatest size.
+	HasMessageFlood bool
+	// ParamChanges is the scenario's param_changes. The model does not read it.
+	ParamChanges []history.ParamChange
 	// CacheSize, if positive, divides the latency by 4 when the agent had one of the last CacheSize calls.
 	CacheSize int
 	// HitCount counts the calls that this shortened.
@@ -78,6 +84,9 @@ func (town *Town) GetRules() history.Rules {
 	} else if town.Script != nil {
 		rules.MaxNeighborCount = town.Script.MaxNeighborCount
 	}
+	if town.Lookahead > 0 {
+		rules.Lookahead, rules.MaxSkew = town.Lookahead, town.Lookahead
+	}
 	return rules
 }
 
@@ -92,11 +101,7 @@ func (town *Town) BuildAgents() []history.State {
 	}
 	agents := make([]history.State, town.AgentCount)
 	for index := range agents {
-		prefix := sparsePrefix
-		if town.Workload == Plaza && index < town.AgentCount/2 {
-			prefix = plazaPrefix
-		}
-		id := fmt.Sprintf("%s%07d", prefix, index)
+		id := town.formatID(index)
 		size := town.getAreaSize(id)
 		agents[index] = history.State{ID: id, X: random.Int64N(size), Y: random.Int64N(size),
 			Public:  generateValue(random, town.getValueBytes()),
@@ -107,6 +112,14 @@ func (town *Town) BuildAgents() []history.State {
 		straggler.ID, straggler.X, straggler.Y = stragglerID, WorldSize-1, WorldSize-1
 	}
 	return agents
+}
+
+func (town *Town) formatID(index int) string {
+	prefix := sparsePrefix
+	if town.Workload == Plaza && index < town.AgentCount/2 {
+		prefix = plazaPrefix
+	}
+	return fmt.Sprintf("%s%07d", prefix, index)
 }
 
 func (town *Town) getValueBytes() int {
@@ -159,6 +172,9 @@ func (town *Town) ComputeResponse(ctx context.Context, request *Request) ([]byte
 	}
 	if town.Varying || random.IntN(10) > 0 {
 		fields = append(fields, fmt.Sprintf(`"output": %s`, generateValue(random, town.OutputBytes)))
+	}
+	if town.Lookahead > 0 {
+		fields = append(fields, town.drawRemoteFields(random, request.Agent.ID)...)
 	}
 	if town.HasIdlePeriods && request.Agent.ID != stragglerID && random.IntN(2) == 0 {
 		period, err := town.drawIdlePeriod(random, request.Agent.ID, position)

@@ -87,12 +87,13 @@ func Start(ctx context.Context, recorder *history.Recorder, config Config) (*Obs
 
 func (observer *Observer) createRun(ctx context.Context) error {
 	if observer.config.BackupPath == "" {
-		return observer.submitScenario(ctx)
+		return observer.SubmitScenario(ctx)
 	}
 	return observer.RunCommand(ctx, "restore", observer.config.BackupPath)
 }
 
-func (observer *Observer) submitScenario(ctx context.Context) error {
+// SubmitScenario submits the run, or its changed scenario.
+func (observer *Observer) SubmitScenario(ctx context.Context) error {
 	path, err := observer.config.Scenario.WriteFiles(observer.config.Directory)
 	if err != nil {
 		return err

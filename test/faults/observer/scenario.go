@@ -41,6 +41,9 @@ func NewTownScenario(town *modelservice.Town) Scenario {
 		"agents":        map[string]any{"file": "agents.jsonl"},
 		"model":         map[string]any{"kind": "http"},
 	}
+	if town.Lookahead > 0 {
+		document["lookahead"], document["counter_names"] = town.Lookahead, modelservice.CounterNames
+	}
 	return Scenario{StepCount: town.StepCount, Town: town, ModelTimeout: time.Minute, rules: rules, document: document}
 }
 
@@ -76,6 +79,9 @@ func (scenario Scenario) WriteFiles(directory string) (string, error) {
 		model["prediction"] = map[string]any{"budget": history.SpeculationBudget, "no_side_effects": true}
 	}
 	if scenario.Town != nil {
+		if err := scenario.addParamChanges(); err != nil {
+			return "", err
+		}
 		var lines []byte
 		for _, agent := range scenario.Town.BuildAgents() {
 			lines = fmt.Appendf(lines, `{"id":%q,"x":%d,"y":%d,"public":%s,"private":%s}`+"\n",
@@ -90,10 +96,24 @@ func (scenario Scenario) WriteFiles(directory string) (string, error) {
 	return path, errors.Join(err, os.WriteFile(path, text, 0o600))
 }
 
+func (scenario Scenario) addParamChanges() error {
+	var entries []map[string]any
+	for _, change := range scenario.Town.ParamChanges {
+		var params any
+		if err := yaml.Unmarshal(change.Params, &params); err != nil {
+			return err
+		}
+		entries = append(entries, map[string]any{"step": change.Step, "params": params})
+		scenario.document["param_changes"] = entries
+	}
+	return nil
+}
+
 // describe fills in what the checkers must know about the scenario.
 func (scenario Scenario) describe(recorded *history.History) {
 	recorded.Rules, recorded.Speculative, recorded.Deterministic = scenario.rules, scenario.Speculative, true
 	if scenario.Town != nil {
 		recorded.Initial, recorded.Deterministic = scenario.Town.BuildAgents(), !scenario.Town.Varying
+		recorded.Rules.ParamChanges = scenario.Town.ParamChanges
 	}
 }

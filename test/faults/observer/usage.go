@@ -15,7 +15,7 @@ const usageTimeout = 10 * time.Second
 func (observer *Observer) SetBudget(ctx context.Context, limit history.Usage) error {
 	observer.config.Scenario.budget = limit
 	observer.recorder.RecordBudget(limit)
-	return observer.submitScenario(ctx)
+	return observer.SubmitScenario(ctx)
 }
 
 // SampleUsage records the status of a run that starts no calls, once its usage
