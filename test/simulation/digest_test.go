@@ -30,7 +30,7 @@ func TestWriteDigests(t *testing.T) {
 	if *digestPath == "" {
 		t.Skip("needs -digests")
 	}
-	kinds := []uint64{0, firstCachingSeed, firstIdleSeed, firstMembershipSeed, firstRegionSeed}
+	kinds := []uint64{0, firstCachingSeed, firstIdleSeed, firstMembershipSeed, firstRegionSeed, firstRemoteSeed}
 	lines := make([]string, *digestSeedCount)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

@@ -90,6 +90,8 @@ func (s *Simulation) checkSkew(t *town, step world.Step) {
 		fail("skew: step %d was computed while the lowest clock is %d", step, lowest)
 	} else if s.lookahead > 0 && step-lowest > s.lookahead {
 		fail("exceeded lookahead: step %d was computed while the lowest clock is %d", step, lowest)
+	} else if s.lookahead > 1 && step-lowest == s.lookahead {
+		s.counts[fullLookaheadEvent]++
 	}
 }
 

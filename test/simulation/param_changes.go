@@ -23,18 +23,21 @@ func (s *Simulation) repeatParamChanges() {
 	s.repeat(s.drawLogDuration(100*time.Millisecond, 3*time.Second), func() bool {
 		c, entry := s.drawLeader(0).getCoordinator(), s.history.findRun(drawElement(s, s.operators).name)
 		if c != nil && entry != nil && !s.haveFaultsEnded {
-			t := s.getTown(world.RunUID(entry.Uid))
-			c.requestParamChange(t, max(1, int32(s.history.getHighestClock(t))+s.random.Int32N(5)))
+			t, params := s.getTown(world.RunUID(entry.Uid)), s.drawParams()
+			if s.drawBool(0.2) {
+				params = ""
+			}
+			c.requestParamChange(t, max(1, int32(s.history.getHighestClock(t))+s.random.Int32N(5)), params)
 		}
 		return !s.haveFaultsEnded
 	})
 }
 
-// requestParamChange removes the entries from step on, and mostly adds one at step.
-func (c *coordinatorDriver) requestParamChange(t *town, step int32) {
+// requestParamChange removes the entries from step on, and adds one at step unless params is empty.
+func (c *coordinatorDriver) requestParamChange(t *town, step int32, params string) {
 	var added []*pb.ParamChange
-	if c.drawBool(0.8) {
-		added = []*pb.ParamChange{{Step: step, Params: c.drawParams()}}
+	if params != "" {
+		added = []*pb.ParamChange{{Step: step, Params: params}}
 	}
 	c.sendRequest(func(id coordinator.RequestID) coordinator.Event {
 		return coordinator.UpdateRequested{Request: id, Run: t.uid, Edit: func(entry *pb.Run) error {
@@ -53,7 +56,7 @@ func (c *coordinatorDriver) requestParamChange(t *town, step int32) {
 // checkParamChanges requires that no step gets other params once a coordinator has sent it. A rollback can erase
 // every trace of a task (journal/param-changes.md), so only the tasks of later generations count.
 func (s *Simulation) checkParamChanges(before, after *pb.Run) {
-	if before == nil || !s.hasRemoteEffects {
+	if before == nil || len(before.Spec.ParamChanges)+len(after.Spec.ParamChanges) == 0 {
 		return
 	}
 	t, isChanged := s.getTown(world.RunUID(after.Uid)), false

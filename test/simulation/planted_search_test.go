@@ -175,6 +175,8 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 		return Run(firstMembershipSeed+index, nil)
 	case "corruption":
 		return Run(firstCorruptionSeed+index, nil)
+	case "remote":
+		return Run(firstRemoteSeed+index, nil)
 	case "regions":
 		return Run(firstRegionSeed+index, nil)
 	default:

@@ -1,8 +1,14 @@
 package simulation
 
-// plantedBugs are replacements in the product's source, relative to internal/.
-// violation, unless empty, is the check that must report the bug.
-var plantedBugs = []struct{ name, file, original, replacement, violation string }{
+import "slices"
+
+// plantedBug is a replacement in the product's source, relative to internal/.
+// violation, unless empty, is a pattern for the check that must report the bug.
+type plantedBug struct{ name, file, original, replacement, violation string }
+
+var plantedBugs = slices.Concat(plantedCoreBugs, plantedRemoteBugs)
+
+var plantedCoreBugs = []plantedBug{
 	{"skipped fsync", "storage/raftlog/raftlog.go", "l.activeFile.SyncData()", "error(nil)", ""},
 	{
 		"acknowledgment before fsync", "storage/consensus/writer.go",
@@ -251,7 +257,7 @@ var plantedBugs = []struct{ name, file, original, replacement, violation string 
 	},
 	{
 		"regions: no revocation at a pause step", "schedule/coordinator/pausestep.go",
-		`core.revokeRegions(run, "the pause step has changed")`, "", "",
+		`core.revokeRegions(run, "the last step has changed")`, "", "",
 	},
 	{
 		"corruption: damage taken for an interrupted write", "storage/raftlog/load.go",

@@ -10,6 +10,7 @@ import (
 // This file checks each request of the seeds with remote effects, and counts what their completed runs contain.
 
 const (
+	fullLookaheadEvent = "step at the limit of the lookahead"
 	deliveryEvent      = "delivered message"
 	lateDeliveryEvent  = "message that waited for the end of a period"
 	backlogEvent       = "overflowing inbox"

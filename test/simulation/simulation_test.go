@@ -95,7 +95,7 @@ func TestSeedsWithRegions(t *testing.T) {
 		events = append(events, "fault after "+string(stage))
 	}
 	for _, cause := range []string{
-		failedUpdateCause, silentServerCause, "the run is slow", "the run speculates", "the pause step has changed",
+		failedUpdateCause, silentServerCause, "the run is slow", "the run speculates", "the last step has changed",
 	} {
 		events = append(events, "revocation: "+cause)
 	}

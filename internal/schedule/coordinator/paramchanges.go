@@ -62,6 +62,16 @@ func (core *Core) checkOpenStep(uid world.RunUID, step int32) error {
 		"have been sent; the lowest step that is still open is %d", entry.GetName(), step, closedStep+1)
 }
 
+// keepStepOpen keeps step and the later ones from starting while their params change. The caller invokes
+// onDescribed once the entry is saved and tasks have it.
+//
+// A rollback of shard 0 alone can lose that entry, while other shards keep steps that were computed with it. So the
+// steps also wait until every shard lists a later reopening of shard 0, by which CheckLineages finds that rollback.
+func (core *Core) keepStepOpen(run *activeRun, step world.Step) (onDescribed func()) {
+	removeLimit := core.limitSteps(run, step-1)
+	return func() { core.afterReopening(run, 0, removeLimit) }
+}
+
 // findFirstChangedStep returns the lowest step whose entries differ in two lists of param_changes, or 0.
 func findFirstChangedStep(before, after []*pb.ParamChange) int32 {
 	for ; len(before) > 0 && len(after) > 0; before, after = before[1:], after[1:] {

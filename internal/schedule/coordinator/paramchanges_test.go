@@ -81,7 +81,7 @@ func TestStepAfterThePauseStepIsOpenAfterAFailover(t *testing.T) {
 	require.NoError(t, f.requestParamChanges(2))
 }
 
-func TestNoCallStartsUntilParamChangesAreSaved(t *testing.T) {
+func TestNoChangedStepStartsUntilEveryShardWouldDetectTheLossOfTheChange(t *testing.T) {
 	f := newFixture(t)
 	f.startCore()
 	f.openSession(1)
@@ -89,8 +89,32 @@ func TestNoCallStartsUntilParamChangesAreSaved(t *testing.T) {
 	f.handleEvents(newParamChangeRequest(2))
 	f.saveStep(1)
 	require.Empty(t, f.sent.Tasks)
+	f.holdsCommands, f.holdsReopenings = false, true
+	f.handleEvents()
+	f.handleEvents(f.readFeed(0))
+	require.Empty(t, f.sent.Tasks, "no shard lists the reopening")
+	require.Len(t, f.heldReopenings, len(f.shards))
+	f.holdsReopenings = false
+	for _, operation := range f.heldReopenings {
+		f.handleEvents(f.performOperation(operation))
+	}
+	require.Equal(t, listBothSteps(2), f.listCalledSteps())
+	require.Equal(t, "1", f.sent.Tasks[0].Description.GetSpec().FindParams(2))
+}
+
+// After a rollback, a worker can hold the result of a step that is still open.
+func TestNoRecheckUsesParamsThatAreBeingReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.entry.State = paused
+	f.startCore()
+	f.saveStep(1)
+	f.holdsCommands = true
+	f.handleEvents(newParamChangeRequest(2))
+	f.openSession(1, &pb.AnnouncedCall{CallId: 1, RunUid: runUID, Step: 2, Finished: true})
+	require.Empty(t, f.sent.Tasks)
 	f.holdsCommands = false
 	f.handleEvents()
-	require.Equal(t, listBothSteps(2), f.listCalledSteps())
+	f.handleEvents(f.readFeed(0))
+	require.Len(t, f.sent.Tasks, 1)
 	require.Equal(t, "1", f.sent.Tasks[0].Description.GetSpec().FindParams(2))
 }

@@ -61,9 +61,8 @@ func (core *Core) setPauseStep(uid world.RunUID, step world.Step) error {
 const pauseStepReasonPrefix = "paused at step"
 
 func (core *Core) savePauseStep(run *activeRun, step world.Step) {
-	lastStep := min(cmp.Or(step, world.MaxStep), run.getFinalStep())
 	closedStep := core.findClosedStep(run)
-	core.setLastStep(run, min(lastStep, run.schedule.GetLastStep()))
+	removeLimit := core.limitSteps(run, cmp.Or(step, world.MaxStep))
 	core.editEntry(run.uid, func(entry *pb.Run) {
 		// A paused run saves the results that workers hold. After a rollback, some can be above the former pause step.
 		if strings.HasPrefix(entry.Reason, pauseStepReasonPrefix) {
@@ -71,18 +70,28 @@ func (core *Core) savePauseStep(run *activeRun, step world.Step) {
 		}
 		entry.PauseStep, entry.ClosedStep = int32(step), closedStep
 	})
-	run.unsavedPauseStepCount++
-	core.afterCommands(func() {
-		run.unsavedPauseStepCount--
-		if run.unsavedPauseStepCount == 0 && run.load.phase == phaseLoaded {
-			core.setLastStep(run, lastStep)
-			core.stopAtLastStep(run)
+	core.afterCommands(removeLimit)
+}
+
+// limitSteps lowers the last step to at most step, which must be at least FindHighestStartedStep. It returns to the
+// pause step once every limit is removed. Unlike a hold, that also stops rechecks and lookups.
+func (core *Core) limitSteps(run *activeRun, step world.Step) (removeLimit func()) {
+	core.setLastStep(run, min(step, run.schedule.GetLastStep()))
+	run.stepLimitCount++
+	return func() {
+		run.stepLimitCount--
+		if run.stepLimitCount > 0 || run.load.phase != phaseLoaded {
+			return
 		}
-	})
+		pauseStep := cmp.Or(world.Step(core.catalog.Get(run.uid).GetPauseStep()), world.MaxStep)
+		// The last step exceeds the pause step only after a rollback of the catalog.
+		core.setLastStep(run, max(min(pauseStep, run.getFinalStep()), run.schedule.GetLastStep()))
+		core.stopAtLastStep(run)
+	}
 }
 
 func (core *Core) setLastStep(run *activeRun, step world.Step) {
-	core.revokeRegions(run, "the pause step has changed")
+	core.revokeRegions(run, "the last step has changed")
 	run.schedule.SetLastStep(step)
 }
 

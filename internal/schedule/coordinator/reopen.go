@@ -29,6 +29,8 @@ type reopeningState struct {
 	// confirmedNumber <= latestNumber. Every shard lists the reopening with confirmedNumber, unless that is 0.
 	confirmedNumber, latestNumber uint64
 	proposal                      OperationID
+	// callbacks wait until confirmedNumber reaches latestNumber.
+	callbacks []func()
 }
 
 // isCurrent reports whether the load may use the steps of a shard that reports progress.
@@ -54,6 +56,13 @@ func (core *Core) reopenShard(run *activeRun, shard, failureCount int) {
 	}
 	core.startOperation(proposal)
 	feed.reopening.proposal = proposal.ID
+}
+
+// afterReopening calls callback once every shard lists a new reopening of shard, unless the load ends first.
+func (core *Core) afterReopening(run *activeRun, shard int, callback func()) {
+	state := &run.load.feeds[shard].reopening
+	state.callbacks = append(state.callbacks, callback)
+	core.reopenShard(run, shard, 0)
 }
 
 // describeRollback returns "" if a shard that reports progress has every step that the load has used.
@@ -102,6 +111,11 @@ func (core *Core) publishReopening(run *activeRun, shard int, number uint64) {
 	countDown := newCountdown(core.shardCount, func() {
 		state.confirmedNumber = max(state.confirmedNumber, number)
 		core.applyBufferedSteps(run, shard)
+		for len(state.callbacks) > 0 && state.confirmedNumber == state.latestNumber {
+			callback := state.callbacks[0]
+			state.callbacks = state.callbacks[1:]
+			callback()
+		}
 	})
 	for target := range core.shardCount {
 		request := Operation{Kind: Propose, Shard: target, Command: command}

@@ -29,8 +29,8 @@ type activeRun struct {
 	holdCount    int
 	isPaused     bool
 	lastSaveTime time.Duration
-	// unsavedPauseStepCount is the number of changes of the pause step that are proposed and not applied.
-	unsavedPauseStepCount int
+	// stepLimitCount is the number of calls of limitSteps that are in effect.
+	stepLimitCount int
 	// highestSentStep bounds the steps of all tasks so far. hasNoEarlierCalls is set if this coordinator has activated
 	// the run, so that no other has sent a step above Run.ClosedStep.
 	highestSentStep   world.Step

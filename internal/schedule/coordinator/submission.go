@@ -58,9 +58,9 @@ func (event UpdateRequested) applyTo(core *Core) {
 		return
 	}
 	isHeld := core.holdForModelChange(entry)
-	if changedStep > 0 && run != nil && !isHeld { // The step must stay open until the entry is saved.
-		isHeld = true
-		core.addHold(run, 1)
+	onDescribed := func() {}
+	if changedStep > 0 && run != nil {
+		onDescribed = core.keepStepOpen(run, world.Step(changedStep))
 	}
 	core.closePredictedSteps(run, entry)
 	core.putEntry(entry)
@@ -82,6 +82,7 @@ func (event UpdateRequested) applyTo(core *Core) {
 			if isHeld {
 				core.addHold(run, -1)
 			}
+			onDescribed()
 		}
 	})
 	core.sendReply(Reply{Request: event.Request, Run: entry})
