@@ -242,8 +242,8 @@ func (c *coordinatorDriver) performOperation(
 			r.serveProposal(r.status.Term, operation.Command, respond)
 		}, endOperation)
 	case coordinator.Follow:
-		onSteps := func(steps []coordinator.SavedStep, progress *pb.Progress) {
-			c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: progress})
+		onSteps := func(steps []coordinator.SavedStep, message *pb.FollowResponse) {
+			c.postEvent(coordinator.StepsReceived{Operation: operation.ID, Steps: steps, Progress: message.Progress})
 		}
 		return c.followShard(c.drawLeader(operation.Shard), operation, onSteps, endOperation)
 	case coordinator.UpdateRegion:
@@ -274,7 +274,7 @@ func (c *coordinatorDriver) performOperation(
 
 func (p *process) followShard(
 	source *replica, operation coordinator.Operation,
-	onSteps func([]coordinator.SavedStep, *pb.Progress), onEnd func(error),
+	onSteps func([]coordinator.SavedStep, *pb.FollowResponse), onEnd func(error),
 ) (cancel func()) {
 	if source == nil {
 		return p.callReplica(nil, nil, onEnd)
@@ -287,7 +287,7 @@ func (p *process) followShard(
 			onEnd(err)
 			return
 		}
-		onSteps(must(coordinator.AppendSteps(nil, message.Records)), message.Progress)
+		onSteps(must(coordinator.AppendSteps(nil, message.Records)), message)
 	}
 	client.send(func() { source.serveFollow(client.peer, operation, onMessage) })
 	return client.close

@@ -16,8 +16,9 @@ import (
 // It ignores an agent whose state at a step is unknown. If the scheduler was right to compute a
 // step, no such agent can affect it; otherwise the check of the completed run finds the difference.
 type derivation struct {
-	town  *town
-	rules world.Rules
+	town      *town
+	rules     world.Rules
+	firstStep world.Step
 	// records is indexed by agent, then by step. The first savedCounts[agent] are saved.
 	records      [][]*agentState
 	savedCounts  []int
@@ -39,13 +40,13 @@ const (
 )
 
 func (s *Simulation) deriveHistory(t *town, lastStep world.Step) *derivation {
-	d := &derivation{town: t, rules: t.spec.GetRules()}
+	d := &derivation{town: t, rules: t.spec.GetRules(), firstStep: s.firstStep}
 	d.paramChanges = s.history[0].catalog[t.uid].GetSpec().GetParamChanges()
 	for agent := range world.AgentIndex(len(t.ids)) {
 		saved := s.history.getRecords(t.uid, agent)
 		d.records, d.savedCounts = append(d.records, slices.Clip(saved)), append(d.savedCounts, len(saved))
 	}
-	for step := max(1, s.history.getLowestClock(t)+1); step <= lastStep; step++ {
+	for step := max(s.firstStep+1, s.history.getLowestClock(t)+1); step <= lastStep; step++ {
 		for agent, records := range d.records {
 			next := world.AgentStep{Agent: world.AgentIndex(agent), Step: step}
 			if len(records) == int(step) && d.classifyStep(next) == idleStep {
@@ -63,7 +64,7 @@ func (state *agentState) deriveNext() *agentState {
 		AgentStep: world.AgentStep{Agent: state.Agent, Step: state.Step + 1}, Position: state.Position,
 		Public: state.Public, Private: state.Private, IdleStepCount: 1,
 		Attributes: state.Attributes, InboxBacklog: state.InboxBacklog,
-		Idle: world.IdlePeriod{SourceStep: period.sourceStep, LastStep: period.lastStep, Wake: period.wake},
+		Idle: period.encode(),
 	}}
 	if index := int(state.Step - period.sourceStep); index < len(period.path) {
 		next.Position = period.path[index]
@@ -79,7 +80,7 @@ func (d *derivation) classifyStep(step world.AgentStep) stepKind {
 		return ordinaryStep
 	case period.wake != world.WakeNever && len(d.listDueMessages(step)) > 0:
 		return messageWake
-	case period.wake != world.WakeOnChange:
+	case period.wake != world.WakeOnChange || step.Step == d.firstStep+1:
 		return idleStep
 	}
 	previousNeighbors := d.findNeighbors(step.Agent, step.Step-2)
@@ -169,10 +170,10 @@ func (d *derivation) checkState(saved *agentState, context string) {
 	}
 }
 
-// listSavedStates omits step 0.
+// listSavedStates omits the initial ones.
 func (d *derivation) listSavedStates() (states []*agentState) {
 	for agent, records := range d.records {
-		states = append(states, records[1:d.savedCounts[agent]]...)
+		states = append(states, records[d.firstStep+1:d.savedCounts[agent]]...)
 	}
 	return states
 }

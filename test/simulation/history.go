@@ -33,7 +33,9 @@ type shardHistory struct {
 
 // shardRun is one shard's part of a run.
 type shardRun struct {
-	// records is indexed by agent, then by step. It has the first write of each, resolved.
+	// records is indexed by agent, then by step. It has the first write of each, resolved, and nil below
+	// firstStep.
+	firstStep                             world.Step
 	records                               [][]*agentState
 	generation, reopeningNumber, openTerm uint64
 }
@@ -81,11 +83,12 @@ func (h *shardHistory) clone() *shardHistory {
 }
 
 func (run *shardRun) copyUpTo(lastStep world.Step) *shardRun {
-	copied := &shardRun{generation: run.generation, reopeningNumber: run.reopeningNumber, openTerm: run.openTerm}
+	copied := *run
+	copied.records = nil
 	for _, records := range run.records {
 		copied.records = append(copied.records, slices.Clip(records[:min(len(records), int(lastStep)+1)]))
 	}
-	return copied
+	return &copied
 }
 
 func (h *shardHistory) getAppliedIndex() uint64 {
@@ -131,11 +134,14 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	switch kind := command.Kind.(type) {
 	case *pb.Command_CreateRun:
 		if _, isKnown := h.runs[world.RunUID(kind.CreateRun.RunUid)]; !isKnown {
-			h.runs[world.RunUID(kind.CreateRun.RunUid)] = &shardRun{records: make([][]*agentState, s.agentCount)}
+			h.runs[world.RunUID(kind.CreateRun.RunUid)] = &shardRun{
+				firstStep: s.firstStep, records: make([][]*agentState, s.agentCount),
+			}
 		}
 	case *pb.Command_StageAgents:
 		if run := h.runs[world.RunUID(kind.StageAgents.Batch.RunUid)]; run != nil {
-			s.appendRecords(run, kind.StageAgents.Batch, func(*agentState) {})
+			periods := s.getTown(world.RunUID(kind.StageAgents.Batch.RunUid)).initialPeriods
+			s.appendRecords(run, kind.StageAgents.Batch, func(saved *agentState) { saved.period = periods[saved.Agent] })
 		}
 	case *pb.Command_SaveRecords:
 		for _, batch := range kind.SaveRecords.Batches {
@@ -201,6 +207,9 @@ func (s *Simulation) appendRecords(run *shardRun, batch *pb.RecordBatch, onSaved
 		var record world.Record
 		encoded = must(world.DecodeRecord(encoded, &record))
 		saved := &run.records[record.Agent]
+		if len(*saved) == 0 && record.Step == run.firstStep {
+			*saved = make([]*agentState, run.firstStep)
+		}
 		if int(record.Step) != len(*saved) {
 			continue
 		}
@@ -238,7 +247,7 @@ func splitRecord(record world.Record) (states []*agentState) {
 
 func (run *shardRun) countIdleSteps() (count int64) {
 	for _, records := range run.records {
-		for _, record := range records {
+		for _, record := range records[min(len(records), int(run.firstStep)):] {
 			count += int64(record.IdleStepCount)
 		}
 	}
@@ -247,7 +256,7 @@ func (run *shardRun) countIdleSteps() (count int64) {
 
 func (run *shardRun) countSavedSteps() (count int64) {
 	for _, records := range run.records {
-		count += int64(max(0, len(records)-1))
+		count += int64(max(0, len(records)-1-int(run.firstStep)))
 	}
 	return count
 }

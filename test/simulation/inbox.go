@@ -64,7 +64,9 @@ func (t *task) mergeMessages() {
 	merged := &pb.MessageList{Messages: t.inboxRead.messages}
 	slices.SortFunc(merged.Messages, func(a, b *pb.Message) int { return a.Key.Compare(b.Key) })
 	for _, message := range merged.Messages {
-		message.From = t.IDs[message.Key.Sender]
+		if message.From == "" {
+			message.From = t.IDs[message.Key.Sender]
+		}
 	}
 	t.request.Inbox, t.inboxBacklog = merged.SplitInbox()
 	t.inboxRead.messages = nil

@@ -32,8 +32,9 @@ func (p *process) startFeeder(
 	feeder := &mirrorFeeder{uid: uid, mirror: coordinator.NewMirror(config), onEnd: ignoreResult}
 	for shard := range config.ShardCount {
 		request := coordinator.Operation{Shard: shard, Run: uid, FirstStep: feeder.mirror.GetFirstStep()}
-		onSteps := func(steps []coordinator.SavedStep, progress *pb.Progress) {
-			if err := feeder.mirror.ApplySteps(shard, steps, progress); err != nil {
+		onSteps := func(steps []coordinator.SavedStep, message *pb.FollowResponse) {
+			feeder.mirror.AddCarriedKeys(message.CarriedKeys)
+			if err := feeder.mirror.ApplySteps(shard, steps, message.Progress); err != nil {
 				feeder.stop(err)
 			}
 			feeder.stopIfCaughtUp()

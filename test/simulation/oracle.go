@@ -121,7 +121,7 @@ func (s *Simulation) checkSavedRecord(shard int, batch *pb.RecordBatch, saved *a
 
 func (s *Simulation) getLockstepConfig(t *town) lockstep.Config {
 	config := lockstep.NewConfig(t.name, s.history[0].catalog[t.uid].Spec)
-	config.Concurrency = 1
+	config.Concurrency, config.CarriedMessages = 1, t.carriedMessages
 	return config
 }
 
@@ -165,7 +165,7 @@ func (s *Simulation) checkFinalState(t *town) {
 		}
 	}
 	verifier, expected := lockstep.NewVerifier(s.getLockstepConfig(t), t.ids), make([][]byte, s.shardCount)
-	for step := range lastStep + 1 {
+	for step := s.firstStep; step <= lastStep; step++ {
 		for agent := range world.AgentIndex(len(t.ids)) {
 			record, shard := &s.history.getRecords(t.uid, agent)[step].Record, agent.GetShard(s.shardCount)
 			check(verifier.AddRecord(context.Background(), record))
@@ -175,7 +175,8 @@ func (s *Simulation) checkFinalState(t *town) {
 	check(verifier.Finish(lastStep))
 	for _, r := range s.listReplicas() {
 		var stored []byte
-		check(r.machine.Scan(t.uid, store.ScanRequest{LastStep: lastStep}, func(batch *pb.RecordBatch) error {
+		request := store.ScanRequest{FirstStep: s.firstStep, LastStep: lastStep}
+		check(r.machine.Scan(t.uid, request, func(batch *pb.RecordBatch) error {
 			stored = append(stored, batch.Records...)
 			return nil
 		}))

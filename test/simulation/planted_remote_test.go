@@ -120,6 +120,14 @@ var plantedRemoteBugs = []plantedBug{
 		"saved.Step == table.firstStep || ", "", "wrong (input|inbox|totals)",
 	},
 	{
+		"remote: no wake by a carried message", "schedule/coordinator/remote.go",
+		"table.addDueStep(world.AgentIndex(key.GetRecipient()), dueStep)", "_ = dueStep", "missed wake",
+	},
+	{
+		"remote: earlier totals one step late", "schedule/coordinator/totals.go",
+		"FindEarlierTotals(step)", "FindEarlierTotals(step - 1)", "wrong totals",
+	},
+	{
 		"remote: cut without follows", "schedule/scoreboard/cut.go",
 		"tile.findFollowedLaggard(candidate)", "noAgent", "continued from an inconsistent cut",
 	},

@@ -39,7 +39,11 @@ func (d *derivation) appendFollowedStates(neighbors []*agentState, follower *age
 // collectMessages reads only saved steps, since an idle step sends nothing.
 func (d *derivation) collectMessages() {
 	d.mailboxes = make([]mailbox, len(d.records))
-	for step := range slices.Max(d.savedCounts) {
+	for _, carried := range d.town.carriedMessages {
+		message := world.InboxMessage{From: carried.From, Step: carried.Key.Step, Body: carried.Body}
+		d.mailboxes[carried.Recipient].messages = append(d.mailboxes[carried.Recipient].messages, message)
+	}
+	for step := int(d.firstStep) + 1; step < slices.Max(d.savedCounts); step++ {
 		for sender, records := range d.records {
 			if step >= len(records) || records[step].Send == nil {
 				continue
@@ -64,11 +68,11 @@ func (d *derivation) listDueMessages(step world.AgentStep) []world.InboxMessage 
 		isLater := func(index int) bool { return box.messages[index].Step+d.rules.Lookahead > step }
 		return sort.Search(len(box.messages), isLater)
 	}
+	if box.deliveredCounts == nil {
+		box.deliveredCounts = make([]int, d.firstStep+1)
+	}
 	for next := world.Step(len(box.deliveredCounts)); next < step.Step; next++ {
-		count := 0
-		if next > 0 {
-			count = box.deliveredCounts[next-1]
-		}
+		count := box.deliveredCounts[next-1]
 		if !d.records[step.Agent][next].IsSpan() {
 			count = min(count+world.MaxInboxCount, countDue(next))
 		}
@@ -78,6 +82,9 @@ func (d *derivation) listDueMessages(step world.AgentStep) []world.InboxMessage 
 }
 
 func (d *derivation) sumCounters(step world.Step) world.Counters {
+	if earlier := d.town.spec.EarlierTotals; step < d.firstStep {
+		return earlier[len(earlier)-int(d.firstStep-step)]
+	}
 	sums := map[string]int64{}
 	for _, records := range d.records {
 		if len(records) > int(step) {

@@ -39,7 +39,8 @@ var (
 // remoteSettings has the probability that a response uses each effect. The last five rates need a lookahead.
 type remoteSettings struct {
 	hasRemoteEffects bool
-	lookahead        world.Step
+	// firstStep is that of the initial states. It is positive if runs begin as forks do.
+	lookahead, firstStep world.Step
 	// No state before firstFollowStep follows an agent. firstFloodStep may be past the end of the run.
 	firstFollowStep, firstFloodStep world.Step
 
@@ -51,8 +52,11 @@ type remoteSettings struct {
 func (s *Simulation) drawRemoteSettings() {
 	drawRate := func() float64 { return drawElement(s, []float64{0, 0.03, 0.2, 0.6}) }
 	s.lookahead = drawElement(s, []world.Step{0, 1, 2, 2, 3, 3, 4, 4, 8, world.MaxSkew})
+	if s.drawBool(0.3) {
+		s.firstStep = drawElement(s, forkSteps)
+	}
 	s.roomRate, s.followRate = drawRate(), drawRate()
-	s.firstFollowStep = drawElement(s, []world.Step{0, 1 + world.Step(s.random.IntN(stepCount))})
+	s.firstFollowStep = s.firstStep + drawElement(s, []world.Step{0, 1 + world.Step(s.random.IntN(stepCount))})
 	s.firstFloodStep = world.MaxStep - floodStepCount
 	if s.lookahead == 0 {
 		return
@@ -60,7 +64,7 @@ func (s *Simulation) drawRemoteSettings() {
 	s.sendRate, s.largeBodyRate, s.counterRate, s.travelRate = drawRate(), drawRate()/4, drawRate(), drawRate()
 	s.messageWakeRate = drawElement(s, []float64{0, 0.3, 0.9})
 	if s.drawBool(0.25) {
-		s.firstFloodStep = world.Step(s.random.IntN(stepCount - floodStepCount))
+		s.firstFloodStep = s.firstStep + world.Step(s.random.IntN(stepCount-floodStepCount))
 	}
 }
 
@@ -71,9 +75,13 @@ func (s *Simulation) drawRemoteSpec(t *town) {
 	if s.drawBool(0.5) { // Otherwise max_skew is mostly the tighter limit.
 		t.spec.MaxSkew = max(t.spec.MaxSkew, min(t.spec.Lookahead+1, world.MaxSkew))
 	}
-	t.spec.Params, t.spec.ParamChanges = s.drawParams(), []*pb.ParamChange{{Step: 3, Params: s.drawParams()}}
-	for agent := range world.AgentIndex(s.agentCount) {
-		t.attributes[agent] = s.drawAttributes(world.AgentStep{Agent: agent}, nil)
+	t.spec.Params = s.drawParams()
+	t.spec.ParamChanges = []*pb.ParamChange{{Step: t.spec.FirstStep + 3, Params: s.drawParams()}}
+	for agent := range t.initialRecords {
+		t.initialRecords[agent].Attributes = s.drawAttributes(t.initialRecords[agent].AgentStep, nil)
+	}
+	if s.firstStep > 0 {
+		s.drawInheritance(t)
 	}
 }
 
@@ -92,13 +100,17 @@ func (s *Simulation) drawAttributes(step world.AgentStep, previous world.Attribu
 		follows = world.EncodeFollows(slices.DeleteFunc(slices.Compact(agents), isSelf))
 	}
 	if s.drawBool(s.counterRate) {
-		amounts := map[string]int64{}
-		for _, name := range counterNames {
-			amounts[name] = drawElement(s, []int64{0, 0, 1, -1, s.random.Int64N(world.MaxCounterMagnitude + 1)})
-		}
-		counters = world.EncodeCounters(amounts)
+		counters = s.drawCounters()
 	}
 	return world.EncodeAttributes(room, follows, counters)
+}
+
+func (s *Simulation) drawCounters() world.Counters {
+	amounts := map[string]int64{}
+	for _, name := range counterNames {
+		amounts[name] = drawElement(s, []int64{0, 0, 1, -1, s.random.Int64N(world.MaxCounterMagnitude + 1)})
+	}
+	return world.EncodeCounters(amounts)
 }
 
 // drawPopularAgent prefers low indexes.
@@ -146,10 +158,21 @@ func (s *Simulation) drawWake(step world.AgentStep) world.Wake {
 
 // drawIdleMove returns the position after the period's path so far. A fast move is likeliest at its first legal step.
 func (s *Simulation) drawIdleMove(period *idlePeriod, from world.Position, rules world.Rules) world.Position {
-	offset := world.Step(len(period.path) + 1)
+	offset := period.elapsedStepCount + world.Step(len(period.path)+1)
 	mayTravel := s.travelRate > 0 && period.wake == world.WakeNever && offset >= s.lookahead-1
 	if mayTravel && (offset == s.lookahead-1 && s.drawBool(0.5) || s.drawBool(s.travelRate/4)) {
-		return world.Position{X: s.random.Int32N(int32(rules.Width)), Y: s.random.Int32N(int32(rules.Height))}
+		return s.drawDestination(rules)
 	}
 	return s.drawMove(from, rules)
+}
+
+// drawDestination prefers the latest position of an agent, whose input the arrival is then likely to change.
+func (s *Simulation) drawDestination(rules world.Rules) world.Position {
+	uid, agent := world.RunUID(s.history.findRun(firstRunName).GetUid()), world.AgentIndex(s.random.Int32N(s.agentCount))
+	if records := s.history.getRecords(uid, agent); len(records) > 0 && s.drawBool(0.8) {
+		if position := records[len(records)-1].Position; rules.Contains(int64(position.X), int64(position.Y)) {
+			return position
+		}
+	}
+	return world.Position{X: s.random.Int32N(int32(rules.Width)), Y: s.random.Int32N(int32(rules.Height))}
 }

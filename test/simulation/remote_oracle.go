@@ -10,15 +10,16 @@ import (
 // This file checks each request of the seeds with remote effects, and counts what their completed runs contain.
 
 const (
-	fullLookaheadEvent = "step at the limit of the lookahead"
-	deliveryEvent      = "delivered message"
-	lateDeliveryEvent  = "message that waited for the end of a period"
-	backlogEvent       = "overflowing inbox"
-	inboxReadEvent     = "inbox read from the shards"
-	fastMoveEvent      = "fast move"
-	followedEvent      = "neighbor only by follows"
-	pendingTravelEvent = "load before a declared fast move"
-	firstFollowerEvent = "coordinator restart for the first follower"
+	fullLookaheadEvent  = "step at the limit of the lookahead"
+	deliveryEvent       = "delivered message"
+	lateDeliveryEvent   = "message that waited for the end of a period"
+	carriedMessageEvent = "inbox with a message of a fork's origin"
+	backlogEvent        = "overflowing inbox"
+	inboxReadEvent      = "inbox read from the shards"
+	fastMoveEvent       = "fast move"
+	followedEvent       = "neighbor only by follows"
+	pendingTravelEvent  = "load before a declared fast move"
+	firstFollowerEvent  = "coordinator restart for the first follower"
 )
 
 // checkRequest applies once the request is loaded, and so also covers those whose responses are never saved.
@@ -57,6 +58,9 @@ func (s *Simulation) countRemoteEvents(d *derivation, saved *agentState) {
 	s.counts[deliveryEvent] += min(len(due), world.MaxInboxCount)
 	if len(due) > world.MaxInboxCount {
 		s.counts[backlogEvent]++
+	}
+	if len(due) > 0 && due[0].Step <= d.firstStep {
+		s.counts[carriedMessageEvent]++
 	}
 	if len(due) > 0 && previous.IsSpan() && due[0].Step+d.rules.Lookahead < saved.Step {
 		s.counts[lateDeliveryEvent]++

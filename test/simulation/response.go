@@ -25,6 +25,16 @@ type idlePeriod struct {
 	sourceStep, lastStep world.Step
 	wake                 world.Wake
 	path                 []world.Position
+	// elapsedStepCount is positive only in a fork's initial state.
+	elapsedStepCount world.Step
+}
+
+// encode omits the path.
+func (period *idlePeriod) encode() world.IdlePeriod {
+	return world.IdlePeriod{
+		SourceStep: period.sourceStep, LastStep: period.lastStep, Wake: period.wake,
+		ElapsedStepCount: period.elapsedStepCount,
+	}
 }
 
 // extendResponse draws the idle period and the large private value of a call's record.
@@ -43,10 +53,13 @@ func (s *Simulation) extendResponse(t *task, record *world.Record) {
 func (s *Simulation) drawIdlePeriod(record *world.Record, rules world.Rules) *idlePeriod {
 	length := 1 + s.random.IntN(drawElement(s, []int{2, 8, 8, 8, 8, 8, 40}))
 	if s.drawBool(s.longestPeriodRate) {
-		length = world.MaxIdleSteps
+		length = int(world.MaxIdleSteps - record.Idle.ElapsedStepCount)
 	}
-	period := &idlePeriod{record.Step, record.Step + world.Step(length), s.drawWake(record.AgentStep), nil}
-	record.Idle = world.IdlePeriod{SourceStep: record.Step, LastStep: period.lastStep, Wake: period.wake}
+	period := &idlePeriod{
+		sourceStep: record.Step, lastStep: record.Step + world.Step(length), wake: s.drawWake(record.AgentStep),
+		elapsedStepCount: record.Idle.ElapsedStepCount,
+	}
+	record.Idle = period.encode()
 	position, maxMoveCount := record.Position, min(length, idleRunStepCount)
 	for range drawElement(s, []int{0, s.random.IntN(maxMoveCount), maxMoveCount}) {
 		next := s.drawIdleMove(period, position, rules)

@@ -107,7 +107,7 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 		string(messageWake), string(arrivalWake), string(publicWake), string(selectionWake), deliveryEvent,
 		lateDeliveryEvent, backlogEvent, inboxReadEvent, fastMoveEvent, followedEvent, pendingTravelEvent,
 		firstFollowerEvent, paramChangeEvent, refusedParamChangeEvent, releaseEvent, idleSaveEvent,
-		"reached pause step", "fault after " + string(configurationApplied),
+		carriedMessageEvent, "reached pause step", "fault after " + string(configurationApplied),
 	}
 	runSeeds(t, firstRemoteSeed+*firstSeed, *remoteSeedCount, faults, slices.Concat(commonEvents, events))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"outstep/internal/analysis/lockstep"
 	"outstep/internal/pb"
 	"outstep/internal/world"
 )
@@ -12,12 +13,14 @@ const firstRunUID = 1
 
 // town is the input of a run that is small enough for agents to meet and part often.
 type town struct {
-	uid        world.RunUID
-	name       string
-	spec       *pb.RunSpec
-	ids        []string
-	positions  []world.Position
-	attributes []world.Attributes
+	uid  world.RunUID
+	name string
+	spec *pb.RunSpec
+	ids  []string
+	// initialRecords and initialPeriods are indexed by agent. Only a fork has periods or carriedMessages.
+	initialRecords  []world.Record
+	initialPeriods  []*idlePeriod
+	carriedMessages []lockstep.Message
 	// sentOpenTimes has, for each step, the time at which the latest generation that sent a task of it was opened.
 	sentOpenTimes map[world.Step]time.Duration
 	// checkTime is when the oracle last checked every saved record.
@@ -49,20 +52,25 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 		model.Budget = map[string]float64{pb.CallsUsage: float64(1 + s.random.Int32N(maxBudget))}
 	}
 	t := &town{uid: world.RunUID(firstRunUID + len(s.towns)), name: name, spec: &pb.RunSpec{
-		Steps: stepCount, AgentCount: s.agentCount, Width: int64(size), Height: int64(size), Model: model,
+		FirstStep: int32(s.firstStep), Steps: int32(s.firstStep) + stepCount,
+		AgentCount: s.agentCount, Width: int64(size), Height: int64(size), Model: model,
 		Radius: s.random.Int64N(8), MaxSpeed: s.random.Int64N(4), Metric: pb.Metric(s.random.IntN(2)),
 		MaxSkew: drawElement(s, maxSkews), MaxNeighbors: s.random.Int32N(3),
 	}}
-	t.requestedStates, t.submittedStepCount = map[pb.RunState]bool{}, stepCount
+	t.requestedStates, t.submittedStepCount = map[pb.RunState]bool{}, t.spec.Steps
 	if s.hasRegions {
 		s.drawStreet(t.spec)
 	}
 	width, height := int32(t.spec.Width), int32(t.spec.Height)
-	for agent := range s.agentCount {
+	value := world.Value{Step: s.firstStep, Bytes: []byte("0")}
+	for agent := range world.AgentIndex(s.agentCount) {
 		t.ids = append(t.ids, fmt.Sprintf("agent-%02d", agent))
-		t.positions = append(t.positions, world.Position{X: s.random.Int32N(width), Y: s.random.Int32N(height)})
+		t.initialRecords = append(t.initialRecords, world.Record{
+			AgentStep: world.AgentStep{Agent: agent, Step: s.firstStep}, Public: value, Private: value,
+			Position: world.Position{X: s.random.Int32N(width), Y: s.random.Int32N(height)},
+		})
 	}
-	t.attributes, t.sentOpenTimes = make([]world.Attributes, s.agentCount), map[world.Step]time.Duration{}
+	t.initialPeriods, t.sentOpenTimes = make([]*idlePeriod, s.agentCount), map[world.Step]time.Duration{}
 	if s.hasRemoteEffects {
 		s.drawRemoteSpec(t)
 	}
@@ -72,17 +80,16 @@ func (s *Simulation) drawTown(name string, stepCount int32) *town {
 
 // buildStagingCommands returns the commands that create the run on one shard, in order.
 func (t *town) buildStagingCommands(shard, shardCount int) []*pb.Command {
-	create := &pb.CreateRun{RunUid: uint64(t.uid), AgentCount: t.spec.AgentCount, LastStep: t.spec.Steps}
+	create := &pb.CreateRun{
+		RunUid: uint64(t.uid), AgentCount: t.spec.AgentCount, FirstStep: t.spec.FirstStep, LastStep: t.spec.Steps,
+	}
 	stage := &pb.StageAgents{Batch: &pb.RecordBatch{RunUid: uint64(t.uid)}}
+	stage.CarriedMessages = t.listCarriedMessages(shard, shardCount)
 	if shard == 0 {
 		stage.Ids = t.ids
 	}
-	value := world.Value{Bytes: []byte("0")}
 	for agent := shard; agent < len(t.ids); agent += shardCount {
-		stage.Batch.Records = world.AppendRecord(stage.Batch.Records, &world.Record{
-			AgentStep: world.AgentStep{Agent: world.AgentIndex(agent)},
-			Position:  t.positions[agent], Public: value, Private: value, Attributes: t.attributes[agent],
-		})
+		stage.Batch.Records = world.AppendRecord(stage.Batch.Records, &t.initialRecords[agent])
 	}
 	return []*pb.Command{
 		{Kind: &pb.Command_CreateRun{CreateRun: create}}, {Kind: &pb.Command_StageAgents{StageAgents: stage}},
