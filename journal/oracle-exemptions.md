@@ -64,3 +64,10 @@ So after a snapshot the repetition is unavoidable unless every restart pays that
 rollback also lost the call's assignment. It now covers only a call that is assigned after a rollback of shard 0 and before any roster
 lists the earlier call's worker. `TestRollbackRepeatsARunningCallOnlyIfItsWorkerJoinedAfterTheSnapshot` shows both sides. None of 4,000
 seeds needed it.
+
+## A span past a lost extension
+
+The simulation treated every command that a shard refuses as a violation. In 1 of 10,000 seeds with remote effects, one shard was rolled back to
+before an extension, and refused a span that crossed its former last step. The product returns that error, and the coordinator repeats the
+proposal until its feed shows the rollback, so nothing is wrong. The refusal is now permitted for a generation that the shard lost in a rollback
+of its own. The shard would ignore such a batch anyway.

@@ -20,3 +20,18 @@ saved. The scoreboard releases no call before its input is saved, so that was un
 
 If all shards return to an older state together, or a backup's original continues, nothing records what was sent. A step can then be
 requested with other params, but under another `Idempotency-Key`, which includes a digest of the body.
+
+## A rollback of the catalog alone
+
+Shard 0 holds the catalog, so its rollback can lose a change of params while other shards keep steps that were computed with it. If none of
+those steps depended on a lost one, the load accepted the cut, and the run continued with the former params: it equaled no lockstep run. This
+was found by reading, and reproduced by `TestRollbackOfAParamChangeRewindsTheStepsThatUsedIt`.
+
+| Option | Assessment |
+| --- | --- |
+| Store a digest of `param_changes` on every shard | A new on-disk field and a new check. |
+| Restart the coordinator, as for an extension | A new generation exposes the rollback, but every run is loaded again, and more steps close. |
+| Reopen shard 0, and wait until every shard lists that | Chosen. It takes two more commits, and the check of lineages already finds a lost reopening. |
+
+The changed steps first waited under a hold. That also stopped the earlier steps, and it did not stop a recheck, which could save a result of
+a rolled-back history under the params that were being replaced. They now wait under a lower last step, as for a pause step.

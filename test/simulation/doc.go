@@ -18,13 +18,18 @@
 //	4,000,000,000  regions, with agents that cross borders     WithRegions         -region-seed-count
 //	5,000,000,000  frequent disk faults                        DiskFaults          -disk-seed-count
 //	6,000,000,000  corrupt logs and record stores              Corruption          -disk-seed-count
+//	7,000,000,000  remote effects, to one of the kinds above   RemoteEffects       -remote-seed-count
+//
+// A seed with remote effects draws some of: rooms, follows, a lookahead, messages, overflowing inboxes, counters,
+// fast paths and resubmitted param_changes. Its runs may begin with the periods, messages and totals of a fork.
 //
 // -run ExtensionsAnd with -last-step-seed-count adds extensions and pause steps. -first-seed counts from the start
 // of the kind's range, -keep-going continues after a failure, and -log-events prints the execution. -run Planted
 // with -plant-bugs compiles in each planted bug, and requires that a test catches it. -update-hints records
 // which seed or scenario did, so that the next search is short.
 //
-// Forks, logs of data directory 2 and the return of a server that was declared lost are not simulated.
+// The creation of a fork, reuse, logs of data directory 2 and the return of a server that was declared lost are not
+// simulated.
 //
 // # Checks
 //
@@ -34,6 +39,8 @@
 //     is stale.
 //   - A membership change keeps the quorum and promotes only a learner that has caught up. No voter is deleted.
 //   - A record's input is the saved history, the skew limit holds, and every completed run equals lockstep.
+//   - Every request has the neighbors, inbox, totals and params of that history, so each message is delivered once.
+//     No step gets other params once it has been sent.
 //   - No call starts after a pause or cancel is saved, above a pause step, or for an idle step.
 //   - No successful call is repeated. Reported calls cover the billed ones, which never exceed the budget.
 //   - No region refuses an update or leaves an agent at the lowest clock without work.

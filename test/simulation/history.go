@@ -35,8 +35,8 @@ type shardHistory struct {
 type shardRun struct {
 	// records is indexed by agent, then by step. It has the first write of each, resolved, and nil below
 	// firstStep.
-	firstStep                             world.Step
 	records                               [][]*agentState
+	firstStep                             world.Step
 	generation, reopeningNumber, openTerm uint64
 }
 
@@ -141,7 +141,8 @@ func (s *Simulation) applyCommand(shard int, term uint64, command *pb.Command) {
 	case *pb.Command_StageAgents:
 		if run := h.runs[world.RunUID(kind.StageAgents.Batch.RunUid)]; run != nil {
 			periods := s.getTown(world.RunUID(kind.StageAgents.Batch.RunUid)).initialPeriods
-			s.appendRecords(run, kind.StageAgents.Batch, func(saved *agentState) { saved.period = periods[saved.Agent] })
+			setPeriod := func(saved *agentState) { saved.period = periods[saved.Agent] }
+			s.appendRecords(run, kind.StageAgents.Batch, setPeriod)
 		}
 	case *pb.Command_SaveRecords:
 		for _, batch := range kind.SaveRecords.Batches {

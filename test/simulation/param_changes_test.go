@@ -21,7 +21,8 @@ func TestRollbackOfAParamChangeRewindsTheStepsThatUsedIt(t *testing.T) {
 		s.runFor(time.Second)
 		source, step := s.takeSnapshot(), s.history.getHighestClock(first)+4
 		s.findLeader(0).getCoordinator().requestParamChange(first, int32(step), s.drawParams())
-		require.True(t, s.runUntil(time.Minute, func() bool { return len(s.history.getRecords(first.uid, 1)) > int(step) }))
+		isSaved := func() bool { return len(s.history.getRecords(first.uid, 1)) > int(step) }
+		require.True(t, s.runUntil(time.Minute, isSaved))
 		s.rollBackShard(source, 0, 0)
 	})
 	require.NoError(t, err)

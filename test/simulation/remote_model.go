@@ -168,7 +168,8 @@ func (s *Simulation) drawIdleMove(period *idlePeriod, from world.Position, rules
 
 // drawDestination prefers the latest position of an agent, whose input the arrival is then likely to change.
 func (s *Simulation) drawDestination(rules world.Rules) world.Position {
-	uid, agent := world.RunUID(s.history.findRun(firstRunName).GetUid()), world.AgentIndex(s.random.Int32N(s.agentCount))
+	uid := world.RunUID(s.history.findRun(firstRunName).GetUid())
+	agent := world.AgentIndex(s.random.Int32N(s.agentCount))
 	if records := s.history.getRecords(uid, agent); len(records) > 0 && s.drawBool(0.8) {
 		if position := records[len(records)-1].Position; rules.Contains(int64(position.X), int64(position.Y)) {
 			return position

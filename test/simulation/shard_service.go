@@ -37,8 +37,23 @@ func (r *replica) serveProposal(term uint64, command *pb.Command, respond func(e
 		respond(errUnavailable)
 		return
 	}
-	check(r.machine.ValidateCommand(command))
+	err := r.machine.ValidateCommand(command)
+	if err != nil && r.hasLostGeneration(command) {
+		respond(err)
+		return
+	}
+	check(err)
 	r.propose(term, encodeCommand(command), respond)
+}
+
+// hasLostGeneration reports whether a rollback has removed a batch's generation from the shard. The shard may then
+// lack an extension, and refuses a span past its last step until the coordinator's feed shows the rollback.
+func (r *replica) hasLostGeneration(command *pb.Command) bool {
+	return slices.ContainsFunc(command.GetSaveRecords().GetBatches(), func(batch *pb.RecordBatch) bool {
+		run := r.history[r.shard].runs[world.RunUID(batch.RunUid)]
+		return run != nil && run.generation != batch.Generation &&
+			r.openTimes[batch.Generation] <= r.partialRollbackTimes[r.shard]
+	})
 }
 
 // serveSave acknowledges batches under the rule of store.CheckSave. It waits until deadline for a sealed run.

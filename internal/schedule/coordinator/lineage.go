@@ -87,5 +87,7 @@ func checkSkew(lowest, highest, maxSkew world.Step) *Inconsistency {
 	if highest-lowest <= maxSkew {
 		return nil
 	}
-	return &Inconsistency{fmt.Sprintf("clocks range from %d to %d, beyond max_skew", lowest, highest), lowest}
+	cause := fmt.Sprintf("clocks range from %d to %d, but max_skew and lookahead allow a difference of %d",
+		lowest, highest, maxSkew)
+	return &Inconsistency{cause, lowest}
 }
