@@ -63,7 +63,7 @@ func (run *Run) observeSuccess(now time.Duration, call *call) {
 	call.endpoint.ResetPath(&call.worker.Worker)
 	call.worker.lastSuccess = pathOutcome{call.endpoint, now}
 	run.retries.lastSuccessTime, run.retries.quotaErrors = now, failureSeries{}
-	run.hasSucceeded[call.Agent] = true
+	run.agents[call.Agent].HasSucceeded = true
 }
 
 // countPathFailure suspends a path whose calls keep failing. Its worker always

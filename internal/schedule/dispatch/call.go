@@ -110,7 +110,7 @@ func (run *Run) startCall(
 	}
 	dispatcher.setCallState(started, callRunning)
 	dispatcher.offerWorker(worker)
-	if !run.hasSucceeded[step.Agent] {
+	if !run.agents[step.Agent].HasSucceeded {
 		shiftRotation(target)
 	}
 	run.recordStart(now, started)

@@ -43,10 +43,18 @@ func (dispatcher *Dispatcher) PreloadReports(id WorkerID, reports []*pb.CallRepo
 	cpucache.RunAhead(reports, index,
 		func(report **pb.CallReport) { cpucache.Load(*report) },
 		func(report **pb.CallReport) { cpucache.Load(held.getBucket(CallID((*report).GetCallId()))) },
-		func(report **pb.CallReport) { cpucache.Load(*held.getBucket(CallID((*report).GetCallId()))) })
+		func(report **pb.CallReport) { cpucache.Load(*held.getBucket(CallID((*report).GetCallId()))) },
+		func(report **pb.CallReport) { (*held.getBucket(CallID((*report).GetCallId()))).preloadAgent() })
 	// Each report starts a waiting call.
 	waiting := dispatcher.workers[id].waiting
 	for _, started := range waiting[:min(len(waiting), len(reports)-index, cpucache.BlockLength)] {
 		cpucache.Load(started)
+	}
+}
+
+// preloadAgent accepts nil, and the call of a run that has ended.
+func (call *call) preloadAgent() {
+	if call != nil && call.run != nil && int(call.Agent) < len(call.run.agents) {
+		cpucache.Load(&call.run.agents[call.Agent])
 	}
 }

@@ -41,8 +41,6 @@ type Run struct {
 	maxSlotCount int
 	// wasUncontended is set if the run has been running while no run had a working endpoint.
 	wasUncontended bool
-	// hasSucceeded says for each agent whether one of its calls has succeeded under this dispatcher.
-	hasSucceeded []bool
 	// disconnectedCalls holds the attached calls that no worker holds.
 	disconnectedCalls map[*call]struct{}
 
@@ -84,7 +82,7 @@ func (dispatcher *Dispatcher) AddRun(entry *pb.Run) *Run {
 		dispatcher: dispatcher, uid: world.RunUID(entry.GetUid()), agentCount: spec.GetAgentCount(),
 		firstStep: world.Step(spec.GetFirstStep()), lastStep: world.Step(spec.GetSteps()),
 		retries: newRetryTable(), disconnectedCalls: map[*call]struct{}{},
-		hasSucceeded: make([]bool, spec.GetAgentCount()), maxSlotCount: math.MaxInt,
+		maxSlotCount:    math.MaxInt,
 		routes:          dispatcher.cluster.AddTable(),
 		ledger:          budget.NewLedger(entry),
 		inheritedLimits: entry.GetLedger().GetEndpointLimits(),

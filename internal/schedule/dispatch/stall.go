@@ -83,7 +83,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 		mayBeQueued := !endpoint.HasAnsweredFrom(uint64(call.id)) || endpoint.GetLimits().HasQueue
 		// Until an agent has succeeded, longestLatency does not cover it, and it may just be slower than the others.
 		// Rotation can put all such agents on one endpoint, but does not select the agents of later probes.
-		isUnexplained := run.hasSucceeded[call.Agent] || now-call.startTime > defaultTimeout
+		isUnexplained := run.agents[call.Agent].HasSucceeded || now-call.startTime > defaultTimeout
 		isProbe := call.startTime > endpoint.ResponseGap.StartTime+minAge
 		isEndpointStalled := endpoint.ResponseGap.Exceeds(now, endpoint.RunningCount, endpointThreshold) &&
 			(endpoint.ResponseGap.IsStalled || (isUnexplained || isProbe) && 2*endpointCount <= routeCount) &&

@@ -37,7 +37,9 @@ type Agent struct {
 
 	// FetchesPrivate is set by the caller if a worker that lacks the agent's private value must read it from a shard.
 	FetchesPrivate bool
-	affinity       affinity
+	// HasSucceeded is set by the caller once a call of the agent has succeeded.
+	HasSucceeded bool
+	affinity     affinity
 }
 
 // IsQueued reports whether the step is in the Queue.
