@@ -64,7 +64,7 @@ func (core *Core) acknowledgeBarriers(id dispatch.WorkerID, number uint64) {
 func (core *Core) completeBarriers() {
 	for len(core.sentBarriers) > 0 && len(core.sentBarriers[0].pendingWorkers) == 0 {
 		completed := core.sentBarriers[0]
-		core.sentBarriers = core.sentBarriers[1:]
+		core.sentBarriers[0], core.sentBarriers = nil, core.sentBarriers[1:] // Its callbacks may retain an ended run.
 		for _, callback := range completed.callbacks {
 			callback()
 		}

@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -128,4 +130,17 @@ func TestConcurrentStateChangesTakeEffectInOrder(t *testing.T) {
 	f.echoBarrier(1)
 	require.ErrorContains(t, f.takeReply().Err, "already completed")
 	require.Equal(t, completed, f.entry.State)
+}
+
+func TestCompletedRunFreesItsScoreboard(t *testing.T) {
+	f := newFixture(t)
+	f.shards[0].clock, f.shards[1].clock = lastStep, lastStep-1
+	f.startCore()
+	board := weak.Make(f.core.runs[runUID].load.board)
+	f.shards[1].clock = lastStep
+	f.handleEvents(f.readFeed(1))
+	require.Equal(t, completed, f.entry.State)
+	runtime.GC()
+	require.True(t, board.Value() == nil, "the scoreboard is still reachable")
+	runtime.KeepAlive(f.core)
 }

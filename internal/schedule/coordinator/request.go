@@ -41,7 +41,7 @@ func (core *Core) afterCommands(callback func()) {
 
 func (CommandApplied) applyTo(core *Core) {
 	callbacks := core.commandCallbacks[0]
-	core.commandCallbacks = core.commandCallbacks[1:]
+	core.commandCallbacks[0], core.commandCallbacks = nil, core.commandCallbacks[1:]
 	for _, callback := range callbacks {
 		callback()
 	}
