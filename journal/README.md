@@ -24,8 +24,8 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 
 ## Models and spending
 
-- [admission-control](admission-control.md): a generator of backends, and the controller that finds their capacity and limits.
-- [third-admission-controller](third-admission-controller.md): an alternative with a failure budget, and why it was not kept.
+- [admission-control](admission-control.md): the controller that finds the capacity and limits of an endpoint.
+- [second-admission-controller](second-admission-controller.md): the generator of backends, and the previous controller.
 - [first-admission-controller](first-admission-controller.md): its predecessor, the first window, and the health of endpoints.
 - [failure-attribution](failure-attribution.md): whether a step, a path or an endpoint causes a failure.
 - [budgets](budgets.md): reserving calls so that no crash exceeds a budget, and estimating unknown costs.

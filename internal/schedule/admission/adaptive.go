@@ -12,71 +12,72 @@ import (
 // Adaptive is the Controller that needs no configuration. Too many calls do harm in three ways, and
 // each has a limit of its own:
 //
-//	calls time out                         ceiling, or hangLimit if the others stay fast
-//	calls only wait, or evict a cache      search, or batching on a GPU
+//	calls wait, and finally time out       window, or hangLimit if the others stay fast
 //	calls are rejected, or fail at once    throttle
+//	calls evict cached prefixes            batchLimit
 //
 // All three measure intervals in calls and latencies, so the speed of the model changes nothing.
 type Adaptive struct {
-	ceiling  ceiling
-	hangs    hangLimit
-	search   *search
+	window   window
 	throttle throttle
+	hangs    hangLimit
+	batch    *batchLimit
 	// meanSeconds is the latency of the successes that were not instant.
 	meanSeconds numeric.RunningMean
-	// fixedCount, unless 0, replaces the ceiling and the search.
+	// instantCount counts the consecutive instant responses.
+	instantCount int
+	// fixedCount, unless 0, replaces window and batch.
 	fixedCount float64
 	// hasMeasurements is set once a call has ended or a state has been imported.
 	hasMeasurements bool
-
-	// weight multiplies the window of the search. successGap is the mean increase of
-	// search.successCount between two successes of this endpoint, at the last of which it was successIndex.
-	weight, successIndex float64
-	successGap           numeric.RunningMean
 }
 
 // Snapshot is the state of a controller when a call started.
 type Snapshot struct {
 	delivery
+	index int64
 	// concurrency includes the call.
 	concurrency int32
-	index       int64
 }
 
 // NewAdaptive returns the controller of an endpoint about which nothing is known. peer, unless nil, is
-// the Adaptive of another endpoint of the same run. They share one search: their calls together
-// measure a window sooner, and separate trials would move agents away from their cached prefixes.
+// the Adaptive of another endpoint of the same run.
 func NewAdaptive(peer Controller) Controller {
-	controller := &Adaptive{ceiling: ceiling{limit: InitialWindow}, search: newSearch(), weight: 1}
-	if peer != nil {
-		controller.search = peer.(*Adaptive).search
-		controller.successIndex = controller.search.successCount
+	controller := &Adaptive{
+		window: window{limit: InitialWindow, queueTargetSeconds: math.Inf(1)}, batch: newBatchLimit(),
 	}
+	controller.throttle.background.toleratedCount = chanceCount
+	if peer != nil {
+		controller.batch = peer.(*Adaptive).batch
+	}
+	controller.batch.endpointCount++
 	return controller
 }
 
 // SetWindow replaces the current limit on concurrent calls, which then continues to adapt.
-func (controller *Adaptive) SetWindow(callCount float64) { controller.ceiling.limit = callCount }
+func (controller *Adaptive) SetWindow(callCount float64) {
+	controller.window.limit, controller.window.isMeasured = callCount, callCount > InitialWindow
+}
 
 func (controller *Adaptive) getWindow() float64 {
-	window := min(controller.ceiling.limit, math.Floor(controller.weight*math.Ceil(controller.search.window)))
-	return min(window, cmp.Or(controller.hangs.limit, window))
+	return min(controller.window.getLimit(), controller.batch.getWindow(), cmp.Or(controller.hangs.limit, math.Inf(1)))
 }
 
 // GetLimits implements Controller.
 func (controller *Adaptive) GetLimits() Limits {
-	search, window := controller.search, cmp.Or(controller.fixedCount, controller.getWindow())
+	window := cmp.Or(controller.fixedCount, controller.getWindow())
 	limits := Limits{
 		MaxRunningCount: window, MaxAssignedCount: window, CallsPerSecond: math.Inf(1),
-		HasQueue: search.hasQueue, IsFixed: controller.fixedCount > 0, MeanSeconds: controller.meanSeconds.Value,
-		// The margin of the search leaves a window of up to 3 times the calls that saturate the endpoint.
-		SaturatingCount: controller.weight * search.window / 3,
+		HasQueue: controller.window.hasQueue, IsFixed: controller.fixedCount > 0,
+		MeanSeconds: controller.meanSeconds.Value, NextStartTime: controller.throttle.pauseEndTime,
+		SaturatingCount: controller.batch.getWindow() / maxGain,
 	}
-	if search.hasQueue && !search.isSaturated() {
+	if controller.window.isSaturated && !limits.IsFixed {
+		limits.SaturatingCount = window / maxGain
+	} else if limits.HasQueue && controller.window.queueTargetSeconds < minGain*limits.MeanSeconds {
 		limits.SaturatingCount = 0
 	}
 	limits.SpareCount = min(window/2, limits.SaturatingCount)
-	limits.NextStartTime = controller.throttle.pauseEndTime
 	if controller.throttle.isOn() {
 		controller.throttle.restrictLimits(&limits)
 	}
@@ -85,85 +86,70 @@ func (controller *Adaptive) GetLimits() Limits {
 
 // ObserveStart implements Controller.
 func (controller *Adaptive) ObserveStart(now time.Duration, start Start) Snapshot {
+	throttle := &controller.throttle
+	controller.window.advanceTime(now, start.RunningCount)
 	if !start.IsAdopted {
-		controller.search.current.startCount++
-		controller.throttle.observeStart(now, controller.search.meanSeconds.Value)
+		controller.window.current.startCount++
+		throttle.observeStart(now)
 	}
-	return Snapshot{controller.ceiling.delivery, int32(start.RunningCount + 1), controller.throttle.startCount}
+	return Snapshot{controller.window.delivery, throttle.startCount, int32(start.RunningCount + 1)}
+}
+
+// isInstant reports whether a response was so fast that the service has not called its model.
+func isInstant(seconds, meanSeconds float64) bool {
+	return 4*seconds < negligibleSeconds && 32*seconds < meanSeconds
 }
 
 // ObserveEnd implements Controller.
 func (controller *Adaptive) ObserveEnd(now time.Duration, end End) {
-	search, seconds := controller.search, convertToSeconds(now-end.StartTime)
-	isFull := float64(end.RunningCount)*fineStep > controller.getWindow()
+	window, throttle, mean := &controller.window, &controller.throttle, &controller.meanSeconds
+	seconds := convertToSeconds(now - end.StartTime)
 	controller.hasMeasurements = true
+	window.advanceTime(now, end.RunningCount)
 	switch {
-	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && isInstant(seconds, controller.meanSeconds.Value):
-		controller.meanSeconds.Value *= 1 - 1.0/trustedResponseCount
-		controller.throttle.skipCall(end.Snapshot.index)
-		return
+	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED && isInstant(seconds, mean.Value):
+		controller.instantCount++
+		if controller.instantCount > fastResponsesPerCall+end.RunningCount { // They are now the typical ones.
+			*mean, window.provisionalLimit = numeric.RunningMean{}, 0
+		}
+		throttle.refundCall()
 	case end.Outcome == pb.Outcome_OUTCOME_SUCCEEDED:
-		controller.meanSeconds.AddSample(seconds, minRoundSize)
-		controller.ceiling.observeSuccess(now, &end, seconds, search)
-		controller.hangs.observeSuccess(now, seconds, controller.meanSeconds.Value)
-		controller.throttle.observeSuccess(end.Snapshot.index)
-		controller.updateWeight()
+		if mean.SampleCount > 0 && isInstant(mean.Value, seconds) {
+			// The responses so far were instant ones.
+			*mean = numeric.RunningMean{}
+			if throttle.isOn() {
+				throttle.restartAt(now, float64(end.RunningCount))
+			}
+			window.forgetInstantResponses(seconds)
+		}
+		controller.instantCount = 0
+		concurrency := max(end.RunningCount, int(end.Snapshot.concurrency), InitialWindow/2)
+		mean.AddSample(seconds, maxGain*float64(concurrency))
+		window.observeSuccess(now, &end, seconds, mean.Value)
+		controller.hangs.observeSuccess(now, seconds, mean.Value)
+		throttle.observeSuccess(now, &end, mean.Value, controller.hangs.answeredCount)
+		if end.IsStartTimeKnown && controller.fixedCount == 0 {
+			controller.batch.observeSuccess(now, &end, seconds)
+		}
 	case end.HasTimedOut:
-		if controller.ceiling.isHung(&end) {
-			controller.hangs.observeHang(now, &end, controller.meanSeconds.Value)
+		isHung := window.isHung(&end, mean.Value)
+		if isHung {
+			controller.hangs.observeHang(now, &end, mean.Value)
 		}
-		mayBeOverload := controller.ceiling.observeTimeout(&end, controller.getWindow())
-		if !mayBeOverload {
-			return
-		}
+		window.observeTimeout(&end, isHung)
 	case end.Outcome == pb.Outcome_OUTCOME_REJECTED, end.Outcome == pb.Outcome_OUTCOME_FAILED,
 		// Under overload, a step also fails repeatedly by chance.
-		end.IsStepFailure && controller.throttle.isOn() && end.RunningCount > 1:
-		successCount := controller.ceiling.successCount - end.Snapshot.successCount
-		controller.throttle.observeFailure(now, &end, search.meanSeconds.Value, successCount)
-		return
+		end.IsStepFailure && throttle.isOn() && end.RunningCount > 1:
+		throttle.observeFailure(now, &end, window.successCount-end.Snapshot.successCount)
 	default:
-		controller.throttle.skipCall(end.Snapshot.index)
-		return
-	}
-	if !end.IsStartTimeKnown {
-		return
-	}
-	if controller.fixedCount > 0 {
-		search.meanSeconds = controller.meanSeconds // The throttle needs it, although the search gets no samples.
-		return
-	}
-	search.observeCache(end.HasPrefixCache)
-	search.timeoutSeconds = convertToSeconds(end.Timeout)
-	search.observeCall(now, &sample{
-		startTime: end.StartTime, seconds: cmp.Or(convertToSeconds(end.ModelLatency), seconds),
-		startConcurrency: float64(end.Snapshot.concurrency) / controller.weight,
-		concurrency:      float64(end.RunningCount) / controller.weight,
-		hasTimedOut:      end.HasTimedOut, isFull: isFull,
-		outputTokenCount: end.OutputTokenCount, evictedShare: end.estimateEvictedShare(),
-		isThrottled: controller.throttle.isOn() && controller.throttle.factor < coarseStep,
-	})
-}
-
-// updateWeight gives a larger window to an endpoint whose goodput is clearly above the mean, and the same one to all
-// others. An endpoint with a share s of the goodput has a mean gap of 1/s, so the mean of all gaps is their number.
-func (controller *Adaptive) updateWeight() {
-	search := controller.search
-	search.successCount++
-	maxGap := 8 * max(1, controller.successGap.Value, search.endpointCount.Value) // longer ones are outages
-	gap := min(search.successCount-controller.successIndex, maxGap)
-	controller.successIndex = search.successCount
-	controller.successGap.AddSample(gap, fullRoundSize/4)
-	search.endpointCount.AddSample(gap, fullRoundSize)
-	if controller.successGap.SampleCount >= minRoundSize {
-		controller.weight = max(1, search.endpointCount.Value/controller.successGap.Value/fineStep)
+		throttle.refundCall()
 	}
 }
 
 // AssumeCapacity implements Controller. Any measurement overrides the assumption.
 func (controller *Adaptive) AssumeCapacity(callCount float64) {
 	if !controller.hasMeasurements {
-		controller.SetWindow(max(controller.ceiling.limit, callCount))
+		controller.SetWindow(max(controller.window.limit, callCount))
 	}
 }
 
@@ -180,20 +166,19 @@ func (controller *Adaptive) Export(now time.Duration) *pb.EndpointLimits {
 	if !controller.hasMeasurements {
 		return nil
 	}
-	search, throttle := controller.search, &controller.throttle
+	window, throttle := &controller.window, &controller.throttle
 	state := &pb.EndpointLimits{
-		Window:                float32(min(controller.ceiling.limit, search.acceptedWindow)),
-		RejectionTolerance:    float32(throttle.detector.backgroundShare),
-		PauseSeconds:          float32(throttle.retryAfterSeconds),
+		Window:                float32(controller.getWindow()),
+		PauseSeconds:          float32(throttle.retryAfter.Seconds()),
 		RemainingPauseSeconds: float32(max(0, throttle.pauseEndTime-now).Seconds()),
 	}
-	if search.acceptedWindow <= controller.ceiling.limit {
-		state.SaturatedLatencySeconds = float32(search.meanSeconds.Value)
+	if window.isSaturated || controller.batch.getWindow() < window.getLimit() {
+		state.SaturatedLatencySeconds = float32(controller.meanSeconds.Value)
 	}
 	if throttle.isPacing() {
-		state.CallsPerSecond = float32(throttle.rate * max(1, throttle.factor/coarseStep))
+		state.CallsPerSecond = float32(throttle.rate)
 	} else if throttle.isOn() {
-		state.ConcurrentCalls = float32(throttle.concurrency * max(1, throttle.factor/coarseStep))
+		state.ConcurrentCalls = float32(throttle.concurrency)
 	}
 	return state
 }
@@ -203,24 +188,17 @@ func (controller *Adaptive) Import(now time.Duration, state *pb.EndpointLimits) 
 	if isValid := state.GetWindow() >= 1; !isValid || controller.hasMeasurements {
 		return false
 	}
-	search, window := controller.search, float64(state.GetWindow())
-	controller.hasMeasurements, controller.ceiling.limit = true, window
-	if latency := float64(state.GetSaturatedLatencySeconds()); latency > 0 && !search.isSaturated() {
-		search.window, search.acceptedWindow = window, window
-		search.nextDecreaseTime = now + numeric.ConvertSeconds(latency/trialCostShare)
-	}
-	throttle := &controller.throttle
+	window, throttle := &controller.window, &controller.throttle
+	controller.hasMeasurements = true
+	controller.SetWindow(float64(state.GetWindow()))
+	window.isSaturated = state.GetSaturatedLatencySeconds() > 0
 	throttle.rate = float64(state.GetCallsPerSecond())
-	throttle.concurrency = max(1, float64(state.GetConcurrentCalls()))
-	throttle.detector.sampleCount = backgroundCallCount
-	throttle.detector.backgroundShare = min(float64(state.GetRejectionTolerance()), maxBackgroundShare)
-	throttle.retryAfterSeconds, throttle.cycleTime = float64(state.GetPauseSeconds()), now
-	throttle.cutTime, throttle.depth, throttle.cycleSize = now, 2.0/cycleCallCount, cycleCallCount
+	throttle.concurrency = float64(state.GetConcurrentCalls())
+	throttle.retryAfter = numeric.ConvertSeconds(float64(state.GetPauseSeconds()))
+	throttle.lastFailure.time, throttle.anchor.time, throttle.background.toleratedCount = now, now, 0
 	throttle.pauseEndTime = now + numeric.ConvertSeconds(float64(state.GetRemainingPauseSeconds()))
-	if state.GetConcurrentCalls() > 0 {
-		throttle.factor = 1
-	} else if throttle.rate > 0 {
-		throttle.factor, throttle.rateEvidence = 1, 1
+	if throttle.rate > 0 && !throttle.isOn() {
+		throttle.concurrency, throttle.rateEvidence = 1, maxRateEvidence
 	}
 	return true
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -8,127 +9,146 @@ import (
 )
 
 const (
-	// A batch may be typicalSlowdown times as slow as a small one if typicalEvictedShare of the calls are evicted.
-	typicalSlowdown, typicalEvictedShare = 3.0, 0.02
-	// assumedEvictedShare applies to a cache that the server does not report.
+	// Calls may be minSlowdown times as slow as in a probe from highEvictedShare on. With less,
+	// a GPU would mostly read its weights. Above maxSlowdown its throughput hardly grows.
+	minSlowdown, maxSlowdown, highEvictedShare = 2, 8, 0.0365
+	// assumedEvictedShare applies where evictions are unknown. It gives a slowdown of 2.6.
 	assumedEvictedShare = 0.013
-	// Below minSlowdown the server would mostly read its weights. Above maxSlowdown its throughput hardly grows.
-	minSlowdown, maxSlowdown = 2.5, 10.0
-	// The means of goodput and evictions cover batchingMemory rounds, each of which lasts at least a latency.
-	batchingMemory = 4
-	// Probes are at most maxProbeInterval rounds apart. One costs the goodput of about two rounds.
-	maxProbeInterval = 512
-	// Fewer concurrent calls cannot show whether a server batches.
-	minBatchSize = 16
+	// A round has batchRoundSize calls, but lasts for 1 to batchMemory latencies. The means cover batchMemory rounds.
+	batchRoundSize, batchMemory = 32, 8
+	// A probe has probeLoad of the knee's calls, and costs about two of maxProbeInterval rounds.
+	probeLoad, maxProbeInterval = 0.6, 512
 )
 
-// batching replaces the trials of the search for a server with continuous batching and a prefix cache. Trials fail
-// there: goodput varies by 20% with the share of misses, whereas the windows near the best one differ by 2%.
+// batchLimit sizes the window of the endpoints of a run whose server has a prefix cache. More calls fill the server's
+// batches, but evict the prefixes of agents that wait for their neighbors. Trials of goodput cannot find the best
+// number, because after a decrease no new agent enters the cache for dozens of latencies, which looks like a gain.
 //
-// On such a server, latency is linear in the concurrency. So at a slowdown s relative to a small batch, the server
-// loses about 1/s of its throughput. More calls lower that loss, but evict the prefixes of agents that wait
-// for their neighbors. The best slowdown therefore falls as evictions rise. By Little's law, it results from
-//
-//	window = slowdown * goodput * latency of a small batch,
-//
-// where a rare probe with few calls measures the last factor. A server whose latency does not depend
-// on its load is not limited, because that window then exceeds its concurrency. See journal/gpu-order.md.
-type batching struct {
-	// nextEntryCount is the search.successCount from which batching may begin.
-	nextEntryCount float64
-	// entryWindow is the window that the search had accepted.
-	entryWindow                float64
+// By Little's law, knee = goodput * unloaded latency is the number of calls that would give this goodput if none
+// delayed another. With s times as many, calls are s times as slow, and a server that batches loses about 1/s of its
+// throughput. So the window is s * knee, where the slowdown s falls as evictions rise. A rare probe with few calls
+// measures the unloaded latency. A server whose latency does not depend on its load is not limited, because
+// its knee equals its concurrency. The constants are tuned; see journal/gpu-order.md.
+type batchLimit struct {
+	endpointCount float64
+	// uncachedCount counts the successes since the latest one with evidence of a cache.
+	uncachedCount float64
+	// window is 0 without a cache. probedKnee is the knee at the start of the latest probe.
+	window, probedKnee float64
+	isProbing          bool
+	// Calls that started before changeTime are ignored.
+	changeTime                 time.Duration
 	roundCount, nextProbeRound float64
-	isProbing                  bool
-	// These cover the current round. A token time is a latency divided by the call's output tokens.
-	logTokenTime, roundEvictedShare numeric.RunningMean
-	// probedTokenTimes holds the geometric means of the last two probes.
-	probedTokenTimes [2]float64
-	// queuedShare is the share of rounds in which calls waited in a queue.
-	tokenRate, evictedShare, queuedShare numeric.RunningMean
+	// round covers the calls of the current round, and recent the rounds other than probes.
+	round, recent batchMeans
+	// logBaseTime is the unloaded logTime.
+	logBaseTime float64
+	// shortShare is the share of calls that take less than half of meanSeconds.
+	meanSeconds, shortShare numeric.RunningMean
 }
 
-func newBatching(nextEntryCount float64) batching { return batching{nextEntryCount: nextEntryCount} }
+// batchMeans describes calls. A time is a latency for each output token, and a rate is the concurrency divided by that.
+type batchMeans struct{ logTime, logRate, evictedShare numeric.RunningMean }
 
-// isBatching reports whether the current round belongs to batching.
-func (search *search) isBatching() bool {
-	batching, current := &search.batching, &search.current
-	// A batch slows even the fastest calls.
-	isUnloaded := current.hasTypicalMinimum() && current.minSeconds < fineStep*search.baseSeconds
-	return batching.roundCount > 0 ||
-		search.hasCache && search.successCount >= batching.nextEntryCount && !isUnloaded &&
-			current.callCount >= fullRoundSize/2 && current.getConcurrency() >= minBatchSize && current.isShared()
+func (means *batchMeans) addSample(logTime, logRate, evictedShare, memory float64) {
+	means.logTime.AddSample(logTime, memory)
+	means.logRate.AddSample(logRate, memory)
+	means.evictedShare.AddSample(evictedShare, memory)
 }
 
-// observeBatchedCall takes a call of a round that has lasted for length latencies.
-func (search *search) observeBatchedCall(now time.Duration, call *sample, length float64) {
-	batching := &search.batching
-	if batching.isProbing && call.startTime < search.changeTime {
+func (means *batchMeans) getConcurrency() float64 {
+	return math.Exp(means.logTime.Value + means.logRate.Value)
+}
+
+func newBatchLimit() *batchLimit { return &batchLimit{} }
+
+// getWindow returns the calls for each endpoint, or +Inf.
+func (limit *batchLimit) getWindow() float64 { return cmp.Or(limit.window, math.Inf(1)) }
+
+func (limit *batchLimit) observeSuccess(now time.Duration, end *End, seconds float64) {
+	limit.observeCache(end)
+	if limit.window == 0 || end.StartTime < limit.changeTime {
 		return
 	}
-	batching.logTokenTime.AddSample(math.Log(call.seconds/max(1, call.outputTokenCount)+1e-9), math.Inf(1))
-	batching.roundEvictedShare.AddSample(call.evictedShare, math.Inf(1))
-	minLength, minCallCount := 1.0, fullRoundSize/2.0
-	if batching.isProbing && call.outputTokenCount > 0 {
-		minCallCount = 4 * minRoundSize // Token times vary little.
-	} else if batching.isProbing {
-		minLength = fullRoundLength // The first responses are the short ones.
-	}
-	if length < minLength || batching.logTokenTime.SampleCount < minCallCount {
+	// A geometric mean needs a stricter test for instant responses than isInstant.
+	seconds = cmp.Or(convertToSeconds(end.ModelLatency), seconds, 1e-9)
+	if seconds < min(0.005, limit.meanSeconds.Value/4) {
 		return
 	}
-	if batching.roundCount == 0 {
-		batching.entryWindow = min(search.acceptedWindow, coarseStep*search.current.getConcurrency())
+	limit.meanSeconds.AddSample(seconds, batchMemory*batchRoundSize)
+	shortCount := 0.0
+	if 2*seconds < limit.meanSeconds.Value {
+		shortCount = 1
 	}
-	callCount := search.current.callCount
-	search.acceptedWindow = batching.finishRound(&search.current)
-	search.current, search.hasQueue, search.needsDecrease = round{startTime: now}, false, false
-	search.setWindow(now, search.acceptedWindow, 0, 0)
-	if !search.hasCache || batching.queuedShare.SampleCount >= batchingMemory && batching.queuedShare.Value > 0.5 {
-		search.acceptedWindow = batching.entryWindow
-		search.window = search.acceptedWindow
-		search.batching = newBatching(search.successCount + min(search.successCount/2, maxProbeInterval*callCount))
-	} else if batching.isProbing {
-		window := max(1, search.acceptedWindow/batching.getSlowdown()/3)
-		search.setWindow(now, window, 0, window)
+	limit.shortShare.AddSample(shortCount, batchMemory*batchRoundSize)
+	// Short calls stay short in a batch, but not behind a queue, where more calls gain nothing even without evictions.
+	evictedShare := assumedEvictedShare
+	if end.WasEvicted {
+		evictedShare = 1
+	} else if end.HasCachedTokens && limit.shortShare.Value*batchRoundSize > 1 {
+		evictedShare = 0
+	}
+	logTime := math.Log(seconds / max(1, end.OutputTokenCount))
+	concurrency := float64(end.RunningCount+int(end.Snapshot.concurrency)) / 2
+	limit.round.addSample(logTime, math.Log(concurrency)-logTime, evictedShare, math.Inf(1))
+	totalConcurrency := limit.round.getConcurrency() * limit.endpointCount
+	roundSize := min(max(batchRoundSize, totalConcurrency), batchMemory*totalConcurrency)
+	if limit.roundCount == 0 {
+		roundSize = batchMemory // Until the first probe, the window may exceed the cache.
+	}
+	if limit.round.logTime.SampleCount >= roundSize {
+		limit.finishRound(now)
 	}
 }
 
-// finishRound returns the window.
-func (batching *batching) finishRound(round *round) float64 {
-	tokenTime, times := math.Exp(batching.logTokenTime.Value), &batching.probedTokenTimes
-	if batching.roundCount == 0 {
-		*times = [2]float64{tokenTime, tokenTime / typicalSlowdown}
+// observeCache starts the limit at the first evidence of a cache, and ends it once no run has had any for long.
+func (limit *batchLimit) observeCache(end *End) {
+	switch hasCache := end.HasPrefixCache || end.HasCachedTokens; {
+	case hasCache && limit.window == 0:
+		limit.window = max(InitialWindow, float64(end.RunningCount))
+		limit.recent.evictedShare = numeric.RunningMean{Value: highEvictedShare, SampleCount: batchMemory}
+	case hasCache:
+		limit.uncachedCount = 0
+	case limit.uncachedCount > batchMemory*batchRoundSize:
+		*limit = batchLimit{endpointCount: limit.endpointCount}
+	default:
+		limit.uncachedCount++
 	}
-	batching.roundCount++
-	if batching.isProbing {
-		*times = [2]float64{tokenTime, times[0]}
-		batching.nextProbeRound = batching.roundCount + min(4*batching.roundCount, maxProbeInterval)
+}
+
+func (limit *batchLimit) finishRound(now time.Duration) {
+	round, recent, wasProbing := limit.round, &limit.recent, limit.isProbing
+	limit.round = batchMeans{}
+	limit.roundCount++
+	// A probe that has lost no goodput was itself overloaded.
+	needsFewerCalls := limit.roundCount == 1 ||
+		wasProbing && round.logRate.Value > recent.logRate.Value+math.Log(probeLoad)/2 && limit.window > InitialWindow/4
+	if wasProbing {
+		limit.logBaseTime, recent.logTime = round.logTime.Value, numeric.RunningMean{}
+		limit.nextProbeRound = limit.roundCount + min(batchMemory*limit.roundCount, maxProbeInterval)
+		recent.logRate.Value = max(recent.logRate.Value, round.logRate.Value)
 	} else {
-		batching.tokenRate.AddSample(round.getConcurrency()/tokenTime, batchingMemory)
-		batching.evictedShare.AddSample(batching.roundEvictedShare.Value, batchingMemory)
-		batching.queuedShare.AddSample(convertToShare(!round.isShared()), minRoundSize)
+		recent.addSample(round.logTime.Value, round.logRate.Value, round.evictedShare.Value, batchMemory)
+		if limit.roundCount == 1 || recent.logTime.Value < limit.logBaseTime {
+			limit.logBaseTime = recent.logTime.Value
+		}
 	}
-	batching.isProbing = batching.roundCount >= batching.nextProbeRound
-	batching.logTokenTime, batching.roundEvictedShare = numeric.RunningMean{}, numeric.RunningMean{}
-	return max(2, batching.getSlowdown()*batching.tokenRate.Value*min(times[0], times[1]))
+	// If the knee falls, either the probe was itself overloaded, or the server has become slower.
+	knee := math.Exp(recent.logRate.Value + limit.logBaseTime)
+	limit.isProbing = needsFewerCalls || limit.roundCount >= limit.nextProbeRound ||
+		max(knee, InitialWindow/8) < probeLoad*limit.probedKnee
+	if limit.isProbing || wasProbing {
+		limit.changeTime = now
+	}
+	if needsFewerCalls {
+		knee /= computeSlowdown(assumedEvictedShare)
+	}
+	limit.window = math.Ceil(knee * computeSlowdown(recent.evictedShare.Value))
+	if limit.isProbing {
+		limit.window, limit.probedKnee = math.Ceil(probeLoad*knee), knee
+	}
 }
 
-func (batching *batching) getSlowdown() float64 {
-	slowdown := typicalSlowdown * math.Pow(typicalEvictedShare/batching.evictedShare.Value, 0.4)
-	return min(max(minSlowdown, slowdown), maxSlowdown)
-}
-
-func (end *End) estimateEvictedShare() float64 {
-	if end.HasPrefixCache && !end.HasCachedTokens && !end.WasEvicted {
-		return assumedEvictedShare
-	}
-	return convertToShare(end.WasEvicted)
-}
-
-func convertToShare(isTrue bool) float64 {
-	if isTrue {
-		return 1
-	}
-	return 0
+func computeSlowdown(evictedShare float64) float64 {
+	return min(minSlowdown*math.Pow(max(1, highEvictedShare/evictedShare), 0.25), maxSlowdown)
 }

@@ -13,7 +13,6 @@ import (
 func TestCacheMissesAmongFewCallsAreNotMistakenForAQueue(t *testing.T) {
 	const slotCount = 6
 	service, respondToMiss := newService(slotCount), respondAfter(time.Second)
-	service.controller.search.observeCache(true)
 	service.respond = func(started *call) (time.Duration, *pb.CallReport) {
 		if started.agent == 0 && started.step%20 == 1 {
 			return 40 * time.Millisecond, &pb.CallReport{}
@@ -39,7 +38,7 @@ func TestAFailureOfACallThatRanAloneDoesNotDelayTheNextProbe(t *testing.T) {
 	}
 	throttle := &service.controller.throttle
 	serveUntilCut := func() (successCount int) {
-		for cutIndex := throttle.cutIndex; cutIndex == throttle.cutIndex && successCount < fullRoundSize; {
+		for cutIndex := throttle.cutIndex; cutIndex == throttle.cutIndex && successCount < 512; {
 			successCount += service.serveCalls(100 * time.Millisecond)
 		}
 		return successCount

@@ -16,7 +16,7 @@ const (
 )
 
 // hangLimit serves an endpoint that answers a number of concurrent calls at full speed, and lets all others hang.
-// Its responses show no queue, so neither the ceiling nor the search finds that number. By Little's law,
+// Its responses show no queue, so the window does not find that number. By Little's law,
 // it is the total latency of the successes in each second.
 //
 // If most calls hang while that number is steady, the calls that time out are not replaced. Hangs that
@@ -40,7 +40,7 @@ func (hangs *hangLimit) observeSuccess(now time.Duration, seconds, meanSeconds f
 	}
 	hangs.answeredCount = hangs.totalSeconds / convertToSeconds(now-hangs.intervalTime)
 	hangs.totalSeconds, hangs.intervalTime = 0, now
-	if !isWithinFactor(hangs.answeredCount, hangs.steadyCount, coarseStep) {
+	if hangs.answeredCount > 2*hangs.steadyCount || 2*hangs.answeredCount < hangs.steadyCount {
 		hangs.steadyCount, hangs.steadyTime = hangs.answeredCount, now
 	}
 	if now >= hangs.expiryTime {
@@ -55,13 +55,13 @@ func (hangs *hangLimit) observeHang(now time.Duration, end *End, meanSeconds flo
 	if now-hangs.intervalTime > 2*getHangInterval(meanSeconds) {
 		hangs.answeredCount = 0
 	}
-	isSteady := hangs.answeredCount*fineStep >= max(1, hangs.steadyCount) && now-hangs.steadyTime > end.Timeout/2
+	isSteady := hangs.answeredCount*minGain >= max(1, hangs.steadyCount) && now-hangs.steadyTime > end.Timeout/2
 	switch {
-	case hangs.limit > 0 && hangs.answeredCount*fineStep*fineStep < hangs.cutCount && runningCount+1 >= hangs.limit:
+	case hangs.limit > 0 && hangs.answeredCount*1.5 < hangs.cutCount && runningCount+1 >= hangs.limit:
 		hangs.limit, hangs.retryTime = 0, now+hangRetryTimeouts*end.Timeout
 		return
 	case hangs.limit > 0:
-	case isSteady && runningCount > coarseStep*hangs.answeredCount+1 && now >= hangs.retryTime:
+	case isSteady && runningCount > 2*hangs.answeredCount+1 && now >= hangs.retryTime:
 		hangs.cutCount = hangs.answeredCount
 	default:
 		return

@@ -10,296 +10,311 @@ import (
 )
 
 const (
-	// A cycle has a nominal length of at least cycleCallCount calls and cycleLatencyCount latencies.
-	cycleCallCount, cycleLatencyCount = 48, 3
-	// A few calls measure little, so the previous rate counts as this many.
-	priorCallCount = 8
-	// A cycle whose limit is a guess, or has just risen, begins at this progress.
-	earlyProbeProgress = 0.9
-	// The throttle is off once it has allowed this multiple of the limit.
-	maxFactor = 10_000
-	// Starts are paced if more than this share of recent cycles were evidence of a limit on the rate.
-	minRateEvidence = 0.3
-	// Longer quota intervals and values of Retry-After do not lengthen a cycle further.
-	maxPause = time.Minute
+	// Each success earns failureBudget failures, and undoes probeShare of a cut.
+	failureBudget, probeShare = 0.04, 0.025
+	// maxDebt bounds the failures beyond the budget that count, so that one burst does not end the probes for long.
+	maxDebt = 24
+	// A cut lowers the rate by at least rateStep. A rate counts as 1/rateStep calls beside a new measurement.
+	rateStep = 1.0 / 32
+	// After quietCallCount successes without a failure, the limit has probably risen.
+	quietCallCount = 96
+	// A few calls measure little, and failures that are so close form a cluster.
+	fewCallCount = 8
+	// Starts are paced from half of maxRateEvidence.
+	maxRateEvidence = 4
 	// Timers and batches of events may delay a start by pacingSlack without lowering the rate.
 	pacingSlack = 2 * time.Millisecond
 )
 
 // throttle keeps one endpoint near the load above which it rejects calls, or fails them at once.
 //
-// It works in cycles, each of which ends with overload and a cut. The endpoint was at its limit at both ends, so
-// a cycle measures that limit in two units: the rate of accepted calls, and the concurrency at the cut. The
-// concurrency is enforced, unless it varies between cuts. The next cycle multiplies the limit by
+// A failure cuts the level by one step, which is one concurrent call or rateStep of the rate. A success raises it by
+// probeShare of a step. Under a constant limit the level is bounded, so the two sums are equal, and there are at most
+// probeShare failures for each success. That holds for any kind of limit, and needs no model of it.
 //
-//	factor = 1 + depth * (7 * progress^6 - 1),
+// Such steps are too small after the limit has changed. So a cut goes straight to the load that the endpoint was
+// seen to accept, and a search, which adds whole calls for each success, runs until the next failure. The
+// rest of failureBudget pays for searches. A debt slows them, and the small steps too.
 //
-// where progress is 1 after the cycle's nominal length. The mean factor up to then is 1, so a token bucket returns
-// what the cut has left in it, and a constant limit costs one rejection a cycle. The depth leaves a
-// few calls, which fit in most buckets. If the limit has gone, the factor is 25 before a progress of 2.7.
-//
-// A cycle without an accepted call measures nothing. It is an outage, which is polled and leaves the limit as it was.
+// Two kinds of failures do not depend on load, and cut nothing: see outage and background.
 type throttle struct {
-	// factor is 0 while the throttle is off. rate is 0 until it is measured.
-	factor, depth, initialProgress  float64
-	rate, concurrency, rateEvidence float64
-	// cycleSize is the nominal number of calls. bestRate is a decaying maximum of rate.
-	cycleSize, bestRate float64
-	// successCount covers the calls of the cycle.
-	successCount float64
-	// pauseEndTime is the time of the next poll. paceTime is the earliest start at the present rate.
-	pauseEndTime, paceTime time.Duration
+	level
+	outage     outage
+	background background
+	// latency is in seconds, or 0 if it is unknown. credit is in failures.
+	latency, credit float64
+	// The last failure was beside failedLoad other calls, and left cutLoad. bestLoad is worth searching for.
+	failedLoad, cutLoad, bestLoad float64
+	// isRising is set while the level is a guess, or the last search has raised it.
+	isRising bool
+	// quietCount counts the successes since the last failure.
+	quietCount float64
 
-	// startCount numbers the calls. The cycle has those after cutIndex, of which refundedCount have used none
-	// of the limit. Its rate is measured from cycleTime, and its progress from the last cut or poll, at cutTime.
-	startCount, cycleIndex, cutIndex, refundedCount int64
-	cycleTime, cutTime, lastStartTime               time.Duration
-	isBelowLimit, hadOutage                         bool
-	retryAfterSeconds, minCycleSeconds              float64
-	// isLimitProven is set if the last cycle had enough accepted calls to show a load that the endpoint takes.
-	isLimitProven bool
-	// pollCount counts the consecutive cycles without an accepted call. The latest failure took failureDelay.
-	pollCount    int
-	failureDelay time.Duration
-
-	detector overloadDetector
-	// failedConcurrency calls ran beside the first failure of the present excess, and cutConcurrency at the last cut.
-	failedConcurrency, cutConcurrency float64
+	// startCount numbers the calls, of which refundedCount have used none of the limit. Those up to cutIndex
+	// started before the failure of failedIndex was reported, so their own failures are no news.
+	startCount, refundedCount, failedIndex, cutIndex, succeededIndex int64
+	// The next cut measures the rate from anchor.
+	lastFailure, anchor mark
+	// paceTime is the nominal time of the last start. The last failure took failureDelay, and stated retryAfter.
+	pauseEndTime, paceTime, failureDelay, retryAfter time.Duration
 }
 
-func (throttle *throttle) isOn() bool { return throttle.factor > 0 }
+// level limits either the concurrency or the rate. concurrency is 0 while the throttle is off.
+type level struct{ concurrency, rate, rateEvidence float64 }
 
-func (throttle *throttle) isPacing() bool {
-	return throttle.isOn() && throttle.rate > 0 && throttle.rateEvidence > minRateEvidence
+func (level *level) isOn() bool { return level.concurrency > 0 }
+
+func (level *level) isPacing() bool {
+	return level.isOn() && level.rate > 0 && 2*level.rateEvidence >= maxRateEvidence
+}
+
+// getLoad returns concurrent calls, by Little's law if starts are paced.
+func (level *level) getLoad(latency float64) float64 {
+	if level.isPacing() {
+		return level.rate * latency
+	}
+	return level.concurrency
+}
+
+// mark is a point in the sequence of starts. It presumes that the calls in flight were accepted.
+type mark struct {
+	time          time.Duration
+	acceptedCount int64
+}
+
+func (from mark) measureUntil(to mark) (acceptedCount, seconds float64) {
+	return float64(max(0, to.acceptedCount-from.acceptedCount)), convertToSeconds(max(1, to.time-from.time))
+}
+
+func (throttle *throttle) getMark(now time.Duration) mark {
+	return mark{now, throttle.startCount - throttle.refundedCount}
 }
 
 func (throttle *throttle) getInterval() time.Duration {
-	return numeric.ConvertSeconds(1 / (throttle.rate * throttle.factor))
+	return numeric.ConvertSeconds(1 / throttle.rate)
 }
 
-// hasCollapsed reports whether most of the calls that ran at the cut have failed since, as at the start of an outage.
-func (throttle *throttle) hasCollapsed() bool {
-	return 4*throttle.concurrency < throttle.cutConcurrency
+// getMinRate keeps calls frequent enough to show a change soon. Polls serve a lower limit.
+func (throttle *throttle) getMinRate() float64 {
+	load := 1.0 / maxGain
+	if throttle.credit > 0 {
+		load = max(load, rateStep*throttle.bestLoad)
+	}
+	return load / (throttle.latency + negligibleSeconds)
 }
 
 // restrictLimits applies a throttle that is on to the limits of the window.
 func (throttle *throttle) restrictLimits(limits *Limits) {
 	limits.MaxAssignedCount, limits.SpareCount = 0, 0
 	if throttle.isPacing() {
-		limits.NextStartTime = max(throttle.pauseEndTime, throttle.paceTime)
-		limits.CallsPerSecond = throttle.rate * throttle.factor
-		return
+		limits.NextStartTime = max(throttle.pauseEndTime, throttle.paceTime+throttle.getInterval())
+		limits.CallsPerSecond = throttle.rate
+	} else {
+		limits.MaxRunningCount = min(limits.MaxRunningCount, math.Floor(throttle.concurrency))
 	}
-	// No bucket returns unused concurrency, so the depth does not apply.
-	count := math.Round(throttle.concurrency * min(1, throttle.factor+throttle.depth))
-	count = max(1, count, math.Floor(throttle.concurrency*throttle.factor))
-	if throttle.hasCollapsed() {
-		count++ // The calls that remain may all be held.
-	}
-	limits.MaxRunningCount = min(limits.MaxRunningCount, count)
 }
 
-// observeStart takes the mean latency in seconds, or 0 if that is unknown.
-func (throttle *throttle) observeStart(now time.Duration, latency float64) {
+func (throttle *throttle) observeStart(now time.Duration) {
 	throttle.startCount++
-	throttle.lastStartTime = now
-	if !throttle.isOn() {
-		return
+	if throttle.outage.pollCount > 0 && throttle.startCount == throttle.cutIndex+1 {
+		throttle.pauseUntil(now + 2*throttle.failureDelay) // A poll that has not failed by then was accepted.
 	}
-	acceptedCount := throttle.countAcceptedCalls(throttle.startCount)
-	if throttle.pollCount > 0 && acceptedCount == 1 {
-		throttle.pauseUntil(now + 2*throttle.failureDelay)
-	}
-	cycleSize := throttle.cycleSize
-	if throttle.hasCollapsed() && !throttle.isPacing() && latency > 0 {
-		cycleSize = priorCallCount
-	}
-	if !throttle.isPacing() { // Otherwise each start would admit more at once.
-		acceptedCount = min(acceptedCount, throttle.successCount+throttle.concurrency)
-	}
-	// Each rejection delays a step by its Retry-After, so a long one makes cycles longer.
-	seconds := max(throttle.minCycleSeconds, cycleLatencyCount*latency+throttle.retryAfterSeconds/cycleLatencyCount)
-	progress := throttle.initialProgress +
-		min(acceptedCount/cycleSize, (now-throttle.cutTime+1).Seconds()/seconds)
-	throttle.factor = 1 + throttle.depth*(7*math.Pow(progress, 6)-1)
-	throttle.isBelowLimit = progress < 0.5 && !throttle.hasCollapsed()
-	if throttle.isBelowLimit {
-		// If load causes the failures that are tolerated, this cut is deep enough to end them.
-		throttle.factor /= 1 + 2*throttle.detector.backgroundShare
-		throttle.detector.countCallBelowLimit()
-	}
-	if throttle.factor > maxFactor && throttle.paceTime < now-pacingSlack {
-		throttle.factor, throttle.pollCount = 0, 0
-		return
-	}
-	// The calls that start before a rejection is reported are rejected too. They must be few beside the accepted ones.
-	blindCount := throttle.rate * convertToSeconds(throttle.failureDelay)
-	throttle.factor = min(throttle.factor, 1+(priorCallCount+acceptedCount/cycleCallCount)/blindCount)
 	if throttle.isPacing() {
 		interval := throttle.getInterval()
-		throttle.paceTime = max(throttle.paceTime, now-pacingSlack-interval/2) + interval
+		throttle.paceTime = max(throttle.paceTime+interval, now-pacingSlack-interval/2)
 	}
-}
-
-// countAcceptedCalls covers the cycle up to the call of index. It presumes that calls in flight were accepted.
-func (throttle *throttle) countAcceptedCalls(index int64) float64 {
-	return float64(max(0, index-throttle.cutIndex-throttle.refundedCount))
 }
 
 func (throttle *throttle) pauseUntil(endTime time.Duration) {
 	throttle.pauseEndTime = max(throttle.pauseEndTime, endTime)
 }
 
-// refundCall undoes the start of a call that has used none of the limit. So a failure that
-// load did not cause costs no goodput, whereas above the limit, the next call fails too.
-func (throttle *throttle) refundCall(index int64) {
-	if index <= throttle.cutIndex {
-		return
-	}
+// refundCall undoes the start of a call that has used none of the limit.
+func (throttle *throttle) refundCall() {
 	throttle.refundedCount++
 	if throttle.isPacing() {
 		throttle.paceTime -= throttle.getInterval()
 	}
 }
 
-// skipCall forgets a call that says nothing about the limit, because it has not reached the model.
-func (throttle *throttle) skipCall(index int64) {
-	throttle.refundCall(index)
-	throttle.detector.skippedCount++
+// restartAt discards what was measured among instant responses, and searches from load.
+func (throttle *throttle) restartAt(now time.Duration, load float64) {
+	throttle.level, throttle.background, throttle.outage = level{concurrency: load}, background{}, outage{}
+	throttle.credit, throttle.cutLoad, throttle.bestLoad, throttle.isRising = 0, load, 0, true
+	throttle.anchor = throttle.getMark(now)
 }
 
-func (throttle *throttle) observeSuccess(index int64) {
-	if index > throttle.cycleIndex {
-		throttle.pollCount = 0
-		throttle.successCount++
+// getDebtFactor slows the probes. A large endpoint repays a debt within a few latencies anyway.
+func (throttle *throttle) getDebtFactor() float64 {
+	return 1 + max(0, -throttle.credit)/max(fewCallCount, throttle.bestLoad/maxGain)
+}
+
+// isSearching waits for three latencies if the level is far below bestLoad, and otherwise for many successes too.
+// Each rejection delays a step by its Retry-After, so a long one makes searches rarer.
+func (throttle *throttle) isSearching(now time.Duration) bool {
+	factor, seconds := throttle.getDebtFactor(), convertToSeconds(now-throttle.lastFailure.time-throttle.retryAfter/2)
+	return throttle.isRising || seconds > 3*factor*(throttle.latency+negligibleSeconds) &&
+		(minGain*throttle.cutLoad < throttle.bestLoad && throttle.outage.quotaSize < fewCallCount ||
+			throttle.quietCount > quietCallCount*math.Sqrt(factor)+2*throttle.outage.quotaSize)
+}
+
+// observeSuccess takes the mean latency, and the mean number of concurrent calls that have recently succeeded.
+func (throttle *throttle) observeSuccess(now time.Duration, end *End, latency, answeredLoad float64) {
+	background := &throttle.background
+	throttle.latency, throttle.credit = latency, min(throttle.credit+failureBudget, quietCallCount)
+	throttle.quietCount++
+	throttle.succeededIndex = max(throttle.succeededIndex, end.Snapshot.index)
+	background.observeQuietCalls(throttle.quietCount, end.RunningCount, throttle.isOn())
+	if !throttle.isOn() {
+		throttle.bestLoad = answeredLoad
+		return
 	}
+	throttle.bestLoad = max(throttle.bestLoad, min(answeredLoad, throttle.cutLoad))
+	switch load := throttle.getLoad(latency); {
+	case load > float64(2*max(end.RunningCount, int(end.Snapshot.concurrency))+fewCallCount):
+		if throttle.quietCount > fewCallCount*(quietCallCount+load) { // The level has long been unused.
+			throttle.concurrency, background.hasLimit, background.rateEvidence = 0, false, 0
+		}
+	case background.toleratedCount > 0:
+		if background.trust > 1 && (!background.hasLimit || load < throttle.bestLoad) {
+			throttle.addCalls(2)
+		}
+	case throttle.isRising:
+		throttle.addCalls(2)
+	case end.Snapshot.index > throttle.cutIndex && throttle.isSearching(now):
+		throttle.addCalls(min(2, max(1, throttle.bestLoad-load)))
+	default:
+		// The probes keep only a few steps waiting for a Retry-After, and exceed a quota only slightly.
+		share := min(probeShare/throttle.getDebtFactor(), maxGain/throttle.outage.quotaSize,
+			2*fewCallCount*latency/max(1, load)/convertToSeconds(throttle.retryAfter+1))
+		throttle.concurrency += share
+		throttle.rate *= 1 + share*rateStep
+		if throttle.quietCount >= quietCallCount && now-throttle.outage.previous.time > 2*maxQuotaInterval {
+			throttle.anchor = throttle.getMark(now) // The mean rate so far is below the limit.
+		}
+	}
+}
+
+func (throttle *throttle) addCalls(count float64) {
+	throttle.concurrency += count
+	throttle.rate += count / (throttle.latency + negligibleSeconds/maxGain)
 }
 
 // observeFailure takes the number of calls that have succeeded since this one started.
-func (throttle *throttle) observeFailure(now time.Duration, end *End, latency, successCount float64) {
+func (throttle *throttle) observeFailure(now time.Duration, end *End, successCount float64) {
 	index, otherCount := end.Snapshot.index, float64(end.RunningCount-1)
-	// The endpoint had at most loadCount other calls when this one arrived.
-	loadCount := min(otherCount+successCount, float64(end.Snapshot.concurrency-1))
-	throttle.refundCall(index)
-	isOutage := throttle.isOn() && throttle.countAcceptedCalls(index) == 0
-	if isOutage && end.Outcome == pb.Outcome_OUTCOME_FAILED && (otherCount == 0 || index > throttle.cutIndex) {
-		// Polls would delay the pause that repeated errors must cause. Their steps and paths back off instead.
-		if otherCount == 0 {
-			throttle.factor, throttle.isBelowLimit = 0, false
-		}
-		return
-	}
-	// Other steps wait for a Retry-After only if the endpoint accepts no call.
-	if latency == 0 && otherCount == 0 || isOutage && throttle.pollCount >= 4 {
+	// The endpoint had at most load other calls when this one arrived.
+	load := max(otherCount, min(otherCount+successCount, float64(end.Snapshot.concurrency-1)))
+	if throttle.latency == 0 && otherCount == 0 {
 		throttle.pauseUntil(now + end.RetryAfter)
 	}
+	if throttle.background.toleratedCount <= 0 && !throttle.outage.isActive {
+		throttle.credit = max(throttle.credit-1, -maxDebt)
+	}
 	if index <= throttle.cutIndex {
-		if otherCount == 0 { // With no call accepted, this is an outage.
-			throttle.concurrency = max(throttle.concurrency, throttle.failedConcurrency)
-		} else if throttle.pollCount == 0 { // The cut has counted this call as running.
-			throttle.concurrency = max(1, min(throttle.concurrency, max(otherCount, loadCount)))
-		}
+		throttle.correctCut(index, load)
 		return
 	}
-	// A few failures count neither before the background is measured, nor among thousands of calls.
-	if !throttle.isOn() && throttle.detector.backgroundShare*minRoundSize < 1 {
-		throttle.detector.sampleCount = 0
+	failure, wasSearching := mark{end.StartTime, index - throttle.refundedCount - 1}, throttle.isSearching(now)
+	acceptedCount, _ := throttle.lastFailure.measureUntil(failure)
+	if throttle.succeededIndex > throttle.cutIndex && throttle.background.toleratedCount == 0 {
+		acceptedCount = max(1, acceptedCount) // A late refund can hide an accepted call.
 	}
-	toleratedCount := otherCount/64 + 3*max(0, 1-throttle.detector.sampleCount/cycleCallCount)
-	isOverload := throttle.detector.addFailure(index, throttle.isBelowLimit && throttle.isLimitProven) > toleratedCount
+	throttle.quietCount, throttle.retryAfter = 0, min(end.StepRetryAfter, maxQuotaInterval)
+	maxDelay := numeric.ConvertSeconds(negligibleSeconds+throttle.latency) / fewCallCount
+	throttle.failureDelay = min(now-end.StartTime, maxDelay)
+	throttle.outage.pollCount++
+	if acceptedCount > 0 || throttle.lastFailure == (mark{}) {
+		throttle.beginFailures(end, failure, load)
+	}
+	if throttle.tolerateFailure(acceptedCount) {
+		throttle.refundCall()
+		throttle.lastFailure, throttle.anchor = failure, failure
+		return
+	}
+	throttle.refundedCount++
+	throttle.failedIndex, throttle.cutIndex, throttle.lastFailure = index, throttle.startCount, throttle.getMark(now)
+	if throttle.outage.pollCount > 0 && throttle.isOn() {
+		throttle.schedulePoll(now, end, failure, load)
+		return
+	}
+	before := throttle.level
+	throttle.cutLevel(failure, load)
+	throttle.evaluateCut(before, load, wasSearching, end.Outcome)
+	throttle.checkDescent(before, failure, acceptedCount, wasSearching)
+}
+
+// correctCut takes the failure of a call that the last cut has counted as accepted.
+func (throttle *throttle) correctCut(index int64, load float64) {
+	throttle.refundedCount++
+	throttle.lastFailure.acceptedCount--
+	if index < throttle.failedIndex {
+		throttle.anchor.acceptedCount--
+	}
+	if throttle.background.toleratedCount > 0 || !throttle.isOn() || throttle.outage.isActive {
+		return
+	}
+	throttle.concurrency = min(throttle.concurrency, max(minWindow, load))
+	throttle.failedLoad, throttle.cutLoad = min(throttle.failedLoad, load), throttle.getLoad(throttle.latency)
+	if throttle.latency == 0 && load == 0 { // An endpoint that has accepted no call has shown no limit.
+		throttle.concurrency = InitialWindow
+	}
+}
+
+// cutLevel takes a failure beside load other calls. The endpoint was at its limit at the anchor too, so
+// the calls between them measure its rate. That replaces the present one if chance cannot explain the difference.
+func (throttle *throttle) cutLevel(failure mark, load float64) {
 	if !throttle.isOn() {
-		throttle.failedConcurrency = otherCount
-	} else if throttle.detector.excess == 1 { // Later failures count the earlier ones as running.
-		throttle.failedConcurrency = max(loadCount, min(otherCount, float64(end.Snapshot.concurrency)))
+		throttle.concurrency, throttle.rate, throttle.anchor = load+1, 0, failure
+	}
+	rate, isPacing := throttle.rate, throttle.isPacing()
+	if littleRate := (load + 1) / throttle.latency; !isPacing && throttle.latency > 0 {
+		rate = min(cmp.Or(rate, littleRate), littleRate)
+	}
+	count, seconds := throttle.anchor.measureUntil(failure)
+	if rate > 0 {
+		priorCount := 1 / rateStep
+		if 2*math.Abs(rate*seconds-count) > fewCallCount+math.Sqrt(count) {
+			priorCount = 1
+		}
+		throttle.rate = (count + priorCount) / (seconds + priorCount/rate)
+		if isPacing {
+			throttle.rate = min(throttle.rate, rate*(1-rateStep))
+		}
+		throttle.rate = max(throttle.rate, throttle.getMinRate())
+	}
+	if count >= fewCallCount || !isPacing || minGain*throttle.rate < rate {
+		throttle.anchor = failure
+	}
+	// The failure of a call that ran alone is no evidence against a second call, so that probe follows soon.
+	throttle.concurrency = cmp.Or(min(throttle.concurrency, load), 2-fewCallCount*probeShare)
+}
+
+// evaluateCut chooses the kind of limit, and decides whether to search again.
+//
+// A limit on concurrency fails the first call above it, always at the same load. Under pacing, it or a server that
+// sheds load fails no call below the mean concurrency. Other rejections are evidence of a limit on the rate.
+func (throttle *throttle) evaluateCut(before level, load float64, wasSearching bool, outcome pb.Outcome) {
+	isRepeated := load == throttle.failedLoad && load > 0
+	limitsRate := !isRepeated || !wasSearching && math.Abs(before.concurrency-load-1) > maxGain*probeShare
+	if before.isPacing() {
+		limitsRate = math.Floor(throttle.concurrency) < throttle.rate*throttle.latency || wasSearching && !isRepeated
 	}
 	switch {
-	case isOutage && (isOverload || throttle.pollCount > 1):
-		seconds := math.Exp2(float64(throttle.pollCount)) / max(throttle.rate, 1/(latency+negligibleSeconds))
-		throttle.pauseUntil(now + numeric.ConvertSeconds(min(seconds, max(1, 2*latency))))
-		throttle.pollCount++
-		throttle.hadOutage = throttle.hadOutage || throttle.pollCount > 1
-	case isOverload:
-		throttle.measureLimit(end, latency)
-		throttle.chooseCycleSize(throttle.countAcceptedCalls(index))
-		throttle.cycleIndex, throttle.cycleTime = throttle.startCount, throttle.lastStartTime
-		throttle.pollCount, throttle.hadOutage = 0, false
-		if throttle.isPacing() {
-			throttle.paceTime = now + throttle.getInterval()
-		}
+	case !before.isOn():
+	case (limitsRate || throttle.outage.count > 1) && outcome != pb.Outcome_OUTCOME_FAILED:
+		throttle.rateEvidence = min(throttle.rateEvidence+1, maxRateEvidence)
+	case isRepeated && load > fewCallCount:
+		throttle.rateEvidence = max(throttle.rateEvidence-2, 0)
 	default:
-		return
+		throttle.rateEvidence = max(throttle.rateEvidence-1, 0)
 	}
-	throttle.cutIndex, throttle.cutTime, throttle.refundedCount = throttle.startCount, now, 0
-	throttle.retryAfterSeconds = min(end.StepRetryAfter, maxPause).Seconds()
-	throttle.failureDelay = min(now-end.StartTime, numeric.ConvertSeconds(negligibleSeconds+latency)/8)
-	throttle.detector.resetExcess(throttle.startCount)
-}
-
-// chooseCycleSize probes sooner while the limit rises, or is far below a recent one and so probably temporary.
-func (throttle *throttle) chooseCycleSize(acceptedCount float64) {
-	share := 1 - throttle.initialProgress/2
-	if throttle.startCount > backgroundCallCount && throttle.rate > 0 {
-		throttle.bestRate = max(throttle.rate, throttle.bestRate*math.Exp(-acceptedCount/fullRoundSize))
-		share = min(share, fineStep*throttle.rate/throttle.bestRate)
+	cutLoad := throttle.getLoad(throttle.latency)
+	throttle.isRising = !before.isOn() || wasSearching && cutLoad > minGain*throttle.cutLoad+1
+	if before.isOn() && (throttle.isRising || throttle.bestLoad == 0) { // A new level gets two more searches.
+		throttle.bestLoad = max(throttle.bestLoad, (minGain+rateStep)*cutLoad)
+	} else if wasSearching {
+		throttle.bestLoad *= 1 - rateStep/2
 	}
-	throttle.cycleSize, throttle.successCount = max(priorCallCount, cycleCallCount*share), 0
-}
-
-// measureLimit ends a cycle at the call that has shown overload.
-func (throttle *throttle) measureLimit(end *End, latency float64) {
-	concurrency := throttle.failedConcurrency
-	if latency > 0 { // Before any success, the first window has merely exceeded a small limit.
-		throttle.cutConcurrency = concurrency
-	}
-	previous, acceptedCount := *throttle, throttle.countAcceptedCalls(end.Snapshot.index)
-	throttle.concurrency, throttle.initialProgress = max(1, concurrency), earlyProbeProgress
-	throttle.isLimitProven = acceptedCount >= priorCallCount
-	if !throttle.isOn() {
-		throttle.factor, throttle.rate, throttle.depth = 1, 0, 2.0/cycleCallCount
-		if latency > 0 {
-			throttle.rate = throttle.concurrency / latency
-		}
-		return
-	}
-	seconds := (end.StartTime - throttle.cycleTime + 1).Seconds()
-	littleRate := max(throttle.concurrency, previous.concurrency) / cmp.Or(latency, seconds)
-	rate := min(cmp.Or(throttle.rate, littleRate), 4*littleRate)
-	throttle.rate = max(rate/2, min(4*rate, (acceptedCount+priorCallCount)/(seconds+priorCallCount/rate)))
-	// Cycles are counted in calls, so a lower rate could take hours to recover. Polls serve a lower limit.
-	throttle.rate = max(throttle.rate, 1/(fullRoundLength*(latency+negligibleSeconds)))
-	nominalCount := min(throttle.rate*cycleLatencyCount*latency, 2*acceptedCount, 4*cycleCallCount)
-	throttle.depth = 2 / max(cycleCallCount, nominalCount)
-
-	// A limit on concurrency is refuted by overload below it. Under pacing,
-	// concurrency is about Poisson, so it hardly repeats at a cut by chance.
-	// A server that sheds load fails calls at a concurrency that varies by at least one call.
-	change, toleratedChange := concurrency-previous.concurrency, max(1, (1+math.Sqrt(concurrency))/4)
-	limitsRate := math.Abs(change) > toleratedChange || change < 0 && !previous.isPacing()
-	growth := concurrency / (previous.concurrency + 1)
-	if previous.isPacing() {
-		growth = throttle.rate / rate
-	}
-	throttle.rateEvidence *= 0.75
-	if throttle.hadOutage || limitsRate && end.Outcome == pb.Outcome_OUTCOME_REJECTED {
-		throttle.rateEvidence += 0.25
-	}
-	if throttle.hadOutage || growth < 1+1/math.Sqrt(acceptedCount)+4*throttle.detector.backgroundShare {
-		throttle.initialProgress = 0
-	}
-	// The failure of a call that ran alone is no evidence against a second call, so it must not delay that probe.
-	if concurrency == 0 && !throttle.hadOutage && !throttle.isPacing() {
-		throttle.initialProgress = earlyProbeProgress
-	}
-	// An outage that leaves the mean rate as it was is the rest of a quota's interval. A probe would cause the next.
-	throttle.factor, throttle.minCycleSeconds = 1-throttle.depth, 0
-	if throttle.hadOutage && isWithinFactor(throttle.rate, rate, fineStep) {
-		throttle.rate *= 1 + 1.5*throttle.depth // A quota returns no unused call.
-		throttle.minCycleSeconds = cycleLatencyCount * min(seconds, maxPause.Seconds()/2)
-	} else if !throttle.hadOutage && previous.isPacing() && previous.factor > fineStep {
-		// A small bucket has overflowed, so the limit lies between the mean rate and the last one.
-		throttle.rate *= min(max(1, growth)*(1+2*throttle.depth), math.Pow(previous.factor/fineStep, 1.0/6))
-	}
-	if throttle.detector.addCycle(acceptedCount, seconds, throttle.rate) {
-		throttle.factor, throttle.isBelowLimit = 0, false
-	}
+	throttle.failedLoad, throttle.cutLoad = load, cutLoad
 }

@@ -82,9 +82,14 @@ func TestAFewRejectionsWithRetryAfterKeepTheRate(t *testing.T) {
 }
 
 func TestInstantStepsDoNotOpenTheWindowForSlowOnes(t *testing.T) {
-	const agentCount, interval = 256, 400 * time.Millisecond
+	assertNoTimeoutAfterInstantSteps(t, 256)
+	assertNoTimeoutAfterInstantSteps(t, 2000)
+}
+
+func assertNoTimeoutAfterInstantSteps(t *testing.T, agentCount int32) {
+	const interval = 400 * time.Millisecond
 	for _, instantLatency := range []time.Duration{time.Millisecond, 5 * time.Millisecond, 10 * time.Millisecond} {
-		service, freeTime := newServiceWithoutRuns(t, 4, 64), time.Duration(0)
+		service, freeTime := newServiceWithoutRuns(t, 4, agentCount/4), time.Duration(0)
 		service.addColdRun(agentCount, 80, buildModelAt("a"))
 		service.respond = func(start Start) (time.Duration, *pb.CallReport) {
 			if start.Step <= 5 {
@@ -96,7 +101,7 @@ func TestInstantStepsDoNotOpenTheWindowForSlowOnes(t *testing.T) {
 			}
 			return freeTime - service.now, &pb.CallReport{}
 		}
-		require.Greater(t, service.serveCalls(240*time.Second), 7*agentCount, instantLatency)
+		require.Greater(t, service.serveCalls(240*time.Second), 5*int(agentCount)+512, instantLatency)
 		require.Zero(t, service.counts[pb.Outcome_OUTCOME_FAILED], instantLatency)
 	}
 }

@@ -29,6 +29,9 @@ type windowBypass struct {
 	nextScanTime time.Duration
 	// calls has those that have bypassed the windows. Some may have ended.
 	calls []Assignment
+	// needsFreeSlots is set if, at that check, an endpoint was throttled or held several hung calls. Prefetching
+	// would leave the first no free slot, and put the probes and repeated calls of the second behind those calls.
+	needsFreeSlots bool
 }
 
 func (bypass *windowBypass) hasCall(ended *call) bool {
@@ -51,6 +54,11 @@ func (run *Run) updateBypass() (meanSeconds float64) {
 // checkWindows is part of a health check.
 func (run *Run) checkWindows(now, typicalLatency time.Duration) {
 	bypass, meanSeconds := &run.bypass, run.updateBypass()
+	bypass.needsFreeSlots = slices.ContainsFunc(run.routes.List(), func(route routing.Route) bool {
+		limits := route.GetLimits()
+		return limits.MaxAssignedCount == 0 && limits.MaxRunningCount > 0 && route.IsHealthy() ||
+			route.GetCondition() == routing.ConditionDown && route.RunningCount >= routing.FailureThreshold
+	})
 	latency := max(typicalLatency, numeric.ConvertSeconds(meanSeconds))
 	delay := max(routing.MinOverdueTime, 2*routing.OverdueLatencyCount*latency)
 	if now < max(bypass.admittedTime+delay, bypass.nextScanTime) || !run.canBypassWindows(now) {

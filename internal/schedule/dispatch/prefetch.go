@@ -47,7 +47,7 @@ func (run *Run) canPrefetch() bool {
 		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
 	}
 	return run.ready.Len() >= minReadyCount &&
-		!run.limiter.HasLimit() && !run.routes.HasSaturatedRoute() &&
+		!run.limiter.HasLimit() && !run.routes.HasSaturatedRoute() && !run.bypass.needsFreeSlots &&
 		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
 }
 
