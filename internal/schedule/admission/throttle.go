@@ -43,6 +43,8 @@ type throttle struct {
 	background background
 	// latency is in seconds, or 0 if it is unknown. credit is in failures.
 	latency, credit float64
+	// peakSeconds is the longest latency of the last few calls.
+	peakSeconds float64
 	// The last failure was beside failedLoad other calls, and left cutLoad. bestLoad is worth searching for.
 	failedLoad, cutLoad, bestLoad float64
 	// isRising is set while the level is a guess, or the last search has raised it.
@@ -155,12 +157,16 @@ func (throttle *throttle) isSearching(now time.Duration) bool {
 	factor, seconds := throttle.getDebtFactor(), convertToSeconds(now-throttle.lastFailure.time-throttle.retryAfter/2)
 	return throttle.isRising || seconds > 3*factor*(throttle.latency+negligibleSeconds) &&
 		(minGain*throttle.cutLoad < throttle.bestLoad && throttle.outage.quotaSize < fewCallCount ||
+			seconds > quietCallCount*(throttle.latency+negligibleSeconds) && throttle.outage.quotaSize < 1 ||
 			throttle.quietCount > quietCallCount*math.Sqrt(factor)+2*throttle.outage.quotaSize)
 }
 
 // observeSuccess takes the mean latency, and the mean number of concurrent calls that have recently succeeded.
 func (throttle *throttle) observeSuccess(now time.Duration, end *End, latency, answeredLoad float64) {
 	background := &throttle.background
+	// A low rate renews the mean slowly, so a few old slow calls would keep the rate low for hours.
+	throttle.peakSeconds = max(convertToSeconds(now-end.StartTime), throttle.peakSeconds/2)
+	latency = min(latency, 2*throttle.peakSeconds+negligibleSeconds)
 	throttle.latency, throttle.credit = latency, min(throttle.credit+failureBudget, quietCallCount)
 	throttle.quietCount++
 	throttle.succeededIndex = max(throttle.succeededIndex, end.Snapshot.index)
@@ -170,6 +176,9 @@ func (throttle *throttle) observeSuccess(now time.Duration, end *End, latency, a
 		return
 	}
 	throttle.bestLoad = max(throttle.bestLoad, min(answeredLoad, throttle.cutLoad))
+	if throttle.isPacing() {
+		throttle.rate = max(throttle.rate, throttle.getMinRate())
+	}
 	switch load := throttle.getLoad(latency); {
 	case load > float64(2*max(end.RunningCount, int(end.Snapshot.concurrency))+fewCallCount):
 		if throttle.quietCount > fewCallCount*(quietCallCount+load) { // The level has long been unused.
