@@ -23,7 +23,7 @@ type submission struct {
 	flags            scenarioFlags
 	runID            string
 	allowModelChange bool
-	carriedMessages  []*pb.Message
+	scanMessages     client.MessageScan
 }
 
 func (submission *submission) register(command *cobra.Command) {
@@ -57,7 +57,7 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 		}
 	}
 	submitted, err := cluster.SubmitRunWithMessages(ctx, submission.runID, submission.Spec, submission.Agents,
-		submission.carriedMessages, submission.allowModelChange, submission.ReplacedKeys...)
+		submission.scanMessages, submission.allowModelChange, submission.ReplacedKeys...)
 	if err == nil {
 		for _, change := range submitted.RelaxedLimits {
 			submission.command.PrintErrf("The limit %s.\n", escapeText(change))
@@ -66,7 +66,7 @@ func (submission *submission) submitRun(ctx context.Context, cluster *client.Cli
 	if client.HasCode(err, api.CodeInvalidArgument) {
 		err = inputError{err}
 	}
-	submission.Agents, submission.carriedMessages = nil, nil // may be large, and `outstep run` lasts for hours
+	submission.Agents, submission.scanMessages = nil, nil // may be large, and `outstep run` lasts for hours
 	return submitted, err
 }
 

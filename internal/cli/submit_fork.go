@@ -3,17 +3,19 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"outstep/internal/cli/client"
 	"outstep/internal/cli/fork"
 	"outstep/internal/cli/scenario"
+	"outstep/internal/pb"
 	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
 
-// copyOriginAgents sets the initial agents of a fork.
+// copyOriginAgents sets the initial agents, earlier totals and carried messages of a fork.
 func (submission *submission) copyOriginAgents(ctx context.Context, cluster *client.Client) error {
 	origin, isNew, err := submission.findSnapshotSource(ctx, cluster)
 	if err == nil && isNew && submission.From.Reuse {
@@ -30,8 +32,19 @@ func (submission *submission) copyOriginAgents(ctx context.Context, cluster *cli
 	if err != nil {
 		return inputError{err}
 	}
-	submission.carriedMessages, err = snapshot.CarryEffects(submission.Spec, agents)
-	if err := cmp.Or(err, snapshot.CheckIdlePeriods(submission.Spec.GetRules(), agents)); err != nil {
+	submission.scanMessages = func(visit func(*pb.Message) error) error {
+		return snapshot.ScanMessages(ctx, cluster, submission.Spec, agents, visit)
+	}
+	if submission.Spec.GetLookahead() == 0 {
+		// This refuses any message before the upload begins.
+		err, submission.scanMessages = submission.scanMessages(nil), nil
+		if err != nil && !errors.Is(err, fork.ErrNeedsLookahead) {
+			return err
+		}
+	}
+	err = cmp.Or(err, snapshot.CarryCounters(submission.Spec, agents),
+		snapshot.CheckIdlePeriods(submission.Spec.GetRules(), agents))
+	if err != nil {
 		return newInputError("from: step %d of run %q: %w", submission.From.Step, origin.ID, err)
 	}
 	if shortenedCount := snapshot.TrimIdlePeriods(submission.Spec.GetRules(), agents); shortenedCount > 0 {

@@ -162,6 +162,11 @@ func (check *verification) rerunModel(ctx context.Context, spec *pb.RunSpec, cal
 
 func (check *verification) verifyRecords(ctx context.Context) error {
 	run := check.run
+	if check.config.Rules.Lookahead > 0 {
+		store, closeStore := createBodyStore()
+		defer closeStore()
+		check.config.Bodies = store
+	}
 	if err := check.readEarlierEffects(ctx); err != nil {
 		return err
 	}

@@ -3,10 +3,24 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"outstep/internal/analysis/lockstep"
 	"outstep/internal/world"
 )
+
+// maxBodyMemoryBytes bounds the bodies of undelivered messages that a verification keeps in memory.
+const maxBodyMemoryBytes = 128 << 20
+
+// createBodyStore returns a nil store, which keeps all bodies in memory, if there is no usable temporary directory.
+func createBodyStore() (store *lockstep.BodyStore, closeStore func()) {
+	file, err := os.CreateTemp("", "outstep-verify-")
+	if err != nil {
+		return nil, func() {}
+	}
+	_ = os.Remove(file.Name()) // The open file stays usable, and nothing remains if the process is killed.
+	return lockstep.NewBodyStore(file, maxBodyMemoryBytes), func() { _ = file.Close() }
+}
 
 // readEarlierEffects reads the messages and totals that precede the first verified step, and so are in no record
 // that the verifier gets. A run that is verified from step 0 has none.
@@ -29,7 +43,7 @@ func (check *verification) readEarlierEffects(ctx context.Context) (err error) {
 		}
 		carried := lockstep.Message{Recipient: recipient, From: message.From, Body: message.Body}
 		carried.Key.Step = message.Step
-		config.CarriedMessages = append(config.CarriedMessages, carried)
+		config.CarriedMessages = append(config.CarriedMessages, config.Bodies.Keep(carried))
 		return nil
 	}
 	return run.ScanUndeliveredMessages(ctx, run.RunReference, config.FirstStep, addMessage)

@@ -96,6 +96,9 @@ func (verifier *Verifier) checkRecord(batch *batch, previous *Snapshot, checked 
 	}
 	request := &batch.input.Request
 	previous.BuildInput(&batch.input, record.Agent)
+	if err := config.Bodies.getReadError(); err != nil {
+		return "", err
+	}
 	request.Agent.Private = private.value.Bytes
 	if record.ReusedFrom != nil {
 		request.Run = string(record.ReusedFrom)

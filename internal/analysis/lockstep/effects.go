@@ -16,7 +16,9 @@ type Message struct {
 	Key world.MessageKey
 	// From is the sender's id. A fork may have removed that agent.
 	From string
-	Body []byte
+	// Body is nil if a BodyStore has spilled it to its file.
+	Body    []byte
+	spilled fileRange
 }
 
 // Effects derives from a run's records what acts at a distance: attributes, undelivered messages and totals.
@@ -25,6 +27,7 @@ type Message struct {
 type Effects struct {
 	lookahead, firstStep, step world.Step
 	ids                        world.AgentIDs
+	bodies                     *BodyStore
 	// attributes is immutable and indexed by agent. It is nil until some agent has any.
 	attributes []world.Attributes
 	// mailboxes holds each recipient's undelivered messages in inbox order. No entry is empty.
@@ -61,7 +64,7 @@ func newEmptyEffects(config *Config, ids world.AgentIDs) *Effects {
 	return &Effects{
 		lookahead: config.Rules.Lookahead, firstStep: config.FirstStep, step: config.FirstStep, ids: ids,
 		mailboxes: map[world.AgentIndex][]Message{}, totals: slices.Clip(config.EarlierTotals),
-		sent: slices.Clip(config.CarriedMessages),
+		sent: slices.Clip(config.CarriedMessages), bodies: config.Bodies,
 	}
 }
 
@@ -86,7 +89,8 @@ func (effects *Effects) AddRecord(record *world.Record) {
 	}
 	key := world.MessageKey{AgentStep: record.AgentStep}
 	for recipient, body := range record.Send.All() {
-		effects.sent = append(effects.sent, Message{recipient, key, effects.ids[record.Agent], bytes.Clone(body)})
+		message := Message{Recipient: recipient, Key: key, From: effects.ids[record.Agent], Body: body}
+		effects.sent = append(effects.sent, effects.bodies.Keep(message))
 		key.SendIndex++
 	}
 }
@@ -95,6 +99,9 @@ func (effects *Effects) AddRecord(record *world.Record) {
 func (effects *Effects) EndStep() {
 	for _, agent := range effects.calledRecipients {
 		inbox, _ := effects.GetInbox(agent)
+		for _, message := range inbox {
+			effects.bodies.release(&message)
+		}
 		effects.mailboxes[agent] = effects.mailboxes[agent][len(inbox):]
 		if len(effects.mailboxes[agent]) == 0 {
 			delete(effects.mailboxes, agent)

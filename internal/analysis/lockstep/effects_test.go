@@ -3,6 +3,8 @@ package lockstep_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -158,6 +160,31 @@ func TestVerifierOfAForkNeedsCarriedMessagesAndEarlierTotals(t *testing.T) {
 		run.config.CarriedMessages = append(run.config.CarriedMessages, message)
 	}
 	require.NoError(t, run.verifyRecords(t.Context()))
+}
+
+func TestVerifierSpillsMessageBodiesToAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "bodies")
+	verifyWithFile := func(openFlag, memoryLimit int) (content string, err error) {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		file, err := os.OpenFile(path, openFlag, 0)
+		require.NoError(t, err)
+		defer file.Close()
+		run := newScriptedRun(t)
+		run.config.Bodies = lockstep.NewBodyStore(file, memoryLimit)
+		err = run.verifyRecords(t.Context())
+		written, _ := os.ReadFile(path)
+		return string(written), err
+	}
+	content, err := verifyWithFile(os.O_RDWR, 0)
+	require.NoError(t, err)
+	require.Contains(t, content, "1")
+	content, err = verifyWithFile(os.O_RDWR, 1<<20)
+	require.NoError(t, err)
+	require.Empty(t, content)
+	_, err = verifyWithFile(os.O_RDONLY, 0)
+	require.NoError(t, err, "a body that cannot be written stays in memory")
+	_, err = verifyWithFile(os.O_WRONLY, 0)
+	require.ErrorContains(t, err, "temporary file")
 }
 
 func TestRoomsAndFollowsMatchAPairwiseScan(t *testing.T) {

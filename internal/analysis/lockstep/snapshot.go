@@ -24,6 +24,8 @@ type Config struct {
 	FirstStep world.Step
 	// CarriedMessages holds those that are undelivered after FirstStep. Each recipient's are in inbox order.
 	CarriedMessages []Message
+	// Bodies may be set only for a Verifier. Each of CarriedMessages must then be a result of its Keep.
+	Bodies *BodyStore
 	// EarlierTotals ends with the totals of FirstStep-1. It has Lookahead-1 steps or more, or begins at step 0.
 	EarlierTotals []world.Counters
 	// LastTrustedStep, if above FirstStep, is the last step that a Verifier accepts without a check. Whether a step
@@ -182,7 +184,8 @@ func (snapshot *Snapshot) BuildInput(input *Input, agent world.AgentIndex) {
 	messages, backlog := effects.GetInbox(agent)
 	input.InboxBacklog = backlog
 	for _, message := range messages {
-		inbox = append(inbox, world.InboxMessage{From: message.From, Step: message.Key.Step, Body: message.Body})
+		body := effects.bodies.readBody(&message)
+		inbox = append(inbox, world.InboxMessage{From: message.From, Step: message.Key.Step, Body: body})
 	}
 	input.Request = world.Request{
 		Run: snapshot.config.Run, Seed: snapshot.config.Seed, Step: snapshot.Step + 1, Params: snapshot.params,

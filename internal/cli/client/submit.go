@@ -26,9 +26,12 @@ func (client *Client) SubmitRun(
 	return client.SubmitRunWithMessages(ctx, id, spec, agents, nil, allowModelChange, explicitKeys...)
 }
 
-// SubmitRunWithMessages is SubmitRun with the messages that a fork carries.
+// MessageScan passes the messages that a fork carries to visit, which may retain them. Each call begins at the first.
+type MessageScan func(visit func(*pb.Message) error) error
+
+// SubmitRunWithMessages is SubmitRun for a fork. It uploads the messages while scanMessages, unless nil, reads them.
 func (client *Client) SubmitRunWithMessages(
-	ctx context.Context, id string, spec *pb.RunSpec, agents []world.Agent, messages []*pb.Message,
+	ctx context.Context, id string, spec *pb.RunSpec, agents []world.Agent, scanMessages MessageScan,
 	allowModelChange bool, explicitKeys ...string,
 ) (*api.Submission, error) {
 	return requestJSON[api.Submission](ctx, client, request{
@@ -36,34 +39,44 @@ func (client *Client) SubmitRunWithMessages(
 		maxRestartCount: maxTransferRestartCount,
 		writeBody: func(body io.Writer) error {
 			header := &pb.SubmitRequest{Spec: spec, AllowModelChange: allowModelChange, ExplicitKeys: explicitKeys}
-			return writeSubmission(body, header, agents, messages)
+			return writeSubmission(body, header, agents, scanMessages)
 		},
 	})
 }
 
 // writeSubmission adds the agents and then the messages to frame, and continues in a new frame whenever it is full.
-func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Agent, messages []*pb.Message) error {
+func writeSubmission(body io.Writer, frame *pb.SubmitRequest, agents []world.Agent, scanMessages MessageScan) error {
 	frameBytes := proto.Size(frame)
-	for index := range len(agents) + len(messages) {
+	var writeErr error
+	reserveBytes := func(entry proto.Message) {
 		if frameBytes >= submitFrameBytes {
-			if _, err := protodelim.MarshalTo(body, frame); err != nil {
-				return err
-			}
+			_, writeErr = protodelim.MarshalTo(body, frame)
 			frame, frameBytes = &pb.SubmitRequest{}, 0
 		}
-		if index >= len(agents) {
-			message := messages[index-len(agents)]
-			frame.CarriedMessages, frameBytes = append(frame.CarriedMessages, message), frameBytes+proto.Size(message)
-			continue
-		}
+		frameBytes += proto.Size(entry)
+	}
+	for index := 0; index < len(agents) && writeErr == nil; index++ {
 		initial, err := encodeAgent(&agents[index], agents)
 		if err != nil {
 			return permanentError{err}
 		}
-		frame.Agents, frameBytes = append(frame.Agents, initial), frameBytes+proto.Size(initial)
+		reserveBytes(initial)
+		frame.Agents = append(frame.Agents, initial)
 	}
-	_, err := protodelim.MarshalTo(body, frame)
-	return err
+	if writeErr == nil && scanMessages != nil {
+		err := scanMessages(func(message *pb.Message) error {
+			reserveBytes(message)
+			frame.CarriedMessages = append(frame.CarriedMessages, message)
+			return writeErr
+		})
+		if err != nil && writeErr == nil { // The scan has made its own retries.
+			return permanentError{err}
+		}
+	}
+	if writeErr == nil {
+		_, writeErr = protodelim.MarshalTo(body, frame)
+	}
+	return writeErr
 }
 
 func encodeAgent(agent *world.Agent, agents world.SortedAgents) (*pb.InitialAgent, error) {

@@ -2,64 +2,65 @@ package fork
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"outstep/internal/cli/client"
 	"outstep/internal/pb"
-	"outstep/internal/rpc/api"
 	"outstep/internal/world"
 	"outstep/internal/world/settings"
 )
 
-type undeliveredMessage struct {
-	recipientID string
-	world.InboxMessage
+func (snapshot *Snapshot) mayHaveEffects() bool {
+	return snapshot.originRules.Lookahead > 0 && snapshot.step > 0
 }
 
-// readEffects reads the totals that any lookahead can need, so that a fork of the fork may raise its own.
-func (snapshot *Snapshot) readEffects(
-	ctx context.Context, cluster *client.Client, origin api.RunReference,
-) (err error) {
-	if snapshot.originRules.Lookahead == 0 || snapshot.step == 0 {
-		return nil
+// readEarlierTotals reads the totals that any lookahead can need, so that a fork of the fork may raise its own.
+func (snapshot *Snapshot) readEarlierTotals(ctx context.Context, cluster *client.Client) (err error) {
+	if snapshot.mayHaveEffects() {
+		firstStep := max(0, snapshot.step+1-world.MaxSkew)
+		snapshot.earlierTotals, err = cluster.GetTotals(ctx, snapshot.origin, firstStep, snapshot.step-1)
 	}
-	firstStep := max(0, snapshot.step+1-world.MaxSkew)
-	snapshot.earlierTotals, err = cluster.GetTotals(ctx, origin, firstStep, snapshot.step-1)
-	if err != nil {
-		return err
-	}
-	addMessage := func(recipientID string, message world.InboxMessage) error {
-		snapshot.messages = append(snapshot.messages, undeliveredMessage{recipientID, message})
-		return nil
-	}
-	return cluster.ScanUndeliveredMessages(ctx, origin, snapshot.step, addMessage)
+	return err
 }
 
-// CarryEffects sets spec.EarlierTotals, and returns the origin's undelivered messages to the fork's agents. It fails
-// if spec lacks lookahead or a counter name that the fork needs.
-func (snapshot *Snapshot) CarryEffects(spec *pb.RunSpec, agents world.SortedAgents) ([]*pb.Message, error) {
+// ErrNeedsLookahead is wrapped by the error of ScanMessages for a fork that cannot deliver a message.
+var ErrNeedsLookahead = errors.New("needs lookahead")
+
+// ScanMessages visits the origin's undelivered messages to the agents of a fork with spec.
+func (snapshot *Snapshot) ScanMessages(
+	ctx context.Context, cluster *client.Client, spec *pb.RunSpec, agents world.SortedAgents,
+	visit func(*pb.Message) error,
+) error {
+	if !snapshot.mayHaveEffects() {
+		return nil
+	}
+	convertMessage := func(recipientID string, message world.InboxMessage) error {
+		recipient, exists := agents.FindIndex(recipientID)
+		if !exists {
+			return nil
+		}
+		if spec.GetLookahead() == 0 {
+			return fmt.Errorf("agent %q has an undelivered message, which %w", recipientID, ErrNeedsLookahead)
+		}
+		key := &pb.MailboxKey{Recipient: int32(recipient), Step: int32(message.Step)}
+		return visit(&pb.Message{Key: key, From: message.From, Body: message.Body})
+	}
+	return cluster.ScanUndeliveredMessages(ctx, snapshot.origin, snapshot.step, convertMessage)
+}
+
+// CarryCounters sets spec.EarlierTotals. It fails if spec lacks a counter name that the fork needs.
+func (snapshot *Snapshot) CarryCounters(spec *pb.RunSpec, agents []world.Agent) error {
 	for _, agent := range agents {
 		if agent.Attributes == nil {
 			continue
 		}
 		if err := settings.CheckCounterNames(spec, agent.Attributes.Counters); err != nil {
-			return nil, fmt.Errorf("agent %q: %w", agent.ID, err)
+			return fmt.Errorf("agent %q: %w", agent.ID, err)
 		}
 	}
-	var messages []*pb.Message
-	for _, message := range snapshot.messages {
-		recipient, exists := agents.FindIndex(message.recipientID)
-		if !exists {
-			continue
-		}
-		if spec.GetLookahead() == 0 {
-			return nil, fmt.Errorf("agent %q has an undelivered message, which needs lookahead", message.recipientID)
-		}
-		key := &pb.MailboxKey{Recipient: int32(recipient), Step: int32(message.Step)}
-		messages = append(messages, &pb.Message{Key: key, From: message.From, Body: message.Body})
-	}
-	return messages, snapshot.carryTotals(spec)
+	return snapshot.carryTotals(spec)
 }
 
 // carryTotals omits leading empty totals, and undeclared names in the steps that no request of the fork reads.

@@ -13,6 +13,7 @@ import (
 
 // Snapshot holds the origin's states at one step, and what the wake test of the next step needs.
 type Snapshot struct {
+	origin      api.RunReference
 	step        world.Step
 	originRules world.Rules
 	// Agents has the rest of each idle period that covers the next step.
@@ -21,8 +22,6 @@ type Snapshot struct {
 	previousPositions  []world.Position
 	previousPublics    [][]byte
 	previousAttributes []world.Attributes
-	// messages is ordered by recipient, then like an inbox.
-	messages []undeliveredMessage
 	// earlierTotals ends with the totals of step - 1.
 	earlierTotals []world.Counters
 }
@@ -39,14 +38,14 @@ func ReadSnapshot(
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{step: step, originRules: spec.GetRules()}
+	snapshot := &Snapshot{origin: origin.RunReference, step: step, originRules: spec.GetRules()}
 	selection := api.Selection{FirstStep: step, LastStep: step, Omitted: api.Omission{Output: true, Costs: true}}
 	err = cluster.ScanStoredRecords(ctx, origin.RunReference, selection, func(record *world.Record) error {
 		snapshot.Agents = append(snapshot.Agents, copyAgent(ids, record))
 		return nil
 	})
 	if err == nil {
-		err = snapshot.readEffects(ctx, cluster, origin.RunReference)
+		err = snapshot.readEarlierTotals(ctx, cluster)
 	}
 	if err != nil || !slices.ContainsFunc(snapshot.Agents, canWake) {
 		return snapshot, err
