@@ -178,6 +178,26 @@ func TestGetBlockerFollowsAChainWithoutAnIndex(t *testing.T) {
 	require.Equal(t, []world.AgentIndex{2, 1}, listChain(2), "the previous chain is outdated")
 }
 
+func TestGetBlockerFollowsPathsThatNeverWakeWithoutAnIndex(t *testing.T) {
+	rules := world.Rules{Width: 1000, Height: 1, Radius: 5, MaxSpeed: 1, MaxSkew: 8, Lookahead: 8}
+	var states []world.State
+	for _, x := range []int32{0, 1, 900} {
+		states = append(states, world.State{Position: world.Position{X: x}, Public: &world.Value{}})
+	}
+	board := New(Config{Rules: rules, LastStep: 100}, states)
+	// Agent 1 sleeps beside agent 0. Agent 2 arrives there at step 1, in a period that began before a fork.
+	board.SetIdlePeriod(1, world.IdlePeriod{LastStep: 50, Wake: world.WakeNever})
+	board.SetIdlePeriod(2, world.IdlePeriod{
+		LastStep: 1, ElapsedStepCount: 8, Wake: world.WakeNever,
+		Path: world.Path{}.AppendMove(states[2].Position, states[0].Position),
+	})
+	advanceInPlace(board, 0, 2)
+	blocker, throttled, ok := board.findUnindexedBlocker(0)
+	require.True(t, ok && !throttled)
+	require.EqualValues(t, 2, blocker)
+	require.Equal(t, WaitCauseTraveler, board.GetWaitCause(0, blocker, throttled))
+}
+
 func TestChecksDoNotAccumulateWhileARegionIsLate(t *testing.T) {
 	const agentCount, stepCount = 4, 9
 	board := newLineBoard(0, 1, 0, 300, 600, 900)

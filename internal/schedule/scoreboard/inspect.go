@@ -12,7 +12,7 @@ func (board *Scoreboard) GetBlocker(agent world.AgentIndex) (blocker world.Agent
 	board.prepareSearches()
 	switch status := &board.agents[agent]; {
 	case !board.HasIndex():
-		return board.findUnindexedBlocker(board.getLocation(agent))
+		return board.findUnindexedBlocker(agent)
 	case status.waitReason == waitForAdvance:
 		return status.blocker, false, true
 	case board.getThrottledClock() <= status.clock && status.clock < board.lastStep:
@@ -56,13 +56,14 @@ func (board *Scoreboard) GetWaitCause(agent, blocker world.AgentIndex, throttled
 }
 
 // findUnindexedBlocker scans the agents once for a whole chain. A link holds until one of its two agents advances.
-func (board *Scoreboard) findUnindexedBlocker(center location) (blocker world.AgentIndex, throttled, ok bool) {
+func (board *Scoreboard) findUnindexedBlocker(agent world.AgentIndex) (blocker world.AgentIndex, throttled, ok bool) {
+	center := board.projectLocation(agent)
 	followed := (&searcher{board: board}).findFollowedLaggard(center)
 	if followed != noAgent && center.step < board.getStepLimit() {
 		return followed, false, true
 	}
 	chain := board.blockerChain[max(0, slices.Index(board.blockerChain, center)):]
-	if len(chain) < 2 || chain[0] != center || chain[1] != board.getLocation(chain[1].agent) {
+	if len(chain) < 2 || chain[0] != center || chain[1] != board.projectLocation(chain[1].agent) {
 		chain = board.scanForBlockers(center)
 	}
 	board.blockerChain = chain
@@ -72,8 +73,22 @@ func (board *Scoreboard) findUnindexedBlocker(center location) (blocker world.Ag
 	return chain[1].agent, center.step >= board.getThrottledClock(), true
 }
 
+// projectLocation returns the location to which a region derives the agent without any check: along a period that
+// never wakes, up to the step limit.
+func (board *Scoreboard) projectLocation(agent world.AgentIndex) location {
+	projected, status := board.getLocation(agent), &board.agents[agent]
+	if status.isIdle() && status.wake == world.WakeNever {
+		projected.step = max(status.clock, min(status.lastIdleStep, board.getStepLimit()))
+		if status.idlePath != nil {
+			projected.Position, _ = status.idlePath.Follow(projected.Position, projected.step-status.clock)
+		}
+	}
+	return projected
+}
+
 // scanForBlockers returns center, and after each agent the slowest laggard within reach of it, which keeps the chain
-// short. It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived.
+// short. It knows neither the cutoff under MaxNeighbors nor the steps that a region has derived in a period that can
+// wake.
 func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	if center.step == board.lowestClock {
 		return []location{center}
@@ -85,6 +100,9 @@ func (board *Scoreboard) scanForBlockers(center location) (chain []location) {
 	var candidates []location
 	for agent := range world.AgentIndex(len(board.agents)) {
 		other := board.getLocation(agent)
+		if !isThrottled { // The skew limit counts only saved steps.
+			other = board.projectLocation(agent)
+		}
 		// Each link lowers the clock, so a chain covers at most GetReach(1) for each step.
 		if lag := int64(center.step - other.step); lag <= 0 ||
 			!isThrottled && !rules.Metric.IsWithin(center.Position, other.Position, lag*rules.GetReach(1)) {
