@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"outstep/internal/contexts"
 	"outstep/internal/filelimit"
@@ -27,6 +29,9 @@ const (
 	// refusalCloseDelay lets gRPC write a refusal before its socket is closed.
 	refusalCloseDelay = 50 * time.Millisecond
 )
+
+// errNoBulkSocket makes a worker send its bulk traffic through its control socket.
+var errNoBulkSocket = status.Error(codes.Unavailable, "the server has no file descriptor for a second connection")
 
 // SocketLimits bounds the sockets that a Listener holds. The kind of a client is known only from its first request,
 // so every socket is accepted as unclassified, and then admitted or refused with a reason. Peers are always admitted.
@@ -63,15 +68,15 @@ type socketTable struct {
 	counts    [socketStateCount]int
 	// unclassified holds *acceptedSocket values, the oldest first.
 	unclassified list.List
-	// workers maps a client id and a traffic class to a socket. Each worker is charged SocketsPerWorker from its
-	// first socket on, because one that got tasks but could not send their records would waste the calls.
-	workers map[string]map[string]*acceptedSocket
+	// These map a worker's client id to its socket. A control socket can carry every call. So a bulk socket only
+	// borrows a file descriptor, until another client needs it.
+	controlSockets, bulkSockets map[string]*acceptedSocket
 }
 
 func newSocketTable(limits SocketLimits) *socketTable {
 	return &socketTable{
 		limits: limits, refusalLog: rate.Sometimes{Interval: refusalLogInterval},
-		workers: map[string]map[string]*acceptedSocket{},
+		controlSockets: map[string]*acceptedSocket{}, bulkSockets: map[string]*acceptedSocket{},
 	}
 }
 
@@ -105,16 +110,28 @@ func (table *socketTable) waitForCapacity(ctx context.Context) {
 // getSingleRequestLimit returns the share of sockets that lets an operator reach a full server.
 func (table *socketTable) getSingleRequestLimit() int { return table.limits.MaxClientCount / 8 }
 
-// countAvailable returns the number of sockets that workers and HTTP clients may still take. It requires mutex.
+// countAvailable returns the number of sockets that workers and HTTP clients may still take, including those that
+// bulkSockets have borrowed. It requires mutex.
 func (table *socketTable) countAvailable() int {
-	heldCount := len(table.workers)*SocketsPerWorker + table.counts[heldByHTTPClient]
+	heldCount := len(table.controlSockets) + table.counts[heldByHTTPClient]
 	return table.limits.MaxClientCount - table.getSingleRequestLimit() - heldCount
+}
+
+// evictBulkSockets follows the admission of a client. It requires mutex.
+func (table *socketTable) evictBulkSockets() {
+	for workerID, socket := range table.bulkSockets {
+		if len(table.bulkSockets) <= table.countAvailable() {
+			return
+		}
+		delete(table.bulkSockets, workerID)
+		go socket.Close()
+	}
 }
 
 // refuseSocket requires mutex.
 func (table *socketTable) refuseSocket() error {
 	err := fmt.Errorf("the server has no file descriptor for another client (%d workers, %d HTTP connections): %s",
-		len(table.workers), table.counts[heldByHTTPClient], table.limits.FileLimit.Describe())
+		len(table.controlSockets), table.counts[heldByHTTPClient], table.limits.FileLimit.Describe())
 	table.refusalLog.Do(func() { slog.Warn("refusing connections", "reason", err) })
 	return err
 }
@@ -126,9 +143,9 @@ type acceptedSocket struct {
 	acceptTime time.Time
 
 	// Guarded by table.mutex.
-	state           socketState
-	element         *list.Element
-	workerID, class string
+	state    socketState
+	element  *list.Element
+	workerID string
 }
 
 // socketAddress leads from a request back to its socket, through the wrappers of TLS and gRPC.
@@ -148,11 +165,10 @@ func (socket *acceptedSocket) Close() error {
 	if socket.state == closed {
 		return err
 	}
-	if sockets := table.workers[socket.workerID]; sockets[socket.class] == socket {
-		delete(sockets, socket.class)
-		if len(sockets) == 0 {
-			delete(table.workers, socket.workerID)
-		}
+	if table.controlSockets[socket.workerID] == socket {
+		delete(table.controlSockets, socket.workerID)
+	} else if table.bulkSockets[socket.workerID] == socket {
+		delete(table.bulkSockets, socket.workerID)
 	}
 	table.openCount--
 	socket.setState(closed)
@@ -175,26 +191,30 @@ func (socket *acceptedSocket) admitPeer() {
 	}
 }
 
-// admitWorker closes the socket shortly after it has returned an error.
-func (socket *acceptedSocket) admitWorker(workerID, class string) error {
+// admitWorker returns a gRPC status. It closes the socket shortly after a refusal.
+func (socket *acceptedSocket) admitWorker(workerID string, isBulk bool) error {
 	table := socket.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if socket.state != unclassified {
 		return nil
 	}
-	if table.workers[workerID] == nil {
-		if table.countAvailable() < SocketsPerWorker {
-			time.AfterFunc(refusalCloseDelay, func() { socket.Close() })
-			return table.refuseSocket()
-		}
-		table.workers[workerID] = map[string]*acceptedSocket{}
+	sockets, availableCount := table.controlSockets, table.countAvailable()
+	if isBulk {
+		sockets, availableCount = table.bulkSockets, availableCount-len(table.bulkSockets)
 	}
-	if abandoned := table.workers[workerID][class]; abandoned != nil {
+	if abandoned := sockets[workerID]; abandoned != nil {
 		go abandoned.Close()
+	} else if availableCount <= 0 {
+		time.AfterFunc(refusalCloseDelay, func() { socket.Close() })
+		if isBulk {
+			return errNoBulkSocket
+		}
+		return status.Error(codes.ResourceExhausted, table.refuseSocket().Error())
 	}
-	table.workers[workerID][class], socket.workerID, socket.class = socket, workerID, class
+	sockets[workerID], socket.workerID = socket, workerID
 	socket.setState(heldByWorker)
+	table.evictBulkSockets()
 	return nil
 }
 
@@ -217,6 +237,7 @@ func AdmitHTTPRequest(ctx context.Context, isShortLived bool) (keepAlive bool, e
 	case socket.state != unclassified:
 	case table.countAvailable() > 0 && table.counts[heldByHTTPClient] < table.limits.MaxClientCount/2:
 		socket.setState(heldByHTTPClient)
+		table.evictBulkSockets()
 	case isShortLived && table.counts[heldForOneRequest] < table.getSingleRequestLimit():
 		socket.setState(heldForOneRequest)
 	default:

@@ -11,32 +11,32 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
-
-	"outstep/internal/rpc"
 )
 
-var twoWorkerLimits = SocketLimits{MaxOpenCount: 16, MaxClientCount: 2 * SocketsPerWorker, FileLimit: 77}
+var twoWorkerLimits = SocketLimits{MaxOpenCount: 16, MaxClientCount: 2, FileLimit: 77}
 
-func TestAdmission_ReservesAllSocketsOfAWorkerAndAdmitsEveryPeer(t *testing.T) {
+func TestAdmission_ChargesEachWorkerOneSocketAndAdmitsEveryPeer(t *testing.T) {
 	address := startNode(t, Security{}, twoWorkerLimits)
-	var workers []*Connection
-	for range 2 {
-		worker := dialNode(t, address, Security{}, WorkerProtocol)
-		_, err := rpc.NewShardServiceClient(worker).GetNodeStatus(t.Context(), &emptypb.Empty{})
-		require.NoError(t, err)
-		workers = append(workers, worker)
-	}
+	first, second := dialNode(t, address, Security{}, WorkerProtocol), dialNode(t, address, Security{}, WorkerProtocol)
+	require.NoError(t, errors.Join(callNode(t, first)...))
+	require.False(t, first.isBulkRefused.Load(), "a file descriptor was available")
+
+	results := callNode(t, second)
+	require.NoError(t, results[0])
+	require.ErrorIs(t, results[1], errNoBulkSocket)
+	require.NoError(t, errors.Join(callNode(t, second)...), "the retry uses the control socket")
+	require.Eventually(t, func() bool {
+		return errors.Is(callNode(t, first)[1], errNoBulkSocket)
+	}, time.Minute, time.Millisecond, "the first worker's bulk socket was evicted")
+	require.NoError(t, errors.Join(callNode(t, first)...))
+
 	third := dialNode(t, address, Security{}, WorkerProtocol)
 	require.Eventually(t, func() bool {
 		refusal := status.Convert(callNode(t, third)[0])
 		return refusal.Code() == codes.ResourceExhausted && strings.Contains(refusal.Message(), "open files is 77")
 	}, time.Minute, 10*time.Millisecond)
-	for _, connection := range append(workers, dialNode(t, address, Security{}, PeerProtocol)) {
-		require.NoError(t, errors.Join(callNode(t, connection)...))
-	}
-
-	workers[0].Close()
+	require.NoError(t, errors.Join(callNode(t, dialNode(t, address, Security{}, PeerProtocol))...))
+	first.Close()
 	isAdmitted := func() bool { return errors.Join(callNode(t, third)...) == nil }
 	require.Eventually(t, isAdmitted, time.Minute, time.Millisecond)
 }

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -33,6 +35,9 @@ const (
 	SocketsPerWorker = int(controlClass) + 1
 )
 
+// bulkRetryDelay is the time from a server's refusal of a worker's bulk socket to the next attempt.
+const bulkRetryDelay = time.Minute
+
 var trafficClasses = map[string]trafficClass{
 	rpc.ShardService_Save_FullMethodName:                 bulkClass,
 	rpc.ReplicationService_Deliver_FullMethodName:        controlClass,
@@ -53,6 +58,8 @@ type Connection struct {
 	channels []*channel
 	// closeError is the result of every new call once it is set. Without channels it is set from the start.
 	closeError atomic.Pointer[error]
+	// While isBulkRefused, new calls of bulkClass use controlClass.
+	isBulkRefused atomic.Bool
 }
 
 // newClosedConnection returns a connection whose calls fail with UNAVAILABLE and reason.
@@ -75,6 +82,7 @@ func (connection *Connection) Invoke(
 	if err := connection.GetCloseError(); err != nil {
 		return err
 	}
+	options = append(options, grpc.OnFinish(connection.observeResult))
 	return connection.selectChannel(method).Invoke(ctx, method, request, response, options...)
 }
 
@@ -85,12 +93,19 @@ func (connection *Connection) NewStream(
 	if err := connection.GetCloseError(); err != nil {
 		return nil, err
 	}
+	options = append(options, grpc.OnFinish(connection.observeResult))
 	return connection.selectChannel(method).NewStream(ctx, description, method, options...)
+}
+
+func (connection *Connection) observeResult(err error) {
+	if errors.Is(err, errNoBulkSocket) && !connection.isBulkRefused.Swap(true) {
+		time.AfterFunc(bulkRetryDelay, func() { connection.isBulkRefused.Store(false) })
+	}
 }
 
 func (connection *Connection) selectChannel(method string) *channel {
 	class, control := trafficClasses[method], connection.channels[controlClass]
-	if int(class) >= len(connection.channels) {
+	if int(class) >= len(connection.channels) || class == bulkClass && connection.isBulkRefused.Load() {
 		return control
 	}
 	channel := connection.channels[class]

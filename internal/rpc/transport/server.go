@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"strconv"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -96,8 +97,9 @@ func (checker *requestChecker) checkRequest(ctx context.Context, method string) 
 	case protocol == PeerProtocol:
 		address.socket.admitPeer()
 	default:
-		if err := address.socket.admitWorker(getHeader(ctx, clientKey), getHeader(ctx, classKey)); err != nil {
-			return status.Error(codes.ResourceExhausted, err.Error())
+		isBulk := getHeader(ctx, classKey) == strconv.Itoa(int(bulkClass))
+		if err := address.socket.admitWorker(getHeader(ctx, clientKey), isBulk); err != nil {
+			return err
 		}
 	}
 	expectedID := getHeader(ctx, ClusterKey)
