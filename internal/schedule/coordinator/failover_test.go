@@ -64,6 +64,21 @@ func TestNoCallStartsUntilEveryListedWorkerHasAnnounced(t *testing.T) {
 	require.Equal(t, []world.AgentStep{{Agent: 1, Step: 1}}, f.listCalledSteps())
 }
 
+func TestWorkersAreAwaitedWhileOthersKeepAnnouncing(t *testing.T) {
+	f := newFixture(t)
+	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2, 3, 4}}
+	f.startCore()
+	for worker := range uint64(3) {
+		f.advanceTime(SessionTimeout - 1)
+		f.openSession(1 + worker)
+	}
+	f.advanceTime(SessionTimeout - 1)
+	f.openSession(5) // The previous coordinator did not list it.
+	require.Empty(t, f.sent.Tasks)
+	f.advanceTime(1)
+	require.Len(t, f.sent.Tasks, 2)
+}
+
 func TestCrashedWorkerDelaysNoCall(t *testing.T) {
 	f := newFixture(t)
 	f.roster = &pb.Roster{WorkerIds: []uint64{1, 2}}

@@ -19,8 +19,9 @@ import (
 //     stays listed until it is drained or counts as crashed.
 //  2. So the roster that a new coordinator reads lists every worker that had a session.
 //  3. The new coordinator starts no call until each of them has announced its calls, or
-//     counts as crashed: it has closed its connections to all servers, or has been
-//     absent for SessionTimeout.
+//     counts as crashed: it has closed its connections to all servers, or is still
+//     absent SessionTimeout after the latest announcement of the others. Thousands of
+//     announcements can take a busy cluster longer than that in total.
 //
 // A result that is in no announcement was acknowledged, and so is saved. load.go covers those.
 
@@ -36,7 +37,9 @@ type rosterState struct {
 	nextExpiry time.Duration
 	// awaitedWorkers are the absent workers of the previous coordinator.
 	awaitedWorkers map[dispatch.WorkerID]struct{}
-	standbyRuns    map[world.RunUID]*pb.Run
+	// awaitedExpiry is the time at which those of awaitedWorkers that are in absentWorkers are removed at the earliest.
+	awaitedExpiry time.Duration
+	standbyRuns   map[world.RunUID]*pb.Run
 	// One list is saved at a time, so that many changes share an entry.
 	isRosterChanged, isSavingRoster bool
 }
@@ -44,7 +47,7 @@ type rosterState struct {
 func newRosterState(previous *pb.Roster) rosterState {
 	state := rosterState{
 		listedWorkers: map[dispatch.WorkerID]bool{}, absentWorkers: map[dispatch.WorkerID]time.Duration{},
-		awaitedWorkers: map[dispatch.WorkerID]struct{}{}, nextExpiry: SessionTimeout,
+		awaitedWorkers: map[dispatch.WorkerID]struct{}{}, nextExpiry: SessionTimeout, awaitedExpiry: SessionTimeout,
 		standbyRuns: map[world.RunUID]*pb.Run{},
 	}
 	for _, run := range previous.GetStandbyRuns() {
@@ -70,9 +73,6 @@ func (state *rosterState) listWorker(id dispatch.WorkerID) (isSaved bool) {
 }
 
 func (state *rosterState) markAbsent(id dispatch.WorkerID, expiry time.Duration) {
-	if _, isAwaited := state.awaitedWorkers[id]; isAwaited {
-		expiry = max(expiry, SessionTimeout)
-	}
 	state.absentWorkers[id], state.nextExpiry = expiry, min(state.nextExpiry, expiry)
 }
 
@@ -96,7 +96,7 @@ func (event WorkersCrashed) applyTo(core *Core) {
 		id := dispatch.WorkerID(number)
 		_, isAwaited := core.awaitedWorkers[id] // It may have returned since the servers were asked.
 		if _, isAbsent := core.absentWorkers[id]; isAbsent && isAwaited {
-			core.absentWorkers[id], core.nextExpiry = core.now, min(core.nextExpiry, core.now)
+			core.removeAbsentWorker(id)
 		}
 	}
 }
@@ -107,15 +107,31 @@ func (core *Core) expireAbsentWorkers() {
 	}
 	core.nextExpiry = math.MaxInt64
 	for _, id := range slices.Sorted(maps.Keys(core.absentWorkers)) {
-		if expiry := core.absentWorkers[id]; expiry > core.now {
-			core.nextExpiry = min(core.nextExpiry, expiry)
-			continue
+		expiry := core.absentWorkers[id]
+		if _, isAwaited := core.awaitedWorkers[id]; isAwaited {
+			expiry = max(expiry, core.awaitedExpiry)
 		}
-		delete(core.absentWorkers, id)
-		delete(core.listedWorkers, id)
-		core.isRosterChanged = true
+		if expiry > core.now {
+			core.nextExpiry = min(core.nextExpiry, expiry)
+		} else {
+			core.removeAbsentWorker(id)
+		}
+	}
+}
+
+func (core *Core) removeAbsentWorker(id dispatch.WorkerID) {
+	delete(core.absentWorkers, id)
+	delete(core.listedWorkers, id)
+	core.isRosterChanged = true
+	core.stopAwaitingWorker(id)
+	core.acknowledgeBarriers(id, core.lastBarrierNumber)
+}
+
+// recordAnnouncement follows the admission of the worker's session.
+func (core *Core) recordAnnouncement(id dispatch.WorkerID) {
+	if _, isAwaited := core.awaitedWorkers[id]; isAwaited {
+		core.awaitedExpiry = core.now + SessionTimeout
 		core.stopAwaitingWorker(id)
-		core.acknowledgeBarriers(id, core.lastBarrierNumber)
 	}
 }
 

@@ -76,7 +76,7 @@ func (core *Core) admitSession(admitted *session) {
 	for _, message := range messages {
 		core.handleMessage(admitted, message)
 	}
-	core.stopAwaitingWorker(admitted.workerID)
+	core.recordAnnouncement(admitted.workerID)
 }
 
 func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
