@@ -53,3 +53,14 @@ func TestAFailureIsCurrentUntilItsStepIsSaved(t *testing.T) {
 	_, ok := run.FindCurrentFailure()
 	require.False(t, ok)
 }
+
+func TestATaskThatAMovingWorkerDropsIsNoFailure(t *testing.T) {
+	fixture := newFixture(t, 1)
+	run := fixture.addIsolatedAgents(1, nil)
+	dropped := fixture.takeOneStart(0)
+	fixture.addWorker(dropped.Worker, 1)
+	require.Equal(t, dropped.AgentStep, fixture.takeOneStart(MaxReconnectTimeout).AgentStep)
+	_, hasFailure := run.FindCurrentFailure()
+	require.False(t, hasFailure)
+	require.Zero(t, fixture.statistics.LostCallCount)
+}

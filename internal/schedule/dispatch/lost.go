@@ -36,8 +36,10 @@ func (run *Run) reportLostCall(call *call) {
 // RequeueCall gives up a lost call, unless it has since been saved or announced. It remains counted.
 func (dispatcher *Dispatcher) RequeueCall(lost LostCall) {
 	if call := lost.call; call.state == callDisconnected {
-		call.run.callCounters.lostCount++
-		call.run.recordFailure(dispatcher.decisionTime, call, "worker "+call.worker.name+" lost the call")
+		if !dispatcher.hasReturned(call.worker) {
+			call.run.callCounters.lostCount++
+			call.run.recordFailure(dispatcher.decisionTime, call, "worker "+call.worker.name+" lost the call")
+		}
 		call.run.cancelCall(call)
 		call.run.enqueueStep(call.Agent)
 	}

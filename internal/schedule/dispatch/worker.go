@@ -204,16 +204,25 @@ func (dispatcher *Dispatcher) endSession(now time.Duration, id WorkerID) (*worke
 	return ended, calls
 }
 
+// hasReturned reports whether a later session has replaced that of previous. Such a worker has announced every call
+// that it began and has not saved, so the remaining tasks were dropped before their start, which is no failure.
+func (dispatcher *Dispatcher) hasReturned(previous *worker) bool {
+	current := dispatcher.workers[WorkerID(previous.ID)]
+	return current != nil && current != previous
+}
+
 // reportLostCalls reports the calls of an ended session that are still disconnected.
 func (dispatcher *Dispatcher) reportLostCalls(ended *worker, calls []*call) {
 	ended.state = sessionEnded
 	for _, lost := range calls {
 		if lost.state == callDisconnected {
-			dispatcher.statistics.LostCallCount++
+			if !dispatcher.hasReturned(ended) {
+				dispatcher.statistics.LostCallCount++
+			}
 			lost.run.reportLostCall(lost)
 		}
 	}
-	if dispatcher.workers[WorkerID(ended.ID)] == nil {
+	if !dispatcher.hasReturned(ended) {
 		// The worker's open accounts would keep the next coordinator from releasing a reservation.
 		for _, run := range dispatcher.runs {
 			run.requireLedgerSave()
