@@ -20,6 +20,7 @@ import (
 // The events handled between two decisions are bounded in number, and in time because one can have thousands of steps.
 const (
 	// The queue holds the whole backlog of workers' messages, so that the wait in it measures an overload of the loop.
+	// Those messages have no records, and each task gets one report of at most 5 KiB, so the slots bound their size.
 	actionQueueLength = 32 << 10
 	// maxLargeActionCount bounds the other actions, whose total size the slots do not limit.
 	maxLargeActionCount = 256

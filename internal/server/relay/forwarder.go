@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +16,14 @@ import (
 	"outstep/internal/rpc/routing"
 )
 
-// maxUnsentBytes bounds the records that wait for the stream to one shard.
-const maxUnsentBytes = 2 << 20
+const (
+	// maxUnsentBytes bounds the records that wait for the streams to all shards. It covers seconds of a slow leader,
+	// because thousands of workers whose saves are returned would then connect to that leader.
+	maxUnsentBytes = 32 << 20
+	// A request takes no further save once it has requestTargetBytes. It needs no grant, which protects
+	// a leader from thousands of streams, because each server has only one.
+	requestTargetBytes = 1 << 20
+)
 
 // forwarder merges the saves of all sessions for one shard. It makes one attempt at each. If that fails or the queue
 // is full, it returns the save to its worker, which has the records and sends them to the shard's leader itself.
@@ -33,8 +40,9 @@ type unsentSave struct {
 	dueTime time.Time
 }
 
-func newForwarder(shard int) *forwarder {
-	return &forwarder{shard, newQueue[unsentSave](), semaphore.NewWeighted(maxUnsentBytes)}
+func newForwarder(shard, shardCount int) *forwarder {
+	maxBytes := max(maxUnsentBytes/shardCount, requestTargetBytes)
+	return &forwarder{shard, newQueue[unsentSave](), semaphore.NewWeighted(int64(maxBytes))}
 }
 
 // addSave does not block, so a stalled shard delays no report.
@@ -48,8 +56,8 @@ func (forwarder *forwarder) addSave(origin saveOrigin, request *pb.SaveRequest) 
 	forwarder.unsent.addItem(unsentSave{origin, request.GetBatches(), dueTime}, size)
 }
 
-func (forwarder *forwarder) takeSaves() []unsentSave {
-	saves, size := forwarder.unsent.takeItems()
+func (forwarder *forwarder) takeSaves(targetBytes int) []unsentSave {
+	saves, size := forwarder.unsent.takePrefix(targetBytes)
 	forwarder.budget.Release(int64(size))
 	return saves
 }
@@ -98,7 +106,7 @@ func (stream *saveStream) buildRequest() (*pb.SaveRequest, error) {
 		stream.unsent.ready.Notify() // The caller may have consumed the notification for the next stream.
 		return nil, context.Canceled
 	}
-	saves := stream.takeSaves()
+	saves := stream.takeSaves(requestTargetBytes)
 	if len(saves) == 0 {
 		return nil, nil
 	}
@@ -138,7 +146,7 @@ func (stream *saveStream) returnSaves() {
 	for _, origin := range slices.Concat(stream.requests...) {
 		origin.reportResult(false)
 	}
-	for _, save := range stream.takeSaves() {
+	for _, save := range stream.takeSaves(math.MaxInt) {
 		save.origin.reportResult(false)
 	}
 	stream.requests, stream.hasEnded = nil, true

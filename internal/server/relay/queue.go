@@ -2,6 +2,8 @@ package relay
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,14 +30,15 @@ type queue[Item any] struct {
 
 	mutex sync.Mutex
 	items []Item
-	size  int
+	// sizes has that of each item.
+	sizes []int
 }
 
 func newQueue[Item any]() *queue[Item] { return &queue[Item]{ready: contexts.NewSignal()} }
 
 func (queue *queue[Item]) addItem(item Item, size int) {
 	queue.mutex.Lock()
-	queue.items, queue.size = append(queue.items, item), queue.size+size
+	queue.items, queue.sizes = append(queue.items, item), append(queue.sizes, size)
 	queue.mutex.Unlock()
 	queue.ready.Notify()
 }
@@ -47,11 +50,21 @@ func (queue *queue[Item]) isEmpty() bool {
 }
 
 // takeItems may return none, even after a notification.
-func (queue *queue[Item]) takeItems() (items []Item, size int) {
+func (queue *queue[Item]) takeItems() (items []Item, size int) { return queue.takePrefix(math.MaxInt) }
+
+// takePrefix takes the oldest items, until their size reaches targetSize.
+func (queue *queue[Item]) takePrefix(targetSize int) (items []Item, size int) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	items, size = queue.items, queue.size
-	queue.items, queue.size = nil, 0
+	count := 0
+	for ; count < len(queue.items) && size < targetSize; count++ {
+		size += queue.sizes[count]
+	}
+	items, queue.items = queue.items[:count], append([]Item(nil), queue.items[count:]...)
+	queue.sizes = slices.Delete(queue.sizes, 0, count)
+	if len(queue.items) > 0 {
+		queue.ready.Notify()
+	}
 	return items, size
 }
 

@@ -254,6 +254,23 @@ func TestSaves_AreMergedAndAcknowledgedOnlyOnceApplied(t *testing.T) {
 	})
 }
 
+func TestSaves_OfABacklogAreDividedIntoBoundedRequests(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const requestCount, savesPerRequest = 8, 16
+		session := f.startSession(remoteNodeID)
+		for id := range uint64(requestCount * savesPerRequest) {
+			f.sendSave(session, id, requestTargetBytes/savesPerRequest)
+		}
+		stream := <-f.saveStreams
+		for range requestCount {
+			request, err := stream.TakeRequest(f.Context())
+			require.NoError(f, err)
+			require.Len(f, request.Batches, savesPerRequest)
+		}
+		require.Empty(f, f.receiveMessage(session).ReturnedSaveIds)
+	})
+}
+
 func TestInvalidMessage_EndsOnlyItsSession(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		other := f.startSession(remoteNodeID)

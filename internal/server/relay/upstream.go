@@ -142,7 +142,7 @@ func (upstream *upstream) sendFrame(frame *pb.WorkerFrame) {
 func (upstream *upstream) getForwarder(shard int) *forwarder {
 	value, exists := upstream.forwarders.Load(shard)
 	if !exists {
-		value, exists = upstream.forwarders.LoadOrStore(shard, newForwarder(shard))
+		value, exists = upstream.forwarders.LoadOrStore(shard, newForwarder(shard, upstream.config.ShardCount))
 	}
 	if !exists {
 		go value.(*forwarder).forwardSaves(upstream.ctx, upstream.config)
