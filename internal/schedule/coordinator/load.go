@@ -184,7 +184,7 @@ func (core *Core) finishLoad(run *activeRun, mirror *Mirror) {
 		return
 	}
 	core.logger.Info("run loaded", "run", run.description.GetName(), "min_step", board.GetLowestSavedClock(),
-		"max_step", board.GetHighestClock(), "from_standby", mirror.config.Generation == 0)
+		"max_step", board.GetHighestClock(), "from_standby", mirror.config.Generation == 0, "coordinator_age", core.now)
 	load.phase, load.values, load.board = phaseLoaded, mirror.values, board
 	core.startRegionInterval(run)
 	load.values.moveToBudgets(&core.valueBudgets)

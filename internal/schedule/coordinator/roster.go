@@ -141,6 +141,7 @@ func (core *Core) stopAwaitingWorker(id dispatch.WorkerID) {
 	}
 	delete(core.awaitedWorkers, id)
 	if core.haveWorkersAnnounced() {
+		core.logger.Info("no earlier worker is awaited", "workers", len(core.sessions), "coordinator_age", core.now)
 		for _, uid := range core.listActiveUIDs() {
 			core.startRunIfReady(core.runs[uid])
 		}
