@@ -98,6 +98,8 @@ type Dispatcher struct {
 	// reconnectionDeadline is minReconnectTimeout after a worker last returned with calls. Workers that are
 	// reset together queue for the server, so until then an absent one may be next.
 	reconnectionDeadline time.Duration
+	// Until overloadEndTime, an absent worker may be waiting for overloaded servers.
+	overloadEndTime time.Duration
 	// pending collects decisions; returned is the buffer that the caller holds.
 	pending, returned Decisions
 	// truncated is set when Decide stopped at maxStartsPerDecision or at startLimiter.

@@ -10,6 +10,8 @@ const (
 	targetReadDelay = 100 * time.Millisecond
 	// A shorter overload than minOverloadDuration is a burst, such as the first calls after a failover.
 	minOverloadDuration = time.Second
+	// Workers get overloadRecoveryTime after the latest delay above the target to open new sessions.
+	overloadRecoveryTime = 2 * time.Second
 	// The limit would remove a difference from the target within about drainTime.
 	drainTime = 400 * time.Millisecond
 	// minLimitFactor bounds the effect of one measurement, which may stem from a pause of the process.
@@ -44,8 +46,12 @@ type startLimiter struct {
 // ObserveReadDelay reports for how long a message now waits to be read by the servers.
 // It is to be called several times a second, or never.
 func (dispatcher *Dispatcher) ObserveReadDelay(now, delay time.Duration) {
-	if dispatcher.statistics.WorkerCount < minLimitedWorkerCount {
+	// The workers whose sessions an overload has ended still add to it.
+	if dispatcher.statistics.WorkerCount < minLimitedWorkerCount && now >= dispatcher.overloadEndTime {
 		delay = 0
+	}
+	if delay > targetReadDelay {
+		dispatcher.overloadEndTime = now + overloadRecoveryTime
 	}
 	dispatcher.startLimiter.updateLimit(now, delay)
 	dispatcher.statistics.StartRateLimit = dispatcher.startLimiter.limit

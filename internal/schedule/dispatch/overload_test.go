@@ -65,3 +65,25 @@ func TestReadDelayLimitsStartsOnlyWithManyWorkers(t *testing.T) {
 		require.Equal(t, expectedCount < 1000, run.GetBottleneck(fixture.now) == BottleneckOutstep)
 	}
 }
+
+func TestOverloadExtendsTheLeasesOfAnExpiredSession(t *testing.T) {
+	const interval = 200 * time.Millisecond
+	for overloadDuration, expectedTimeout := range map[time.Duration]time.Duration{
+		0: commitTimeout, time.Second: time.Second + overloadRecoveryTime, time.Hour: maxOverloadReconnectTimeout,
+	} {
+		fixture := newFixture(t, slices.Repeat([]int32{1}, minLimitedWorkerCount)...)
+		fixture.addIsolatedAgents(1, nil)
+		held, expiryTime := fixture.takeOneStart(0), fixture.now
+		observeDelay := func() {
+			if fixture.now < expiryTime+overloadDuration {
+				fixture.ObserveReadDelay(fixture.now, time.Second)
+			}
+		}
+		observeDelay()
+		fixture.ExpireWorker(fixture.now, held.Worker)
+		for len(fixture.takeStarts(interval)) == 0 {
+			observeDelay()
+		}
+		require.InDelta(t, expectedTimeout, fixture.now-expiryTime, float64(interval), "after %v", overloadDuration)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	roundTripsPerReconnection = 5
 	// commitTimeout replaces the reconnect timeout for an expired session. It lets a result that was sent commit.
 	commitTimeout = 25 * time.Millisecond
+	// maxOverloadReconnectTimeout bounds the time for which the servers' overload extends either timeout.
+	maxOverloadReconnectTimeout = 10 * time.Second
 )
 
 // machineRetention is how long the endpoints of a machine without workers are kept.
@@ -161,16 +163,29 @@ func (dispatcher *Dispatcher) awaitReconnection(deadline time.Duration, ended *w
 		if extended := min(dispatcher.reconnectionDeadline, ended.endTime+MaxReconnectTimeout); extended > deadline {
 			dispatcher.awaitReconnection(extended, ended, calls)
 		} else {
-			dispatcher.reportLostCalls(ended, calls)
+			dispatcher.awaitEndOfOverload(deadline, ended, calls)
 		}
 	})
+}
+
+// awaitEndOfOverload reports the lost calls once overloaded servers cannot explain the worker's absence. Little time
+// is lost meanwhile, because such servers have more ready steps than they can start.
+func (dispatcher *Dispatcher) awaitEndOfOverload(now time.Duration, ended *worker, calls []*call) {
+	deadline := min(dispatcher.overloadEndTime, ended.endTime+maxOverloadReconnectTimeout)
+	if deadline <= now || dispatcher.hasReturned(ended) {
+		dispatcher.reportLostCalls(ended, calls)
+		return
+	}
+	deadline = min(deadline, now+minReconnectTimeout)
+	dispatcher.timers.schedule(deadline, func() { dispatcher.awaitEndOfOverload(deadline, ended, calls) })
 }
 
 // ExpireWorker ends a session that has timed out. The worker has had its time to reconnect.
 func (dispatcher *Dispatcher) ExpireWorker(now time.Duration, id WorkerID) {
 	ended, calls := dispatcher.endSession(now, id)
 	if len(calls) > 0 {
-		dispatcher.timers.schedule(now+commitTimeout, func() { dispatcher.reportLostCalls(ended, calls) })
+		deadline := now + commitTimeout
+		dispatcher.timers.schedule(deadline, func() { dispatcher.awaitEndOfOverload(deadline, ended, calls) })
 	}
 }
 
