@@ -58,11 +58,11 @@ var Start = sync.OnceValue(func() error {
 	if err != nil {
 		return err
 	}
-	go runProbes(rawReader, writer)
+	go runProbes(func() { passThroughPoller(rawReader, writer) })
 	return nil
 })
 
-func runProbes(reader syscall.RawConn, writer *os.File) {
+func runProbes(sendProbe func()) {
 	var isPending atomic.Bool
 	var retryTimer atomic.Pointer[time.Timer]
 	retryTimer.Store(time.AfterFunc(time.Hour, func() {
@@ -74,7 +74,7 @@ func runProbes(reader syscall.RawConn, writer *os.File) {
 	for dueTime := time.Now(); ; time.Sleep(probeInterval) {
 		isPending.Store(true)
 		retryTimer.Load().Reset(priorityReadInterval)
-		passThroughPoller(reader, writer)
+		sendProbe()
 		isPending.Store(false)
 		retryTimer.Load().Stop()
 		now := time.Now()

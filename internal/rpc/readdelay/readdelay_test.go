@@ -1,13 +1,13 @@
 package readdelay
 
 import (
+	"io"
 	"net"
 	"os"
 	"runtime"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -29,42 +29,79 @@ func connectSocket(t *testing.T) (sender net.Conn, receiver *Socket) {
 	return sender, receiver
 }
 
-func TestPrioritySocketIsReadBeforeTheBacklog(t *testing.T) {
-	const clientCount, handlingTime = 450, time.Millisecond
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	require.NoError(t, Start())
-	var senders []net.Conn
-	var readers sync.WaitGroup
-	var handledCount atomic.Int32
-	delays := make([]time.Duration, clientCount)
-	for index := range clientCount {
-		sender, receiver := connectSocket(t)
-		senders = append(senders, sender)
-		readers.Go(func() {
-			_, _ = receiver.Read(make([]byte, 1))
-			for startTime := time.Now(); time.Since(startTime) < handlingTime; {
-				delays[index] = Get()
+// backloggedConn has data that the poller has not reported once hasData is set: only a new Read finds it.
+type backloggedConn struct {
+	net.Conn
+	hasData *atomic.Bool
+}
+
+func (connection backloggedConn) Read(buffer []byte) (int, error) {
+	if connection.hasData.Load() {
+		return len(buffer), nil
+	}
+	return connection.Conn.Read(buffer)
+}
+
+func TestPendingProbeCountsAsDelayAndWakesOnlyPrioritySockets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlogDelay = time.Second
+		var hasData atomic.Bool
+		startRead := func(hasPriority bool) *atomic.Bool {
+			_, receiver := net.Pipe()
+			socket, isRead := &Socket{Conn: backloggedConn{receiver, &hasData}}, new(atomic.Bool)
+			t.Cleanup(func() { socket.Close() })
+			if hasPriority {
+				socket.Prioritize()
 			}
-			handledCount.Add(1)
+			go func() {
+				_, err := socket.Read(make([]byte, 1))
+				isRead.Store(err == nil)
+			}()
+			return isRead
+		}
+		isPeerRead, isWorkerRead := startRead(true), startRead(false)
+		probes := make(chan struct{})
+		defer close(probes)
+		go runProbes(func() {
+			if _, isOpen := <-probes; !isOpen {
+				runtime.Goexit()
+			}
 		})
-	}
-	peerSender, peerReceiver := connectSocket(t)
-	peerReceiver.Prioritize()
-	var earlierCount int32
-	readers.Go(func() {
-		_, _ = peerReceiver.Read(make([]byte, 1))
-		earlierCount = handledCount.Load()
+		probes <- struct{}{}
+		synctest.Wait()
+		hasData.Store(true)
+		time.Sleep(probeInterval)
+		require.Zero(t, Get())
+		require.False(t, isPeerRead.Load())
+
+		time.Sleep(priorityReadInterval)
+		synctest.Wait()
+		require.True(t, isPeerRead.Load())
+		time.Sleep(backlogDelay - priorityReadInterval)
+		require.Equal(t, backlogDelay, Get())
+		require.False(t, isWorkerRead.Load())
+
+		probes <- struct{}{}
+		synctest.Wait()
+		require.Equal(t, backlogDelay, Get(), "the delay of a completed probe lasts until the next")
+		probes <- struct{}{}
+		synctest.Wait()
+		require.Zero(t, Get())
+		time.Sleep(probeInterval)
 	})
-	time.Sleep(2 * probeInterval) // Every reader waits in the poller.
-	for _, sender := range append(senders, peerSender) {
-		_, err := sender.Write([]byte{0})
-		require.NoError(t, err)
-	}
-	retryPriorityReads()
-	readers.Wait()
-	const socketsPerPoll = 128
-	require.Less(t, earlierCount, int32(clientCount/socketsPerPoll*socketsPerPoll), "it was in the last poll")
-	require.Greater(t, slices.Max(delays), socketsPerPoll*handlingTime/2)
+}
+
+func TestProbeLeavesThePipeEmpty(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	rawReader, err := reader.SyscallConn()
+	require.NoError(t, err)
+	passThroughPoller(rawReader, writer)
+	require.NoError(t, writer.Close())
+	remaining, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Empty(t, remaining)
 }
 
 func TestRetriesKeepTheDeadlineOfTheCaller(t *testing.T) {
