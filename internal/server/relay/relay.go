@@ -60,6 +60,9 @@ func (relay *Relay) ServeSession(stream rpc.CoordinatorService_ScheduleServer, n
 	if announcement := first.GetAnnouncement(); announcement == nil || announcement.GetSlotCount() < 0 {
 		return status.Error(codes.InvalidArgument, "the first message needs an announcement with slot_count >= 0")
 	}
+	if relay.ctx.Err() != nil {
+		return status.Error(codes.Unavailable, "the server is stopping")
+	}
 	var local Coordinator
 	if nodeID == relay.config.NodeID {
 		local, err = relay.config.GetCoordinator(stream.Context())
