@@ -67,6 +67,7 @@ type binary struct {
 var (
 	productBinary      = &binary{name: "outstep", mainPackage: productPackage}
 	faultyServerBinary = &binary{name: "faultyserver", mainPackage: faultyServerPackage}
+	sweepBinary        = &binary{name: "sweep", mainPackage: "outstep/test/sweep"}
 	firstReleaseBinary = &binary{name: "outstep-first-release", mainPackage: productPackage, commit: "de8214a"}
 	// In clockJumpBinary, the wall clock of each process jumps about twice a second
 	// to a pseudorandom offset of up to 13 days in either direction.

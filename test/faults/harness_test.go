@@ -116,6 +116,8 @@ type options struct {
 	limitsShardPauses bool
 	// holdsMoves enables holdMoves.
 	holdsMoves bool
+	// hasManyWorkers makes each slot a worker, and gives each process one core.
+	hasManyWorkers bool
 }
 
 // harness is a cluster with one observed run.
@@ -196,6 +198,9 @@ func (h *harness) startCluster() {
 	if !h.isBenchmark() {
 		// Many clusters share the machine, and idle threads that spin cost a third of its CPU time.
 		config.Environment = []string{"GOMAXPROCS=2"}
+	}
+	if h.hasManyWorkers {
+		config.SweepBinary, config.Environment = sweepBinary.getPath(h.t), []string{"GOMAXPROCS=1"}
 	}
 	if h.serverBinary != nil {
 		config.FaultyServerBinary = h.serverBinary.getPath(h.t)

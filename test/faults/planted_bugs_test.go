@@ -157,7 +157,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func listBinaries() []*binary {
 	binaries := []*binary{
-		productBinary, faultyServerBinary, firstReleaseBinary, clockJumpBinary,
+		productBinary, faultyServerBinary, sweepBinary, firstReleaseBinary, clockJumpBinary,
 	}
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)

@@ -34,6 +34,8 @@ var relayCases = []targetedFault{
 		threeOnThree),
 	addRelays(fault{"relay_reset_connections", func(h *harness) { resetConnections(h.GetOthers()...) }, options{}},
 		threeOnThree),
+	// The coordinator and every relay come back as servers of a second cluster.
+	addRelays(buildFounderFault("relay_of_another_cluster", 5, rejoinOlderCluster), threeOnThree),
 }
 
 // addRelays injects the fault once a relay has sessions. The chance that none of 8 workers selects one is 1 in 10^6.
@@ -87,15 +89,17 @@ func blockThroughTimeouts(
 	}
 }
 
-var sessionCountPattern = regexp.MustCompile(`(?m)^outstep_worker_sessions (\d+)$`)
-
-func countSessions(server *cluster.Process) (sessionCount int) {
+// sumMetric adds up the series of an integer metric. It returns 0 if the server does not answer.
+func sumMetric(server *cluster.Process, name string) (sum int) {
 	_, metrics := server.FetchPath("/metrics")
-	if match := sessionCountPattern.FindSubmatch(metrics); match != nil {
-		sessionCount, _ = strconv.Atoi(string(match[1]))
+	for _, match := range regexp.MustCompile(`(?m)^`+name+`(?:\{.*\})? (\d+)$`).FindAllSubmatch(metrics, -1) {
+		value, _ := strconv.Atoi(string(match[1]))
+		sum += value
 	}
-	return sessionCount
+	return sum
 }
+
+func countSessions(server *cluster.Process) int { return sumMetric(server, "outstep_worker_sessions") }
 
 // findBusiestRelay waits until a server other than the coordinator has a session.
 func findBusiestRelay(h *harness) (relay *cluster.Process) {

@@ -37,6 +37,8 @@ type Config struct {
 	Binary string
 	// FaultyServerBinary, unless empty, replaces Binary for the servers and permits disk faults.
 	FaultyServerBinary string
+	// SweepBinary, unless empty, replaces Binary for the workers. Each process then has SlotCount workers of one slot.
+	SweepBinary string
 	// Directory receives the data directories and logs.
 	Directory                          string
 	ServerCount, ShardCount, SlotCount int
@@ -220,6 +222,10 @@ func (cluster *Cluster) buildWorkerCommand(worker *Process) *exec.Cmd {
 	}
 	command := exec.Command(cluster.config.Binary, "worker", "--servers", strings.Join(servers, ","), "--slots",
 		strconv.Itoa(cluster.config.SlotCount))
+	if cluster.config.SweepBinary != "" {
+		command = exec.Command(cluster.config.SweepBinary, "workers", "--servers", strings.Join(servers, ","),
+			"--count", strconv.Itoa(cluster.config.SlotCount), "--slots", "1")
+	}
 	command.Env = []string{"HTTP_PROXY=http://" + worker.modelLink.address, "GOMAXPROCS=2"}
 	return command
 }

@@ -51,9 +51,16 @@ func (cluster *Cluster) WaitUntilReady() Description {
 		for _, shard := range description.Shards {
 			isComplete = isComplete && shard.Leader != 0 && len(shard.Voters) == cluster.getVoterCount()
 		}
-		return isComplete && description.WorkerCount == len(cluster.Workers)
+		return isComplete && description.WorkerCount == cluster.countWorkers()
 	})
 	return description
+}
+
+func (cluster *Cluster) countWorkers() int {
+	if cluster.config.SweepBinary != "" {
+		return len(cluster.Workers) * cluster.config.SlotCount
+	}
+	return len(cluster.Workers)
 }
 
 // FindReplicas waits until the cluster is ready and returns the replicas of shard.

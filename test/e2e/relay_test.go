@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/rpc/transport"
+	"outstep/internal/worker"
+	"outstep/internal/world"
+	"outstep/test/fixtures/certificates"
+	"outstep/test/fixtures/longtest"
+)
+
+// The limit admits 96 clients, so few workers get a second connection for their records and fetches.
+func TestRelaysWithTLSCarryTheLargestRecordsAtTheFileLimit(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const fileLimit, workerCount, agentCount, stepCount = 256, 90, 10, 3
+	certFile, keyFile := certificates.WriteCertificate(t)
+	security := transport.Security{Token: testToken, CAFile: certFile}
+	addresses := []string{reserveAddress(t), reserveAddress(t), reserveAddress(t)}
+	securityFlags := []string{"--token-file", writeFile(t, t.TempDir(), "token", testToken), "--tls-ca", certFile}
+	for index, address := range addresses {
+		startWithFileLimit(t, fileLimit, append([]string{
+			"server", "--id", fmt.Sprint(index + 1), "--data-dir", t.TempDir(), "--listen", address,
+			"--peers", fmt.Sprintf("1=%s,2=%s,3=%s", addresses[0], addresses[1], addresses[2]),
+			"--tls-cert", certFile, "--tls-key", keyFile, "--tuning", `{"Coordinator":{"MaxDirectSessionCount":1}}`,
+		}, securityFlags...)...).waitForOutput("server started")
+	}
+	ctx, drain := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			assert.NoError(t, worker.Run(ctx, worker.Config{Servers: addresses, SlotCount: 1, Security: security}))
+		})
+	}
+	for _, address := range addresses {
+		waitUntil(t, "each server has 5 sessions", func() bool { return fetchSessionCount(t, address, security) >= 5 })
+	}
+
+	// The record of a0 is small enough for its session's messages.
+	buildValue := func(agent, step int) []byte {
+		size := world.MaxOutputBytes - len(`""`)
+		if agent == 0 {
+			size = 100
+		}
+		return fmt.Appendf(nil, `"%s"`, drawText(agent*(stepCount+1)+step, size))
+	}
+	var callCount atomic.Int64
+	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		callCount.Add(1)
+		body, _ := io.ReadAll(request.Body)
+		var step, agent int
+		_, _ = fmt.Sscanf(string(body), `{"run":"town","seed":1,"step":%d,"agent":{"id":"a%d"`, &step, &agent)
+		hasPrivate := step == 1 || strings.Contains(string(body), string(buildValue(agent, step-1)))
+		assert.True(t, hasPrivate, "the input of a%d at step %d lacks its private value", agent, step)
+		fmt.Fprintf(writer, `{"private":%s,"output":%[1]s}`, buildValue(agent, step))
+	}))
+	defer service.Close()
+	runCommand := func(arguments ...string) string {
+		return runOutstep(t, slices.Concat(arguments, securityFlags, []string{"--servers", addresses[0]})...)
+	}
+	runCommand("submit", "--run-id", "town", writeLargeScenario(t, service.URL, agentCount, stepCount,
+		func(agent int) string { return fmt.Sprint(`"x":`, 10*agent) }))
+	runCommand("wait", "town")
+	require.EqualValues(t, agentCount*stepCount, callCount.Load())
+	export := runCommand("export", "town")
+	for agent := range agentCount {
+		require.Equal(t, 2, strings.Count(export, string(buildValue(agent, stepCount))), "values of a%d", agent)
+	}
+	drain()
+	workers.Wait()
+}
+
+func fetchSessionCount(t *testing.T, address string, security transport.Security) int {
+	tlsConfig, err := security.GetClientTLS(address)
+	require.NoError(t, err)
+	_, metrics := fetchURL(t, &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true},
+		"https://"+address+"/metrics", http.Header{"Authorization": {security.GetAuthorization()}})
+	match := regexp.MustCompile(`(?m)^outstep_worker_sessions (\d+)$`).FindStringSubmatch(metrics)
+	require.NotNil(t, match, "%.200s", metrics)
+	return parseJSON[int](t, match[1])
+}

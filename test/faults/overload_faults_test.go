@@ -1,0 +1,104 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/test/faults/cluster"
+)
+
+// withManyWorkers has more workers than a coordinator with one core serves directly, so relays need no tuning. With
+// more slots than agents, a call that is given up is repeated at once.
+var withManyWorkers = options{
+	hasManyWorkers: true, hasDirectWorkers: true, workerCount: 4, slotCount: 60, latency: 100 * time.Millisecond,
+}
+
+// In manyWorkerCases, no call may be repeated, exceed a budget or start after a pause.
+var manyWorkerCases = []targetedFault{
+	buildManyWorkerFault("many_workers_relay_killed", findBusiestRelay, crashDuring),
+	buildManyWorkerFault("many_workers_relay_frozen", findBusiestRelay, freezeDuring),
+	buildManyWorkerFault("many_workers_coordinator_killed", (*harness).findLeader, crashDuring),
+	buildManyWorkerFault("many_workers_coordinator_frozen", (*harness).findLeader, freezeDuring),
+	buildManyWorkerFault("many_workers_cpu_overload", (*harness).findLeader, throttleServersDuring),
+}
+
+// buildManyWorkerFault injects a fault three times. injectDuring repairs it as soon as its action returns.
+func buildManyWorkerFault(
+	name string, findServer func(*harness) *cluster.Process, injectDuring func(*harness, *cluster.Process, func()),
+) targetedFault {
+	return targetedFault{fault{name, func(h *harness) {
+		inject := func(action func()) {
+			h.WaitUntilReady()
+			h.WaitUntil("a relay has 10 sessions", func() bool { return countSessions(findBusiestRelay(h)) >= 10 })
+			injectDuring(h, findServer(h), action)
+		}
+		inject(func() {
+			sleepThroughTimeouts()
+			h.requireProgress()
+		})
+		requirePauseBarrier(h, inject)
+		spendCalls(func(h *harness) {
+			inject(sleepThroughTimeouts) // The model holds the calls that were running.
+			h.service.ClearFault()
+		})(h)
+	}, withManyWorkers}, listPlazas(varyingModel, oneOnThree)}
+}
+
+// requirePauseBarrier pauses the run while tasks are in the buffers of the faulty server. If the command did not wait
+// for their workers, the repair would deliver those tasks while their leases last.
+func requirePauseBarrier(h *harness, inject func(action func())) {
+	h.recorder.RecordOutage(func() {
+		var callCount int
+		inject(func() {
+			h.controlRun("pause")
+			h.waitForStartedCalls()
+			callCount = h.recorder.GetFrontier().CallCount
+		})
+		sleepThroughTimeouts()
+		require.Equal(h.t, callCount, h.recorder.GetFrontier().CallCount, "calls started while the run was paused")
+		h.controlRun("resume")
+	})
+}
+
+func crashDuring(_ *harness, server *cluster.Process, action func()) {
+	cluster.Kill(server)
+	action()
+	server.Start()
+}
+
+func freezeDuring(_ *harness, server *cluster.Process, action func()) { pauseDuring(action, server) }
+
+// throttleServersDuring leaves each server a tenth of its core, as a CPU quota does. The leader must keep its role.
+func throttleServersDuring(h *harness, leader *cluster.Process, action func()) {
+	const runningTime, stoppedTime = 10 * time.Millisecond, 90 * time.Millisecond
+	electionCount := countElections(h)
+	ctx, cancel := context.WithCancel(h.t.Context())
+	var throttles sync.WaitGroup
+	defer throttles.Wait()
+	defer cancel()
+	for _, server := range h.Servers {
+		throttles.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(runningTime) {
+				server.SendSignal(syscall.SIGSTOP)
+				time.Sleep(stoppedTime)
+				server.SendSignal(syscall.SIGCONT)
+			}
+		})
+	}
+	action()
+	require.Equal(h.t, electionCount, countElections(h), "elections won; the leader was %s", leader.Name)
+}
+
+func countElections(h *harness) (electionCount int) {
+	for _, server := range h.Servers {
+		electionCount += sumMetric(server, "outstep_raft_elections_won_total")
+	}
+	require.Positive(h.t, electionCount)
+	return electionCount
+}
