@@ -103,7 +103,7 @@ oracle, but 58% of an oracle with blocks forced on. A trial now measures two lat
 **That trial (a090d99) is withdrawn.** With it, eleven cases of the fault matrix failed, seven of them in the town with a straggler. Several had
 not advanced their lowest step for 20 s while other agents were about 32 steps ahead. Probably the recovery after a fault looks like a cache's gain.
 
-These figures combine that trial with a draft of [the third controller](third-admission-controller.md) and its `batchLimit`.
+These figures combine that trial with a draft of [the third controller](admission-control.md) and its `batchLimit`.
 
 | `festival` | 8 GPUs | 12 | 32 | 8, without usage |
 | --- | --- | --- | --- | --- |

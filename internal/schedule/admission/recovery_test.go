@@ -27,7 +27,8 @@ func TestNoHistoryOfFaultsKeepsAHealthyEndpointIdle(t *testing.T) {
 				if random.Float64() >= faultShare {
 					return respondInASecond(started)
 				}
-				return latencies[random.IntN(len(latencies))], &pb.CallReport{Outcome: outcomes[random.IntN(len(outcomes))]}
+				latency := latencies[random.IntN(len(latencies))]
+				return latency, &pb.CallReport{Outcome: outcomes[random.IntN(len(outcomes))]}
 			}
 			service.serveCalls(time.Minute)
 		}
