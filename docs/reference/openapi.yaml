@@ -464,7 +464,7 @@ components:
         pause_step: {type: integer, description: "The step at which every agent stops, or 0"}
         width: {type: integer}
         height: {type: integer}
-        max_skew: {type: integer}
+        max_skew: {type: integer, description: The lower of the scenario's max_skew and lookahead}
         rejected_response: {type: string}
         rerun_usage: {type: object, additionalProperties: {type: number}, description: What verify --rerun has spent or reserved of each budget}
         model_changes: {type: array, items: {$ref: "#/components/schemas/ModelChange"}}

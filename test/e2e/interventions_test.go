@@ -47,6 +47,7 @@ func TestForksWithRemoteEffectsEqualTheirOrigin(t *testing.T) {
 		require.Equal(t, expected, listCalledSteps(model.getCalls(), id), id)
 	}
 	origin.startSubmit(path).requireExit(0, "already exists")
+	require.Contains(t, origin.fetchBody(""), `"max_skew":3,`, "the status has the limit that lookahead sets")
 	parent := origin
 	for step := range 9 {
 		laterSteps := fmt.Sprintf("--steps=%d:", step+1)

@@ -123,7 +123,7 @@ func buildStatus(
 		RunReference: getReference(run), RejectedResponse: string(run.GetRejectedResponse()),
 		AgentCount: int(spec.GetAgentCount()),
 		FirstStep:  world.Step(spec.GetFirstStep()), Steps: world.Step(spec.GetSteps()),
-		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: world.Step(spec.GetMaxSkew()),
+		Width: spec.GetWidth(), Height: spec.GetHeight(), MaxSkew: spec.GetRules().GetSkewLimit(),
 		MinStep: world.Step(progress.GetMinStep()), MaxStep: world.Step(progress.GetMaxStep()),
 		SavedSteps: progress.GetSavedSteps(), IdleSteps: progress.GetIdleSteps(),
 		ReusedSteps: progress.GetReusedSteps(),
