@@ -56,9 +56,9 @@ func describeBacklog(key world.MessageKey) string {
 
 // compareEffects compares the attributes and messages of a call's record with the model's.
 func (snapshot *Snapshot) compareEffects(previous world.Agent, result Result, record *world.Record) string {
-	var sent []OutgoingMessage
+	var sent []world.NamedMessage
 	for recipient, body := range record.Send.All() {
-		sent = append(sent, OutgoingMessage{To: snapshot.getID(recipient), Body: body})
+		sent = append(sent, world.NamedMessage{To: snapshot.getID(recipient), Body: body})
 	}
 	cause := compareValue("send", formatMessages(sent), formatMessages(result.Send))
 	saved, expected := record.Attributes.ResolveIDs(snapshot.getID), result.ApplyTo(previous).Attributes
@@ -74,7 +74,7 @@ func (snapshot *Snapshot) compareEffects(previous world.Agent, result Result, re
 	)
 }
 
-func formatMessages(messages []OutgoingMessage) (text []byte) {
+func formatMessages(messages []world.NamedMessage) (text []byte) {
 	for _, message := range messages {
 		text = fmt.Appendf(text, "to %q: %s; ", message.To, getValueOrNull(message.Body))
 	}

@@ -37,8 +37,8 @@ func computeScriptedResult(call string, result lockstep.Result) lockstep.Result 
 		result.Idle = world.IdlePeriod{SourceStep: 1, LastStep: 6, Wake: world.WakeNever, Path: path}
 		result.Public = []byte("1")
 	case "c2": // The reference does not limit the messages of one response.
-		result.Send = slices.Repeat([]lockstep.OutgoingMessage{{To: "b"}}, world.MaxInboxCount+1)
-		result.Send = append(result.Send, []lockstep.OutgoingMessage{{To: "a", Body: []byte("1")}, {To: "a"}}...)
+		result.Send = slices.Repeat([]world.NamedMessage{{To: "b"}}, world.MaxInboxCount+1)
+		result.Send = append(result.Send, []world.NamedMessage{{To: "a", Body: []byte("1")}, {To: "a"}}...)
 		result.Attributes = &world.NamedAttributes{Room: "inn", Follows: []string{"b"}, Counters: encodeCoins(7)}
 	}
 	return result

@@ -77,11 +77,8 @@ type Result struct {
 	Idle world.IdlePeriod
 	// Attributes, unless nil, replaces all three attributes.
 	Attributes *world.NamedAttributes
-	Send       []OutgoingMessage
+	Send       []world.NamedMessage
 }
-
-// OutgoingMessage is an entry of a response's send.
-type OutgoingMessage = world.NamedMessage
 
 // ApplyTo returns the agent's state after the step.
 func (result Result) ApplyTo(agent world.Agent) world.Agent {

@@ -30,7 +30,7 @@ func NewReference(run string, spec *pb.RunSpec) (lockstep.Config, error) {
 		if response.Remote != nil {
 			result.Attributes = response.Remote.ApplyTo(request.Agent.Attributes)
 			for _, recipient := range response.Remote.Recipients {
-				result.Send = append(result.Send, lockstep.OutgoingMessage{To: recipient, Body: response.MessageBody})
+				result.Send = append(result.Send, world.NamedMessage{To: recipient, Body: response.MessageBody})
 			}
 		}
 		return result, err

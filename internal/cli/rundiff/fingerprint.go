@@ -11,7 +11,7 @@ import (
 type fingerprint struct {
 	position                world.Position
 	public, private, output uint64
-	// optional is indexed like world.OptionalKeys.
+	// optional is indexed like world.OptionalKeys. An empty value has 0.
 	optional [len(world.OptionalKeys)]uint64
 }
 
@@ -34,12 +34,19 @@ func (current *fingerprint) applyRecord(record *world.Record, ids world.AgentIDs
 		current.output = world.ComputeDigest(record.Output)
 	}
 	if record.IsSpan() && !isFirstStep { // It keeps the attributes.
-		current.optional[sendIndex] = world.ComputeDigest(nil)
+		current.optional[sendIndex] = 0
+		return
+	}
+	if len(record.Attributes)+len(record.Send) == 0 {
+		clear(current.optional[:])
 		return
 	}
 	// The JSON values name agents by id, since their indexes differ between runs.
 	for index, key := range world.OptionalKeys {
-		current.optional[index] = world.ComputeDigest(key.EncodeValue(record, ids))
+		current.optional[index] = 0
+		if value := key.EncodeValue(record, ids); value != nil {
+			current.optional[index] = world.ComputeDigest(value)
+		}
 	}
 }
 

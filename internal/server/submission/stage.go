@@ -140,11 +140,7 @@ func appendDigestLine(line []byte, spec *pb.RunSpec, agent *world.Agent, attribu
 
 func validateAttributes(spec *pb.RunSpec, index world.AgentIndex, attributes world.Attributes) error {
 	record := world.Record{AgentStep: world.AgentStep{Agent: index}, Attributes: attributes}
-	if err := record.ValidateSections(int(spec.GetAgentCount())); err != nil {
-		return err
-	}
-	_, _, counters := attributes.Split()
-	return settings.CheckCounterNames(spec, counters)
+	return spec.ValidateSections(&record)
 }
 
 func convertAgent(spec *pb.RunSpec, initial *pb.InitialAgent, previousID string) (world.Agent, error) {
