@@ -103,6 +103,6 @@ func TestMaxRecordValueBytesCoversAttributesAndMessages(t *testing.T) {
 		record.Send = record.Send.AppendMessage(world.MaxAgentCount-1, make([]byte, world.MaxMessageBodyBytes))
 	}
 	require.NoError(t, record.ValidateSections(world.MaxAgentCount))
-	require.GreaterOrEqual(t, world.MaxRecordValueBytes,
+	require.GreaterOrEqual(t, world.Rules{Lookahead: 1}.GetMaxRecordValueBytes(),
 		world.MaxPublicBytes+world.MaxPrivateBytes+world.MaxOutputBytes+len(record.Attributes)+len(record.Send))
 }

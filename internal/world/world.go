@@ -25,6 +25,14 @@ const (
 // MaxRecordValueBytes bounds the total size of a record's values, attributes and messages.
 const MaxRecordValueBytes = MaxPublicBytes + MaxPrivateBytes + MaxOutputBytes + maxAttributesBytes + maxSendBytes
 
+// GetMaxRecordValueBytes returns MaxRecordValueBytes, less the messages that a run without lookahead cannot send.
+func (rules Rules) GetMaxRecordValueBytes() int {
+	if rules.Lookahead == 0 {
+		return MaxRecordValueBytes - maxSendBytes
+	}
+	return MaxRecordValueBytes
+}
+
 // MaxBatchBytes bounds each batch of a scan that has more than one record.
 const MaxBatchBytes = 512 << 10
 

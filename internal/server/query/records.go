@@ -21,7 +21,8 @@ func (cluster *Cluster) GetRecord(
 	if status.Code(err) != codes.OutOfRange {
 		return record, err
 	}
-	if err := reserveMemory(ctx, 2*world.MaxRecordValueBytes); err != nil { // The caller makes a copy.
+	maxBytes := run.GetSpec().GetRules().GetMaxRecordValueBytes()
+	if err := reserveMemory(ctx, 2*maxBytes); err != nil { // The caller makes a copy.
 		return nil, err
 	}
 	return cluster.readRecord(ctx, run, key, 0, 0)

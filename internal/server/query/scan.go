@@ -73,7 +73,7 @@ func (cluster *Cluster) scanShards(
 		cursor.dropBatches()
 		cursor.maxBatchBytes = math.MaxInt
 	}
-	err = reserveMemory(ctx, computeScanBytes(len(cursors), world.MaxRecordValueBytes))
+	err = reserveMemory(ctx, computeScanBytes(len(cursors), run.GetSpec().GetRules().GetMaxRecordValueBytes()))
 	if err == nil {
 		_, err = mergeShards(ctx, cursors, next, visit)
 	}
