@@ -94,14 +94,14 @@ func (h *harness) waitForPeakLoad() (firstIndex int) {
 	return firstIndex
 }
 
-func (h *harness) undoSignal(process *cluster.Process, signal syscall.Signal) {
+func undoSignal(signaled *cluster.Cluster, process *cluster.Process, signal syscall.Signal) {
 	if signal == syscall.SIGKILL {
 		process.WaitForExit()
 		process.Start()
 	} else {
 		process.SendSignal(syscall.SIGCONT)
 	}
-	h.WaitUntilReady()
+	signaled.WaitUntilReady()
 }
 
 // measureLeaderFault measures two times from the signal. "commit" ends when every
@@ -144,7 +144,7 @@ func measureLeaderFault(h *harness, signal syscall.Signal, results samples) {
 		}
 		return false
 	})
-	h.undoSignal(leader, signal)
+	undoSignal(h.Cluster, leader, signal)
 	h.requireProgress()
 }
 
@@ -194,7 +194,7 @@ func measureWorkerFault(h *harness, signal syscall.Signal, results samples) {
 			}
 		}
 	}
-	h.undoSignal(worker, signal)
+	undoSignal(h.Cluster, worker, signal)
 	if lastRepeat == 0 {
 		// Every call of the worker ended before the signal, so there is nothing to time.
 		return

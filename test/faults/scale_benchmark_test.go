@@ -24,11 +24,11 @@ import (
 	"outstep/test/faults/history"
 )
 
-var scaleShardCount = flag.Int("shard-count", 3, "shards in BenchmarkLargeFailover and BenchmarkLargeSubmission")
+var scaleShardCount = flag.Int("shard-count", 3, "shards in the benchmarks of large runs and of messages")
 
 const scaleWorkerCount, scaleSlotCount = 8, 500
 
-// scaleCluster serves the stub town at time scale 0, or at 1 while isSlow is set.
+// scaleCluster counts the calls to its model, and records none.
 type scaleCluster struct {
 	*cluster.Cluster
 	b                    *testing.B
@@ -36,17 +36,26 @@ type scaleCluster struct {
 	callCount, openCount atomic.Int64
 }
 
-func startScaleCluster(b *testing.B, observeCall func(*http.Request)) *scaleCluster {
-	c := &scaleCluster{b: b}
+type scaleModel func(*scaleCluster, http.ResponseWriter, *http.Request)
+
+// newStubModel serves the stub town at time scale 0, or at 1 while isSlow is set.
+func newStubModel(observeCall func(*http.Request)) scaleModel {
 	handlers := map[bool]http.Handler{
 		false: stub.NewHandlers(stub.Options{})[0], true: stub.NewHandlers(stub.Options{TimeScale: 1})[0],
 	}
+	return func(c *scaleCluster, writer http.ResponseWriter, request *http.Request) {
+		observeCall(request)
+		handlers[c.isSlow.Load()].ServeHTTP(writer, request)
+	}
+}
+
+func startScaleCluster(b *testing.B, serveCall scaleModel) *scaleCluster {
+	c := &scaleCluster{b: b}
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		c.callCount.Add(1)
 		c.openCount.Add(1)
 		defer c.openCount.Add(-1)
-		observeCall(request)
-		handlers[c.isSlow.Load()].ServeHTTP(writer, request)
+		serveCall(c, writer, request)
 	})
 	c.Cluster = cluster.Start(b, cluster.Config{
 		Binary: productBinary.getPath(b), Directory: createDirectory(b), ServerCount: 3, ShardCount: *scaleShardCount,
@@ -94,11 +103,11 @@ func BenchmarkLargeFailover(b *testing.B) {
 		b.Run(fmt.Sprintf("%d_agents_at_skew_%d", size.agentCount, size.skew), func(b *testing.B) {
 			var hasStraggler atomic.Bool
 			released := make(chan struct{})
-			c := startScaleCluster(b, func(*http.Request) {
+			c := startScaleCluster(b, newStubModel(func(*http.Request) {
 				if !hasStraggler.Swap(true) {
 					<-released
 				}
-			})
+			}))
 			c.submitTown(runID, size.agentCount, size.skew+1)
 			// This leaves calls for about 15 s before every agent has reached the skew limit.
 			c.waitForStatus(runID, func(status history.Status) bool {
@@ -156,13 +165,13 @@ func BenchmarkLargeSubmission(b *testing.B) {
 		longestGap = 0
 		return gap.Seconds() * 1000
 	}
-	c := startScaleCluster(b, func(request *http.Request) {
+	c := startScaleCluster(b, newStubModel(func(request *http.Request) {
 		if strings.HasSuffix(request.URL.Path, "/small") {
 			mutex.Lock()
 			longestGap, lastCallTime = max(longestGap, time.Since(lastCallTime)), time.Now()
 			mutex.Unlock()
 		}
-	})
+	}))
 	c.submitTown("small", 200, 1_000_000, "model.stub.gathering.agents=30")
 	c.waitForStatus("small", func(status history.Status) bool { return status.MinStep > 100 })
 	takeLongestGap()

@@ -129,13 +129,17 @@ func (process *Process) ReadLog() string {
 	return string(text)
 }
 
-var residentPattern = regexp.MustCompile(`VmRSS:\s*(\d+) kB`)
-
 // GetResidentMiB returns the resident set size.
-func (process *Process) GetResidentMiB() float64 {
+func (process *Process) GetResidentMiB() float64 { return process.readStatusMiB("VmRSS") }
+
+// GetPeakResidentMiB returns the greatest resident set size since the process last started.
+func (process *Process) GetPeakResidentMiB() float64 { return process.readStatusMiB("VmHWM") }
+
+func (process *Process) readStatusMiB(field string) float64 {
+	pattern := regexp.MustCompile(field + `:\s*(\d+) kB`)
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.command.Process.Pid))
 	require.NoError(process.cluster.t, err)
-	kibibytes, err := strconv.ParseFloat(string(residentPattern.FindSubmatch(status)[1]), 64)
+	kibibytes, err := strconv.ParseFloat(string(pattern.FindSubmatch(status)[1]), 64)
 	require.NoError(process.cluster.t, err)
 	return kibibytes / 1024
 }
