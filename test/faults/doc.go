@@ -40,6 +40,13 @@
 // at exactly the blocking distance. Further tests lower thresholds, so that a small town
 // reaches the code for large ones; -run WithRegions is one of them.
 //
+// # Remote effects
+//
+// The cases named remote_* add rooms, follows, messages, totals, travel and param_changes, with a lookahead of 1 to 16.
+// The checker derives every inbox and total from the export. Each message must reach exactly one saved call, an agent
+// that waits for a message must get no call, and the lookahead replaces 64 in promise 4. OUTSTEP_FAULTS=exhaustive
+// repeats the other faults in this way, as remote_any_*.
+//
 // # Corruption
 //
 // The cases of -run TestCorruption flip single bits in every kind of file, on running and stopped servers, during

@@ -395,6 +395,7 @@ func (h *harness) requirePromises() *history.Report {
 	h.t.Helper()
 	h.WaitUntilReady()
 	h.requireProgress()
+	require.NoError(h.t, h.observer.WaitForStep(2*h.lookahead))
 	if !h.hasMoves {
 		h.requireInitialPlacement()
 	}

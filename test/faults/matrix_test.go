@@ -56,10 +56,14 @@ func getSpeculativePlaza(layout topology) setting {
 	return setting{layout, modelservice.Plaza, varyingModel, true}
 }
 
+func findCase(cases []targetedFault, name string) fault {
+	return cases[slices.IndexFunc(cases, func(row targetedFault) bool { return row.name == name })].fault
+}
+
 func findFault(name string) fault {
 	candidates := slices.Clone(generalFaults)
 	for _, targeted := range slices.Concat(membershipFaults, targetedFaults, listIdleCases(), scriptedCases,
-		putBackCases, corruptionCases) {
+		putBackCases, corruptionCases, listRemoteCases()) {
 		candidates = append(candidates, targeted.fault)
 	}
 	return candidates[slices.IndexFunc(candidates, func(candidate fault) bool { return candidate.name == name })]

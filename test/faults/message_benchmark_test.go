@@ -98,7 +98,8 @@ func (model *backlogModel) recordInbox(request *modelservice.Request) {
 	for _, message := range request.Inbox {
 		sender, _ := strconv.Atoi(message.From)
 		recipient, body := buildBacklogMessage(sender, message.Step)
-		if recipient != key.Agent || body != string(message.Body) || model.isDelivered[message.Step][sender].Swap(true) {
+		wasDelivered := model.isDelivered[message.Step][sender].Swap(true)
+		if wasDelivered || recipient != key.Agent || body != string(message.Body) {
 			model.b.Errorf("call %v got a wrong or repeated message from %d at step %d", key, sender, message.Step)
 		}
 	}

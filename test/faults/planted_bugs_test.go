@@ -33,6 +33,12 @@ func insertAfter(packageName, file, anchor, code string) substitution {
 	return replaceCode(packageName, file, anchor, anchor+"\n"+code+"\n")
 }
 
+// In overwritingBinary, every value is inline. Fetching an overwritten one would stop the run before its check.
+var overwritingBinary = plantBug("overwritten_record",
+	insertAfter("storage/store", "apply.go", "if !run.acceptRecord(record) {",
+		"_ = update.writeRecord(run.uid, record, encoded)"),
+	replaceCode("world", "world.go", "MaxInlineBytes = ", "MaxInlineBytes = 2 * "))
+
 var plantedBugs = []plantedBug{
 	{
 		&binary{name: "skipped_fsync", mainPackage: faultyServerPackage, substitutions: []substitution{
@@ -46,13 +52,9 @@ var plantedBugs = []plantedBug{
 			replaceCode("schedule/scoreboard", "blocker.go", "lag*search.maxSpeed", "lag*search.maxSpeed-1")),
 		"held_arrivals", getScriptedTown(oneOnThree), history.Lockstep,
 	},
-	{
-		// Every value is inline, because fetching an overwritten one stops the run before its history is checked.
-		plantBug("overwritten_record", insertAfter("storage/store", "apply.go", "if !run.acceptRecord(record) {",
-			"_ = update.writeRecord(run.uid, record, encoded)"),
-			replaceCode("world", "world.go", "MaxInlineBytes = ", "MaxInlineBytes = 2 * ")),
-		"late_results", getScriptedTown(oneOnThree), history.Durability,
-	},
+	{overwritingBinary, "late_results", getScriptedTown(oneOnThree), history.Durability},
+	{overwritingBinary, "late_small_results", getScriptedTown(fiveOnFive), history.Durability},
+	{overwritingBinary, "late_relayed_results", getScriptedTown(oneOnThree), history.Durability},
 	{
 		plantBug("vote_from_empty_disk",
 			insertAfter("storage/consensus", "local.go", "drawRaftID() uint64 {", "if true { return r.nodeID }"),
@@ -143,7 +145,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
 	for _, bug := range plantedBugs {
-		t.Run(bug.binary.name, func(t *testing.T) {
+		t.Run(bug.binary.name+"-"+bug.fault, func(t *testing.T) {
 			t.Parallel()
 			// The bug may also stall the case or crash a process. Only the check of the history counts.
 			injected := findFault(bug.fault).replaceBinary(bug.binary)
@@ -162,7 +164,7 @@ func listBinaries() []*binary {
 	for _, bug := range plantedBugs {
 		binaries = append(binaries, bug.binary)
 	}
-	for _, bug := range slices.Concat(membershipBugs, corruptionBugs) {
+	for _, bug := range slices.Concat(membershipBugs, corruptionBugs, remoteBugs) {
 		binaries = append(binaries, bug.binary)
 	}
 	return binaries

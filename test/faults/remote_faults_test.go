@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -42,21 +43,24 @@ func listRemoteCases() []targetedFault {
 	buildCase := func(injected fault, lookahead int, selected setting) targetedFault {
 		return targetedFault{addRemoteEffects(injected, lookahead), []setting{selected}}
 	}
-	withQuickRun := options{serverBinary: faultyServerBinary, agentCount: 60, latency: 10 * time.Millisecond}
+	withQuickRun := options{agentCount: 60, latency: 10 * time.Millisecond}
+	withQuickRunAndFaultyDisks := withQuickRun
+	withQuickRunAndFaultyDisks.serverBinary = faultyServerBinary
 	return []targetedFault{
 		{fault{remotePrefix + "message_flood", crashDuringFlood, withMessageFlood},
 			listPlazas(varyingModel, threeOnThree)},
 		buildCase(fault{"reuse_during_crashes", reuseDuringCrashes, withFaultyDisks}, 4, getPlaza(threeOnThree)),
 		buildCase(fault{"bit_flips_in_all_replicas", salvageMessageIndex, withSlowRun}, 2, getPlaza(oneOnThree)),
-		buildCase(findFault("power_loss_target_during_copies"), 4, moveSettings[0]),
+		buildCase(findCase(membershipFaults, "power_loss_target_during_copies"), 4, moveSettings[0]),
 		buildCase(fault{"rewind", rewindAcrossPeriods, withQuickRun}, 4, getPlaza(fiveOnFive)),
-		buildCase(findFault("backup_during_power_loss_into_3on3"), 16, listPlazas(cachingModel, sixOnSix)[0]),
+		buildCase(findCase(backupCases, "backup_during_power_loss_into_3on3"), 16,
+			listPlazas(cachingModel, sixOnSix)[0]),
 		buildCase(fault{"forks_during_crashes", forkDuringCrashes, withFaultyDisks}, 8,
 			listPlazas(deterministicModel, fiveOnFive)[0]),
-		buildCase(fault{"crashes", crashWithOldMessages, withQuickRun}, 4, getPlaza(threeOnThree)),
+		buildCase(fault{"crashes", crashWithOldMessages, withQuickRunAndFaultyDisks}, 4, getPlaza(threeOnThree)),
 		buildCase(fault{"silences", silenceInTurn, options{workerCount: 2}}, 1, getPlaza(oneOnThree)),
-		buildCase(findFault("overlapping_minority_faults"), 4, getSpeculativePlaza(threeOnThree)),
-		buildCase(findFault("standby_kill_leader"), 16, getPlaza(sixOnSix)),
+		buildCase(findCase(mixedCases, "overlapping_minority_faults"), 4, getSpeculativePlaza(threeOnThree)),
+		buildCase(findCase(standbyCases, "standby_kill_leader"), 16, getPlaza(sixOnSix)),
 	}
 }
 
@@ -66,7 +70,10 @@ func listExhaustiveRemoteCases() (cases []targetedFault) {
 		selected := row.settings[0]
 		if selected.model != stubModel && !row.options.startsOnFirstRelease {
 			selected.workload, row.name = modelservice.Plaza, "any_"+row.name
-			lookahead := []int{4, 1, 16, 2, 64}[index%5]
+			lookahead := []int{4, 1, 16, 2, 8}[index%5]
+			if row.options.cacheSize > 0 {
+				lookahead = modelservice.TownRules.MaxSkew // A shorter one limits the depth of temporal blocks.
+			}
 			cases = append(cases, targetedFault{addRemoteEffects(row.fault, lookahead), []setting{selected}})
 		}
 	}
@@ -114,7 +121,10 @@ func rewindAcrossPeriods(h *harness) {
 	rollBackDisks(h, keptStep, h.Servers, h.Servers[1:], (*cluster.Process).RestoreDisk)
 	repairCut(h, keptStep, func(h *harness) {
 		rewindRun(h)
-		restartProcess(h, h.findLeader())
+		// Only the run's entry may remember the calls of the discarded steps.
+		for _, process := range append(slices.Clone(h.Workers), h.findLeader()) {
+			restartProcess(h, process)
+		}
 		h.WaitUntilReady()
 		changeParamsOfPausedRun(h)
 	})
@@ -152,6 +162,16 @@ func changeParamsOfPausedRun(h *harness) {
 // salvageMessageIndex reads every inbox afterwards, since the run itself reads only the undelivered messages.
 func salvageMessageIndex(h *harness) {
 	flipBitsInAllReplicas(h)
+	// Only a table whose copy is damaged too needs the keys of a peer. The smallest tables have no messages, but
+	// metadata without which the whole replica is rebuilt.
+	leader := h.findLeader()
+	for _, path := range leader.FindFiles("shard-0/state-*/*" + tableKind + "*") {
+		info, err := os.Stat(path)
+		if err == nil && info.Size() > 4<<10 {
+			leader.FlipBit(path, 0.5)
+		}
+	}
+	h.requireRepair()
 	lastStep := h.waitForStatus().MinStep
 	for _, call := range h.recorder.GetCalls(0) {
 		if call.Step > lastStep || call.Inbox.MessageCount == 0 {

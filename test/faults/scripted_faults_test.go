@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"outstep/internal/server"
+	"outstep/internal/server/coordinatorserver"
 	"outstep/test/faults/cluster"
 	"outstep/test/faults/history"
 	"outstep/test/faults/modelservice"
@@ -51,6 +53,12 @@ var scriptedCases = []targetedFault{
 	// These records are too large for the session, whose end would discard them. A Save stream delivers them late.
 	buildScriptedCase("late_results", deliverLateResults,
 		options{script: isolationScript, hasLargeValues: true, outputBytes: 65 << 10}),
+	// These use a Save stream only if the coordinator's server does not lead their shard.
+	buildScriptedCase("late_small_results", deliverLateResults, options{script: isolationScript, hasLargeValues: true}),
+	{fault{"late_relayed_results", deliverLateRelayedResults, options{
+		script: isolationScript, hasLargeValues: true,
+		tuning: server.Tuning{Coordinator: coordinatorserver.Tuning{MaxDirectSessionCount: 1}},
+	}}, []setting{getScriptedTown(oneOnThree)}},
 }
 
 func getScriptedTown(layout topology) setting {
@@ -105,21 +113,40 @@ func holdIdleInputs(h *harness) {
 	})
 }
 
-// deliverLateResults has the model answer an isolated worker, whose steps other workers then save with other results.
-// The late records reach the shards, and the worker gets the next steps while its cache has the values that lost.
-func deliverLateResults(h *harness) {
+func deliverLateResults(h *harness) { isolateResults(h) }
+
+// deliverLateRelayedResults delays small records after they have left their session, on the way to their shard.
+func deliverLateRelayedResults(h *harness) {
+	leader, followers := h.FindReplicas(0)
+	h.allowOneDuplicatePerAgent()
+	h.Partition(h.Workers[0], leader, followers[1])
+	for _, worker := range h.Workers[1:] {
+		h.Partition(worker, followers[0])
+	}
+	sleepThroughTimeouts()
+	h.WaitUntil("the relay has only the first worker", func() bool { return countSessions(followers[0]) == 1 })
+	isolateResults(h, followers[0])
+}
+
+// isolateResults has the model answer the first worker while that reaches only relays. Other workers then save its
+// steps with other results. The late records reach the shards, and the worker gets the next steps while its cache
+// has the values that lost.
+func isolateResults(h *harness, relays ...*cluster.Process) {
 	late, others := h.Workers[0], h.Workers[1:]
+	isolated := append(relays, late)
 	h.fillSlots(h.Workers[:1])
 	h.allowOneDuplicatePerAgent()
 	calls := h.getRunningCalls(0, late)
-	h.Isolate(late)
+	for _, process := range isolated {
+		h.Partition(process, h.GetOthers(isolated...)...)
+	}
 	h.service.SetFaultIf(modelservice.Hold, func(_ int, key history.AgentStep) bool {
 		return slices.ContainsFunc(calls,
 			func(call history.Call) bool { return call.Agent == key.Agent && call.Step < key.Step })
 	})
 	h.WaitUntil("the isolated worker has its responses", func() bool { return len(h.getRunningCalls(0, late)) == 0 })
 	time.Sleep(500 * time.Millisecond) // The worker sends its records, which the proxies hold back.
-	// A paused worker cannot cancel the streams that carry them.
+	// A paused process cannot cancel the streams that carry them.
 	pauseDuring(func() {
 		h.WaitUntil("the steps are saved, and the next ones are held", func() bool {
 			return h.service.CountHeldCalls() >= len(calls)
@@ -128,7 +155,7 @@ func deliverLateResults(h *harness) {
 		cluster.Kill(others...)
 		h.HealNetwork()
 		time.Sleep(time.Second)
-	}, late)
+	}, isolated...)
 	h.service.ClearFault()
 	h.readCalledSteps(calls)
 	lastCall := slices.MaxFunc(calls, func(a, b history.Call) int { return a.Step - b.Step })
