@@ -16,6 +16,7 @@ commit and machine that it names. [The manual](../README.md#documentation) descr
 - [temporal-blocking](temporal-blocking.md): ordering steps to keep a model server's prefix cache warm.
 - [prefetch](prefetch.md): hiding the round trip between two calls of a slot.
 - [idle-steps](idle-steps.md): deriving steps without calls, and when to save them.
+- [effects-edge-cases](effects-edge-cases.md): invented recipients, zero counters in reuse, and undelivered messages in forks and `verify`.
 - [message-index](message-index.md): deriving inboxes and totals from saved records, with bounded memory.
 - [failover](failover.md): loading a run beside the others, and a standby for large ones.
 - [crashed-workers](crashed-workers.md): not waiting for a worker that died while there was no coordinator.
