@@ -43,8 +43,9 @@ func scanCSVAgents(path string, reader io.Reader, layout fileLayout, delimiter r
 			return locateError(path, lines.line, errors.New("lines end in CR alone; save the file with LF or CRLF"))
 		}
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
-			return locateError(path, syntax.StartLine, fmt.Errorf("invalid CSV: %w; put the whole cell in quotes and "+
-				"double each quote inside it, or set agents.delimiter if it is not %q", syntax.Err, delimiter))
+			return locateError(path, syntax.StartLine, fmt.Errorf("invalid CSV: %w; put the whole cell in quotes, "+
+				"with no space outside them, and double each quote inside it, or set agents.delimiter if it is not %q",
+				syntax.Err, delimiter))
 		}
 		switch {
 		case errors.Is(err, io.EOF):
@@ -111,6 +112,8 @@ func (layout fileLayout) selectEncoder(name string) cellEncoder {
 		return appendNumberCell
 	case slices.Contains(columns.JSON, name), columns.isWholeValue(name), layout.isAttribute(name) && name != "room":
 		return appendJSONCell
+	case layout.isAttribute(name):
+		return appendRoomCell
 	default:
 		return jsontext.AppendQuote[string]
 	}
@@ -129,6 +132,15 @@ func appendNumberCell(buffer []byte, cell string) ([]byte, error) {
 	}
 	if value := jsontext.Value(cell); value.Kind() == '0' && value.IsValid() {
 		return append(buffer, cell...), nil
+	}
+	return jsontext.AppendQuote(buffer, cell)
+}
+
+// appendRoomCell refuses surrounding whitespace, which would separate agents without any visible difference.
+func appendRoomCell(buffer []byte, cell string) ([]byte, error) {
+	if strings.TrimSpace(cell) != cell {
+		return nil, fmt.Errorf("%.64q begins or ends with whitespace, which would make it another room; remove the "+
+			"whitespace, or list room in agents.columns.json and write each room as a JSON string", cell)
 	}
 	return jsontext.AppendQuote(buffer, cell)
 }

@@ -46,6 +46,31 @@ func TestEveryAgentsFormatSetsAttributes(t *testing.T) {
 	}
 }
 
+func TestSpaceAroundAnAttributeCellIsIgnoredOrRefused(t *testing.T) {
+	loadRow := func(row, columns string) (*Scenario, error) {
+		return loadWithKeys(t, counterKeys, "a.csv", "id, room, follows, counters\n7,inn, , \n"+row, columns)
+	}
+	expected, err := loadRow(`ada,old inn,[7],"{""coins"":3}"`, "")
+	require.NoError(t, err)
+	loaded, err := loadRow(`ada,old inn, [7] ," {""coins"":3} "`, "")
+	require.NoError(t, err)
+	require.Equal(t, expected.Agents, loaded.Agents)
+	for row, cause := range map[string]string{
+		"ada, inn,,":               `column "room": " inn" begins or ends with whitespace`,
+		"ada,inn\u00a0,,":          `column "room": "inn\u00a0" begins or ends with whitespace`,
+		"ada, ,,":                  `column "room": " " begins or ends with whitespace`,
+		`ada,inn, "[""7""]",`:      "no space outside them",
+		`ada,inn,,"{""sick"":1}" `: "no space outside them",
+	} {
+		_, err := loadRow(row, "")
+		require.ErrorContains(t, err, "a.csv:3: ", row)
+		require.ErrorContains(t, err, cause, row)
+	}
+	loaded, err = loadWithKeys(t, "", "a.csv", "id,room\nada,"+`""" inn"""`, "json: [room]")
+	require.NoError(t, err)
+	require.Equal(t, " inn", loaded.Agents[0].Attributes.Room)
+}
+
 func TestMappedColumnsSetNoAttributes(t *testing.T) {
 	for _, columns := range []string{
 		"public: [room, follows], private: [counters]", "id: room, ignore: [id, follows, counters]",
