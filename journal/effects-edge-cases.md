@@ -8,7 +8,19 @@ In 96 of them, a server or worker was killed every 3.5 s. The loop differed only
 
 A fork makes the wake test of its first step at submission, and stores no period for an agent that wakes. A second fork at that very step, whose edits
 remove the cause of the wake, therefore calls the agent, whereas the same edits on the origin let it sleep. Two of 265 scenarios met this.
-Storing the period with a flag would fix it, at the cost of a second way to end a period. It was left, since a fork with equal settings is still equal.
+It needs no remote effect: release eff135c does the same. There is a second form. If the first fork moves a neighbor away and the second moves it
+back, the neighbor counts as new. `TestAForkAtTheFirstStepOfAForkCannotUndoAWake` shows both.
+
+The wake test compares an input with that of the previous step, and a fork has no such input for its first step. The loop kept it from the origin.
+outstep takes the first fork's own next input instead. For an agent that still sleeps, that has no neighbor that the origin's input lacked. So the
+difference is only ever an earlier call, never a missed wake, and a fork with equal settings is still equal.
+
+| Option | Assessment |
+| --- | --- |
+| Store the ended period with a flag | The first guess. It does not tell whether the second fork removed the cause, and misses the second form. |
+| Read the previous input from the first fork's origin | The result would depend on whether that run has been deleted. |
+| Store the origin's previous states and rules in each fork | Exact, but a second snapshot in every fork and backup, with the agents that were removed. An existing second fork would refuse its own resubmission, since its initial periods would differ. |
+| Define it, and say so in the guide | Chosen. Forking the origin with both edits gives the other result. |
 
 ## A zero counter whose name a fork drops
 

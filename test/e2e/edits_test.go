@@ -113,3 +113,24 @@ func TestEditThatUndoesTheCauseOfAWakeKeepsTheIdlePeriod(t *testing.T) {
 		require.Equal(t, expected, listCalledSteps(model.getCalls()[callCount:], "ada"), edit)
 	}
 }
+
+// A fork does not store its origin's last input, so its own first input is the baseline of a second fork's wake test.
+func TestAForkAtTheFirstStepOfAForkCannotUndoAWake(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	model := startModel(t, script{"ada/1": `{"idle":{"steps":4}}`}.respond)
+	cluster, path := getSharedCluster(t, 3), model.writeScenario(t, 6, sleeperAgents...)
+	origin := cluster.submitRun(t, path)
+	origin.runCommand("wait")
+	submitFork := func(parent *run, edit string, expectedSteps ...int) *run {
+		callCount := len(model.getCalls())
+		fork := cluster.submitRun(t, parent.writeEditedFork(path, 3, edit))
+		fork.runCommand("wait")
+		require.Equal(t, expectedSteps, listCalledSteps(model.getCalls()[callCount:], "ada"), edit)
+		return fork
+	}
+	const restoreNeighbor = `{"id":"bo","x":41,"public":1}`
+	submitFork(origin, restoreNeighbor, 6)
+	submitFork(submitFork(origin, `{"id":"bo","public":2}`, 4, 5, 6), restoreNeighbor, 4, 5, 6)
+	submitFork(submitFork(origin, `{"id":"bo","x":0}`, 6), restoreNeighbor, 4, 5, 6)
+}
