@@ -95,6 +95,15 @@ func (h *shardHistory) getAppliedIndex() uint64 {
 	return uint64(len(h.entries))
 }
 
+func (h *shardHistory) countSavedSteps() (count int64) {
+	for _, run := range h.runs {
+		if run != nil {
+			count += run.countSavedSteps()
+		}
+	}
+	return count
+}
+
 // isCoveredBy reports whether a log is at least as up to date as the last applied entry.
 func (h *shardHistory) isCoveredBy(log raftlog.Contents) bool {
 	terms := log.History.Terms

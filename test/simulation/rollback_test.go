@@ -43,15 +43,6 @@ func TestRunCompletesAfterAShardLosesOnlyStepsThatItsFeedNeverDelivered(t *testi
 // resaveTimeout exceeds the time after which a coordinator repeats a step whose acknowledged record was lost.
 const resaveTimeout = 25 * time.Second
 
-func (h *shardHistory) countSavedSteps() (count int64) {
-	for _, run := range h.runs {
-		if run != nil {
-			count += run.countSavedSteps()
-		}
-	}
-	return count
-}
-
 // restoreShardTwice makes a shard lose steps that its feed has not delivered, and puts them back once it has saved
 // other versions and another shard has advanced.
 func (s *Simulation) restoreShardTwice(shard int) {

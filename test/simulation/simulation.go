@@ -78,11 +78,8 @@ func Run(seed uint64, log io.Writer) (Result, error) {
 }
 
 func (s *Simulation) injectSeedFaults() {
-	if s.hasRemoteEffects && s.drawBool(0.5) {
-		s.repeatParamChanges()
-	}
-	if s.hasRemoteEffects && !s.hasRegions && s.drawBool(0.15) {
-		s.repeatLastStepChanges()
+	if s.hasRemoteEffects {
+		s.injectRemoteFaults()
 	}
 	switch {
 	case s.hasDiskFaults:

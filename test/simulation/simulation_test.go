@@ -109,7 +109,8 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 		firstFollowerEvent, paramChangeEvent, refusedParamChangeEvent, releaseEvent, idleSaveEvent,
 		carriedMessageEvent, "reached pause step", "fault after " + string(configurationApplied),
 	}
-	runSeeds(t, firstRemoteSeed+*firstSeed, *remoteSeedCount, faults, slices.Concat(commonEvents, events))
+	runSeeds(t, firstRemoteSeed+*firstSeed, *remoteSeedCount, slices.Concat(faults, loadFaults),
+		slices.Concat(commonEvents, events))
 }
 
 // runSeeds requires that 200 or more seeds reach all of faults and expectedEvents.

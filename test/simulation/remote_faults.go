@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"outstep/internal/world"
+)
+
+// A load must find what the followers, travelers and messages of the saved steps depend on. After most rollbacks, the
+// lineages or the range of clocks refuse the run before those checks, so these faults lose only a few steps.
+
+const loadFaultDuration = 10 * time.Second
+
+var loadFaults = []fault{
+	{"short rollback of one shard", (*Simulation).rollBackFewSteps},
+	{"failover", (*Simulation).crashCoordinator},
+	{"change of params after a failover", (*Simulation).changeParamsAfterFailover},
+}
+
+// injectRemoteFaults precedes the faults of the base kind.
+func (s *Simulation) injectRemoteFaults() {
+	if s.drawBool(0.5) {
+		s.repeatParamChanges()
+	}
+	if !s.hasRegions && s.drawBool(0.15) {
+		s.repeatLastStepChanges()
+	}
+	if s.hasMembershipChanges || s.drawBool(0.5) {
+		return
+	}
+	enabled := s.drawSubset(loadFaults)
+	for end := s.now + loadFaultDuration; s.now < end; {
+		if s.runUntilSaved(s.random.IntN(s.shardCount), 1+s.random.Int64N(20)) {
+			s.injectFault(drawElement(s, enabled), drawElement(s, s.servers))
+		}
+	}
+}
+
+// runUntilSaved reports whether the shard saved stepCount further steps within a timeout.
+func (s *Simulation) runUntilSaved(shard int, stepCount int64) bool {
+	expectedCount := s.history[shard].countSavedSteps() + stepCount
+	return s.runUntil(2*time.Second, func() bool { return s.history[shard].countSavedSteps() >= expectedCount })
+}
+
+func (s *Simulation) rollBackFewSteps(*server) bool {
+	if s.shardCount == 1 {
+		return false
+	}
+	source, shard := s.takeSnapshot(), s.random.IntN(s.shardCount)
+	s.runUntilSaved(shard, 1+s.random.Int64N(4))
+	s.runFor(s.drawLogDuration(time.Millisecond, 500*time.Millisecond))
+	s.rollBackShard(source, shard, 0)
+	return true
+}
+
+func (s *Simulation) crashCoordinator(*server) bool {
+	leader := s.findLeader(0)
+	if leader == nil {
+		return false
+	}
+	s.crashServer(leader.server, true)
+	s.schedule(s.drawDuration(0, 300*time.Millisecond), func() { s.startServer(leader.server) })
+	return true
+}
+
+// changeParamsAfterFailover also crashes the workers, so that only the load can tell which steps were sent.
+func (s *Simulation) changeParamsAfterFailover(*server) bool {
+	entry := s.history.findRun(firstRunName)
+	if entry == nil || !s.crashCoordinator(nil) {
+		return false
+	}
+	for _, w := range slices.Clone(s.workers) {
+		s.replaceWorker(w)
+	}
+	if !s.runUntil(2*time.Second, func() bool { return s.findLeader(0).getCoordinator() != nil }) {
+		return false
+	}
+	t := s.getTown(world.RunUID(entry.Uid))
+	step := int32(s.history.getHighestClock(t)) + 1 + s.random.Int32N(2)
+	s.findLeader(0).getCoordinator().requestParamChange(t, max(1, step), s.drawParams())
+	return true
+}
