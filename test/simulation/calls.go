@@ -27,12 +27,12 @@ type runStep struct {
 // callKey is equal for calls whose results are interchangeable.
 type callKey struct {
 	runStep
-	requestDigest           uint64
+	recheckDigest           uint64
 	publicStep, privateStep world.Step
 }
 
 func (t *task) getKey() callKey {
-	return callKey{runStep{t.Run, t.AgentStep}, t.requestDigest, t.State.Public.Step, t.Private.Step}
+	return callKey{runStep{t.Run, t.AgentStep}, t.computeRecheckDigest(), t.State.Public.Step, t.Private.Step}
 }
 
 // hasLostLease reports whether the task's worker has counted as crashed since the task was assigned.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 
 	"outstep/internal/pb"
@@ -30,6 +31,14 @@ func (t *task) copyRemoteInput() {
 	if t.Remote.IsInboxOmitted {
 		t.inboxRead.remainingShardCount = t.worker.shardCount
 	}
+}
+
+// computeRecheckDigest also covers the inbox backlog, which the record has and the request lacks.
+func (t *task) computeRecheckDigest() uint64 {
+	if t.inboxBacklog.Step == 0 {
+		return t.requestDigest
+	}
+	return world.ComputeDigest(fmt.Append(nil, t.requestDigest, t.inboxBacklog))
 }
 
 // fetchMessages reads the next shard from any of its replicas, since each must refuse steps that it lacks.

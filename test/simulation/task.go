@@ -99,7 +99,7 @@ func (t *task) loadInput() {
 		t.checkRequest()
 		if t.Recheck {
 			w.observeRecheck(t)
-			w.table.FinishRecheck(t.handle, t.requestDigest)
+			w.table.FinishRecheck(t.handle, t.computeRecheckDigest())
 		} else {
 			w.table.FinishLoad(t.handle, taskBytes)
 		}
@@ -139,7 +139,7 @@ func (t *task) fetchValue(missing valueReference) {
 func (t *task) beginCall() {
 	w := t.worker
 	t.isRunning = true
-	if w.getRemainingLease() < minLeaseToStartCall || !w.table.BeginCall(t.handle, t.requestDigest) {
+	if w.getRemainingLease() < minLeaseToStartCall || !w.table.BeginCall(t.handle, t.computeRecheckDigest()) {
 		t.finishCall(pb.Outcome_OUTCOME_CANCELED, nil)
 		return
 	}
