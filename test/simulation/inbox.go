@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -50,7 +51,8 @@ func (t *task) fetchMessages() {
 		LastStep: int32(t.Step) - t.Description.Spec.Lookahead,
 	}
 	var page *pb.MessageList
-	w.callReplica(w.drawReplica(read.remainingShardCount-1), func(r *replica, respond func(error)) {
+	shard := read.remainingShardCount - 1
+	w.callReplica(cmp.Or(w.drawReplica(shard), w.findLeader(shard)), func(r *replica, respond func(error)) {
 		var err error
 		page, err = r.machine.ReadMessages(request)
 		respond(err)

@@ -136,8 +136,8 @@ func (c *coordinatorDriver) loadRun(
 		if err == nil {
 			result.Mirror, err = feeder.mirror, feeder.mirror.Finish(operation)
 		}
-		if err == nil {
-			c.countPendingTravel(c.getTown(operation.Run))
+		if err == nil && len(c.listUnsavedFastMoves(c.getTown(operation.Run), c.lookahead-1)) > 0 {
+			c.counts[pendingTravelEvent]++
 		}
 		if err == nil && index >= 0 {
 			c.counts["standby takeover"]++

@@ -14,6 +14,7 @@ const loadFaultDuration = 10 * time.Second
 
 var loadFaults = []fault{
 	{"short rollback of one shard", (*Simulation).rollBackFewSteps},
+	{"rollback of an arrival", (*Simulation).rollBackArrival},
 	{"failover", (*Simulation).crashCoordinator},
 	{"change of params after a failover", (*Simulation).changeParamsAfterFailover},
 }
@@ -51,6 +52,30 @@ func (s *Simulation) rollBackFewSteps(*server) bool {
 	s.runUntilSaved(shard, 1+s.random.Int64N(4))
 	s.runFor(s.drawLogDuration(time.Millisecond, 500*time.Millisecond))
 	s.rollBackShard(source, shard, 0)
+	return true
+}
+
+// rollBackArrival loses a fast move and the traveler's next call. Only its path then shows who may have read that call.
+func (s *Simulation) rollBackArrival(*server) bool {
+	if s.shardCount == 1 || s.travelRate == 0 || s.idleRate == 0 || len(s.towns) == 0 {
+		return false
+	}
+	t := s.towns[len(s.towns)-1]
+	var arrivals []*agentState
+	for deadline := s.now + 2*time.Second; len(arrivals) == 0; s.runFor(time.Millisecond) {
+		if s.now >= deadline {
+			return false
+		}
+		arrivals = slices.DeleteFunc(s.listUnsavedFastMoves(t, s.lookahead-2), func(move *agentState) bool {
+			return move.period.lastStep+2 > s.history.getLowestClock(t)+s.lookahead
+		})
+	}
+	source, arrival := s.takeSnapshot(), arrivals[0]
+	s.runUntil(2*time.Second, func() bool {
+		return len(s.history.getRecords(t.uid, arrival.Agent)) > int(arrival.period.lastStep)+1
+	})
+	s.runFor(s.drawLogDuration(10*time.Millisecond, time.Second))
+	s.rollBackShard(source, arrival.Agent.GetShard(s.shardCount), 0)
 	return true
 }
 

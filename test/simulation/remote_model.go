@@ -38,10 +38,10 @@ var (
 
 // remoteSettings has the probability that a response uses each effect. The last five rates need a lookahead.
 type remoteSettings struct {
-	hasRemoteEffects bool
+	hasRemoteEffects, hasFlood bool
 	// firstStep is that of the initial states. It is positive if runs begin as forks do.
 	lookahead, firstStep world.Step
-	// No state before firstFollowStep follows an agent. firstFloodStep may be past the end of the run.
+	// No state before firstFollowStep follows an agent.
 	firstFollowStep, firstFloodStep world.Step
 
 	roomRate, followRate                                              float64
@@ -57,15 +57,12 @@ func (s *Simulation) drawRemoteSettings() {
 	}
 	s.roomRate, s.followRate = drawRate(), drawRate()
 	s.firstFollowStep = s.firstStep + drawElement(s, []world.Step{0, 1 + world.Step(s.random.IntN(stepCount))})
-	s.firstFloodStep = world.MaxStep - floodStepCount
 	if s.lookahead == 0 {
 		return
 	}
 	s.sendRate, s.largeBodyRate, s.counterRate, s.travelRate = drawRate(), drawRate()/4, drawRate(), drawRate()
 	s.messageWakeRate = drawElement(s, []float64{0, 0.3, 0.9})
-	if s.drawBool(0.25) {
-		s.firstFloodStep = s.firstStep + world.Step(s.random.IntN(stepCount-floodStepCount))
-	}
+	s.hasFlood, s.firstFloodStep = s.drawBool(0.25), s.firstStep+world.Step(s.random.IntN(stepCount-floodStepCount))
 }
 
 func (s *Simulation) drawRemoteSpec(t *town) {
@@ -119,7 +116,7 @@ func (s *Simulation) drawPopularAgent() world.AgentIndex {
 }
 
 func (s *Simulation) isFloodStep(step world.Step) bool {
-	return s.firstFloodStep <= step && step < s.firstFloodStep+floodStepCount
+	return s.hasFlood && s.firstFloodStep <= step && step < s.firstFloodStep+floodStepCount
 }
 
 // drawMessages includes bodies that a feed omits, so that workers read inboxes from the shards.

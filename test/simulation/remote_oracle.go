@@ -69,17 +69,18 @@ func (s *Simulation) countRemoteEvents(d *derivation, saved *agentState) {
 		len(d.findNearestStates(saved.Agent, previous.Step))
 }
 
-// countPendingTravel counts the fast moves that a load must derive before it releases the highest step it may.
-func (s *Simulation) countPendingTravel(t *town) {
-	if s.lookahead == 0 || s.history.getLowestClock(t) < 0 {
-		return
+// listUnsavedFastMoves returns those that are declared, and at most stepCount steps above the lowest clock.
+func (s *Simulation) listUnsavedFastMoves(t *town, stepCount world.Step) (moves []*agentState) {
+	if s.travelRate == 0 || s.history.getLowestClock(t) < 0 {
+		return nil
 	}
-	d := s.deriveHistory(t, s.history.getLowestClock(t)+s.lookahead-1)
+	d := s.deriveHistory(t, s.history.getLowestClock(t)+stepCount)
 	for agent, records := range d.records {
 		for step := d.savedCounts[agent]; step < len(records); step++ {
 			if !d.rules.Metric.IsWithin(records[step-1].Position, records[step].Position, d.rules.MaxSpeed) {
-				s.counts[pendingTravelEvent]++
+				moves = append(moves, records[step])
 			}
 		}
 	}
+	return moves
 }
