@@ -178,6 +178,15 @@ func TestGetBlockerFollowsAChainWithoutAnIndex(t *testing.T) {
 	require.Equal(t, []world.AgentIndex{2, 1}, listChain(2), "the previous chain is outdated")
 }
 
+// Its projected clock is at the skew limit, and its saved one is the lowest, so it could name itself.
+func TestAgentWhoseNextStepNeverWakesHasNoBlockerWithoutAnIndex(t *testing.T) {
+	rules := world.Rules{Width: 1, Height: 1, MaxSkew: 2}
+	board := New(Config{Rules: rules, LastStep: 100}, []world.State{{Public: &world.Value{}}})
+	board.SetIdlePeriod(0, world.IdlePeriod{LastStep: 50, Wake: world.WakeNever})
+	_, _, ok := board.findUnindexedBlocker(0)
+	require.False(t, ok)
+}
+
 func TestGetBlockerFollowsPathsThatNeverWakeWithoutAnIndex(t *testing.T) {
 	rules := world.Rules{Width: 1000, Height: 1, Radius: 5, MaxSpeed: 1, MaxSkew: 8, Lookahead: 8}
 	var states []world.State

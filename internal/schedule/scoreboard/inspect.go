@@ -58,6 +58,9 @@ func (board *Scoreboard) GetWaitCause(agent, blocker world.AgentIndex, throttled
 // findUnindexedBlocker scans the agents once for a whole chain. A link holds until one of its two agents advances.
 func (board *Scoreboard) findUnindexedBlocker(agent world.AgentIndex) (blocker world.AgentIndex, throttled, ok bool) {
 	center := board.projectLocation(agent)
+	if center.step > board.GetClock(agent) {
+		return noAgent, false, false // Its next step only waits to be saved. So clocks fall along every chain.
+	}
 	followed := (&searcher{board: board}).findFollowedLaggard(center)
 	if followed != noAgent && center.step < board.getStepLimit() {
 		return followed, false, true
