@@ -70,4 +70,5 @@ seeds needed it.
 The simulation treated every command that a shard refuses as a violation. In 1 of 10,000 seeds with remote effects, one shard was rolled back to
 before an extension, and refused a span that crossed its former last step. The product returns that error, and the coordinator repeats the
 proposal until its feed shows the rollback, so nothing is wrong. The refusal is now permitted for a generation that the shard lost in a rollback
-of its own. The shard would ignore such a batch anyway.
+of its own. The shard would ignore such a batch anyway. At first that permitted any validation error in the same command. It now covers only this
+error, batch by batch, which `TestOnlyASpanPastALostExtensionMayBeRefused` shows.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,23 +38,32 @@ func (r *replica) serveProposal(term uint64, command *pb.Command, respond func(e
 		respond(errUnavailable)
 		return
 	}
-	err := r.machine.ValidateCommand(command)
-	if err != nil && r.hasLostGeneration(command) {
+	if err := r.machine.ValidateCommand(command); err != nil {
+		check(r.findUnexpectedRefusal(command, err))
 		respond(err)
 		return
 	}
-	check(err)
 	r.propose(term, encodeCommand(command), respond)
 }
 
-// hasLostGeneration reports whether a rollback has removed a batch's generation from the shard. The shard may then
-// lack an extension, and refuses a span past its last step until the coordinator's feed shows the rollback.
-func (r *replica) hasLostGeneration(command *pb.Command) bool {
-	return slices.ContainsFunc(command.GetSaveRecords().GetBatches(), func(batch *pb.RecordBatch) bool {
-		run := r.history[r.shard].runs[world.RunUID(batch.RunUid)]
-		return run != nil && run.generation != batch.Generation &&
-			r.openTimes[batch.Generation] <= r.partialRollbackTimes[r.shard]
-	})
+// findUnexpectedRefusal returns nil if each refused batch of command has a span past the shard's last step, and a
+// generation that the shard lost in a rollback. It may have lost an extension too, which the coordinator learns later.
+func (r *replica) findUnexpectedRefusal(command *pb.Command, refusal error) error {
+	for _, batch := range command.GetSaveRecords().GetBatches() {
+		save := &pb.SaveRecords{Batches: []*pb.RecordBatch{batch}}
+		err := r.machine.ValidateCommand(&pb.Command{Kind: &pb.Command_SaveRecords{SaveRecords: save}})
+		if err == nil {
+			continue
+		}
+		run, openTime := r.history[r.shard].runs[world.RunUID(batch.RunUid)], r.openTimes[batch.Generation]
+		hasLostGeneration := run != nil && run.generation != batch.Generation &&
+			0 < openTime && openTime <= r.partialRollbackTimes[r.shard]
+		if !hasLostGeneration || !strings.Contains(err.Error(), "above last_step") {
+			return err
+		}
+		refusal = nil
+	}
+	return refusal
 }
 
 // serveSave acknowledges batches under the rule of store.CheckSave. It waits until deadline for a sealed run.
