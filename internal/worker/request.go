@@ -3,7 +3,6 @@ package worker
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -21,14 +20,6 @@ type request struct {
 	// attributes is the stored form of Agent.Attributes.
 	attributes   world.Attributes
 	inboxBacklog world.MessageKey
-}
-
-// extendDigest adds what the record takes from the input, but the body lacks, to the digest that a recheck compares.
-func (request *request) extendDigest(bodyDigest uint64) uint64 {
-	if request.inboxBacklog.Step == 0 {
-		return bodyDigest
-	}
-	return world.ComputeDigest(fmt.Append(nil, bodyDigest, request.inboxBacklog))
 }
 
 // neighborBuffers are reused once a request has been sent. In a crowd they would

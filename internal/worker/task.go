@@ -107,7 +107,7 @@ func (task *task) runRecheck(ctx context.Context) {
 	for refusalCount := 0; ; {
 		request, err := task.loadRequest(ctx)
 		if err == nil {
-			digest := request.extendDigest(world.ComputeRequestDigest(&request.Request))
+			digest := world.ComputeRecheckDigest(world.ComputeRequestDigest(&request.Request), request.inboxBacklog)
 			request.releaseNeighbors()
 			task.session.worker.updateTable(func(table *calltable.Table) { table.FinishRecheck(task.Task, digest) })
 			return
@@ -177,7 +177,8 @@ func (task *task) callModel(request *request) (model.Result, error) {
 				// BeginCall refuses after ActionRelease, which otherwise follows
 				// at the latest when the record is within Limits.UnacknowledgedBytes.
 				worker.updateTable(func(table *calltable.Table) {
-					task.cancel, maySend = cancel, table.BeginCall(task.Task, request.extendDigest(digest))
+					recheckDigest := world.ComputeRecheckDigest(digest, request.inboxBacklog)
+					task.cancel, maySend = cancel, table.BeginCall(task.Task, recheckDigest)
 				})
 			}
 			return maySend

@@ -1,5 +1,7 @@
 package world
 
+import "fmt"
+
 // GetInboxCursor returns a key that separates the agent's delivered messages from its undelivered ones, once the
 // record is saved. The inbox of its next call, at step s, is the first MaxInboxCount messages from that key on that
 // were sent by step s - lookahead. A span must have the InboxBacklog of its source, as the first step of a scan does.
@@ -25,6 +27,15 @@ func ComputeInboxCursor(deliveryStep, firstStep, lookahead Step) (cursor Message
 		cursor.Step = max(deliveryStep-lookahead+1, 0)
 	}
 	return cursor
+}
+
+// ComputeRecheckDigest returns what a recheck compares before it saves an earlier call's record. It also covers the
+// inbox backlog, which that record takes from its input although the request lacks it.
+func ComputeRecheckDigest(requestDigest uint64, inboxBacklog MessageKey) uint64 {
+	if inboxBacklog.Step == 0 {
+		return requestDigest
+	}
+	return ComputeDigest(fmt.Append(nil, requestDigest, inboxBacklog))
 }
 
 // Message is a message whose sender is an agent of the run.

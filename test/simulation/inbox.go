@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"outstep/internal/pb"
@@ -34,12 +33,8 @@ func (t *task) copyRemoteInput() {
 	}
 }
 
-// computeRecheckDigest also covers the inbox backlog, which the record has and the request lacks.
 func (t *task) computeRecheckDigest() uint64 {
-	if t.inboxBacklog.Step == 0 {
-		return t.requestDigest
-	}
-	return world.ComputeDigest(fmt.Append(nil, t.requestDigest, t.inboxBacklog))
+	return world.ComputeRecheckDigest(t.requestDigest, t.inboxBacklog)
 }
 
 // fetchMessages reads the next shard from any of its replicas, since each must refuse steps that it lacks.

@@ -43,7 +43,7 @@ func parseSend(value jsontext.Value, maxMessageCount int) (messages []sentMessag
 			return nil, err
 		case text == "": // As in "say", an empty text stands for none.
 		case entry.To == "" || len(entry.To) > world.MaxIDBytes:
-			return nil, errors.New(`a message in "send" lacks the id of its recipient in "to"`)
+			return nil, errors.New(`a message in "send" must have the id of one recipient in "to"`)
 		default:
 			messages = append(messages, sentMessage{entry.To, text})
 		}
