@@ -51,6 +51,9 @@ var plantedRuleBugs = map[string][]struct{ name, file, original, replacement str
 	"TestRemoteEffectsRevealExactlyTheMissingDependencies": {
 		{"cut without follows", "cut.go", "tile.findFollowedLaggard(candidate)", "noAgent"},
 	},
+	"TestOnlyTwoVersionsKeepTheirFollows": {
+		{"cut without discarded follows", "follows.go", "remote.lastReader = lastCall", "_ = remote"},
+	},
 	"TestLaggardStillSeesAnAgentThatHasTraveledAway": {
 		{"trimming across a fast move", "blocker.go", "!searcher.board.hasRecentFastMove(center.agent)", "true"},
 	},

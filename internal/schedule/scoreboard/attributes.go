@@ -28,7 +28,8 @@ func (interned room) getName() string {
 type attributeVersion struct {
 	firstStep world.Step
 	room      room
-	follows   world.Follows
+	// follows is discarded from all but the agent's last two versions, which an input and a wake test read.
+	follows world.Follows
 	// previous is nil once no step from lowestClock-1 on needs it.
 	previous *attributeVersion
 }
@@ -61,6 +62,9 @@ func (board *Scoreboard) addAttributes(agent world.AgentIndex, firstStep world.S
 	}
 	if board.attributes == nil {
 		board.attributes = make([]attributeVersion, len(board.agents))
+	}
+	if latest.previous != nil {
+		board.discardFollows(latest.previous, world.AgentStep{Agent: agent, Step: latest.firstStep})
 	}
 	board.attributes[agent] = attributeVersion{firstStep, internRoom(roomName), bytes.Clone(follows), new(*latest)}
 	// A wake test skips the agents whose state is unchanged, so a new version begins a new state.

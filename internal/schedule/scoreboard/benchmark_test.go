@@ -1,6 +1,7 @@
 package scoreboard
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -222,4 +223,32 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 		}
 	})
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkIdleWalkers derives one step of each of 3,000 agents that walk and may wake, on one core.
+func BenchmarkIdleWalkers(b *testing.B) {
+	const agentCount = 3000
+	for _, crowdRadius := range []float64{0, 400, 1000, 4000} {
+		b.Run(fmt.Sprint("radius=", crowdRadius), func(b *testing.B) {
+			town := benchmarkTown{agentCount: agentCount, crowdCount: agentCount, crowdRadius: crowdRadius, maxSpeed: 200}
+			rules, states := town.generateStates(rand.New(rand.NewPCG(1, 2)))
+			rules.MaxSkew = 1
+			execution := Execution{WorkLimit: DefaultWorkLimit}
+			board := New(Config{Rules: rules, LastStep: world.MaxStep, Execution: execution}, states)
+			path := world.Path{}.AppendMove(world.Position{}, world.Position{X: 200})
+			path = path.AppendMove(world.Position{X: 200}, world.Position{})
+			period := world.IdlePeriod{LastStep: world.MaxIdleSteps, Path: bytes.Repeat(path, world.MaxIdleSteps/2)}
+			for agent := range world.AgentIndex(agentCount) {
+				board.SetIdlePeriod(agent, period)
+			}
+			for b.Loop() {
+				for step := board.GetLowestSavedClock(); board.GetLowestSavedClock() == step; {
+					require.Empty(b, board.DrainReady(nil))
+					for _, last := range board.DrainIdleSteps(nil) {
+						board.AdvanceIdle(last)
+					}
+				}
+			}
+		})
+	}
 }

@@ -25,12 +25,16 @@ func (board *Scoreboard) FindMissingDependency() (dependent world.AgentStep, lag
 		candidates = board.listAgents() // A follower may be out of every laggard's reach.
 	}
 	blocked := board.runBulkPhase(candidates, (*tile).findBlockedStates)
-	if len(blocked) > 0 {
+	if len(blocked) > 0 || board.findFormerlyFollowedLaggard() != noAgent {
 		// A saved step may depend on idle steps that were only derived.
 		for board.hasDueChecks() {
 			board.checkAgents(math.MaxInt)
 		}
 		blocked = board.runBulkPhase(blocked, (*tile).findBlockedStates)
+	}
+	laggard = board.findFormerlyFollowedLaggard()
+	if laggard != noAgent {
+		return board.remoteStatuses[laggard].lastReader, laggard, true
 	}
 	if len(blocked) == 0 {
 		return world.AgentStep{}, noAgent, false

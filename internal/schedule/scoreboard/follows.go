@@ -53,6 +53,26 @@ func (board *Scoreboard) markFollowedAgents(follower location) {
 	}
 }
 
+// discardFollows keeps only what FindMissingDependency needs of version. lastCall is the step that replaced it.
+func (board *Scoreboard) discardFollows(version *attributeVersion, lastCall world.AgentStep) {
+	for followed := range version.follows.All() {
+		if remote := board.editRemoteStatus(followed); remote.lastReader.Step < lastCall.Step {
+			remote.lastReader = lastCall
+		}
+	}
+	version.follows = nil
+}
+
+// findFormerlyFollowedLaggard returns an agent whose clock is too low for its lastReader, or noAgent.
+func (board *Scoreboard) findFormerlyFollowedLaggard() world.AgentIndex {
+	for agent, remote := range board.remoteStatuses {
+		if remote.lastReader.Step > 0 && board.agents[agent].clock < remote.lastReader.Step-1 {
+			return world.AgentIndex(agent)
+		}
+	}
+	return noAgent
+}
+
 // isDiscarded reports whether the agent's history has lost its state at step, or its position one step earlier.
 func (board *Scoreboard) isDiscarded(agent world.AgentIndex, step world.Step) bool {
 	status := &board.agents[agent]

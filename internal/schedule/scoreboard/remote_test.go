@@ -239,3 +239,32 @@ func TestIdleStepsOfAFollowedAgentAreSavedAtOnceInRegions(t *testing.T) {
 	settleRegions(t, board, regions)
 	require.Equal(t, []world.AgentStep{{Agent: sleeper, Step: 10}}, board.DrainIdleSteps(nil))
 }
+
+func TestOnlyTwoVersionsKeepTheirFollows(t *testing.T) {
+	const follower, sleeper, lastStep = 0, 1, 6
+	for _, isAsleep := range []bool{false, true} {
+		board := buildRow(world.Rules{Radius: 1, MaxSpeed: 1, MaxSkew: 10}, 0, 100, 200, 300)
+		if isAsleep {
+			board.SetIdlePeriod(sleeper, world.IdlePeriod{LastStep: 50, Wake: world.WakeNever})
+		}
+		board.SetAttributes(follower, encodeAttributes("", sleeper))
+		for step := range world.AgentIndex(lastStep) {
+			advanceInPlace(board, follower, 1)
+			advanceInPlace(board, 2, 1)
+			advanceInPlace(board, 3, 1)
+			if step > 0 {
+				board.SetAttributes(follower, encodeAttributes("", 2+step%2))
+			}
+		}
+		require.NotEmpty(t, board.findAttributes(follower, lastStep-1).follows)
+		for step := range world.Step(lastStep - 1) {
+			require.Empty(t, board.findAttributes(follower, step).follows)
+		}
+		dependent, laggard, found := board.FindMissingDependency()
+		require.Equal(t, !isAsleep, found)
+		if found {
+			require.Equal(t, world.AgentStep{Agent: follower, Step: 2}, dependent)
+			require.EqualValues(t, sleeper, laggard)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import "outstep/internal/world"
 type remoteStatus struct {
 	// lastFastStep is the step of the agent's last declared fast move, or 0.
 	lastFastStep world.Step
+	// lastReader is the highest saved step whose input had the agent through follows that are now discarded.
+	lastReader world.AgentStep
 	// isFollowed stays set once any agent has followed this one.
 	isFollowed bool
 	// isGlobal is set while every region has the agent (delegation.go).
