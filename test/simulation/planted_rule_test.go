@@ -54,6 +54,9 @@ var plantedRuleBugs = map[string][]struct{ name, file, original, replacement str
 	"TestOnlyTwoVersionsKeepTheirFollows": {
 		{"cut without discarded follows", "follows.go", "remote.lastReader = lastCall", "_ = remote"},
 	},
+	"TestWalkersThatAreOneStepAheadStillWakeASleeper": {
+		{"wake filter that allows for one move", "wake.go", "radius -= rules.MaxSpeed", ""},
+	},
 	"TestLaggardStillSeesAnAgentThatHasTraveledAway": {
 		{"trimming across a fast move", "blocker.go", "!searcher.board.hasRecentFastMove(center.agent)", "true"},
 	},

@@ -11,7 +11,8 @@ import (
 type publicTable []publicVersions
 
 // publicVersions holds an agent's last two public values. Those suffice for any unsaved step that sees the agent,
-// because the agent's call after next waits for that step. With MaxNeighbors it may not wait.
+// because the agent's call after next waits for that step. With MaxNeighbors it may not wait, and it never waits
+// for a follower.
 type publicVersions struct{ latest, previous atomic.Pointer[world.Value] }
 
 // addVersion keeps the previous value only if it has at most publicByteBudget / len(table) bytes,

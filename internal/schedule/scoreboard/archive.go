@@ -48,7 +48,8 @@ func (board *Scoreboard) archiveStates(agent world.AgentIndex) (entryCount int) 
 	for step := board.getFirstUnarchivedStep(status); step < board.getFirstIndexedStep(status); entryCount++ {
 		position, target := status.findState(step).Position, &board.getLayer(step).archive
 		added := entry{
-			location: location{position, agent, step}, previous: position, firstStep: step, changeStep: noStep,
+			location: location{position, agent, step}, previous: position, firstStep: step,
+			changeStep: noStep, appearanceStep: noStep,
 		}
 		// With Lookahead, the rest of the block may have a fast move that is not declared yet.
 		if board.rules.Lookahead == 0 &&

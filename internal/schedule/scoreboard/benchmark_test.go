@@ -228,9 +228,9 @@ func measureDelegation(b *testing.B, rules world.Rules, states []world.State) {
 // BenchmarkIdleWalkers derives one step of each of 3,000 agents that walk and may wake, on one core.
 func BenchmarkIdleWalkers(b *testing.B) {
 	const agentCount = 3000
-	for _, crowdRadius := range []float64{0, 400, 1000, 4000} {
-		b.Run(fmt.Sprint("radius=", crowdRadius), func(b *testing.B) {
-			town := benchmarkTown{agentCount: agentCount, crowdCount: agentCount, crowdRadius: crowdRadius, maxSpeed: 200}
+	for _, radius := range []float64{0, 400, 1000, 4000} {
+		b.Run(fmt.Sprint("radius=", radius), func(b *testing.B) {
+			town := benchmarkTown{agentCount: agentCount, crowdCount: agentCount, crowdRadius: radius, maxSpeed: 200}
 			rules, states := town.generateStates(rand.New(rand.NewPCG(1, 2)))
 			rules.MaxSkew = 1
 			execution := Execution{WorkLimit: DefaultWorkLimit}

@@ -105,12 +105,11 @@ func (searcher *searcher) isWoken(current location) bool {
 	previous := board.getPastLocation(current.agent, current.step-1)
 	previousView := board.getViewpoint(previous, searcher.findCutoff(previous))
 	attributes := board.findAttributes(current.agent, current.step)
-	// Between two agents that have not changed, only the cutoff can make a difference.
-	var minChangeStep world.Step
-	if previous.Position == current.Position && previousView.room == attributes.room && board.rules.MaxNeighbors == 0 {
-		minChangeStep = current.step
+	var filter wakeFilter
+	if board.rules.MaxNeighbors == 0 && previousView.room == attributes.room {
+		filter = newWakeFilter(previous, current)
 	}
-	for _, neighbor := range searcher.findNeighbors(current, minChangeStep) {
+	for _, neighbor := range searcher.findNeighbors(current, filter) {
 		if !board.isNeighbor(&previousView, neighbor.Agent) || board.hasNewPublic(neighbor.Agent, current.step) {
 			return true
 		}

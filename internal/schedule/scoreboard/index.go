@@ -33,6 +33,7 @@ func (board *Scoreboard) buildEntry(agent world.AgentIndex) entry {
 	return entry{
 		location: board.getLocation(agent), previous: status.states[1].Position,
 		firstStep: board.getFirstIndexedStep(status), changeStep: status.firstSteps[0],
+		appearanceStep: status.firstSteps[0],
 	}
 }
 
@@ -72,6 +73,7 @@ func (tile *tile) updateOutdatedAgents() {
 func (tile *tile) updateAgent(indexed location) {
 	board := tile.board
 	current := board.buildEntry(indexed.agent)
+	board.refineAppearanceStep(&current)
 	switch {
 	case tile.root.replaceInLeaf(indexed.Position, &current, tile.level):
 	case tile.contains(current.Position):

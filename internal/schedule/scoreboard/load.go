@@ -28,7 +28,7 @@ func (board *Scoreboard) insertAgents(states []world.State) {
 	})
 	board.runBulkPhase(agents, func(tile *tile) {
 		for _, initial := range tile.pending {
-			tile.root.insert(&entry{initial, initial.Position, step, step}, tile.level)
+			tile.root.insert(&entry{initial, initial.Position, step, step, step}, tile.level)
 		}
 	})
 }

@@ -41,11 +41,8 @@ type searcher struct {
 }
 
 // findNeighbors returns the known nearby agents of center without their public values, valid until the next search.
-// It may omit those whose state has not changed since before minChangeStep, which must be 0 under MaxNeighbors.
-func (searcher *searcher) findNeighbors(center location, minChangeStep world.Step) []world.Neighbor {
-	search := neighborSearch{
-		board: searcher.board, center: center, minChangeStep: minChangeStep, found: searcher.neighbors[:0],
-	}
+func (searcher *searcher) findNeighbors(center location, filter wakeFilter) []world.Neighbor {
+	search := neighborSearch{board: searcher.board, center: center, wakeFilter: filter, found: searcher.neighbors[:0]}
 	search.run()
 	searcher.work += search.scannedCount
 	searcher.neighbors = search.found
@@ -56,7 +53,7 @@ func (searcher *searcher) findNeighbors(center location, minChangeStep world.Ste
 func (searcher *searcher) findCutoff(center location) rank {
 	rules := &searcher.board.rules
 	if rules.MaxNeighbors > 0 {
-		if nearest := searcher.findNeighbors(center, 0); len(nearest) == rules.MaxNeighbors {
+		if nearest := searcher.findNeighbors(center, wakeFilter{}); len(nearest) == rules.MaxNeighbors {
 			return rank{rules.Metric.GetSquaredDistance(center.Position, nearest[0].Position), nearest[0].Agent}
 		}
 	}
@@ -78,10 +75,10 @@ func (a rank) isNearer(b rank) bool {
 }
 
 type neighborSearch struct {
-	board         *Scoreboard
-	center        location
-	room          room // of center
-	minChangeStep world.Step
+	board  *Scoreboard
+	center location
+	room   room // of center
+	wakeFilter
 	// found[offset:] has the neighbors. Under MaxNeighbors they form a binary max-heap by rank.
 	found                []world.Neighbor
 	offset, scannedCount int
@@ -131,7 +128,8 @@ func (search *neighborSearch) setCutoff(cutoff rank) {
 
 // visit searches a node whose agent indexes are all at least firstAgent.
 func (search *neighborSearch) visit(current *node, area square, firstAgent world.AgentIndex) {
-	if !current.covers(search.center.step) || current.highestChangeStep < search.minChangeStep {
+	if !current.covers(search.center.step) || current.highestChangeStep < search.minChangeStep ||
+		search.isFiltered && search.wasNodeSeen(current, area) {
 		return
 	}
 	if current.children == nil {
@@ -176,6 +174,9 @@ func (search *neighborSearch) scanStates(entries []entry) {
 	rules, center := &search.board.rules, search.center
 	matches := matchEntries(entries, center, rules.Metric, search.cutoff.squaredDistance)
 	if rules.MaxNeighbors == 0 {
+		if search.isFiltered && bits.OnesCount(matches) > len(entries)/4 { // A history costs as much as four entries.
+			matches &^= search.matchSeenEntries(entries)
+		}
 		if search.board.attributes != nil {
 			matches = search.clearOtherRooms(entries, matches)
 		}

@@ -29,6 +29,8 @@ type entry struct {
 	// The agent is at previous before changeStep, and its state does not change after changeStep.
 	previous              world.Position
 	firstStep, changeStep world.Step
+	// After appearanceStep and up to step, the agent keeps its public value and room, and makes no fast move.
+	appearanceStep world.Step
 }
 
 func (held *entry) covers(step world.Step) bool { return held.firstStep <= step && step <= held.step }
@@ -40,11 +42,11 @@ func (held *entry) getPosition(step world.Step) world.Position {
 }
 
 func (held *entry) getBounds() bounds {
-	return bounds{held.step, held.step, held.firstStep, held.changeStep}
+	return bounds{held.step, held.step, held.firstStep, held.changeStep, held.appearanceStep}
 }
 
 // bounds holds the extremes of a node's entries.
-type bounds struct{ lowestStep, highestStep, lowestFirstStep, highestChangeStep world.Step }
+type bounds struct{ lowestStep, highestStep, lowestFirstStep, highestChangeStep, highestAppearanceStep world.Step }
 
 var emptyBounds = bounds{lowestStep: noStep, lowestFirstStep: noStep}
 
@@ -52,6 +54,7 @@ func (a bounds) merge(b bounds) bounds {
 	return bounds{
 		min(a.lowestStep, b.lowestStep), max(a.highestStep, b.highestStep),
 		min(a.lowestFirstStep, b.lowestFirstStep), max(a.highestChangeStep, b.highestChangeStep),
+		max(a.highestAppearanceStep, b.highestAppearanceStep),
 	}
 }
 
@@ -71,10 +74,10 @@ type quadtree struct {
 type node struct {
 	children *[4]node // nil in a leaf
 	bounds
-	entries []entry // nil in an inner node
 	// isDirty is set while bounds awaits a refresh, and then also in every ancestor.
 	isDirty bool
-	_       [15]byte // Sibling tiles share no cache line.
+	entries []entry // nil in an inner node
+	_       [8]byte // Sibling tiles share no cache line.
 }
 
 func newQuadtree(rules world.Rules) quadtree {

@@ -93,7 +93,7 @@ func (tile *tile) requestInput(current location) world.AgentIndex {
 			}
 		}
 	}
-	for _, neighbor := range tile.findNeighbors(current, 0) {
+	for _, neighbor := range tile.findNeighbors(current, wakeFilter{}) {
 		requestState(neighbor.Agent)
 	}
 	for followed := range board.getFollows(current).All() {

@@ -57,6 +57,19 @@ func (area square) measureChildren(metric world.Metric, squaredDistances *[4]int
 	}
 }
 
+// findFarthestCorner returns the position in the area that is farthest from target on both axes.
+func (area square) findFarthestCorner(center, target world.Position) world.Position {
+	last := int32(1)<<max(area.level, 0) - 1
+	selectEnd := func(first, coordinate int32) int32 {
+		if coordinate-first > last/2 {
+			return first
+		}
+		return first + last
+	}
+	x, y := center.X+int32(area.x), center.Y+int32(area.y)
+	return world.Position{X: selectEnd(x, target.X), Y: selectEnd(y, target.Y)}
+}
+
 // Searches test children and entries with sign bits, because the outcomes are
 // random and mispredicted branches would otherwise dominate their cost.
 func getSignBit(value int64) int { return int(uint64(value) >> 63) }
