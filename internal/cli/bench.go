@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"math"
 	"runtime/debug"
 	"time"
 
@@ -102,9 +103,13 @@ func newBenchCommand() *cobra.Command {
 }
 
 func (options *benchOptions) validateFlags() error {
+	maxCount := maxWorkerCount
+	if len(options.servers) > 0 {
+		maxCount = math.MaxInt32 // No worker is a child process.
+	}
 	return cmp.Or(
 		settings.ValidateRunName(options.runName),
-		checkRange("workers", options.local.WorkerCount, 1, maxWorkerCount),
+		checkRange("workers", options.local.WorkerCount, 1, maxCount),
 		checkRange("slots", options.local.SlotCount, 1, worker.MaxSlotCount),
 		checkRange("server-count", options.local.ServerCount, max(minServerCount, options.local.ReplicaCount), 64),
 		checkRange("shards", options.local.ShardCount, 1, replica.MaxShardCount),
