@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -25,7 +26,8 @@ const (
 	requestTimeout = 5 * time.Minute
 )
 
-// sweep is one measurement: the runs are submitted, warm up, are measured for a window, and then complete.
+// sweep is one measurement: the runs are submitted, warm up, are measured for a window, and then all
+// agents of a run reach the same step.
 type sweep struct {
 	cluster                                        *clusterFlags
 	scenarioPath                                   string
@@ -192,7 +194,7 @@ func (sweep *sweep) measureWindow(ctx context.Context) error {
 	return nil
 }
 
-// finishRuns waits until no run advances, and returns the number of saved steps that took a call.
+// finishRuns stops every run, and returns the number of saved steps that took a call.
 func (sweep *sweep) finishRuns(ctx context.Context) (int64, error) {
 	for previousCount := int64(-1); contexts.Sleep(ctx, 3*statusInterval); {
 		stubs, stubErr := sumStubStatistics(ctx, sweep.stubs)
@@ -201,13 +203,11 @@ func (sweep *sweep) finishRuns(ctx context.Context) (int64, error) {
 			return 0, err
 		}
 		savedCount, isRunning := int64(0), stubs.OpenCount > 0
-		for _, sample := range samples {
+		for index, sample := range samples {
 			savedCount += sample.SavedSteps - sample.IdleSteps
 			isRunning = isRunning || sample.State == api.StateRunning
-			if sweep.skipsCheck && sample.State == api.StateRunning {
-				if err := sweep.client.ControlRun(ctx, sample.RunReference, "pause"); err != nil {
-					log.Printf("pause run %s: %v", sample.ID, err) // The next iteration retries.
-				}
+			if err := sweep.stopRun(ctx, sweep.runs[index], sample.RunStatus); err != nil {
+				log.Printf("pause run %s: %v", sample.ID, err) // The next iteration retries.
 			}
 		}
 		if !isRunning && savedCount == previousCount {
@@ -218,9 +218,27 @@ func (sweep *sweep) finishRuns(ctx context.Context) (int64, error) {
 	return 0, context.Cause(ctx)
 }
 
+// stopRun pauses run. Unless skipsCheck, it does so at the highest step in progress, where the check then ends.
+func (sweep *sweep) stopRun(ctx context.Context, run bench.Config, status *api.RunStatus) error {
+	switch {
+	case status.State != api.StateRunning:
+		return nil
+	case sweep.skipsCheck:
+		return sweep.client.ControlRun(ctx, status.RunReference, "pause")
+	case status.PauseStep > 0:
+		return nil
+	}
+	lastStep := min(status.MaxStep+1, status.Steps)
+	run.Scenario.Spec.Steps = int32(lastStep)
+	if lastStep == status.Steps {
+		return nil
+	}
+	return sweep.client.SetPauseStep(ctx, status.RunReference, fmt.Sprint(lastStep))
+}
+
 func (sweep *sweep) checkRecords(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(4)
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	recordCount := 0
 	for _, run := range sweep.runs {
 		recordCount += len(run.Scenario.Agents) * int(run.Scenario.Spec.Steps+1)
