@@ -46,6 +46,9 @@
 // The checker derives every inbox and total from the export. Each message must reach exactly one saved call, an agent
 // that waits for a message must get no call, and the lookahead replaces 64 in promise 4. OUTSTEP_FAULTS=exhaustive
 // repeats the other faults in this way, as remote_any_*.
+//
+// # Relays
+//
 // The cases named relay_* lower the number of workers above which servers relay sessions. Those named many_workers_*
 // reach it with 240 workers on servers of one core, and also leave the servers only a tenth of that core.
 //

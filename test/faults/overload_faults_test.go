@@ -25,7 +25,10 @@ var manyWorkerCases = []targetedFault{
 	buildManyWorkerFault("many_workers_relay_frozen", findBusiestRelay, freezeDuring),
 	buildManyWorkerFault("many_workers_coordinator_killed", (*harness).findLeader, crashDuring),
 	buildManyWorkerFault("many_workers_coordinator_frozen", (*harness).findLeader, freezeDuring),
-	buildManyWorkerFault("many_workers_cpu_overload", (*harness).findLeader, throttleServersDuring),
+	buildManyWorkerFault("many_workers_relay_throttled", findBusiestRelay,
+		func(h *harness, relay *cluster.Process, action func()) { throttleDuring(h, action, relay) }),
+	buildManyWorkerFault("many_workers_cpu_overload", (*harness).findLeader,
+		func(h *harness, _ *cluster.Process, action func()) { throttleDuring(h, action, h.Servers...) }),
 }
 
 // buildManyWorkerFault injects a fault three times. injectDuring repairs it as soon as its action returns.
@@ -74,15 +77,15 @@ func crashDuring(_ *harness, server *cluster.Process, action func()) {
 
 func freezeDuring(_ *harness, server *cluster.Process, action func()) { pauseDuring(action, server) }
 
-// throttleServersDuring leaves each server a tenth of its core, as a CPU quota does. The leader must keep its role.
-func throttleServersDuring(h *harness, leader *cluster.Process, action func()) {
+// throttleDuring leaves each of servers a tenth of its core, as a CPU quota does. The leader must keep its role.
+func throttleDuring(h *harness, action func(), servers ...*cluster.Process) {
 	const runningTime, stoppedTime = 10 * time.Millisecond, 90 * time.Millisecond
 	electionCount := countElections(h)
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var throttles sync.WaitGroup
 	defer throttles.Wait()
 	defer cancel()
-	for _, server := range h.Servers {
+	for _, server := range servers {
 		throttles.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(runningTime) {
 				server.SendSignal(syscall.SIGSTOP)
@@ -92,7 +95,7 @@ func throttleServersDuring(h *harness, leader *cluster.Process, action func()) {
 		})
 	}
 	action()
-	require.Equal(h.t, electionCount, countElections(h), "elections won; the leader was %s", leader.Name)
+	require.Equal(h.t, electionCount, countElections(h), "elections won")
 }
 
 func countElections(h *harness) (electionCount int) {
