@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"math"
+	"os"
 	"runtime/debug"
 	"time"
 
