@@ -39,8 +39,7 @@ type targetedFault struct {
 
 // The longest cases come first, so that they do not delay the end of the check.
 var targetedFaults = slices.Concat(
-	manyWorkerCases, largeTownCases, mixedCases, backupCases, rollbackCases, budgetCases, networkCases, diskCases,
-	standbyCases)
+	largeTownCases, mixedCases, backupCases, rollbackCases, budgetCases, networkCases, diskCases, standbyCases)
 
 // listPlazas returns a setting without speculation for each layout.
 func listPlazas(model modelKind, layouts ...topology) (settings []setting) {
@@ -133,8 +132,8 @@ func TestSelectedFaults(t *testing.T) {
 func TestMatrix(t *testing.T) {
 	skipUnlessFullCheck(t)
 	t.Parallel()
-	matrix := slices.Concat(listRemoteCases(), targetedFaults, listIdleCases(), scriptedCases, pauseStepRollbackCases,
-		unusableHistoryCases, putBackCases, splitCases, relayCases)
+	matrix := slices.Concat(manyWorkerCases, listRemoteCases(), targetedFaults, listIdleCases(), scriptedCases,
+		pauseStepRollbackCases, unusableHistoryCases, putBackCases, splitCases, relayCases)
 	for faultIndex, injected := range generalFaults {
 		matrix = append(matrix, targetedFault{injected, listSettings(faultIndex)})
 	}

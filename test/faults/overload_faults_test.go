@@ -5,7 +5,6 @@ package faults
 import (
 	"context"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,9 +26,12 @@ var manyWorkerCases = []targetedFault{
 	buildManyWorkerFault("many_workers_coordinator_frozen", (*harness).findLeader, freezeDuring),
 	buildManyWorkerFault("many_workers_relay_throttled", findBusiestRelay,
 		func(h *harness, relay *cluster.Process, action func()) { throttleDuring(h, action, relay) }),
-	buildManyWorkerFault("many_workers_cpu_overload", (*harness).findLeader,
-		func(h *harness, _ *cluster.Process, action func()) { throttleDuring(h, action, h.Servers...) }),
+	cpuOverloadCase,
+	{addIdlePeriods(cpuOverloadCase.fault), cpuOverloadCase.settings},
 }
+
+var cpuOverloadCase = buildManyWorkerFault("many_workers_cpu_overload", (*harness).findLeader,
+	func(h *harness, _ *cluster.Process, action func()) { throttleDuring(h, action, h.Servers...) })
 
 // buildManyWorkerFault injects a fault three times. injectDuring repairs it as soon as its action returns.
 func buildManyWorkerFault(
@@ -79,22 +81,18 @@ func freezeDuring(_ *harness, server *cluster.Process, action func()) { pauseDur
 
 // throttleDuring leaves each of servers a tenth of its core, as a CPU quota does. The leader must keep its role.
 func throttleDuring(h *harness, action func(), servers ...*cluster.Process) {
-	const runningTime, stoppedTime = 10 * time.Millisecond, 90 * time.Millisecond
+	const quota, period = 10 * time.Millisecond, 100 * time.Millisecond
 	electionCount := countElections(h)
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var throttles sync.WaitGroup
 	defer throttles.Wait()
 	defer cancel()
 	for _, server := range servers {
-		throttles.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(runningTime) {
-				server.SendSignal(syscall.SIGSTOP)
-				time.Sleep(stoppedTime)
-				server.SendSignal(syscall.SIGCONT)
-			}
-		})
+		throttles.Go(func() { server.LimitCPU(ctx, quota, period) })
 	}
 	action()
+	cancel()
+	throttles.Wait()
 	require.Equal(h.t, electionCount, countElections(h), "elections won")
 }
 
