@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"outstep/internal/pb"
@@ -37,6 +38,8 @@ type Config struct {
 	// The zero value selects defaultRegionPolicy.
 	RegionPolicy RegionPolicy
 	PathPolicy   PathPolicy
+	// RunsWithFollows is optional. It is the result of ListRunsWithFollows for this server's previous Core.
+	RunsWithFollows []world.RunUID
 	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
 	Execution scoreboard.Execution
 	// GetNeighborBuffer, unless nil, returns an empty slice that becomes the Neighbors of one Task.
@@ -96,6 +99,7 @@ func New(config Config) *Core {
 		switch entry := core.catalog.Get(uid); {
 		case entry.IsActive():
 			core.activateRun(entry)
+			core.runs[uid].load.keepsHistories = slices.Contains(config.RunsWithFollows, uid)
 		case !entry.IsVisible():
 			core.dropRun(uid, func() {})
 		case entry.GetState() == pb.RunState_RUN_STATE_COMPLETED:

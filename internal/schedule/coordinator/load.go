@@ -55,7 +55,7 @@ type load struct {
 	board *scoreboard.Scoreboard
 	// hasNewProgress is set while the run is in Core.advancedRuns.
 	hasNewProgress bool
-	// keepsHistories is set once a load of the run has failed with errFollowedStateDiscarded.
+	// keepsHistories is set by Config.RunsWithFollows, or once a load has failed with errFollowedStateDiscarded.
 	keepsHistories bool
 
 	// inconsistency is set in phaseInconsistent.

@@ -17,6 +17,9 @@ type retention struct {
 // NeedsReload reports whether an agent follows a state that was discarded. The scoreboard then checks no agent.
 func (board *Scoreboard) NeedsReload() bool { return board.needsReload }
 
+// KeepsHistories reports whether Config.KeepsHistories is set, or an agent has followed another.
+func (board *Scoreboard) KeepsHistories() bool { return board.keepsHistories }
+
 // getRetainedStep returns the argument of history.trim.
 func (board *Scoreboard) getRetainedStep(status *agentStatus) world.Step {
 	if board.keepsHistories {

@@ -18,6 +18,7 @@ import (
 	"outstep/internal/server/submission"
 	"outstep/internal/storage/replica"
 	"outstep/internal/storage/store"
+	"outstep/internal/world"
 )
 
 // electionTimeout is how long a request waits for this server to become the
@@ -35,6 +36,8 @@ type Service struct {
 	standbys *standbySet
 	presence *presenceTable
 	tuning   Tuning
+	// runsWithFollows passes from one Core to the next. Only the goroutine of Run uses it.
+	runsWithFollows []world.RunUID
 
 	mutex   sync.Mutex
 	current *driver       // nil unless this server coordinates
@@ -84,7 +87,9 @@ func (service *Service) coordinateTerm(ctx context.Context, term uint64) error {
 	defer service.setDriver(nil)
 	go driver.monitorServers()
 	go driver.detectCrashedWorkers(len(driver.core.ListAwaitedWorkers()))
-	return driver.runLoop()
+	err = driver.runLoop()
+	service.runsWithFollows = driver.core.ListRunsWithFollows()
+	return err
 }
 
 func (service *Service) setDriver(driver *driver) {

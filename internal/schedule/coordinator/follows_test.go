@@ -1,0 +1,27 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"outstep/internal/world"
+)
+
+func TestNextCoreKeepsHistoriesAfterTheLastFollowsHasEnded(t *testing.T) {
+	f := newFixture(t)
+	f.startCore()
+	require.Empty(t, f.core.ListRunsWithFollows())
+	require.False(t, f.loading.Mirror.keepsHistories)
+
+	f.shards[0].clock = 1
+	event := f.readFeed(0).(StepsReceived)
+	event.Steps[1].Attributes = world.EncodeAttributes(nil, world.EncodeFollows([]world.AgentIndex{1}), nil)
+	f.handleEvents(event)
+	for range 2 { // No later feed has the follows.
+		f.runsWithFollows = f.core.ListRunsWithFollows()
+		require.Equal(t, []world.RunUID{runUID}, f.runsWithFollows)
+		f.startCore()
+		require.True(t, f.core.runs[runUID].load.board.KeepsHistories())
+	}
+}
