@@ -35,6 +35,20 @@ were requested at once. Spans could split but never merge. One run each, on thre
 
 Runs of 200 steps had hidden the decline.
 
+## A crowd of walkers
+
+A wake test skipped the neighbors that had not changed, but a walker changes at every step. Each test then read two states of every neighbor,
+and 3,000 walkers in sight of each other made 6 steps a second. An index entry now also has the last step at which its agent changed in
+any other way than by a bounded move. Without such a change, an agent or a whole node that lies a move inside the previous radius was seen before.
+
+| Radius of the crowd, in units of `radius` | 0 | 0.4 | 1 | 4 |
+| --- | --- | --- | --- | --- |
+| Before, ms a step | 132 | 162 | 110 | 14 |
+| After | 3.0 | 11 | 52 | 11 |
+
+These are single runs of `BenchmarkIdleWalkers` on one core of a loaded machine. What remains is the ring at the edge of each view. Every entry grew
+from 32 to 36 B. Of ten mutations of the filter, the property tests caught nine, and the tenth has a directed test.
+
 ## Wrong guesses
 
 Giving the scoreboard two clocks for each agent seemed local to it. Two callers took the derived clock for the saved one: the count of

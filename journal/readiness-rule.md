@@ -96,6 +96,13 @@ its earlier states. Only the last option was built.
 | Read a discarded state from its shard | The wake test needs it too, so a check would wait for I/O, in regions as well. |
 | **Keep them from the run's first `follows` on** | If one of the first followers needs a discarded state, the coordinator restarts once and loads complete histories. |
 
+A load sees only recent steps, so it forgets a `follows` that has ended, such as a phone call's. Two such runs could then restart the
+coordinator for each other without end. A server now passes the runs that keep their states from one coordinator to the next. This was found
+by reading. Reloading only the one run was not built: workers would have to drop one generation without ending their sessions.
+
+Earlier `follows` were first kept down to the lowest clock, which is up to 64 lists of 2 KB for each agent. Only the cut check reads one that is two
+versions old, and needs only the highest step that read each followed agent. That step now replaces them.
+
 ## How it is tested
 
 `TestReleasesExactlyWhatThePairwiseRuleReleases` draws worlds from 1 to 2^30 wide, radii and speeds from 0 to 2^30, both
