@@ -34,6 +34,8 @@ type electionTimer struct {
 	// isYielding holds from then until its next campaign.
 	yieldedTerm uint64
 	isYielding  bool
+	// awaitedCandidate is the Raft id for whose election the campaign is postponed, or raft.None.
+	awaitedCandidate uint64
 }
 
 func newElectionTimer(
@@ -95,7 +97,7 @@ func (e *electionTimer) scheduleCampaign() {
 	if e.handover.wasSlow() || e.self.isLeader() {
 		rank += max(len(placement.Nodes), MinReplicaCount)
 	}
-	e.campaignTick = e.self.tick + 1 + rank*campaignOffsetTicks
+	e.campaignTick, e.awaitedCandidate = e.self.tick+1+rank*campaignOffsetTicks, raft.None
 }
 
 // postponeCampaign leaves time for an election in progress, or for a leader to be heard again.
@@ -103,6 +105,21 @@ func (e *electionTimer) postponeCampaign() {
 	storageTicks := max(int(4*e.handover.storageDelay/TickInterval), 2*e.estimateVoteTicks())
 	e.electionTicks = min(max(2*e.electionTicks, peerTimeoutTicks/2, storageTicks), maxElectionTicks)
 	e.campaignTick = e.self.tick + e.electionTicks + e.self.random.IntN(e.electionTicks)
+}
+
+// observeOwnVote is called when this replica has voted, possibly for itself.
+func (e *electionTimer) observeOwnVote() {
+	e.postponeCampaign()
+	e.awaitedCandidate = e.self.vote
+}
+
+// abandonSilentCandidate ends the wait for a candidate as soon as that for a leader would end. The wait itself grows
+// with the delays of the disks, but a candidate sends its status however slow its disk is.
+func (e *electionTimer) abandonSilentCandidate() {
+	peer := e.sessions.findByRaftID(e.awaitedCandidate)
+	if peer != nil && e.self.tick-peer.statusTick >= peerTimeoutTicks {
+		e.scheduleCampaign()
+	}
 }
 
 // estimateVoteTicks returns how long a peer takes to make a vote durable, which precedes both a candidate's request and

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"outstep/internal/pb"
 )
 
 // runWithSlowDisks is runUntil with disks that need at least syncTicks for a write. Each node's is a little slower
@@ -51,4 +53,30 @@ func TestElectionTakesOneTermIfAllDisksAreSlow(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestVotersDoNotWaitForASilentCandidate(t *testing.T) {
+	group := startScriptedGroup(t, 1, 2, 3)
+	group.hasClock = true
+	previous := group.findLeader()
+	// Slow disks lengthen the time that voters leave for an election to more than 2 s.
+	for range 5 {
+		previous.proposeRecord()
+		group.runWithSlowDisks(ticksPerSecond*3/5, 3*ticksPerSecond, func() bool { return false })
+	}
+	for _, replica := range group.listRunning() {
+		replica.isDiskStalled = false
+	}
+	candidate, term := group.replicas[2], previous.self.term
+	previous.self.node.TransferLeader(candidate.self.raftID)
+	require.True(t, group.runUntil(ticksPerSecond, func() bool {
+		if previous.self.term > term {
+			group.isDropped = func(message *pb.ReplicaMessage) bool { return message.To == 2 }
+		}
+		return previous.self.vote == candidate.self.raftID && group.replicas[3].self.vote == candidate.self.raftID
+	}))
+	group.cutLinks([2]uint64{1, 2}, [2]uint64{2, 3})
+	require.True(t, group.runUntil(ticksPerSecond*5/4, func() bool { return group.findLeader() != nil }),
+		"no leader 1.25 s after the candidate became silent")
+	require.NotEqual(t, candidate, group.findLeader())
 }

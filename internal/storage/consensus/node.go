@@ -73,6 +73,7 @@ func (c *Core) tickRaft() {
 	self := c.self
 	switch {
 	case self.leader == raft.None:
+		c.election.abandonSilentCandidate()
 	case !self.isLeader():
 		if !c.sessions.isResponsive(self.leader) {
 			self.logger.Warn("the leader is silent", "leader", self.leaderNodeID)
@@ -136,7 +137,7 @@ func (c *Core) mirrorState(ready raft.Ready) {
 		c.observeLeader(self.leader, self.raftState)
 	}
 	if self.vote != raft.None && (self.term != previousTerm || self.vote != previousVote) {
-		c.election.postponeCampaign()
+		c.election.observeOwnVote()
 	}
 }
 
