@@ -115,7 +115,9 @@ func rollBackDisks(
 }
 
 func restoreCluster(h *harness) {
-	rollBackDisks(h, backUpStoppedCluster(h), h.Servers, h.Servers, (*cluster.Process).RestoreDisk)
+	keptStep := backUpStoppedCluster(h)
+	h.waitForAcknowledgedStep(h.getStatus().MinStep)
+	rollBackDisks(h, keptStep, h.Servers, h.Servers, (*cluster.Process).RestoreDisk)
 	h.requireProgress()
 	isCached := func(call history.Call) bool { return call.Outcome == history.Cached }
 	require.True(h.t, slices.ContainsFunc(h.recorder.GetCalls(0), isCached), "no repeated step kept its key")
