@@ -151,6 +151,51 @@ calls. The early removal of servers failed five of six runs, because `cluster de
   18, `mixed_histories` stalls and both variants pass. They catch the two planted bugs with 71 and 594 wrong records. Pausing one step
   earlier and resuming still stalled: calls of the following step started while steps of the lowest one were left, and filled the window.
 
+## Messages and totals
+
+An inbox depends on which earlier steps were idle, and that depends on the responses that the records match. The checker therefore completes
+each input while it walks one agent's steps, and assigns every exported message to exactly one inbox.
+
+The first run of the 12 cases found one bug. In 7 of them, a status showed a skew of `lookahead + 1`, because the second read that corrects for
+shards answering at different times began only above `max_skew`. No record, inbox or total was wrong.
+
+We also ran the other 232 fault cases once with a lookahead, six at a time on 8 cores. 189 passed, and none had a wrong record or delivery.
+
+| Failures | Cause |
+| --- | --- |
+| 36 delivered no message, and 1 saved too little for its fault | A lookahead of 64 exceeded the run. The rotation now ends at 16. |
+| 1 had too few cache hits | A short lookahead limits temporal blocks. That case keeps 64. |
+| 5 paused saving for 2 to over 5 s, on a machine with a load average of 90 | Probably that load: two at a time, the longest pause of those cases was 1.8 s against a limit of 3 s, and 0.5 s against 2 s. |
+
+Five of six planted bugs went unnoticed at first:
+
+| Planted bug | Why | Now |
+| --- | --- | --- |
+| Old messages are missing after a failover; a rewind keeps the index | The cases ran another server binary. | The right one is patched. |
+| Neighbors end a wait for a message | The patched line has no effect at a lookahead of 1. | Another line is patched. |
+| A rewind saves no `closed_step` | The step was closed anyway until the workers were restarted too, presumably by the calls that they announce. | The case restarts them. |
+| A salvage omits the index | A table's local copy repaired it. Damaging every table instead rebuilt the whole replica. | The large tables and their copies are damaged while the server runs. |
+
+## Two failures that had occurred once
+
+**`partition_target_during_moves`** passed 136 times in a row, so we aimed at its rarest order of events: the partition hits the successor of a
+handover, 0 to 512 ms after that began. 4 of 32 runs of three such rounds then paused saving for 1.88 to 2.05 s. A voter leaves time for an
+election in proportion to its recent write delays, which the case had raised, and waited for all of it although the candidate was gone. It now gives
+up on a candidate after the same second of silence as on a leader. The longest pause of 36 runs was then 1.37 s. The original failure left no log,
+so this is a cause that fits it, and not a proof.
+
+**`idle_restored_cluster`** passed 193 times on a saturated machine, and 66 times with the cache trial that we suspected. With that trial on a
+faster machine it failed 5 of 136 times. The two runs that we traced had made 179 and 235 calls after the backup, and repeated none. The whole period
+had been about as short as the 250 ms for which a shard delays its acknowledgments, so the workers still had every record and saved it again. That
+is correct, but tests no key. The case now waits for the acknowledgments before it restores the disks.
+
+## Late small records
+
+891022f gave `late_results` outputs of 65 KiB, because small records had moved into the session and were discarded with it. That kept the planted
+overwrite caught, but dropped coverage. A small record still uses a Save stream if the coordinator's server does not lead its shard, and a relay
+forwards it after it has left the session. `late_small_results` is the original case, and `late_relayed_results` delays the relay's stream. They
+catch the planted overwrite with about 60 violations each, the first only on five servers.
+
 ## Cost and coverage
 
 A case costs about 25 CPU-seconds, 40% of them in the kernel. Six settings per fault took 10 min 11 s on a busy 32-core machine, and four

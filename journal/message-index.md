@@ -24,3 +24,9 @@ feeds, and other readers scan.
 
 The cost is that a load begins `lookahead - 1` steps below the lowest clock instead of one. Those steps also have every message that can still
 wake an agent, so no index by step is needed. A fork scans up to 63 steps for its earlier totals.
+
+## Failover
+
+A million waiting messages cost a failover nothing measurable ([figures](../docs/performance.md#recovery)), since a load reads none of them.
+Delivering them all at once took 4.4 to 4.9 s on 8 cores that also decoded and checked each in the model, and raised a server's peak memory by
+about 210 MiB. We did not vary their number beyond 0 and 1,000,000. CPU steal was 0.2%.
