@@ -1,5 +1,37 @@
 package simulation
 
+// remoteFocus selects the seeds and the fault that expose a rare bug, so that a search after a stale hint is short.
+type remoteFocus struct {
+	matches func(*Simulation) bool
+	inject  func(*Simulation, *server) bool
+}
+
+// remoteFocuses is indexed by the prefix of a bug's name.
+var remoteFocuses = map[string]remoteFocus{
+	"remote travel": {func(s *Simulation) bool {
+		return s.shardCount > 1 && 2 < s.lookahead && s.lookahead <= 8 && s.travelRate > 0.5 && s.idleRate > 0 &&
+			s.idleRate < 1 && s.followRate == 0 && s.roomRate == 0 && s.slotCount > 1
+	}, (*Simulation).rollBackArrival},
+	"remote follows": {func(s *Simulation) bool {
+		return s.shardCount > 1 && s.lookahead == 0 && s.followRate > 0.1 && s.slotCount > 1
+	}, (*Simulation).rollBackFewSteps},
+	"remote rooms": {func(s *Simulation) bool {
+		return s.lookahead == 0 && s.roomRate > 0.1 && s.slotCount > 1 && s.agentCount > 10 && s.followRate == 0
+	}, (*Simulation).crashCoordinator},
+	"remote backlog": {func(s *Simulation) bool {
+		return s.hasFlood && s.idleRate > 0.5 && s.neverWakeRate == 0 && s.agentCount > 20 && s.lookahead <= 8
+	}, (*Simulation).crashCoordinator},
+	"remote params": {func(s *Simulation) bool { return s.slotCount > 1 }, (*Simulation).changeParamsAfterFailover},
+}
+
+func (focus remoteFocus) runSeed(index uint64) (Result, error) {
+	const seedsPerIndex = 100_000
+	seed := findSeedFrom(firstRemoteSeed+seedsPerIndex*index, func(s *Simulation) bool {
+		return !s.hasMembershipChanges && focus.matches(s)
+	})
+	return runScript(seed, nil, func(s *Simulation) { s.injectLoadFaults([]fault{{"load fault", focus.inject}}) })
+}
+
 // plantedRemoteBugs are searched in the seeds with remote effects.
 var plantedRemoteBugs = []plantedBug{
 	{
@@ -15,11 +47,11 @@ var plantedRemoteBugs = []plantedBug{
 		"run.rules.GetSkewLimit()", "min(run.rules.MaxSkew, run.rules.GetSkewLimit()+1)", "exceeded lookahead",
 	},
 	{
-		"remote: ignored path", "schedule/scoreboard/index.go",
+		"remote travel: ignored path", "schedule/scoreboard/index.go",
 		"case board.isTraveler(current):", "case false:", "(unsaved|wrong) input",
 	},
 	{
-		"remote: fast move one step early", "schedule/scoreboard/travel.go",
+		"remote travel: fast move one step early", "schedule/scoreboard/travel.go",
 		"lastFastStep = current.step", "lastFastStep = current.step - 1", "(unsaved|wrong) input",
 	},
 	{
@@ -44,7 +76,7 @@ var plantedRemoteBugs = []plantedBug{
 			"searcher.board.findAttributes(center.agent, center.step).room {", "(missed wake|wrong input)",
 	},
 	{
-		"remote: other rooms in the k-th distance", "schedule/scoreboard/blocker.go",
+		"remote rooms: other rooms in the k-th distance", "schedule/scoreboard/blocker.go",
 		"searcher.findCutoff(center).squaredDistance",
 		"func() int64 { board, other := *searcher.board, *searcher; board.attributes, other.board = nil, &board; " +
 			"return other.findCutoff(center).squaredDistance }()", "(missed wake|wrong input)",
@@ -83,11 +115,11 @@ var plantedRemoteBugs = []plantedBug{
 		"box.messages, index, message)", "box.messages, max(index, len(box.messages)), message)", "wrong inbox",
 	},
 	{
-		"remote: dropped backlog", "schedule/coordinator/remote.go",
+		"remote backlog: dropped backlog", "schedule/coordinator/remote.go",
 		"box.cursor = saved.InboxBacklog", "", "wrong inbox",
 	},
 	{
-		"remote: no wake by a backlog", "schedule/coordinator/remote.go",
+		"remote backlog: no wake by a backlog", "schedule/coordinator/remote.go",
 		"table.addDueStep(saved.Agent, step+1)", "", "missed wake",
 	},
 	{
@@ -128,11 +160,11 @@ var plantedRemoteBugs = []plantedBug{
 		"FindEarlierTotals(step)", "FindEarlierTotals(step - 1)", "wrong totals",
 	},
 	{
-		"remote: cut without follows", "schedule/scoreboard/cut.go",
+		"remote follows: cut without follows", "schedule/scoreboard/cut.go",
 		"tile.findFollowedLaggard(candidate)", "noAgent", "continued from an inconsistent cut",
 	},
 	{
-		"remote: cut without paths", "schedule/scoreboard/cut.go",
+		"remote travel: cut without paths", "schedule/scoreboard/cut.go",
 		"for board.hasDueTravelers() &&", "for false &&", "(false refusal|continued from an inconsistent cut)",
 	},
 
@@ -141,7 +173,7 @@ var plantedRemoteBugs = []plantedBug{
 		"if step > closedStep {", "if step >= closedStep {", "changed params",
 	},
 	{
-		"remote: failover that reopens sent steps", "schedule/coordinator/paramchanges.go",
+		"remote params: failover that reopens sent steps", "schedule/coordinator/paramchanges.go",
 		"board.GetHighestClock()+1)", "board.GetHighestClock())", "changed params",
 	},
 	{

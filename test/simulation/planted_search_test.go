@@ -180,6 +180,9 @@ func runSeedForBug(bugName string, index uint64) (Result, error) {
 	case "regions":
 		return Run(firstRegionSeed+index, nil)
 	default:
+		if focus, exists := remoteFocuses[kind]; exists {
+			return focus.runSeed(index)
+		}
 		return Run(index, nil)
 	}
 }

@@ -27,10 +27,12 @@ func (s *Simulation) injectRemoteFaults() {
 	if !s.hasRegions && s.drawBool(0.15) {
 		s.repeatLastStepChanges()
 	}
-	if s.hasMembershipChanges || s.drawBool(0.5) {
-		return
+	if !s.hasMembershipChanges && s.drawBool(0.5) {
+		s.injectLoadFaults(s.drawSubset(loadFaults))
 	}
-	enabled := s.drawSubset(loadFaults)
+}
+
+func (s *Simulation) injectLoadFaults(enabled []fault) {
 	for end := s.now + loadFaultDuration; s.now < end; {
 		if s.runUntilSaved(s.random.IntN(s.shardCount), 1+s.random.Int64N(20)) {
 			s.injectFault(drawElement(s, enabled), drawElement(s, s.servers))

@@ -87,7 +87,7 @@ func (s *Simulation) drawAttributes(step world.AgentStep, previous world.Attribu
 	if s.drawBool(s.roomRate) {
 		room = []byte(drawElement(s, roomNames))
 	}
-	if step.Step >= s.firstFollowStep && s.drawBool(s.followRate) {
+	if s.drawFollowsChange(step) {
 		var agents []world.AgentIndex
 		for s.drawBool(0.5) {
 			agents = append(agents, s.drawPopularAgent())
@@ -100,6 +100,16 @@ func (s *Simulation) drawAttributes(step world.AgentStep, previous world.Attribu
 		counters = s.drawCounters()
 	}
 	return world.EncodeAttributes(room, follows, counters)
+}
+
+// drawFollowsChange lets one agent begin alone. Otherwise the first follower would be the one that is furthest ahead,
+// and never need a discarded state.
+func (s *Simulation) drawFollowsChange(step world.AgentStep) bool {
+	const headStartSteps = 8
+	if s.firstFollowStep > s.firstStep && step.Step < s.firstFollowStep+headStartSteps {
+		return s.followRate > 0 && step.Step >= s.firstFollowStep && step.Agent == 1
+	}
+	return s.drawBool(s.followRate)
 }
 
 func (s *Simulation) drawCounters() world.Counters {
