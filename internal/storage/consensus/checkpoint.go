@@ -70,9 +70,12 @@ func (c *Core) handleSnapshotNotice(leader *peer, notice *raftpb.Message) {
 		c.reads.stopServing()
 		c.fetcher.requestFetch(leader, notice.GetIndex())
 	case c.self.isStateLost && c.fetcher.isWithinLog(): // See replaceLostStateMachine.
-	// Any leader from the source's term on holds the entries that the checkpoint covers. The checkpoint must not
-	// truncate entries that a task has yet to read.
-	case notice.GetTerm() >= fetched.SourceTerm && !c.applier.isReadingLog():
+	case notice.GetTerm() < fetched.SourceTerm:
+		// Only a leader from the source's term on surely holds the entries that the checkpoint covers. That term may
+		// never get one, and this leader may need the replica for its quorum.
+		c.fetcher.discard()
+		c.fetcher.source = leader
+	case !c.applier.isReadingLog(): // The checkpoint must not truncate entries that a task has yet to read.
 		notice.Snapshot = makeSnapshot(fetched.History, fetched.AppliedIndex)
 		c.self.step(notice)
 		c.drainReady()
