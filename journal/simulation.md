@@ -153,3 +153,31 @@ At b75a4d6, five of about 30,000 seeds failed. Each was a delay, not a deadlock,
 
 A smaller trial under a known cache did not help seed 2000012090, because a new coordinator has not yet measured the cache.
 On seeds 0 to 109 of the admission generator, the early probe moved the median share from 98.94% to 98.97%. The largest loss was 2.5 points.
+
+## Remote effects
+
+- **One kind on top of the others.** A seed takes its cluster and faults from one of the earlier kinds, so rooms, follows, messages, totals, travel
+  and `param_changes` meet regions, membership changes and corrupt disks without a list of combinations. The decision digests of 100 older seeds stayed
+  equal. Each seed leaves out some effects: a frequent `follows` makes every agent wait, and hides a missing wait for a traveler.
+- **Inboxes are counted, not read from a cursor.** The oracle lists every message to an agent, and counts how many each call took. It checks each
+  request once it is loaded, so hedges, predictions and rechecks are covered although they save nothing.
+- **Forks** are runs that begin at a later step, with drawn periods, messages and totals. Their origin is not simulated. One begins at step 110, since
+  no other run crosses a period of the message index.
+- **Cost.** A seed takes about 1.5 CPU seconds.
+
+The first 1,000 seeds passed. Planted bugs showed what they lacked:
+
+| Missed or late | Response |
+| --- | --- |
+| An ignored path | A random destination is mostly empty. Travelers now go to another agent's position. |
+| A cut without follows; a failover that reopens sent steps | The lineages or the range of clocks refused most rollbacks first, and announced calls closed the steps anyway. New faults lose only a few steps, or crash the workers with the coordinator. |
+| No wake by a backlog | Each step of a flood made another message due. The recipient now often sleeps past its end. |
+| The restart for the first follower, in 11 of 1,000 seeds | The first follower was the agent furthest ahead. One fixed agent now begins alone. |
+| A cut without paths | Not caught, even by a fault that loses a fast move and the traveler's next call. A test of the scoreboard catches it. |
+
+| Finding | How | Fix |
+| --- | --- | --- |
+| A rollback of shard 0 lost a change of params that other shards had used, and the run equaled no lockstep run. | Reading, then a scenario. 1,000 seeds had missed it. | See [param-changes.md](param-changes.md). |
+| With regions, an agent in a period that never wakes could name itself as its blocker. `explain` then looped until memory ran out. | 1 of 30 seeds, minutes after d1b8e7b | Such an agent has no blocker, since its next step only waits to be saved. |
+| A follower kept a checkpoint whose source had begun an election and then lost that term. It waited for a leader of that term, while the present leader needed it for a quorum. | Seed 7000003918 at 5581fda; older than remote effects | Discard it, and fetch the leader's. Accepting it once the leader's commit index covers it fails for a new leader that has committed nothing. |
+| Not a bug: a run missed the recovery timeout by 2 steps. | 1 of 10,000 seeds | The imitated inbox read asked servers without a replica, and backed off each time. The product asks only replicas. |

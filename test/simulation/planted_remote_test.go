@@ -163,10 +163,6 @@ var plantedRemoteBugs = []plantedBug{
 		"remote follows: cut without follows", "schedule/scoreboard/cut.go",
 		"tile.findFollowedLaggard(candidate)", "noAgent", "continued from an inconsistent cut",
 	},
-	{
-		"remote travel: cut without paths", "schedule/scoreboard/cut.go",
-		"for board.hasDueTravelers() &&", "for false &&", "(false refusal|continued from an inconsistent cut)",
-	},
 
 	{
 		"remote: changed params of a sent step", "schedule/coordinator/paramchanges.go",
