@@ -89,6 +89,7 @@ func (encoder *Encoder) appendUpdates(output *writer, uid world.RunUID, ids []st
 	if encoder.SkipsTable {
 		encoder.table = nil // These updates overwrite entry 0.
 		for index := range neighbors {
+			preloadNeighbors(ids, neighbors, index)
 			neighbor := &neighbors[index]
 			output.buffer = binary.LittleEndian.AppendUint16(output.buffer, flagReplaced)
 			output.appendState(neighbor.Agent, ids[neighbor.Agent], neighbor.State)

@@ -16,8 +16,7 @@ func PreloadHeaders(ids []string, agent world.AgentIndex, input Input) {
 		cpucache.Load(input.Remote)
 	}
 	for _, neighbor := range input.getCopiedNeighbors() {
-		cpucache.Load(&ids[neighbor.Agent])
-		cpucache.Load(neighbor.Public)
+		preloadNeighborHeaders(ids, &neighbor)
 	}
 }
 
@@ -30,12 +29,28 @@ func PreloadBytes(ids []string, agent world.AgentIndex, input Input) {
 		cpucache.LoadSlice(input.Remote.Attributes)
 	}
 	for _, neighbor := range input.getCopiedNeighbors() {
-		cpucache.LoadString(ids[neighbor.Agent])
-		cpucache.LoadSlice(neighbor.Public.Bytes)
+		preloadNeighborBytes(ids, &neighbor)
 	}
 }
 
-// getCopiedNeighbors returns none for an input that uses the session's table.
+// preloadNeighbors precedes the encoding of each neighbor of a large input that uses no table.
+func preloadNeighbors(ids []string, neighbors []world.Neighbor, index int) {
+	cpucache.RunAhead(neighbors, index,
+		func(neighbor *world.Neighbor) { preloadNeighborHeaders(ids, neighbor) },
+		func(neighbor *world.Neighbor) { preloadNeighborBytes(ids, neighbor) })
+}
+
+func preloadNeighborHeaders(ids []string, neighbor *world.Neighbor) {
+	cpucache.Load(&ids[neighbor.Agent])
+	cpucache.Load(neighbor.Public)
+}
+
+func preloadNeighborBytes(ids []string, neighbor *world.Neighbor) {
+	cpucache.LoadString(ids[neighbor.Agent])
+	cpucache.LoadSlice(neighbor.Public.Bytes)
+}
+
+// getCopiedNeighbors returns none for a large input, which would not fit in the CPU caches beside others.
 func (input *Input) getCopiedNeighbors() []world.Neighbor {
 	if len(input.Neighbors) >= minCachedNeighborCount {
 		return nil

@@ -238,17 +238,23 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 // selectRun gives the next slot to the run that holds the fewest, which is
 // max-min fair. Ties go to the run that has waited longest.
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
+	if !isPrefetch && !dispatcher.cluster.HasFreeSlot() {
+		return nil
+	}
 	var best *Run
 	for _, run := range dispatcher.activeRuns {
-		if run.ready.Len() == 0 || run.limiter.GetNextStartTime() > now || isPrefetch && !run.canPrefetch() ||
-			!run.routes.HasOpenRoute(now, isPrefetch) && !run.routes.HasDueProbe(now, isPrefetch) ||
-			!run.hasCapacity() || !run.ready.CanTake(now, isPrefetch) {
-			continue
-		}
-		if best == nil || run.callCounts.running < best.callCounts.running ||
-			run.callCounts.running == best.callCounts.running && run.lastCallID < best.lastCallID {
+		// The cheap comparison comes first, so canStartCall runs about ln(len(activeRuns)) times.
+		isBetter := best == nil || run.callCounts.running < best.callCounts.running ||
+			run.callCounts.running == best.callCounts.running && run.lastCallID < best.lastCallID
+		if isBetter && run.canStartCall(now, isPrefetch) {
 			best = run
 		}
 	}
 	return best
+}
+
+func (run *Run) canStartCall(now time.Duration, isPrefetch bool) bool {
+	return run.ready.Len() > 0 && run.limiter.GetNextStartTime() <= now && (!isPrefetch || run.canPrefetch()) &&
+		(run.routes.HasOpenRoute(now, isPrefetch) || run.routes.HasDueProbe(now, isPrefetch)) &&
+		run.hasCapacity() && run.ready.CanTake(now, isPrefetch)
 }

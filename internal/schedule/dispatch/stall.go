@@ -57,7 +57,7 @@ func (run *Run) admitRepeat(now time.Duration, stalled *call, gap *routing.Respo
 	return true
 }
 
-func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
+func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration, silentWorkers []*worker) {
 	var longestLatency time.Duration
 	for _, route := range run.routes.List() {
 		longestLatency = max(longestLatency, route.GetLongestLatency())
@@ -67,7 +67,7 @@ func (run *Run) repeatStalledCalls(now, typicalLatency time.Duration) {
 	for _, route := range run.routes.List() {
 		hasLongGap = hasLongGap || route.ResponseGap.Exceeds(now, route.RunningCount, endpointThreshold)
 	}
-	for _, worker := range run.dispatcher.workers {
+	for _, worker := range silentWorkers {
 		hasLongGap = hasLongGap || worker.ResponseGap.Exceeds(now, worker.BusySlotCount, threshold)
 	}
 	if !hasLongGap || typicalLatency == 0 {
@@ -144,12 +144,18 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 	if now < dispatcher.nextHealthCheckTime {
 		return
 	}
+	var silentWorkers []*worker
+	for _, worker := range dispatcher.workers {
+		if worker.ResponseGap.Exceeds(now, worker.BusySlotCount, minStallDuration) {
+			silentWorkers = append(silentWorkers, worker)
+		}
+	}
 	var lowestLatency time.Duration
 	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() {
 			typicalLatency := run.routes.GetTypicalLatency()
 			run.routes.CheckHealth(now, typicalLatency, run.ready.GetNextMoveTime())
-			run.repeatStalledCalls(now, typicalLatency)
+			run.repeatStalledCalls(now, typicalLatency, silentWorkers)
 			run.checkWindows(now, typicalLatency)
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}
