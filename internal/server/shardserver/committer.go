@@ -169,7 +169,7 @@ func (committer *committer) proposeEntry(proposals []proposal, weight int64) {
 		for _, proposal := range proposals {
 			batches = append(batches, proposal.command.GetSaveRecords().GetBatches()...)
 		}
-		command = makeSaveCommand(batches)
+		command = makeSaveCommand(mergeBatches(batches))
 	}
 	data, err := proto.Marshal(command)
 	if err != nil {

@@ -1,6 +1,7 @@
 package shardserver
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"testing"
@@ -106,6 +107,14 @@ func TestRefusedWritesAreNotProposed(t *testing.T) {
 	require.Empty(t, group.proposed)
 }
 
+// countRecords requires that every record is that of makeBatches(1).
+func countRecords(command *pb.Command) (count int) {
+	for _, batch := range command.GetSaveRecords().GetBatches() {
+		count += bytes.Count(batch.GetRecords(), makeBatches(1)[0].GetRecords())
+	}
+	return count
+}
+
 func TestCommitterMergesOnlyConsecutiveSavesOfOneTerm(t *testing.T) {
 	group := newFakeGroup(t)
 	committer := newCommitter(group, proposalBudgetBytes)
@@ -126,7 +135,7 @@ func TestCommitterMergesOnlyConsecutiveSavesOfOneTerm(t *testing.T) {
 	for _, expected := range [][2]int{{1, 10}, {2, 5}, {2, 0}, {2, 3}} {
 		entry, command := <-group.proposed, new(pb.Command)
 		require.NoError(t, proto.Unmarshal(entry.data, command))
-		require.Equal(t, expected, [2]int{int(entry.term), len(command.GetSaveRecords().GetBatches())})
+		require.Equal(t, expected, [2]int{int(entry.term), countRecords(command)})
 		entry.done(nil)
 	}
 }
@@ -188,7 +197,7 @@ func TestCommitterProposesAtTheEarliestDeadlineOfItsCommands(t *testing.T) {
 			entry, command := <-group.proposed, new(pb.Command)
 			require.Equal(t, test.expectedDelay, time.Since(startTime))
 			require.NoError(t, proto.Unmarshal(entry.data, command))
-			require.Len(t, command.GetSaveRecords().GetBatches(), len(test.maxDelays))
+			require.Equal(t, len(test.maxDelays), countRecords(command))
 			entry.done(nil)
 			synctest.Wait()
 		}
