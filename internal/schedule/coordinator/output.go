@@ -12,8 +12,9 @@ import (
 // Output lists what the driver must do. Each session receives its part in the order of the fields.
 type Output struct {
 	Tasks []Task
-	// MaxSaveDelay accompanies Tasks.
+	// MaxSaveDelay and ReportInterval accompany Tasks.
 	MaxSaveDelay      time.Duration
+	ReportInterval    time.Duration
 	Confirms, Cancels []SessionCall
 	// EndedRuns and Barrier, unless 0, go to every session.
 	EndedRuns     []world.RunUID

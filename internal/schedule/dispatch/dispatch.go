@@ -105,6 +105,8 @@ type Dispatcher struct {
 	// truncated is set when Decide stopped at maxStartsPerDecision or at startLimiter.
 	truncated    bool
 	startLimiter startLimiter
+	// reportInterval is updated at each health check.
+	reportInterval time.Duration
 }
 
 // Statistics covers all runs.

@@ -27,7 +27,7 @@ const (
 
 func (run *Run) needsDeepPrefetch() bool {
 	cluster, latency := &run.dispatcher.statistics, run.speculation.meanLatency.Value
-	return cluster.SlotCount >= minLargeSlotCount*cluster.WorkerCount &&
+	return run.dispatcher.reportInterval > 0 || cluster.SlotCount >= minLargeSlotCount*cluster.WorkerCount &&
 		0 < latency && latency < float64(maxShortLatency) && !run.ready.ReliesOnCache()
 }
 
@@ -36,6 +36,9 @@ func (run *Run) needsDeepPrefetch() bool {
 func (run *Run) canPrefetch() bool {
 	if run.paused { // Otherwise each of many paused runs would search all the others.
 		return false
+	}
+	if run.dispatcher.reportInterval > 0 {
+		return run.allowsUntimedStarts()
 	}
 	cluster := &run.dispatcher.statistics
 	if run.ready.ReliesOnCache() && (cluster.SlotCount < routing.SlotsPerPrefetchedTask*cluster.WorkerCount ||
@@ -46,9 +49,12 @@ func (run *Run) canPrefetch() bool {
 	if run.needsDeepPrefetch() {
 		minReadyCount = minShortReadyStepsPerSlot * cluster.SlotCount
 	}
-	return run.ready.Len() >= minReadyCount &&
-		!run.limiter.HasLimit() && !run.routes.HasSaturatedRoute() && !run.bypass.needsFreeSlots &&
+	return run.ready.Len() >= minReadyCount && run.allowsUntimedStarts() &&
 		!slices.ContainsFunc(run.dispatcher.activeRuns, func(other *Run) bool { return other != run && !other.paused })
+}
+
+func (run *Run) allowsUntimedStarts() bool {
+	return !run.limiter.HasLimit() && !run.routes.HasSaturatedRoute() && !run.bypass.needsFreeSlots
 }
 
 // startWaitingCall mirrors what a worker did when a running call ended, so that ages exclude the wait.

@@ -13,6 +13,9 @@ const (
 
 // GetSaveDelay returns the time by which commits may be delayed without idling a slot. It follows Decide.
 func (dispatcher *Dispatcher) GetSaveDelay() time.Duration {
+	if dispatcher.reportInterval > 0 {
+		return min(dispatcher.reportInterval, maxSaveDelay)
+	}
 	delay := maxSaveDelay
 	for _, run := range dispatcher.activeRuns {
 		if run.isRunning() {

@@ -160,6 +160,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}
 	}
+	dispatcher.reportInterval = dispatcher.selectReportInterval()
 	dispatcher.nextHealthCheckTime = now + max(healthCheckInterval, lowestLatency/maxHealthChecksPerLatency)
 }
 

@@ -55,8 +55,8 @@ func (batch *taskBatch) removeTasks() {
 	batch.tasks, batch.neighbors = batch.tasks[:0], batch.neighbors[:0]
 }
 
-// delays holds the times for which saves and messages may be collected.
-type delays struct{ maxSaveDelay, messageInterval time.Duration }
+// delays holds the times for which saves, tasks and reports may be collected.
+type delays struct{ maxSaveDelay, taskInterval, reportInterval time.Duration }
 
 // outbox queues a session's messages, so that a slow worker never blocks the
 // loop. Its size is bounded by the worker's slot count.
@@ -126,14 +126,14 @@ func (outbox *outbox) sendMessages(ctx context.Context, send func(*pb.Coordinato
 		outbox.mutex.Unlock()
 
 		controls.MaxSaveDelayMicroseconds = uint32(delays.maxSaveDelay.Microseconds())
-		controls.MessageIntervalMicroseconds = uint32(delays.messageInterval.Microseconds())
+		controls.MessageIntervalMicroseconds = uint32(delays.reportInterval.Microseconds())
 		batch.neighbors = coordinator.CompleteTasks(batch.tasks, batch.neighbors)
 		encoder.inputs.SkipsTable = outbox.skipsTable()
 		if err := encoder.sendTasks(batch.tasks, controls); err != nil {
 			return err
 		}
 		batch.removeTasks()
-		time.Sleep(delays.messageInterval)
+		time.Sleep(delays.taskInterval)
 	}
 	return context.Cause(ctx)
 }

@@ -57,7 +57,7 @@ func TestOutbox_SplitsTasksAndKeepsTheirInputsWhileBuffersAreReused(t *testing.T
 		decoder, runCount := inputcodec.NewDecoder(), 0
 		for range 3 {
 			for agent := range world.AgentIndex(testAgentCount) {
-				outbox.addTasks([]*coordinator.Task{buildTask(agent)}, delays{2 * time.Millisecond, time.Millisecond})
+				outbox.addTasks([]*coordinator.Task{buildTask(agent)}, delays{2 * time.Millisecond, 0, time.Millisecond})
 				synctest.Wait() // The first task blocks the sender, so the others form one batch.
 			}
 			outbox.addCancel(7)
@@ -89,7 +89,7 @@ func TestOutbox_CollectsTasksForTheMessageInterval(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			outbox, messages := startOutbox(t)
 			startTime := time.Now()
-			outbox.addTasks([]*coordinator.Task{buildTask(0)}, delays{messageInterval: interval})
+			outbox.addTasks([]*coordinator.Task{buildTask(0)}, delays{0, interval, interval})
 			require.EqualValues(t, interval.Microseconds(), (<-messages).MessageIntervalMicroseconds)
 			require.Zero(t, time.Since(startTime))
 			outbox.addTasks([]*coordinator.Task{buildTask(1), buildTask(2)}, delays{})

@@ -1,6 +1,10 @@
 package coordinatorserver
 
-import "time"
+import (
+	"time"
+
+	"outstep/internal/schedule/dispatch"
+)
 
 // A message costs the coordinator as much CPU time as several calls do, in system calls and wakeups. So at a high call
 // rate, each side of a session waits between its messages. journal/coordinator-cost.md has the measurements.
@@ -13,29 +17,31 @@ const (
 	intervalPerSlot = 250 * time.Nanosecond
 	// minMessageInterval is the resolution of Go's timers in an idle process.
 	minMessageInterval = time.Millisecond
+	// If a session has fewer than minCallsPerInterval, its timers cost more than the few messages that they save.
+	minCallsPerInterval = 0.25
 )
 
 // messagePacer selects the least interval between two messages in one direction of a session.
 type messagePacer struct {
 	periodStartTime time.Duration
 	periodCallCount int
-	// isRateHigh describes the previous period.
-	isRateHigh bool
+	// callsPerSecond is that of the previous period.
+	callsPerSecond float64
 }
 
 func (pacer *messagePacer) countCalls(now time.Duration, callCount int) {
 	if elapsed := now - pacer.periodStartTime; elapsed >= ratePeriod {
-		isRateHigh := float64(pacer.periodCallCount) >= minPacedCallsPerSecond*elapsed.Seconds()
-		*pacer = messagePacer{periodStartTime: now, isRateHigh: isRateHigh}
+		*pacer = messagePacer{periodStartTime: now, callsPerSecond: float64(pacer.periodCallCount) / elapsed.Seconds()}
 	}
 	pacer.periodCallCount += callCount
 }
 
 // getInterval returns 0 unless every run has a backlog, since maxSaveDelay is 0 otherwise. A session keeps its
 // interval until its next task, so the end of a backlog delays a task, a report or a barrier by at most one interval.
-func (pacer *messagePacer) getInterval(slotCount int, maxSaveDelay time.Duration) time.Duration {
-	interval := min(time.Duration(slotCount)*intervalPerSlot, maxSaveDelay/2)
-	if !pacer.isRateHigh || interval < minMessageInterval {
+func (pacer *messagePacer) getInterval(cluster dispatch.Statistics, maxSaveDelay time.Duration) time.Duration {
+	interval := min(time.Duration(cluster.SlotCount)*intervalPerSlot, maxSaveDelay/2)
+	if pacer.callsPerSecond < minPacedCallsPerSecond || interval < minMessageInterval ||
+		pacer.callsPerSecond*interval.Seconds() < minCallsPerInterval*float64(cluster.WorkerCount) {
 		return 0
 	}
 	return interval

@@ -139,9 +139,10 @@ func (driver *driver) distributeTasks(output *coordinator.Output) {
 	}
 	startedCalls.Add(float64(callCount))
 	driver.pacer.countCalls(driver.now, callCount)
-	interval := driver.pacer.getInterval(driver.publishedMetrics.SlotCount, output.MaxSaveDelay)
+	interval := driver.pacer.getInterval(driver.publishedMetrics, output.MaxSaveDelay)
+	delays := delays{output.MaxSaveDelay, interval, max(interval, output.ReportInterval)}
 	for _, session := range receivers {
-		session.outbox.addTasks(session.newTasks, delays{output.MaxSaveDelay, interval})
+		session.outbox.addTasks(session.newTasks, delays)
 		session.newTasks = session.newTasks[:0]
 	}
 }

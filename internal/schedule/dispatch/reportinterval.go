@@ -1,0 +1,63 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"outstep/internal/schedule/routing"
+)
+
+// With thousands of small workers, the servers spend most of their time on packets: a task, a report and their TCP
+// acknowledgments for each call. So while every run has a long queue, workers collect their reports for an interval,
+// and prefetched tasks keep the slots busy meanwhile. journal/relays.md has the measurements.
+const (
+	// The interval is at most 1/reportIntervalsPerLatency of the mean latency, so that the tasks of a deep prefetch
+	// outlast it. A worker that crashes loses the results of one interval, and a pause takes one interval longer.
+	reportIntervalsPerLatency = 5
+	maxReportInterval         = 200 * time.Millisecond
+	// Below these, the packets take less than a core, or too few reports would share one.
+	minBatchingCallsPerSecond = 10_000
+	minBatchingWorkerCount    = 512
+	minBatchingSlotsPerWorker = 4
+)
+
+// GetReportInterval returns the time for which workers may collect reports without idling a slot. It follows Decide.
+func (dispatcher *Dispatcher) GetReportInterval() time.Duration { return dispatcher.reportInterval }
+
+// selectReportInterval returns 0 unless every running run can start its calls as waiting tasks,
+// because no slot becomes free for a run that cannot.
+func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
+	cluster := &dispatcher.statistics
+	if cluster.WorkerCount < minBatchingWorkerCount || cluster.SlotCount < minBatchingSlotsPerWorker*cluster.WorkerCount {
+		return 0
+	}
+	runs := slices.DeleteFunc(slices.Clone(dispatcher.activeRuns), func(run *Run) bool { return !run.isRunning() })
+	readyCount, callsPerSecond, lowestLatency := 0, 0.0, time.Duration(0)
+	for _, run := range runs {
+		if !run.toleratesWaiting(cluster.SlotCount / len(runs)) {
+			return 0
+		}
+		readyCount += run.ready.Len()
+		if latency := time.Duration(run.speculation.meanLatency.Value); latency > 0 {
+			callsPerSecond += float64(run.callCounts.running) / latency.Seconds()
+			lowestLatency = min(cmp.Or(lowestLatency, latency), latency)
+		}
+	}
+	if readyCount < minReadyStepsPerSlot*cluster.SlotCount || callsPerSecond < minBatchingCallsPerSecond {
+		return 0
+	}
+	return min(lowestLatency/reportIntervalsPerLatency, maxReportInterval)
+}
+
+// toleratesWaiting reports whether the run keeps its rate on slotCount slots if all its tasks wait at their workers.
+func (run *Run) toleratesWaiting(slotCount int) bool {
+	// A call that starts or is saved late delays no other once every remaining step is released.
+	isLastRound := run.getRemainingStepCount() <= int64(run.ready.Len()+run.countCallsInFlight())
+	// A waiting task counts toward its endpoint's limit.
+	isLimited := func(route routing.Route) bool {
+		return route.GetLimits().MaxAssignedCount <= float64(route.CallCount)
+	}
+	return (run.ready.Len() >= minReadyStepsPerSlot*slotCount || isLastRound) && run.allowsUntimedStarts() &&
+		!run.ready.ReliesOnCache() && !slices.ContainsFunc(run.routes.List(), isLimited)
+}
