@@ -166,7 +166,7 @@ func (core *Core) GetDeadline() (deadline time.Duration, ok bool) {
 func (core *Core) executeDecisions(decisions *dispatch.Decisions) {
 	core.buildTasks(decisions.Starts)
 	core.output.MaxSaveDelay = core.dispatcher.GetSaveDelay()
-	core.output.ReportInterval = core.dispatcher.GetReportInterval()
+	core.output.ReportInterval = core.dispatcher.GetStatistics().ReportInterval
 	core.output.Confirms = core.addressCalls(decisions.Confirms)
 	core.output.Cancels = core.addressCalls(decisions.Cancels)
 	for _, pause := range decisions.Pauses {

@@ -247,6 +247,7 @@ func (dispatcher *Dispatcher) FinishCall(now time.Duration, id WorkerID, report 
 		run.speculation.observeReport(now, call, report)
 		run.ready.ObserveReport(call.AgentStep, call.measurement, report, now-call.startTime, call.isStartTimeKnown)
 		call.worker.NeedsDeepPrefetch = run.needsDeepPrefetch()
+		call.worker.TakesBatches = dispatcher.statistics.ReportInterval > 0
 	}
 	switch isAttached := call.state.isAttached(); {
 	case isAttached && report.GetOutcome() == pb.Outcome_OUTCOME_SUCCEEDED:

@@ -105,8 +105,6 @@ type Dispatcher struct {
 	// truncated is set when Decide stopped at maxStartsPerDecision or at startLimiter.
 	truncated    bool
 	startLimiter startLimiter
-	// reportInterval is updated at each health check.
-	reportInterval time.Duration
 }
 
 // Statistics covers all runs.
@@ -116,6 +114,8 @@ type Statistics struct {
 	LostCallCount int64
 	// StartRateLimit is the number of calls a second that overloaded servers can handle, or 0 without overload.
 	StartRateLimit float64
+	// ReportInterval is the time for which workers may collect reports without idling a slot.
+	ReportInterval time.Duration
 }
 
 // New returns a dispatcher without runs or workers. The caller draws seed at random,

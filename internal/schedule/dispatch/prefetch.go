@@ -27,7 +27,7 @@ const (
 
 func (run *Run) needsDeepPrefetch() bool {
 	cluster, latency := &run.dispatcher.statistics, run.speculation.meanLatency.Value
-	return run.dispatcher.reportInterval > 0 || cluster.SlotCount >= minLargeSlotCount*cluster.WorkerCount &&
+	return run.dispatcher.statistics.ReportInterval > 0 || cluster.SlotCount >= minLargeSlotCount*cluster.WorkerCount &&
 		0 < latency && latency < float64(maxShortLatency) && !run.ready.ReliesOnCache()
 }
 
@@ -37,7 +37,7 @@ func (run *Run) canPrefetch() bool {
 	if run.paused { // Otherwise each of many paused runs would search all the others.
 		return false
 	}
-	if run.dispatcher.reportInterval > 0 {
+	if run.dispatcher.statistics.ReportInterval > 0 {
 		return run.allowsUntimedStarts()
 	}
 	cluster := &run.dispatcher.statistics

@@ -22,9 +22,6 @@ const (
 	minBatchingSlotsPerWorker = 4
 )
 
-// GetReportInterval returns the time for which workers may collect reports without idling a slot. It follows Decide.
-func (dispatcher *Dispatcher) GetReportInterval() time.Duration { return dispatcher.reportInterval }
-
 // selectReportInterval returns 0 unless every running run can start its calls as waiting tasks,
 // because no slot becomes free for a run that cannot.
 func (dispatcher *Dispatcher) selectReportInterval() time.Duration {

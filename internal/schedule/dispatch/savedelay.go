@@ -13,8 +13,8 @@ const (
 
 // GetSaveDelay returns the time by which commits may be delayed without idling a slot. It follows Decide.
 func (dispatcher *Dispatcher) GetSaveDelay() time.Duration {
-	if dispatcher.reportInterval > 0 {
-		return min(dispatcher.reportInterval, maxSaveDelay)
+	if dispatcher.statistics.ReportInterval > 0 {
+		return min(dispatcher.statistics.ReportInterval, maxSaveDelay)
 	}
 	delay := maxSaveDelay
 	for _, run := range dispatcher.activeRuns {

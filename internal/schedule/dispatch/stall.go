@@ -30,7 +30,7 @@ const (
 // The parity of the round's bits selects them, since that sequence has no period.
 func shiftRotation(started routing.Placement) {
 	round, next := started.Worker.BusySlotCount, started.PeekWorker(false)
-	if next != nil && next.BusySlotCount == round && bits.OnesCount(uint(round))%2 == 1 {
+	if next != nil && next != started.Worker && next.BusySlotCount == round && bits.OnesCount(uint(round))%2 == 1 {
 		started.SkipWorker(next)
 	}
 }
@@ -160,7 +160,7 @@ func (dispatcher *Dispatcher) checkEndpoints(now time.Duration) {
 			lowestLatency = min(cmp.Or(lowestLatency, math.MaxInt64), max(1, typicalLatency))
 		}
 	}
-	dispatcher.reportInterval = dispatcher.selectReportInterval()
+	dispatcher.statistics.ReportInterval = dispatcher.selectReportInterval()
 	dispatcher.nextHealthCheckTime = now + max(healthCheckInterval, lowestLatency/maxHealthChecksPerLatency)
 }
 

@@ -108,7 +108,12 @@ func (endpoint *Endpoint) PeekWorker(isPrefetch bool) *Worker {
 }
 
 // TakeWorker returns the next worker in rotation that reaches the endpoint and can take a task. One must exist.
-func (endpoint *Endpoint) TakeWorker(isPrefetch bool) *Worker { return endpoint.pool.take(isPrefetch) }
+func (endpoint *Endpoint) TakeWorker(isPrefetch bool) *Worker {
+	if next := endpoint.pool.peekNext(isPrefetch); next.TakesBatches {
+		return next
+	}
+	return endpoint.pool.take(isPrefetch)
+}
 
 // GetLimits returns the read-only limits of the endpoint's controller.
 func (endpoint *Endpoint) GetLimits() *admission.Limits { return &endpoint.limits }

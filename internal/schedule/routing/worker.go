@@ -16,7 +16,9 @@ type Worker struct {
 	// HoldCount is the number of saves that must complete before the worker gets a task.
 	HoldCount         int
 	NeedsDeepPrefetch bool
-	ResponseGap       ResponseGap
+	// TakesBatches keeps the worker first in the rotation until it is full, so that its tasks share a message.
+	TakesBatches bool
+	ResponseGap  ResponseGap
 
 	machine *machine
 	// sharedPaths are the entries for each sharedPool. They never fail.

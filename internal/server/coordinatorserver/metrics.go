@@ -15,6 +15,7 @@ var (
 	slotCount       = newGauge("slots", "Slots of all workers.")
 	busySlotCount   = newGauge("busy_slots", "Slots that hold a model call.")
 	startRateLimit  = newGauge("call_rate_limit", "Calls per second that overloaded servers can handle, or +Inf.")
+	reportInterval  = newGauge("report_interval_seconds", "Time for which workers collect their reports.")
 	startedCalls    = newCounter("started_calls_total", "Model calls assigned to workers.")
 	lostCalls       = newCounter("lost_calls_total", "Calls requeued because their worker's session ended.")
 	silentSessions  = newCounter("silent_sessions_total", "Sessions ended for missed heartbeats.")
@@ -35,6 +36,7 @@ func (driver *driver) publishMetrics(statistics dispatch.Statistics) {
 	slotCount.Set(float64(statistics.SlotCount))
 	busySlotCount.Set(float64(statistics.BusySlotCount))
 	startRateLimit.Set(cmp.Or(statistics.StartRateLimit, math.Inf(1)))
+	reportInterval.Set(statistics.ReportInterval.Seconds())
 	lostCalls.Add(float64(max(0, statistics.LostCallCount-driver.publishedMetrics.LostCallCount)))
 	driver.publishedMetrics = statistics
 }
