@@ -94,6 +94,7 @@ func New(config Config) *Core {
 		rosterState:      newRosterState(config.Roster),
 		sessionState:     newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
+	core.dispatcher.Executor = config.Execution.Executor
 	var completedUIDs []world.RunUID
 	for _, uid := range core.catalog.ListUIDs() {
 		switch entry := core.catalog.Get(uid); {

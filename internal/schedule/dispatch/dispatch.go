@@ -19,6 +19,7 @@ import (
 
 	"outstep/internal/schedule/admission"
 	"outstep/internal/schedule/routing"
+	"outstep/internal/schedule/scoreboard"
 	"outstep/internal/world"
 )
 
@@ -81,6 +82,9 @@ const maxStartsPerDecision = 256
 
 // Dispatcher schedules the calls of all runs on all workers.
 type Dispatcher struct {
+	// Executor, unless nil, lets the scoreboards of several runs work at once. It affects no decision.
+	Executor scoreboard.Executor
+
 	runs, activeRuns []*Run
 	workers          map[WorkerID]*worker
 	cluster          *routing.Cluster
@@ -143,6 +147,9 @@ func (dispatcher *Dispatcher) GetStatistics() Statistics { return dispatcher.sta
 func (dispatcher *Dispatcher) Decide(now time.Duration) *Decisions {
 	dispatcher.decisionTime = now
 	dispatcher.timers.fireExpired(now)
+	dispatcher.Executor.Run(len(dispatcher.activeRuns), func(index int) {
+		dispatcher.activeRuns[index].drainScoreboard()
+	})
 	for _, run := range dispatcher.activeRuns {
 		run.retries.fireTimers(now)
 		run.collectReadySteps()

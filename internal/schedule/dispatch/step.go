@@ -48,11 +48,16 @@ func (run *Run) isReleased(step world.AgentStep) bool {
 	return run.agents[step.Agent].IsReleased && step.Step == run.getNextStep(step.Agent)
 }
 
-func (run *Run) collectReadySteps() {
-	if run.board == nil {
-		return
+// drainScoreboard fills readyBuffer. It uses nothing of the dispatcher or of another run.
+func (run *Run) drainScoreboard() {
+	run.readyBuffer = run.readyBuffer[:0]
+	if run.board != nil {
+		run.readyBuffer = run.board.DrainReady(run.readyBuffer)
 	}
-	run.readyBuffer = run.board.DrainReady(run.readyBuffer[:0])
+}
+
+// collectReadySteps follows drainScoreboard.
+func (run *Run) collectReadySteps() {
 	for index, agent := range run.readyBuffer {
 		run.preloadAgents(run.readyBuffer, index)
 		isRepeated := run.agents[agent].IsReleased || run.isWithheld(agent)
