@@ -10,7 +10,7 @@ import (
 
 // coordinatorWeight is the number of sessions that the coordinator's server keeps for each one of a relay, if it
 // cannot keep them all. It is below 1 because that server also schedules and encodes every task.
-const coordinatorWeight = 0.4
+const coordinatorWeight = 0.1
 
 // SelectRelay returns one of relayIDs, or 0 for the coordinator's own server. relayedShare is the share of the
 // workers that the coordinator asks to use a relay.

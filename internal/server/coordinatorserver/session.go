@@ -87,7 +87,9 @@ func (driver *driver) closeSession(id coordinator.SessionID, workerName string, 
 
 func (driver *driver) getRelayedShare() float32 {
 	directCount := float32(driver.maxDirectSessionCount)
-	return 1 - directCount/max(float32(driver.workerCount.Load()), directCount)
+	// The more workers there are, the more time the coordinator needs for their calls, and the fewer it keeps.
+	ratio := directCount / max(float32(driver.workerCount.Load()), directCount)
+	return 1 - ratio*ratio
 }
 
 // sendToSessions skips a session that closed later in the batch of events that produced output.
