@@ -109,6 +109,7 @@ type Dispatcher struct {
 	// truncated is set when Decide stopped at maxStartsPerDecision or at startLimiter.
 	truncated    bool
 	startLimiter startLimiter
+	burst        startBurst
 }
 
 // Statistics covers all runs.
@@ -237,6 +238,7 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 			continue
 		}
 		dispatcher.startLimiter.countStart(now)
+		dispatcher.countBurstStart(run)
 		started, _ := run.startCall(now, step, kindOrdinary, target)
 		started.measurement = measurement
 		run.bypass.admittedTime, run.bypass.isActive, run.bypass.startCount = now, false, 0
@@ -249,6 +251,9 @@ func (dispatcher *Dispatcher) startCalls(now time.Duration) {
 func (dispatcher *Dispatcher) selectRun(now time.Duration, isPrefetch bool) *Run {
 	if !isPrefetch && !dispatcher.cluster.HasFreeSlot() {
 		return nil
+	}
+	if burst := &dispatcher.burst; burst.remainingCount > 0 && burst.run.canStartCall(now, isPrefetch) {
+		return burst.run
 	}
 	var best *Run
 	for _, run := range dispatcher.activeRuns {

@@ -120,6 +120,7 @@ func (dispatcher *Dispatcher) RemoveRun(run *Run) {
 	dispatcher.runs = slices.DeleteFunc(dispatcher.runs, isRemoved)
 	dispatcher.activeRuns, run.isActive = slices.DeleteFunc(dispatcher.activeRuns, isRemoved), true
 	dispatcher.cluster.RemoveTable(run.routes)
+	dispatcher.burst = startBurst{}
 }
 
 func (dispatcher *Dispatcher) findRun(uid world.RunUID) *Run {
