@@ -43,6 +43,8 @@ type driver struct {
 	maxDirectSessionCount int
 	// workerCount is the size of the roster, so it is right from the first session after a failover.
 	workerCount atomic.Int64
+	// reportInterval has the latest dispatch.Statistics.ReportInterval.
+	reportInterval atomic.Int64
 
 	// The replica's goroutine must not wait for the loop, so it only counts the applied commands.
 	appliedCommandCount atomic.Int64

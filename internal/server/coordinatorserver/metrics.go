@@ -38,5 +38,8 @@ func (driver *driver) publishMetrics(statistics dispatch.Statistics) {
 	startRateLimit.Set(cmp.Or(statistics.StartRateLimit, math.Inf(1)))
 	reportInterval.Set(statistics.ReportInterval.Seconds())
 	lostCalls.Add(float64(max(0, statistics.LostCallCount-driver.publishedMetrics.LostCallCount)))
+	if statistics.ReportInterval != driver.publishedMetrics.ReportInterval { // Other cores read this cache line.
+		driver.reportInterval.Store(int64(statistics.ReportInterval))
+	}
 	driver.publishedMetrics = statistics
 }

@@ -21,6 +21,10 @@ const (
 	minCallsPerInterval = 0.25
 )
 
+// While workers collect their reports, no slot waits for a message between servers either. So feeds and relays send
+// this many batches in a report interval. journal/relays.md has the measurements.
+const feedBatchesPerReportInterval, relayBatchesPerReportInterval = 2, 20
+
 // messagePacer selects the least interval between two messages in one direction of a session.
 type messagePacer struct {
 	periodStartTime time.Duration

@@ -149,7 +149,10 @@ func newFollowRequest(shard int, uid world.RunUID, firstStep world.Step) *pb.Fol
 func (driver *driver) followShard(ctx context.Context, operation coordinator.Operation) error {
 	request := newFollowRequest(operation.Shard, operation.Run, operation.FirstStep)
 	request.KnownClocks = operation.KnownClocks
+	returnTime := time.Now()
 	return driver.cluster.FollowShard(ctx, request, func(response *pb.FollowResponse) error {
+		// Only a feed that has waited for its response pauses, so pauses cannot make it fall behind.
+		hasWaited := time.Since(returnTime) >= minMessageInterval
 		steps, err := decodeSteps(response)
 		if err != nil {
 			return err
@@ -160,6 +163,10 @@ func (driver *driver) followShard(ctx context.Context, operation coordinator.Ope
 			driver.core.Handle(driver.now, event)
 			stepBufferPool.Put(steps)
 		})
+		if hasWaited {
+			time.Sleep(time.Duration(driver.reportInterval.Load()) / feedBatchesPerReportInterval)
+		}
+		returnTime = time.Now()
 		return nil
 	})
 }
