@@ -67,10 +67,12 @@ func (x *RelayRequest) GetFrames() []*WorkerFrame {
 }
 
 type RelayResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []*CoordinatorFrame    `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Frames []*CoordinatorFrame    `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	// Until the next response, the relay may wait this long after each batch of frames or saves.
+	BatchIntervalMicroseconds uint32 `protobuf:"varint,2,opt,name=batch_interval_microseconds,json=batchIntervalMicroseconds,proto3" json:"batch_interval_microseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *RelayResponse) Reset() {
@@ -108,6 +110,13 @@ func (x *RelayResponse) GetFrames() []*CoordinatorFrame {
 		return x.Frames
 	}
 	return nil
+}
+
+func (x *RelayResponse) GetBatchIntervalMicroseconds() uint32 {
+	if x != nil {
+		return x.BatchIntervalMicroseconds
+	}
+	return 0
 }
 
 // WorkerFrame is an event of one session at its relay.
@@ -314,9 +323,10 @@ const file_outstep_v1_relay_proto_rawDesc = "" +
 	"\x16outstep/v1/relay.proto\x12\n" +
 	"outstep.v1\x1a\x15outstep/v1/work.proto\"?\n" +
 	"\fRelayRequest\x12/\n" +
-	"\x06frames\x18\x01 \x03(\v2\x17.outstep.v1.WorkerFrameR\x06frames\"E\n" +
+	"\x06frames\x18\x01 \x03(\v2\x17.outstep.v1.WorkerFrameR\x06frames\"\x85\x01\n" +
 	"\rRelayResponse\x124\n" +
-	"\x06frames\x18\x01 \x03(\v2\x1c.outstep.v1.CoordinatorFrameR\x06frames\"\xb2\x01\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1c.outstep.v1.CoordinatorFrameR\x06frames\x12>\n" +
+	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\"\xb2\x01\n" +
 	"\vWorkerFrame\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x123\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -49,6 +50,11 @@ func (service *Service) Relay(stream rpc.CoordinatorService_RelayServer) error {
 
 // Context implements relay.Coordinator.
 func (driver *driver) Context() context.Context { return driver.ctx }
+
+// GetBatchInterval implements relay.Coordinator.
+func (driver *driver) GetBatchInterval() time.Duration {
+	return time.Duration(driver.reportInterval.Load()) / relayBatchesPerReportInterval
+}
 
 // OpenSession implements relay.Coordinator.
 func (driver *driver) OpenSession(

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
@@ -19,6 +20,8 @@ var (
 type Coordinator interface {
 	// Context ends when the coordinator stops.
 	Context() context.Context
+	// GetBatchInterval returns the time for which frames and saves may now be collected without idling a slot.
+	GetBatchInterval() time.Duration
 	// OpenSession starts a session with first, which has an announcement. The session lasts until ctx ends, and the
 	// coordinator ends it by calling end. It calls send from one goroutine. send may block and may change its
 	// argument, but must not retain it. deliver takes the worker's later messages, and blocks under overload.

@@ -28,9 +28,10 @@ const (
 // forwarder merges the saves of all sessions for one shard. It makes one attempt at each. If that fails or the queue
 // is full, it returns the save to its worker, which has the records and sends them to the shard's leader itself.
 type forwarder struct {
-	shard  int
-	unsent *queue[unsentSave]
-	budget *semaphore.Weighted
+	shard            int
+	unsent           *queue[unsentSave]
+	budget           *semaphore.Weighted
+	getBatchInterval func() time.Duration
 }
 
 type unsentSave struct {
@@ -40,9 +41,9 @@ type unsentSave struct {
 	dueTime time.Time
 }
 
-func newForwarder(shard, shardCount int) *forwarder {
+func newForwarder(shard, shardCount int, getBatchInterval func() time.Duration) *forwarder {
 	maxBytes := max(maxUnsentBytes/shardCount, requestTargetBytes)
-	return &forwarder{shard, newQueue[unsentSave](), semaphore.NewWeighted(int64(maxBytes))}
+	return &forwarder{shard, newQueue[unsentSave](), semaphore.NewWeighted(int64(maxBytes)), getBatchInterval}
 }
 
 // addSave does not block, so a stalled shard delays no report.
@@ -74,6 +75,8 @@ func (forwarder *forwarder) forwardSaves(ctx context.Context, config *Config) {
 type SaveStream interface {
 	// TakeRequest blocks until there is a request or ctx ends.
 	TakeRequest(ctx context.Context) (*pb.SaveRequest, error)
+	// WaitAfterRequest follows each request to another server, and lets the next one grow.
+	WaitAfterRequest(*pb.SaveRequest)
 	HandleResponse(*pb.SaveResponse) error
 }
 
@@ -96,6 +99,10 @@ func (stream *saveStream) TakeRequest(ctx context.Context) (*pb.SaveRequest, err
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+func (stream *saveStream) WaitAfterRequest(request *pb.SaveRequest) {
+	waitAfterBatch(proto.Size(request), stream.getBatchInterval())
 }
 
 // buildRequest returns nil if no save waits.

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"outstep/internal/pb"
 	"outstep/internal/rpc"
@@ -43,7 +42,7 @@ func (network Network) Save(ctx context.Context, shard int, stream SaveStream) e
 			if err != nil || call.Send(request) != nil {
 				return // Recv reports the failure.
 			}
-			waitAfterBatch(proto.Size(request))
+			stream.WaitAfterRequest(request)
 		}
 	}()
 	for {

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// batchInterval is the least time between two messages to another server, unless the first one is large.
+	// These bound the least time between two messages to another server, unless the first one is large.
 	// A message after a longer pause is sent at once.
-	batchInterval = time.Millisecond
+	minBatchInterval, maxBatchInterval = time.Millisecond, 10 * time.Millisecond
 	// maxBatchBytes bounds the frames that wait for one stream, apart from a single larger one.
 	maxBatchBytes = 1 << 20
 	// frameOverheadBytes is charged for each frame, so that empty ones are bounded too.
@@ -87,7 +87,9 @@ func (sender frameSender[Frame]) addFrame(ctx context.Context, frame Frame, size
 }
 
 // sendBatches sends a first batch at once, and continues until send fails or ctx ends.
-func (sender frameSender[Frame]) sendBatches(ctx context.Context, send func([]Frame) error) error {
+func (sender frameSender[Frame]) sendBatches(
+	ctx context.Context, getInterval func() time.Duration, send func([]Frame) error,
+) error {
 	heartbeat := time.NewTicker(streamHeartbeatInterval)
 	defer heartbeat.Stop()
 	for isHeartbeatDue := true; ctx.Err() == nil; {
@@ -97,7 +99,7 @@ func (sender frameSender[Frame]) sendBatches(ctx context.Context, send func([]Fr
 			if err := send(frames); err != nil {
 				return err
 			}
-			waitAfterBatch(size)
+			waitAfterBatch(size, getInterval())
 		}
 		select {
 		case <-sender.queue.ready:
@@ -111,8 +113,8 @@ func (sender frameSender[Frame]) sendBatches(ctx context.Context, send func([]Fr
 }
 
 // waitAfterBatch lets the next batch grow, unless that could limit the bandwidth.
-func waitAfterBatch(size int) {
+func waitAfterBatch(size int, interval time.Duration) {
 	if size < maxBatchBytes/8 {
-		time.Sleep(batchInterval)
+		time.Sleep(min(max(interval, minBatchInterval), maxBatchInterval))
 	}
 }

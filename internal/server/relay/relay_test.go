@@ -78,6 +78,7 @@ type fixture struct {
 	isPartitioned atomic.Bool
 	opened        chan *testSession
 	saveStreams   chan SaveStream
+	batchInterval time.Duration
 	saveErrors    chan error
 }
 
@@ -92,6 +93,8 @@ type testSession struct {
 	crash  context.CancelFunc
 	result chan error
 }
+
+func (f *fixture) GetBatchInterval() time.Duration { return f.batchInterval }
 
 func (f *fixture) OpenSession(
 	ctx context.Context, end context.CancelCauseFunc, _ *pb.WorkerMessage, send func(*pb.CoordinatorMessage) error,
@@ -177,7 +180,7 @@ func TestSession_KeepsTheOrderOfMessagesAndTheCauseOfItsEnd(t *testing.T) {
 
 			crashed.crash()
 			frozen.worker.isBlocked.Store(true)
-			time.Sleep(2 * batchInterval)
+			time.Sleep(2 * minBatchInterval)
 			require.Error(f, crashed.ctx.Err())
 			require.NotErrorIs(f, context.Cause(crashed.ctx), ErrSilent)
 			require.NoError(f, frozen.ctx.Err())

@@ -53,8 +53,11 @@ type pooledFrame struct {
 	buffer *[]byte
 }
 
-func sendFrames(stream rpc.CoordinatorService_RelayServer, frames []pooledFrame) error {
-	response := &pb.RelayResponse{Frames: make([]*pb.CoordinatorFrame, len(frames))}
+func (relay *servedRelay) sendFrames(stream rpc.CoordinatorService_RelayServer, frames []pooledFrame) error {
+	response := &pb.RelayResponse{
+		Frames:                    make([]*pb.CoordinatorFrame, len(frames)),
+		BatchIntervalMicroseconds: uint32(relay.coordinator.GetBatchInterval().Microseconds()),
+	}
 	for index, frame := range frames {
 		response.Frames[index] = frame.CoordinatorFrame
 	}
@@ -74,7 +77,9 @@ func Serve(stream rpc.CoordinatorService_RelayServer, local Coordinator) error {
 	relay := &servedRelay{ctx: ctx, coordinator: local, frames: newFrameSender[pooledFrame]()}
 	// Returning from the handler unblocks both goroutines.
 	go func() {
-		stop(relay.frames.sendBatches(ctx, func(frames []pooledFrame) error { return sendFrames(stream, frames) }))
+		stop(relay.frames.sendBatches(ctx, local.GetBatchInterval, func(frames []pooledFrame) error {
+			return relay.sendFrames(stream, frames)
+		}))
 	}()
 	go func() {
 		timer := inactivity.NewTimer(relayTimeout, func() { stop(fmt.Errorf("no message for %s", relayTimeout)) })

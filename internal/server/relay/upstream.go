@@ -32,6 +32,8 @@ type upstream struct {
 
 	// wasHeard is set by each message of a coordinator on another server.
 	wasHeard atomic.Bool
+	// batchIntervalMicroseconds is that of the latest such message.
+	batchIntervalMicroseconds atomic.Uint32
 
 	lastSessionID atomic.Uint64
 	// sessions maps a session id to a *session.
@@ -79,7 +81,7 @@ func (upstream *upstream) exchangeFrames(nodeID uint64) error {
 		return err
 	}
 	go func() { // Recv reports a failure of the stream.
-		_ = upstream.frames.sendBatches(ctx, func(frames []*pb.WorkerFrame) error {
+		_ = upstream.frames.sendBatches(ctx, upstream.getBatchInterval, func(frames []*pb.WorkerFrame) error {
 			return stream.Send(&pb.RelayRequest{Frames: frames})
 		})
 	}()
@@ -94,8 +96,13 @@ func (upstream *upstream) exchangeFrames(nodeID uint64) error {
 				receiver.(*session).frames.addItem(frame, len(frame.GetMessage()))
 			}
 		}
+		upstream.batchIntervalMicroseconds.Store(response.GetBatchIntervalMicroseconds())
 		upstream.wasHeard.Store(true)
 	}
+}
+
+func (upstream *upstream) getBatchInterval() time.Duration {
+	return time.Duration(upstream.batchIntervalMicroseconds.Load()) * time.Microsecond
 }
 
 // requestHeartbeats runs for as long as the sessions last.
@@ -142,7 +149,8 @@ func (upstream *upstream) sendFrame(frame *pb.WorkerFrame) {
 func (upstream *upstream) getForwarder(shard int) *forwarder {
 	value, exists := upstream.forwarders.Load(shard)
 	if !exists {
-		value, exists = upstream.forwarders.LoadOrStore(shard, newForwarder(shard, upstream.config.ShardCount))
+		created := newForwarder(shard, upstream.config.ShardCount, upstream.getBatchInterval)
+		value, exists = upstream.forwarders.LoadOrStore(shard, created)
 	}
 	if !exists {
 		go value.(*forwarder).forwardSaves(upstream.ctx, upstream.config)
