@@ -190,6 +190,24 @@ func TestSession_KeepsTheOrderOfMessagesAndTheCauseOfItsEnd(t *testing.T) {
 	}
 }
 
+func TestRelay_CollectsFramesForTheCoordinatorsBatchInterval(t *testing.T) {
+	for _, test := range []struct{ requested, expected time.Duration }{
+		{0, minBatchInterval}, {5 * time.Millisecond, 5 * time.Millisecond}, {time.Hour, maxBatchInterval},
+	} {
+		runFixture(t, func(f *fixture) {
+			f.batchInterval = test.requested
+			session := f.startSession(remoteNodeID)
+			time.Sleep(streamHeartbeatInterval * 3 / 2)
+			startTime := time.Now()
+			for barrier := range uint64(2) {
+				require.NoError(f, session.worker.Send(&pb.WorkerMessage{Barrier: barrier + 1}))
+				<-session.delivered
+			}
+			require.Equal(f, test.expected, time.Since(startTime))
+		})
+	}
+}
+
 func TestPartitionedRelay_RenewsNoLeaseAndLeavesItsWorkersTimeToMove(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		session := f.startSession(remoteNodeID)

@@ -1,7 +1,6 @@
 package shardserver
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"testing"
@@ -107,10 +106,9 @@ func TestRefusedWritesAreNotProposed(t *testing.T) {
 	require.Empty(t, group.proposed)
 }
 
-// countRecords requires that every record is that of makeBatches(1).
-func countRecords(command *pb.Command) (count int) {
+func countRecordBytes(command *pb.Command) (count int) {
 	for _, batch := range command.GetSaveRecords().GetBatches() {
-		count += bytes.Count(batch.GetRecords(), makeBatches(1)[0].GetRecords())
+		count += len(batch.GetRecords())
 	}
 	return count
 }
@@ -132,10 +130,11 @@ func TestCommitterMergesOnlyConsecutiveSavesOfOneTerm(t *testing.T) {
 	for range maxPartialEntries {
 		(<-group.proposed).done(nil)
 	}
+	recordBytes := countRecordBytes(save)
 	for _, expected := range [][2]int{{1, 10}, {2, 5}, {2, 0}, {2, 3}} {
 		entry, command := <-group.proposed, new(pb.Command)
 		require.NoError(t, proto.Unmarshal(entry.data, command))
-		require.Equal(t, expected, [2]int{int(entry.term), countRecords(command)})
+		require.Equal(t, expected, [2]int{int(entry.term), countRecordBytes(command) / recordBytes})
 		entry.done(nil)
 	}
 }
@@ -197,7 +196,7 @@ func TestCommitterProposesAtTheEarliestDeadlineOfItsCommands(t *testing.T) {
 			entry, command := <-group.proposed, new(pb.Command)
 			require.Equal(t, test.expectedDelay, time.Since(startTime))
 			require.NoError(t, proto.Unmarshal(entry.data, command))
-			require.Equal(t, len(test.maxDelays), countRecords(command))
+			require.Equal(t, len(test.maxDelays)*test.recordBytes, countRecordBytes(command))
 			entry.done(nil)
 			synctest.Wait()
 		}
