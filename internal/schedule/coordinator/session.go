@@ -97,17 +97,6 @@ func (core *Core) handleMessage(sender *session, message *pb.WorkerMessage) {
 	}
 }
 
-// CanDeferReports reports whether a message with HasOnlySuccessReports may be handled up to dispatch.MaxReportDelay
-// late without delaying a call. It follows Decide, and holds until the next event.
-func (core *Core) CanDeferReports() bool { return core.dispatcher.CanDeferReports() }
-
-// HasOnlySuccessReports reports whether a message only frees slots.
-func HasOnlySuccessReports(message *pb.WorkerMessage) bool {
-	hasFailed := func(report *pb.CallReport) bool { return report.GetOutcome() != pb.Outcome_OUTCOME_SUCCEEDED }
-	return !message.GetDraining() && message.GetBarrier() == 0 && len(message.GetDiscardedCallIds()) == 0 &&
-		!slices.ContainsFunc(message.GetReports(), hasFailed)
-}
-
 func (core *Core) endReplacedSession(replaced *session) {
 	core.output.EndedSessions = append(core.output.EndedSessions, EndedSession{Session: replaced.id})
 	core.removeSession(replaced, dispatch.MaxReconnectTimeout)

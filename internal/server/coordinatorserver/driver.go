@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"outstep/internal/contexts"
-	"outstep/internal/pb"
 	"outstep/internal/schedule/coordinator"
 	"outstep/internal/schedule/dispatch"
 	"outstep/internal/server/query"
@@ -48,10 +47,7 @@ type driver struct {
 
 	// The replica's goroutine must not wait for the loop, so it only counts the applied commands.
 	appliedCommandCount atomic.Int64
-	// wake follows each applied command and each queued action, except a success report while defersReports is set.
-	// The loop then wakes by itself within dispatch.MaxReportDelay.
-	wake          contexts.Signal
-	defersReports atomic.Bool
+	commandApplied      contexts.Signal
 
 	// largeActions has an element for each queued action of postAction.
 	largeActions chan struct{}
@@ -72,8 +68,8 @@ type driver struct {
 func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseFunc, term uint64) (*driver, error) {
 	driver := &driver{
 		ctx: ctx, stop: stop, group: service.group, cluster: service.cluster, standbys: service.standbys, term: term,
-		shardCount: len(service.cluster.GetRouting().GetShards()),
-		wake:       contexts.NewSignal(), actions: make(chan func(), actionQueueLength),
+		shardCount:     len(service.cluster.GetRouting().GetShards()),
+		commandApplied: contexts.NewSignal(), actions: make(chan func(), actionQueueLength),
 		largeActions: make(chan struct{}, maxLargeActionCount),
 		sessions:     map[coordinator.SessionID]*session{},
 		operations:   map[coordinator.OperationID]context.CancelFunc{},
@@ -113,8 +109,10 @@ func (driver *driver) runLoop() error {
 	defer timer.Stop()
 	var decisionDuration time.Duration
 	for {
+		action := func() {}
 		select {
-		case <-driver.wake:
+		case action = <-driver.actions:
+		case <-driver.commandApplied:
 		case <-timer.C:
 		case <-driver.ctx.Done():
 		}
@@ -125,8 +123,9 @@ func (driver *driver) runLoop() error {
 		for range driver.appliedCommandCount.Swap(0) {
 			driver.core.Handle(driver.now, coordinator.CommandApplied{})
 		}
-		endTime, actionCount := driver.now+max(maxHandleDuration, decisionDuration), len(driver.actions)
-		for index := 0; index < actionCount && (index == 0 || time.Since(startTime) < endTime); index++ {
+		action()
+		endTime := driver.now + max(maxHandleDuration, decisionDuration)
+		for count := len(driver.actions); count > 0 && time.Since(startTime) < endTime; count-- {
 			(<-driver.actions)()
 		}
 		decisionStartTime := time.Now()
@@ -137,7 +136,7 @@ func (driver *driver) runLoop() error {
 		driver.workerCount.Store(int64(driver.core.CountListedWorkers()))
 		driver.executeOutput(&output)
 		driver.publishMetrics(driver.core.GetStatistics())
-		if deadline, ok := driver.planWakeup(actionCount > 0); ok {
+		if deadline, ok := driver.core.GetDeadline(); ok {
 			timer.Reset(deadline - time.Since(startTime))
 		}
 		decisionDuration = time.Since(decisionStartTime)
@@ -145,27 +144,12 @@ func (driver *driver) runLoop() error {
 	}
 }
 
-// planWakeup returns the deadline of the next decision. Each wakeup costs more than handling a report, so while events
-// keep arriving, a report that can start no call waits for the next of them: usually the commit of its record.
-func (driver *driver) planWakeup(hadActions bool) (deadline time.Duration, ok bool) {
-	deadline, ok = driver.core.GetDeadline()
-	defersReports := hadActions && driver.core.CanDeferReports()
-	driver.defersReports.Store(defersReports)
-	if len(driver.actions) > 0 { // These were left over, or saw the previous value of defersReports.
-		driver.wake.Notify()
-	}
-	if latest := driver.now + dispatch.MaxReportDelay; defersReports && (!ok || latest < deadline) {
-		return latest, true
-	}
-	return deadline, ok
-}
-
 func (driver *driver) executeOutput(output *coordinator.Output) {
 	driver.sendToSessions(output)
 	for _, command := range output.Commands {
 		driver.proposeCommand(command, func() {
 			driver.appliedCommandCount.Add(1)
-			driver.wake.Notify()
+			driver.commandApplied.Notify()
 		})
 	}
 	for _, operation := range output.Operations {
@@ -194,17 +178,9 @@ func (driver *driver) postAction(action func()) {
 
 // postSmallAction is postAction without maxLargeActionCount.
 func (driver *driver) postSmallAction(action func()) {
-	_ = sendValue(driver.ctx, driver.actions, action)
-	driver.wake.Notify()
-}
-
-func (driver *driver) postMessage(id coordinator.SessionID, message *pb.WorkerMessage) {
-	isDeferrable := coordinator.HasOnlySuccessReports(message)
-	_ = sendValue(driver.ctx, driver.actions, func() {
-		driver.core.Handle(driver.now, coordinator.MessageReceived{Session: id, Message: message})
-	})
-	if !isDeferrable || !driver.defersReports.Load() {
-		driver.wake.Notify()
+	select {
+	case driver.actions <- action:
+	case <-driver.ctx.Done():
 	}
 }
 

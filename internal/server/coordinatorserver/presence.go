@@ -124,7 +124,7 @@ func pollAwaitedWorkers(
 
 func (driver *driver) listAwaitedWorkers() []uint64 {
 	result := make(chan []uint64, 1)
-	driver.postSmallAction(func() { result <- driver.core.ListAwaitedWorkers() })
+	_ = sendValue(driver.ctx, driver.actions, func() { result <- driver.core.ListAwaitedWorkers() })
 	select {
 	case workerIDs := <-result:
 		return workerIDs

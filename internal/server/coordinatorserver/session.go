@@ -74,7 +74,11 @@ func (driver *driver) OpenSession(
 		}))
 	}()
 	context.AfterFunc(ctx, func() { driver.closeSession(session.id, workerName, context.Cause(ctx)) })
-	return func(message *pb.WorkerMessage) { driver.postMessage(session.id, message) }
+	return func(message *pb.WorkerMessage) {
+		driver.postSmallAction(func() {
+			driver.core.Handle(driver.now, coordinator.MessageReceived{Session: session.id, Message: message})
+		})
+	}
 }
 
 func (driver *driver) closeSession(id coordinator.SessionID, workerName string, cause error) {
