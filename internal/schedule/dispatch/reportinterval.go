@@ -26,7 +26,8 @@ const (
 // because no slot becomes free for a run that cannot.
 func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 	cluster := &dispatcher.statistics
-	if cluster.WorkerCount < minBatchingWorkerCount || cluster.SlotCount < minBatchingSlotsPerWorker*cluster.WorkerCount {
+	if cluster.WorkerCount < minBatchingWorkerCount ||
+		cluster.SlotCount < minBatchingSlotsPerWorker*cluster.WorkerCount {
 		return 0
 	}
 	runs := slices.DeleteFunc(slices.Clone(dispatcher.activeRuns), func(run *Run) bool { return !run.isRunning() })

@@ -57,7 +57,8 @@ func TestOutbox_SplitsTasksAndKeepsTheirInputsWhileBuffersAreReused(t *testing.T
 		decoder, runCount := inputcodec.NewDecoder(), 0
 		for range 3 {
 			for agent := range world.AgentIndex(testAgentCount) {
-				outbox.addTasks([]*coordinator.Task{buildTask(agent)}, delays{2 * time.Millisecond, 0, time.Millisecond})
+				outbox.addTasks([]*coordinator.Task{buildTask(agent)},
+					delays{2 * time.Millisecond, 0, time.Millisecond})
 				synctest.Wait() // The first task blocks the sender, so the others form one batch.
 			}
 			outbox.addCancel(7)

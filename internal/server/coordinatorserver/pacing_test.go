@@ -13,7 +13,8 @@ func TestMessagePacer_RequiresAHighRateABacklogAndManySlots(t *testing.T) {
 	const saveDelay, highCallCount, lowCallCount = 10 * time.Millisecond, 10_000, 1440
 	var pacer messagePacer
 	pacer.countCalls(0, highCallCount)
-	require.Zero(t, pacer.getInterval(dispatch.Statistics{SlotCount: 20_000}, saveDelay), "the first period has not ended")
+	require.Zero(t, pacer.getInterval(dispatch.Statistics{SlotCount: 20_000}, saveDelay),
+		"the first period has not ended")
 
 	pacer.countCalls(ratePeriod, lowCallCount)
 	require.Equal(t, 2*time.Millisecond, pacer.getInterval(dispatch.Statistics{SlotCount: 8000}, saveDelay))

@@ -17,21 +17,25 @@ func mergeBatches(batches []*pb.RecordBatch) []*pb.RecordBatch {
 		return batches
 	}
 	var merged []*pb.RecordBatch
-	// openBatches has the last batch of each run, if this function has allocated it.
-	openBatches := map[world.RunUID]*pb.RecordBatch{}
+	// parts has the records of each merged batch, and openIndexes the index of each run's last one if that is small.
+	var parts [][][]byte
+	openIndexes := map[world.RunUID]int{}
 	for _, batch := range batches {
-		uid := world.RunUID(batch.GetRunUid())
-		switch open := openBatches[uid]; {
-		case len(batch.GetRecords()) > maxMergedBatchBytes:
-			merged = append(merged, batch)
-			delete(openBatches, uid)
-		case open != nil && open.Generation == batch.GetGeneration():
-			open.Records = append(open.Records, batch.GetRecords()...)
-		default:
-			openBatches[uid] = &pb.RecordBatch{
-				RunUid: batch.GetRunUid(), Generation: batch.GetGeneration(), Records: slices.Clip(batch.GetRecords()),
+		uid, isSmall := world.RunUID(batch.GetRunUid()), len(batch.GetRecords()) <= maxMergedBatchBytes
+		index, isOpen := openIndexes[uid]
+		if !isSmall || !isOpen || merged[index].GetGeneration() != batch.GetGeneration() {
+			index, merged, parts = len(merged), append(merged, batch), append(parts, nil)
+		}
+		parts[index], openIndexes[uid] = append(parts[index], batch.GetRecords()), index
+		if !isSmall {
+			delete(openIndexes, uid)
+		}
+	}
+	for index, first := range merged {
+		if len(parts[index]) > 1 {
+			merged[index] = &pb.RecordBatch{
+				RunUid: first.GetRunUid(), Generation: first.GetGeneration(), Records: slices.Concat(parts[index]...),
 			}
-			merged = append(merged, openBatches[uid])
 		}
 	}
 	return merged
