@@ -23,8 +23,8 @@ type derivation struct {
 	records      [][]*agentState
 	savedCounts  []int
 	paramChanges []*pb.ParamChange
-	// mailboxes is indexed by agent. It is nil until it is needed.
-	mailboxes []mailbox
+	// mailboxes is indexed by agent. An element is nil until it is needed.
+	mailboxes []*mailbox
 }
 
 // stepKind says whether a step is idle, and if not, why. Each is also a key of Result.Counts.
@@ -41,6 +41,7 @@ const (
 
 func (s *Simulation) deriveHistory(t *town, lastStep world.Step) *derivation {
 	d := &derivation{town: t, rules: t.spec.GetRules(), firstStep: s.firstStep}
+	d.mailboxes = make([]*mailbox, len(t.ids))
 	d.paramChanges = s.history[0].catalog[t.uid].GetSpec().GetParamChanges()
 	for agent := range world.AgentIndex(len(t.ids)) {
 		saved := s.history.getRecords(t.uid, agent)

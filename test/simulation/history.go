@@ -44,6 +44,8 @@ type shardRun struct {
 type agentState struct {
 	world.Record
 	period *idlePeriod
+	// messagesByRecipient is nil until groupMessages has decoded Send.
+	messagesByRecipient map[world.AgentIndex][]world.InboxMessage
 }
 
 type appliedEntry struct {

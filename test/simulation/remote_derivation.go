@@ -36,40 +36,51 @@ func (d *derivation) appendFollowedStates(neighbors []*agentState, follower *age
 	return neighbors
 }
 
-// collectMessages reads only saved steps, since an idle step sends nothing.
-func (d *derivation) collectMessages() {
-	d.mailboxes = make([]mailbox, len(d.records))
-	for _, carried := range d.town.carriedMessages {
-		message := world.InboxMessage{From: carried.From, Step: carried.Key.Step, Body: carried.Body}
-		d.mailboxes[carried.Recipient].messages = append(d.mailboxes[carried.Recipient].messages, message)
+// groupMessages caches its result, because every derivation reads all earlier states.
+func (state *agentState) groupMessages(senderID string) map[world.AgentIndex][]world.InboxMessage {
+	if state.messagesByRecipient == nil && state.Send != nil {
+		state.messagesByRecipient = map[world.AgentIndex][]world.InboxMessage{}
+		for recipient, body := range state.Send.All() {
+			message := world.InboxMessage{From: senderID, Step: state.Step, Body: body}
+			state.messagesByRecipient[recipient] = append(state.messagesByRecipient[recipient], message)
+		}
 	}
-	for step := int(d.firstStep) + 1; step < slices.Max(d.savedCounts); step++ {
+	return state.messagesByRecipient
+}
+
+// buildMailbox reads only saved steps, since an idle step sends nothing.
+func (d *derivation) buildMailbox(recipient world.AgentIndex) *mailbox {
+	var parts [][]world.InboxMessage
+	for _, carried := range d.town.carriedMessages {
+		if carried.Recipient == recipient {
+			message := world.InboxMessage{From: carried.From, Step: carried.Key.Step, Body: carried.Body}
+			parts = append(parts, []world.InboxMessage{message})
+		}
+	}
+	for step, endStep := int(d.firstStep)+1, slices.Max(d.savedCounts); step < endStep; step++ {
 		for sender, records := range d.records {
-			if step >= len(records) || records[step].Send == nil {
+			if step >= len(records) {
 				continue
 			}
-			for recipient, body := range records[step].Send.All() {
-				message := world.InboxMessage{From: d.town.ids[sender], Step: world.Step(step), Body: body}
-				d.mailboxes[recipient].messages = append(d.mailboxes[recipient].messages, message)
+			if part := records[step].groupMessages(d.town.ids[sender])[recipient]; part != nil {
+				parts = append(parts, part)
 			}
 		}
 	}
+	return &mailbox{messages: slices.Concat(parts...), deliveredCounts: make([]int, d.firstStep+1)}
 }
 
 // listDueMessages requires the agent's state at the step before. The result may exceed world.MaxInboxCount.
 func (d *derivation) listDueMessages(step world.AgentStep) []world.InboxMessage {
 	if d.rules.Lookahead == 0 {
 		return nil
-	} else if d.mailboxes == nil {
-		d.collectMessages()
+	} else if d.mailboxes[step.Agent] == nil {
+		d.mailboxes[step.Agent] = d.buildMailbox(step.Agent)
 	}
-	box := &d.mailboxes[step.Agent]
+	box := d.mailboxes[step.Agent]
 	countDue := func(step world.Step) int {
 		isLater := func(index int) bool { return box.messages[index].Step+d.rules.Lookahead > step }
 		return sort.Search(len(box.messages), isLater)
-	}
-	if box.deliveredCounts == nil {
-		box.deliveredCounts = make([]int, d.firstStep+1)
 	}
 	for next := world.Step(len(box.deliveredCounts)); next < step.Step; next++ {
 		count := box.deliveredCounts[next-1]

@@ -10,7 +10,8 @@ import (
 func TestStepsRunAsFarAheadAsTheLookaheadAllows(t *testing.T) {
 	t.Parallel()
 	seed := findSeedFrom(firstRemoteSeed, func(s *Simulation) bool {
-		return s.lookahead == 2 && s.idleRate > 0 && s.neverWakeRate > 0 && !s.hasMembershipChanges
+		return s.lookahead == 2 && s.idleRate > 0 && s.neverWakeRate > 0 && !s.hasMembershipChanges &&
+			s.agentCount < 12
 	})
 	_, err := runScript(seed, getLog(), func(s *Simulation) {
 		if !s.runUntil(recoveryTimeout, func() bool { return s.counts[fullLookaheadEvent] > 0 }) {
