@@ -44,7 +44,7 @@ var plantedRemoteBugs = []plantedBug{
 	},
 	{
 		"remote: prediction above lookahead", "schedule/dispatch/prediction.go",
-		"run.rules.GetSkewLimit()", "min(run.rules.MaxSkew, run.rules.GetSkewLimit()+1)", "exceeded lookahead",
+		"run.rules.GetSkewLimit()", "run.rules.GetSkewLimit()+1", "exceeded lookahead",
 	},
 	{
 		"remote travel: ignored path", "schedule/scoreboard/index.go",

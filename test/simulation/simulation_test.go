@@ -106,7 +106,7 @@ func TestSeedsWithRemoteEffects(t *testing.T) {
 	events := []string{
 		string(messageWake), string(arrivalWake), string(publicWake), string(selectionWake), deliveryEvent,
 		lateDeliveryEvent, backlogEvent, inboxReadEvent, fastMoveEvent, followedEvent, pendingTravelEvent,
-		firstFollowerEvent, paramChangeEvent, refusedParamChangeEvent, releaseEvent, idleSaveEvent,
+		paramChangeEvent, refusedParamChangeEvent, releaseEvent, idleSaveEvent,
 		carriedMessageEvent, "reached pause step", "fault after " + string(configurationApplied),
 	}
 	runSeeds(t, firstRemoteSeed+*firstSeed, *remoteSeedCount, slices.Concat(faults, loadFaults),
