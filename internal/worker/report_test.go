@@ -37,3 +37,14 @@ func TestReport_WaitsForTheMessageInterval(t *testing.T) {
 	session.requireReport(2, pb.Outcome_OUTCOME_SUCCEEDED)
 	require.GreaterOrEqual(t, time.Since(startTime), observationTime)
 }
+
+// The coordinator gives the calls of a closed session to other workers after 200 ms, which an interval can equal.
+func TestSession_ReconnectsDuringTheMessageInterval(t *testing.T) {
+	cluster, session := startSession(t, calltable.Limits{})
+	session.outgoing <- &pb.CoordinatorMessage{
+		MessageIntervalMicroseconds: uint32(2 * eventTimeout.Microseconds()), Barrier: 1,
+	}
+	receive(t, session.barriers)
+	session.end <- errUnavailable
+	receive(t, cluster.sessions)
+}

@@ -152,7 +152,9 @@ func (session *session) sendMessages(announcement *pb.Announcement) {
 	defer heartbeat.Stop()
 	for session.stream.Send(message) == nil {
 		heartbeat.Reset(heartbeatInterval)
-		time.Sleep(time.Duration(session.messageIntervalMicroseconds.Load()) * time.Microsecond)
+		if interval := time.Duration(session.messageIntervalMicroseconds.Load()) * time.Microsecond; interval > 0 {
+			contexts.Sleep(session.link.Context(), interval) // The next session waits for this goroutine.
+		}
 		select {
 		case <-worker.messageReady:
 		case <-heartbeat.C:
