@@ -63,7 +63,7 @@ func (r *replica) startCoordinator() {
 		c.core = coordinator.New(coordinator.Config{
 			Seed: c.random.Uint64(), ShardCount: c.shardCount, Logger: logger, RegionPolicy: c.regionPolicy,
 			Runs: must(r.machine.ListRuns()), Roster: roster, StandbyStepCount: 1 << c.random.IntN(10),
-			Execution: drawExecution(c.random.Uint64()), PathPolicy: c.pathPolicy,
+			Execution: drawExecution(c.random.Uint64()), PathPolicy: c.pathPolicy, ReportPolicy: c.reportPolicy,
 		})
 		c.scheduleDecision()
 		if c.hasRegions {

@@ -23,6 +23,7 @@
 // A seed with remote effects draws some of: rooms, follows, a lookahead, messages, overflowing inboxes, counters,
 // fast paths and resubmitted param_changes. Its runs may begin with the periods, messages and totals of a fork.
 //
+// -run CollectedReports with -report-seed-count repeats these kinds with workers that collect their reports.
 // -run ExtensionsAnd with -last-step-seed-count adds extensions and pause steps. -first-seed counts from the start
 // of the kind's range, -keep-going continues after a failure, and -log-events prints the execution. -run Planted
 // with -plant-bugs compiles in each planted bug, and requires that a test catches it. -update-hints records

@@ -20,6 +20,8 @@ type session struct {
 	id          coordinator.SessionID
 	// The worker ends the session once either time is coordinator.SessionTimeout old.
 	sendTime, receiveTime time.Duration
+	// The worker sends nothing for reportInterval after each message.
+	reportInterval time.Duration
 }
 
 func (r *replica) acceptSession(accepted *session, first *pb.WorkerMessage) {
@@ -68,6 +70,9 @@ func (c *coordinatorDriver) sendToSessions(output *coordinator.Output) {
 		if len(tasks)+len(confirmedIDs)+len(canceledIDs)+len(output.EndedRuns) > 0 || output.Barrier != 0 {
 			controls := &pb.CoordinatorMessage{
 				ConfirmedCallIds: confirmedIDs, CanceledCallIds: canceledIDs, Barrier: output.Barrier,
+			}
+			if len(tasks) > 0 {
+				controls.MessageIntervalMicroseconds = uint32(output.ReportInterval.Microseconds())
 			}
 			for _, uid := range output.EndedRuns {
 				controls.EndedRunUids = append(controls.EndedRunUids, uint64(uid))

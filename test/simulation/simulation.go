@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/schedule/dispatch"
 	"outstep/internal/storage/consensus"
 	"outstep/internal/world"
 	"outstep/internal/world/delta"
@@ -49,6 +50,7 @@ type Simulation struct {
 	history history
 
 	pathPolicy    coordinator.PathPolicy
+	reportPolicy  dispatch.ReportPolicy
 	privateCaches map[privateCacheKey]delta.Version
 	// referenceRate is the probability that a worker must fetch a value of an input.
 	referenceRate float64

@@ -16,6 +16,8 @@ const (
 	maxWorkerCount     = 4
 	workerTickInterval = 50 * time.Millisecond
 
+	collectedReportEvent = "collected report"
+
 	// These are the constants of package worker.
 	workerHeartbeatInterval = 450 * time.Millisecond
 	minLeaseToStartCall     = 750 * time.Millisecond
@@ -119,10 +121,16 @@ func (w *worker) openSession() {
 }
 
 func (w *worker) scheduleMessage() {
-	if !w.isMessageDue {
-		w.isMessageDue = true
-		w.runLater(w.drawBatchDelay(), w.sendMessage)
+	if w.isMessageDue {
+		return
 	}
+	w.isMessageDue = true
+	delay := w.drawBatchDelay()
+	if w.session != nil && w.session.sendTime+w.session.reportInterval > w.now {
+		w.counts[collectedReportEvent]++
+		delay += w.session.sendTime + w.session.reportInterval - w.now
+	}
+	w.runLater(delay, w.sendMessage)
 }
 
 func (w *worker) sendMessage() {
@@ -144,7 +152,11 @@ func (w *worker) handleMessage(tasks []*task, controls *pb.CoordinatorMessage) {
 		return
 	}
 	w.session.receiveTime = w.now
+	if len(tasks) > 0 {
+		w.session.reportInterval = time.Duration(controls.GetMessageIntervalMicroseconds()) * time.Microsecond
+	}
 	for _, task := range tasks {
+		task.handle.HasBatchedReport = w.session.reportInterval > 0
 		if !task.Recheck {
 			w.tasks[task.handle.CallID] = task
 		}

@@ -38,6 +38,7 @@ type Config struct {
 	// The zero value selects defaultRegionPolicy.
 	RegionPolicy RegionPolicy
 	PathPolicy   PathPolicy
+	ReportPolicy dispatch.ReportPolicy
 	// RunsWithFollows is optional. It is the result of ListRunsWithFollows for this server's previous Core.
 	RunsWithFollows []world.RunUID
 	// Execution is that of every scoreboard. Its Executor also builds tasks and spans.
@@ -94,7 +95,7 @@ func New(config Config) *Core {
 		rosterState:      newRosterState(config.Roster),
 		sessionState:     newSessionState(), regionPolicy: cmp.Or(config.RegionPolicy, defaultRegionPolicy),
 	}
-	core.dispatcher.Executor = config.Execution.Executor
+	core.dispatcher.Executor, core.dispatcher.ReportPolicy = config.Execution.Executor, config.ReportPolicy
 	var completedUIDs []world.RunUID
 	for _, uid := range core.catalog.ListUIDs() {
 		switch entry := core.catalog.Get(uid); {

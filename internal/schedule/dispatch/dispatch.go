@@ -84,6 +84,8 @@ const maxStartsPerDecision = 256
 type Dispatcher struct {
 	// Executor, unless nil, lets the scoreboards of several runs work at once. It affects no decision.
 	Executor scoreboard.Executor
+	// The zero value selects defaultReportPolicy.
+	ReportPolicy ReportPolicy
 
 	runs, activeRuns []*Run
 	workers          map[WorkerID]*worker

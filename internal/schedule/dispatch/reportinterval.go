@@ -22,18 +22,26 @@ const (
 	minBatchingSlotsPerWorker = 4
 )
 
+// ReportPolicy has the thresholds at which workers begin to collect their reports. Tests lower them.
+type ReportPolicy struct {
+	MinWorkerCount, MinSlotsPerWorker, MinCallsPerSecond, MinReadyStepsPerSlot int
+}
+
+var defaultReportPolicy = ReportPolicy{
+	minBatchingWorkerCount, minBatchingSlotsPerWorker, minBatchingCallsPerSecond, minReadyStepsPerSlot,
+}
+
 // selectReportInterval returns 0 unless every running run can start its calls as waiting tasks,
 // because no slot becomes free for a run that cannot.
 func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
-	cluster := &dispatcher.statistics
-	if cluster.WorkerCount < minBatchingWorkerCount ||
-		cluster.SlotCount < minBatchingSlotsPerWorker*cluster.WorkerCount {
+	cluster, policy := &dispatcher.statistics, cmp.Or(dispatcher.ReportPolicy, defaultReportPolicy)
+	if cluster.WorkerCount < policy.MinWorkerCount || cluster.SlotCount < policy.MinSlotsPerWorker*cluster.WorkerCount {
 		return 0
 	}
 	runs := slices.DeleteFunc(slices.Clone(dispatcher.activeRuns), func(run *Run) bool { return !run.isRunning() })
 	readyCount, callsPerSecond, lowestLatency := 0, 0.0, time.Duration(0)
 	for _, run := range runs {
-		if !run.toleratesWaiting(cluster.SlotCount / len(runs)) {
+		if !run.toleratesWaiting(policy.MinReadyStepsPerSlot * (cluster.SlotCount / len(runs))) {
 			return 0
 		}
 		readyCount += run.ready.Len()
@@ -42,20 +50,20 @@ func (dispatcher *Dispatcher) selectReportInterval() time.Duration {
 			lowestLatency = min(cmp.Or(lowestLatency, latency), latency)
 		}
 	}
-	if readyCount < minReadyStepsPerSlot*cluster.SlotCount || callsPerSecond < minBatchingCallsPerSecond {
+	if readyCount < policy.MinReadyStepsPerSlot*cluster.SlotCount || int(callsPerSecond) < policy.MinCallsPerSecond {
 		return 0
 	}
 	return min(lowestLatency/reportIntervalsPerLatency, maxReportInterval)
 }
 
-// toleratesWaiting reports whether the run keeps its rate on slotCount slots if all its tasks wait at their workers.
-func (run *Run) toleratesWaiting(slotCount int) bool {
+// toleratesWaiting reports whether the run keeps its rate if all its tasks wait at their workers.
+func (run *Run) toleratesWaiting(minReadyCount int) bool {
 	// A call that starts or is saved late delays no other once every remaining step is released.
 	isLastRound := run.getRemainingStepCount() <= int64(run.ready.Len()+run.countCallsInFlight())
 	// A waiting task counts toward its endpoint's limit.
 	isLimited := func(route routing.Route) bool {
 		return route.GetLimits().MaxAssignedCount <= float64(route.CallCount)
 	}
-	return (run.ready.Len() >= minReadyStepsPerSlot*slotCount || isLastRound) && run.allowsUntimedStarts() &&
+	return (run.ready.Len() >= minReadyCount || isLastRound) && run.allowsUntimedStarts() &&
 		!run.ready.ReliesOnCache() && !slices.ContainsFunc(run.routes.List(), isLimited)
 }

@@ -96,6 +96,7 @@ func (service *Service) newDriver(ctx context.Context, stop context.CancelCauseF
 		StandbyStepCount: service.tuning.StandbyStepCount, RegionPolicy: service.tuning.RegionPolicy,
 		PathPolicy: service.tuning.PathPolicy, RunsWithFollows: service.runsWithFollows,
 		Execution: service.tuning.getExecution(), GetNeighborBuffer: getNeighborBuffer,
+		ReportPolicy: service.tuning.ReportPolicy,
 	})
 	driver.maxDirectSessionCount = cmp.Or(
 		service.tuning.MaxDirectSessionCount, directSessionsPerCore*runtime.GOMAXPROCS(0))

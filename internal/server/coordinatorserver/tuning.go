@@ -3,6 +3,7 @@ package coordinatorserver
 import (
 	"outstep/internal/forkjoin"
 	"outstep/internal/schedule/coordinator"
+	"outstep/internal/schedule/dispatch"
 	"outstep/internal/schedule/scoreboard"
 )
 
@@ -11,6 +12,7 @@ type Tuning struct {
 	StandbyStepCount int64
 	RegionPolicy     coordinator.RegionPolicy
 	PathPolicy       coordinator.PathPolicy
+	ReportPolicy     dispatch.ReportPolicy
 	// HasSmallTiles treats a small town like a large one: every batch runs
 	// in concurrent tiles, and some checks and saves are left for later decisions.
 	HasSmallTiles bool
