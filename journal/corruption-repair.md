@@ -45,6 +45,12 @@ wait now ends as soon as any table is known to be damaged, and tables are repair
 Without a guard, two readers hit that within 0.05 s, and the missing record halted the store. A read that overlaps an ingestion now fails, and
 its client asks again.
 
+**"An excise touches only its range."** It splits each table that crosses a bound, and seeks to that bound to find what remains. Pebble v2.1.7
+takes a failed seek for the end of the table, and drops the rest. So repairing one table lost keys of a second one whose damage was not yet known.
+A fault case that damages all tables of the message index lost three messages on one replica that way, in 1 of 4 runs. Only the next scrub noticed.
+A repair now verifies the tables that it will split, and replaces a damaged one as well. If one fails during the excise itself, the store halts as
+invalid. Probing the bounds with an iterator would be cheaper, but that skips the blocks under a range tombstone.
+
 **"A damaged manifest fails to open."** Pebble takes an invalid record for the end of the manifest, opens an older version, and deletes the newer
 files. The two copies are therefore merged before Pebble reads one. `OPTIONS` has no checksum at all, and is simply never read.
 

@@ -170,12 +170,44 @@ func (s *salvager) replaceRange(keys pebble.KeyRange) error {
 		}
 		return err
 	}
+	return s.exciseRange(keys, stager.paths)
+}
+
+// exciseRange replaces the keys of a range with those of the staged tables.
+//
+// Pebble v2.1.7 splits each table that crosses a bound of the range, and takes a failed read at that bound for the end
+// of the table. It then drops the table's keys outside the range. So those tables are verified first: a damaged one
+// extends the range in the next round of Repair.
+func (s *salvager) exciseRange(keys pebble.KeyRange, stagedPaths []string) error {
+	store := s.store
+	files, err := store.listLiveFiles(s.database)
+	if err != nil {
+		return err
+	}
+	isSplit := func(table pebble.KeyRange) bool {
+		return table.OverlapsKeyRange(bytes.Compare, keys) &&
+			(bytes.Compare(table.Start, keys.Start) < 0 || bytes.Compare(table.End, keys.End) > 0)
+	}
+	files = slices.DeleteFunc(files, func(file *liveFile) bool {
+		return file.blobID != 0 || !slices.ContainsFunc(file.ranges, isSplit)
+	})
+	for _, file := range files {
+		if err := cmp.Or(store.verifyLiveFile(file.path), store.damage.getCause(file.path)); err != nil {
+			return err
+		}
+	}
 	store.ingestSequence.Add(1)
 	defer store.ingestSequence.Add(1)
-	if len(stager.paths) == 0 {
-		return s.database.Excise(context.Background(), keys)
+	if len(stagedPaths) == 0 {
+		err = s.database.Excise(context.Background(), keys)
+	} else {
+		_, err = s.database.IngestAndExcise(context.Background(), stagedPaths, nil, nil, keys)
 	}
-	_, err := s.database.IngestAndExcise(context.Background(), stager.paths, nil, nil, keys)
+	for _, file := range files {
+		if cause := store.damage.getCause(file.path); cause != nil && err == nil {
+			return newContentError("a repair may have dropped keys of a table that it split: %v", cause)
+		}
+	}
 	return err
 }
 

@@ -516,3 +516,65 @@ func TestRepair_FollowsAFlipInAnyPartOfADataFile(t *testing.T) {
 		}
 	}
 }
+
+// openWithOverlappingTables returns a store with two tables of records. The one at splitPath ends after the other,
+// which is known to be damaged.
+func openWithOverlappingTables(t *testing.T, fs vfs.FS, lastStep world.Step) (store, peer *Store, splitPath string) {
+	config := makeStrictConfig(t)
+	config.FS = fs
+	store, peer = openStore(t, config), openStore(t, makeStrictConfig(t))
+	for _, replica := range []*Store{store, peer} {
+		applyCommands(t, replica, makeCreate(1, 2, 0, lastStep))
+		for agent := range 2 {
+			for step := range lastStep + 1 {
+				applyCommands(t, replica, makeSave(1, makeRecord(agent, step, 1)))
+			}
+			if agent == 0 {
+				require.NoError(t, compactAll(replica))
+			}
+		}
+	}
+	require.NoError(t, store.Flush())
+	files, err := store.listLiveFiles(store.database)
+	require.NoError(t, errors.Join(err, store.Close()))
+	files = slices.DeleteFunc(files, func(file *liveFile) bool { return file.ranges[0].Start[0] != prefixRecord })
+	require.Len(t, files, 2)
+	for _, file := range files {
+		_ = fs.Remove(file.path + datadir.CopySuffix)
+	}
+	flipBit(t, fs, files[1].path, 10)
+	store = openStore(t, config)
+	require.ErrorIs(t, store.verifyLiveFile(files[1].path), datadir.ErrCorrupt)
+	return store, peer, files[0].path
+}
+
+func TestRepair_KeepsTheKeysOfADamagedTableThatItWouldSplit(t *testing.T) {
+	store, peer, splitPath := openWithOverlappingTables(t, vfs.NewMem(), 9)
+	flipBit(t, store.config.FS, splitPath, 10)
+	requireRepair(t, store, peer)
+}
+
+// linkHookFS calls onLink before an ingestion links a table.
+type linkHookFS struct {
+	vfs.FS
+	onLink func()
+}
+
+func (fs *linkHookFS) Link(path, newPath string) error {
+	if strings.HasSuffix(path, stagedTableSuffix) {
+		fs.onLink()
+	}
+	return fs.FS.Link(path, newPath)
+}
+
+func TestRepair_HaltsIfATableIsDamagedWhileItIsSplit(t *testing.T) {
+	fs := &linkHookFS{FS: vfs.NewMem()}
+	store, peer, splitPath := openWithOverlappingTables(t, fs, 2000) // Its last block is not cached.
+	fs.onLink = func() {
+		for offset := int64(0); offset < getSize(store.config, splitPath); offset += 100 {
+			flipBit(t, fs, splitPath, offset)
+		}
+	}
+	require.ErrorIs(t, store.Repair(t.Context(), listPeers(peer)), statemachine.ErrInvalid)
+	require.ErrorIs(t, store.GetDamage(), statemachine.ErrHalted)
+}
