@@ -37,9 +37,13 @@ var httpTransport = &http.Transport{
 	DisableCompression:     true,
 }
 
+var idleLimitOnce sync.Once
+
 // LimitIdleConnections bounds the connections that no call uses, of which each URL could otherwise
-// keep one for every slot. It must precede the first call.
-func LimitIdleConnections(count int) { httpTransport.MaxIdleConns = max(count, 1) }
+// keep one for every slot. It must precede the first model call. The first count applies to all workers of a process.
+func LimitIdleConnections(count int) {
+	idleLimitOnce.Do(func() { httpTransport.MaxIdleConns = max(count, 1) })
+}
 
 // connection detects a request that the service cannot have received whole, and so cannot have executed.
 //
