@@ -49,7 +49,6 @@ func newPlanCommand() *cobra.Command {
 	flags.IntSliceVar(&options.Lookaheads, "lookaheads", nil,
 		"compare these values `N,...` of lookahead at the highest slot count "+
 			"(default: 1, 2, 4, 8, 32 and the scenario's, if it has one)")
-	command.MarkFlagsMutuallyExclusive("gpus", "lookaheads")
 	redrawShare := flags.String("redraw-share", "",
 		"share `F` of the log-latency variance that an extra call draws again")
 	flags.BoolVar(&options.IncludeTrials, "trials", true, "also try hedging and prediction at the highest slot count")

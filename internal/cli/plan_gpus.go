@@ -66,5 +66,14 @@ func printGPUPlan(writer io.Writer, plan *planner.GPUPlan) error {
 			formatBaseline(forecast.BestLockstepSeconds, forecast.WallSeconds),
 		})
 	}
-	return printTable(writer, rows)
+	if err := printTable(writer, rows); err != nil {
+		return err
+	}
+	for _, forecast := range plan.Forecasts {
+		capacity := fmt.Sprintf("%s slots and %s GPUs", formatCount(forecast.SlotCount), formatCount(forecast.GPUCount))
+		if err := printLookaheads(writer, forecast.Lookaheads, capacity); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -47,17 +47,17 @@ func printPlan(writer io.Writer, plan *planner.Plan, settings backend.Settings) 
 			formatCount(largest.SlotCount), trial.Technique, trial.Budget, recommendation,
 			formatSeconds(trial.WallSeconds), computeExtraCallPercent(trial.CallCount, largest.CallCount), assumption)
 	}
-	if err := printLookaheads(writer, plan.Lookaheads, largest.SlotCount); err != nil {
+	if err := printLookaheads(writer, plan.Lookaheads, formatCount(largest.SlotCount)+" slots"); err != nil {
 		return err
 	}
 	return printUsageAndCost(writer, plan)
 }
 
-func printLookaheads(writer io.Writer, forecasts []planner.LookaheadForecast, slotCount int) error {
+func printLookaheads(writer io.Writer, forecasts []planner.LookaheadForecast, capacity string) error {
 	if len(forecasts) == 0 {
 		return nil
 	}
-	fmt.Fprintf(writer, "\nEach lookahead at %s slots:\n", formatCount(slotCount))
+	fmt.Fprintf(writer, "\nEach lookahead at %s:\n", capacity)
 	rows := [][]string{{"LOOKAHEAD", "WALL TIME", "CALLS", "LOWER BOUND", "BEST LOCKSTEP", "SHARED LOCKSTEP"}}
 	for _, forecast := range forecasts {
 		seconds := forecast.WallSeconds

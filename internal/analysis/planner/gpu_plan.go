@@ -3,6 +3,7 @@ package planner
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,8 @@ type GPUForecast struct {
 	LowerBoundSeconds   float64              `json:"lower_bound_seconds"`
 	BestLockstepSeconds float64              `json:"best_lockstep_seconds"`
 	BestLockstep        baseline.GPULockstep `json:"best_lockstep"`
+	// Lookaheads compares Options.Lookaheads. It is empty below the highest slot count.
+	Lookaheads []LookaheadForecast `json:"lookaheads,omitempty"`
 }
 
 // BuildGPUPlan replaces the endpoint count of options.Backend, which has a GPU, by each of gpuCounts.
@@ -53,7 +56,7 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 		Forecasts: make([]GPUForecast, len(gpuCounts)*len(options.SlotCounts)),
 	}
 	factor := float64(plan.StepCount) / float64(simulatedStepCount)
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for gpuIndex, gpuCount := range gpuCounts {
 		config, forecasts := options.Config, plan.Forecasts[gpuIndex*len(options.SlotCounts):]
@@ -62,7 +65,7 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 			forecast, config := &forecasts[index], config
 			forecast.GPUCount, forecast.SlotCount, config.SlotCount = gpuCount, slotCount, slotCount
 			group.Go(func() error {
-				outcome, err := Simulate(ctx, trace, config)
+				outcome, err := Simulate(groupContext, trace, config)
 				forecast.WallSeconds, forecast.CachedShare = factor*outcome.WallSeconds, outcome.GetCachedShare()
 				forecast.SecondsPerStep = outcome.WallSeconds / float64(simulatedStepCount)
 				forecast.GPUHours = float64(gpuCount) * forecast.WallSeconds / 3600
@@ -81,6 +84,18 @@ func BuildGPUPlan(ctx context.Context, trace *workload.Trace, options Options, g
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	for index := range plan.Forecasts {
+		forecast := &plan.Forecasts[index]
+		if forecast.SlotCount < slices.Max(options.SlotCounts) {
+			continue
+		}
+		options.Backend.EndpointCount = forecast.GPUCount
+		lookaheads, err := compareLookaheads(ctx, trace, options)
+		if err != nil {
+			return nil, err
+		}
+		forecast.Lookaheads = lookaheads
 	}
 	return plan, nil
 }
