@@ -144,6 +144,17 @@ func (table *Table) HasOpenRoute(now time.Duration, isPrefetch bool) bool {
 func (table *Table) TakeOpenRoute(now time.Duration, isPrefetch bool) Route {
 	selected, _ := table.FindOpenRoute(now, isPrefetch)
 	table.cursor++
+	// Below maxSmallCallCount calls each, the choice of two leaves some endpoints idle while others have a queue.
+	const maxSmallCallCount, maxComparisonCount = 8, 64
+	for offset := range min(len(table.routes)-1, maxComparisonCount) {
+		if selected.CallCount == 0 || selected.CallCount >= maxSmallCallCount {
+			break
+		}
+		other := table.routes[(table.cursor+offset)%len(table.routes)]
+		if other.CallCount < selected.CallCount && other.IsUsable(now, isPrefetch) {
+			selected = other
+		}
+	}
 	return selected
 }
 
